@@ -1,0 +1,26 @@
+# Every library is linked statically, so that the binary needs only glibc at run time.
+set(CMAKE_FIND_LIBRARY_SUFFIXES .a)
+find_package(Threads REQUIRED)
+find_package(GTest REQUIRED)
+
+# Defines the target external::<name> from static archives, given in link order.
+function(snapshard_import_library name)
+  add_library(external::${name} INTERFACE IMPORTED GLOBAL)
+  foreach(archive ${ARGN})
+    find_library(${archive}_archive ${archive} REQUIRED)
+    target_link_libraries(external::${name} INTERFACE ${${archive}_archive})
+  endforeach()
+endfunction()
+
+snapshard_import_library(absl_time absl_time absl_civil_time absl_time_zone absl_strings
+                         absl_strings_internal absl_int128 absl_base absl_spinlock_wait
+                         absl_raw_logging_internal absl_throw_delegate)
+snapshard_import_library(boost_json boost_json boost_container)
+snapshard_import_library(jemalloc jemalloc_pic)
+snapshard_import_library(openssl ssl crypto)
+snapshard_import_library(pg_query pg_query)
+snapshard_import_library(rapidcheck rapidcheck)
+snapshard_import_library(re2 re2)
+snapshard_import_library(rocksdb rocksdb snappy lz4 zstd bz2 z)
+
+add_compile_definitions(FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL XXH_INLINE_ALL)

@@ -1,0 +1,245 @@
+#pragma once
+
+// The binary encoding of node messages, log entries and stored metadata.
+//
+//   bool, enum, unsigned integer   LEB128 varint
+//   signed integer                 zigzag, then varint
+//   double                         its bits as a varint
+//   string, string_view            length, then bytes (a decoded view points into the input)
+//   std::array, pair, tuple        the elements
+//   vector, deque, map, set        count, then the elements
+//   optional, smart pointer        presence flag, then the value
+//   variant                        index, then the alternative
+//   struct                         the members named by SNAPSHARD_FIELDS; nothing if it is empty
+//
+// A class with its own encoding defines EncodeTo(Encoder&) const and DecodeFrom(Decoder&).
+
+#include <bit>
+#include <concepts>
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <type_traits>
+#include <utility>
+#include <variant>
+
+#include "common/fields.h"
+#include "common/status.h"
+
+namespace snapshard {
+namespace codec_internal {
+
+template <typename T, template <typename...> typename Template>
+inline constexpr bool kIsInstance = false;
+template <template <typename...> typename Template, typename... Arguments>
+inline constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
+
+template <typename T>
+concept Text = std::same_as<T, std::string> || std::same_as<T, std::string_view>;
+template <typename T>
+concept TupleLike = requires { std::tuple_size<T>::value; };
+template <typename T>
+concept SmartPointer = kIsInstance<T, std::unique_ptr> || kIsInstance<T, std::shared_ptr>;
+
+}  // namespace codec_internal
+
+// Appends encoded values to a string.
+class Encoder {
+ public:
+  explicit Encoder(std::string& output) : output_(output) {}
+
+  void WriteVarint(uint64_t value) {
+    for (; value >= 0x80; value >>= 7) output_.push_back(static_cast<char>(value | 0x80));
+    output_.push_back(static_cast<char>(value));
+  }
+
+  // Writes `bytes` without a length.
+  void WriteBytes(std::string_view bytes) { output_.append(bytes); }
+
+  template <typename T>
+  void Write(const T& value) {
+    using namespace codec_internal;
+    if constexpr (requires { value.EncodeTo(*this); }) {
+      value.EncodeTo(*this);
+    } else if constexpr (requires { value.GetFields(); }) {
+      Write(value.GetFields());
+    } else if constexpr (std::is_enum_v<T>) {
+      Write(static_cast<std::make_unsigned_t<T>>(value));
+    } else if constexpr (std::is_unsigned_v<T>) {
+      WriteVarint(value);
+    } else if constexpr (std::is_integral_v<T>) {
+      WriteVarint((static_cast<uint64_t>(value) << 1) ^ (value < 0 ? ~uint64_t{0} : 0));
+    } else if constexpr (std::same_as<T, double>) {
+      WriteVarint(std::bit_cast<uint64_t>(value));
+    } else if constexpr (Text<T>) {
+      WriteVarint(value.size());
+      WriteBytes(value);
+    } else if constexpr (TupleLike<T>) {
+      std::apply([&](const auto&... elements) { (Write(elements), ...); }, value);
+    } else if constexpr (kIsInstance<T, std::optional> || SmartPointer<T>) {
+      Write(static_cast<bool>(value));
+      if (value) Write(*value);
+    } else if constexpr (kIsInstance<T, std::variant>) {
+      WriteVarint(value.index());
+      std::visit([&](const auto& alternative) { Write(alternative); }, value);
+    } else if constexpr (!std::is_empty_v<T>) {
+      WriteVarint(value.size());
+      for (const auto& element : value) Write(element);
+    }
+  }
+
+ private:
+  std::string& output_;
+};
+
+// Reads encoded values from untrusted bytes. After a failure every read yields a default value,
+// so a caller checks HasFailed() once at the end. The range of an enum is not validated.
+class Decoder {
+ public:
+  static constexpr int kMaxDepth = 4000;
+
+  explicit Decoder(std::string_view input) : input_(input) {}
+
+  bool HasFailed() const { return has_failed_; }
+  bool IsAtEnd() const { return input_.empty(); }
+  std::string_view GetRemainingBytes() const { return input_; }
+
+  void Fail() {
+    has_failed_ = true;
+    input_ = {};
+  }
+
+  uint64_t ReadVarint() {
+    uint64_t value = 0;
+    for (int shift = 0; shift < 64 && !input_.empty(); shift += 7) {
+      const auto byte = static_cast<uint8_t>(input_.front());
+      input_.remove_prefix(1);
+      value |= static_cast<uint64_t>(byte & 0x7f) << shift;
+      if (byte < 0x80) return value;
+    }
+    Fail();
+    return 0;
+  }
+
+  std::string_view ReadBytes(uint64_t size) {
+    if (size > input_.size()) [[unlikely]] {
+      Fail();
+      return {};
+    }
+    const std::string_view bytes = input_.substr(0, size);
+    input_.remove_prefix(size);
+    return bytes;
+  }
+
+  template <typename T>
+  T Read() {
+    T value{};
+    Read(value);
+    return value;
+  }
+
+  // Requires: `value` is default-constructed.
+  template <typename T>
+  void Read(T& value) {
+    using namespace codec_internal;
+    if constexpr (requires { value.DecodeFrom(*this); }) {
+      ReadNested([&] { value.DecodeFrom(*this); });
+    } else if constexpr (requires { value.GetFields(); }) {
+      ReadNested([&] { ReadElements(value.GetFields()); });
+    } else if constexpr (std::is_enum_v<T>) {
+      value = static_cast<T>(Read<std::make_unsigned_t<T>>());
+    } else if constexpr (std::is_unsigned_v<T>) {
+      const uint64_t bits = ReadVarint();
+      if (bits > std::numeric_limits<T>::max()) [[unlikely]]
+        Fail();
+      value = static_cast<T>(bits);
+    } else if constexpr (std::is_integral_v<T>) {
+      const uint64_t bits = Read<std::make_unsigned_t<T>>();
+      value = static_cast<T>((bits >> 1) ^ -(bits & 1));
+    } else if constexpr (std::same_as<T, double>) {
+      value = std::bit_cast<double>(ReadVarint());
+    } else if constexpr (Text<T>) {
+      value = ReadBytes(ReadVarint());
+    } else if constexpr (TupleLike<T>) {
+      ReadElements(value);
+    } else if constexpr (kIsInstance<T, std::optional>) {
+      if (Read<bool>()) value = Read<typename T::value_type>();
+    } else if constexpr (SmartPointer<T>) {
+      using Element = std::remove_const_t<typename T::element_type>;
+      if (Read<bool>()) value = std::make_unique<Element>(Read<Element>());
+    } else if constexpr (kIsInstance<T, std::variant>) {
+      ReadAlternative<0>(value, ReadVarint());
+    } else if constexpr (!std::is_empty_v<T>) {
+      ReadContainer(value);
+    }
+  }
+
+ private:
+  template <typename Function>
+  void ReadNested(Function read) {
+    if (++depth_ > kMaxDepth) [[unlikely]]
+      Fail();
+    if (!has_failed_) read();
+    --depth_;
+  }
+
+  template <typename Tuple>
+  void ReadElements(Tuple&& tuple) {
+    std::apply([&](auto&... elements) { (Read(elements), ...); }, tuple);
+  }
+
+  template <size_t kIndex, typename Variant>
+  void ReadAlternative(Variant& variant, uint64_t index) {
+    if constexpr (kIndex == std::variant_size_v<Variant>) {
+      Fail();
+    } else if (index == kIndex) {
+      Read(variant.template emplace<kIndex>());
+    } else {
+      ReadAlternative<kIndex + 1>(variant, index);
+    }
+  }
+
+  template <typename Container>
+  void ReadContainer(Container& container) {
+    const uint64_t count = ReadVarint();
+    // An element takes at least one byte, so `count` cannot cause unbounded allocation.
+    if (count > input_.size()) return Fail();
+    for (uint64_t index = 0; index < count && !has_failed_; ++index) {
+      if constexpr (requires { typename Container::mapped_type; }) {
+        Read(container[Read<typename Container::key_type>()]);
+      } else if constexpr (requires { typename Container::key_type; }) {
+        container.insert(Read<typename Container::key_type>());
+      } else {
+        container.push_back(Read<typename Container::value_type>());
+      }
+    }
+  }
+
+  std::string_view input_;
+  int depth_ = 0;
+  bool has_failed_ = false;
+};
+
+template <typename T>
+std::string Encode(const T& value) {
+  std::string output;
+  Encoder(output).Write(value);
+  return output;
+}
+
+// Returns XX001 unless `input` is exactly one encoded T.
+template <typename T>
+Result<T> Decode(std::string_view input) {
+  Decoder decoder(input);
+  T value = decoder.Read<T>();
+  if (decoder.HasFailed() || !decoder.IsAtEnd()) [[unlikely]] {
+    return MakeError(sql_state::kDataCorrupted, "malformed record of {} bytes", input.size());
+  }
+  return value;
+}
+
+}  // namespace snapshard

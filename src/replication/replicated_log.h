@@ -1,0 +1,80 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/functional.h"
+#include "common/node_id.h"
+#include "common/status.h"
+#include "rpc/node_environment.h"
+
+namespace snapshard {
+
+// The position of an entry in a group's log, from 1.
+using LogIndex = uint64_t;
+
+inline constexpr size_t kMaxLogEntrySize = size_t{64} << 20;
+
+enum class MemberState : uint8_t { kRecovering, kStandby, kPrimary };
+
+// The state that a group replicates. All calls are made on the loop's thread, never from inside a
+// call to the ReplicatedLog, and `done` callbacks must be called on that thread.
+class ReplicatedStateMachine {
+ public:
+  // Applies a committed entry. Indexes increase, from GetDurableIndex() + 1 after a start. Entries
+  // that replication adds for itself have an empty `payload`.
+  virtual void Apply(LogIndex index, std::string_view payload) = 0;
+  // This member is the primary of `term`, and has applied every entry of earlier terms.
+  virtual void HandlePromotion(Term term) = 0;
+  // Proposals that have not been applied yet may or may not be applied later.
+  virtual void HandleDemotion() = 0;
+
+  // The state up to this index survives a power loss, so the log may be truncated up to it.
+  virtual LogIndex GetDurableIndex() const = 0;
+  // The retained log is long: advance GetDurableIndex() soon.
+  virtual void RequestFlush() = 0;
+  // Writes a copy of the state as files in the new directory `directory`, and reports its index,
+  // which is at least GetDurableIndex(). Apply() continues meanwhile.
+  virtual void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) = 0;
+  // Atomically and durably replaces the state by the checkpoint in `directory`, and consumes the
+  // directory. No other call is made until `done`, apart from GetDurableIndex().
+  virtual void InstallCheckpoint(const Path& directory, Function<void(Status)> done) = 0;
+
+ protected:
+  ~ReplicatedStateMachine() = default;
+};
+
+struct ReplicationOptions {
+  // The generation of each member in the configuration. Replacing a machine increments it.
+  std::array<uint32_t, kMemberCount> member_generations{};
+};
+
+// One member of a replication group.
+class ReplicatedLog {
+ public:
+  // Opens the log under environment.data_directory and joins the group of environment.node_id.
+  // `state_machine` must outlive the result, and receives only GetDurableIndex() during this call.
+  static Result<std::unique_ptr<ReplicatedLog>> Open(NodeEnvironment& environment,
+                                                     const ReplicationOptions& options,
+                                                     ReplicatedStateMachine& state_machine);
+
+  virtual ~ReplicatedLog() = default;
+
+  // Appends an entry and returns its index. It is applied before any HandleDemotion(), or its fate
+  // is unknown. The entries of one turn share a message and a flush.
+  // Requires: GetState() == kPrimary, and 0 < payload.size() <= kMaxLogEntrySize.
+  virtual LogIndex Propose(std::string payload) = 0;
+
+  // Returns kPrimary exactly between HandlePromotion() and HandleDemotion().
+  virtual MemberState GetState() const = 0;
+  // The member that is believed to be the primary.
+  virtual std::optional<uint16_t> GetPrimaryIndex() const = 0;
+  // Starts a handover to `member_index`, or to the most current standby. No effect on a standby.
+  virtual void TransferPrimary(std::optional<uint16_t> member_index) = 0;
+};
+
+}  // namespace snapshard

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+
+namespace snapshard {
+
+// Callbacks run on the loop's thread, never inside a call to the stream. They may destroy it.
+class ByteStreamHandler {
+ public:
+  // `bytes` is valid only during the call: all streams of a loop share one read buffer.
+  virtual void HandleInput(std::string_view bytes) = 0;
+  // Output that the socket had refused earlier has now been written.
+  virtual void HandleDrain() = 0;
+  // The last callback.
+  virtual void HandleClose(const Status& reason) = 0;
+
+ protected:
+  ~ByteStreamHandler() = default;
+};
+
+// A TCP connection. Destroying it writes what the socket accepts without blocking, then closes it.
+class ByteStream {
+ public:
+  virtual ~ByteStream() = default;
+
+  // Starts reading.
+  virtual void SetHandler(ByteStreamHandler& handler) = 0;
+  // Appends `bytes` to the output queue, which is written in TurnPhase::kOutput.
+  virtual void Write(std::string_view bytes) = 0;
+  // The number of bytes that the socket has not accepted yet.
+  virtual size_t GetQueuedSize() const = 0;
+  // While input is paused, HandleInput() is not called, and TCP slows the peer down.
+  virtual void SetInputPaused(bool is_paused) = 0;
+  virtual std::string GetPeerAddress() const = 0;
+};
+
+}  // namespace snapshard

@@ -1,0 +1,159 @@
+#pragma once
+
+// The messages of Service::kData, between a coordinator's event loop and a data primary.
+// Views point into the received message.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "common/fields.h"
+#include "common/node_id.h"
+#include "common/status.h"
+#include "txn/delta.h"
+#include "txn/identifiers.h"
+#include "txn/shard_access.h"
+#include "txn/snapshot.h"
+
+namespace snapshard::data_protocol {
+
+// Unique within a link.
+using RequestId = uint64_t;
+
+// The first message of a link: the term in which the manager's routing names this member as the
+// primary. A member closes the link unless it is the primary of exactly that term, and closes all
+// links when it is demoted. Closing a link aborts its transactions that are not prepared.
+struct Open {
+  Term term = 0;
+  SNAPSHARD_FIELDS(term)
+};
+
+// Deltas that follow the highest version that this link has carried.
+struct AddDeltas {
+  DeltaRange deltas;
+  SNAPSHARD_FIELDS(deltas)
+};
+
+// A whole snapshot: in place of a long range of deltas, or in answer to SnapshotMiss.
+struct AddSnapshot {
+  Snapshot snapshot;
+  SNAPSHARD_FIELDS(snapshot)
+};
+
+struct DefineFragment {
+  uint64_t fragment_id = 0;
+  std::string_view bytes;
+  SNAPSHARD_FIELDS(fragment_id, bytes)
+};
+
+// Empties the link's fragment cache. Requests that were received earlier are not affected.
+struct ClearFragments {};
+
+// Starts a fragment. Answered by one Response, and by one more for each Fetch.
+struct Execute {
+  RequestId request_id = 0;
+  TransactionId transaction_id = kInvalidTransactionId;
+  // transaction_id minus the ID of the first attempt. That ID is the wait-die age: lower is older.
+  uint64_t age_offset = 0;
+  SnapshotVersion snapshot_version = 0;
+  CommandId command_id = 0;
+  // The number of earlier requests of this transaction to this group with acquires_locks. A
+  // mismatch means that state was lost, and fails with 40001.
+  uint32_t locking_request_count = 0;
+  bool acquires_locks = false;
+  // The transaction holds no lock or reservation on another group, and has no request outstanding
+  // that could acquire one. While it holds none here either, it may wait for an older holder.
+  bool has_no_other_locks = false;
+  // Prepare after the fragment has succeeded, and send the last chunk as the vote.
+  bool prepares = false;
+  uint32_t lock_timeout_ms = 0;
+  uint64_t skipped_row_count = 0;
+  uint64_t fragment_id = 0;
+  std::string_view arguments;
+
+  SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot_version, command_id,
+                   locking_request_count, acquires_locks, has_no_other_locks, prepares,
+                   lock_timeout_ms, skipped_row_count, fragment_id, arguments)
+};
+
+// Asks for the next chunk after a Response whose chunk was not the last.
+struct Fetch {
+  RequestId request_id = 0;
+  SNAPSHARD_FIELDS(request_id)
+};
+
+// Stops an Execute or a WaitForRow. A Response may still arrive. An unknown ID is ignored.
+struct Cancel {
+  RequestId request_id = 0;
+  SNAPSHARD_FIELDS(request_id)
+};
+
+// Undoes the writes and locks of `command_id` and later commands. Not answered. Their requests
+// have finished or were cancelled.
+struct RollBackToCommand {
+  TransactionId transaction_id = kInvalidTransactionId;
+  CommandId command_id = 0;
+  SNAPSHARD_FIELDS(transaction_id, command_id)
+};
+
+// Answered by an OK Response once the writes and locks are replicated.
+struct Prepare {
+  RequestId request_id = 0;
+  TransactionId transaction_id = kInvalidTransactionId;
+  uint32_t locking_request_count = 0;
+  SNAPSHARD_FIELDS(request_id, transaction_id, locking_request_count)
+};
+
+// The outcome: a commit that the manager has recorded, or an abort of a transaction that can never
+// commit. Not answered, and ignored for an unknown ID. It can arrive on any link.
+struct Decide {
+  TransactionId transaction_id = kInvalidTransactionId;
+  bool is_committed = false;
+  // For a commit, a version whose snapshot shows the transaction as finished. Only for cleanup.
+  SnapshotVersion version = 0;
+  SNAPSHARD_FIELDS(transaction_id, is_committed, version)
+};
+
+// Queues on a contended row on behalf of an aborted attempt, which holds no lock. Answered when it
+// reaches the head of the queue and the holder has finished. With `reserves`, the row then stays
+// locked for the next attempt of that age, until that attempt locks it, or until ReleaseRow or the
+// end of the link.
+struct WaitForRow {
+  RequestId request_id = 0;
+  TransactionId age = kInvalidTransactionId;
+  std::string_view key;
+  bool reserves = false;
+  SNAPSHARD_FIELDS(request_id, age, key, reserves)
+};
+
+// Drops the reservation of `age`, if it still exists.
+struct ReleaseRow {
+  TransactionId age = kInvalidTransactionId;
+  SNAPSHARD_FIELDS(age)
+};
+
+using Request =
+    std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute, Fetch,
+                 Cancel, RollBackToCommand, Prepare, Decide, WaitForRow, ReleaseRow>;
+
+struct Response {
+  RequestId request_id = 0;
+  Status status;
+  ResultChunk chunk;
+  // With 40001: the row on which the conflict arose, if any.
+  std::string conflict_key;
+  // The transaction must abort as a whole (wait-die, lost state): no savepoint revives it.
+  bool is_fatal = false;
+  SNAPSHARD_FIELDS(request_id, status, chunk, conflict_key, is_fatal)
+};
+
+// The mirror lacks the snapshot of an Execute, which waits for AddSnapshot or Cancel.
+struct SnapshotMiss {
+  RequestId request_id = 0;
+  SNAPSHARD_FIELDS(request_id)
+};
+
+using Reply = std::variant<Response, SnapshotMiss>;
+
+}  // namespace snapshard::data_protocol

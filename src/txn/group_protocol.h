@@ -1,0 +1,56 @@
+#pragma once
+
+// The messages of Service::kManagerGroup, between a data node and the manager primary. Any other
+// manager member closes the link, and the data node tries the next one.
+
+#include <cstdint>
+#include <vector>
+
+#include "common/fields.h"
+#include "common/node_id.h"
+#include "txn/identifiers.h"
+#include "txn/retention.h"
+
+namespace snapshard::group_protocol {
+
+// Sent by a primary when it is promoted, about four times a second afterwards, and at once when a
+// decision is late. The first one of a term registers the sender as the group's primary.
+struct Heartbeat {
+  Term term = 0;  // 0 from a standby, which only tests whether it can reach the manager.
+  // Transactions that have held locks or been prepared here for a while, or that a request awaits.
+  std::vector<TransactionId> unresolved_ids;
+  // The group has logged the removal of all storage that was dropped up to this version.
+  SnapshotVersion dropped_through_version = 0;
+
+  SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version)
+};
+
+struct FinishedTransaction {
+  TransactionId transaction_id = kInvalidTransactionId;
+  bool is_committed = false;
+
+  SNAPSHARD_FIELDS(transaction_id, is_committed)
+};
+
+// One per Heartbeat, in order. It reports replicated state only, so a stale manager primary's
+// reply is merely old: `version` and `retention.horizon` can be below those of an earlier reply.
+struct HeartbeatReply {
+  // The highest term that the manager's log holds for the group. The sender serves once this equals
+  // its own term, and is obsolete if this is higher.
+  Term registered_term = 0;
+  SnapshotVersion version = 0;
+  // Those of unresolved_ids that have finished by `version`.
+  std::vector<FinishedTransaction> finished_transactions;
+  Retention retention;
+  // Storage that was dropped after the heartbeat's dropped_through_version and up to this one. No
+  // snapshot in `retention` is below this version.
+  SnapshotVersion dropped_through_version = 0;
+  std::vector<StorageId> dropped_storage_ids;
+  // Most coordinators have reported for about two seconds that they cannot reach this primary.
+  bool is_unreachable = false;
+
+  SNAPSHARD_FIELDS(registered_term, version, finished_transactions, retention,
+                   dropped_through_version, dropped_storage_ids, is_unreachable)
+};
+
+}  // namespace snapshard::group_protocol

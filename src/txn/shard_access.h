@@ -1,0 +1,115 @@
+#pragma once
+
+// The boundary between a data node and the SQL executor. The data node knows keys, values, locks
+// and snapshots; the executor knows what the bytes mean.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/fields.h"
+#include "common/functional.h"
+#include "common/status.h"
+#include "common/task.h"
+#include "txn/identifiers.h"
+
+namespace snapshard {
+
+// PostgreSQL's row lock modes, weakest first, with its conflict table.
+enum class LockMode : uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate };
+
+enum class LockWaitPolicy : uint8_t { kWait, kFail, kSkip };
+
+struct KeyValue {
+  std::string_view key;
+  std::string_view value;
+};
+
+// The keys in [begin, end). Both start with a StorageId.
+struct KeyRange {
+  std::string begin;
+  std::string end;
+  bool is_reverse = false;
+};
+
+class RowCursor {
+ public:
+  virtual ~RowCursor() = default;
+  // Returns the next rows in key order, at most `max_row_count`, or none at the end of the range.
+  // They are valid until the next call.
+  virtual Task<Result<std::span<const KeyValue>>> ReadRows(size_t max_row_count) = 0;
+};
+
+struct LockedRow {
+  bool is_skipped = false;  // LockWaitPolicy::kSkip met a conflicting holder.
+  // The row including all of the transaction's own writes, or nothing if the key has no row.
+  std::optional<std::string_view> value;
+  bool is_written_by_current_command = false;
+};
+
+// One request's access to the rows of a group. Reads see the transaction's snapshot, and its own
+// writes of earlier commands. A returned view is valid until the next Read() or Lock(). One call is
+// outstanding at a time, including the calls to cursors.
+class ShardAccess {
+ public:
+  virtual Task<Result<std::optional<std::string_view>>> Read(std::string_view key) = 0;
+  // The cursor must not outlive this object.
+  virtual std::unique_ptr<RowCursor> OpenCursor(KeyRange range) = 0;
+
+  // Locks `key`, which need not have a row, until the transaction ends, and returns its row.
+  // Fails with 40001 if the newest committed version is not visible to the snapshot, or under
+  // wait-die; with 55P03 under kFail or the lock timeout. kKeyShare fails with 40001 only if the
+  // row was inserted, deleted or written under kUpdate since the snapshot.
+  virtual Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode,
+                                       LockWaitPolicy policy) = 0;
+  // Locks `key` in kUpdate mode and writes `value`, unless the key has a row in the newest
+  // committed state, visible or not, or among the transaction's writes: then it returns false.
+  virtual Task<Result<bool>> Insert(std::string_view key, std::string_view value) = 0;
+  // Buffers a row, or a deletion for std::nullopt. Returns 54000 past the transaction size limit.
+  // Requires: the transaction excludes other writers of `key`, by a lock on it or, for a
+  // non-unique index entry, on its row.
+  virtual Status Write(std::string_view key, std::optional<std::string_view> value) = 0;
+
+ protected:
+  ~ShardAccess() = default;
+};
+
+// A part of a fragment's result, in the executor's encoding.
+struct ResultChunk {
+  std::string bytes;
+  uint32_t row_count = 0;           // The rows in `bytes`.
+  uint64_t affected_row_count = 0;  // The rows that were inserted, updated or deleted.
+  bool is_last = true;
+
+  SNAPSHARD_FIELDS(bytes, row_count, affected_row_count, is_last)
+};
+
+// One execution of a fragment. The data node may resume it on another thread after any co_await,
+// so it shares no mutable state with other executions.
+class FragmentExecution {
+ public:
+  virtual ~FragmentExecution() = default;
+  // Returns about 64 KiB of the result. Not called again after an error or the last chunk.
+  virtual Task<Result<ResultChunk>> ProduceChunk() = 0;
+};
+
+// The part of a plan that runs on a data node. Immutable.
+class Fragment {
+ public:
+  virtual ~Fragment() = default;
+  // Whether it only reads and is expected to read many rows, and so belongs on a scan thread.
+  virtual bool IsLargeScan() const = 0;
+  // Omits the first `skipped_row_count` rows of the result, which an earlier execution with the
+  // same arguments and snapshot has delivered. The fragment and `access` outlive the result;
+  // `arguments` is valid only during the call.
+  virtual Result<std::unique_ptr<FragmentExecution>> Start(std::string_view arguments,
+                                                           uint64_t skipped_row_count,
+                                                           ShardAccess& access) const = 0;
+};
+
+using FragmentDecoder = Function<Result<std::shared_ptr<const Fragment>>(std::string_view)>;
+
+}  // namespace snapshard

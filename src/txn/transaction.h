@@ -1,0 +1,129 @@
+#pragma once
+
+// The boundary between the SQL layer of a coordinator and its distributed transactions.
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "common/node_id.h"
+#include "common/status.h"
+#include "common/task.h"
+#include "txn/catalog_image.h"
+#include "txn/identifiers.h"
+#include "txn/shard_access.h"
+#include "txn/snapshot.h"
+
+namespace snapshard {
+
+// An encoded Fragment. A link carries the bytes once, and afterwards only the ID.
+struct FragmentCode {
+  // Assigns an ID that is unique within the process. Thread-safe.
+  static std::shared_ptr<const FragmentCode> Create(std::string bytes);
+
+  uint64_t id = 0;
+  std::string bytes;
+};
+
+struct FragmentRequest {
+  GroupId group = 0;
+  std::shared_ptr<const FragmentCode> code;
+  std::string arguments;
+  CommandId command_id = 0;
+  // Whether it may lock or write. Other requests are resent after a failover, so they must yield
+  // the same rows in the same order each time.
+  bool acquires_locks = false;
+  // A promise that the transaction sends no further request to `group` and then commits, which lets
+  // the prepare ride on this request.
+  bool is_final = false;
+};
+
+// The result of a request. Destroying it early cancels a read. A request that acquires locks must
+// be read to its end, or be rolled back, before the transaction commits.
+class ResultStream {
+ public:
+  virtual ~ResultStream() = default;
+  // Not called again after an error or the last chunk.
+  virtual Task<Result<ResultChunk>> ReadChunk() = 0;
+};
+
+// A transaction that has its ID and snapshot. It outlives its streams. Destroying it before
+// Commit() aborts it.
+class Transaction {
+ public:
+  virtual ~Transaction() = default;
+
+  virtual const Snapshot& GetSnapshot() const = 0;
+  // The committed catalog as of the snapshot.
+  virtual const std::shared_ptr<const CatalogImage>& GetCatalog() const = 0;
+  virtual TransactionId GetId() const = 0;
+  // Records that the client may learn the ID. The outcome is then recorded before Commit() returns
+  // even without writes, and CanRetry() is false.
+  virtual void ExposeId() = 0;
+
+  virtual GroupId GetGroupCount() const = 0;
+  virtual GroupId GetGroupOfBucket(BucketId bucket) const = 0;
+
+  // Returns a command ID above all earlier ones, for a statement or a step of one.
+  virtual CommandId StartCommand() = 0;
+  // Sends `request` at once, so that several streams run in parallel. A group runs the requests
+  // that acquire locks in the order of these calls, each to its end.
+  virtual std::unique_ptr<ResultStream> Execute(FragmentRequest request) = 0;
+  // Undoes the writes and locks of `command_id` and all later commands. Fails if the transaction
+  // was aborted as a whole: by wait-die, or because a participant was lost.
+  virtual Status RollBackToCommand(CommandId command_id) = 0;
+
+  // The manager aborts the commit if the table's definition changed after the snapshot.
+  virtual void RecordTableWrite(ObjectId table_id) = 0;
+  // Replaces the change that Commit() applies.
+  virtual void SetCatalogChange(CatalogChange change) = 0;
+
+  // 0 disables the timeout.
+  virtual void SetLockTimeout(std::chrono::milliseconds timeout) = 0;
+  // Makes pending and later reads of streams fail with `reason`, until ClearInterrupt(). It has no
+  // effect on a commit that was sent to the manager.
+  virtual void Interrupt(Status reason) = 0;
+  virtual void ClearInterrupt() = 0;
+  // For long computations on the coordinator: lets other sessions run if this one has used its
+  // time slice, and returns the reason of an Interrupt().
+  virtual Task<Status> Yield() = 0;
+
+  // Returns OK once the commit is recorded, 08007 if the outcome is unknown, and any other error
+  // only if the transaction can never commit.
+  virtual Task<Status> Commit() = 0;
+  // Aborts the transaction and releases its locks. Idempotent.
+  virtual void Abort() = 0;
+
+  // After a 40001: aborts if the error was fatal to the transaction, and waits until the holder of
+  // the contended row has finished, so that the client's retry does not meet it again.
+  virtual Task<> WaitForConflictingHolder() = 0;
+  // Whether `error` is a conflict or a failover after which Retry() can succeed.
+  virtual bool CanRetry(const Status& error) const = 0;
+  // Aborts this attempt and starts another, with a new ID, snapshot and catalog but the same
+  // wait-die age. It queues on the contended row first. Requires: no stream is open.
+  virtual Task<Status> Retry() = 0;
+};
+
+// The counter from which catalog objects and storage get their IDs.
+inline constexpr ObjectId kObjectIdCounter = 0;
+
+// The cluster, as the sessions of one event loop see it. Destroying a returned task is safe. Calls
+// fail with 57P03 when the manager stays unreachable.
+class TransactionService {
+ public:
+  virtual ~TransactionService() = default;
+
+  // The snapshot includes every commit that was acknowledged before this call.
+  virtual Task<Result<std::unique_ptr<Transaction>>> Begin() = 0;
+  // The newest catalog that this loop has received, which may be outdated.
+  virtual const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const = 0;
+  virtual Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) = 0;
+
+  // Adds `amount` to a durable counter, which starts at 0, and returns its previous value.
+  // Counters are not transactional. A counter is removed with the catalog object of its ID.
+  virtual Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) = 0;
+  virtual Task<Status> SetCounter(ObjectId counter_id, uint64_t value) = 0;
+};
+
+}  // namespace snapshard
