@@ -1,0 +1,91 @@
+#pragma once
+
+// Runs a planned statement on a coordinator.
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "common/task.h"
+#include "sql/executor/row_batch.h"
+#include "sql/expression/expression.h"
+#include "sql/types/value.h"
+#include "txn/transaction.h"
+
+namespace snapshard::sql {
+
+// The result of PlanStatement(). Immutable, and shared by any number of executions.
+struct ExecutablePlan;
+
+// Whether the plan writes or locks rows, which a READ ONLY transaction must refuse.
+bool AcquiresLocks(const ExecutablePlan& plan);
+
+// What a statement needs from its session.
+class ExecutionHost {
+ public:
+  // Evaluates a function that needs the session or has to wait (nextval, pg_sleep, ...).
+  // Requires: `call` is such a function call, and `arguments` are the values of its arguments.
+  virtual Task<Result<Value>> CallSessionFunction(const Expression& call,
+                                                  std::span<const Value> arguments) = 0;
+  // Returns all rows of a system table, with all of its columns.
+  virtual Result<std::vector<std::vector<Value>>> ReadVirtualTable(std::string_view name) = 0;
+
+ protected:
+  ~ExecutionHost() = default;
+};
+
+// The input of COPY FROM.
+class RowSource {
+ public:
+  // Appends some rows to the empty `batch`, or none at the end of the input.
+  virtual Task<Status> ReadRows(RowBatch& batch) = 0;
+
+ protected:
+  ~RowSource() = default;
+};
+
+// Everything that these refer to outlives the Execution.
+struct ExecutionArguments {
+  Transaction& transaction;
+  ExecutionHost& host;
+  const EvaluationContext& context;
+  std::span<const Value> parameters;  // Of BoundStatement::parameter_types. Copied.
+  RowSource* row_source = nullptr;
+  // The caller reads the whole result and then commits, with no other statement in between.
+  bool is_last_statement = false;
+  bool collects_statistics = false;  // EXPLAIN ANALYZE.
+  // What one sort, join or aggregate may hold in memory before it spills to disk.
+  size_t memory_budget_bytes = size_t{64} << 20;
+};
+
+// One run of a plan. It calls Transaction::StartCommand() and RecordTableWrite() itself. After an
+// error the caller destroys it, and rolls back to a command that it started earlier, or aborts.
+// Several executions of one transaction may be open at once (cursors).
+class Execution {
+ public:
+  // Sends nothing yet, but fixes which of the transaction's own writes the statement sees.
+  static std::unique_ptr<Execution> Start(std::shared_ptr<const ExecutablePlan> plan,
+                                          const ExecutionArguments& arguments);
+
+  virtual ~Execution() = default;
+
+  // Replaces `batch` with the next rows, whose columns are BoundStatement::output_columns. Leaves it
+  // empty only if IsFinished() afterwards. Data nodes produce rows only as fast as they are read. A
+  // plan that acquires locks does all of its work in the first call, so it can be abandoned later.
+  // Requires: !IsFinished(), and no earlier error.
+  virtual Task<Status> ReadBatch(RowBatch& batch) = 0;
+  // Whether all rows have been returned. It can become true with the last rows.
+  virtual bool IsFinished() const = 0;
+  // The count for the command tag of INSERT, UPDATE, DELETE and COPY FROM. Requires: IsFinished().
+  virtual uint64_t GetAffectedRowCount() const = 0;
+
+  // Returns the lines of EXPLAIN. Call it without reading for plain EXPLAIN, and once IsFinished()
+  // for EXPLAIN ANALYZE.
+  virtual std::vector<std::string> Explain() = 0;
+};
+
+}  // namespace snapshard::sql

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+
+#include "common/status.h"
+#include "sql/catalog/catalog.h"
+#include "sql/executor/execution.h"
+#include "sql/plan/plan.h"
+
+namespace snapshard::sql {
+
+// Chooses access paths and splits `statement` between the coordinator and the data nodes. The plan
+// holds for all parameter values and bucket maps, until `catalog` changes. It does not refer to
+// `catalog` afterwards.
+Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
+                                                            const Catalog& catalog);
+
+}  // namespace snapshard::sql
