@@ -8,6 +8,8 @@
 
 namespace snapshard {
 
+class TlsContext;
+
 // Callbacks run on the loop's thread, never inside a call to the stream. They may destroy it.
 class ByteStreamHandler {
  public:
@@ -36,6 +38,11 @@ class ByteStream {
   // While input is paused, HandleInput() is not called, and TCP slows the peer down.
   virtual void SetInputPaused(bool is_paused) = 0;
   virtual std::string GetPeerAddress() const = 0;
+  virtual bool IsPeerLoopback() const = 0;
+  // Encrypts all later output and decrypts all later input; earlier output is sent as it is. Writes
+  // are queued until the handshake ends, and its failure is reported to HandleClose(). A caller
+  // must refuse input that it has received but not consumed, since that was not encrypted.
+  virtual void StartTls(const TlsContext& context) = 0;
 };
 
 }  // namespace snapshard

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+
+namespace snapshard {
+
+// A TCP endpoint.
+struct Address {
+  std::string host;  // A host name, or an IPv4 or IPv6 address without brackets.
+  uint16_t port = 0;
+
+  // Accepts "host:port" and "[ipv6]:port".
+  static Result<Address> Parse(std::string_view text);
+  // The inverse of Parse().
+  std::string ToString() const;
+
+  auto operator<=>(const Address&) const = default;
+};
+
+}  // namespace snapshard

@@ -1,0 +1,53 @@
+#include "rpc/primary_link.h"
+
+#include <algorithm>
+
+namespace snapshard {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+// The delay grows by this step with each rotation. Its limit bounds the time that a failover adds
+// after the election.
+constexpr Duration kRotationDelayStep = 10ms;
+constexpr Duration kMaxRotationDelay = 150ms;
+
+}  // namespace
+
+PrimaryLink::PrimaryLink(EventLoop& loop, Network& network, NodeId first_member, Service service,
+                         PrimaryLinkHandler& handler)
+    : network_(network),
+      peer_(first_member),
+      service_(service),
+      handler_(handler),
+      connect_timer_(loop.CreateTimer([this] { Connect(); })) {
+  connect_timer_->Start(Duration::zero());
+}
+
+void PrimaryLink::Reconnect() {
+  if (!link_) return;
+  link_.reset();
+  peer_.index = (peer_.index + 1) % kMemberCount;
+  ++failure_count_;
+  const auto rotation_count = static_cast<int64_t>(failure_count_ / kMemberCount);
+  connect_timer_->Start(failure_count_ % kMemberCount == 0
+                            ? std::min(kRotationDelayStep * rotation_count, kMaxRotationDelay)
+                            : Duration::zero());
+}
+
+void PrimaryLink::Connect() {
+  link_ = network_.Connect(peer_, service_, *this);
+  handler_.HandleOpen();
+}
+
+void PrimaryLink::HandleMessage(std::string_view message) {
+  failure_count_ = 0;
+  handler_.HandleMessage(message);
+}
+
+void PrimaryLink::HandleClose(const Status& reason) {
+  Reconnect();
+  handler_.HandleClose(reason);
+}
+
+}  // namespace snapshard

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "common/node_id.h"
+#include "rpc/event_loop.h"
+#include "rpc/network.h"
+
+namespace snapshard {
+
+// Callbacks run on the loop's thread, never inside a call to the PrimaryLink, and must not
+// destroy it.
+class PrimaryLinkHandler : public LinkHandler {
+ public:
+  // A connection to the next member has been started: send the first message, and again whatever
+  // is unanswered. HandleMessage() and one HandleClose() follow for this connection.
+  virtual void HandleOpen() = 0;
+
+ protected:
+  ~PrimaryLinkHandler() = default;
+};
+
+// A link to the primary of a group whose other members close incoming links of the service. After
+// a close it connects to the next member at once, and waits a little after each full rotation
+// without a message. It first connects in the turn after its construction.
+class PrimaryLink final : private LinkHandler {
+ public:
+  // `first_member` names the group, and the member to try first.
+  PrimaryLink(EventLoop& loop, Network& network, NodeId first_member, Service service,
+              PrimaryLinkHandler& handler);
+
+  // True from HandleOpen() until HandleClose() or Reconnect(). Otherwise Send() has no effect.
+  bool IsOpen() const { return link_ != nullptr; }
+  // The member of the current connection, or of the next one.
+  NodeId GetPeer() const { return peer_; }
+  size_t GetQueuedSize() const { return link_ ? link_->GetQueuedSize() : 0; }
+
+  template <typename Message>
+  void Send(const Message& message) {
+    if (link_) link_->Send(message);
+  }
+
+  // Abandons the current member, for example after a reply timeout, without HandleClose().
+  void Reconnect();
+
+ private:
+  void Connect();
+  void HandleMessage(std::string_view message) override;
+  void HandleClose(const Status& reason) override;
+
+  Network& network_;
+  NodeId peer_;
+  Service service_;
+  PrimaryLinkHandler& handler_;
+  std::unique_ptr<Timer> connect_timer_;
+  std::unique_ptr<Link> link_;
+  uint64_t failure_count_ = 0;  // Connections that have ended since the last message.
+};
+
+}  // namespace snapshard

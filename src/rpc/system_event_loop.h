@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+
+#include "common/functional.h"
+#include "common/status.h"
+#include "rpc/address.h"
+#include "rpc/byte_stream.h"
+#include "rpc/event_loop.h"
+
+namespace snapshard {
+
+// An accepted connection that no loop owns yet, so it can move to another thread.
+class AcceptedSocket {
+ public:
+  explicit AcceptedSocket(int descriptor) : descriptor_(descriptor) {}
+  AcceptedSocket(AcceptedSocket&& other) noexcept : descriptor_(other.Release()) {}
+  ~AcceptedSocket();
+
+  int Release() { return std::exchange(descriptor_, -1); }
+
+ private:
+  int descriptor_;
+};
+
+// A listening socket. Destroying it closes it.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  virtual uint16_t GetPort() const = 0;
+};
+
+// The EventLoop of the operating system's clock, threads and sockets. Everything that it creates
+// must be destroyed before it, on its thread or while it is not running.
+class SystemEventLoop : public EventLoop {
+ public:
+  static std::unique_ptr<SystemEventLoop> Create();
+
+  // Runs turns on the calling thread until Stop(). May be called again afterwards.
+  virtual void Run() = 0;
+  // Makes the current or the next Run() return at the end of a turn. Thread-safe.
+  virtual void Stop() = 0;
+
+  // Returns at once; writes are queued until the connection is established. A failure to resolve
+  // or to connect is reported to HandleClose(). There is no timeout.
+  virtual std::unique_ptr<ByteStream> Connect(const Address& address) = 0;
+  // Port 0 selects a free port. The error names the address, and says so if the port is in use.
+  virtual Result<std::unique_ptr<Listener>> Listen(const Address& address,
+                                                   Function<void(AcceptedSocket)> accept) = 0;
+  // `socket` may come from the listener of any loop.
+  virtual std::unique_ptr<ByteStream> Adopt(AcceptedSocket socket) = 0;
+};
+
+}  // namespace snapshard
