@@ -1,0 +1,241 @@
+#pragma once
+
+// The statements that change the catalog, as written.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "sql/parser/ast_session.h"
+
+namespace snapshard::sql::ast {
+
+enum class ObjectKind : uint8_t {
+  kTable,
+  kView,
+  kIndex,
+  kSequence,
+  kSchema,
+  kColumn,
+  kConstraint
+};
+
+enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
+
+struct SequenceOptions {
+  std::optional<TypeName> type;
+  std::optional<int64_t> increment;
+  // The inner optional is empty for NO MINVALUE, NO MAXVALUE and RESTART without a value.
+  std::optional<std::optional<int64_t>> minimum;
+  std::optional<std::optional<int64_t>> maximum;
+  std::optional<std::optional<int64_t>> restart;
+  std::optional<int64_t> start;
+  std::optional<int64_t> cache;
+  std::optional<bool> is_cyclic;
+  std::optional<NameList> owned_by;  // [schema,] table, column; or {"none"}.
+};
+
+// A column constraint is converted to the equivalent table constraint.
+struct Constraint {
+  enum class Kind : uint8_t { kPrimaryKey, kUnique, kCheck, kForeignKey };
+  Kind kind = Kind::kCheck;
+  std::string name;
+  NameList columns;
+  ExpressionPointer check;
+  bool is_nulls_not_distinct = false;
+  QualifiedName referenced_table;
+  NameList referenced_columns;
+  bool is_match_full = false;
+  ReferentialAction on_update = ReferentialAction::kNoAction;
+  ReferentialAction on_delete = ReferentialAction::kNoAction;
+  bool is_not_valid = false;
+  Position position = 0;
+};
+
+struct Identity {
+  bool is_always = false;
+  SequenceOptions options;
+};
+
+struct ColumnDefinition {
+  Identifier name;
+  TypeName type;
+  bool is_not_null = false;
+  ExpressionPointer default_value;
+  ExpressionPointer generation;  // GENERATED ALWAYS AS (generation) STORED.
+  std::optional<Identity> identity;
+};
+
+struct Distribution {
+  bool is_replicated = false;
+  Identifier column;
+};
+
+struct CreateTable {
+  QualifiedName name;
+  bool has_if_not_exists = false;
+  std::vector<ColumnDefinition> columns;
+  std::vector<Constraint> constraints;
+  std::optional<Distribution> distribution;
+};
+
+// Also SELECT INTO.
+struct CreateTableAs {
+  QualifiedName name;
+  bool has_if_not_exists = false;
+  NameList column_names;
+  QueryPointer query;
+  bool is_without_data = false;
+  std::optional<Distribution> distribution;
+};
+
+struct CreateIndex {
+  std::string name;  // Empty to generate one.
+  QualifiedName table;
+  bool has_if_not_exists = false;
+  bool is_unique = false;
+  bool is_nulls_not_distinct = false;
+  bool is_concurrent = false;
+  std::vector<IndexElement> elements;
+  NameList included_columns;
+  ExpressionPointer predicate;
+};
+
+struct CreateView {
+  QualifiedName name;
+  bool has_or_replace = false;
+  NameList column_names;
+  QueryPointer query;
+  std::string query_text;  // The source of `query`, which starts at `query_position`.
+  Position query_position = 0;
+};
+
+struct CreateSchema {
+  std::string name;
+  std::string owner;  // Empty for the current role.
+  bool has_if_not_exists = false;
+};
+
+struct CreateSequence {
+  QualifiedName name;
+  bool has_if_not_exists = false;
+  SequenceOptions options;
+};
+
+struct AlterSequence {
+  QualifiedName name;
+  bool has_if_exists = false;
+  SequenceOptions options;
+};
+
+struct Drop {
+  ObjectKind kind = ObjectKind::kTable;
+  std::vector<QualifiedName> names;
+  bool has_if_exists = false;
+  bool is_cascade = false;
+};
+
+struct Truncate {
+  std::vector<QualifiedName> tables;
+  bool is_restart_identity = false;
+  bool is_cascade = false;
+};
+
+struct AlterTableAction {
+  enum class Kind : uint8_t {
+    kAddColumn,
+    kDropColumn,
+    kSetDefault,  // DROP DEFAULT if `column.default_value` is null.
+    kSetNotNull,
+    kDropNotNull,
+    kSetType,
+    kAddIdentity,
+    kDropIdentity,
+    kAddConstraint,
+    kValidateConstraint,
+    kDropConstraint,
+    kSetOwner
+  };
+  Kind kind = Kind::kAddColumn;
+  std::string name;  // Of the column, the constraint or the new owner.
+  ColumnDefinition column;
+  std::vector<Constraint> constraints;
+  ExpressionPointer conversion;  // The USING expression of kSetType.
+  bool is_conditional = false;   // IF EXISTS or IF NOT EXISTS.
+  bool is_cascade = false;
+};
+
+struct AlterTable {
+  ObjectKind kind = ObjectKind::kTable;
+  QualifiedName name;
+  bool has_if_exists = false;
+  std::vector<AlterTableAction> actions;
+};
+
+// For a column or a constraint, `relation` is its table and `member` its name.
+struct ObjectName {
+  ObjectKind kind = ObjectKind::kTable;
+  QualifiedName relation;
+  std::string member;
+};
+
+struct Rename {
+  ObjectName object;
+  std::string new_name;
+  bool has_if_exists = false;
+};
+
+struct SetSchema {
+  ObjectName object;
+  std::string schema;
+  bool has_if_exists = false;
+};
+
+struct Comment {
+  ObjectName object;
+  std::string text;  // Empty removes the comment.
+};
+
+// CREATE ROLE, CREATE USER and ALTER ROLE.
+struct DefineRole {
+  std::string name;  // Empty for CURRENT_USER.
+  bool is_new = false;
+  std::optional<bool> is_superuser;
+  std::optional<bool> can_login;
+  std::optional<std::string> password;  // Empty removes the password.
+  NameList parent_roles;                // IN ROLE.
+};
+
+struct DropRole {
+  NameList names;
+  bool has_if_exists = false;
+};
+
+// GRANT and REVOKE of privileges.
+struct GrantPrivileges {
+  bool is_grant = true;
+  ObjectKind kind = ObjectKind::kTable;
+  bool is_all_in_schemas = false;  // `objects` names schemas: ALL TABLES IN SCHEMA.
+  std::vector<QualifiedName> objects;
+  NameList privileges;  // In lower case. Empty for ALL.
+  NameList grantees;    // "public" for PUBLIC, empty for CURRENT_USER.
+};
+
+// GRANT and REVOKE of role membership.
+struct GrantRoles {
+  bool is_grant = true;
+  NameList roles;
+  NameList grantees;
+};
+
+struct Ddl {
+  std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSchema, CreateSequence,
+               AlterSequence, Drop, Truncate, AlterTable, Rename, SetSchema, Comment, DefineRole,
+               DropRole, GrantPrivileges, GrantRoles>
+      node;
+  std::string command_tag;  // "CREATE TABLE".
+};
+
+}  // namespace snapshard::sql::ast

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "sql/parser/ast.h"
+
+namespace snapshard::sql {
+
+inline constexpr size_t kMaxSqlTextSize = size_t{16} << 20;
+// Bounds the recursion of everything that walks the AST. AND, OR and UNION chains count as one.
+inline constexpr int kMaxNestingDepth = 500;
+
+// Parses the statements of `text`, none if it has only comments and semicolons. The AST does not
+// refer to `text`. Fails with 22021 for invalid UTF-8, 54000 past kMaxSqlTextSize and 42601 for a
+// syntax error; any other problem yields an ast::Rejected statement. Positions in errors and in
+// the AST count bytes of `text`.
+//
+// Call it on long-lived threads only: libpg_query leaks a thread-local key per thread.
+Result<std::vector<ast::StatementPointer>> ParseStatements(std::string_view text);
+
+// Returns `name`, in double quotes if it would not parse as that identifier without them.
+std::string QuoteIdentifier(std::string_view name);
+
+}  // namespace snapshard::sql
