@@ -1,0 +1,72 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "sql/expression/expression.h"
+
+namespace snapshard::sql {
+
+// A call of any kind of function, with its arguments converted to the declared types.
+struct ResolvedCall {
+  BoundFunction function;
+  std::vector<ExpressionPtr> arguments;
+};
+
+// Types a numeric literal as integer, bigint or numeric. A string literal is a kString constant of
+// TypeId::kUnknown, and NULL is a null constant of that type.
+Result<ExpressionPtr> MakeNumberLiteral(std::string_view text);
+
+// Returns the type to which UNION, VALUES, CASE and the like convert `types`: text if all are
+// unknown. It keeps a modifier that all share. Fails with 42804, naming `construct`.
+Result<Type> SelectCommonType(std::span<const Type> types, std::string_view construct);
+
+// Builds expressions by PostgreSQL's rules for overloads and conversions, with its SQLSTATEs and
+// messages. The caller adds Error::position.
+class ExpressionResolver {
+ public:
+  // When a parameter of TypeId::kUnknown is converted, its inferred type is stored in
+  // (*parameter_types)[index], if that element exists. A conflict gives 42P08.
+  explicit ExpressionResolver(std::vector<Type>* parameter_types = nullptr)
+      : parameter_types_(parameter_types) {}
+
+  // Converts to `target` and applies its modifier. Fails with 42846 if CanCoerce() is false.
+  Result<ExpressionPtr> Coerce(ExpressionPtr operand, Type target, CoercionContext context);
+  static bool CanCoerce(Type source, Type target, CoercionContext context);
+  // For a condition. Fails with 42804: "argument of <construct> must be type boolean".
+  Result<ExpressionPtr> CoerceToBoolean(ExpressionPtr operand, std::string_view construct);
+  // Converts TypeId::kUnknown to text, as a select list does.
+  Result<ExpressionPtr> CoerceUnknownToText(ExpressionPtr operand);
+  // Converts `operands` in place, and returns their common type.
+  Result<Type> CoerceToCommonType(std::span<ExpressionPtr> operands, std::string_view construct);
+
+  // count(*) is "count" without arguments. Pass a scalar function's result to MakeCall().
+  // GREATEST and LEAST are the functions "greatest" and "least".
+  Result<ResolvedCall> ResolveFunction(std::string_view name, std::vector<ExpressionPtr> arguments);
+  // `left` is null for a prefix operator. LIKE is "~~". Two kRow operands are compared by field.
+  Result<ExpressionPtr> ResolveOperator(std::string_view name, ExpressionPtr left,
+                                        ExpressionPtr right);
+  // `left name ANY (array)`, or ALL.
+  Result<ExpressionPtr> ResolveQuantified(std::string_view name, bool is_all, ExpressionPtr left,
+                                          ExpressionPtr array);
+  Result<ExpressionPtr> ResolveIn(ExpressionPtr left, std::vector<ExpressionPtr> list,
+                                  bool is_negated);
+  Result<ExpressionPtr> ResolveIsDistinct(ExpressionPtr left, ExpressionPtr right);
+  Result<ExpressionPtr> ResolveNullIf(ExpressionPtr left, ExpressionPtr right);
+  // `branches` alternates WHEN and THEN expressions. `operand` and `else_result` may be null.
+  Result<ExpressionPtr> ResolveCase(ExpressionPtr operand, std::vector<ExpressionPtr> branches,
+                                    ExpressionPtr else_result);
+  Result<ExpressionPtr> ResolveCoalesce(std::vector<ExpressionPtr> operands);
+  // ARRAY[...]. For ARRAY[...]::type[], pass that element type; otherwise it is inferred.
+  Result<ExpressionPtr> ResolveArray(std::vector<ExpressionPtr> elements, Type element_type = {});
+  // container[subscript], of an array or jsonb.
+  Result<ExpressionPtr> ResolveSubscript(ExpressionPtr container, ExpressionPtr subscript);
+  // array[lower:upper]. An omitted bound is null.
+  Result<ExpressionPtr> ResolveSlice(ExpressionPtr array, ExpressionPtr lower, ExpressionPtr upper);
+
+ private:
+  std::vector<Type>* parameter_types_;
+};
+
+}  // namespace snapshard::sql

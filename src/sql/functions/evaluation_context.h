@@ -1,0 +1,24 @@
+#pragma once
+
+#include "sql/types/value.h"
+#include "sql/types/value_io.h"
+
+namespace snapshard::sql {
+
+// The base of the object through which coordinator-only functions reach their session. A layer that
+// registers such functions declares its own interface, the session's host inherits from this class
+// and from each such interface, and the functions call FunctionCall::GetHost<Interface>().
+class FunctionHost {
+ public:
+  virtual ~FunctionHost() = default;
+};
+
+// What an expression can read besides its row. Cheap to copy; it owns nothing.
+struct EvaluationContext {
+  RowView parameters;
+  // A data node needs these only for an expression with Expression::kUsesSettings.
+  SessionSettings settings;
+  FunctionHost* host = nullptr;  // Null on a data node.
+};
+
+}  // namespace snapshard::sql

@@ -1,0 +1,33 @@
+#pragma once
+
+// The process-wide set of functions, operators and casts. All functions are thread-safe, and the
+// returned definitions live until the process ends.
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "sql/functions/function.h"
+
+namespace snapshard::sql {
+
+// Add to the built-in definitions. A higher layer calls them before it binds or decodes an
+// expression that uses its functions. Registering a signature again has no effect.
+void RegisterFunctions(std::vector<FunctionDefinition> definitions);
+// `definition` converts its one argument to its result_type; its name is ignored. The catalog
+// registers the casts from text and from oid to each reg* type, which return kNamedOid values.
+// Literals, parameters and integers reach those types through these two casts.
+void RegisterCast(CoercionContext context, FunctionDefinition definition);
+
+std::vector<const FunctionDefinition*> FindOverloads(std::string_view name);
+const FunctionDefinition* FindFunctionById(uint32_t id);
+
+struct Cast {
+  CoercionContext context = CoercionContext::kExplicit;
+  const FunctionDefinition* function = nullptr;  // Null if the value is unchanged.
+};
+
+// Finds the conversion between two types, ignoring their modifiers.
+std::optional<Cast> FindCast(Type source, Type target);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "common/codec.h"
+#include "common/status.h"
+
+namespace snapshard::sql {
+
+// Microseconds from 1970-01-01 to 2000-01-01, the origin of timestamps.
+inline constexpr int64_t kUnixToTimestampMicroseconds = int64_t{946'684'800} * 1'000'000;
+
+// A handle to an interned time zone; trivially copyable. The default is UTC.
+class TimeZone {
+ public:
+  TimeZone() = default;
+
+  // Accepts what SET TIME ZONE does: an IANA name in any case, a POSIX offset ("UTC+3", west
+  // positive) or a number of hours (east positive). Fails with 22023. Thread-safe.
+  static Result<TimeZone> Load(std::string_view name);
+  // Requires: |seconds_east| < 168 hours.
+  static TimeZone FromOffset(int32_t seconds_east);
+
+  // The canonical spelling, as SHOW prints it.
+  std::string GetName() const;
+
+  // Seconds east of UTC at the instant `timestamp`.
+  int32_t GetOffsetAtInstant(int64_t timestamp) const;
+  // The same for a local time. A skipped time has the offset before the transition, and a repeated
+  // time the offset after it.
+  int32_t GetOffsetAtLocalTime(int64_t local_timestamp) const;
+  std::string GetAbbreviation(int64_t timestamp) const;
+
+  bool operator==(const TimeZone&) const = default;
+  void EncodeTo(Encoder& encoder) const;
+  void DecodeFrom(Decoder& decoder);
+
+ private:
+  struct Rules;
+
+  const Rules* rules_ = nullptr;  // Null for a fixed offset.
+  int32_t fixed_offset_ = 0;
+};
+
+}  // namespace snapshard::sql

@@ -1,0 +1,178 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "common/codec.h"
+#include "sql/types/type.h"
+
+namespace snapshard::sql {
+
+using Int128 = __int128;
+
+class Numeric;
+class Value;
+struct Array;
+struct Record;
+
+using Row = std::vector<Value>;
+using RowView = std::span<const Value>;
+
+struct Interval {
+  int64_t microseconds = 0;
+  int32_t days = 0;
+  int32_t months = 0;
+};
+
+// The representation of a value. It determines comparison, hashing and the stored encodings, so
+// none of them needs the Type. TypeId lists the kind of each type.
+enum class ValueKind : uint8_t {
+  kNull,
+  kBool,
+  kInteger,
+  kFloat,
+  kNumeric,
+  kString,
+  kPaddedString,  // Trailing spaces are insignificant in comparisons.
+  kInterval,
+  kJsonb,  // The bytes are in the format of jsonb.h.
+  kArray,
+  kRecord,
+  kNamedOid,  // Compares as its OID and prints as its name.
+};
+
+// An immutable SQL value in 24 bytes. Strings of up to 21 bytes and numerics of up to 37 digits are
+// stored inline. Larger contents are shared by an atomic reference count, so a copy never
+// allocates and may be used by another thread. The accessors require the matching kind.
+class Value {
+ public:
+  static constexpr size_t kMaxInlineSize = 21;
+  // The limit on the size of a string that a function produces.
+  static constexpr size_t kMaxStringSize = size_t{1} << 28;
+
+  Value() = default;  // NULL.
+  Value(const Value& other) noexcept : data_(other.data_) { Retain(); }
+  Value(Value&& other) noexcept : data_(other.data_) { other.data_ = {}; }
+  Value& operator=(const Value& other) noexcept {
+    if (this != &other) {
+      other.Retain();
+      Replace(other.data_);
+    }
+    return *this;
+  }
+  Value& operator=(Value&& other) noexcept {
+    Replace(std::exchange(other.data_, {}));
+    return *this;
+  }
+  ~Value() { Release(data_); }
+
+  static Value FromBool(bool value) { return {ValueKind::kBool, int64_t{value}}; }
+  static Value FromInteger(int64_t value) { return {ValueKind::kInteger, value}; }
+  static Value FromFloat(double value) { return {ValueKind::kFloat, value}; }
+  static Value FromInterval(Interval value) { return {ValueKind::kInterval, value}; }
+  static Value FromNumeric(Numeric value);
+  // `kind` is kString, kPaddedString or kJsonb.
+  static Value FromString(std::string_view bytes, ValueKind kind = ValueKind::kString);
+  static Value FromArray(std::vector<Value> elements, int32_t lower_bound = 1);
+  static Value FromRecord(Record record);
+  static Value FromNamedOid(uint32_t oid, std::string_view name);
+
+  ValueKind GetKind() const { return data_.kind; }
+  bool IsNull() const { return data_.kind == ValueKind::kNull; }
+  // False for NULL.
+  bool IsTrue() const { return data_.kind == ValueKind::kBool && AsBool(); }
+
+  bool AsBool() const { return Load<int64_t>() != 0; }
+  int64_t AsInteger() const { return Load<int64_t>(); }  // Also the OID of kNamedOid.
+  double AsFloat() const { return Load<double>(); }
+  Interval AsInterval() const { return Load<Interval>(); }
+  Numeric AsNumeric() const;
+  // For kString, kPaddedString, kJsonb and the name of kNamedOid. An inline string lives in this
+  // object, so moving the Value invalidates the view.
+  std::string_view AsString() const {
+    if (!data_.is_shared) return {data_.bytes, data_.inline_size};
+    const SharedHeader* header = GetHeader(data_);
+    return {reinterpret_cast<const char*>(header + 1), header->size};
+  }
+  const Array& AsArray() const;
+  const Record& AsRecord() const;
+
+  // The bytes that this value keeps allocated, including sizeof(Value).
+  size_t GetMemorySize() const { return sizeof(Value) + (data_.is_shared ? GetSharedSize() : 0); }
+
+  // Identity of representation: NULL equals NULL, and 1.0 differs from 1.00. For SQL equality, see
+  // comparison.h.
+  bool operator==(const Value& other) const;
+  // The encoding is self-describing, and part of the stored format.
+  void EncodeTo(Encoder& encoder) const;
+  void DecodeFrom(Decoder& decoder);
+
+ private:
+  friend class Numeric;
+
+  // Starts every shared allocation. The contents follow it.
+  struct SharedHeader {
+    std::atomic<uint32_t> reference_count{1};
+    uint32_t size = 0;
+  };
+
+  struct alignas(8) Data {
+    char bytes[kMaxInlineSize];  // A shared value has its SharedHeader* at offset 8.
+    uint8_t inline_size;
+    bool is_shared;
+    ValueKind kind;
+  };
+
+  template <typename T>
+  Value(ValueKind kind, T payload) {
+    std::memcpy(data_.bytes, &payload, sizeof(T));
+    data_.kind = kind;
+  }
+
+  template <typename T>
+  T Load(size_t offset = 0) const {
+    T payload;
+    std::memcpy(&payload, data_.bytes + offset, sizeof(T));
+    return payload;
+  }
+
+  static SharedHeader* GetHeader(const Data& data) {
+    SharedHeader* header = nullptr;
+    std::memcpy(static_cast<void*>(&header), data.bytes + 8, 8);
+    return header;
+  }
+  void Retain() const {
+    if (data_.is_shared) GetHeader(data_)->reference_count.fetch_add(1, std::memory_order_relaxed);
+  }
+  static void Release(const Data& data) {
+    if (data.is_shared) ReleaseShared(GetHeader(data), data.kind);
+  }
+  void Replace(Data data) { Release(std::exchange(data_, data)); }
+
+  static void ReleaseShared(SharedHeader* header, ValueKind kind);
+  // Makes this value shared, and returns the address of `size` uninitialized bytes.
+  char* AllocateShared(size_t size);
+  size_t GetSharedSize() const;
+
+  Data data_{};
+};
+
+static_assert(sizeof(Value) == 24);
+
+struct Array {
+  std::vector<Value> elements;
+  int32_t lower_bound = 1;
+};
+
+// An anonymous row. It carries its field types and names, which a Type cannot express.
+struct Record {
+  std::vector<Value> fields;
+  std::vector<Type> types;
+  std::vector<std::string> names;  // Empty for "f1", "f2", ...
+};
+
+}  // namespace snapshard::sql

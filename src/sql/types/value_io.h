@@ -1,0 +1,43 @@
+#pragma once
+
+// PostgreSQL's text and binary formats. DateStyle is ISO, IntervalStyle is postgres, bytea_output
+// is hex, and floats are printed in their shortest exact form.
+
+#include <string>
+#include <string_view>
+
+#include "sql/types/time_zone.h"
+#include "sql/types/value.h"
+
+namespace snapshard::sql {
+
+// The session state on which the result of a function or a conversion can depend.
+struct SessionSettings {
+  TimeZone time_zone;
+  // As timestamptz values.
+  int64_t transaction_timestamp = 0;
+  int64_t statement_timestamp = 0;
+
+  SNAPSHARD_FIELDS(time_zone, transaction_timestamp, statement_timestamp)
+};
+
+// Fails with 22021 unless `text` is UTF-8 without NUL bytes.
+Status ValidateUtf8(std::string_view text);
+
+// These validate their input, including its UTF-8, and apply type.modifier as an assignment does.
+Result<Value> ParseText(Type type, std::string_view text, const SessionSettings& settings);
+Result<Value> ParseBinary(Type type, std::string_view bytes);
+
+// These append no length. Requires: !value.IsNull().
+void AppendText(Type type, const Value& value, const SessionSettings& settings,
+                std::string& output);
+void AppendBinary(Type type, const Value& value, std::string& output);
+
+// The text format, or "null", as in the detail of a constraint violation.
+std::string FormatValue(Type type, const Value& value, const SessionSettings& settings = {});
+
+// Rounds, pads or checks `value` for type.modifier. An explicit cast truncates a string that is too
+// long; an assignment fails with 22001.
+Result<Value> ApplyModifier(Type type, Value value, bool is_explicit = false);
+
+}  // namespace snapshard::sql
