@@ -1,0 +1,80 @@
+#pragma once
+
+// SCRAM-SHA-256 (RFC 5802, RFC 7677) without channel binding. Passwords are used as given, without
+// SASLprep, which changes no ASCII password.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+
+namespace snapshard::pgwire {
+
+inline constexpr std::string_view kScramMechanism = "SCRAM-SHA-256";
+
+// Returns bytes from the operating system's cryptographic generator.
+std::string GenerateSecureBytes(size_t size);
+
+// What a server stores instead of a password.
+struct ScramVerifier {
+  static constexpr uint32_t kDefaultIterationCount = 4096;
+  static constexpr size_t kSaltSize = 16;
+
+  // Takes about a millisecond.
+  static ScramVerifier Create(std::string_view password,
+                              std::string salt = GenerateSecureBytes(kSaltSize),
+                              uint32_t iteration_count = kDefaultIterationCount);
+  // Returns a verifier that accepts no password, and whose salt depends only on the arguments, so
+  // that the exchange does not reveal that a role is missing.
+  static ScramVerifier CreateUnmatchable(std::string_view role_name, std::string_view secret);
+  // PostgreSQL's form: SCRAM-SHA-256$<iterations>:<salt>$<stored key>:<server key>.
+  static std::optional<ScramVerifier> Parse(std::string_view text);
+  std::string Format() const;
+
+  uint32_t iteration_count = 0;
+  std::string salt;
+  std::string stored_key;
+  std::string server_key;
+};
+
+// The server's side of one exchange. A malformed message gives 08P01.
+class ScramServer {
+ public:
+  explicit ScramServer(ScramVerifier verifier, std::string nonce = GenerateNonce())
+      : verifier_(std::move(verifier)), nonce_(std::move(nonce)) {}
+
+  static std::string GenerateNonce();
+
+  // Returns the server-first message.
+  Result<std::string> HandleClientFirst(std::string_view message);
+  // Returns the server-final message, or 28P01 if the proof is wrong.
+  Result<std::string> HandleClientFinal(std::string_view message);
+
+ private:
+  ScramVerifier verifier_;
+  std::string nonce_;
+  std::string binding_header_;
+  std::string transcript_;
+};
+
+// The client's side of one exchange.
+class ScramClient {
+ public:
+  explicit ScramClient(std::string password, std::string nonce = ScramServer::GenerateNonce())
+      : password_(std::move(password)), nonce_(std::move(nonce)) {}
+
+  std::string GetClientFirst() const;
+  // Returns the client-final message.
+  Result<std::string> HandleServerFirst(std::string_view message);
+  // Fails unless the server has proved that it knows the verifier.
+  Status HandleServerFinal(std::string_view message) const;
+
+ private:
+  std::string password_;
+  std::string nonce_;
+  std::string expected_server_final_;
+};
+
+}  // namespace snapshard::pgwire
