@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,7 +11,7 @@
 #include "common/status.h"
 #include "common/task.h"
 #include "sql/executor/row_batch.h"
-#include "sql/expression/expression.h"
+#include "sql/functions/evaluation_context.h"
 #include "sql/types/value.h"
 #include "txn/transaction.h"
 
@@ -24,18 +23,13 @@ struct ExecutablePlan;
 // Whether the plan writes or locks rows, which a READ ONLY transaction must refuse.
 bool AcquiresLocks(const ExecutablePlan& plan);
 
-// What a statement needs from its session.
-class ExecutionHost {
+class VirtualTableSource {
  public:
-  // Evaluates a function that needs the session or has to wait (nextval, pg_sleep, ...).
-  // Requires: `call` is such a function call, and `arguments` are the values of its arguments.
-  virtual Task<Result<Value>> CallSessionFunction(const Expression& call,
-                                                  std::span<const Value> arguments) = 0;
   // Returns all rows of a system table, with all of its columns.
-  virtual Result<std::vector<std::vector<Value>>> ReadVirtualTable(std::string_view name) = 0;
+  virtual Result<std::vector<Row>> ReadVirtualTable(std::string_view name) = 0;
 
  protected:
-  ~ExecutionHost() = default;
+  ~VirtualTableSource() = default;
 };
 
 // The input of COPY FROM.
@@ -51,9 +45,9 @@ class RowSource {
 // Everything that these refer to outlives the Execution.
 struct ExecutionArguments {
   Transaction& transaction;
-  ExecutionHost& host;
+  VirtualTableSource& virtual_tables;
+  // Copied, as are its parameters, which have the types BoundStatement::parameter_types.
   const EvaluationContext& context;
-  std::span<const Value> parameters;  // Of BoundStatement::parameter_types. Copied.
   RowSource* row_source = nullptr;
   // The caller reads the whole result and then commits, with no other statement in between.
   bool is_last_statement = false;

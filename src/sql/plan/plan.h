@@ -8,7 +8,8 @@
 //   - outer columns: those of an enclosing query, or of the left side of an enclosing Join,
 //   - the `result` of a Subquery.
 // A node passes its children's columns through unless its comment says otherwise. The order of
-// columns has no meaning, and the planner removes the unused ones.
+// columns has no meaning, and the planner removes the unused ones. An optional expression
+// is a null pointer when it is absent.
 
 #include <cstdint>
 #include <memory>
@@ -20,6 +21,7 @@
 #include "common/fields.h"
 #include "sql/catalog/catalog.h"
 #include "sql/expression/expression.h"
+#include "sql/types/comparison.h"
 #include "sql/types/type.h"
 #include "txn/shard_access.h"
 
@@ -30,15 +32,14 @@ using ColumnId = uint32_t;
 
 struct ComputedColumn {
   ColumnId column = 0;
-  Expression expression;
+  ExpressionPtr expression;
 };
 
 struct SortKey {
-  Expression expression;
-  bool is_descending = false;
-  bool nulls_first = false;
+  ExpressionPtr expression;
+  SortOrder order;
 
-  SNAPSHARD_FIELDS(expression, is_descending, nulls_first)
+  SNAPSHARD_FIELDS(expression, order)
 };
 
 struct TableReference {
@@ -54,7 +55,7 @@ struct TableScan {
   TableReference source;
 };
 
-// The rows of ExecutionHost::ReadVirtualTable(name).
+// The rows of VirtualTableSource::ReadVirtualTable(name).
 struct VirtualTableScan {
   std::string name;
   std::vector<ColumnId> columns;
@@ -63,7 +64,7 @@ struct VirtualTableScan {
 // SELECT without FROM reads one row of no columns.
 struct Values {
   std::vector<ColumnId> columns;
-  std::vector<std::vector<Expression>> rows;
+  std::vector<std::vector<ExpressionPtr>> rows;
 };
 
 // The rows of the RowSource that the execution was started with (COPY FROM).
@@ -84,7 +85,8 @@ struct CommonTableScan {
 // For a function in FROM, the child is a Values of one empty row.
 struct FunctionScan {
   struct Call {
-    Expression call;
+    BoundFunction function;
+    std::vector<ExpressionPtr> arguments;
     std::vector<ColumnId> columns;  // One per output column of the function.
   };
   std::vector<Call> calls;
@@ -92,7 +94,7 @@ struct FunctionScan {
 };
 
 struct Filter {
-  Expression condition;
+  ExpressionPtr condition;
 };
 
 // Adds columns, which do not reference each other.
@@ -102,10 +104,10 @@ struct Project {
 
 struct AggregateCall {
   ColumnId column = 0;
-  FunctionId function{};
-  std::vector<Expression> arguments;
+  BoundFunction function;
+  std::vector<ExpressionPtr> arguments;
   bool is_distinct = false;
-  std::optional<Expression> filter;
+  ExpressionPtr filter;
   std::vector<SortKey> order;
 };
 
@@ -130,7 +132,7 @@ struct FrameBound {
   FrameBoundKind kind = FrameBoundKind::kCurrentRow;
   // For kPreceding and kFollowing. In kRows and kGroups, a bigint that is the same for all rows. In
   // kRange, the current row's sort key plus or minus the offset, in the type of the sort key.
-  std::optional<Expression> offset;
+  ExpressionPtr offset;
 
   SNAPSHARD_FIELDS(kind, offset)
 };
@@ -146,15 +148,15 @@ struct WindowFrame {
 
 struct WindowCall {
   ColumnId column = 0;
-  FunctionId function{};  // An aggregate or a window function.
-  std::vector<Expression> arguments;
-  std::optional<Expression> filter;
+  BoundFunction function;  // An aggregate or a window function.
+  std::vector<ExpressionPtr> arguments;
+  ExpressionPtr filter;
   WindowFrame frame;
 };
 
 // One node per distinct pair of `partition` and `order`.
 struct Window {
-  std::vector<Expression> partition;
+  std::vector<ExpressionPtr> partition;
   std::vector<SortKey> order;
   std::vector<WindowCall> calls;
 };
@@ -166,13 +168,13 @@ struct Sort {
 
 // Keeps the first row for each value of `keys`: DISTINCT (below Sort) and DISTINCT ON (above it).
 struct Distinct {
-  std::vector<Expression> keys;
+  std::vector<ExpressionPtr> keys;
 };
 
 // The expressions are bigint, and reference no column of the child. NULL means absent.
 struct Limit {
-  std::optional<Expression> count;
-  std::optional<Expression> offset;
+  ExpressionPtr count;
+  ExpressionPtr offset;
   std::vector<SortKey> tie_keys;  // WITH TIES.
 };
 
@@ -191,7 +193,7 @@ struct LockRows {
 
 struct Assignment {
   uint32_t position = 0;  // In the table's columns.
-  Expression value;
+  ExpressionPtr value;
 };
 
 // Its expressions reference `existing_columns` and `excluded_columns`, each one per table column.
@@ -201,13 +203,13 @@ struct OnConflict {
   std::vector<ColumnId> existing_columns;
   std::vector<ColumnId> excluded_columns;
   std::vector<Assignment> assignments;  // Empty for DO NOTHING.
-  std::optional<Expression> condition;
+  ExpressionPtr condition;
 };
 
 // Yields only target.columns, which are new IDs for the stored row.
 struct Insert {
   TableReference target;
-  std::vector<Expression> values;  // One per table column.
+  std::vector<ExpressionPtr> values;  // One per table column.
   std::optional<OnConflict> on_conflict;
 };
 
@@ -238,7 +240,7 @@ enum class JoinKind : uint8_t { kInner, kLeft, kRight, kFull, kSemi, kAnti };
 // kFull. kSemi and kAnti yield only the left columns.
 struct Join {
   JoinKind kind = JoinKind::kInner;
-  std::optional<Expression> condition;
+  ExpressionPtr condition;
 };
 
 enum class SetOperationKind : uint8_t { kUnion, kIntersect, kExcept };
@@ -273,7 +275,7 @@ struct Subquery {
   SubqueryKind kind = SubqueryKind::kScalar;
   PlanNode plan;
   // Absent for kExists. References columns of `plan`, and outer columns.
-  std::optional<Expression> value;
+  ExpressionPtr value;
 };
 
 // A WITH query. One that modifies a table runs even if nothing reads it.
