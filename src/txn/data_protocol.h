@@ -22,8 +22,8 @@ namespace snapshard::data_protocol {
 using RequestId = uint64_t;
 
 // The first message of a link: the term in which the manager's routing names this member as the
-// primary. A member closes the link unless it is the primary of exactly that term, and closes all
-// links when it is demoted. Closing a link aborts its transactions that are not prepared.
+// primary. The primary of exactly that term answers Opened. Any other member closes the link, as
+// does a demotion. Closing a link aborts its transactions that are not prepared.
 struct Open {
   Term term = 0;
   SNAPSHARD_FIELDS(term)
@@ -58,8 +58,8 @@ struct Execute {
   uint64_t age_offset = 0;
   SnapshotVersion snapshot_version = 0;
   CommandId command_id = 0;
-  // The number of earlier requests of this transaction to this group with acquires_locks. A
-  // mismatch means that state was lost, and fails with 40001.
+  // The number of earlier requests of this transaction to this group with acquires_locks, failed
+  // and cancelled ones included. A mismatch means that state was lost, and fails with 40001.
   uint32_t locking_request_count = 0;
   bool acquires_locks = false;
   // The transaction holds no lock or reservation on another group, and has no request outstanding
@@ -75,6 +75,13 @@ struct Execute {
   SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot_version, command_id,
                    locking_request_count, acquires_locks, has_no_other_locks, prepares,
                    lock_timeout_ms, skipped_row_count, fragment_id, arguments)
+};
+
+// Withdraws has_no_other_locks from the transaction's outstanding requests, because it is now
+// requesting locks on another group. Their waits are judged again. Not answered.
+struct DeclareOtherLocks {
+  TransactionId transaction_id = kInvalidTransactionId;
+  SNAPSHARD_FIELDS(transaction_id)
 };
 
 // Asks for the next chunk after a Response whose chunk was not the last.
@@ -97,7 +104,7 @@ struct RollBackToCommand {
   SNAPSHARD_FIELDS(transaction_id, command_id)
 };
 
-// Answered by an OK Response once the writes and locks are replicated.
+// Answered by an OK Response once the writes and locks are replicated, also if they already were.
 struct Prepare {
   RequestId request_id = 0;
   TransactionId transaction_id = kInvalidTransactionId;
@@ -133,9 +140,9 @@ struct ReleaseRow {
   SNAPSHARD_FIELDS(age)
 };
 
-using Request =
-    std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute, Fetch,
-                 Cancel, RollBackToCommand, Prepare, Decide, WaitForRow, ReleaseRow>;
+using Request = std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute,
+                             Fetch, Cancel, RollBackToCommand, Prepare, Decide, WaitForRow,
+                             ReleaseRow, DeclareOtherLocks>;
 
 struct Response {
   RequestId request_id = 0;
@@ -154,6 +161,9 @@ struct SnapshotMiss {
   SNAPSHARD_FIELDS(request_id)
 };
 
-using Reply = std::variant<Response, SnapshotMiss>;
+// The coordinator sends nothing between Open and this.
+struct Opened {};
+
+using Reply = std::variant<Response, SnapshotMiss, Opened>;
 
 }  // namespace snapshard::data_protocol

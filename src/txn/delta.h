@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,8 +22,14 @@ struct Delta {
   std::vector<TransactionId> finished_ids;  // Strictly decreasing, and below the new xmax.
 };
 
-// The encoding is begin_count, then the distance of each finished ID from the one before it (from
-// the new xmax for the first), all as varints.
+// Appends the distance of each ID from the one before it (from `xmax` for the first) as a varint.
+// Requires: `ids` is strictly decreasing and below `xmax`.
+void EncodeDecreasingIds(std::span<const TransactionId> ids, TransactionId xmax,
+                         std::string& output);
+[[nodiscard]] bool DecodeDecreasingIds(std::string_view bytes, TransactionId xmax,
+                                       std::vector<TransactionId>& ids);
+
+// The encoding is begin_count as a varint, then the finished IDs as above.
 std::string EncodeDelta(const Delta& delta, TransactionId previous_xmax);
 [[nodiscard]] bool DecodeDelta(std::string_view bytes, TransactionId previous_xmax, Delta& delta);
 

@@ -35,7 +35,9 @@ class InFlightTable {
   // Returns the lowest ID in [begin, xmax) that is in flight at `version`, or `xmax`.
   TransactionId FindFirstInFlight(TransactionId begin, TransactionId xmax,
                                   SnapshotVersion version) const;
-  std::vector<TransactionId> ListInFlight(TransactionId xmax, SnapshotVersion version) const;
+  // Returns all such IDs in increasing order.
+  std::vector<TransactionId> ListInFlight(TransactionId begin, TransactionId xmax,
+                                          SnapshotVersion version) const;
 
  private:
   static constexpr size_t kNoSlot = SIZE_MAX;
@@ -44,7 +46,6 @@ class InFlightTable {
   size_t FindLowerBound(TransactionId transaction_id) const;
 
   size_t FindSlot(TransactionId transaction_id) const {
-    if (transaction_id >= base_xmax_) return base_ids_.size() + (transaction_id - base_xmax_);
     const size_t slot = FindLowerBound(transaction_id);
     return GetSlotId(slot) == transaction_id ? slot : kNoSlot;
   }

@@ -14,7 +14,7 @@ namespace snapshard {
 class Snapshot {
  public:
   // The snapshot of version 0, before any transaction.
-  Snapshot();
+  Snapshot() = default;
   // Requires: `in_flight_ids` is strictly increasing and below `xmax`.
   Snapshot(SnapshotVersion version, TransactionId xmax, std::vector<TransactionId> in_flight_ids);
 
@@ -44,7 +44,7 @@ class Snapshot {
   SnapshotVersion version_ = 0;
   TransactionId xmin_ = kFirstTransactionId;
   TransactionId xmax_ = kFirstTransactionId;
-  std::shared_ptr<const InFlightTable> table_;
+  std::shared_ptr<const InFlightTable> table_;  // May be null if the list is empty.
 };
 
 }  // namespace snapshard

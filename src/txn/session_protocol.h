@@ -1,0 +1,152 @@
+#pragma once
+
+// The messages of Service::kManagerSession, between a coordinator's proxy and the manager primary.
+// A proxy has one request outstanding, and resends it on a new link until it is answered. Any
+// other manager member closes the link.
+
+#include <boost/container/small_vector.hpp>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "common/fields.h"
+#include "common/node_id.h"
+#include "txn/catalog_image.h"
+#include "txn/delta.h"
+#include "txn/identifiers.h"
+#include "txn/retention.h"
+#include "txn/snapshot.h"
+
+namespace snapshard::session_protocol {
+
+// Assigned by the manager from 1, and never reused.
+using SessionId = uint64_t;
+
+// The most begins in one batch.
+inline constexpr uint32_t kMaxBatchBeginCount = 1 << 14;
+inline constexpr size_t kMaxRequestSize = size_t{32} << 20;
+
+struct ProxyIdentity {
+  uint16_t coordinator_index = 0;
+  uint16_t loop_index = 0;
+  uint64_t process_incarnation = 0;
+
+  bool operator==(const ProxyIdentity&) const = default;
+  SNAPSHARD_FIELDS(coordinator_index, loop_index, process_incarnation)
+};
+
+// Also ends the earlier session of this proxy, and those of the coordinator's other incarnations.
+struct OpenSession {
+  ProxyIdentity proxy;
+  SNAPSHARD_FIELDS(proxy)
+};
+
+using TableIds = boost::container::small_vector<ObjectId, 4>;
+
+struct Commit {
+  TransactionId transaction_id = kInvalidTransactionId;
+  SnapshotVersion snapshot_version = 0;
+  TableIds written_table_ids;
+  std::shared_ptr<const CatalogChange> catalog_change;
+
+  SNAPSHARD_FIELDS(transaction_id, snapshot_version, written_table_ids, catalog_change)
+};
+
+struct CounterOperation {
+  ObjectId counter_id = 0;
+  uint64_t operand = 0;
+  bool is_assignment = false;  // Otherwise an addition.
+
+  SNAPSHARD_FIELDS(counter_id, operand, is_assignment)
+};
+
+// The part of a request that goes through the manager's log.
+struct Batch {
+  SessionId session_id = 0;
+  uint64_t sequence = 0;  // From 1 in each session. A repeated batch gets its first result.
+  uint32_t begin_count = 0;
+  std::vector<Commit> commits;
+  std::vector<TransactionId> read_only_commit_ids;
+  std::vector<TransactionId> abort_ids;
+  std::vector<CounterOperation> counter_operations;
+  std::optional<Retention> retention;  // Replaces the session's last report.
+
+  SNAPSHARD_FIELDS(session_id, sequence, begin_count, commits, read_only_commit_ids, abort_ids,
+                   counter_operations, retention)
+};
+
+struct Route {
+  GroupId group = 0;
+  Term term = 0;
+  uint16_t member_index = 0;
+
+  bool operator==(const Route&) const = default;
+  SNAPSHARD_FIELDS(group, term, member_index)
+};
+
+struct SubmitBatch {
+  Batch batch;
+  SnapshotVersion known_version = 0;  // The latest version in the proxy's mirror.
+  std::vector<TransactionId> outcome_queries;
+  std::vector<Route> unreachable_routes;
+
+  SNAPSHARD_FIELDS(batch, known_version, outcome_queries, unreachable_routes)
+};
+
+// From a manager standby, and not answered: nodes that came to it in search of the primary.
+struct ReportRedirectedNodes {
+  std::vector<NodeId> nodes;
+  SNAPSHARD_FIELDS(nodes)
+};
+
+using Request = std::variant<OpenSession, SubmitBatch, ReportRedirectedNodes>;
+
+enum class RejectionReason : uint8_t {
+  kNotInFlight,     // The transaction finished earlier. This says nothing about its outcome.
+  kCatalogChanged,  // Aborted: it depends on a definition that changed after its snapshot.
+  kTableWritten,    // Aborted: one of its scanned_table_ids was written after its snapshot.
+};
+
+struct Rejection {
+  TransactionId transaction_id = kInvalidTransactionId;
+  RejectionReason reason = RejectionReason::kNotInFlight;
+
+  SNAPSHARD_FIELDS(transaction_id, reason)
+};
+
+struct BatchResult {
+  TransactionId first_id = kInvalidTransactionId;  // Of begin_count consecutive IDs.
+  std::vector<Rejection> rejections;               // The batch's other commits are recorded.
+  std::vector<uint64_t> previous_counter_values;
+
+  SNAPSHARD_FIELDS(first_id, rejections, previous_counter_values)
+};
+
+struct SessionOpened {
+  SessionId session_id = 0;
+  SNAPSHARD_FIELDS(session_id)
+};
+
+// This copy of the batch had no effect, but an earlier copy may have been applied.
+struct SessionExpired {};
+
+// The result, and all that changed after known_version.
+struct BatchApplied {
+  BatchResult result;
+  std::vector<TransactionOutcome> outcomes;
+  std::variant<DeltaRange, Snapshot> snapshot_update;
+  std::vector<Route> routes;
+  std::shared_ptr<const CatalogImage> catalog;
+
+  SNAPSHARD_FIELDS(result, outcomes, snapshot_update, routes, catalog)
+};
+
+// Unsolicited: a group has a new primary, which the next batch will report.
+struct RoutesChanged {};
+
+using Reply = std::variant<SessionOpened, SessionExpired, BatchApplied, RoutesChanged>;
+
+}  // namespace snapshard::session_protocol
