@@ -12,15 +12,7 @@
 
 namespace snapshard::sql::ast {
 
-enum class ObjectKind : uint8_t {
-  kTable,
-  kView,
-  kIndex,
-  kSequence,
-  kSchema,
-  kColumn,
-  kConstraint
-};
+enum class ObjectKind : uint8_t { kTable, kView, kIndex, kSequence, kSchema, kColumn, kConstraint };
 
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
 

@@ -1,0 +1,1 @@
+snapshard_add_library(sql_binder sql_catalog sql_parser)

@@ -1,0 +1,59 @@
+#pragma once
+
+// Resolves the names and types of a statement, checks privileges, and builds its logical plan.
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/catalog/access.h"
+#include "sql/parser/ast.h"
+#include "sql/plan/plan.h"
+
+namespace snapshard::sql {
+
+// A field of RowDescription.
+struct ResultColumn {
+  std::string name;
+  Type type;
+  ObjectId table_id = 0;      // 0 unless it is a plain column of a relation.
+  int16_t column_number = 0;  // 1-based.
+
+  bool operator==(const ResultColumn&) const = default;
+};
+
+enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete };
+
+struct BindResult {
+  // For PlanStatement(). statement.parameter_types has the declared and the inferred types.
+  BoundStatement statement;
+  CommandKind command = CommandKind::kSelect;
+  bool returns_rows = false;  // A SELECT, even of no columns, or a statement with RETURNING.
+  // One per statement.output_columns. For COPY FROM, the columns that the RowSource supplies.
+  std::vector<ResultColumn> columns;
+};
+
+struct BindContext {
+  const Catalog& catalog;
+  const AccessContext& access;
+  // Missing and TypeId::kUnknown elements are inferred.
+  std::span<const Type> parameter_types;
+  // False for a simple query, in which $1 gives 42P02.
+  bool allows_parameters = true;
+};
+
+// The results refer to neither the AST nor the context. They are valid while the catalog and
+// context.access stay the same.
+Result<BindResult> BindQuery(const ast::Query& query, const BindContext& context);
+// COPY TO is a SELECT; COPY FROM is an INSERT over a SourceScan. It ignores `copy.options`.
+Result<BindResult> BindCopy(const ast::Copy& copy, const BindContext& context);
+
+// Binds the arguments of EXECUTE, converted to `types`. They reference no columns.
+Result<std::vector<ExpressionPtr>> BindExecuteArguments(const ast::Execute& execute,
+                                                        std::span<const Type> types,
+                                                        const BindContext& context);
+
+Result<Type> ResolveTypeName(const ast::TypeName& name);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,51 @@
+#pragma once
+
+// Name resolution and privilege checks.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+#include "sql/parser/ast_expression.h"
+
+namespace snapshard::sql {
+
+// The session state on which the meaning of a statement depends. With the catalog version, the text
+// and the declared parameter types, it is the key of a plan cache.
+struct AccessContext {
+  std::vector<std::string> search_path = {"$user", "public"};
+  std::string role;
+  // The administrator from the cluster's configuration: a superuser that is not in the catalog.
+  bool is_administrator = false;
+
+  bool operator==(const AccessContext&) const = default;
+};
+
+bool IsSuperuser(const Catalog& catalog, const AccessContext& access);
+// Whether the role is `role`, inherits from it, or is a superuser.
+bool HasRole(const Catalog& catalog, const AccessContext& access, std::string_view role);
+// Whether the role has at least one of `privileges`.
+bool HasPrivilege(const Catalog& catalog, const AccessContext& access, const OwnedObject& object,
+                  PrivilegeMask privileges);
+// Fails with 42501 unless HasPrivilege(). `kind` is "table", "schema" and so on.
+Status CheckPrivilege(const Catalog& catalog, const AccessContext& access,
+                      const OwnedObject& object, PrivilegeMask privileges, std::string_view kind);
+
+// The schemas of the search path that exist and that the role may use, without the implicit
+// pg_catalog. The first one is current_schema().
+std::vector<const SchemaDefinition*> GetSearchSchemas(const Catalog& catalog,
+                                                      const AccessContext& access);
+
+// The result may not exist. Fails with 42501 if the role may not use the named schema.
+Result<Relation> LookUpRelation(const Catalog& catalog, const AccessContext& access,
+                                const ast::QualifiedName& name);
+// Also fails with 42P01 if the relation does not exist.
+Result<Relation> ResolveRelation(const Catalog& catalog, const AccessContext& access,
+                                 const ast::QualifiedName& name);
+
+// The quoted name, with its schema unless the search path finds the relation.
+std::string FormatRelationName(const Catalog& catalog, const AccessContext& access,
+                               const Relation& relation);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "common/status.h"
+#include "sql/catalog/definitions.h"
+#include "txn/catalog_image.h"
+
+namespace snapshard::sql {
+
+// PostgreSQL's OIDs, where it fixes them.
+inline constexpr ObjectId kSystemSchemaId = 11;
+inline constexpr ObjectId kPublicSchemaId = 2200;
+inline constexpr ObjectId kInformationSchemaId = 13000;
+inline constexpr ObjectId kFirstUserObjectId = 16384;
+
+// std::monostate only occupies its ID: that of a sequence's counter, or of the dropped schema
+// "public", which otherwise exists without being stored.
+using CatalogObject = std::variant<std::monostate, SchemaDefinition, TableDefinition,
+                                   ViewDefinition, SequenceDefinition, RoleDefinition>;
+
+// A system table or view; see virtual_table.h.
+struct VirtualTable;
+
+// What a relation name denotes. For an index, `table` is set too; otherwise at most one member is.
+struct Relation {
+  const TableDefinition* table = nullptr;
+  const IndexDefinition* index = nullptr;
+  const ViewDefinition* view = nullptr;
+  const SequenceDefinition* sequence = nullptr;
+  const VirtualTable* virtual_table = nullptr;
+
+  bool Exists() const { return table || view || sequence || virtual_table; }
+  bool IsTable() const { return table != nullptr && index == nullptr; }
+  // These require Exists().
+  ObjectId GetId() const;
+  const std::string& GetName() const;
+  // The object that has the schema, the owner and the grants: for an index, its table.
+  const OwnedObject& GetOwnedObject() const;
+};
+
+// The decoded catalog of one snapshot, possibly with a transaction's uncommitted DDL. Immutable.
+// Returned pointers live as long as the Catalog, and are null if there is no such object.
+class Catalog {
+ public:
+  // Shares the definitions that `previous`, which may be null, has in the same encoding.
+  static Result<std::shared_ptr<const Catalog>> Decode(const CatalogImage& image,
+                                                       const Catalog* previous = nullptr);
+
+  // Returns this catalog with `change` applied and added to the uncommitted change.
+  Result<std::shared_ptr<const Catalog>> Apply(const CatalogChange& change) const;
+
+  // CatalogImage::version. It identifies the contents only if !HasUncommittedChange().
+  SnapshotVersion GetVersion() const { return version_; }
+  bool HasUncommittedChange() const;
+  // For Transaction::SetCatalogChange(). To roll DDL back to a savepoint, keep the earlier Catalog.
+  const CatalogChange& GetUncommittedChange() const { return uncommitted_change_; }
+
+  template <typename Definition>
+  const Definition* Find(ObjectId id) const {
+    const auto entry = entries_.find(id);
+    return entry == entries_.end() ? nullptr : std::get_if<Definition>(&entry->second->object);
+  }
+  // In order of ID.
+  template <typename Definition>
+  std::vector<const Definition*> List() const {
+    std::vector<const Definition*> definitions;
+    for (const auto& [id, entry] : entries_) {
+      if (const auto* found = std::get_if<Definition>(&entry->object)) definitions.push_back(found);
+    }
+    return definitions;
+  }
+
+  // The result may outlive the Catalog.
+  std::shared_ptr<const TableDefinition> GetTable(ObjectId id) const;
+  const SchemaDefinition* FindSchema(std::string_view name) const;
+  const RoleDefinition* FindRole(std::string_view name) const;
+  Relation FindRelation(ObjectId id) const;
+  Relation FindRelation(ObjectId schema_id, std::string_view name) const;
+
+ private:
+  struct Entry {
+    std::string bytes;
+    CatalogObject object;
+  };
+
+  Status AddEntry(ObjectId id, const std::string& bytes);
+  void IndexEntries();
+
+  SnapshotVersion version_ = 0;
+  CatalogChange uncommitted_change_;
+  std::map<ObjectId, std::shared_ptr<const Entry>> entries_;
+  // The views point into `entries_`.
+  std::map<std::string_view, const SchemaDefinition*> schemas_;
+  std::map<std::string_view, const RoleDefinition*> roles_;
+  std::map<std::pair<ObjectId, std::string_view>, Relation> relations_by_name_;
+  std::map<ObjectId, Relation> relations_by_id_;
+};
+
+}  // namespace snapshard::sql

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "sql/catalog/access.h"
+#include "sql/catalog/sequence_state.h"
+
+namespace snapshard::sql {
+
+// What the functions below need from their session; see FunctionHost.
+class CatalogHost {
+ public:
+  // The catalog of the running statement.
+  virtual const Catalog& GetCatalog() = 0;
+  virtual const AccessContext& GetAccessContext() = 0;
+  virtual SequenceState& GetSequenceState() = 0;
+  virtual bool IsReadOnly() = 0;
+
+ protected:
+  ~CatalogHost() = default;
+};
+
+// Registers nextval, currval, lastval, setval, current_schema, current_schemas, to_regclass,
+// pg_get_serial_sequence, and the casts to regclass, regtype, regnamespace and regrole. Idempotent
+// and thread-safe. Catalog::Decode() calls it.
+void RegisterCatalogFunctions();
+
+}  // namespace snapshard::sql

@@ -1,0 +1,243 @@
+#pragma once
+
+// The objects of the catalog. Their encoding is part of the stored format.
+//
+// A "position" is an index into TableDefinition::columns. It never changes, and it is one less than
+// PostgreSQL's attnum. In a stored expression, a column reference holds a position.
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/fields.h"
+#include "sql/expression/expression.h"
+#include "sql/types/comparison.h"
+#include "txn/identifiers.h"
+
+namespace snapshard::sql {
+
+using ColumnPosition = uint32_t;
+
+enum Privilege : uint16_t {
+  kSelectPrivilege = 1 << 0,
+  kInsertPrivilege = 1 << 1,
+  kUpdatePrivilege = 1 << 2,
+  kDeletePrivilege = 1 << 3,
+  kTruncatePrivilege = 1 << 4,
+  kReferencesPrivilege = 1 << 5,
+  kTriggerPrivilege = 1 << 6,
+  kUsagePrivilege = 1 << 7,
+  kCreatePrivilege = 1 << 8,
+};
+using PrivilegeMask = uint16_t;
+
+// The grantee that stands for every role.
+inline constexpr std::string_view kPublicRole = "public";
+
+// What schemas, tables, views and sequences have in common. An ObjectId is also the object's OID.
+struct OwnedObject {
+  ObjectId id = 0;
+  ObjectId schema_id = 0;  // 0 for a schema.
+  std::string name;
+  std::string owner;
+  std::map<std::string, PrivilegeMask> grants;  // By role name. The owner has every privilege.
+  std::string comment;
+
+  SNAPSHARD_FIELDS(id, schema_id, name, owner, grants, comment)
+};
+
+// Lists the fields of a type that derives from OwnedObject.
+#define SNAPSHARD_OBJECT_FIELDS(...) \
+  SNAPSHARD_FIELDS(id, schema_id, name, owner, grants, comment, __VA_ARGS__)
+
+struct SchemaDefinition : OwnedObject {};
+
+enum class IdentityKind : uint8_t { kNone, kByDefault, kAlways };
+
+struct ColumnDefinition {
+  std::string name;
+  Type type;
+  bool is_not_null = false;
+  bool is_dropped = false;  // It is written as NULL.
+  IdentityKind identity = IdentityKind::kNone;
+  // Of `type`, or null. It references columns only if `is_generated`.
+  ExpressionPtr default_value;
+  bool is_generated = false;
+  Value missing_value;  // In rows that were stored before the column was added.
+  std::string comment;
+
+  SNAPSHARD_FIELDS(name, type, is_not_null, is_dropped, identity, default_value, is_generated,
+                   missing_value, comment)
+};
+
+// Writers maintain and enforce an index or a constraint in every state. Queries rely on it only in
+// kValid: in the other states, rows from before its creation may be missing or violate it.
+enum class BuildState : uint8_t {
+  kValid,
+  kBuilding,  // An online build is under way; see TableDefinition::builder_transaction_id.
+  kNotValid,  // A constraint that was added as NOT VALID.
+};
+
+struct IndexKey {
+  ExpressionPtr expression;  // Usually a column reference.
+  SortOrder order;
+
+  std::optional<ColumnPosition> GetColumn() const {
+    if (expression->kind != ExpressionKind::kColumn) return std::nullopt;
+    return expression->index;
+  }
+
+  SNAPSHARD_FIELDS(expression, order)
+};
+
+enum class IndexConstraint : uint8_t { kNone, kUnique, kPrimaryKey };
+
+// Entries are stored in one of three ways:
+//   clustered  The table's rows are the entries. `storage_id` is the table's. Only a primary key
+//              that includes the distribution column is clustered; its keys are ascending columns.
+//   global     On the group to which the first key hashes. Used for a unique index of a hashed
+//              table whose keys do not include the distribution column.
+//   local      Beside the row.
+struct IndexDefinition {
+  ObjectId id = 0;
+  std::string name;
+  StorageId storage_id = 0;
+  std::vector<IndexKey> keys;
+  std::vector<ColumnPosition> included_columns;  // INCLUDE. Storing them is optional.
+  ExpressionPtr predicate;                       // Null unless the index is partial.
+  bool is_unique = false;
+  bool is_nulls_not_distinct = false;  // Otherwise a key with a NULL conflicts with no other.
+  bool is_clustered = false;
+  bool is_global = false;
+  IndexConstraint constraint = IndexConstraint::kNone;  // The constraint has the index's name.
+  ObjectId constraint_id = 0;
+  BuildState state = BuildState::kValid;
+  std::string comment;
+
+  SNAPSHARD_FIELDS(id, name, storage_id, keys, included_columns, predicate, is_unique,
+                   is_nulls_not_distinct, is_clustered, is_global, constraint, constraint_id, state,
+                   comment)
+};
+
+struct CheckDefinition {
+  ObjectId id = 0;
+  std::string name;
+  ExpressionPtr condition;  // Violated if it is FALSE.
+  BuildState state = BuildState::kValid;
+  std::string comment;
+
+  SNAPSHARD_FIELDS(id, name, condition, state, comment)
+};
+
+enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
+
+struct ForeignKeyDefinition {
+  ObjectId id = 0;
+  std::string name;
+  ObjectId table_id = 0;
+  // columns[i] references referenced_columns[i]. Their values compare without conversion.
+  std::vector<ColumnPosition> columns;
+  ObjectId referenced_table_id = 0;
+  std::vector<ColumnPosition> referenced_columns;
+  // A unique index on exactly `referenced_columns`, possibly in another order.
+  ObjectId referenced_index_id = 0;
+  bool is_match_full = false;
+  ReferentialAction on_update = ReferentialAction::kNoAction;
+  ReferentialAction on_delete = ReferentialAction::kNoAction;
+  BuildState state = BuildState::kValid;
+  std::string comment;
+
+  SNAPSHARD_FIELDS(id, name, table_id, columns, referenced_table_id, referenced_columns,
+                   referenced_index_id, is_match_full, on_update, on_delete, state, comment)
+};
+
+struct TableDefinition : OwnedObject {
+  StorageId storage_id = 0;
+  std::vector<ColumnDefinition> columns;
+  // A row is on the group to which this column hashes. Nothing if every group has every row.
+  std::optional<ColumnPosition> distribution_column;
+  bool is_distribution_explicit = false;
+  std::vector<IndexDefinition> indexes;  // Including the primary key.
+  std::vector<CheckDefinition> checks;   // In order of name, in which they are evaluated.
+  std::vector<ForeignKeyDefinition> foreign_keys;
+  // Copies of the foreign keys that reference this table, so that a change to one of them also
+  // changes this definition, and aborts this table's concurrent writers.
+  std::vector<ForeignKeyDefinition> incoming_foreign_keys;
+  // The transaction that stays in flight during an online build. Once it has ended, whatever is
+  // still kBuilding is abandoned.
+  TransactionId builder_transaction_id = kInvalidTransactionId;
+
+  bool IsReplicated() const { return !distribution_column.has_value(); }
+  // Skips dropped columns.
+  std::optional<ColumnPosition> FindColumn(std::string_view column_name) const;
+  // These return null if there is none. Without a clustered index, rows have a hidden row ID.
+  const IndexDefinition* FindIndex(ObjectId index_id) const;
+  const IndexDefinition* FindPrimaryKey() const;
+  const IndexDefinition* FindClusteredIndex() const;
+
+  SNAPSHARD_OBJECT_FIELDS(storage_id, columns, distribution_column, is_distribution_explicit,
+                          indexes, checks, foreign_keys, incoming_foreign_keys,
+                          builder_transaction_id)
+};
+
+struct NamedColumn {
+  std::string name;
+  Type type;
+
+  SNAPSHARD_FIELDS(name, type)
+};
+
+// What a relation name in a view's query meant when the view was created. It keeps the meaning of
+// the text fixed when relations and columns are later added or renamed.
+struct ViewReference {
+  uint32_t text_offset = 0;  // Of the name in ViewDefinition::query_text.
+  ObjectId relation_id = 0;
+  std::vector<std::string> column_names;  // By position. Empty for a dropped column.
+  std::vector<ColumnPosition> used_columns;
+
+  SNAPSHARD_FIELDS(text_offset, relation_id, column_names, used_columns)
+};
+
+struct ViewDefinition : OwnedObject {
+  std::vector<NamedColumn> columns;
+  std::string query_text;
+  std::vector<ViewReference> references;
+
+  SNAPSHARD_OBJECT_FIELDS(columns, query_text, references)
+};
+
+struct SequenceDefinition : OwnedObject {
+  Type type = TypeId::kInt8;
+  int64_t start = 1;
+  int64_t increment = 1;
+  int64_t minimum = 1;
+  int64_t maximum = 1;
+  int64_t cache_size = 1;
+  bool is_cyclic = false;
+  // The manager's counter holds the distance of the next value from `origin`. A restart takes a new
+  // counter, which makes it transactional.
+  ObjectId counter_id = 0;
+  int64_t origin = 1;
+  ObjectId owning_table_id = 0;  // OWNED BY, or 0.
+  ColumnPosition owning_column = 0;
+
+  SNAPSHARD_OBJECT_FIELDS(type, start, increment, minimum, maximum, cache_size, is_cyclic,
+                          counter_id, origin, owning_table_id, owning_column)
+};
+
+struct RoleDefinition {
+  ObjectId id = 0;
+  std::string name;
+  bool is_superuser = false;
+  bool can_login = false;
+  // "SCRAM-SHA-256$<iterations>:<salt>$<StoredKey>:<ServerKey>", in base64, or empty.
+  std::string password_verifier;
+  std::vector<std::string> parent_roles;  // It inherits their privileges.
+
+  SNAPSHARD_FIELDS(id, name, is_superuser, can_login, password_verifier, parent_roles)
+};
+
+}  // namespace snapshard::sql

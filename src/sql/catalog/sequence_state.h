@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "common/task.h"
+#include "sql/catalog/definitions.h"
+#include "txn/transaction.h"
+
+namespace snapshard::sql {
+
+// One session's use of sequences.
+//
+// A value normally costs one round trip to the manager. A statement that draws many values reserves
+// them in growing blocks, and FinishStatement() returns the rest of the last block.
+class SequenceState {
+ public:
+  explicit SequenceState(TransactionService& service) : service_(service) {}
+
+  Task<Result<int64_t>> GetNextValue(const SequenceDefinition& sequence);
+  Task<Status> SetValue(const SequenceDefinition& sequence, int64_t value, bool is_called);
+  std::optional<int64_t> GetCurrentValue(ObjectId sequence_id) const;
+  std::optional<int64_t> GetLastValue() const { return last_value_; }
+
+  // The session awaits FinishStatement() after any statement for which this is true.
+  bool NeedsFinishStatement() const { return has_drawn_value_; }
+  Task<> FinishStatement();
+  // DISCARD SEQUENCES.
+  void Discard();
+
+ private:
+  // The counter values in [next, end).
+  struct Block {
+    uint64_t next = 0;
+    uint64_t end = 0;
+    uint64_t statement_value_count = 0;
+    bool is_cache = false;  // The sequence has a CACHE above 1, so the block outlives a statement.
+  };
+
+  TransactionService& service_;
+  std::map<ObjectId, Block> blocks_;            // By counter ID.
+  std::map<ObjectId, int64_t> current_values_;  // By sequence ID.
+  std::optional<int64_t> last_value_;
+  bool has_drawn_value_ = false;
+};
+
+}  // namespace snapshard::sql

@@ -1,0 +1,1 @@
+snapshard_add_library(sql_ddl sql_binder external::openssl)
