@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/functional.h"
+#include "common/task.h"
+#include "rpc/byte_stream.h"
+#include "rpc/event_loop.h"
+
+namespace snapshard {
+
+// The input and output buffers of a session. Output stays here until Flush(), and input is kept
+// from a checkpoint on, so that a transaction of which the client has seen nothing can run again.
+//
+// It does not report the end of the connection to waiting coroutines: the owner destroys them.
+class ClientConnection final : private ByteStreamHandler {
+ public:
+  // Reading pauses at this much unprocessed input, and a checkpoint keeps no more than this.
+  static constexpr size_t kInputWindowSize = size_t{1} << 20;
+  // Output is flushed at this size, and its producer waits while the socket's queue is larger.
+  static constexpr size_t kOutputWindowSize = size_t{64} << 10;
+
+  ClientConnection(EventLoop& loop, std::unique_ptr<ByteStream> stream, Function<void()> on_close);
+
+  // Requires: IsOpen().
+  ByteStream& GetStream() { return *stream_; }
+  bool IsOpen() const { return stream_ != nullptr; }
+  // Flushes the output as far as the socket accepts it. Does not call `on_close`.
+  void Close();
+
+  // Views of the input stay valid until ExtendInput() or WaitForInput().
+  std::string_view GetInput() const { return std::string_view(input_).substr(read_offset_); }
+  void ConsumeInput(size_t size) { read_offset_ += size; }
+  // Appends what has arrived since the last call to GetInput(). Returns false if that is nothing.
+  bool ExtendInput();
+  // Requires: ExtendInput() has just returned false.
+  Condition::Awaiter WaitForInput();
+
+  std::string& GetOutput() { return output_; }
+  // Also removes the checkpoint.
+  void Flush();
+  bool IsOutputFull() const { return output_.size() >= kOutputWindowSize; }
+  // Whether the client reads more slowly than output is produced.
+  bool IsCongested() const { return IsOpen() && stream_->GetQueuedSize() > kOutputWindowSize; }
+  // Flushes, and waits until !IsCongested().
+  Task<> DrainOutput();
+
+  // Records the output size, and the input position `consumed_size` bytes before the current one.
+  void SetCheckpoint(size_t consumed_size);
+  void RemoveCheckpoint() { has_checkpoint_ = false; }
+  bool HasCheckpoint() const { return has_checkpoint_; }
+  // Restores the input and discards the output since the checkpoint. Requires: HasCheckpoint().
+  void RewindToCheckpoint();
+
+ private:
+  void HandleInput(std::string_view bytes) override;
+  void HandleDrain() override { has_event_.NotifyAll(); }
+  void HandleClose(const Status& reason) override;
+
+  std::unique_ptr<ByteStream> stream_;
+  Function<void()> on_close_;
+  Condition has_event_;
+  std::string input_;
+  // Separate from `input_`, into which a suspended coroutine may hold views.
+  std::string new_input_;
+  std::string output_;
+  size_t read_offset_ = 0;
+  size_t checkpoint_read_offset_ = 0;
+  size_t checkpoint_output_size_ = 0;
+  bool has_checkpoint_ = false;
+  bool is_input_paused_ = false;
+};
+
+}  // namespace snapshard
