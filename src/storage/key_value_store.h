@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -9,11 +11,25 @@
 #include "common/functional.h"
 #include "common/status.h"
 #include "rpc/file_system.h"
+#include "txn/shard_access.h"
 
 namespace snapshard {
 
 // Independent key spaces of one store.
 enum class Keyspace : uint8_t { kMetadata, kRows, kHistory };
+inline constexpr size_t kKeyspaceCount = 3;
+
+enum class ReadMode : uint8_t {
+  kBlocking,
+  kNonBlocking,  // Fails with an error that IsWouldBlock() accepts rather than wait for the disk.
+};
+
+// Does not allocate.
+Status GetWouldBlockStatus();
+inline bool IsWouldBlock(const Status& status) { return status.HasCode(sql_state::kObjectInUse); }
+
+// Receives views that are valid only during the call, and returns whether the scan continues.
+using ScanVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
 
 // Changes that are applied atomically. Used by one thread at a time.
 class WriteBatch {
@@ -31,7 +47,15 @@ class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;
 
-  virtual Result<std::optional<std::string>> Get(Keyspace keyspace, std::string_view key) = 0;
+  Result<std::optional<std::string>> Get(Keyspace keyspace, std::string_view key);
+  // Returns whether `key` exists, and if so assigns `value`.
+  virtual Result<bool> Read(Keyspace keyspace, std::string_view key, ReadMode mode,
+                            std::string& value) = 0;
+  // Visits the entries of `range` as of the start of the call. An error can follow some visits.
+  // `visitor` must not call the store.
+  virtual Status Scan(Keyspace keyspace, const KeyRange& range, ReadMode mode,
+                      ScanVisitor visitor) = 0;
+
   virtual std::unique_ptr<WriteBatch> CreateBatch() = 0;
   virtual Status Write(WriteBatch& batch) = 0;
   virtual Status Flush() = 0;

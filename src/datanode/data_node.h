@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+
+#include "common/status.h"
+#include "replication/replicated_log.h"
+#include "rpc/node_environment.h"
+#include "storage/key_value_store.h"
+#include "txn/shard_access.h"
+
+namespace snapshard {
+
+// One member of a data group. Owned by the thread of environment.loop.
+class DataNode {
+ public:
+  // Opens the store and the log under environment.data_directory, and listens on Service::kData.
+  static Result<std::unique_ptr<DataNode>> Open(NodeEnvironment& environment,
+                                                const ReplicationOptions& options,
+                                                KeyValueStoreFactory& store_factory,
+                                                FragmentDecoder fragment_decoder);
+
+  virtual ~DataNode() = default;
+
+  virtual ReplicatedLog& GetLog() = 0;
+};
+
+}  // namespace snapshard

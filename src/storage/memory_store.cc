@@ -1,0 +1,162 @@
+#include "storage/memory_store.h"
+
+#include <xxhash.h>
+
+#include <array>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "common/codec.h"
+
+namespace snapshard {
+namespace {
+
+constexpr std::string_view kFileName = "contents";
+constexpr uint64_t kWouldBlockPeriod = 3;
+
+using Table = std::map<std::string, std::string, std::less<>>;
+using Tables = std::array<Table, kKeyspaceCount>;
+
+struct StoreFile {
+  uint64_t checksum = 0;
+  std::string_view tables;
+  SNAPSHARD_FIELDS(checksum, tables)
+};
+
+Table& GetTable(Tables& tables, Keyspace keyspace) { return tables[static_cast<size_t>(keyspace)]; }
+
+Status SaveTables(FileSystem& file_system, const Path& directory, const Tables& tables) {
+  const std::string bytes = Encode(tables);
+  const Path temporary_path = directory / "temporary";
+  RETURN_IF_ERROR(file_system.CreateDirectories(directory));
+  ASSIGN_OR_RETURN(auto file, file_system.OpenFile(temporary_path, OpenMode::kCreate));
+  RETURN_IF_ERROR(
+      file->Write(0, Encode(StoreFile{XXH3_64bits(bytes.data(), bytes.size()), bytes})));
+  RETURN_IF_ERROR(file->Sync());
+  RETURN_IF_ERROR(file_system.Rename(temporary_path, directory / kFileName));
+  RETURN_IF_ERROR(file_system.SyncDirectory(directory));
+  return file_system.SyncDirectory(directory.parent_path());
+}
+
+Result<Tables> LoadTables(FileSystem& file_system, const Path& directory) {
+  ASSIGN_OR_RETURN(auto file, file_system.OpenFile(directory / kFileName, OpenMode::kExisting));
+  ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+  ASSIGN_OR_RETURN(const std::string bytes, file->Read(0, size));
+  ASSIGN_OR_RETURN(const StoreFile contents, Decode<StoreFile>(bytes));
+  if (contents.checksum != XXH3_64bits(contents.tables.data(), contents.tables.size())) {
+    return MakeError(sql_state::kDataCorrupted, "checksum mismatch in {}", directory.string());
+  }
+  return Decode<Tables>(contents.tables);
+}
+
+class MemoryBatch final : public WriteBatch {
+ public:
+  void Put(Keyspace keyspace, std::string_view key, std::string_view value) override {
+    changes_.emplace_back([=, key = std::string(key), value = std::string(value)](Tables& tables) {
+      GetTable(tables, keyspace)[key] = value;
+    });
+  }
+
+  void Delete(Keyspace keyspace, std::string_view key) override {
+    DeleteRange(keyspace, key, std::string(key) + '\0');
+  }
+
+  void DeleteRange(Keyspace keyspace, std::string_view begin, std::string_view end) override {
+    changes_.emplace_back([=, begin = std::string(begin), end = std::string(end)](Tables& tables) {
+      Table& table = GetTable(tables, keyspace);
+      table.erase(table.lower_bound(begin), table.lower_bound(end));
+    });
+  }
+
+  void ApplyTo(Tables& tables) {
+    for (auto& change : changes_) change(tables);
+  }
+
+ private:
+  std::vector<Function<void(Tables&)>> changes_;
+};
+
+class MemoryStore final : public KeyValueStore {
+ public:
+  MemoryStore(FileSystem& file_system, Path directory, Tables tables)
+      : file_system_(file_system), directory_(std::move(directory)), tables_(std::move(tables)) {}
+
+  Result<bool> Read(Keyspace keyspace, std::string_view key, ReadMode mode,
+                    std::string& value) override {
+    const std::lock_guard lock(mutex_);
+    RETURN_IF_ERROR(SimulateCacheMiss(mode));
+    const Table& table = GetTable(tables_, keyspace);
+    const auto entry = table.find(key);
+    if (entry == table.end()) return false;
+    value = entry->second;
+    return true;
+  }
+
+  Status Scan(Keyspace keyspace, const KeyRange& range, ReadMode mode,
+              ScanVisitor visitor) override {
+    if (range.begin >= range.end) return {};
+    const std::lock_guard lock(mutex_);
+    RETURN_IF_ERROR(SimulateCacheMiss(mode));
+    const Table& table = GetTable(tables_, keyspace);
+    auto first = table.lower_bound(range.begin);
+    auto last = table.lower_bound(range.end);
+    while (first != last) {
+      const auto entry = range.is_reverse ? --last : first++;
+      if (!visitor(entry->first, entry->second)) break;
+    }
+    return {};
+  }
+
+  std::unique_ptr<WriteBatch> CreateBatch() override { return std::make_unique<MemoryBatch>(); }
+
+  Status Write(WriteBatch& batch) override {
+    const std::lock_guard lock(mutex_);
+    static_cast<MemoryBatch&>(batch).ApplyTo(tables_);
+    return {};
+  }
+
+  Status Flush() override {
+    const std::lock_guard lock(mutex_);
+    return SaveTables(file_system_, directory_, tables_);
+  }
+
+  Status CreateCheckpoint(const Path& directory) override {
+    const std::lock_guard lock(mutex_);
+    RETURN_IF_ERROR(SaveTables(file_system_, directory_, tables_));
+    return SaveTables(file_system_, directory, tables_);
+  }
+
+  Status InstallCheckpoint(const Path& directory) override {
+    ASSIGN_OR_RETURN(tables_, LoadTables(file_system_, directory));
+    RETURN_IF_ERROR(Flush());
+    return file_system_.Remove(directory);
+  }
+
+ private:
+  Status SimulateCacheMiss(ReadMode mode) {
+    if (mode == ReadMode::kNonBlocking && ++non_blocking_read_count_ % kWouldBlockPeriod == 0) {
+      return GetWouldBlockStatus();
+    }
+    return {};
+  }
+
+  FileSystem& file_system_;
+  const Path directory_;
+  std::mutex mutex_;
+  Tables tables_;
+  uint64_t non_blocking_read_count_ = 0;
+};
+
+}  // namespace
+
+KeyValueStoreFactory CreateMemoryStoreFactory(FileSystem& file_system) {
+  return [&file_system](const Path& directory) -> Result<std::unique_ptr<KeyValueStore>> {
+    Result<Tables> tables = LoadTables(file_system, directory);
+    if (tables.GetStatus().HasCode(sql_state::kUndefinedFile)) tables = Tables();
+    RETURN_IF_ERROR(tables.GetStatus());
+    return std::make_unique<MemoryStore>(file_system, directory, *std::move(tables));
+  };
+}
+
+}  // namespace snapshard

@@ -1,0 +1,229 @@
+#include "storage/rocksdb_store.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/checkpoint.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace snapshard {
+namespace {
+
+// The subdirectories of a store. Renaming a checkpoint to kIncomingName commits its installation.
+constexpr std::string_view kCurrentName = "current";
+constexpr std::string_view kIncomingName = "incoming";
+
+constexpr int kBloomBitsPerKey = 10;
+// A non-blocking scan gives up after this many deletion markers and overwritten values in a row.
+constexpr uint64_t kMaxNonBlockingSkipCount = 2000;
+
+using Families = std::vector<rocksdb::ColumnFamilyHandle*>;
+
+rocksdb::ColumnFamilyHandle* GetFamily(const Families& families, Keyspace keyspace) {
+  return families[static_cast<size_t>(keyspace)];
+}
+
+Status ConvertStatus(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  if (status.IsIncomplete()) return GetWouldBlockStatus();
+  const SqlState code = status.IsCorruption() ? sql_state::kDataCorrupted
+                        : status.IsNoSpace()  ? sql_state::kDiskFull
+                                              : sql_state::kIoError;
+  return MakeError(code, "RocksDB: {}", status.ToString());
+}
+
+rocksdb::DBOptions BuildDatabaseOptions() {
+  rocksdb::DBOptions options;
+  options.create_if_missing = true;
+  options.create_missing_column_families = true;
+  // Without a write-ahead log, only this keeps the keyspaces consistent with each other.
+  options.atomic_flush = true;
+  options.avoid_flush_during_shutdown = true;
+  // Keeps file deletion off the thread that happens to destroy the last iterator.
+  options.avoid_unnecessary_blocking_io = true;
+  options.allow_concurrent_memtable_write = false;
+  options.max_background_jobs = 2;
+  options.max_file_opening_threads = 1;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  // Spreads the write-out of a table file, which would otherwise delay the log's flushes.
+  options.bytes_per_sync = size_t{1} << 20;
+  options.manifest_preallocation_size = size_t{64} << 10;
+  return options;
+}
+
+rocksdb::ColumnFamilyOptions BuildFamilyOptions(const RocksDbOptions& store_options) {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(store_options.cache_size, /*num_shard_bits=*/4);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
+  table.checksum = rocksdb::kXXH3;
+  table.prepopulate_block_cache =
+      rocksdb::BlockBasedTableOptions::PrepopulateBlockCache::kFlushOnly;
+
+  rocksdb::ColumnFamilyOptions options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.write_buffer_size = store_options.write_buffer_size;
+  options.max_write_buffer_number = 4;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.compression = rocksdb::kNoCompression;
+  options.bottommost_compression = rocksdb::kLZ4Compression;
+  return options;
+}
+
+rocksdb::ReadOptions BuildReadOptions(ReadMode mode) {
+  rocksdb::ReadOptions options;
+  if (mode == ReadMode::kNonBlocking) {
+    options.read_tier = rocksdb::kBlockCacheTier;
+    options.max_skippable_internal_keys = kMaxNonBlockingSkipCount;
+  }
+  return options;
+}
+
+class RocksDbBatch final : public WriteBatch {
+ public:
+  explicit RocksDbBatch(const Families& families) : families_(families) {}
+
+  void Put(Keyspace keyspace, std::string_view key, std::string_view value) override {
+    CHECK(batch_.Put(GetFamily(families_, keyspace), key, value).ok());
+  }
+  void Delete(Keyspace keyspace, std::string_view key) override {
+    CHECK(batch_.Delete(GetFamily(families_, keyspace), key).ok());
+  }
+  void DeleteRange(Keyspace keyspace, std::string_view begin, std::string_view end) override {
+    CHECK(batch_.DeleteRange(GetFamily(families_, keyspace), begin, end).ok());
+  }
+
+  rocksdb::WriteBatch& GetBatch() { return batch_; }
+
+ private:
+  const Families& families_;
+  rocksdb::WriteBatch batch_;
+};
+
+class RocksDbStore final : public KeyValueStore {
+ public:
+  RocksDbStore(FileSystem& file_system, Path directory, RocksDbOptions options)
+      : file_system_(file_system), directory_(std::move(directory)), options_(options) {}
+  ~RocksDbStore() override { Close(); }
+
+  Status Open() {
+    RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
+    RETURN_IF_ERROR(FinishInstallation());
+    rocksdb::ColumnFamilyOptions family_options = BuildFamilyOptions(options_);
+    rocksdb::ColumnFamilyOptions row_options = family_options;
+    row_options.memtable_whole_key_filtering = true;
+    row_options.memtable_prefix_bloom_size_ratio = 0.02;
+    const std::vector<rocksdb::ColumnFamilyDescriptor> descriptors = {
+        {rocksdb::kDefaultColumnFamilyName, family_options},
+        {"rows", row_options},
+        {"history", family_options}};
+    rocksdb::DB* database = nullptr;
+    RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(
+        BuildDatabaseOptions(), directory_ / kCurrentName, descriptors, &families_, &database)));
+    database_.reset(database);
+    RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
+    return file_system_.SyncDirectory(directory_.parent_path());
+  }
+
+  Result<bool> Read(Keyspace keyspace, std::string_view key, ReadMode mode,
+                    std::string& value) override {
+    const rocksdb::Status status =
+        database_->Get(BuildReadOptions(mode), GetFamily(families_, keyspace), key, &value);
+    if (status.IsNotFound()) return false;
+    RETURN_IF_ERROR(ConvertStatus(status));
+    return true;
+  }
+
+  Status Scan(Keyspace keyspace, const KeyRange& range, ReadMode mode,
+              ScanVisitor visitor) override {
+    if (range.begin >= range.end) return {};
+    const rocksdb::Slice begin = range.begin;
+    const rocksdb::Slice end = range.end;
+    rocksdb::ReadOptions options = BuildReadOptions(mode);
+    options.iterate_lower_bound = &begin;
+    options.iterate_upper_bound = &end;
+    const std::unique_ptr<rocksdb::Iterator> iterator(
+        database_->NewIterator(options, GetFamily(families_, keyspace)));
+    range.is_reverse ? iterator->SeekToLast() : iterator->Seek(begin);
+    while (iterator->Valid() &&
+           visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) {
+      range.is_reverse ? iterator->Prev() : iterator->Next();
+    }
+    return ConvertStatus(iterator->status());
+  }
+
+  std::unique_ptr<WriteBatch> CreateBatch() override {
+    return std::make_unique<RocksDbBatch>(families_);
+  }
+
+  Status Write(WriteBatch& batch) override {
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    return ConvertStatus(database_->Write(options, &static_cast<RocksDbBatch&>(batch).GetBatch()));
+  }
+
+  Status Flush() override {
+    rocksdb::FlushOptions options;
+    options.allow_write_stall = true;
+    return ConvertStatus(database_->Flush(options, families_));
+  }
+
+  Status CreateCheckpoint(const Path& directory) override {
+    rocksdb::Checkpoint* pointer = nullptr;
+    RETURN_IF_ERROR(ConvertStatus(rocksdb::Checkpoint::Create(database_.get(), &pointer)));
+    const std::unique_ptr<rocksdb::Checkpoint> checkpoint(pointer);
+    return ConvertStatus(checkpoint->CreateCheckpoint(directory));
+  }
+
+  Status InstallCheckpoint(const Path& directory) override {
+    ASSIGN_OR_RETURN(const auto names, file_system_.ListDirectory(directory));
+    for (const std::string& name : names) {
+      ASSIGN_OR_RETURN(auto file, file_system_.OpenFile(directory / name, OpenMode::kExisting));
+      RETURN_IF_ERROR(file->Sync());
+    }
+    RETURN_IF_ERROR(file_system_.SyncDirectory(directory));
+    Close();
+    RETURN_IF_ERROR(file_system_.Rename(directory, directory_ / kIncomingName));
+    return Open();
+  }
+
+ private:
+  Status FinishInstallation() {
+    ASSIGN_OR_RETURN(const auto names, file_system_.ListDirectory(directory_));
+    if (std::ranges::find(names, kIncomingName) == names.end()) return {};
+    RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
+    RETURN_IF_ERROR(file_system_.Remove(directory_ / kCurrentName));
+    return file_system_.Rename(directory_ / kIncomingName, directory_ / kCurrentName);
+  }
+
+  void Close() {
+    for (rocksdb::ColumnFamilyHandle* family : families_) {
+      CHECK(database_->DestroyColumnFamilyHandle(family).ok());
+    }
+    families_.clear();
+    database_.reset();
+  }
+
+  FileSystem& file_system_;
+  const Path directory_;
+  const RocksDbOptions options_;
+  std::unique_ptr<rocksdb::DB> database_;
+  Families families_;  // Indexed by Keyspace.
+};
+
+}  // namespace
+
+KeyValueStoreFactory CreateRocksDbFactory(FileSystem& file_system, RocksDbOptions options) {
+  return [&file_system, options](const Path& directory) -> Result<std::unique_ptr<KeyValueStore>> {
+    auto store = std::make_unique<RocksDbStore>(file_system, directory, options);
+    RETURN_IF_ERROR(store->Open());
+    return store;
+  };
+}
+
+}  // namespace snapshard
