@@ -1,1 +1,1 @@
-snapshard_add_library(rpc common)
+snapshard_add_library(rpc common external::openssl)

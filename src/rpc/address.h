@@ -9,6 +9,9 @@
 
 namespace snapshard {
 
+// True if `host` has the form of a host name or of an IP address.
+bool IsValidHost(std::string_view host);
+
 // A TCP endpoint.
 struct Address {
   std::string host;  // A host name, or an IPv4 or IPv6 address without brackets.

@@ -15,7 +15,8 @@ class ByteStreamHandler {
  public:
   // `bytes` is valid only during the call: all streams of a loop share one read buffer.
   virtual void HandleInput(std::string_view bytes) = 0;
-  // Output that the socket had refused earlier has now been written.
+  // The output queue is empty again after the socket had refused output, or after GetQueuedSize()
+  // had reached ByteStream::kDrainThreshold.
   virtual void HandleDrain() = 0;
   // The last callback.
   virtual void HandleClose(const Status& reason) = 0;
@@ -27,6 +28,8 @@ class ByteStreamHandler {
 // A TCP connection. Destroying it writes what the socket accepts without blocking, then closes it.
 class ByteStream {
  public:
+  static constexpr size_t kDrainThreshold = size_t{16} << 10;
+
   virtual ~ByteStream() = default;
 
   // Starts reading.

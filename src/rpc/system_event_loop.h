@@ -7,23 +7,14 @@
 #include "rpc/address.h"
 #include "rpc/byte_stream.h"
 #include "rpc/event_loop.h"
+#include "rpc/file_descriptor.h"
 
 namespace snapshard {
 
 // An accepted connection that no loop owns yet, so it can move to another thread.
-class AcceptedSocket {
- public:
-  explicit AcceptedSocket(int descriptor) : descriptor_(descriptor) {}
-  AcceptedSocket(AcceptedSocket&& other) noexcept : descriptor_(other.Release()) {}
-  ~AcceptedSocket();
+using AcceptedSocket = FileDescriptor;
 
-  int Release() { return std::exchange(descriptor_, -1); }
-
- private:
-  int descriptor_;
-};
-
-// A listening socket. Destroying it closes it.
+// A listening socket. Destroying it closes it, which its own callback must not do.
 class Listener {
  public:
   virtual ~Listener() = default;

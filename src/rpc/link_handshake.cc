@@ -1,0 +1,44 @@
+#include "rpc/link_handshake.h"
+
+#include "common/codec.h"
+#include "rpc/crypto.h"
+
+namespace snapshard {
+
+std::string GenerateNonce() { return GenerateSecureBytes(16); }
+
+Result<Hello> CheckHello(const LinkCredentials& credentials, std::string_view frame) {
+  if (const auto version = Decoder(frame).Read<uint32_t>(); version != kNodeProtocolVersion) {
+    return MakeError(sql_state::kProtocolViolation,
+                     "node protocol version {} is not supported; expected version {}", version,
+                     kNodeProtocolVersion);
+  }
+  ASSIGN_OR_RETURN(Hello hello, Decode<Hello>(frame));
+  if (hello.cluster_id != credentials.cluster_id) {
+    return MakeError(sql_state::kProtocolViolation, "cluster {:016x} is not cluster {:016x}",
+                     hello.cluster_id, credentials.cluster_id);
+  }
+  if (hello.receiver != credentials.node_id) {
+    return MakeError(sql_state::kProtocolViolation, "the address belongs to {}, not to {}",
+                     credentials.node_id.GetName(), hello.receiver.GetName());
+  }
+  return hello;
+}
+
+LinkSecrets DeriveLinkSecrets(const LinkCredentials& credentials, const Hello& hello,
+                              std::string_view acceptor_nonce) {
+  const auto derive = [&](std::string_view label) {
+    return ComputeHmac(credentials.cluster_key, Encode(std::tie(label, hello, acceptor_nonce)));
+  };
+  return {.acceptor_proof = derive("acceptor"),
+          .connector_proof = derive("connector"),
+          .tls_key = derive("tls")};
+}
+
+Status CheckProof(std::string_view proof, std::string_view expected_proof) {
+  if (AreSecretsEqual(proof, expected_proof)) return {};
+  return MakeError(sql_state::kInvalidAuthorizationSpecification,
+                   "the peer does not hold the same cluster key");
+}
+
+}  // namespace snapshard

@@ -1,0 +1,68 @@
+#pragma once
+
+// The first three frames of a link, as functions without I/O:
+//
+//   connector: Hello    acceptor: Challenge    both start TLS if is_encrypted    connector: proof
+//
+// Each proof and the TLS key is an HMAC, under the cluster key, of the Hello and the acceptor's
+// nonce. None is therefore of use on another connection, to another node or for another service.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/fields.h"
+#include "common/node_id.h"
+#include "common/status.h"
+#include "rpc/network.h"
+
+namespace snapshard {
+
+// The version of the framing and of every service's messages.
+inline constexpr uint32_t kNodeProtocolVersion = 1;
+
+struct LinkCredentials {
+  uint64_t cluster_id = 0;
+  NodeId node_id;
+  std::string cluster_key;
+};
+
+struct Hello {
+  uint32_t protocol_version = kNodeProtocolVersion;  // The first field in every version.
+  uint64_t cluster_id = 0;
+  NodeId sender;
+  NodeId receiver;
+  Service service = Service::kReplication;
+  bool is_encrypted = false;
+  std::string nonce;
+
+  SNAPSHARD_FIELDS(protocol_version, cluster_id, sender, receiver, service, is_encrypted, nonce)
+};
+
+// Has this encoding in every version.
+struct Challenge {
+  std::string refusal;  // Empty unless the acceptor refuses the Hello.
+  std::string nonce;
+  std::string proof;
+
+  SNAPSHARD_FIELDS(refusal, nonce, proof)
+};
+
+struct LinkSecrets {
+  std::string acceptor_proof;
+  std::string connector_proof;
+  std::string tls_key;
+};
+
+std::string GenerateNonce();
+
+// Decodes a Hello, and checks that it is meant for the node of `credentials`.
+Result<Hello> CheckHello(const LinkCredentials& credentials, std::string_view frame);
+
+LinkSecrets DeriveLinkSecrets(const LinkCredentials& credentials, const Hello& hello,
+                              std::string_view acceptor_nonce);
+
+// Returns an error unless `proof` equals `expected_proof`.
+Status CheckProof(std::string_view proof, std::string_view expected_proof);
+
+}  // namespace snapshard

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "rpc/byte_stream.h"
+#include "rpc/lifetime.h"
+#include "rpc/link_handshake.h"
+#include "rpc/stream_network.h"
+
+namespace snapshard {
+
+// A link of a StreamNetwork. A frame is a 32-bit little-endian size and that many bytes. The size
+// 0xffffffff, without bytes, is a heartbeat.
+class StreamLink final : public Link, public StreamNetwork::LinkHook, private ByteStreamHandler {
+ public:
+  // Acts as the acceptor unless SendHello() is called at once.
+  StreamLink(StreamNetwork& network, std::unique_ptr<ByteStream> stream);
+
+  void SendHello(NodeId peer, Service service, bool is_encrypted);
+  // May destroy the link.
+  void HandleInterval();
+
+  void SendBytes(std::string_view message) override;
+  size_t GetQueuedSize() const override;
+  NodeId GetPeer() const override { return peer_; }
+  void SetHandler(LinkHandler& handler) override { handler_ = &handler; }
+
+ private:
+  enum class State : uint8_t { kAwaitingHello, kAwaitingChallenge, kAwaitingProof, kOpen, kClosed };
+
+  void HandleInput(std::string_view bytes) override;
+  void HandleDrain() override {}
+  void HandleClose(const Status& reason) override;
+
+  // These may destroy the link.
+  void ConsumeFrame(std::string_view& bytes);
+  void HandleFrame(std::string_view frame);
+  void Refuse(const Status& reason);
+
+  // Moves bytes to partial_frame_ until it holds `size`. Returns whether it does.
+  bool FillPartialFrame(std::string_view& bytes, size_t size);
+  Status HandleHello(std::string_view frame);
+  Status HandleChallenge(std::string_view frame);
+  void WriteFrame(std::string_view frame);
+
+  StreamNetwork& network_;
+  Lifetime lifetime_;
+  std::unique_ptr<ByteStream> stream_;  // Null once closed.
+  LinkHandler* handler_ = nullptr;      // Null while the network owns the link.
+  NodeId peer_;
+  State state_ = State::kAwaitingHello;
+  Hello hello_;
+  std::string expected_proof_;
+  std::string early_output_;  // The frames that were sent before the handshake ended.
+  std::string partial_frame_;
+  int silent_interval_count_ = 0;
+  bool has_sent_in_interval_ = false;
+};
+
+}  // namespace snapshard

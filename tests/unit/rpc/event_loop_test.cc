@@ -1,0 +1,88 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+#include <vector>
+
+#include "unit/rpc/loop_test_fixture.h"
+
+namespace snapshard {
+namespace {
+
+using std::chrono::milliseconds;
+using testing::ElementsAre;
+using EventLoopTest = LoopTest;
+
+TEST_F(EventLoopTest, TimersExpireInDeadlineOrderUnlessCanceled) {
+  std::vector<int> expired;
+  std::vector<std::unique_ptr<Timer>> timers;
+  for (int index = 0; index < 5; ++index) {
+    timers.push_back(loop->CreateTimer([&, index] { expired.push_back(index); }));
+    timers.back()->Start(Duration::max());
+  }
+  timers[3]->Start(Duration::zero());
+  timers[1]->Start(milliseconds(1));
+  timers[2]->Start(milliseconds(2));
+  timers[0]->Start(milliseconds(5));
+  timers[2]->Cancel();
+  ASSERT_TRUE(RunUntil([&] { return expired.size() >= 3; }));
+  EXPECT_THAT(expired, ElementsAre(3, 1, 0));
+}
+
+TEST_F(EventLoopTest, CallbackKeepsItsCapturesAfterDestroyingItsTimer) {
+  std::string result;
+  std::unique_ptr<Timer> timer;
+  timer = loop->CreateTimer([&, text = std::string(100, 'x')] {
+    timer.reset();
+    result = text;
+  });
+  timer->Start(Duration::zero());
+  ASSERT_TRUE(RunUntil([&] { return timer == nullptr; }));
+  EXPECT_EQ(result, std::string(100, 'x'));
+}
+
+TEST_F(EventLoopTest, TimerThatRestartsWithoutDelayLetsTurnsEnd) {
+  int expiration_count = 0;
+  int turn_count = 0;
+  DeferredCall count_turn(*loop, TurnPhase::kOutput, [&] { ++turn_count; });
+  std::unique_ptr<Timer> timer;
+  timer = loop->CreateTimer([&] {
+    count_turn.Schedule();
+    if (++expiration_count < 100) timer->Start(Duration::zero());
+  });
+  timer->Start(Duration::zero());
+  ASSERT_TRUE(RunUntil([&] { return expiration_count == 100; }));
+  EXPECT_EQ(turn_count, 100);
+}
+
+TEST_F(EventLoopTest, SingleThreadedWorkerKeepsSubmissionOrder) {
+  std::vector<int> expected(10'000);
+  std::iota(expected.begin(), expected.end(), 0);
+  std::vector<int> run;
+  std::vector<int> completed;
+  const auto worker = loop->CreateWorker({.name = "test"});
+  for (const int index : expected) {
+    worker->Submit([&, index] { run.push_back(index); },
+                   [&, index] { completed.push_back(index); });
+  }
+  ASSERT_TRUE(RunUntil([&] { return completed.size() == expected.size(); }));
+  EXPECT_EQ(run, expected);
+  EXPECT_EQ(completed, expected);
+}
+
+TEST_F(EventLoopTest, DestroyedWorkerCallsNoFurtherCompletion) {
+  int completion_count = 0;
+  auto worker = loop->CreateWorker({.name = "test", .thread_count = 2});
+  for (int index = 0; index < 100; ++index) {
+    worker->Submit([] {},
+                   [&] {
+                     worker.reset();
+                     ++completion_count;
+                   });
+  }
+  ASSERT_TRUE(RunUntil([&] { return worker == nullptr; }));
+  RunFor(milliseconds(10));
+  EXPECT_EQ(completion_count, 1);
+}
+
+}  // namespace
+}  // namespace snapshard
