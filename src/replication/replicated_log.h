@@ -51,6 +51,18 @@ class ReplicatedStateMachine {
 struct ReplicationOptions {
   // The generation of each member in the configuration. Replacing a machine increments it.
   std::array<uint32_t, kMemberCount> member_generations{};
+
+  // Sizes in bytes. Each segment is twice as large as the previous one, up to the maximum.
+  size_t initial_segment_size = size_t{256} << 10;
+  size_t max_segment_size = size_t{8} << 20;
+  // RequestFlush() is called when this much of the log lies above GetDurableIndex().
+  size_t flush_request_size = size_t{64} << 20;
+  // A member that falls further behind than this is seeded from a checkpoint.
+  size_t max_retained_size = size_t{512} << 20;
+  // Applied entries beyond this are read from the disk when a standby needs them.
+  size_t max_cache_size = size_t{8} << 20;
+  // Limits one append, one flush and one checkpoint chunk, unless a single entry is larger.
+  size_t max_batch_size = size_t{1} << 20;
 };
 
 // One member of a replication group.

@@ -15,6 +15,7 @@ namespace snapshard {
 // Selects the protocol that a link carries.
 enum class Service : uint8_t {
   kReplication,     // Between the members of a group.
+  kCheckpoint,      // From a member that needs a checkpoint to its primary.
   kManagerSession,  // From a coordinator's proxy to a manager.
   kManagerGroup,    // From a data node to a manager.
   kData,            // From a coordinator to a data node.

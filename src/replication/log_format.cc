@@ -1,0 +1,210 @@
+#include "replication/log_format.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+#include <charconv>
+#include <cstring>
+#include <tuple>
+
+#include "common/codec.h"
+
+namespace snapshard::replication {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr uint64_t kHeaderSalt = 0x4452'4853'5041'4e53;  // "SNAPSHRD"
+constexpr std::string_view kStateFileName = "state";
+constexpr std::string_view kSegmentSuffix = ".segment";
+
+// Precedes every header and every frame.
+struct [[gnu::packed]] RecordPrefix {
+  uint64_t salt;
+  uint64_t checksum;
+  uint32_t body_size;
+};
+
+struct FileHeader {
+  uint32_t format_version = 0;
+  uint64_t cluster_id = 0;
+  NodeId node_id;
+  std::string_view body;
+
+  SNAPSHARD_FIELDS(format_version, cluster_id, node_id, body)
+};
+
+std::optional<std::string_view> GetRecordBody(std::string_view bytes, uint64_t salt) {
+  RecordPrefix prefix{};
+  if (bytes.size() < sizeof(prefix)) return std::nullopt;
+  std::memcpy(&prefix, bytes.data(), sizeof(prefix));
+  bytes.remove_prefix(sizeof(prefix));
+  if (prefix.salt != salt || prefix.body_size > bytes.size()) return std::nullopt;
+  bytes = bytes.substr(0, prefix.body_size);
+  if (ComputeChecksum(bytes, salt) != prefix.checksum) return std::nullopt;
+  return bytes;
+}
+
+Status WriteZeros(File& file, uint64_t size) {
+  static const std::string kZeros(size_t{64} << 10, '\0');
+  for (uint64_t offset = 0; offset < size; offset += kZeros.size()) {
+    RETURN_IF_ERROR(file.Write(offset, std::string_view(kZeros).substr(0, size - offset)));
+  }
+  return {};
+}
+
+}  // namespace
+
+uint64_t ComputeChecksum(std::string_view bytes, uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+std::string EncodeFrame(uint64_t frame_number, const LogWrite& write) {
+  size_t capacity = sizeof(RecordPrefix) + sizeof(LogWrite);
+  for (const EntryView& entry : write.entries) capacity += GetEntrySize(entry);
+  std::string frame;
+  frame.reserve(capacity);
+  frame.resize(sizeof(RecordPrefix));
+  Encoder(frame).Write(std::tie(frame_number, write));
+  return frame;
+}
+
+void SealFrame(std::string& frame, uint64_t salt) {
+  const std::string_view body = std::string_view(frame).substr(sizeof(RecordPrefix));
+  const RecordPrefix prefix{salt, ComputeChecksum(body, salt), static_cast<uint32_t>(body.size())};
+  std::memcpy(frame.data(), &prefix, sizeof(prefix));
+}
+
+std::optional<Frame> DecodeFrame(std::string_view bytes, uint64_t salt) {
+  const std::optional<std::string_view> body = GetRecordBody(bytes, salt);
+  if (!body) return std::nullopt;
+  auto fields = Decode<std::pair<uint64_t, LogWrite>>(*body);
+  if (!fields.IsOk()) return std::nullopt;
+  return Frame{fields->first, std::move(fields->second), sizeof(RecordPrefix) + body->size()};
+}
+
+size_t FindFrame(std::string_view bytes, size_t offset, uint64_t salt) {
+  const auto marker = std::bit_cast<std::array<char, sizeof(salt)>>(salt);
+  return bytes.find(std::string_view(marker.data(), marker.size()), offset);
+}
+
+Result<std::string> ReadWholeFile(File& file) {
+  ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
+  return file.Read(0, size);
+}
+
+LogDirectory::LogDirectory(const NodeEnvironment& environment)
+    : file_system_(environment.file_system),
+      path_(environment.data_directory / "log"),
+      cluster_id_(environment.cluster_id),
+      node_id_(environment.node_id) {}
+
+Status LogDirectory::Create() const {
+  RETURN_IF_ERROR(file_system_.CreateDirectories(path_));
+  // A process that was killed can have left a rename that is visible but not durable.
+  RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
+  return file_system_.SyncDirectory(path_.parent_path());
+}
+
+Result<DurableState> LogDirectory::ReadState() const {
+  const Path path = path_ / kStateFileName;
+  ASSIGN_OR_RETURN(const auto file, file_system_.OpenFile(path, OpenMode::kExisting));
+  ASSIGN_OR_RETURN(const std::string contents, ReadWholeFile(*file));
+  ASSIGN_OR_RETURN(const std::string_view body, DecodeHeader(path, contents));
+  return Decode<DurableState>(body);
+}
+
+Status LogDirectory::WriteState(const DurableState& state) const {
+  const Path temporary_path = path_ / "state.new";
+  ASSIGN_OR_RETURN(const auto file, file_system_.OpenFile(temporary_path, OpenMode::kCreate));
+  RETURN_IF_ERROR(file->Write(0, EncodeHeader(Encode(state))));
+  return PublishFile(*file, temporary_path, path_ / kStateFileName);
+}
+
+Result<std::vector<uint64_t>> LogDirectory::ListSegments() const {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.ListDirectory(path_));
+  std::vector<uint64_t> numbers;
+  for (const std::string& name : names) {
+    uint64_t number = 0;
+    if (name.ends_with(kSegmentSuffix) &&
+        std::from_chars(name.data(), name.data() + name.size(), number).ec == std::errc()) {
+      numbers.push_back(number);
+    }
+  }
+  return numbers;
+}
+
+Result<std::unique_ptr<File>> LogDirectory::OpenSegment(uint64_t number) const {
+  return file_system_.OpenFile(GetSegmentPath(number), OpenMode::kExisting);
+}
+
+Result<Segment> LogDirectory::DecodeSegmentHeader(uint64_t number,
+                                                  std::string_view contents) const {
+  ASSIGN_OR_RETURN(const std::string_view body, DecodeHeader(GetSegmentPath(number), contents));
+  ASSIGN_OR_RETURN(const uint64_t salt, Decode<uint64_t>(body));
+  return Segment{number, salt, contents.size()};
+}
+
+Result<std::unique_ptr<File>> LogDirectory::CreateSegment(
+    const Segment& segment, std::optional<uint64_t> recycled_number) const {
+  const Path temporary_path = path_ / "segment.new";
+  if (recycled_number) {
+    RETURN_IF_ERROR(file_system_.Rename(GetSegmentPath(*recycled_number), temporary_path));
+    RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
+  }
+  const OpenMode mode = recycled_number ? OpenMode::kExisting : OpenMode::kCreate;
+  ASSIGN_OR_RETURN(auto file, file_system_.OpenFile(temporary_path, mode));
+  if (!recycled_number) RETURN_IF_ERROR(WriteZeros(*file, segment.file_size));
+  const std::string header = EncodeHeader(Encode(segment.salt));
+  CHECK_LE(header.size(), kSegmentHeaderSize);
+  RETURN_IF_ERROR(file->Write(0, header));
+  RETURN_IF_ERROR(PublishFile(*file, temporary_path, GetSegmentPath(segment.number)));
+  return file;
+}
+
+Status LogDirectory::RemoveSegment(uint64_t number) const {
+  RETURN_IF_ERROR(file_system_.Remove(GetSegmentPath(number)));
+  return file_system_.SyncDirectory(path_);
+}
+
+Path LogDirectory::GetSegmentPath(uint64_t number) const {
+  return path_ / fmt::format("{:012}{}", number, kSegmentSuffix);
+}
+
+std::string LogDirectory::EncodeHeader(std::string_view body) const {
+  std::string header(sizeof(RecordPrefix), '\0');
+  Encoder(header).Write(FileHeader{kFormatVersion, cluster_id_, node_id_, body});
+  SealFrame(header, kHeaderSalt);
+  return header;
+}
+
+Result<std::string_view> LogDirectory::DecodeHeader(const Path& path,
+                                                    std::string_view contents) const {
+  const std::optional<std::string_view> record = GetRecordBody(contents, kHeaderSalt);
+  if (!record) {
+    return MakeError(sql_state::kDataCorrupted, "the header of {} has an invalid checksum",
+                     path.string());
+  }
+  if (const auto version = Decoder(*record).Read<uint32_t>(); version != kFormatVersion) {
+    return MakeError(sql_state::kConfigFileError, "{} has format version {}, expected {}",
+                     path.string(), version, kFormatVersion);
+  }
+  ASSIGN_OR_RETURN(const FileHeader header, Decode<FileHeader>(*record));
+  if (header.cluster_id != cluster_id_ || header.node_id != node_id_) {
+    return MakeError(sql_state::kConfigFileError,
+                     "{} belongs to node {} of cluster {:x}, expected node {} of cluster {:x}",
+                     path.string(), header.node_id.GetName(), header.cluster_id, node_id_.GetName(),
+                     cluster_id_);
+  }
+  return header.body;
+}
+
+Status LogDirectory::PublishFile(File& file, const Path& temporary_path, const Path& path) const {
+  RETURN_IF_ERROR(file.Sync());
+  RETURN_IF_ERROR(file_system_.Rename(temporary_path, path));
+  return file_system_.SyncDirectory(path_);
+}
+
+}  // namespace snapshard::replication

@@ -1,0 +1,78 @@
+#pragma once
+
+// The files of a member's log directory. README.md shows the layouts.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "replication/raft.h"
+#include "rpc/file_system.h"
+
+namespace snapshard::replication {
+
+inline constexpr uint64_t kSegmentHeaderSize = 128;
+
+uint64_t ComputeChecksum(std::string_view bytes, uint64_t seed = 0);
+
+struct Segment {
+  uint64_t number = 0;
+  // Starts each frame and seeds its checksum, so that the frames of a recycled file are invalid.
+  uint64_t salt = 0;
+  uint64_t file_size = 0;
+};
+
+// The unit of one flush.
+struct Frame {
+  uint64_t number = 0;  // Consecutive across segments.
+  LogWrite write;
+  size_t size = 0;  // Of the encoding.
+};
+
+// Returns the encoding without its salt and checksum, which SealFrame() fills in.
+std::string EncodeFrame(uint64_t frame_number, const LogWrite& write);
+void SealFrame(std::string& frame, uint64_t salt);
+// Decodes the frame at the start of `bytes`, into which its entries then point.
+std::optional<Frame> DecodeFrame(std::string_view bytes, uint64_t salt);
+// Returns the offset, at least `offset`, at which a frame may start, or npos.
+size_t FindFrame(std::string_view bytes, size_t offset, uint64_t salt);
+
+// Blocking access to the files. Thread-safe. Each change is atomic and durable on return.
+class LogDirectory {
+ public:
+  explicit LogDirectory(const NodeEnvironment& environment);
+
+  Status Create() const;
+  const Path& GetPath() const { return path_; }
+
+  // Returns 58P01 if the file is missing, XX001 if it is damaged, and F0000 if it belongs to
+  // another cluster, node or format version.
+  Result<DurableState> ReadState() const;
+  Status WriteState(const DurableState& state) const;
+
+  Result<std::vector<uint64_t>> ListSegments() const;
+  Result<std::unique_ptr<File>> OpenSegment(uint64_t number) const;
+  // Has the errors of ReadState().
+  Result<Segment> DecodeSegmentHeader(uint64_t number, std::string_view contents) const;
+  // Writes every block of the file, so that later flushes need not update file system metadata.
+  // The file of `recycled_number`, which must be large enough, is reused instead if there is one.
+  Result<std::unique_ptr<File>> CreateSegment(const Segment& segment,
+                                              std::optional<uint64_t> recycled_number) const;
+  Status RemoveSegment(uint64_t number) const;
+
+ private:
+  Path GetSegmentPath(uint64_t number) const;
+  std::string EncodeHeader(std::string_view body) const;
+  Result<std::string_view> DecodeHeader(const Path& path, std::string_view contents) const;
+  Status PublishFile(File& file, const Path& temporary_path, const Path& path) const;
+
+  FileSystem& file_system_;
+  Path path_;
+  uint64_t cluster_id_;
+  NodeId node_id_;
+};
+
+Result<std::string> ReadWholeFile(File& file);
+
+}  // namespace snapshard::replication

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "replication/log_recovery.h"
+
+namespace snapshard::replication {
+
+// Writes and reads the log on worker threads. Callbacks run on the event loop.
+class LogStore {
+ public:
+  // An operation that fails calls `handle_failure` instead of its own callback.
+  LogStore(EventLoop& loop, LogDirectory directory, const ReplicationOptions& options, LogTail tail,
+           Function<void(const Status&)> handle_failure);
+
+  // Calls `done` when `write` is durable. Requires: no other Append() is outstanding.
+  void Append(const LogWrite& write, Function<void()> done);
+  // Calls complete in order.
+  void SaveState(const DurableState& state, Function<void()> done);
+  // Reads at least one durable entry. The views are valid during `done`.
+  void ReadEntries(LogIndex first_index, Function<void(std::vector<EntryView>)> done);
+
+  const SegmentIndex& GetIndex() const { return tail_.index; }
+  void RemoveFirstSegment();
+
+ private:
+  struct SpareSegment {
+    Segment segment;
+    std::unique_ptr<File> file;
+  };
+
+  // The outstanding append. It is a member so that the callbacks capture only `this`, and a flush
+  // allocates nothing but its frame.
+  struct PendingAppend {
+    std::string frame;
+    LogIndex previous_index = 0;
+    LogIndex last_index = 0;
+    Function<void()> done;
+    Status status;
+  };
+
+  Status WritePendingFrame();
+  void FinishAppend();
+  void PrepareSpareSegment();
+  bool CheckStatus(const Status& status);
+
+  EventLoop& loop_;
+  const LogDirectory directory_;
+  const ReplicationOptions options_;
+  Function<void(const Status&)> handle_failure_;
+  LogTail tail_;
+  uint64_t end_offset_;
+  PendingAppend append_;
+  std::optional<SpareSegment> spare_;
+  bool is_preparing_spare_ = false;
+  // The number of an obsolete segment whose file is kept for the next spare. It directly precedes
+  // the retained segments, so it is still a valid part of the log.
+  std::optional<uint64_t> recyclable_number_;
+  // Last, because their jobs use the members above.
+  std::unique_ptr<Worker> flush_worker_;
+  std::unique_ptr<Worker> background_worker_;
+};
+
+}  // namespace snapshard::replication

@@ -1,0 +1,112 @@
+#pragma once
+
+// The messages of Service::kReplication. They may be lost, delayed, duplicated or reordered.
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "common/fields.h"
+#include "common/node_id.h"
+#include "replication/replicated_log.h"
+
+namespace snapshard::replication {
+
+using MemberIndex = uint16_t;
+using Generations = std::array<uint32_t, kMemberCount>;
+// A random number that identifies one start of a member. 0 means unknown.
+using Incarnation = uint64_t;
+
+// Of two logs, the one whose last position compares greater is the more current.
+struct LogPosition {
+  Term term = 0;
+  LogIndex index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+  SNAPSHARD_FIELDS(term, index)
+};
+
+struct EntryView {
+  Term term = 0;
+  std::string_view payload;
+
+  SNAPSHARD_FIELDS(term, payload)
+};
+
+// Announces the sender's incarnation. One that names the receiver's incarnation was sent after the
+// receiver started, so it reports a current term.
+struct Hello {
+  Generations generations{};
+  bool needs_reply = false;
+
+  SNAPSHARD_FIELDS(generations, needs_reply)
+};
+
+// A pre-vote asks whether the sender could win the next term, and changes no state.
+struct VoteRequest {
+  bool is_pre_vote = false;
+  LogPosition last;
+
+  SNAPSHARD_FIELDS(is_pre_vote, last)
+};
+
+struct VoteReply {
+  bool is_pre_vote = false;
+  bool is_granted = false;
+  bool is_recovering = false;
+
+  SNAPSHARD_FIELDS(is_pre_vote, is_granted, is_recovering)
+};
+
+// Without entries, a heartbeat.
+struct AppendRequest {
+  // Incremented whenever the primary rewinds, so that it can ignore rejections of older requests.
+  uint64_t probe_number = 0;
+  LogPosition previous;
+  LogIndex commit_index = 0;
+  LogIndex last_index = 0;
+  // All three members have flushed the log up to this index.
+  LogIndex replicated_index = 0;
+  // The primary no longer has the entries that the receiver lacks.
+  bool needs_checkpoint = false;
+  std::vector<EntryView> entries;
+
+  SNAPSHARD_FIELDS(probe_number, previous, commit_index, last_index, replicated_index,
+                   needs_checkpoint, entries)
+};
+
+struct AppendReply {
+  // The sender's durable log equals the primary's up to this index.
+  LogIndex flushed_index = 0;
+  bool is_recovering = false;
+
+  SNAPSHARD_FIELDS(flushed_index, is_recovering)
+};
+
+struct AppendRejection {
+  uint64_t probe_number = 0;
+  // The last position at which the sender's log can still match the primary's.
+  LogPosition hint;
+
+  SNAPSHARD_FIELDS(probe_number, hint)
+};
+
+// The primary has stepped down, and asks the receiver to campaign without a pre-vote.
+struct CampaignRequest {};
+
+struct Message {
+  using Body = std::variant<Hello, VoteRequest, VoteReply, AppendRequest, AppendReply,
+                            AppendRejection, CampaignRequest>;
+
+  Incarnation sender_incarnation = 0;
+  Incarnation receiver_incarnation = 0;
+  Term term = 0;
+  Body body;
+
+  SNAPSHARD_FIELDS(sender_incarnation, receiver_incarnation, term, body)
+};
+
+}  // namespace snapshard::replication

@@ -1,0 +1,218 @@
+#include "replication/raft.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "common/functional.h"
+
+namespace snapshard::replication {
+namespace {
+
+// A deeper pipeline only divides the same entries among more messages and flushes.
+constexpr size_t kMaxUncommittedBatchCount = 2;
+
+}  // namespace
+
+Raft::Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered, size_t max_batch_size)
+    : host_(host),
+      member_index_(member_index),
+      incarnation_(host.GenerateRandom() | 1),
+      max_batch_size_(max_batch_size),
+      state_(recovered.state),
+      log_(std::move(recovered.log)),
+      commit_index_(recovered.commit_index),
+      flushed_index_(log_.GetLast().index),
+      written_index_(flushed_index_) {
+  CHECK_GE(state_.term, log_.GetLast().term);
+  peers_[0].index = member_index == 0 ? 1 : 0;
+  peers_[1].index = member_index == 2 ? 1 : 2;
+}
+
+Duration Raft::GetDeadline() const {
+  if (!IsPrimary()) return election_deadline_;
+  Duration deadline = contact_time_ + kElectionTimeout;
+  for (const Peer& peer : peers_) deadline = std::min(deadline, peer.progress.heartbeat_deadline);
+  return pending_commit_ ? std::min(deadline, pending_commit_->deadline) : deadline;
+}
+
+void Raft::ProduceBatch() {
+  if (IsPrimary()) return ProducePrimaryBatch();
+  if (CanStartFlush()) StartFlush();
+  if (now_ < election_deadline_) return;
+  if (HasLearnedTerms()) return StartCampaign(Role::kPreCandidate);
+  for (const Peer& peer : peers_) {
+    if (!peer.has_reported_term) SendHello(peer, /*needs_reply=*/true);
+  }
+  ScheduleElection(kElectionTimeout);
+}
+
+void Raft::HandleMessage(MemberIndex sender, const Message& message) {
+  Peer& peer = GetPeer(sender);
+  if (const auto* hello = std::get_if<Hello>(&message.body)) {
+    return HandleHello(peer, message, *hello);
+  }
+  if (message.receiver_incarnation != incarnation_) return;
+  if (message.sender_incarnation != peer.incarnation) return;
+  if (!HasLearnedTerms()) return;
+  if (message.term < state_.term) return SendHello(peer, /*needs_reply=*/false);
+  AdoptTerm(message.term);
+  std::visit(Overloaded{
+                 [](const Hello&) {},
+                 [&](const VoteRequest& request) { HandleVoteRequest(peer, request); },
+                 [&](const VoteReply& reply) { HandleVoteReply(peer, reply); },
+                 [&](const AppendRequest& request) { HandleAppendRequest(peer, request); },
+                 [&](const AppendReply& reply) { HandleAppendReply(peer, reply); },
+                 [&](const AppendRejection& rejection) { HandleAppendRejection(peer, rejection); },
+                 [&](const CampaignRequest&) { StartCampaign(Role::kCandidate); },
+             },
+             message.body);
+}
+
+void Raft::HandleLinkOpened(MemberIndex member_index) {
+  SendHello(GetPeer(member_index), /*needs_reply=*/true);
+}
+
+void Raft::HandleLinkClosed(MemberIndex member_index) {
+  Peer& peer = GetPeer(member_index);
+  peer.is_connected = false;
+  if (primary_index_ == member_index) HandlePrimaryLost();
+  if (!IsPrimary()) return;
+  peer.progress.is_synchronous = false;
+  AdvanceCommitIndex();
+}
+
+void Raft::HandleLogFlushed() {
+  flush_start_time_.reset();
+  if (needs_reset_write_) return;
+  flushed_index_ = written_index_;
+  if (IsPrimary()) return AdvanceCommitIndex();
+  if (primary_index_) AcknowledgeEntries();
+}
+
+void Raft::HandleCheckpointInstalled(LogPosition position) {
+  CHECK_GE(position.index, log_.GetBase().index);
+  // Entries after a matching position may have been acknowledged, so they have to stay.
+  if (!log_.Contains(position)) {
+    CHECK_GT(position.index, commit_index_);
+    if (role_ != Role::kStandby) BecomeStandby();
+    AdoptTerm(position.term);
+    log_.Reset(position);
+    needs_reset_write_ = true;
+    written_index_ = position.index;
+    flushed_index_ = 0;
+  }
+  commit_index_ = std::max(commit_index_, position.index);
+  matched_index_ = std::max(matched_index_, position.index);
+}
+
+void Raft::EvictThrough(LogIndex index, size_t max_cache_size) {
+  log_.EvictThrough(std::min(index, replicated_index_), 0);
+  log_.EvictThrough(index, max_cache_size);
+}
+
+Raft::Peer& Raft::GetPeer(MemberIndex member_index) {
+  Peer& peer = peers_[peers_[0].index == member_index ? 0 : 1];
+  CHECK_EQ(peer.index, member_index);
+  return peer;
+}
+
+void Raft::Send(const Peer& peer, Message::Body body) {
+  host_.SendMessage(peer.index, {incarnation_, peer.incarnation, state_.term, std::move(body)});
+}
+
+void Raft::SendHello(const Peer& peer, bool needs_reply) {
+  Send(peer, Hello{state_.generations, needs_reply});
+}
+
+void Raft::HandleHello(Peer& peer, const Message& message, const Hello& hello) {
+  if (hello.generations[member_index_] > state_.generations[member_index_]) {
+    return host_.HandleReplacement(hello.generations[member_index_]);
+  }
+  if (hello.generations[peer.index] < state_.generations[peer.index]) {
+    return SendHello(peer, /*needs_reply=*/false);  // Makes the replaced member stop.
+  }
+  RecordGenerations(hello.generations);
+  SetIncarnation(peer, message.sender_incarnation);
+  peer.is_connected = true;
+  AdoptTerm(message.term);
+
+  const bool is_addressed_to_this_incarnation = message.receiver_incarnation == incarnation_;
+  if (is_addressed_to_this_incarnation && !std::exchange(peer.has_reported_term, true) &&
+      HasLearnedTerms()) {
+    return HandleTermsLearned();
+  }
+  if (hello.needs_reply || !is_addressed_to_this_incarnation) {
+    SendHello(peer, /*needs_reply=*/!peer.has_reported_term);
+  }
+  if (IsPrimary()) peer.progress.heartbeat_deadline = now_;
+}
+
+void Raft::RecordGenerations(const Generations& generations) {
+  for (Peer& peer : peers_) {
+    if (generations[peer.index] <= state_.generations[peer.index]) continue;
+    state_.generations[peer.index] = generations[peer.index];
+    host_.SaveState(state_);
+    SetIncarnation(peer, 0);
+  }
+}
+
+void Raft::SetIncarnation(Peer& peer, Incarnation incarnation) {
+  if (std::exchange(peer.incarnation, incarnation) == incarnation) return;
+  peer.vote = Vote::kNone;
+  if (primary_index_ == peer.index) HandlePrimaryLost();
+  if (!IsPrimary()) return;
+  ResetProgress(peer);
+  AdvanceCommitIndex();
+}
+
+bool Raft::HasLearnedTerms() const { return std::ranges::all_of(peers_, &Peer::has_reported_term); }
+
+void Raft::HandleTermsLearned() {
+  // An earlier incarnation may have voted in this term, on a disk that is now lost.
+  voted_for_ = member_index_;
+  // A primary answers with a heartbeat, which starts the catch-up.
+  for (const Peer& peer : peers_) SendHello(peer, /*needs_reply=*/false);
+  ScheduleElection(member_index_ == 0 ? Duration::zero() : kElectionTimeout);
+}
+
+void Raft::AdoptTerm(Term term) {
+  if (term <= state_.term) return;
+  state_.term = term;
+  host_.SaveState(state_);
+  voted_for_.reset();
+  matched_index_ = 0;
+  recovery_index_.reset();
+  BecomeStandby();
+}
+
+void Raft::BecomeStandby() {
+  if (IsPrimary()) ScheduleElection(kElectionTimeout);
+  role_ = Role::kStandby;
+  primary_index_.reset();
+  uncommitted_batch_ends_.clear();
+  pending_commit_.reset();
+  transfer_.reset();
+}
+
+bool Raft::CanStartFlush() const {
+  return !flush_start_time_ && (needs_reset_write_ || written_index_ < log_.GetLast().index) &&
+         uncommitted_batch_ends_.size() < kMaxUncommittedBatchCount;
+}
+
+void Raft::StartFlush() {
+  LogWrite write{
+      .is_reset = std::exchange(needs_reset_write_, false),
+      .previous = log_.GetPosition(written_index_),
+      .entries = log_.GetEntries(written_index_ + 1, log_.GetLast().index, max_batch_size_)};
+  written_index_ = write.GetLastIndex();
+  write.commit_index = std::min(commit_index_, written_index_);
+  flush_start_time_ = now_;
+  // Entries of earlier terms cannot commit by themselves, so they must not fill the pipeline.
+  if (IsPrimary() && written_index_ >= first_index_of_term_) {
+    uncommitted_batch_ends_.push_back(written_index_);
+  }
+  host_.WriteLog(write);
+}
+
+}  // namespace snapshard::replication

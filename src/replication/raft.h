@@ -1,0 +1,244 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/messages.h"
+#include "replication/raft_log.h"
+#include "rpc/event_loop.h"
+
+namespace snapshard::replication {
+
+inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
+// A standby campaigns, and a primary steps down, after hearing nothing for this long.
+inline constexpr Duration kElectionTimeout = std::chrono::milliseconds(1400);
+// A commit waits this long for the slower standby.
+inline constexpr Duration kSynchronousTimeout = std::chrono::milliseconds(10);
+// A primary hands over when its flush takes this long and a standby has completed the same one.
+inline constexpr Duration kFlushTimeout = std::chrono::milliseconds(1500);
+
+// What a member stores besides its log. The vote is not part of it, because a restarted member
+// counts itself as having voted.
+struct DurableState {
+  Term term = 0;
+  Generations generations{};
+  // The member has lost entries, and knows that the group committed up to this index.
+  LogIndex required_index = 0;
+
+  bool operator==(const DurableState&) const = default;
+  SNAPSHARD_FIELDS(term, generations, required_index)
+};
+
+// One atomic change of the durable log: `entries` replace everything after `previous`.
+struct LogWrite {
+  // The earlier log is void, and `previous` is the new base.
+  bool is_reset = false;
+  LogPosition previous;
+  LogIndex commit_index = 0;  // At most GetLastIndex().
+  std::vector<EntryView> entries;
+
+  LogIndex GetLastIndex() const { return previous.index + entries.size(); }
+  SNAPSHARD_FIELDS(is_reset, previous, commit_index, entries)
+};
+
+struct RecoveredLog {
+  DurableState state;
+  RaftLog log;  // Holds the payloads after `commit_index`, at least.
+  LogIndex commit_index = 0;
+};
+
+// Executes the actions of a Raft. Views are valid only during a call, and no call may reenter it.
+class RaftHost {
+ public:
+  virtual void SendMessage(MemberIndex receiver, const Message& message) = 0;
+  // Messages that are sent after this call must not leave before `state` is durable.
+  virtual void SaveState(const DurableState& state) = 0;
+  // Answered by Raft::HandleLogFlushed(). One write is outstanding at most.
+  virtual void WriteLog(const LogWrite& write) = 0;
+  // Reads evicted entries for `receiver`. Answered by Raft::HandleEntriesRead().
+  virtual void ReadEntries(MemberIndex receiver, LogIndex first_index) = 0;
+  // Asks for a checkpoint from `source`, and is repeated until Raft::HandleCheckpointInstalled().
+  virtual void FetchCheckpoint(MemberIndex source) = 0;
+  // The group has a later generation of this member, which must therefore stop.
+  virtual void HandleReplacement(uint32_t generation) = 0;
+  virtual uint64_t GenerateRandom() = 0;
+
+ protected:
+  ~RaftHost() = default;
+};
+
+// One member of a group of three, as a state machine without I/O. README.md explains how it differs
+// from the published algorithm. Call SetTime() before an input, and ProduceBatch() after a series
+// of inputs and when GetDeadline() has passed.
+class Raft {
+ public:
+  Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered, size_t max_batch_size);
+
+  // `now` is measured from the construction.
+  void SetTime(Duration now) { now_ = now; }
+  Duration GetDeadline() const;
+  // Handles timeouts, starts the next flush, and sends entries.
+  void ProduceBatch();
+
+  void HandleMessage(MemberIndex sender, const Message& message);
+  void HandleLinkOpened(MemberIndex member_index);
+  void HandleLinkClosed(MemberIndex member_index);
+  void HandleLogFlushed();
+  // `term` is the term in which the read was requested.
+  void HandleEntriesRead(MemberIndex receiver, Term term, LogIndex first_index,
+                         std::vector<EntryView> entries);
+  // The state machine now holds the committed state at `position`.
+  void HandleCheckpointInstalled(LogPosition position);
+
+  // Requires: IsPrimary().
+  LogIndex Propose(std::string payload);
+  // Hands over to `target`, or to the most current standby, if that is possible within a timeout.
+  void TransferPrimary(std::optional<MemberIndex> target);
+
+  // Both require: `index` is at most GetApplicableIndex(), and has been applied.
+  void DiscardThrough(LogIndex index) { log_.DiscardThrough(index); }
+  void EvictThrough(LogIndex index, size_t max_cache_size);
+
+  bool IsPrimary() const { return role_ == Role::kPrimary; }
+  bool IsRecovering() const { return is_recovering_; }
+  Term GetTerm() const { return state_.term; }
+  std::optional<MemberIndex> GetPrimaryIndex() const { return primary_index_; }
+  const RaftLog& GetLog() const { return log_; }
+  // The entries up to this index are committed, and durable on this member.
+  LogIndex GetApplicableIndex() const { return std::min(commit_index_, flushed_index_); }
+  LogIndex GetReplicatedIndex() const { return replicated_index_; }
+
+ private:
+  enum class Role : uint8_t { kStandby, kPreCandidate, kCandidate, kPrimary };
+  enum class Vote : uint8_t { kNone, kGrantedWhileRecovering, kGranted };
+
+  struct SentBatch {
+    LogIndex last_index = 0;
+    size_t size = 0;
+  };
+
+  // A primary's knowledge of one incarnation of a standby.
+  struct Progress {
+    LogIndex next_index = 1;
+    LogIndex flushed_index = 0;
+    uint64_t probe_number = 0;
+    std::deque<SentBatch> unacknowledged_batches;
+    size_t unacknowledged_size = 0;
+    bool is_reading = false;
+    bool is_recovering = true;
+    // Commits wait for this standby.
+    bool is_synchronous = false;
+    // A standby that is left out rejoins by flushing this index within kSynchronousTimeout.
+    LogIndex rejoin_index = 0;
+    Duration rejoin_deadline{};
+    Duration heartbeat_deadline{};
+  };
+
+  struct Peer {
+    MemberIndex index = 0;
+    Incarnation incarnation = 0;
+    bool is_connected = false;
+    bool has_reported_term = false;
+    Vote vote = Vote::kNone;
+    Progress progress;
+  };
+
+  struct Transfer {
+    std::optional<MemberIndex> target;
+    Duration deadline{};
+  };
+
+  struct PendingCommit {
+    LogIndex index = 0;
+    Duration deadline{};
+  };
+
+  // raft.cc: incarnations, terms and flushes.
+  Peer& GetPeer(MemberIndex member_index);
+  void Send(const Peer& peer, Message::Body body);
+  void SendHello(const Peer& peer, bool needs_reply);
+  void HandleHello(Peer& peer, const Message& message, const Hello& hello);
+  void RecordGenerations(const Generations& generations);
+  void SetIncarnation(Peer& peer, Incarnation incarnation);
+  bool HasLearnedTerms() const;
+  void HandleTermsLearned();
+  void AdoptTerm(Term term);
+  void BecomeStandby();
+  bool CanStartFlush() const;
+  void StartFlush();
+
+  // raft_election.cc
+  void ScheduleElection(Duration delay);
+  void HandlePrimaryLost();
+  void StartCampaign(Role role);
+  bool IsElectable(LogPosition last) const;
+  void HandleVoteRequest(Peer& peer, const VoteRequest& request);
+  void HandleVoteReply(Peer& peer, const VoteReply& reply);
+  bool HasWonElection() const;
+
+  // raft_primary.cc
+  void BecomePrimary();
+  void ProducePrimaryBatch();
+  void ResetProgress(Peer& peer);
+  void Rewind(Progress& progress, LogIndex next_index);
+  void SendEntries(Peer& peer);
+  void SendAppend(Peer& peer, std::vector<EntryView> entries);
+  void HandleAppendReply(Peer& peer, const AppendReply& reply);
+  void HandleAppendRejection(Peer& peer, const AppendRejection& rejection);
+  void UpdateSynchronous(Progress& progress) const;
+  void AdvanceCommitIndex();
+  void LeaveOutSlowStandbys();
+  bool IsFlushHung() const;
+  void AttemptTransfer();
+
+  // raft_standby.cc
+  void HandleAppendRequest(Peer& peer, const AppendRequest& request);
+  void RejectAppend(const Peer& peer, const AppendRequest& request);
+  void AppendEntries(const AppendRequest& request);
+  void AcknowledgeEntries();
+
+  RaftHost& host_;
+  const MemberIndex member_index_;
+  const Incarnation incarnation_;
+  const size_t max_batch_size_;
+  std::array<Peer, kMemberCount - 1> peers_;
+  Duration now_{};
+
+  DurableState state_;
+  Role role_ = Role::kStandby;
+  bool is_recovering_ = true;
+  std::optional<MemberIndex> voted_for_;
+  std::optional<MemberIndex> primary_index_;
+  // When a standby last heard from its primary, or a primary from any standby.
+  Duration contact_time_{};
+  Duration election_deadline_ = kElectionTimeout;
+
+  RaftLog log_;
+  LogIndex commit_index_;
+  LogIndex replicated_index_ = 0;
+  // The log up to this index is durable.
+  LogIndex flushed_index_;
+  // The same once the outstanding write has completed.
+  LogIndex written_index_;
+  bool needs_reset_write_ = false;
+  std::optional<Duration> flush_start_time_;
+
+  // Of a standby, within one term: its log equals the primary's up to this index.
+  LogIndex matched_index_ = 0;
+  // Of a standby, within one term: recovery ends when this index has been flushed.
+  std::optional<LogIndex> recovery_index_;
+
+  // Of a primary.
+  LogIndex first_index_of_term_ = 0;
+  uint64_t probe_count_ = 0;
+  std::deque<LogIndex> uncommitted_batch_ends_;
+  std::optional<PendingCommit> pending_commit_;
+  std::optional<Transfer> transfer_;
+};
+
+}  // namespace snapshard::replication

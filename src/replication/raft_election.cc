@@ -1,0 +1,91 @@
+#include <algorithm>
+
+#include "replication/raft.h"
+
+namespace snapshard::replication {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Members with a lower index campaign first.
+constexpr Duration kDelayPerMemberIndex = milliseconds(25);
+// A failed campaign is repeated after one to two times this delay.
+constexpr Duration kCampaignRetryDelay = milliseconds(80);
+// A standby that has heard from its primary this recently refuses pre-votes.
+constexpr Duration kPrimaryContactTimeout = kElectionTimeout - kHeartbeatInterval;
+
+Duration GenerateRetryDelay(RaftHost& host) {
+  return kCampaignRetryDelay + Duration(host.GenerateRandom() % kCampaignRetryDelay.count());
+}
+
+}  // namespace
+
+void Raft::ScheduleElection(Duration delay) {
+  election_deadline_ = now_ + delay + member_index_ * kDelayPerMemberIndex;
+}
+
+// If only the link failed, the other standby still hears the primary and refuses the pre-vote.
+void Raft::HandlePrimaryLost() {
+  primary_index_.reset();
+  ScheduleElection(Duration::zero());
+}
+
+void Raft::StartCampaign(Role role) {
+  const bool is_pre_vote = role == Role::kPreCandidate;
+  // A vote takes two flushes of the term, which can be slow.
+  ScheduleElection(is_pre_vote ? GenerateRetryDelay(host_) : kElectionTimeout);
+  primary_index_.reset();
+  if (!IsElectable(log_.GetLast())) return;
+  if (!is_pre_vote) {
+    AdoptTerm(state_.term + 1);
+    voted_for_ = member_index_;
+  }
+  role_ = role;
+  for (Peer& peer : peers_) {
+    peer.vote = Vote::kNone;
+    Send(peer, VoteRequest{is_pre_vote, log_.GetLast()});
+  }
+}
+
+bool Raft::IsElectable(LogPosition last) const {
+  return last >= log_.GetLast() && last.index >= state_.required_index;
+}
+
+void Raft::HandleVoteRequest(Peer& peer, const VoteRequest& request) {
+  bool is_granted = IsElectable(request.last);
+  if (request.is_pre_vote) {
+    const bool has_primary =
+        IsPrimary() || (primary_index_ && now_ - contact_time_ < kPrimaryContactTimeout);
+    is_granted = is_granted && !has_primary;
+    // Of two simultaneous pre-candidates one yields, so that the vote is not split.
+    if (is_granted && role_ == Role::kPreCandidate && peer.index < member_index_) BecomeStandby();
+  } else {
+    is_granted = is_granted && voted_for_.value_or(peer.index) == peer.index;
+    if (is_granted) {
+      voted_for_ = peer.index;
+      ScheduleElection(kElectionTimeout);
+    }
+  }
+  Send(peer, VoteReply{request.is_pre_vote, is_granted, is_recovering_});
+}
+
+void Raft::HandleVoteReply(Peer& peer, const VoteReply& reply) {
+  if (role_ != (reply.is_pre_vote ? Role::kPreCandidate : Role::kCandidate)) return;
+  if (!reply.is_granted) {
+    if (!reply.is_pre_vote) ScheduleElection(GenerateRetryDelay(host_));
+    return;
+  }
+  peer.vote = reply.is_recovering ? Vote::kGrantedWhileRecovering : Vote::kGranted;
+  if (!HasWonElection()) return;
+  if (reply.is_pre_vote) return StartCampaign(Role::kCandidate);
+  BecomePrimary();
+}
+
+bool Raft::HasWonElection() const {
+  const bool is_unanimous = std::ranges::count(peers_, Vote::kNone, &Peer::vote) == 0;
+  const auto recovered_vote_count =
+      std::ranges::count(peers_, Vote::kGranted, &Peer::vote) + (is_recovering_ ? 0 : 1);
+  return is_unanimous || recovered_vote_count >= 2;
+}
+
+}  // namespace snapshard::replication

@@ -1,0 +1,204 @@
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "replication/raft.h"
+
+namespace snapshard::replication {
+namespace {
+
+// Limits the unacknowledged bytes per standby, as a multiple of the batch size.
+constexpr size_t kWindowBatchCount = 4;
+
+}  // namespace
+
+LogIndex Raft::Propose(std::string payload) {
+  CHECK(IsPrimary());
+  log_.Append(state_.term, std::move(payload));
+  return log_.GetLast().index;
+}
+
+void Raft::TransferPrimary(std::optional<MemberIndex> target) {
+  if (IsPrimary() && target != member_index_) transfer_ = {target, now_ + kElectionTimeout};
+}
+
+void Raft::HandleEntriesRead(MemberIndex receiver, Term term, LogIndex first_index,
+                             std::vector<EntryView> entries) {
+  if (!IsPrimary() || term != state_.term) return;
+  Peer& peer = GetPeer(receiver);
+  peer.progress.is_reading = false;
+  if (first_index == peer.progress.next_index && first_index > log_.GetBase().index) {
+    SendAppend(peer, std::move(entries));
+  }
+}
+
+void Raft::BecomePrimary() {
+  role_ = Role::kPrimary;
+  primary_index_ = member_index_;
+  is_recovering_ = false;
+  contact_time_ = now_;
+  for (Peer& peer : peers_) ResetProgress(peer);
+  first_index_of_term_ = Propose({});
+}
+
+void Raft::ProducePrimaryBatch() {
+  if (now_ >= contact_time_ + kElectionTimeout) return BecomeStandby();
+  if (pending_commit_ && now_ >= pending_commit_->deadline) LeaveOutSlowStandbys();
+  if (CanStartFlush()) StartFlush();
+  if (IsFlushHung()) TransferPrimary(std::nullopt);
+  for (Peer& peer : peers_) {
+    SendEntries(peer);
+    if (now_ >= peer.progress.heartbeat_deadline) SendAppend(peer, {});
+  }
+  if (transfer_) AttemptTransfer();
+}
+
+void Raft::ResetProgress(Peer& peer) {
+  peer.progress = {.heartbeat_deadline = now_};
+  Rewind(peer.progress, written_index_ + 1);
+}
+
+void Raft::Rewind(Progress& progress, LogIndex next_index) {
+  progress.next_index = next_index;
+  progress.probe_number = ++probe_count_;
+  progress.unacknowledged_batches.clear();
+  progress.unacknowledged_size = 0;
+}
+
+// Entries leave when the primary starts to flush them. Sending them earlier would not commit them
+// earlier, and would cost each standby more wake-ups and flushes.
+void Raft::SendEntries(Peer& peer) {
+  Progress& progress = peer.progress;
+  const LogIndex last_index = transfer_ ? log_.GetLast().index : written_index_;
+  while (peer.is_connected && progress.next_index <= last_index &&
+         progress.next_index > log_.GetBase().index &&
+         progress.unacknowledged_size < kWindowBatchCount * max_batch_size_) {
+    if (progress.next_index < log_.GetFirstCachedIndex()) {
+      if (!std::exchange(progress.is_reading, true)) {
+        host_.ReadEntries(peer.index, progress.next_index);
+      }
+      return;
+    }
+    SendAppend(peer, log_.GetEntries(progress.next_index, last_index, max_batch_size_));
+  }
+}
+
+void Raft::SendAppend(Peer& peer, std::vector<EntryView> entries) {
+  Progress& progress = peer.progress;
+  progress.heartbeat_deadline = now_ + kHeartbeatInterval;
+  if (!peer.is_connected) return;
+  const bool needs_checkpoint = progress.next_index <= log_.GetBase().index;
+  const LogPosition previous =
+      needs_checkpoint ? log_.GetBase() : log_.GetPosition(progress.next_index - 1);
+  if (!entries.empty()) {
+    size_t size = 0;
+    for (const EntryView& entry : entries) size += GetEntrySize(entry);
+    progress.next_index += entries.size();
+    progress.unacknowledged_batches.push_back({progress.next_index - 1, size});
+    progress.unacknowledged_size += size;
+  }
+  Send(peer, AppendRequest{.probe_number = progress.probe_number,
+                           .previous = previous,
+                           .commit_index = commit_index_,
+                           .last_index = log_.GetLast().index,
+                           .replicated_index = replicated_index_,
+                           .needs_checkpoint = needs_checkpoint,
+                           .entries = std::move(entries)});
+}
+
+void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
+  if (!IsPrimary()) return;
+  CHECK_LE(reply.flushed_index, log_.GetLast().index);
+  contact_time_ = now_;
+  Progress& progress = peer.progress;
+  progress.is_recovering = reply.is_recovering;
+  progress.flushed_index = std::max(progress.flushed_index, reply.flushed_index);
+  progress.next_index = std::max(progress.next_index, progress.flushed_index + 1);
+  auto& batches = progress.unacknowledged_batches;
+  for (; !batches.empty() && batches.front().last_index <= progress.flushed_index;
+       batches.pop_front()) {
+    progress.unacknowledged_size -= batches.front().size;
+  }
+  if (!progress.is_synchronous) UpdateSynchronous(progress);
+  AdvanceCommitIndex();
+}
+
+void Raft::HandleAppendRejection(Peer& peer, const AppendRejection& rejection) {
+  if (!IsPrimary()) return;
+  contact_time_ = now_;
+  Progress& progress = peer.progress;
+  const bool needed_checkpoint = progress.next_index <= log_.GetBase().index;
+  if (rejection.probe_number != progress.probe_number || needed_checkpoint) return;
+  Rewind(progress, std::max(log_.FindPossibleMatch(rejection.hint), progress.flushed_index) + 1);
+  progress.heartbeat_deadline = now_;
+}
+
+// Under continuous load, a standby that commits do not wait for is always somewhat behind.
+void Raft::UpdateSynchronous(Progress& progress) const {
+  if (progress.flushed_index < progress.rejoin_index) return;
+  progress.is_synchronous =
+      progress.flushed_index >= commit_index_ || now_ < progress.rejoin_deadline;
+  progress.rejoin_index = commit_index_;
+  progress.rejoin_deadline = now_ + kSynchronousTimeout;
+}
+
+void Raft::AdvanceCommitIndex() {
+  const auto [slower_index, faster_index] =
+      std::minmax(peers_[0].progress.flushed_index, peers_[1].progress.flushed_index);
+  replicated_index_ = std::min(flushed_index_, slower_index);
+  const LogIndex majority_index = std::min(flushed_index_, faster_index);
+  // A majority does not protect an entry of an earlier term from being overwritten.
+  if (majority_index < first_index_of_term_) return;
+
+  LogIndex index = majority_index;
+  for (const Peer& peer : peers_) {
+    if (peer.progress.is_synchronous) index = std::min(index, peer.progress.flushed_index);
+  }
+  commit_index_ = std::max(commit_index_, index);
+  while (!uncommitted_batch_ends_.empty() && uncommitted_batch_ends_.front() <= commit_index_) {
+    uncommitted_batch_ends_.pop_front();
+  }
+  if (pending_commit_ && pending_commit_->index <= commit_index_) pending_commit_.reset();
+  if (!pending_commit_ && majority_index > commit_index_) {
+    pending_commit_ = {majority_index, now_ + kSynchronousTimeout};
+  }
+}
+
+void Raft::LeaveOutSlowStandbys() {
+  const LogIndex index = std::exchange(pending_commit_, std::nullopt)->index;
+  for (Peer& peer : peers_) {
+    if (peer.progress.flushed_index < index) peer.progress.is_synchronous = false;
+  }
+  AdvanceCommitIndex();
+}
+
+// If no standby has completed the flush either, the disks are all slow and a handover cannot help.
+bool Raft::IsFlushHung() const {
+  return flush_start_time_ && now_ - *flush_start_time_ >= kFlushTimeout &&
+         std::ranges::any_of(peers_, [&](const Peer& peer) {
+           return peer.progress.flushed_index > flushed_index_;
+         });
+}
+
+void Raft::AttemptTransfer() {
+  const Peer* successor = nullptr;
+  for (const Peer& peer : peers_) {
+    const bool is_eligible = transfer_->target.value_or(peer.index) == peer.index &&
+                             peer.is_connected && peer.progress.is_synchronous &&
+                             !peer.progress.is_recovering &&
+                             peer.progress.next_index > log_.GetLast().index;
+    if (is_eligible &&
+        (successor == nullptr || peer.progress.flushed_index > successor->progress.flushed_index)) {
+      successor = &peer;
+    }
+  }
+  if (successor != nullptr) {
+    // The request follows the last entry on the link, so the successor's log is complete.
+    Send(*successor, CampaignRequest{});
+    BecomeStandby();
+  } else if (now_ >= transfer_->deadline) {
+    transfer_.reset();
+  }
+}
+
+}  // namespace snapshard::replication

@@ -1,0 +1,57 @@
+#include <algorithm>
+
+#include "common/check.h"
+#include "replication/raft.h"
+
+namespace snapshard::replication {
+
+void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
+  CHECK(!IsPrimary());
+  role_ = Role::kStandby;
+  primary_index_ = peer.index;
+  contact_time_ = now_;
+  ScheduleElection(kElectionTimeout);
+  // An earlier incarnation can have acknowledged entries that are not committed yet, but none
+  // beyond the primary's last index.
+  if (!recovery_index_) recovery_index_ = request.last_index;
+
+  // The entries up to the base are committed, so every primary has the same ones.
+  if (request.previous.index >= log_.GetBase().index && !log_.Contains(request.previous)) {
+    return RejectAppend(peer, request);
+  }
+  AppendEntries(request);
+  matched_index_ = std::max(matched_index_, request.previous.index + request.entries.size());
+  commit_index_ = std::max(commit_index_, std::min(request.commit_index, matched_index_));
+  replicated_index_ = request.replicated_index;
+  // New entries are acknowledged when their flush completes.
+  if (request.entries.empty() || flushed_index_ >= matched_index_) AcknowledgeEntries();
+}
+
+void Raft::RejectAppend(const Peer& peer, const AppendRequest& request) {
+  const LogIndex index = log_.FindPossibleMatch(request.previous);
+  const LogPosition hint =
+      index >= log_.GetBase().index ? log_.GetPosition(index) : LogPosition{state_.term, index};
+  Send(peer, AppendRejection{request.probe_number, hint});
+  if (request.needs_checkpoint) host_.FetchCheckpoint(peer.index);
+}
+
+void Raft::AppendEntries(const AppendRequest& request) {
+  LogIndex index = request.previous.index;
+  for (const EntryView& entry : request.entries) {
+    ++index;
+    if (index <= log_.GetBase().index || log_.Contains({entry.term, index})) continue;
+    CHECK_GT(index, commit_index_);
+    log_.TruncateAfter(index - 1);
+    written_index_ = std::min(written_index_, index - 1);
+    flushed_index_ = std::min(flushed_index_, index - 1);
+    log_.Append(entry.term, std::string(entry.payload));
+  }
+}
+
+void Raft::AcknowledgeEntries() {
+  const LogIndex index = std::min(flushed_index_, matched_index_);
+  if (index >= *recovery_index_) is_recovering_ = false;
+  Send(GetPeer(*primary_index_), AppendReply{index, is_recovering_});
+}
+
+}  // namespace snapshard::replication

@@ -1,0 +1,348 @@
+#include "replication/replicated_log.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "common/logging.h"
+#include "replication/log_store.h"
+#include "replication/peer_link.h"
+#include "replication/raft.h"
+#include "replication/seeding.h"
+
+namespace snapshard::replication {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// The timer fires at least this often, so a longer gap between two events means that the process
+// did not run. Such a gap counts as kMaxClockStep only: the peers' messages may be waiting.
+constexpr Duration kMaxTimerDelay = milliseconds(400);
+constexpr Duration kMaxClockStep = milliseconds(500);
+constexpr Duration kMaintenanceInterval = milliseconds(200);
+constexpr Duration kFlushRequestInterval = seconds(2);
+// While a peer is being seeded or is reading old segments, and for this long afterwards, the limit
+// of the retained log is multiplied by kCatchUpRetentionFactor.
+constexpr Duration kCatchUpTimeout = seconds(30);
+constexpr uint64_t kCatchUpRetentionFactor = 8;
+constexpr size_t kMaxHeldMessageCount = 256;
+
+// Connects a Raft to the network, the disk, the clock and the state machine.
+class GroupMember final : public ReplicatedLog,
+                          private RaftHost,
+                          private PeerLinkHandler,
+                          private SeedingHandler {
+ public:
+  GroupMember(NodeEnvironment& environment, const ReplicationOptions& options,
+              ReplicatedStateMachine& state_machine, OpenedLog opened, LogIndex durable_index);
+
+  LogIndex Propose(std::string payload) override;
+  MemberState GetState() const override;
+  std::optional<uint16_t> GetPrimaryIndex() const override { return raft_.GetPrimaryIndex(); }
+  void TransferPrimary(std::optional<uint16_t> member_index) override;
+
+ private:
+  struct HeldMessage {
+    MemberIndex receiver = 0;
+    std::string bytes;
+  };
+
+  void SendMessage(MemberIndex receiver, const Message& message) override;
+  void SaveState(const DurableState& state) override;
+  void WriteLog(const LogWrite& write) override;
+  void ReadEntries(MemberIndex receiver, LogIndex first_index) override;
+  void FetchCheckpoint(MemberIndex source) override { seeding_.Fetch(source); }
+  void HandleReplacement(uint32_t generation) override;
+  uint64_t GenerateRandom() override { return environment_.loop.GenerateRandom(); }
+
+  void HandleLinkOpened(MemberIndex peer_index) override;
+  void HandleLinkClosed(MemberIndex peer_index) override;
+  void HandlePeerMessage(MemberIndex peer_index, const Message& message) override;
+
+  void HandleInstallStarted() override;
+  void HandleInstallFinished(LogPosition position, const Status& status) override;
+
+  void Listen(Service service, Function<void(std::unique_ptr<Link>)> accept);
+  // Runs `input`, which calls the Raft, and then passes the consequences to the state machine.
+  template <typename Input>
+  void Step(Input input);
+  void AdvanceClock();
+  void UpdateStateMachine();
+  void Demote();
+  void ApplyEntries();
+  bool HasApplicableEntries() const;
+  void ProduceBatch();
+  void StartTimer();
+  void TruncateLog();
+  void Stop(const Status& reason);
+
+  NodeEnvironment& environment_;
+  const ReplicationOptions options_;
+  ReplicatedStateMachine& state_machine_;
+  Raft raft_;
+  LogStore store_;
+  Seeding seeding_;
+  std::array<std::optional<PeerLink>, kMemberCount> links_;
+  DeferredCall batch_call_;
+  std::unique_ptr<Timer> timer_;
+  bool is_stopped_ = false;
+
+  TimePoint clock_reading_;
+  Duration now_{};
+  std::optional<Duration> timer_deadline_;
+  Duration maintenance_deadline_{};
+  Duration flush_request_deadline_{};
+  Duration catch_up_deadline_{};
+
+  LogIndex applied_index_;
+  // The bytes that may still be applied before yielding. Flushed bytes add to it, so that a standby
+  // applies at least as fast as it receives.
+  size_t apply_budget_ = 0;
+  std::optional<Term> promoted_term_;
+
+  std::string encoding_buffer_;
+  int pending_save_count_ = 0;
+  std::vector<HeldMessage> held_messages_;
+};
+
+GroupMember::GroupMember(NodeEnvironment& environment, const ReplicationOptions& options,
+                         ReplicatedStateMachine& state_machine, OpenedLog opened,
+                         LogIndex durable_index)
+    : environment_(environment),
+      options_(options),
+      state_machine_(state_machine),
+      raft_(*this, environment.node_id.index, std::move(opened.recovered), options.max_batch_size),
+      store_(environment.loop, LogDirectory(environment), options, std::move(opened.tail),
+             [this](const Status& status) { Stop(status); }),
+      seeding_(environment, raft_, state_machine, options.max_batch_size, *this),
+      // In the last phase, so that a batch includes what the state machine proposes in kBatch.
+      batch_call_(environment.loop, TurnPhase::kOutput, [this] { ProduceBatch(); }),
+      timer_(environment.loop.CreateTimer([this] {
+        timer_deadline_.reset();
+        Step([] {});
+      })),
+      clock_reading_(environment.loop.GetTime()),
+      applied_index_(durable_index) {
+  for (MemberIndex index = 0; index < kMemberCount; ++index) {
+    if (index == environment.node_id.index) continue;
+    links_[index].emplace(environment, index, static_cast<PeerLinkHandler&>(*this));
+  }
+  Listen(Service::kReplication, [this](std::unique_ptr<Link> link) {
+    const MemberIndex peer_index = link->GetPeer().index;
+    links_[peer_index]->Accept(std::move(link));
+  });
+  Listen(Service::kCheckpoint,
+         [this](std::unique_ptr<Link> link) { seeding_.Serve(std::move(link)); });
+  timer_->Start(Duration::zero());
+}
+
+void GroupMember::Listen(Service service, Function<void(std::unique_ptr<Link>)> accept) {
+  environment_.network.Listen(
+      service, [this, accept = std::move(accept)](std::unique_ptr<Link> link) mutable {
+        if (!is_stopped_ && IsPeer(environment_.node_id, link->GetPeer())) accept(std::move(link));
+      });
+}
+
+LogIndex GroupMember::Propose(std::string payload) {
+  CHECK(promoted_term_.has_value());
+  CHECK(!payload.empty() && payload.size() <= kMaxLogEntrySize);
+  batch_call_.Schedule();
+  return raft_.Propose(std::move(payload));
+}
+
+MemberState GroupMember::GetState() const {
+  if (promoted_term_) return MemberState::kPrimary;
+  return raft_.IsRecovering() || seeding_.IsInstalling() ? MemberState::kRecovering
+                                                         : MemberState::kStandby;
+}
+
+void GroupMember::TransferPrimary(std::optional<uint16_t> member_index) {
+  raft_.TransferPrimary(member_index);
+  batch_call_.Schedule();
+}
+
+void GroupMember::SendMessage(MemberIndex receiver, const Message& message) {
+  encoding_buffer_.clear();
+  Encoder(encoding_buffer_).Write(message);
+  if (pending_save_count_ == 0) {
+    links_[receiver]->Send(encoding_buffer_);
+  } else if (held_messages_.size() < kMaxHeldMessageCount) {
+    held_messages_.push_back({receiver, encoding_buffer_});
+  }
+  if (encoding_buffer_.capacity() > 4 * options_.max_batch_size)
+    std::string().swap(encoding_buffer_);
+}
+
+void GroupMember::SaveState(const DurableState& state) {
+  ++pending_save_count_;
+  store_.SaveState(state, [this] {
+    if (--pending_save_count_ > 0 || is_stopped_) return;
+    for (const HeldMessage& message : std::exchange(held_messages_, {})) {
+      links_[message.receiver]->Send(message.bytes);
+    }
+  });
+}
+
+void GroupMember::WriteLog(const LogWrite& write) {
+  size_t size = 0;
+  for (const EntryView& entry : write.entries) size += GetEntrySize(entry);
+  store_.Append(write, [this, size] {
+    apply_budget_ += size;
+    Step([&] { raft_.HandleLogFlushed(); });
+  });
+}
+
+void GroupMember::ReadEntries(MemberIndex receiver, LogIndex first_index) {
+  catch_up_deadline_ = now_ + kCatchUpTimeout;
+  store_.ReadEntries(first_index, [this, receiver, first_index,
+                                   term = raft_.GetTerm()](std::vector<EntryView> entries) {
+    Step([&] { raft_.HandleEntriesRead(receiver, term, first_index, std::move(entries)); });
+  });
+}
+
+void GroupMember::HandleReplacement(uint32_t generation) {
+  Stop(MakeError(sql_state::kConfigFileError,
+                 "{} has generation {}, and has been replaced by generation {}",
+                 environment_.node_id.GetName(),
+                 options_.member_generations[environment_.node_id.index], generation));
+}
+
+void GroupMember::HandleLinkOpened(MemberIndex peer_index) {
+  Step([&] { raft_.HandleLinkOpened(peer_index); });
+}
+
+void GroupMember::HandleLinkClosed(MemberIndex peer_index) {
+  Step([&] { raft_.HandleLinkClosed(peer_index); });
+}
+
+void GroupMember::HandlePeerMessage(MemberIndex peer_index, const Message& message) {
+  Step([&] { raft_.HandleMessage(peer_index, message); });
+}
+
+void GroupMember::HandleInstallStarted() {
+  Demote();
+  applied_index_ = 0;  // Suspends eviction.
+}
+
+void GroupMember::HandleInstallFinished(LogPosition position, const Status& status) {
+  if (!status.IsOk()) return Stop(status);
+  applied_index_ = position.index;
+  raft_.HandleCheckpointInstalled(position);
+  // The state machine is calling, so it is updated in a later turn.
+  batch_call_.Schedule();
+}
+
+template <typename Input>
+void GroupMember::Step(Input input) {
+  if (is_stopped_) return;
+  AdvanceClock();
+  input();
+  UpdateStateMachine();
+  batch_call_.Schedule();
+}
+
+void GroupMember::AdvanceClock() {
+  const TimePoint previous_reading = std::exchange(clock_reading_, environment_.loop.GetTime());
+  now_ += std::min(clock_reading_ - previous_reading, kMaxClockStep);
+  raft_.SetTime(now_);
+}
+
+void GroupMember::UpdateStateMachine() {
+  if (is_stopped_ || seeding_.IsInstalling()) return;
+  if (!raft_.IsPrimary() || promoted_term_ != raft_.GetTerm()) Demote();
+  ApplyEntries();
+  raft_.EvictThrough(std::min(applied_index_, raft_.GetApplicableIndex()), options_.max_cache_size);
+}
+
+void GroupMember::Demote() {
+  if (!promoted_term_) return;
+  LogInfo("{} is no longer the primary of term {}", environment_.node_id.GetName(),
+          *std::exchange(promoted_term_, std::nullopt));
+  state_machine_.HandleDemotion();
+}
+
+void GroupMember::ApplyEntries() {
+  apply_budget_ += options_.max_batch_size / 4;
+  while (HasApplicableEntries() && apply_budget_ > 0) {
+    const EntryView entry = raft_.GetLog().GetEntry(++applied_index_);
+    apply_budget_ -= std::min(apply_budget_, GetEntrySize(entry));
+    state_machine_.Apply(applied_index_, entry.payload);
+    if (!promoted_term_ && raft_.IsPrimary() && entry.term == raft_.GetTerm()) {
+      promoted_term_ = entry.term;
+      LogInfo("{} is the primary of term {}", environment_.node_id.GetName(), entry.term);
+      state_machine_.HandlePromotion(entry.term);
+    }
+  }
+  apply_budget_ = std::min(apply_budget_, 2 * options_.max_batch_size);
+}
+
+bool GroupMember::HasApplicableEntries() const {
+  return !seeding_.IsInstalling() && applied_index_ < raft_.GetApplicableIndex();
+}
+
+void GroupMember::ProduceBatch() {
+  if (is_stopped_) return;
+  AdvanceClock();
+  raft_.ProduceBatch();
+  if (!raft_.IsPrimary()) Demote();
+  if (now_ >= maintenance_deadline_ && !seeding_.IsInstalling()) {
+    maintenance_deadline_ = now_ + kMaintenanceInterval;
+    TruncateLog();
+  }
+  StartTimer();
+}
+
+// Deadlines mostly move later. A timer that fires early is cheaper than restarting it per message.
+void GroupMember::StartTimer() {
+  const Duration deadline =
+      HasApplicableEntries() ? now_ : std::clamp(raft_.GetDeadline(), now_, now_ + kMaxTimerDelay);
+  if (timer_deadline_ && *timer_deadline_ <= deadline) return;
+  timer_deadline_ = deadline;
+  timer_->Start(deadline - now_);
+}
+
+void GroupMember::TruncateLog() {
+  const SegmentIndex& index = store_.GetIndex();
+  const LogIndex durable_index = state_machine_.GetDurableIndex();
+  if (seeding_.IsServing()) catch_up_deadline_ = now_ + kCatchUpTimeout;
+  const uint64_t max_size =
+      options_.max_retained_size * (now_ < catch_up_deadline_ ? kCatchUpRetentionFactor : 1);
+  while (const std::optional<LogIndex> end_index = index.GetFirstSegmentEnd()) {
+    if (*end_index > std::min(durable_index, raft_.GetApplicableIndex())) break;
+    if (*end_index > raft_.GetReplicatedIndex() && index.GetSizeAfter(0) <= max_size) break;
+    raft_.DiscardThrough(*end_index);
+    store_.RemoveFirstSegment();
+  }
+  if (now_ >= flush_request_deadline_ && applied_index_ > durable_index &&
+      index.GetSizeAfter(durable_index) > options_.flush_request_size) {
+    flush_request_deadline_ = now_ + kFlushRequestInterval;
+    state_machine_.RequestFlush();
+  }
+}
+
+void GroupMember::Stop(const Status& reason) {
+  if (!std::exchange(is_stopped_, true)) environment_.stop_node(reason);
+}
+
+}  // namespace
+}  // namespace snapshard::replication
+
+namespace snapshard {
+
+Result<std::unique_ptr<ReplicatedLog>> ReplicatedLog::Open(NodeEnvironment& environment,
+                                                           const ReplicationOptions& options,
+                                                           ReplicatedStateMachine& state_machine) {
+  const LogIndex durable_index = state_machine.GetDurableIndex();
+  ASSIGN_OR_RETURN(replication::OpenedLog opened,
+                   replication::OpenLog(replication::LogDirectory(environment), options,
+                                        environment.node_id.index, durable_index,
+                                        environment.loop.GenerateRandom() | 1));
+  const Path transfer_directory = replication::Seeding::GetRootDirectory(environment);
+  RETURN_IF_ERROR(environment.file_system.Remove(transfer_directory));
+  RETURN_IF_ERROR(environment.file_system.CreateDirectories(transfer_directory));
+  return std::make_unique<replication::GroupMember>(environment, options, state_machine,
+                                                    std::move(opened), durable_index);
+}
+
+}  // namespace snapshard

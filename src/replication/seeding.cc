@@ -1,0 +1,107 @@
+#include "replication/seeding.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/logging.h"
+#include "replication/blocking_call.h"
+#include "replication/peer_link.h"
+
+namespace snapshard::replication {
+
+Seeding::Seeding(NodeEnvironment& environment, const Raft& raft,
+                 ReplicatedStateMachine& state_machine, size_t chunk_size, SeedingHandler& handler)
+    : environment_(environment),
+      raft_(raft),
+      state_machine_(state_machine),
+      chunk_size_(chunk_size),
+      handler_(handler) {}
+
+Path Seeding::GetRootDirectory(const NodeEnvironment& environment) {
+  return environment.data_directory / "transfers";
+}
+
+void Seeding::Serve(std::unique_ptr<Link> link) {
+  OutgoingTransfer& transfer = outgoing_[link->GetPeer().index];
+  if (!raft_.IsPrimary() || is_installing_ || transfer.is_creating) return;
+  if (transfer.sender != nullptr) EndTransfer(transfer);
+  LogInfo("sending a checkpoint to {}", link->GetPeer().GetName());
+  transfer.directory = AllocateDirectory();
+  transfer.sender = std::make_unique<CheckpointSender>(
+      environment_, *worker_, transfer.directory, std::move(link),
+      [this, &transfer](const Status& /*reason*/) { EndTransfer(transfer); });
+  transfer.is_creating = true;
+  state_machine_.CreateCheckpoint(transfer.directory, [this, lifetime = std::weak_ptr(lifetime_),
+                                                       &transfer](const Result<LogIndex>& index) {
+    if (!lifetime.expired()) HandleCheckpointCreated(transfer, index);
+  });
+}
+
+void Seeding::HandleCheckpointCreated(OutgoingTransfer& transfer, const Result<LogIndex>& index) {
+  transfer.is_creating = false;
+  if (!index.IsOk()) LogWarning("cannot create a checkpoint: {}", index.GetStatus().ToString());
+  // The log tells the term of the checkpoint only if it holds the committed entry at its index.
+  const bool is_usable = index.IsOk() && *index >= raft_.GetLog().GetBase().index &&
+                         *index <= raft_.GetApplicableIndex();
+  if (!is_usable || transfer.sender == nullptr) return EndTransfer(transfer);
+  transfer.sender->Start(raft_.GetLog().GetPosition(*index));
+}
+
+void Seeding::EndTransfer(OutgoingTransfer& transfer) {
+  transfer.sender.reset();
+  if (!transfer.is_creating) RemoveDirectory(transfer.directory);
+}
+
+bool Seeding::IsServing() const {
+  return std::ranges::any_of(
+      outgoing_, [](const OutgoingTransfer& transfer) { return transfer.sender != nullptr; });
+}
+
+void Seeding::Fetch(MemberIndex source) {
+  if (is_installing_ || (incoming_ && incoming_->source == source)) return;
+  if (incoming_) RemoveDirectory(incoming_->directory);
+  const Path directory = AllocateDirectory();
+  incoming_ = {source, directory,
+               std::make_unique<CheckpointReceiver>(
+                   environment_, *worker_, directory, GetPeerId(environment_.node_id, source),
+                   chunk_size_, [this](const Status& status) { HandleDownload(status); })};
+}
+
+void Seeding::HandleDownload(const Status& status) {
+  const IncomingTransfer transfer = *std::exchange(incoming_, std::nullopt);
+  if (!status.IsOk()) LogWarning("cannot fetch a checkpoint: {}", status.ToString());
+  const LogPosition position = transfer.receiver->GetPosition();
+  // Another primary may have supplied the entries meanwhile.
+  const bool is_needed =
+      position.index > raft_.GetLog().GetBase().index && !raft_.GetLog().Contains(position);
+  const bool is_creating = std::ranges::any_of(outgoing_, &OutgoingTransfer::is_creating);
+  if (!status.IsOk() || !is_needed || is_creating) return RemoveDirectory(transfer.directory);
+
+  LogInfo("installing a checkpoint at index {}", position.index);
+  is_installing_ = true;
+  handler_.HandleInstallStarted();
+  state_machine_.InstallCheckpoint(transfer.directory, [this, lifetime = std::weak_ptr(lifetime_),
+                                                        position](const Status& install_status) {
+    if (lifetime.expired()) return;
+    is_installing_ = false;
+    handler_.HandleInstallFinished(position, install_status);
+  });
+}
+
+Path Seeding::AllocateDirectory() {
+  if (worker_ == nullptr) worker_ = environment_.loop.CreateWorker({.name = "checkpoint"});
+  return GetRootDirectory(environment_) / std::to_string(++directory_count_);
+}
+
+void Seeding::RemoveDirectory(const Path& directory) {
+  RunBlockingCall(
+      *worker_,
+      [&file_system = environment_.file_system, directory] {
+        return file_system.Remove(directory);
+      },
+      [](const Status& status) {
+        if (!status.IsOk()) LogWarning("cannot remove a checkpoint: {}", status.ToString());
+      });
+}
+
+}  // namespace snapshard::replication

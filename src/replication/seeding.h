@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "replication/checkpoint_transfer.h"
+#include "replication/raft.h"
+
+namespace snapshard::replication {
+
+class SeedingHandler {
+ public:
+  // The state machine is about to be replaced, and must not be called until it is installed.
+  virtual void HandleInstallStarted() = 0;
+  virtual void HandleInstallFinished(LogPosition position, const Status& status) = 0;
+
+ protected:
+  ~SeedingHandler() = default;
+};
+
+// Creates checkpoints for peers, and fetches and installs one for this member. A transfer that
+// fails is abandoned: the primary's next heartbeat starts another.
+class Seeding {
+ public:
+  Seeding(NodeEnvironment& environment, const Raft& raft, ReplicatedStateMachine& state_machine,
+          size_t chunk_size, SeedingHandler& handler);
+
+  // The directory of all transfers, which must be empty and exist at the construction.
+  static Path GetRootDirectory(const NodeEnvironment& environment);
+
+  // Sends a new checkpoint over an incoming link.
+  void Serve(std::unique_ptr<Link> link);
+  // Has no effect while this member is fetching from `source` or installing.
+  void Fetch(MemberIndex source);
+
+  bool IsServing() const;
+  bool IsInstalling() const { return is_installing_; }
+
+ private:
+  struct OutgoingTransfer {
+    Path directory;
+    std::unique_ptr<CheckpointSender> sender;
+    bool is_creating = false;
+  };
+
+  struct IncomingTransfer {
+    MemberIndex source = 0;
+    Path directory;
+    std::unique_ptr<CheckpointReceiver> receiver;
+  };
+
+  Path AllocateDirectory();
+  void RemoveDirectory(const Path& directory);
+  void HandleCheckpointCreated(OutgoingTransfer& transfer, const Result<LogIndex>& index);
+  void EndTransfer(OutgoingTransfer& transfer);
+  void HandleDownload(const Status& status);
+
+  NodeEnvironment& environment_;
+  const Raft& raft_;
+  ReplicatedStateMachine& state_machine_;
+  const size_t chunk_size_;
+  SeedingHandler& handler_;
+  // Created on first use, because most members never transfer a checkpoint.
+  std::unique_ptr<Worker> worker_;
+  uint64_t directory_count_ = 0;
+  std::array<OutgoingTransfer, kMemberCount> outgoing_;
+  std::optional<IncomingTransfer> incoming_;
+  bool is_installing_ = false;
+  // The state machine outlives this object, and may call `done` afterwards.
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace snapshard::replication
