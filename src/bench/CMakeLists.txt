@@ -1,1 +1,1 @@
-snapshard_add_library(bench common)
+snapshard_add_library(bench pgclient external::boost_json Threads::Threads)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+
+#include "common/functional.h"
+#include "common/status.h"
+#include "common/task.h"
+#include "rpc/event_loop.h"
+
+namespace snapshard::bench {
+
+// All processes of a machine share this clock.
+using Clock = std::chrono::steady_clock;
+
+inline Duration ConvertSeconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+inline uint64_t CountMicroseconds(Duration duration) {
+  return std::chrono::ceil<std::chrono::microseconds>(duration).count();
+}
+
+// Does not suspend if `deadline` has passed.
+Task<> SleepUntil(EventLoop& loop, TimePoint deadline);
+
+// Runs create_task(0) to create_task(task_count - 1) at the same time. The first error cancels the
+// other tasks and is returned.
+Task<Status> RunConcurrently(EventLoop& loop, size_t task_count,
+                             Function<Task<Status>(size_t)> create_task);
+
+}  // namespace snapshard::bench

@@ -1,0 +1,33 @@
+#include "bench/server_list.h"
+
+#include <algorithm>
+
+namespace snapshard::bench {
+
+ServerList::ServerList(SystemEventLoop& loop, std::span<const pgclient::ConnectionUrl> urls)
+    : loop_(loop) {
+  for (const auto& url : urls) connectors_.emplace_back(loop, url);
+}
+
+size_t ServerList::ChooseOtherServer(size_t index) {
+  return index + 1 + loop_.GenerateRandom() % std::max<size_t>(connectors_.size() - 1, 1);
+}
+
+Task<> ServerList::BackOff(uint32_t failure_count) {
+  const uint64_t max_delay_ms = 20 * std::min<uint32_t>(failure_count, 10);
+  return Sleep(loop_, std::chrono::milliseconds(loop_.GenerateRandom() % (max_delay_ms + 1)));
+}
+
+bool IsConflict(const Status& status) {
+  constexpr SqlState kDeadlockDetected("40P01");
+  return status.HasCode(sql_state::kSerializationFailure) || status.HasCode(kDeadlockDetected);
+}
+
+bool IsUnavailable(const Status& status) {
+  if (status.IsOk() || status.HasCode(sql_state::kProtocolViolation)) return false;
+  // Connection exception, insufficient resources, operator intervention, and snapshot too old.
+  const std::string_view error_class = status.GetError().code.GetText().substr(0, 2);
+  return error_class == "08" || error_class == "53" || error_class == "57" || error_class == "72";
+}
+
+}  // namespace snapshard::bench
