@@ -1,0 +1,205 @@
+#include "datanode/coordinator_link.h"
+
+#include "common/logging.h"
+
+namespace snapshard::datanode {
+namespace {
+
+namespace protocol = data_protocol;
+
+// Stands for a fragment that could not be decoded, so that each execution reports the error.
+class InvalidFragment final : public Fragment {
+ public:
+  explicit InvalidFragment(Status status) : status_(std::move(status)) {}
+
+  bool IsLargeScan() const override { return false; }
+  Result<std::unique_ptr<FragmentExecution>> Start(std::string_view, uint64_t,
+                                                   ShardAccess&) const override {
+    return status_;
+  }
+
+ private:
+  Status status_;
+};
+
+}  // namespace
+
+CoordinatorLink::CoordinatorLink(PrimaryContext& context, uint64_t link_id,
+                                 std::unique_ptr<Link> link, Function<void()> handle_close)
+    : context_(context),
+      link_id_(link_id),
+      link_(std::move(link)),
+      handle_close_(std::move(handle_close)),
+      release_call_(context.environment.loop, TurnPhase::kOutput,
+                    [this] { retired_requests_.clear(); }) {
+  link_->SetHandler(*this);
+}
+
+void CoordinatorLink::HandleMessage(std::string_view bytes) {
+  const Result<protocol::Request> message = Decode<protocol::Request>(bytes);
+  Status status = message.GetStatus();
+  if (status.IsOk() && is_open_ == std::holds_alternative<protocol::Open>(*message)) {
+    status =
+        MakeError(sql_state::kProtocolViolation, "Open must be the first message, and only it");
+  }
+  if (status.IsOk()) {
+    status = std::visit([this](const auto& alternative) { return Handle(alternative); }, *message);
+  }
+  if (status.IsOk()) return;
+  LogWarning("closing the link from {}: {}", link_->GetPeer().GetName(), status.ToString());
+  HandleClose(status);
+}
+
+void CoordinatorLink::HandleClose(const Status&) {
+  for (const auto& [request_id, request] : requests_) request->Cancel();
+  requests_.clear();
+  for (const auto& [age, wait] : row_waits_) wait->request.unlink();
+  for (const auto& [age, wait] : row_waits_) {
+    context_.transactions.GetLocks().ReleaseAfter(wait->owner, 0);
+  }
+  context_.transactions.AbortUnprepared(link_id_);
+  std::exchange(handle_close_, nullptr)();
+}
+
+Status CoordinatorLink::Handle(const protocol::Open& message) {
+  // The coordinator has the term from the manager's log, so a match also proves the registration.
+  if (message.term != context_.term) {
+    return MakeError(sql_state::kCannotConnectNow, "it names term {}, but the term is {}",
+                     message.term, context_.term);
+  }
+  is_open_ = true;
+  SendReply(protocol::Opened());
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::AddDeltas& message) {
+  return context_.mirror.ApplyDeltas(message.deltas);
+}
+
+Status CoordinatorLink::Handle(const protocol::AddSnapshot& message) {
+  context_.mirror.Insert(message.snapshot);
+  for (const auto& [request_id, request] : requests_) request->OfferSnapshot(message.snapshot);
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::DefineFragment& message) {
+  auto fragment = context_.fragment_decoder(message.bytes);
+  fragments_[message.fragment_id] = fragment.IsOk()
+                                        ? *std::move(fragment)
+                                        : std::make_shared<InvalidFragment>(fragment.GetStatus());
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::ClearFragments&) {
+  fragments_.clear();
+  return {};
+}
+
+Result<std::shared_ptr<Request>> CoordinatorLink::CreateRequest(protocol::RequestId request_id) {
+  if (requests_.contains(request_id)) {
+    return MakeError(sql_state::kProtocolViolation, "request ID {} is in use", request_id);
+  }
+  return std::make_shared<Request>(context_, static_cast<RequestOwner&>(*this), request_id);
+}
+
+Status CoordinatorLink::Handle(const protocol::Execute& message) {
+  const auto fragment = fragments_.find(message.fragment_id);
+  if (fragment == fragments_.end()) {
+    return MakeError(sql_state::kProtocolViolation, "fragment {} is not defined",
+                     message.fragment_id);
+  }
+  ASSIGN_OR_RETURN(auto request, CreateRequest(message.request_id));
+  request->StartExecute(message, link_id_, fragment->second);
+  if (!request->IsDone()) requests_.emplace(message.request_id, std::move(request));
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::Prepare& message) {
+  ASSIGN_OR_RETURN(auto request, CreateRequest(message.request_id));
+  request->StartPrepare(message);
+  if (!request->IsDone()) requests_.emplace(message.request_id, std::move(request));
+  return {};
+}
+
+void CoordinatorLink::RetireRequest(protocol::RequestId request_id) {
+  const auto entry = requests_.find(request_id);
+  if (entry == requests_.end()) return;
+  retired_requests_.push_back(std::move(entry->second));
+  requests_.erase(entry);
+  release_call_.Schedule();
+}
+
+Status CoordinatorLink::Handle(const protocol::Fetch& message) {
+  if (const auto entry = requests_.find(message.request_id); entry != requests_.end()) {
+    entry->second->HandleFetch();
+  }
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::Cancel& message) {
+  if (const auto entry = requests_.find(message.request_id); entry != requests_.end()) {
+    entry->second->Cancel();
+    requests_.erase(entry);
+    return {};
+  }
+  const auto wait = std::ranges::find(row_waits_, message.request_id,
+                                      [](const auto& entry) { return entry.second->request_id; });
+  if (wait != row_waits_.end()) RemoveRowWait(wait->first);
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::RollBackToCommand& message) {
+  if (LocalTransaction* transaction = context_.transactions.Find(message.transaction_id)) {
+    context_.transactions.RollBackToCommand(*transaction, message.command_id);
+  }
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::Decide& message) {
+  context_.transactions.Decide({message.transaction_id, message.is_committed, message.version});
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::DeclareOtherLocks& message) {
+  if (LocalTransaction* transaction = context_.transactions.Find(message.transaction_id)) {
+    transaction->owner.has_no_other_locks = false;
+    context_.transactions.GetLocks().ReviewRequest(transaction->lock_request);
+  }
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::WaitForRow& message) {
+  RemoveRowWait(message.age);
+  RowWait& wait = *(row_waits_[message.age] = std::make_unique<RowWait>());
+  wait.request_id = message.request_id;
+  wait.owner = {.age = message.age, .has_no_other_locks = true};
+  wait.request.owner = &wait.owner;
+  wait.request.takes_lock = message.reserves;
+  wait.request.handle_result = [this, request_id = message.request_id] {
+    SendReply(protocol::Response{.request_id = request_id});
+  };
+  if (context_.transactions.GetLocks().Acquire(message.key, wait.request) != LockResult::kWaiting) {
+    wait.request.handle_result();
+  }
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::ReleaseRow& message) {
+  RemoveRowWait(message.age);
+  return {};
+}
+
+void CoordinatorLink::RemoveRowWait(TransactionId age) {
+  const auto entry = row_waits_.find(age);
+  if (entry == row_waits_.end()) return;
+  context_.transactions.GetLocks().ReleaseAfter(entry->second->owner, 0);
+  row_waits_.erase(entry);
+}
+
+void CoordinatorLink::RemoveFinishedRowWaits() {
+  erase_if(row_waits_, [](const auto& entry) {
+    return !entry.second->request.is_linked() && entry.second->owner.acquisitions.empty();
+  });
+}
+
+}  // namespace snapshard::datanode

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "datanode/request.h"
+#include "rpc/network.h"
+#include "txn/data_protocol.h"
+
+namespace snapshard::datanode {
+
+// A primary's end of a link from a coordinator: its fragments, requests and row reservations.
+// Destroying it without a close, as a demotion does, leaves the shared state untouched.
+class CoordinatorLink final : private LinkHandler, private RequestOwner {
+ public:
+  // `handle_close` may destroy this object.
+  CoordinatorLink(PrimaryContext& context, uint64_t link_id, std::unique_ptr<Link> link,
+                  Function<void()> handle_close);
+
+  // Frees the WaitForRow requests that neither wait nor hold a reservation any more.
+  void RemoveFinishedRowWaits();
+
+ private:
+  struct RowWait {
+    data_protocol::RequestId request_id = 0;
+    LockOwner owner;
+    LockRequest request;
+  };
+
+  void HandleMessage(std::string_view bytes) override;
+  void HandleClose(const Status& reason) override;
+  void SendReply(const data_protocol::Reply& reply) override { link_->Send(reply); }
+  void RetireRequest(data_protocol::RequestId request_id) override;
+  void DropRequest(data_protocol::RequestId request_id) override { requests_.erase(request_id); }
+
+  // An error closes the link.
+  Status Handle(const data_protocol::Open& message);
+  Status Handle(const data_protocol::AddDeltas& message);
+  Status Handle(const data_protocol::AddSnapshot& message);
+  Status Handle(const data_protocol::DefineFragment& message);
+  Status Handle(const data_protocol::ClearFragments& message);
+  Status Handle(const data_protocol::Execute& message);
+  Status Handle(const data_protocol::Fetch& message);
+  Status Handle(const data_protocol::Cancel& message);
+  Status Handle(const data_protocol::RollBackToCommand& message);
+  Status Handle(const data_protocol::Prepare& message);
+  Status Handle(const data_protocol::Decide& message);
+  Status Handle(const data_protocol::WaitForRow& message);
+  Status Handle(const data_protocol::ReleaseRow& message);
+  Status Handle(const data_protocol::DeclareOtherLocks& message);
+
+  Result<std::shared_ptr<Request>> CreateRequest(data_protocol::RequestId request_id);
+  void RemoveRowWait(TransactionId age);
+
+  PrimaryContext& context_;
+  const uint64_t link_id_;
+  std::unique_ptr<Link> link_;
+  Function<void()> handle_close_;
+  bool is_open_ = false;
+
+  HashMap<uint64_t, std::shared_ptr<const Fragment>> fragments_;
+  // Only the requests that did not finish within the call that started them.
+  HashMap<data_protocol::RequestId, std::shared_ptr<Request>> requests_;
+  HashMap<TransactionId, std::unique_ptr<RowWait>> row_waits_;  // By age.
+  std::vector<std::shared_ptr<Request>> retired_requests_;
+  DeferredCall release_call_;
+};
+
+}  // namespace snapshard::datanode

@@ -1,0 +1,78 @@
+#include "datanode/data_node.h"
+
+#include <array>
+#include <optional>
+
+#include "datanode/group_state.h"
+#include "datanode/manager_probe.h"
+#include "datanode/primary.h"
+
+namespace snapshard {
+namespace datanode {
+namespace {
+
+class Member final : public DataNode, private ReplicatedStateMachine {
+ public:
+  Member(NodeEnvironment& environment, std::unique_ptr<GroupState> state,
+         FragmentDecoder fragment_decoder)
+      : environment_(environment),
+        state_(std::move(state)),
+        fragment_decoder_(std::move(fragment_decoder)) {}
+
+  Status Start(const ReplicationOptions& options) {
+    ASSIGN_OR_RETURN(log_, ReplicatedLog::Open(environment_, options, *this));
+    environment_.network.Listen(
+        Service::kData, [this](std::unique_ptr<Link> link) { AcceptLink(std::move(link)); });
+    return {};
+  }
+
+  ReplicatedLog& GetLog() override { return *log_; }
+
+ private:
+  void AcceptLink(std::unique_ptr<Link> link) {
+    const NodeId peer = link->GetPeer();
+    if (peer.role == NodeRole::kData && peer.index < kMemberCount) {
+      probe_responders_[peer.index].emplace(environment_, std::move(link));
+    } else if (primary_) {
+      primary_->AcceptLink(std::move(link));
+    }
+  }
+
+  void Apply(LogIndex index, std::string_view payload) override { state_->Apply(index, payload); }
+  void HandlePromotion(Term term) override {
+    primary_.emplace(environment_, term, *state_, *log_, fragment_decoder_);
+  }
+  void HandleDemotion() override { primary_.reset(); }
+  LogIndex GetDurableIndex() const override { return state_->GetDurableIndex(); }
+  void RequestFlush() override { state_->RequestFlush(); }
+  void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override {
+    state_->CreateCheckpoint(directory, std::move(done));
+  }
+  void InstallCheckpoint(const Path& directory, Function<void(Status)> done) override {
+    CHECK(!primary_);
+    state_->InstallCheckpoint(directory, std::move(done));
+  }
+
+  NodeEnvironment& environment_;
+  std::unique_ptr<GroupState> state_;
+  FragmentDecoder fragment_decoder_;
+  std::unique_ptr<ReplicatedLog> log_;
+  std::optional<Primary> primary_;
+  std::array<std::optional<ManagerProbeResponder>, kMemberCount> probe_responders_;
+};
+
+}  // namespace
+}  // namespace datanode
+
+Result<std::unique_ptr<DataNode>> DataNode::Open(NodeEnvironment& environment,
+                                                 const ReplicationOptions& options,
+                                                 KeyValueStoreFactory& store_factory,
+                                                 FragmentDecoder fragment_decoder) {
+  ASSIGN_OR_RETURN(auto state, datanode::GroupState::Open(environment, store_factory));
+  auto member = std::make_unique<datanode::Member>(environment, std::move(state),
+                                                   std::move(fragment_decoder));
+  RETURN_IF_ERROR(member->Start(options));
+  return member;
+}
+
+}  // namespace snapshard

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "datanode/log_record.h"
+#include "replication/replicated_log.h"
+#include "rpc/node_environment.h"
+#include "storage/key_value_store.h"
+#include "storage/row_store.h"
+
+namespace snapshard::datanode {
+
+// A transaction from its first PrepareRecord until it is aborted or written back.
+struct LoggedTransaction {
+  WriteSet write_set;
+  TransactionId age = kInvalidTransactionId;
+  std::string locks;            // Encoded LoggedLocks.
+  LogIndex decision_index = 0;  // 0 until its decision is applied.
+};
+
+// Lets a primary index what the log adds and removes.
+class GroupStateListener {
+ public:
+  // `segment` has been added to the write set. It is empty for a part that has only locks.
+  virtual void HandlePreparePart(LoggedTransaction& transaction, std::string_view segment) = 0;
+  // The transaction was aborted, or is now in the row store. Commits arrive in commit order.
+  virtual void HandleRemoval(std::unique_ptr<LoggedTransaction> transaction) = 0;
+
+ protected:
+  ~GroupStateListener() = default;
+};
+
+// The state that the log of a data group replicates: prepared transactions, recent commits, the
+// retention, and the row store, to which a worker writes commits once the horizon passes them.
+class GroupState {
+ public:
+  using PreparedTransactions = HashMap<TransactionId, std::unique_ptr<LoggedTransaction>>;
+  using CommittedTransactions = std::deque<std::unique_ptr<LoggedTransaction>>;
+
+  static Result<std::unique_ptr<GroupState>> Open(NodeEnvironment& environment,
+                                                  KeyValueStoreFactory& store_factory);
+
+  // As in ReplicatedStateMachine.
+  void Apply(LogIndex index, std::string_view payload);
+  LogIndex GetDurableIndex() const { return durable_index_; }
+  void RequestFlush();
+  void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done);
+  void InstallCheckpoint(const Path& directory, Function<void(Status)> done);
+
+  // `listener` may be null.
+  void SetListener(GroupStateListener* listener) { listener_ = listener; }
+
+  const RowStore& GetRowStore() const { return row_store_; }
+  const PreparedTransactions& GetPreparedTransactions() const { return prepared_; }
+  // In commit order.
+  const CommittedTransactions& GetCommittedTransactions() const { return committed_; }
+  const Retention& GetRetention() const { return progress_.retention; }
+  SnapshotVersion GetDroppedThroughVersion() const { return progress_.dropped_through_version; }
+
+  // Whether every row version that the snapshot sees is kept. Once false, it stays false.
+  bool IsRetained(SnapshotVersion version) const;
+  // Whether applying `record` would let the group release memory or disk space.
+  bool IsUseful(const CleanupRecord& record) const;
+
+ private:
+  // Stored atomically with the rows.
+  struct Progress {
+    // Replaying the log after this index rebuilds every transaction that is not in the row store.
+    LogIndex replay_index = 0;
+    // The row store has the commits whose decisions were logged up to this index.
+    LogIndex written_index = 0;
+    Retention retention;  // Without the pinned snapshots from the horizon upward.
+    SnapshotVersion dropped_through_version = 0;
+
+    SNAPSHARD_FIELDS(replay_index, written_index, retention, dropped_through_version)
+  };
+
+  struct WriteBackJob;
+
+  GroupState(NodeEnvironment& environment, std::unique_ptr<KeyValueStore> store);
+
+  Result<Progress> LoadProgress() const;
+  void ResetTo(Progress progress);
+
+  void ApplyRecord(const PrepareRecord& record);
+  void ApplyRecord(const DecisionRecord& record);
+  void ApplyRecord(const CleanupRecord& record);
+  void RemoveTransaction(std::unique_ptr<LoggedTransaction> transaction);
+
+  size_t CountWritableCommits() const;
+  void StartWriteBack();
+  Status RunWriteBack(WriteBackJob& job) const;
+  void FinishWriteBack(WriteBackJob& job);
+
+  NodeEnvironment& environment_;
+  std::unique_ptr<KeyValueStore> store_;
+  RowStore row_store_;
+  GroupStateListener* listener_ = nullptr;
+
+  LogIndex applied_index_ = 0;
+  LogIndex durable_index_ = 0;
+  Progress progress_;  // The indexes are those of the last job that was started.
+  PreparedTransactions prepared_;
+  CommittedTransactions committed_;
+
+  // Work for the next job.
+  std::vector<StorageId> dropped_storage_ids_;
+  KeyRange sweep_range_;
+  bool is_flush_requested_ = false;
+
+  bool is_job_running_ = false;  // Stays true after a failure.
+  bool is_installing_ = false;
+  std::unique_ptr<Worker> worker_;  // Last, because its jobs use the other members.
+};
+
+}  // namespace snapshard::datanode

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <boost/intrusive/list.hpp>
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "common/status.h"
+#include "datanode/lock_table.h"
+#include "datanode/write_buffer.h"
+#include "rpc/event_loop.h"
+
+namespace snapshard::datanode {
+
+// A request that uses the state of a transaction.
+class TransactionUser : public boost::intrusive::list_base_hook<
+                            boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  // The transaction has ended. The user has been unlinked, and must not access it again.
+  virtual void HandleTransactionEnd(const Status& reason) = 0;
+
+ protected:
+  ~TransactionUser() = default;
+};
+
+enum class TransactionPhase : uint8_t { kActive, kPreparing, kPrepared };
+
+// What a primary holds for a transaction, from its first locking request until its outcome.
+struct LocalTransaction {
+  // The state before the first request of a command.
+  struct CommandStart {
+    CommandId command_id;
+    size_t write_count;
+    size_t acquisition_count;
+  };
+
+  LocalTransaction(EventLoop& loop, TransactionId transaction_id, TransactionId age)
+      : owner{.transaction_id = transaction_id, .age = age},
+        start_time(loop.GetTime()),
+        changed(loop) {
+    lock_request.owner = &owner;
+    lock_request.handle_result = [this] { changed.NotifyAll(); };
+  }
+
+  TransactionId GetId() const { return owner.transaction_id; }
+
+  LockOwner owner;
+  LockRequest lock_request;  // Locking requests run one at a time, so they share this.
+  WriteBuffer writes;
+  absl::InlinedVector<CommandStart, 4> command_starts;  // In increasing order of command.
+
+  uint64_t link_id = 0;  // 0 if an earlier primary prepared it.
+  TimePoint start_time;
+  TransactionPhase phase = TransactionPhase::kActive;
+  bool is_awaited = false;  // A request waits for its decision.
+
+  // Locking requests are numbered on receipt. Those below next_request_index have ended.
+  uint32_t request_count = 0;
+  uint32_t next_request_index = 0;
+  absl::InlinedVector<uint32_t, 1> cancelled_request_indexes;  // Above next_request_index.
+  // The error of a locking request whose command has not been rolled back yet.
+  Status failure;
+  CommandId failed_command_id = 0;
+
+  // What the next part of the prepare starts with.
+  std::optional<std::string_view> next_write_key = "";
+  size_t next_acquisition_index = 0;
+
+  boost::intrusive::list<TransactionUser, boost::intrusive::constant_time_size<false>> users;
+  // Notified when next_request_index, the phase or lock_request changes, and at the end.
+  Condition changed;
+};
+
+}  // namespace snapshard::datanode

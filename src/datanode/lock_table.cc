@@ -1,0 +1,142 @@
+#include "datanode/lock_table.h"
+
+#include <algorithm>
+
+namespace snapshard::datanode {
+namespace {
+
+// PostgreSQL's conflict table is a triangle: the modes' ranks add up to at least kUpdate's.
+bool AreConflicting(LockMode left, LockMode right) {
+  return static_cast<int>(left) + static_cast<int>(right) >= static_cast<int>(LockMode::kUpdate);
+}
+
+bool IsReservation(const LockOwner& owner) { return owner.transaction_id == kInvalidTransactionId; }
+
+bool HasFinished(const LockOwner& holder, const Snapshot* snapshot) {
+  return holder.is_finished || (!IsReservation(holder) && snapshot != nullptr &&
+                                snapshot->IsVisible(holder.transaction_id));
+}
+
+void CompleteRequest(LockRequest& request, LockResult result) {
+  request.unlink();
+  request.result = result;
+  request.handle_result();
+}
+
+}  // namespace
+
+LockResult LockTable::Acquire(std::string_view key, LockRequest& request) {
+  RowLock& lock = GetOrCreateLock(key);
+  if (!IsReservation(*request.owner)) RemoveReservation(lock, request.owner->age);
+  request.result = JudgeRequest(lock, request);
+  if (request.result == LockResult::kWaiting) {
+    request.lock = &lock;
+    lock.waiters.push_back(request);
+  } else if (request.result == LockResult::kGranted && request.takes_lock) {
+    GrantLock(lock, *request.owner, request.mode);
+  }
+  ServeWaiters(lock);
+  return request.result;
+}
+
+void LockTable::ReviewRequest(LockRequest& request) {
+  if (request.is_linked()) ServeWaiters(*request.lock);
+}
+
+void LockTable::Restore(std::string_view key, LockOwner& owner, LockMode mode) {
+  RowLock& lock = GetOrCreateLock(key);
+  GrantLock(lock, owner, mode);
+  ServeWaiters(lock);
+}
+
+void LockTable::ReleaseAfter(LockOwner& owner, size_t acquisition_count) {
+  while (owner.acquisitions.size() > acquisition_count) {
+    RowLock& lock = *owner.acquisitions.back().lock;
+    UndoLastAcquisition(owner);
+    ServeWaiters(lock);
+  }
+}
+
+LockHolder* LockTable::FindHolder(std::string_view key, const LockOwner& owner) {
+  const auto entry = locks_.find(key);
+  return entry == locks_.end() ? nullptr : FindHolder(*entry->second, owner);
+}
+
+LockHolder* LockTable::FindHolder(RowLock& lock, const LockOwner& owner) {
+  auto* holder = std::ranges::find(lock.holders, &owner, &LockHolder::owner);
+  return holder == lock.holders.end() ? nullptr : holder;
+}
+
+RowLock& LockTable::GetOrCreateLock(std::string_view key) {
+  if (const auto entry = locks_.find(key); entry != locks_.end()) return *entry->second;
+  auto lock = std::make_unique<RowLock>();
+  lock->key = key;
+  const std::string_view stored_key = lock->key;
+  return *locks_.emplace(stored_key, std::move(lock)).first->second;
+}
+
+void LockTable::RemoveReservation(RowLock& lock, TransactionId age) {
+  // A reservation conflicts with every mode, so it is the only holder.
+  if (lock.holders.empty()) return;
+  LockOwner& owner = *lock.holders.front().owner;
+  if (IsReservation(owner) && owner.age == age) UndoLastAcquisition(owner);
+}
+
+LockResult LockTable::JudgeRequest(const RowLock& lock, const LockRequest& request) const {
+  const LockOwner& owner = *request.owner;
+  LockResult result = LockResult::kGranted;
+  for (const LockHolder& holder : lock.holders) {
+    if (holder.owner == &owner || !AreConflicting(holder.mode, request.mode)) continue;
+    if (!request.may_wait) return LockResult::kUnavailable;
+    result = LockResult::kWaiting;
+    // An equal age means an earlier attempt, which has been aborted.
+    if (owner.age <= holder.owner->age || HasFinished(*holder.owner, request.snapshot)) continue;
+    const bool holds_no_lock = owner.has_no_other_locks && owner.acquisitions.empty() &&
+                               !reservation_counts_.contains(owner.age);
+    if (!holds_no_lock) return LockResult::kMustAbort;
+  }
+  return result;
+}
+
+void LockTable::GrantLock(RowLock& lock, LockOwner& owner, LockMode mode) {
+  LockHolder* holder = FindHolder(lock, owner);
+  if (holder == nullptr) {
+    owner.acquisitions.push_back({&lock, std::nullopt});
+    lock.holders.push_back({&owner, mode});
+    if (IsReservation(owner)) ++reservation_counts_[owner.age];
+  } else if (holder->mode < mode) {
+    owner.acquisitions.push_back({&lock, holder->mode});
+    holder->mode = mode;
+  }
+}
+
+void LockTable::UndoLastAcquisition(LockOwner& owner) {
+  const auto [lock, previous_mode] = owner.acquisitions.back();
+  owner.acquisitions.pop_back();
+  LockHolder* holder = FindHolder(*lock, owner);
+  if (previous_mode) {
+    holder->mode = *previous_mode;
+    return;
+  }
+  lock->holders.erase(holder);
+  if (IsReservation(owner) && --reservation_counts_[owner.age] == 0) {
+    reservation_counts_.erase(owner.age);
+  }
+}
+
+void LockTable::ServeWaiters(RowLock& lock) {
+  // A grant adds a holder, so the verdict on the remaining waiters needs a second pass.
+  for (const LockResult verdict : {LockResult::kGranted, LockResult::kMustAbort}) {
+    for (auto position = lock.waiters.begin(); position != lock.waiters.end();) {
+      LockRequest& request = *position++;
+      if (JudgeRequest(lock, request) != verdict) continue;
+      if (verdict == LockResult::kGranted && request.takes_lock) {
+        GrantLock(lock, *request.owner, request.mode);
+      }
+      CompleteRequest(request, verdict);
+    }
+  }
+  if (lock.holders.empty()) locks_.erase(locks_.find(lock.key));
+}
+
+}  // namespace snapshard::datanode

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <boost/intrusive/list.hpp>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/functional.h"
+#include "common/hash_map.h"
+#include "txn/identifiers.h"
+#include "txn/shard_access.h"
+#include "txn/snapshot.h"
+
+namespace snapshard::datanode {
+
+struct RowLock;
+
+// One attempt of a transaction, or a reservation of one row in LockMode::kUpdate for its next
+// attempt. It must outlive its locks, unless the table is destroyed with it.
+struct LockOwner {
+  struct Acquisition {
+    RowLock* lock;
+    std::optional<LockMode> previous_mode;
+  };
+
+  TransactionId transaction_id = kInvalidTransactionId;  // Invalid for a reservation.
+  TransactionId age = kInvalidTransactionId;             // Lower is older.
+  // Its outcome is known, so it never waits again and anyone may wait for it.
+  bool is_finished = false;
+  // It neither holds nor requests a lock on another group.
+  bool has_no_other_locks = false;
+  std::vector<Acquisition> acquisitions;  // Maintained by the LockTable, oldest first.
+};
+
+struct LockHolder {
+  LockOwner* owner;
+  LockMode mode;
+  // For the owner's use: the key writer of the row that it has locked.
+  TransactionId key_writer_id = kInvalidTransactionId;
+};
+
+enum class LockResult : uint8_t {
+  kGranted,
+  kWaiting,
+  kMustAbort,    // Waiting could deadlock.
+  kUnavailable,  // There is a conflicting holder, and the request does not wait.
+};
+
+// Destroying a request that waits withdraws it.
+struct LockRequest
+    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  LockOwner* owner = nullptr;
+  LockMode mode = LockMode::kUpdate;
+  bool may_wait = true;
+  // Otherwise kGranted only says that it reached the head of the queue and met no conflict.
+  bool takes_lock = true;
+  // The owner's snapshot, if it has one. A holder that has finished in it never waits again.
+  const Snapshot* snapshot = nullptr;
+  // Called when `result` changes from kWaiting. It must not call the LockTable.
+  Function<void()> handle_result;
+
+  // Set by the LockTable.
+  LockResult result = LockResult::kWaiting;
+  RowLock* lock = nullptr;  // Valid while the request waits.
+};
+
+struct RowLock {
+  std::string key;
+  absl::InlinedVector<LockHolder, 1> holders;  // Never empty.
+  boost::intrusive::list<LockRequest, boost::intrusive::constant_time_size<false>> waiters;
+};
+
+// The row locks of one group, with wait-die deadlock avoidance. A state machine without I/O.
+//
+// A request waits only for holders, never for other waiters. It may wait for a holder that is not
+// older, or that has finished; or for any holder if its owner holds no lock at all. No cycle can
+// consist of such edges. Waiters are judged again whenever the holders change.
+class LockTable {
+ public:
+  // Sets and returns request.result. A reservation of the owner's age on `key` is replaced by the
+  // lock. Requires: the owner has no other request that waits.
+  LockResult Acquire(std::string_view key, LockRequest& request);
+
+  // Judges `request` again, if it waits, after its owner has lost has_no_other_locks.
+  void ReviewRequest(LockRequest& request);
+
+  // Grants a lock regardless of other holders: for a transaction that an earlier primary prepared.
+  void Restore(std::string_view key, LockOwner& owner, LockMode mode);
+
+  // Undoes the acquisitions of `owner` after its first `acquisition_count`, and serves the waiters
+  // in arrival order.
+  void ReleaseAfter(LockOwner& owner, size_t acquisition_count);
+
+  // Returns null if `owner` does not hold `key`. The next change invalidates the result.
+  LockHolder* FindHolder(std::string_view key, const LockOwner& owner);
+  static LockHolder* FindHolder(RowLock& lock, const LockOwner& owner);
+
+  size_t GetLockCount() const { return locks_.size(); }
+
+ private:
+  RowLock& GetOrCreateLock(std::string_view key);
+  void RemoveReservation(RowLock& lock, TransactionId age);
+  LockResult JudgeRequest(const RowLock& lock, const LockRequest& request) const;
+  void GrantLock(RowLock& lock, LockOwner& owner, LockMode mode);
+  void UndoLastAcquisition(LockOwner& owner);
+  // Also removes `lock` if it is no longer held.
+  void ServeWaiters(RowLock& lock);
+
+  HashMap<std::string_view, std::unique_ptr<RowLock>, StringHash> locks_;  // By RowLock::key.
+  HashMap<TransactionId, uint32_t> reservation_counts_;                    // By age.
+};
+
+}  // namespace snapshard::datanode

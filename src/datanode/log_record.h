@@ -1,0 +1,49 @@
+#pragma once
+
+// An entry of a data group's log is a sequence of encoded LogRecords.
+
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "common/fields.h"
+#include "txn/identifiers.h"
+#include "txn/retention.h"
+#include "txn/shard_access.h"
+
+namespace snapshard::datanode {
+
+// A lock on a key that the transaction has not written. A write implies its own lock.
+struct LoggedLock {
+  std::string_view key;
+  LockMode mode = LockMode::kUpdate;
+  SNAPSHARD_FIELDS(key, mode)
+};
+
+// A transaction's writes and locks, or a part of them. The vote follows the last part.
+struct PrepareRecord {
+  TransactionId transaction_id = kInvalidTransactionId;
+  uint64_t age_offset = 0;
+  std::string_view writes;  // Encoded RowWrites.
+  std::string_view locks;   // Encoded LoggedLocks.
+  SNAPSHARD_FIELDS(transaction_id, age_offset, writes, locks)
+};
+
+struct DecisionRecord {
+  TransactionId transaction_id = kInvalidTransactionId;
+  bool is_committed = false;
+  SnapshotVersion version = 0;
+  SNAPSHARD_FIELDS(transaction_id, is_committed, version)
+};
+
+// What the manager permits the group to clean up.
+struct CleanupRecord {
+  Retention retention;
+  SnapshotVersion dropped_through_version = 0;
+  std::vector<StorageId> dropped_storage_ids;
+  SNAPSHARD_FIELDS(retention, dropped_through_version, dropped_storage_ids)
+};
+
+using LogRecord = std::variant<PrepareRecord, DecisionRecord, CleanupRecord>;
+
+}  // namespace snapshard::datanode

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+
+#include "datanode/log_record.h"
+#include "replication/replicated_log.h"
+#include "rpc/event_loop.h"
+
+namespace snapshard::datanode {
+
+// Collects a primary's records, in order, into one log entry per turn.
+class LogWriter {
+ public:
+  LogWriter(EventLoop& loop, ReplicatedLog& log);
+
+  // The record is proposed in this turn.
+  void Append(const LogRecord& record);
+  // The record is proposed with the next Append() or Flush(), and so costs no flush of its own.
+  void AppendLazily(const LogRecord& record);
+  void Flush() { propose_call_.Schedule(); }
+
+ private:
+  void ProposeEntry();
+
+  ReplicatedLog& log_;
+  std::string entry_;
+  DeferredCall propose_call_;
+};
+
+}  // namespace snapshard::datanode

@@ -1,0 +1,117 @@
+#include "datanode/primary.h"
+
+#include <algorithm>
+
+#include "common/logging.h"
+#include "storage/key_range.h"
+
+namespace snapshard::datanode {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kReadThreadCount = 4;
+constexpr int kScanThreadCount = 2;
+// The standbys are asked whether they reach the manager after this time without a reply.
+constexpr Duration kProbeDelay = 750ms;
+constexpr Duration kHandoverInterval = 2s;
+// Bounds the mirror while the horizon does not advance.
+constexpr SnapshotVersion kMaxMirroredVersionCount = 100'000;
+
+}  // namespace
+
+Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, ReplicatedLog& log,
+                 FragmentDecoder& fragment_decoder)
+    : environment_(environment),
+      state_(state),
+      log_(log),
+      log_writer_(environment.loop, log),
+      transactions_(environment.loop, state, log_writer_,
+                    [this] { heartbeat_sender_.RequestHeartbeat(); }),
+      read_worker_(environment.loop.CreateWorker({"read", kReadThreadCount})),
+      scan_worker_(
+          environment.loop.CreateWorker({"scan", kScanThreadCount, /*is_low_priority=*/true})),
+      context_{environment,      term,          state,        transactions_, mirror_,
+               fragment_decoder, *read_worker_, *scan_worker_},
+      heartbeat_sender_(
+          environment, [this] { return BuildHeartbeat(); },
+          [this](group_protocol::HeartbeatReply reply) { HandleHeartbeatReply(std::move(reply)); }),
+      last_reply_time_(environment.loop.GetTime()),
+      next_handover_time_(last_reply_time_ + kHandoverInterval),
+      periodic_timer_(environment.loop.CreateTimer([this] { RunPeriodicWork(); })) {
+  periodic_timer_->Start(kHeartbeatInterval);
+}
+
+Primary::~Primary() {
+  links_.clear();
+  scan_worker_.reset();
+  read_worker_.reset();
+}
+
+void Primary::AcceptLink(std::unique_ptr<Link> link) {
+  const uint64_t link_id = ++last_link_id_;
+  links_[link_id] = std::make_unique<CoordinatorLink>(context_, link_id, std::move(link),
+                                                      [this, link_id] { links_.erase(link_id); });
+}
+
+group_protocol::Heartbeat Primary::BuildHeartbeat() const {
+  return {.term = context_.term,
+          .unresolved_ids = transactions_.ListUnresolvedIds(),
+          .dropped_through_version = state_.GetDroppedThroughVersion()};
+}
+
+void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
+  last_reply_time_ = environment_.loop.GetTime();
+  for (auto& probe : probes_) probe.reset();
+  for (const auto& [transaction_id, is_committed] : reply.finished_transactions) {
+    transactions_.Decide({transaction_id, is_committed, reply.version});
+  }
+  mirror_.DropBefore(reply.retention.horizon);
+  if (reply.is_unreachable && reply.registered_term == context_.term) {
+    StartHandover(std::nullopt, "most coordinators cannot reach it");
+  }
+  ProposeCleanup(std::move(reply));
+}
+
+void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {
+  CleanupRecord record{std::move(reply.retention), reply.dropped_through_version,
+                       std::move(reply.dropped_storage_ids)};
+  // A version that is written back after the removal of its storage would stay there forever.
+  if (std::ranges::any_of(record.dropped_storage_ids, [&](StorageId storage_id) {
+        return transactions_.GetOverlay().HasVersionIn(GetStorageRange(storage_id));
+      })) {
+    record.dropped_through_version = 0;
+    record.dropped_storage_ids.clear();
+  }
+  if (state_.IsUseful(record)) log_writer_.Append(std::move(record));
+}
+
+void Primary::RunPeriodicWork() {
+  periodic_timer_->Start(kHeartbeatInterval);
+  log_writer_.Flush();
+  for (const auto& [link_id, link] : links_) link->RemoveFinishedRowWaits();
+  const SnapshotVersion latest_version = mirror_.GetLatest().GetVersion();
+  mirror_.DropBefore(latest_version - std::min(latest_version, kMaxMirroredVersionCount));
+  if (environment_.loop.GetTime() - last_reply_time_ >= kProbeDelay) ProbeStandbys();
+}
+
+void Primary::ProbeStandbys() {
+  for (uint16_t member_index = 0; member_index < kMemberCount; ++member_index) {
+    if (member_index == environment_.node_id.index) continue;
+    std::optional<ManagerProbe>& probe = probes_[member_index];
+    if (!probe || probe->IsClosed()) {
+      probe.emplace(environment_, member_index);
+    } else if (probe->IsManagerReachable()) {
+      StartHandover(member_index, "it cannot reach the manager, and a standby can");
+    }
+  }
+}
+
+void Primary::StartHandover(std::optional<uint16_t> member_index, std::string_view reason) {
+  if (environment_.loop.GetTime() < next_handover_time_) return;
+  next_handover_time_ = environment_.loop.GetTime() + kHandoverInterval;
+  LogWarning("{} hands over term {}: {}", environment_.node_id.GetName(), context_.term, reason);
+  log_.TransferPrimary(member_index);
+}
+
+}  // namespace snapshard::datanode

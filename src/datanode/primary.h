@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "datanode/coordinator_link.h"
+#include "datanode/heartbeat_sender.h"
+#include "datanode/manager_probe.h"
+
+namespace snapshard::datanode {
+
+// Everything that a member has only while it is the primary of one term. None of it is durable: a
+// demotion destroys it, and a promotion rebuilds it from the GroupState.
+class Primary {
+ public:
+  Primary(NodeEnvironment& environment, Term term, GroupState& state, ReplicatedLog& log,
+          FragmentDecoder& fragment_decoder);
+  // Waits for the slices and reads that workers are running.
+  ~Primary();
+
+  void AcceptLink(std::unique_ptr<Link> link);
+
+ private:
+  group_protocol::Heartbeat BuildHeartbeat() const;
+  void HandleHeartbeatReply(group_protocol::HeartbeatReply reply);
+  void ProposeCleanup(group_protocol::HeartbeatReply reply);
+  void RunPeriodicWork();
+  void ProbeStandbys();
+  void StartHandover(std::optional<uint16_t> member_index, std::string_view reason);
+
+  NodeEnvironment& environment_;
+  GroupState& state_;
+  ReplicatedLog& log_;
+  LogWriter log_writer_;
+  TransactionTable transactions_;
+  SnapshotMirror mirror_;
+  std::unique_ptr<Worker> read_worker_;
+  std::unique_ptr<Worker> scan_worker_;
+  PrimaryContext context_;
+  std::map<uint64_t, std::unique_ptr<CoordinatorLink>> links_;
+  uint64_t last_link_id_ = 0;
+
+  HeartbeatSender heartbeat_sender_;
+  TimePoint last_reply_time_;
+  TimePoint next_handover_time_;
+  std::array<std::optional<ManagerProbe>, kMemberCount> probes_;
+  std::unique_ptr<Timer> periodic_timer_;
+};
+
+}  // namespace snapshard::datanode

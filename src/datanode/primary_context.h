@@ -1,0 +1,24 @@
+#pragma once
+
+#include "datanode/group_state.h"
+#include "datanode/transaction_table.h"
+#include "rpc/node_environment.h"
+#include "txn/shard_access.h"
+#include "txn/snapshot_mirror.h"
+
+namespace snapshard::datanode {
+
+// The parts of a primary that its links and requests share. Off the loop's thread, a request may
+// use only the row store.
+struct PrimaryContext {
+  NodeEnvironment& environment;
+  Term term;
+  const GroupState& state;
+  TransactionTable& transactions;
+  SnapshotMirror& mirror;
+  FragmentDecoder& fragment_decoder;
+  Worker& read_worker;  // Repeats the reads that would have blocked.
+  Worker& scan_worker;  // Runs large scans at a low priority.
+};
+
+}  // namespace snapshard::datanode

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "datanode/request_access.h"
+#include "storage/row_run.h"
+
+namespace snapshard::datanode {
+
+// Reads a range in slices. For each slice it copies the transaction's writes and the overlay's
+// versions on the loop's thread, and only then opens the row store, so a version that is written
+// back in between is seen twice rather than missed. No store iterator outlives a slice.
+//
+// Slices grow with the rows read so far. Once a read-only request has proved large, it reads the
+// store, and returns to its caller, on the scan worker.
+class RangeCursor final : public RowCursor {
+ public:
+  RangeCursor(Request& request, RequestAccess& access, KeyRange range)
+      : request_(request), access_(access), remaining_range_(std::move(range)) {}
+
+  Task<Result<std::span<const KeyValue>>> ReadRows(size_t max_row_count) override;
+
+ private:
+  Task<Status> ReadSlice(size_t min_row_count);
+  // Returns whether the store's limit ended the slice.
+  Result<bool> ScanStore(KeyRange& slice, SliceLimit limit, ReadMode mode);
+
+  Request& request_;
+  RequestAccess& access_;
+  KeyRange remaining_range_;
+  size_t examined_key_count_ = 0;
+  size_t overlay_key_limit_ = 256;
+
+  RowRun buffered_run_;
+  RowRun overlay_run_;
+  RowRun newest_run_;
+  RowRun superseded_run_;
+  std::vector<KeyValue> rows_;  // The current slice; points into the runs.
+  size_t next_row_index_ = 0;
+};
+
+}  // namespace snapshard::datanode

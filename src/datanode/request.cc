@@ -1,0 +1,185 @@
+#include "datanode/request.h"
+
+#include "datanode/request_access.h"
+
+namespace snapshard::datanode {
+
+using data_protocol::Response;
+
+void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_id,
+                           std::shared_ptr<const Fragment> fragment) {
+  message_ = message;
+  fragment_ = std::move(fragment);
+  fatal_error_ = JoinTransaction(link_id);
+  if (!fatal_error_.IsOk()) return Finish(fatal_error_);
+  if (const Snapshot* snapshot = context_.mirror.Find(message.snapshot_version)) {
+    snapshot_ = *snapshot;
+  } else {
+    owner_.SendReply(data_protocol::SnapshotMiss{request_id_});
+  }
+  const bool has_predecessor =
+      transaction_ != nullptr && transaction_->next_request_index < message.locking_request_count;
+  if (!snapshot_ || has_predecessor) message_.arguments = argument_copy_.assign(message.arguments);
+  task_ = Run();
+  task_.Start();
+}
+
+void Request::StartPrepare(const data_protocol::Prepare& message) {
+  message_ = {.transaction_id = message.transaction_id,
+              .locking_request_count = message.locking_request_count,
+              .prepares = true};
+  fatal_error_ = JoinTransaction(/*link_id=*/0);
+  if (!fatal_error_.IsOk()) return Finish(fatal_error_);
+  task_ = Run();
+  task_.Start();
+}
+
+Status Request::JoinTransaction(uint64_t link_id) {
+  const TransactionId transaction_id = message_.transaction_id;
+  const uint32_t expected_count = message_.locking_request_count;
+  if (!message_.acquires_locks && expected_count == 0) return {};
+
+  LocalTransaction* transaction = context_.transactions.Find(transaction_id);
+  if (transaction == nullptr && expected_count == 0) {
+    if (context_.mirror.GetLatest().IsVisible(transaction_id)) {
+      return MakeError(sql_state::kSerializationFailure, "transaction {} has already ended",
+                       transaction_id);
+    }
+    transaction = &context_.transactions.Create(transaction_id,
+                                                transaction_id - message_.age_offset, link_id);
+  }
+  if (transaction == nullptr || transaction->request_count != expected_count ||
+      (message_.acquires_locks && transaction->phase != TransactionPhase::kActive)) {
+    return MakeError(sql_state::kSerializationFailure,
+                     "transaction {} has lost its locks and writes on group {}", transaction_id,
+                     context_.environment.node_id.group);
+  }
+  transaction_ = transaction;
+  transaction->users.push_back(*this);
+  if (message_.acquires_locks) {
+    is_locking_ = true;
+    ++transaction->request_count;
+    transaction->owner.has_no_other_locks = message_.has_no_other_locks;
+    context_.transactions.GetLocks().ReviewRequest(transaction->lock_request);
+  }
+  return {};
+}
+
+Task<> Request::Run() {
+  while (fragment_ != nullptr && !snapshot_) co_await signal_.Wait();
+  Result<ResultChunk> result = ResultChunk();
+  if (transaction_ != nullptr) {
+    while (transaction_->next_request_index < message_.locking_request_count) {
+      co_await transaction_->changed.Wait();
+    }
+    if (!transaction_->failure.IsOk()) co_return Finish(transaction_->failure);
+    if (is_locking_) TransactionTable::StartRequest(*transaction_, message_.command_id);
+  }
+  if (fragment_ != nullptr) result = co_await RunFragment(message_.arguments);
+  if (result.IsOk() && message_.prepares && transaction_ != nullptr) {
+    EndLocking(Status());
+    context_.transactions.StartPrepare(*transaction_);
+    while (transaction_->phase != TransactionPhase::kPrepared) {
+      co_await transaction_->changed.Wait();
+    }
+  }
+  Finish(std::move(result));
+}
+
+Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
+  CO_RETURN_IF_ERROR(CheckSnapshotRetention());
+  RequestAccess access(*this);
+  CO_ASSIGN_OR_RETURN(const auto execution,
+                      fragment_->Start(arguments, message_.skipped_row_count, access));
+  while (true) {
+    Result<ResultChunk> chunk = co_await execution->ProduceChunk();
+    co_await ResumeOnLoop();
+    CO_RETURN_IF_ERROR(fatal_error_);
+    // A snapshot that is retained now was retained during every read so far.
+    CO_RETURN_IF_ERROR(CheckSnapshotRetention());
+    if (!chunk.IsOk() || chunk->is_last) co_return std::move(chunk);
+    owner_.SendReply(Response{.request_id = request_id_, .chunk = *std::move(chunk)});
+    while (!std::exchange(is_fetch_pending_, false)) co_await signal_.Wait();
+  }
+}
+
+void Request::Finish(Result<ResultChunk> result) {
+  const Status status = result.GetStatus();
+  Response response{.request_id = request_id_, .status = status, .is_fatal = !fatal_error_.IsOk()};
+  if (result.IsOk()) response.chunk = *std::move(result);
+  if (status.HasCode(sql_state::kSerializationFailure)) response.conflict_key = conflict_key_;
+  owner_.SendReply(std::move(response));
+  const bool aborts = transaction_ != nullptr && !fatal_error_.IsOk();
+  LeaveTransaction(status);
+  if (aborts) context_.transactions.Abort(message_.transaction_id, status);
+  is_done_ = true;
+  owner_.RetireRequest(request_id_);
+}
+
+void Request::EndLocking(const Status& status) {
+  if (!std::exchange(is_locking_, false)) return;
+  TransactionTable::EndRequest(*transaction_, message_.locking_request_count, message_.command_id,
+                               status);
+}
+
+void Request::LeaveTransaction(const Status& status) {
+  EndLocking(status);
+  unlink();
+  transaction_ = nullptr;
+}
+
+void Request::HandleFetch() {
+  is_fetch_pending_ = true;
+  signal_.NotifyAll();
+}
+
+void Request::OfferSnapshot(const Snapshot& snapshot) {
+  if (fragment_ == nullptr || snapshot_ || snapshot.GetVersion() != message_.snapshot_version) {
+    return;
+  }
+  snapshot_ = snapshot;
+  signal_.NotifyAll();
+}
+
+void Request::Cancel() {
+  static const Status kCancelled = MakeError(sql_state::kQueryCanceled, "request was cancelled");
+  LeaveTransaction(kCancelled);
+  is_done_ = true;
+}
+
+void Request::HandleTransactionEnd(const Status& reason) {
+  transaction_ = nullptr;
+  is_locking_ = false;
+  is_done_ = true;
+  owner_.SendReply(Response{.request_id = request_id_, .status = reason, .is_fatal = true});
+  owner_.DropRequest(request_id_);
+}
+
+Status Request::CheckSnapshotRetention() const {
+  if (context_.state.IsRetained(message_.snapshot_version)) return {};
+  Error error = MakeError(sql_state::kSnapshotTooOld, "snapshot too old");
+  error.detail = fmt::format("Snapshot version {} is below the cleanup horizon {} of group {}.",
+                             message_.snapshot_version, context_.state.GetRetention().horizon,
+                             context_.environment.node_id.group);
+  return error;
+}
+
+Status Request::ReportConflict(std::string_view key, bool is_fatal) {
+  conflict_key_ = key;
+  Error error = MakeError(sql_state::kSerializationFailure,
+                          "could not serialize access due to concurrent update");
+  if (!is_fatal) return error;
+  error.detail = "The row is locked by an older transaction, and waiting for it could deadlock.";
+  return fatal_error_ = std::move(error);
+}
+
+void Request::SubmitTo(Worker& worker, std::coroutine_handle<> handle) {
+  is_on_worker_ = true;
+  worker.Submit([handle] { handle.resume(); },
+                [self = shared_from_this()] {
+                  self->is_on_worker_ = false;
+                  if (!self->is_done_) self->continuation_.resume();
+                });
+}
+
+}  // namespace snapshard::datanode

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <coroutine>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "common/task.h"
+#include "datanode/primary_context.h"
+#include "txn/data_protocol.h"
+
+namespace snapshard::datanode {
+
+// The link on which a request arrived.
+class RequestOwner {
+ public:
+  virtual void SendReply(const data_protocol::Reply& reply) = 0;
+  // The request's coroutine is about to return, and must be destroyed after it has.
+  virtual void RetireRequest(data_protocol::RequestId request_id) = 0;
+  // The request is suspended, and must be released before it can resume.
+  virtual void DropRequest(data_protocol::RequestId request_id) = 0;
+
+ protected:
+  ~RequestOwner() = default;
+};
+
+// An Execute or a Prepare, as a coroutine that can move between the loop's thread and workers. The
+// owner releases it at any time after Cancel(); a worker that runs it keeps it alive until then.
+class Request final : public TransactionUser, public std::enable_shared_from_this<Request> {
+ public:
+  Request(PrimaryContext& context, RequestOwner& owner, data_protocol::RequestId request_id)
+      : context_(context), owner_(owner), request_id_(request_id), signal_(GetLoop()) {}
+
+  // These run the request until it first waits. The views in `message` are not kept.
+  void StartExecute(const data_protocol::Execute& message, uint64_t link_id,
+                    std::shared_ptr<const Fragment> fragment);
+  void StartPrepare(const data_protocol::Prepare& message);
+
+  bool IsDone() const { return is_done_; }
+  void HandleFetch();
+  // Has no effect unless the request waits for `snapshot`.
+  void OfferSnapshot(const Snapshot& snapshot);
+  void Cancel();
+
+  // The rest is for the request's ShardAccess.
+
+  PrimaryContext& GetContext() const { return context_; }
+  EventLoop& GetLoop() const { return context_.environment.loop; }
+  const data_protocol::Execute& GetMessage() const { return message_; }
+  const Snapshot& GetSnapshot() const { return *snapshot_; }
+  // Null for a read of a transaction without state here. Only for the loop's thread.
+  LocalTransaction* GetTransaction() const { return transaction_; }
+  bool IsLargeScan() const { return fragment_->IsLargeScan(); }
+
+  // Returns 72000 if versions that the snapshot sees may have been removed.
+  Status CheckSnapshotRetention() const;
+  // Returns the 40001 for a conflict on `key`, and records it for the response.
+  Status ReportConflict(std::string_view key, bool is_fatal);
+
+  // Requires: the coroutine is on the loop's thread.
+  auto ResumeOnWorker(Worker& worker) {
+    struct Awaiter : std::suspend_always {
+      void await_suspend(std::coroutine_handle<> handle) { request.SubmitTo(worker, handle); }
+      Request& request;
+      Worker& worker;
+    };
+    return Awaiter{{}, *this, worker};
+  }
+
+  auto ResumeOnLoop() {
+    struct Awaiter : std::suspend_always {
+      bool await_ready() const { return !request.is_on_worker_; }
+      void await_suspend(std::coroutine_handle<> handle) { request.continuation_ = handle; }
+      Request& request;
+    };
+    return Awaiter{{}, *this};
+  }
+
+ private:
+  void HandleTransactionEnd(const Status& reason) override;
+
+  void SubmitTo(Worker& worker, std::coroutine_handle<> handle);
+  Status JoinTransaction(uint64_t link_id);
+  void EndLocking(const Status& status);
+  void LeaveTransaction(const Status& status);
+
+  Task<> Run();
+  // Sends every chunk but the last, which it returns.
+  Task<Result<ResultChunk>> RunFragment(std::string_view arguments);
+  void Finish(Result<ResultChunk> result);
+
+  PrimaryContext& context_;
+  RequestOwner& owner_;
+  const data_protocol::RequestId request_id_;
+  data_protocol::Execute message_;
+  std::string argument_copy_;                 // Used only if the fragment cannot start at once.
+  std::shared_ptr<const Fragment> fragment_;  // Null for a Prepare.
+  std::optional<Snapshot> snapshot_;
+  LocalTransaction* transaction_ = nullptr;
+
+  bool is_locking_ = false;  // Its turn among the transaction's locking requests has not ended.
+  bool is_fetch_pending_ = false;
+  bool is_done_ = false;
+  std::string conflict_key_;
+  Status fatal_error_;
+  Condition signal_;
+
+  bool is_on_worker_ = false;
+  std::coroutine_handle<> continuation_;  // Set on the worker, resumed on the loop.
+  Task<> task_;                           // Last, because its frames refer to the other members.
+};
+
+}  // namespace snapshard::datanode

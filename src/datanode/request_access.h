@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <type_traits>
+
+#include "datanode/request.h"
+#include "txn/shard_access.h"
+
+namespace snapshard::datanode {
+
+// The limits of one transaction on one group. Exceeding one is error 54000.
+inline constexpr size_t kMaxRowSize = size_t{32} << 20;  // Bytes of a key and its value.
+inline constexpr size_t kMaxBufferedSize = size_t{1} << 30;
+inline constexpr size_t kMaxBufferedRowCount = 10'000'000;  // Of writes, and also of locks.
+
+// A request's view of the rows: its transaction's writes, then the overlay, then the row store.
+// They are consulted in this order because versions move through them in this order.
+class RequestAccess final : public ShardAccess {
+ public:
+  explicit RequestAccess(Request& request) : request_(request), context_(request.GetContext()) {}
+
+  Task<Result<std::optional<std::string_view>>> Read(std::string_view key) override;
+  std::unique_ptr<RowCursor> OpenCursor(KeyRange range) override;
+  Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode, LockWaitPolicy policy) override;
+  Task<Result<bool>> Insert(std::string_view key, std::string_view value) override;
+  Status Write(std::string_view key, std::optional<std::string_view> value) override;
+
+  // The rest is for cursors, on the loop's thread.
+
+  // Counts work, and returns whether the request must let other requests run first.
+  bool MustYield(size_t row_count);
+  // Returns at once if the transaction has no state here.
+  Task<> WaitForDecision(TransactionId transaction_id);
+  // Whether the snapshot may see versions that have been superseded in the row store.
+  bool IsBelowHorizon() const;
+  // Stops the node if `status`, the result of a store call, is an error, and returns it.
+  Status CheckStoreStatus(const Status& status);
+
+  // Returns `read(mode)`, which is first tried without blocking and then repeated on a worker.
+  template <typename Read, typename Value = std::invoke_result_t<Read, ReadMode>>
+  Task<Value> ReadStore(Read read) {
+    Value result = read(ReadMode::kNonBlocking);
+    if (IsWouldBlock(result.GetStatus())) {
+      co_await request_.ResumeOnWorker(context_.read_worker);
+      result = read(ReadMode::kBlocking);
+      co_await request_.ResumeOnLoop();
+    }
+    CO_RETURN_IF_ERROR(CheckStoreStatus(result.GetStatus()));
+    co_return std::move(result);
+  }
+
+ private:
+  // The previous result stays valid during the call, because the key may point into it.
+  std::string& SwitchResultBuffer() { return result_buffers_[buffer_index_ ^= 1]; }
+
+  Task<Result<std::optional<std::string_view>>> ReadVisible(std::string_view key,
+                                                            std::string& buffer);
+  // Returns the newest committed version. Requires: the transaction holds a lock on `key`.
+  Task<Result<RowVersion>> ReadNewest(std::string_view key, std::string& buffer);
+
+  Status CheckCapacity() const;
+  // Returns false if `policy` skips the row.
+  Task<Result<bool>> AcquireLock(std::string_view key, LockMode mode, LockWaitPolicy policy);
+  Task<Status> WaitForLock();
+  // Gives up the lock that the current call has acquired, and returns 40001.
+  Status RejectLockedRow(std::string_view key, size_t acquisition_count);
+  Status BufferWrite(const RowWrite& write);
+
+  Request& request_;
+  PrimaryContext& context_;
+  std::array<std::string, 2> result_buffers_;
+  size_t buffer_index_ = 0;
+  size_t row_count_since_yield_ = 0;
+};
+
+}  // namespace snapshard::datanode

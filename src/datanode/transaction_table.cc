@@ -1,0 +1,277 @@
+#include "datanode/transaction_table.h"
+
+#include <algorithm>
+
+namespace snapshard::datanode {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLateDecisionTimeout = 20ms;
+// Every heartbeat asks for the outcome of a transaction that has been here this long.
+constexpr Duration kUnresolvedAge = 400ms;
+
+// The work of one turn on behalf of a large transaction.
+constexpr size_t kPreparePartSize = size_t{256} << 10;
+constexpr size_t kLockSliceCount = 8192;
+constexpr size_t kRemovalSliceSize = size_t{32} << 10;
+
+bool HasMoreToPrepare(const LocalTransaction& transaction) {
+  return transaction.next_write_key ||
+         transaction.next_acquisition_index < transaction.owner.acquisitions.size();
+}
+
+}  // namespace
+
+TransactionTable::TransactionTable(EventLoop& loop, GroupState& state, LogWriter& log_writer,
+                                   Function<void()> handle_late_decision)
+    : loop_(loop),
+      state_(state),
+      log_writer_(log_writer),
+      handle_late_decision_(std::move(handle_late_decision)),
+      late_decision_timer_(loop.CreateTimer([this] { CheckAwaitedDecisions(); })),
+      cleanup_timer_(loop.CreateTimer([this] { RunCleanupSlice(); })) {
+  for (const auto& logged : state.GetCommittedTransactions()) {
+    for (const std::string& segment : logged->write_set.segments) {
+      overlay_.AddSegment(logged->write_set, segment);
+    }
+  }
+  for (const auto& [transaction_id, logged] : state.GetPreparedTransactions()) {
+    RestorePrepared(*logged);
+  }
+  state.SetListener(this);
+}
+
+TransactionTable::~TransactionTable() { state_.SetListener(nullptr); }
+
+void TransactionTable::RestorePrepared(LoggedTransaction& logged) {
+  WriteSet& write_set = logged.write_set;
+  // This member may have seen the outcome as an earlier primary, without logging it.
+  write_set.outcome = TransactionOutcome::kInProgress;
+  LocalTransaction& transaction = Create(write_set.transaction_id, logged.age, /*link_id=*/0);
+  transaction.phase = TransactionPhase::kPrepared;
+  transaction.is_awaited = true;
+  for (const std::string& segment : write_set.segments) {
+    overlay_.AddSegment(write_set, segment);
+    VisitRecords<RowWrite>(segment, [&](const RowWrite& write) {
+      locks_.Restore(write.key, transaction.owner,
+                     write.key_writer_offset == 0 ? LockMode::kUpdate : LockMode::kNoKeyUpdate);
+    });
+  }
+  VisitRecords<LoggedLock>(logged.locks, [&](const LoggedLock& lock) {
+    locks_.Restore(lock.key, transaction.owner, lock.mode);
+  });
+}
+
+LocalTransaction* TransactionTable::Find(TransactionId transaction_id) {
+  const auto entry = transactions_.find(transaction_id);
+  return entry == transactions_.end() ? nullptr : entry->second.get();
+}
+
+LocalTransaction& TransactionTable::Create(TransactionId transaction_id, TransactionId age,
+                                           uint64_t link_id) {
+  const auto [entry, is_new] = transactions_.emplace(
+      transaction_id, std::make_unique<LocalTransaction>(loop_, transaction_id, age));
+  CHECK(is_new);
+  entry->second->link_id = link_id;
+  return *entry->second;
+}
+
+void TransactionTable::StartRequest(LocalTransaction& transaction, CommandId command_id) {
+  auto& starts = transaction.command_starts;
+  if (starts.empty() || starts.back().command_id < command_id) {
+    starts.push_back(
+        {command_id, transaction.writes.GetWriteCount(), transaction.owner.acquisitions.size()});
+  }
+}
+
+void TransactionTable::EndRequest(LocalTransaction& transaction, uint32_t request_index,
+                                  CommandId command_id, const Status& status) {
+  auto& cancelled_indexes = transaction.cancelled_request_indexes;
+  if (request_index != transaction.next_request_index) {
+    cancelled_indexes.push_back(request_index);  // It has had no effect.
+    return;
+  }
+  transaction.lock_request.unlink();
+  if (!status.IsOk() && transaction.failure.IsOk()) {
+    transaction.failure = status;
+    transaction.failed_command_id = command_id;
+  }
+  while (true) {
+    auto* cancelled = std::ranges::find(cancelled_indexes, ++transaction.next_request_index);
+    if (cancelled == cancelled_indexes.end()) break;
+    cancelled_indexes.erase(cancelled);
+  }
+  transaction.changed.NotifyAll();
+}
+
+void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandId command_id) {
+  if (transaction.phase != TransactionPhase::kActive) return;
+  if (transaction.failed_command_id >= command_id) transaction.failure = {};
+  auto& starts = transaction.command_starts;
+  auto* start =
+      std::ranges::lower_bound(starts, command_id, {}, &LocalTransaction::CommandStart::command_id);
+  if (start == starts.end()) return;
+  transaction.writes.Truncate(start->write_count);
+  locks_.ReleaseAfter(transaction.owner, start->acquisition_count);
+  starts.erase(start, starts.end());
+}
+
+void TransactionTable::StartPrepare(LocalTransaction& transaction) {
+  if (transaction.phase != TransactionPhase::kActive) return;
+  if (transaction.owner.acquisitions.empty() && transaction.writes.GetWriteCount() == 0) {
+    transaction.phase = TransactionPhase::kPrepared;
+    return;
+  }
+  transaction.phase = TransactionPhase::kPreparing;
+  ProposePreparePart(transaction);
+}
+
+void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
+  write_bytes_.clear();
+  if (transaction.next_write_key) {
+    transaction.next_write_key = transaction.writes.EncodeSegment(*transaction.next_write_key,
+                                                                  kPreparePartSize, write_bytes_);
+  }
+  lock_bytes_.clear();
+  const LockOwner& owner = transaction.owner;
+  size_t& index = transaction.next_acquisition_index;
+  const size_t end_index = std::min(index + kLockSliceCount, owner.acquisitions.size());
+  for (; index < end_index && lock_bytes_.size() < kPreparePartSize; ++index) {
+    RowLock& lock = *owner.acquisitions[index].lock;
+    const LockMode mode = LockTable::FindHolder(lock, owner)->mode;
+    const WriteBuffer::Write* write = transaction.writes.Find(lock.key);
+    if (write == nullptr || (mode == LockMode::kUpdate && write->row.key_writer_offset != 0)) {
+      Encoder(lock_bytes_).Write(LoggedLock{lock.key, mode});
+    }
+  }
+  log_writer_.Append(PrepareRecord{.transaction_id = owner.transaction_id,
+                                   .age_offset = owner.transaction_id - owner.age,
+                                   .writes = write_bytes_,
+                                   .locks = lock_bytes_});
+}
+
+void TransactionTable::HandlePreparePart(LoggedTransaction& logged, std::string_view segment) {
+  overlay_.AddSegment(logged.write_set, segment);
+  LocalTransaction* transaction = Find(logged.write_set.transaction_id);
+  if (transaction == nullptr || transaction->phase != TransactionPhase::kPreparing) {
+    logged.write_set.outcome = TransactionOutcome::kAborted;  // Its decision follows in the log.
+  } else if (HasMoreToPrepare(*transaction)) {
+    ProposePreparePart(*transaction);
+  } else {
+    transaction->phase = TransactionPhase::kPrepared;
+    transaction->changed.NotifyAll();
+  }
+}
+
+void TransactionTable::Decide(const DecisionRecord& decision) {
+  static const Status kEnded =
+      MakeError(sql_state::kSerializationFailure, "the transaction has already ended");
+  EndTransaction(decision, kEnded);
+}
+
+void TransactionTable::Abort(TransactionId transaction_id, const Status& reason) {
+  EndTransaction({.transaction_id = transaction_id}, reason);
+}
+
+void TransactionTable::AbortUnprepared(uint64_t link_id) {
+  std::vector<TransactionId> transaction_ids;
+  for (const auto& [transaction_id, transaction] : transactions_) {
+    if (transaction->link_id == link_id && transaction->phase != TransactionPhase::kPrepared) {
+      transaction_ids.push_back(transaction_id);
+    }
+  }
+  for (const TransactionId transaction_id : transaction_ids) {
+    Decide({.transaction_id = transaction_id});
+  }
+}
+
+void TransactionTable::EndTransaction(const DecisionRecord& decision, const Status& reason) {
+  const auto entry = transactions_.find(decision.transaction_id);
+  if (entry == transactions_.end()) return;
+  std::unique_ptr<LocalTransaction> transaction = std::move(entry->second);
+  transactions_.erase(entry);
+
+  // The manager records a commit only after this group's vote, if the group has any part in it.
+  const bool is_committed =
+      decision.is_committed && transaction->phase == TransactionPhase::kPrepared;
+  const auto& prepared = state_.GetPreparedTransactions();
+  const auto logged = prepared.find(decision.transaction_id);
+  if (logged != prepared.end()) {
+    logged->second->write_set.outcome =
+        is_committed ? TransactionOutcome::kCommitted : TransactionOutcome::kAborted;
+  }
+  if (logged != prepared.end() || transaction->phase == TransactionPhase::kPreparing) {
+    log_writer_.AppendLazily(
+        DecisionRecord{decision.transaction_id, is_committed, decision.version});
+  }
+
+  transaction->lock_request.unlink();
+  transaction->users.clear_and_dispose(
+      [&](TransactionUser* user) { user->HandleTransactionEnd(reason); });
+  transaction->changed.NotifyAll();
+  transaction->owner.is_finished = true;
+  if (!ReleaseLockSlice(*transaction)) {
+    releasing_transactions_.push_back(std::move(transaction));
+    cleanup_timer_->Start(0s);
+  }
+}
+
+void TransactionTable::MarkAwaited(LocalTransaction& transaction) {
+  if (std::exchange(transaction.is_awaited, true)) return;
+  if (awaited_decisions_.empty()) late_decision_timer_->Start(kLateDecisionTimeout);
+  awaited_decisions_.emplace_back(loop_.GetTime() + kLateDecisionTimeout, transaction.GetId());
+}
+
+void TransactionTable::CheckAwaitedDecisions() {
+  bool is_late = false;
+  for (; !awaited_decisions_.empty(); awaited_decisions_.pop_front()) {
+    const auto [deadline, transaction_id] = awaited_decisions_.front();
+    if (!transactions_.contains(transaction_id)) continue;
+    if (deadline > loop_.GetTime()) {
+      late_decision_timer_->Start(deadline - loop_.GetTime());
+      break;
+    }
+    is_late = true;
+  }
+  if (is_late) handle_late_decision_();
+}
+
+std::vector<TransactionId> TransactionTable::ListUnresolvedIds() const {
+  const TimePoint start_limit = loop_.GetTime() - kUnresolvedAge;
+  std::vector<TransactionId> transaction_ids;
+  for (const auto& [transaction_id, transaction] : transactions_) {
+    if (transaction->is_awaited || transaction->start_time <= start_limit) {
+      transaction_ids.push_back(transaction_id);
+    }
+  }
+  return transaction_ids;
+}
+
+void TransactionTable::HandleRemoval(std::unique_ptr<LoggedTransaction> logged) {
+  if (logged->write_set.segments.empty()) return;
+  if (removed_transactions_.empty()) cleanup_timer_->Start(0s);
+  removed_transactions_.push_back(std::move(logged));
+}
+
+bool TransactionTable::ReleaseLockSlice(LocalTransaction& transaction) {
+  const size_t held_count = transaction.owner.acquisitions.size();
+  locks_.ReleaseAfter(transaction.owner, held_count - std::min(held_count, kLockSliceCount));
+  return held_count <= kLockSliceCount;
+}
+
+void TransactionTable::RunCleanupSlice() {
+  if (!releasing_transactions_.empty() && ReleaseLockSlice(*releasing_transactions_.front())) {
+    releasing_transactions_.pop_front();
+  }
+  for (size_t size = 0; size < kRemovalSliceSize && !removed_transactions_.empty();) {
+    WriteSet& write_set = removed_transactions_.front()->write_set;
+    size += write_set.segments.front().size();
+    overlay_.RemoveSegment(write_set, write_set.segments.front());
+    write_set.segments.pop_front();
+    if (write_set.segments.empty()) removed_transactions_.pop_front();
+  }
+  if (!releasing_transactions_.empty() || !removed_transactions_.empty()) cleanup_timer_->Start(0s);
+}
+
+}  // namespace snapshard::datanode

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "datanode/group_state.h"
+#include "datanode/local_transaction.h"
+#include "datanode/lock_table.h"
+#include "datanode/log_writer.h"
+#include "storage/version_overlay.h"
+
+namespace snapshard::datanode {
+
+// The transactions of a primary with their locks, and the index over the write sets that are not in
+// the row store. It is the participant's side of two-phase commit.
+class TransactionTable final : private GroupStateListener {
+ public:
+  // Takes over the prepared transactions of `state`. `handle_late_decision` is called when a
+  // request has awaited a decision for longer than its delivery should take.
+  TransactionTable(EventLoop& loop, GroupState& state, LogWriter& log_writer,
+                   Function<void()> handle_late_decision);
+  ~TransactionTable();
+
+  LockTable& GetLocks() { return locks_; }
+  const VersionOverlay& GetOverlay() const { return overlay_; }
+
+  // Returns null for a transaction that has no state here.
+  LocalTransaction* Find(TransactionId transaction_id);
+  // Requires: Find(transaction_id) == nullptr.
+  LocalTransaction& Create(TransactionId transaction_id, TransactionId age, uint64_t link_id);
+
+  // Marks the start and the end of a locking request. A request that is cancelled before it starts
+  // ends too. `status` other than OK fails the later requests until the command is rolled back.
+  static void StartRequest(LocalTransaction& transaction, CommandId command_id);
+  static void EndRequest(LocalTransaction& transaction, uint32_t request_index,
+                         CommandId command_id, const Status& status);
+  // Has no effect once the prepare has started.
+  void RollBackToCommand(LocalTransaction& transaction, CommandId command_id);
+
+  // Starts logging the writes and locks, unless that has been done. The phase then becomes
+  // kPrepared, or the transaction ends. Requires: no locking request is running.
+  void StartPrepare(LocalTransaction& transaction);
+
+  // Applies the outcome at once and logs it lazily: if this primary fails first, its successor gets
+  // the same outcome from the manager. An unknown ID is ignored.
+  void Decide(const DecisionRecord& decision);
+  // Ends a transaction that can never commit, and fails its requests with `reason`.
+  void Abort(TransactionId transaction_id, const Status& reason);
+  // Aborts the transactions of a closed link that have not voted.
+  void AbortUnprepared(uint64_t link_id);
+
+  // Records that a request waits for the decision of a transaction that has left the list.
+  void MarkAwaited(LocalTransaction& transaction);
+  // Returns the transactions whose outcome the manager should be asked for.
+  std::vector<TransactionId> ListUnresolvedIds() const;
+
+  size_t GetTransactionCount() const { return transactions_.size(); }
+
+ private:
+  void HandlePreparePart(LoggedTransaction& logged, std::string_view segment) override;
+  void HandleRemoval(std::unique_ptr<LoggedTransaction> logged) override;
+
+  void RestorePrepared(LoggedTransaction& logged);
+  void ProposePreparePart(LocalTransaction& transaction);
+  void EndTransaction(const DecisionRecord& decision, const Status& reason);
+  void CheckAwaitedDecisions();
+  // Returns whether all locks are released.
+  bool ReleaseLockSlice(LocalTransaction& transaction);
+  void RunCleanupSlice();
+
+  EventLoop& loop_;
+  GroupState& state_;
+  LogWriter& log_writer_;
+  Function<void()> handle_late_decision_;
+
+  LockTable locks_;
+  VersionOverlay overlay_;
+  HashMap<TransactionId, std::unique_ptr<LocalTransaction>> transactions_;
+  std::string write_bytes_;  // Reused by ProposePreparePart().
+  std::string lock_bytes_;
+
+  std::deque<std::pair<TimePoint, TransactionId>> awaited_decisions_;  // With their deadlines.
+  std::unique_ptr<Timer> late_decision_timer_;
+
+  // Large amounts of locks and versions are released over several turns.
+  std::deque<std::unique_ptr<LocalTransaction>> releasing_transactions_;
+  std::deque<std::unique_ptr<LoggedTransaction>> removed_transactions_;
+  std::unique_ptr<Timer> cleanup_timer_;
+};
+
+}  // namespace snapshard::datanode

@@ -1,0 +1,37 @@
+#include "storage/key_range.h"
+
+#include <limits>
+
+namespace snapshard {
+namespace {
+
+std::string EncodeStoragePrefix(StorageId storage_id) {
+  const StorageId big_endian = boost::endian::native_to_big(storage_id);
+  return {reinterpret_cast<const char*>(&big_endian), sizeof(big_endian)};
+}
+
+}  // namespace
+
+void TruncateAfter(KeyRange& range, std::string_view key) {
+  if (range.is_reverse) {
+    range.begin = key;
+  } else {
+    range.end.assign(key).push_back('\0');
+  }
+}
+
+void RemovePrefix(KeyRange& range, const KeyRange& prefix) {
+  if (range.is_reverse) {
+    range.end = prefix.begin;
+  } else {
+    range.begin = prefix.end;
+  }
+}
+
+KeyRange GetStorageRange(StorageId storage_id) {
+  return {EncodeStoragePrefix(storage_id), EncodeStoragePrefix(storage_id + 1)};
+}
+
+KeyRange GetFullRange() { return {"", EncodeStoragePrefix(std::numeric_limits<StorageId>::max())}; }
+
+}  // namespace snapshard

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "txn/shard_access.h"
+
+namespace snapshard {
+
+// Bounds the work of one slice of a scan in one source of rows.
+struct SliceLimit {
+  static constexpr size_t kMaxSize = size_t{1} << 20;  // Bytes of keys and values.
+
+  size_t key_count = 0;  // Keys examined, whether or not they have a visible row.
+};
+
+// Copies of the rows and deletions that one source has for a slice of a scan, in scan order.
+class RowRun {
+ public:
+  void Clear() {
+    size_ = 0;
+    entries_.clear();
+    key_count_ = 0;
+  }
+
+  // `value` is std::nullopt for a deletion.
+  void Append(std::string_view key, std::optional<std::string_view> value);
+
+  // Counts an examined key, and returns whether the slice may continue after it.
+  bool CountKey(SliceLimit limit) {
+    return ++key_count_ < limit.key_count && size_ < SliceLimit::kMaxSize;
+  }
+  size_t GetKeyCount() const { return key_count_; }
+
+  // Merges the entries within `range` into `rows`, which is in scan order. An entry replaces or
+  // deletes the row of its key. The new views are valid until this run changes.
+  void MergeInto(const KeyRange& range, std::vector<KeyValue>& rows) const;
+
+ private:
+  static constexpr uint32_t kDeletionSize = UINT32_MAX;
+
+  struct Entry {
+    uint32_t offset;  // Of the key, which the value follows.
+    uint32_t key_size;
+    uint32_t value_size;
+  };
+
+  std::string_view GetKey(const Entry& entry) const {
+    return {bytes_.data() + entry.offset, entry.key_size};
+  }
+
+  std::string bytes_;  // Only the first size_ bytes are used.
+  size_t size_ = 0;
+  std::vector<Entry> entries_;
+  size_t key_count_ = 0;
+};
+
+}  // namespace snapshard

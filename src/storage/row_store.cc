@@ -1,0 +1,224 @@
+#include "storage/row_store.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "storage/key_range.h"
+
+namespace snapshard {
+namespace {
+
+constexpr size_t kSweepKeyCount = 20'000;
+
+// An element of a value in Keyspace::kHistory, which is a sequence of them. One without a writer
+// and a value marks the last deletion of the key, which a writer with an older snapshot must
+// detect.
+struct SupersededVersion {
+  TransactionId writer_id = kInvalidTransactionId;
+  TransactionId successor_id = kInvalidTransactionId;
+  SnapshotVersion successor_commit_version = 0;
+  std::optional<std::string_view> value;
+
+  SNAPSHARD_FIELDS(writer_id, successor_id, successor_commit_version, value)
+};
+
+bool IsPinned(const SupersededVersion& version, std::span<const PinnedSnapshot> pinned_snapshots) {
+  return std::ranges::any_of(pinned_snapshots, [&](const PinnedSnapshot& snapshot) {
+    return version.writer_id < snapshot.xmax && version.successor_commit_version > snapshot.version;
+  });
+}
+
+std::optional<std::string_view> FindVisibleValue(std::string_view history,
+                                                 const Snapshot& snapshot) {
+  std::optional<std::string_view> value;
+  VisitRecords<SupersededVersion>(history, [&](const SupersededVersion& version) {
+    if (version.value && snapshot.IsVisible(version.writer_id) &&
+        !snapshot.IsVisible(version.successor_id)) {
+      value = version.value;
+    }
+  });
+  return value;
+}
+
+// A value in Keyspace::kRows is the writer's ID, the key writer's offset, and then the row.
+void EncodeStoredRow(TransactionId writer_id, const RowWrite& write, std::string& output) {
+  output.clear();
+  Encoder encoder(output);
+  encoder.Write(writer_id);
+  encoder.Write(write.key_writer_offset);
+  encoder.WriteBytes(*write.value);
+}
+
+RowVersion DecodeStoredRow(std::string_view bytes) {
+  Decoder decoder(bytes);
+  const auto writer_id = decoder.Read<TransactionId>();
+  const auto key_writer_offset = decoder.Read<int64_t>();
+  CHECK(!decoder.HasFailed());
+  return {writer_id, writer_id - key_writer_offset, decoder.GetRemainingBytes()};
+}
+
+// Scans one slice. `find_value` maps a stored value to the visible row, if there is one.
+template <typename FindValue>
+Status ScanSlice(KeyValueStore& store, Keyspace keyspace, KeyRange& range, SliceLimit limit,
+                 ReadMode mode, RowRun& run, FindValue find_value) {
+  run.Clear();
+  std::optional<std::string> last_key;
+  RETURN_IF_ERROR(
+      store.Scan(keyspace, range, mode, [&](std::string_view key, std::string_view stored_value) {
+        if (const auto value = find_value(stored_value)) run.Append(key, value);
+        if (run.CountKey(limit)) return true;
+        last_key = key;
+        return false;
+      }));
+  if (last_key) TruncateAfter(range, *last_key);
+  return {};
+}
+
+}  // namespace
+
+struct RowStore::CommittedWrite {
+  KeyPrefix prefix;
+  RowWrite write;
+  const WriteSet* const* position;  // In commit order.
+
+  const WriteSet& GetWriteSet() const { return **position; }
+};
+
+Result<RowVersion> RowStore::ReadNewest(std::string_view key, ReadMode mode,
+                                        std::string& buffer) const {
+  ASSIGN_OR_RETURN(const bool is_found, store_.Read(Keyspace::kRows, key, mode, buffer));
+  return is_found ? DecodeStoredRow(buffer) : RowVersion();
+}
+
+Result<std::optional<std::string_view>> RowStore::ReadSuperseded(std::string_view key,
+                                                                 const Snapshot& snapshot,
+                                                                 ReadMode mode,
+                                                                 std::string& buffer) const {
+  ASSIGN_OR_RETURN(const bool is_found, store_.Read(Keyspace::kHistory, key, mode, buffer));
+  return is_found ? FindVisibleValue(buffer, snapshot) : std::nullopt;
+}
+
+Result<TransactionId> RowStore::ReadDeleter(std::string_view key, ReadMode mode) const {
+  std::string history;
+  ASSIGN_OR_RETURN(const bool is_found, store_.Read(Keyspace::kHistory, key, mode, history));
+  TransactionId deleter_id = kInvalidTransactionId;
+  if (!is_found) return deleter_id;
+  VisitRecords<SupersededVersion>(history, [&](const SupersededVersion& version) {
+    if (!version.value) deleter_id = version.successor_id;
+  });
+  return deleter_id;
+}
+
+Status RowStore::ScanNewest(KeyRange& range, const Snapshot& snapshot, SliceLimit limit,
+                            ReadMode mode, RowRun& run) const {
+  return ScanSlice(store_, Keyspace::kRows, range, limit, mode, run, [&](std::string_view bytes) {
+    const RowVersion version = DecodeStoredRow(bytes);
+    return snapshot.IsVisible(version.writer_id) ? version.value : std::nullopt;
+  });
+}
+
+Status RowStore::ScanSuperseded(KeyRange& range, const Snapshot& snapshot, SliceLimit limit,
+                                ReadMode mode, RowRun& run) const {
+  return ScanSlice(store_, Keyspace::kHistory, range, limit, mode, run,
+                   [&](std::string_view history) { return FindVisibleValue(history, snapshot); });
+}
+
+Status RowStore::AddCommits(std::span<const WriteSet* const> write_sets,
+                            std::span<const PinnedSnapshot> pinned_snapshots,
+                            WriteBatch& batch) const {
+  std::vector<CommittedWrite> writes;
+  for (const WriteSet* const& write_set : write_sets) {
+    for (const std::string& segment : write_set->segments) {
+      VisitRecords<RowWrite>(segment, [&](const RowWrite& write) {
+        writes.push_back({GetKeyPrefix(write.key), write, &write_set});
+      });
+    }
+  }
+  std::ranges::sort(writes, [](const CommittedWrite& left, const CommittedWrite& right) {
+    if (left.prefix != right.prefix) return left.prefix < right.prefix;
+    return std::tie(left.write.key, left.position) < std::tie(right.write.key, right.position);
+  });
+
+  std::string stored_row;
+  for (auto first = writes.begin(); first != writes.end();) {
+    const std::string_view key = first->write.key;
+    const auto last = std::find_if(first, writes.end(),
+                                   [&](const auto& write) { return write.write.key != key; });
+    if (!pinned_snapshots.empty()) {
+      RETURN_IF_ERROR(AddSupersededVersions({first, last}, pinned_snapshots, batch));
+    }
+    if (const CommittedWrite& newest = *std::prev(last); newest.write.value) {
+      EncodeStoredRow(newest.GetWriteSet().transaction_id, newest.write, stored_row);
+      batch.Put(Keyspace::kRows, key, stored_row);
+    } else {
+      batch.Delete(Keyspace::kRows, key);
+    }
+    first = last;
+  }
+  return {};
+}
+
+Status RowStore::AddSupersededVersions(std::span<const CommittedWrite> writes,
+                                       std::span<const PinnedSnapshot> pinned_snapshots,
+                                       WriteBatch& batch) const {
+  const std::string_view key = writes.front().write.key;
+  std::string buffer;
+  ASSIGN_OR_RETURN(RowVersion previous, ReadNewest(key, ReadMode::kBlocking, buffer));
+  std::string history;
+  for (const CommittedWrite& write : writes) {
+    const WriteSet& write_set = write.GetWriteSet();
+    if (previous.value) {
+      const SupersededVersion version{previous.writer_id, write_set.transaction_id,
+                                      write_set.commit_version, previous.value};
+      if (IsPinned(version, pinned_snapshots)) Encoder(history).Write(version);
+    }
+    previous = write.write.GetVersion(write_set.transaction_id);
+  }
+  const SupersededVersion deletion{kInvalidTransactionId, previous.writer_id,
+                                   writes.back().GetWriteSet().commit_version};
+  if (!previous.value && IsPinned(deletion, pinned_snapshots)) Encoder(history).Write(deletion);
+  if (history.empty()) return {};
+
+  ASSIGN_OR_RETURN(const auto earlier_history, store_.Get(Keyspace::kHistory, key));
+  VisitRecords<SupersededVersion>(earlier_history.value_or(""), [&](const auto& version) {
+    if (version.value) Encoder(history).Write(version);
+  });
+  batch.Put(Keyspace::kHistory, key, history);
+  return {};
+}
+
+void RowStore::AddStorageRemoval(StorageId storage_id, WriteBatch& batch) {
+  const KeyRange range = GetStorageRange(storage_id);
+  batch.DeleteRange(Keyspace::kRows, range.begin, range.end);
+  batch.DeleteRange(Keyspace::kHistory, range.begin, range.end);
+}
+
+Status RowStore::AddSweep(KeyRange& range, std::span<const PinnedSnapshot> pinned_snapshots,
+                          WriteBatch& batch) const {
+  KeyRange swept_range = range;
+  size_t key_count = 0;
+  std::string kept_history;
+  const auto sweep_key = [&](std::string_view key, std::string_view history) {
+    if (pinned_snapshots.empty()) {
+      batch.DeleteRange(Keyspace::kHistory, key, range.end);
+      return false;
+    }
+    kept_history.clear();
+    VisitRecords<SupersededVersion>(history, [&](const SupersededVersion& version) {
+      if (IsPinned(version, pinned_snapshots)) Encoder(kept_history).Write(version);
+    });
+    if (kept_history.empty()) {
+      batch.Delete(Keyspace::kHistory, key);
+    } else if (kept_history.size() < history.size()) {
+      batch.Put(Keyspace::kHistory, key, kept_history);
+    }
+    if (++key_count < kSweepKeyCount) return true;
+    TruncateAfter(swept_range, key);
+    return false;
+  };
+  RETURN_IF_ERROR(store_.Scan(Keyspace::kHistory, range, ReadMode::kBlocking, sweep_key));
+  RemovePrefix(range, swept_range);
+  return {};
+}
+
+}  // namespace snapshard

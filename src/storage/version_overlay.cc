@@ -1,0 +1,116 @@
+#include "storage/version_overlay.h"
+
+#include <tuple>
+
+namespace snapshard {
+
+VersionOverlay::Key::Key(std::string_view key)
+    : prefix(GetKeyPrefix(key)), data(key.data()), size(static_cast<uint32_t>(key.size())) {}
+
+RowVersion VersionOverlay::Entry::GetVersion() const {
+  Decoder decoder({key.data + key.size, key.record_size - key.size});
+  RowWrite write;
+  decoder.Read(write.value);
+  decoder.Read(write.key_writer_offset);
+  return write.GetVersion(write_set->transaction_id);
+}
+
+int VersionOverlay::CompareKeys(const Key& left, const Key& right) {
+  if (left.prefix != right.prefix) return left.prefix < right.prefix ? -1 : 1;
+  if (left.size == right.size && left.size <= sizeof(left.prefix)) return 0;
+  return left.GetBytes().compare(right.GetBytes());
+}
+
+bool VersionOverlay::EntryOrder::operator()(const Entry& left, const Entry& right) const {
+  if (const int order = CompareKeys(left.key, right.key); order != 0) return order < 0;
+  return std::tie(left.write_set->prepare_index, left.write_set->transaction_id) >
+         std::tie(right.write_set->prepare_index, right.write_set->transaction_id);
+}
+
+bool VersionOverlay::EntryOrder::operator()(const Entry& left, const Key& right) const {
+  return CompareKeys(left.key, right) < 0;
+}
+
+bool VersionOverlay::EntryOrder::operator()(const Key& left, const Entry& right) const {
+  return CompareKeys(left, right.key) < 0;
+}
+
+void VersionOverlay::AddSegment(const WriteSet& write_set, std::string_view segment) {
+  Decoder decoder(segment);
+  while (!decoder.IsAtEnd()) {
+    Key key(decoder.Read<RowWrite>().key);
+    CHECK(!decoder.HasFailed());
+    key.record_size = static_cast<uint32_t>(decoder.GetRemainingBytes().data() - key.data);
+    CHECK(entries_.insert({key, &write_set}).second);
+  }
+}
+
+void VersionOverlay::RemoveSegment(const WriteSet& write_set, std::string_view segment) {
+  VisitRecords<RowWrite>(segment, [&](const RowWrite& write) {
+    const auto entry = entries_.find(Entry{Key(write.key), &write_set});
+    CHECK(entry != entries_.end());
+    entries_.erase(entry);
+  });
+}
+
+VersionOverlay::Lookup VersionOverlay::FindVersion(Entries::const_iterator entry, const Key& key,
+                                                   const Snapshot& snapshot,
+                                                   bool requires_visibility) const {
+  for (; entry != entries_.end() && CompareKeys(entry->key, key) == 0; ++entry) {
+    const WriteSet& write_set = *entry->write_set;
+    if (write_set.outcome == TransactionOutcome::kAborted) continue;
+    const bool is_visible = snapshot.IsVisible(write_set.transaction_id);
+    if (write_set.outcome == TransactionOutcome::kInProgress) {
+      if (is_visible) return {.undecided_id = write_set.transaction_id};
+    } else if (is_visible || !requires_visibility) {
+      return {.version = entry->GetVersion()};
+    }
+  }
+  return {};
+}
+
+VersionOverlay::Lookup VersionOverlay::FindVisible(std::string_view key,
+                                                   const Snapshot& snapshot) const {
+  const Key search_key(key);
+  return FindVersion(entries_.lower_bound(search_key), search_key, snapshot,
+                     /*requires_visibility=*/true);
+}
+
+VersionOverlay::Lookup VersionOverlay::FindNewest(std::string_view key,
+                                                  const Snapshot& snapshot) const {
+  const Key search_key(key);
+  return FindVersion(entries_.lower_bound(search_key), search_key, snapshot,
+                     /*requires_visibility=*/false);
+}
+
+TransactionId VersionOverlay::ScanVisible(KeyRange& range, const Snapshot& snapshot,
+                                          SliceLimit limit, RowRun& run) const {
+  run.Clear();
+  auto boundary = entries_.lower_bound(Key(range.is_reverse ? range.end : range.begin));
+  while (boundary != (range.is_reverse ? entries_.begin() : entries_.end())) {
+    const Key key = (range.is_reverse ? std::prev(boundary) : boundary)->key;
+    if (!Contains(range, key.GetBytes())) break;
+    const auto has_key = [&](auto entry) { return CompareKeys(entry->key, key) == 0; };
+    if (range.is_reverse) {
+      while (boundary != entries_.begin() && has_key(std::prev(boundary))) --boundary;
+    }
+    const Lookup lookup = FindVersion(boundary, key, snapshot, /*requires_visibility=*/true);
+    if (lookup.undecided_id != kInvalidTransactionId) return lookup.undecided_id;
+    if (lookup.version) run.Append(key.GetBytes(), lookup.version->value);
+    if (!run.CountKey(limit)) {
+      TruncateAfter(range, key.GetBytes());
+      break;
+    }
+    if (!range.is_reverse) {
+      while (boundary != entries_.end() && has_key(boundary)) ++boundary;
+    }
+  }
+  return kInvalidTransactionId;
+}
+
+bool VersionOverlay::HasVersionIn(const KeyRange& range) const {
+  const auto entry = entries_.lower_bound(Key(range.begin));
+  return entry != entries_.end() && entry->key.GetBytes() < range.end;
+}
+
+}  // namespace snapshard

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <forward_list>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/codec.h"
+#include "txn/identifiers.h"
+
+namespace snapshard {
+
+// A version of a row. Its key writer is the last transaction that inserted the row or wrote it
+// under LockMode::kUpdate, which is all that a LockMode::kKeyShare request conflicts with.
+struct RowVersion {
+  TransactionId writer_id = kInvalidTransactionId;
+  TransactionId key_writer_id = kInvalidTransactionId;
+  std::optional<std::string_view> value;  // Nothing for a deletion.
+};
+
+// A transaction's final write to one key, as it is logged.
+struct RowWrite {
+  std::string_view key;
+  std::optional<std::string_view> value;
+  int64_t key_writer_offset = 0;  // The writer's ID minus the key writer's.
+
+  RowVersion GetVersion(TransactionId writer_id) const {
+    return {writer_id, writer_id - key_writer_offset, value};
+  }
+
+  SNAPSHARD_FIELDS(key, value, key_writer_offset)
+};
+
+// The writes of one transaction to one group, from their prepare until they are in the row store.
+struct WriteSet {
+  TransactionId transaction_id = kInvalidTransactionId;
+  // Orders the write sets of a key: a writer prepares after its predecessor has released the lock.
+  uint64_t prepare_index = 0;
+  TransactionOutcome outcome = TransactionOutcome::kInProgress;
+  // After a commit, a version whose snapshot shows the transaction as finished.
+  SnapshotVersion commit_version = 0;
+  // Each is a sequence of encoded RowWrites. No key occurs twice in a write set.
+  std::forward_list<std::string> segments;
+};
+
+// Calls `visitor` with each record of `bytes`, a sequence of encoded values that this node's group
+// has written and checksummed.
+template <typename Record, typename Visitor>
+void VisitRecords(std::string_view bytes, Visitor visitor) {
+  Decoder decoder(bytes);
+  while (!decoder.IsAtEnd()) {
+    const auto record = decoder.Read<Record>();
+    CHECK(!decoder.HasFailed());
+    visitor(record);
+  }
+}
+
+}  // namespace snapshard
