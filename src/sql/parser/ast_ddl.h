@@ -14,6 +14,12 @@ namespace snapshard::sql::ast {
 
 enum class ObjectKind : uint8_t { kTable, kView, kIndex, kSequence, kSchema, kColumn, kConstraint };
 
+inline const char* GetKindName(ObjectKind kind) {
+  static constexpr const char* kNames[] = {"table",  "view",   "index",     "sequence",
+                                           "schema", "column", "constraint"};
+  return kNames[static_cast<size_t>(kind)];
+}
+
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
 
 struct SequenceOptions {
@@ -26,7 +32,8 @@ struct SequenceOptions {
   std::optional<int64_t> start;
   std::optional<int64_t> cache;
   std::optional<bool> is_cyclic;
-  std::optional<NameList> owned_by;  // [schema,] table, column; or {"none"}.
+  std::optional<NameList> owned_by;   // [schema,] table, column; or {"none"}.
+  std::optional<QualifiedName> name;  // SEQUENCE NAME, for an identity column.
 };
 
 // A column constraint is converted to the equivalent table constraint.

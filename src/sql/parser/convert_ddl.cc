@@ -1,0 +1,295 @@
+#include <absl/strings/ascii.h>
+
+#include <charconv>
+#include <set>
+
+#include "sql/parser/tree_converter.h"
+
+namespace snapshard::sql {
+
+ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
+  switch (node->type) {
+    case T_CreateStmt:
+      return ConvertCreateTable(CastNode<CreateStmt>(node));
+    case T_CreateTableAsStmt: {
+      const auto& raw = CastNode<CreateTableAsStmt>(node);
+      RefuseIf(raw.objtype == OBJECT_MATVIEW, "CREATE MATERIALIZED VIEW");
+      return ConvertCreateTableAs(*raw.into, raw.query, raw.if_not_exists);
+    }
+    case T_IndexStmt:
+      return ConvertCreateIndex(CastNode<IndexStmt>(node));
+    case T_AlterTableStmt:
+      return ConvertAlterTable(CastNode<AlterTableStmt>(node));
+    case T_ViewStmt:
+      return ConvertCreateView(CastNode<ViewStmt>(node));
+    case T_CreateSchemaStmt: {
+      const auto& raw = CastNode<CreateSchemaStmt>(node);
+      RefuseIf(raw.schemaElts != nullptr, "CREATE SCHEMA with schema elements");
+      return {ast::CreateSchema{ToText(raw.schemaname),
+                                raw.authrole == nullptr ? "" : ConvertRole(*raw.authrole),
+                                raw.if_not_exists},
+              "CREATE SCHEMA"};
+    }
+    case T_CreateSeqStmt: {
+      const auto& raw = CastNode<CreateSeqStmt>(node);
+      return {ast::CreateSequence{ConvertRelationName(*raw.sequence), raw.if_not_exists,
+                                  ConvertSequenceOptions(raw.options)},
+              "CREATE SEQUENCE"};
+    }
+    case T_AlterSeqStmt: {
+      const auto& raw = CastNode<AlterSeqStmt>(node);
+      return {ast::AlterSequence{ConvertRelationName(*raw.sequence), raw.missing_ok,
+                                 ConvertSequenceOptions(raw.options)},
+              "ALTER SEQUENCE"};
+    }
+    case T_DropStmt:
+      return ConvertDrop(CastNode<DropStmt>(node));
+    case T_TruncateStmt: {
+      const auto& raw = CastNode<TruncateStmt>(node);
+      ast::Truncate truncate{.is_restart_identity = raw.restart_seqs,
+                             .is_cascade = raw.behavior == DROP_CASCADE};
+      for (const RangeVar* table : GetElements<RangeVar>(raw.relations)) {
+        truncate.tables.push_back(ConvertRelationName(*table));
+      }
+      return {std::move(truncate), "TRUNCATE TABLE"};
+    }
+    case T_RenameStmt:
+      return ConvertRename(CastNode<RenameStmt>(node));
+    case T_AlterObjectSchemaStmt: {
+      const auto& raw = CastNode<AlterObjectSchemaStmt>(node);
+      const ast::ObjectKind kind = ConvertObjectKind(raw.objectType);
+      if (HasFailed()) return {};
+      return {
+          ast::SetSchema{{kind, ConvertRelationName(*raw.relation)}, raw.newschema, raw.missing_ok},
+          MakeCommandTag("ALTER", kind)};
+    }
+    case T_CommentStmt:
+      return ConvertComment(CastNode<CommentStmt>(node));
+    case T_CreateRoleStmt: {
+      const auto& raw = CastNode<CreateRoleStmt>(node);
+      return {ConvertRoleOptions(
+                  raw.options,
+                  {.name = raw.role, .is_new = true, .can_login = raw.stmt_type == ROLESTMT_USER}),
+              "CREATE ROLE"};
+    }
+    case T_AlterRoleStmt: {
+      const auto& raw = CastNode<AlterRoleStmt>(node);
+      return {ConvertRoleOptions(raw.options, {.name = ConvertRole(*raw.role)}), "ALTER ROLE"};
+    }
+    case T_DropRoleStmt: {
+      const auto& raw = CastNode<DropRoleStmt>(node);
+      return {ast::DropRole{ConvertRoles(raw.roles), raw.missing_ok}, "DROP ROLE"};
+    }
+    case T_GrantStmt:
+      return ConvertGrant(CastNode<GrantStmt>(node));
+    case T_GrantRoleStmt:
+      return ConvertGrantRoles(CastNode<GrantRoleStmt>(node));
+    case T_AlterRoleSetStmt:
+      Refuse("ALTER ROLE SET");
+      return {};
+    case T_AlterOwnerStmt:
+      Refuse(GetStatementName(text_) + " OWNER TO");
+      return {};
+    default:
+      Refuse(GetStatementName(text_));
+      return {};
+  }
+}
+
+ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {
+  RefuseIf(node.withCheckOption != NO_CHECK_OPTION, "WITH CHECK OPTION");
+  RefuseIf(node.options != nullptr, "CREATE VIEW with options");
+  const std::optional<uint32_t> query_offset = FindViewQueryOffset(text_);
+  RefuseIf(!query_offset, "CREATE RECURSIVE VIEW");
+  if (HasFailed()) return {};
+  return {ast::CreateView{.name = ConvertRelationName(*node.view),
+                          .has_or_replace = node.replace,
+                          .column_names = ConvertNames(node.aliases),
+                          .query = ConvertQuery(node.query),
+                          .query_text = std::string(text_.substr(*query_offset)),
+                          .query_position = text_offset_ + *query_offset + 1},
+          "CREATE VIEW"};
+}
+
+ast::Ddl TreeConverter::ConvertDrop(const DropStmt& node) {
+  ast::Drop drop{.kind = ConvertObjectKind(node.removeType),
+                 .has_if_exists = node.missing_ok,
+                 .is_cascade = node.behavior == DROP_CASCADE};
+  if (HasFailed()) return {};
+  for (const Node* object : GetElements(node.objects)) {
+    drop.names.push_back(object->type == T_List
+                             ? ConvertQualifiedName(&CastNode<List>(object))
+                             : ast::QualifiedName{.name = ConvertScalar(object)});
+  }
+  std::string command_tag = MakeCommandTag("DROP", drop.kind);
+  return {std::move(drop), std::move(command_tag)};
+}
+
+ast::Ddl TreeConverter::ConvertRename(const RenameStmt& node) {
+  using enum ast::ObjectKind;
+  ast::Rename rename{.object = {.kind = ConvertObjectKind(node.renameType)},
+                     .new_name = node.newname,
+                     .has_if_exists = node.missing_ok};
+  if (HasFailed()) return {};
+  ast::ObjectKind statement_kind = rename.object.kind;
+  if (statement_kind == kSchema) {
+    rename.object.relation.name = node.subname;
+  } else {
+    rename.object.relation = ConvertRelationName(*node.relation);
+    rename.object.member = ToText(node.subname);
+  }
+  if (statement_kind == kColumn) statement_kind = ConvertObjectKind(node.relationType);
+  if (statement_kind == kConstraint) statement_kind = kTable;
+  return {std::move(rename), MakeCommandTag("ALTER", statement_kind)};
+}
+
+ast::Ddl TreeConverter::ConvertComment(const CommentStmt& node) {
+  using enum ast::ObjectKind;
+  ast::Comment comment{.object = {.kind = ConvertObjectKind(node.objtype)},
+                       .text = ToText(node.comment)};
+  if (HasFailed()) return {};
+  ast::NameList names = node.object->type == T_List ? ConvertNames(&CastNode<List>(node.object))
+                                                    : ast::NameList{ConvertScalar(node.object)};
+  if (comment.object.kind == kColumn || comment.object.kind == kConstraint) {
+    comment.object.member = names.back();
+    names.pop_back();
+  }
+  if (names.empty()) Fail(sql_state::kSyntaxError, "column name must be qualified");
+  RefuseIf(names.size() > 2, "a database name in a qualified name");
+  if (HasFailed()) return {};
+  comment.object.relation = {.schema = names.size() == 2 ? names[0] : "", .name = names.back()};
+  return {std::move(comment), "COMMENT"};
+}
+
+ast::Ddl TreeConverter::ConvertGrant(const GrantStmt& node) {
+  RefuseIf(node.grant_option, "GRANT OPTION");
+  RefuseIf(node.grantor != nullptr, "GRANTED BY");
+  RefuseIf(node.objtype == OBJECT_DATABASE, "a privilege on a database");
+  ast::GrantPrivileges grant{.is_grant = node.is_grant,
+                             .kind = ConvertObjectKind(node.objtype),
+                             .is_all_in_schemas = node.targtype == ACL_TARGET_ALL_IN_SCHEMA,
+                             .grantees = ConvertRoles(node.grantees)};
+  if (HasFailed()) return {};
+  for (const Node* object : GetElements(node.objects)) {
+    grant.objects.push_back(object->type == T_RangeVar
+                                ? ConvertRelationName(CastNode<RangeVar>(object))
+                                : ast::QualifiedName{.name = ConvertScalar(object)});
+  }
+  for (const AccessPriv* privilege : GetElements<AccessPriv>(node.privileges)) {
+    RefuseIf(privilege->cols != nullptr, "a privilege on a column");
+    grant.privileges.push_back(ToText(privilege->priv_name));
+  }
+  return {std::move(grant), node.is_grant ? "GRANT" : "REVOKE"};
+}
+
+ast::Ddl TreeConverter::ConvertGrantRoles(const GrantRoleStmt& node) {
+  RefuseIf(node.admin_opt, "ADMIN OPTION");
+  RefuseIf(node.grantor != nullptr, "GRANTED BY");
+  ast::GrantRoles grant{.is_grant = node.is_grant, .grantees = ConvertRoles(node.grantee_roles)};
+  for (const AccessPriv* role : GetElements<AccessPriv>(node.granted_roles)) {
+    RefuseIf(role->cols != nullptr, "a column list after a role");
+    grant.roles.push_back(ToText(role->priv_name));
+  }
+  return {std::move(grant), node.is_grant ? "GRANT ROLE" : "REVOKE ROLE"};
+}
+
+ast::DefineRole TreeConverter::ConvertRoleOptions(const List* options, ast::DefineRole role) {
+  // Each of these is accepted with the value that every role has.
+  static constexpr std::pair<std::string_view, std::string_view> kFixedOptions[] = {
+      {"createdb", "false"},      {"createrole", "false"}, {"inherit", "true"},
+      {"isreplication", "false"}, {"bypassrls", "false"},  {"connectionlimit", "-1"}};
+  for (const DefElem* option : GetElements<DefElem>(options)) {
+    const std::string_view name = option->defname;
+    const std::string value = option->arg == nullptr ? "" : ConvertScalar(option->arg);
+    if (name == "password") {
+      role.password = value;
+    } else if (name == "superuser") {
+      role.is_superuser = value == "true";
+    } else if (name == "canlogin") {
+      role.can_login = value == "true";
+    } else if (name == "addroleto") {
+      role.parent_roles = ConvertRoles(&CastNode<List>(option->arg));
+    } else if (std::ranges::count(kFixedOptions, std::pair(name, std::string_view(value))) == 0) {
+      Refuse(fmt::format("role option \"{}\"", name), option->location);
+    }
+  }
+  return role;
+}
+
+ast::SequenceOptions TreeConverter::ConvertSequenceOptions(const List* options) {
+  ast::SequenceOptions result;
+  std::set<std::string_view> names;
+  for (const DefElem* option : GetElements<DefElem>(options)) {
+    const std::string_view name = option->defname;
+    if (!names.insert(name).second) {
+      Fail(sql_state::kSyntaxError, "conflicting or redundant options", option->location);
+    }
+    if (name == "as") {
+      result.type = ConvertTypeName(CastNode<TypeName>(option->arg));
+    } else if (name == "cycle") {
+      result.is_cyclic = ConvertScalar(option->arg) == "true";
+    } else if (name == "owned_by") {
+      result.owned_by = ConvertNames(&CastNode<List>(option->arg));
+    } else if (name == "sequence_name") {
+      result.name = ConvertQualifiedName(&CastNode<List>(option->arg), option->location);
+    } else {
+      std::optional<int64_t> value;
+      if (option->arg != nullptr) value = ConvertBigint(*option);
+      if (name == "increment") result.increment = value;
+      if (name == "start") result.start = value;
+      if (name == "cache") result.cache = value;
+      if (name == "minvalue") result.minimum.emplace(value);
+      if (name == "maxvalue") result.maximum.emplace(value);
+      if (name == "restart") result.restart.emplace(value);
+    }
+  }
+  return result;
+}
+
+int64_t TreeConverter::ConvertBigint(const DefElem& option) {
+  const std::string text = ConvertScalar(option.arg);
+  int64_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error == std::errc::result_out_of_range) {
+    Fail(sql_state::kNumericValueOutOfRange,
+         fmt::format("value \"{}\" is out of range for type bigint", text));
+  } else if (end != text.data() + text.size()) {
+    Fail(sql_state::kInvalidTextRepresentation,
+         fmt::format("invalid input syntax for type bigint: \"{}\"", text));
+  }
+  return value;
+}
+
+ast::ObjectKind TreeConverter::ConvertObjectKind(ObjectType type) {
+  using enum ast::ObjectKind;
+  static constexpr std::pair<ObjectType, ast::ObjectKind> kKinds[] = {
+      {OBJECT_TABLE, kTable},
+      {OBJECT_VIEW, kView},
+      {OBJECT_INDEX, kIndex},
+      {OBJECT_SEQUENCE, kSequence},
+      {OBJECT_SCHEMA, kSchema},
+      {OBJECT_COLUMN, kColumn},
+      {OBJECT_TABCONSTRAINT, kConstraint}};
+  for (const auto& [raw_type, kind] : kKinds) {
+    if (raw_type == type) return kind;
+  }
+  const std::string name = GetStatementName(text_);
+  Refuse(name.find(' ') == std::string::npos ? name + " on this kind of object" : name);
+  return kTable;
+}
+
+std::string TreeConverter::ConvertRole(const RoleSpec& node) {
+  return node.roletype == ROLESPEC_PUBLIC ? "public" : ToText(node.rolename);
+}
+
+ast::NameList TreeConverter::ConvertRoles(const List* nodes) {
+  ast::NameList names;
+  for (const RoleSpec* node : GetElements<RoleSpec>(nodes)) names.push_back(ConvertRole(*node));
+  return names;
+}
+
+std::string TreeConverter::MakeCommandTag(std::string_view verb, ast::ObjectKind kind) {
+  return fmt::format("{} {}", verb, absl::AsciiStrToUpper(ast::GetKindName(kind)));
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,275 @@
+#include "sql/parser/tree_converter.h"
+
+namespace snapshard::sql {
+namespace {
+
+ast::ReferentialAction ConvertReferentialAction(char action) {
+  using enum ast::ReferentialAction;
+  switch (action) {
+    case FKCONSTR_ACTION_RESTRICT:
+      return kRestrict;
+    case FKCONSTR_ACTION_CASCADE:
+      return kCascade;
+    case FKCONSTR_ACTION_SETNULL:
+      return kSetNull;
+    case FKCONSTR_ACTION_SETDEFAULT:
+      return kSetDefault;
+    default:
+      return kNoAction;
+  }
+}
+
+std::string_view GetUnsupportedActionName(AlterTableType type) {
+  static constexpr std::pair<AlterTableType, std::string_view> kNamesByLastType[] = {
+      {AT_DropExpression, "DROP EXPRESSION"},
+      {AT_SetStatistics, "SET STATISTICS"},
+      {AT_ResetOptions, "ALTER COLUMN with options"},
+      {AT_SetStorage, "SET STORAGE"},
+      {AT_SetCompression, "SET COMPRESSION"},
+      {AT_AlterConstraint, "ALTER CONSTRAINT"},
+      {AT_AlterColumnGenericOptions, "OPTIONS"},
+      {AT_DropCluster, "CLUSTER"},
+      {AT_SetUnLogged, "SET LOGGED or UNLOGGED"},
+      {AT_DropOids, "SET WITHOUT OIDS"},
+      {AT_SetAccessMethod, "SET ACCESS METHOD"},
+      {AT_SetTableSpace, "SET TABLESPACE"},
+      {AT_ReplaceRelOptions, "with storage parameters"},
+      {AT_DisableTrigUser, "ENABLE or DISABLE TRIGGER"},
+      {AT_DisableRule, "ENABLE or DISABLE RULE"},
+      {AT_DropInherit, "INHERIT"},
+      {AT_DropOf, "OF"},
+      {AT_ReplicaIdentity, "REPLICA IDENTITY"},
+      {AT_NoForceRowSecurity, "ROW LEVEL SECURITY"},
+      {AT_GenericOptions, "OPTIONS"},
+      {AT_DetachPartitionFinalize, "ATTACH or DETACH PARTITION"}};
+  for (const auto& [last_type, name] : kNamesByLastType) {
+    if (type <= last_type) return name;
+  }
+  return "ALTER COLUMN with identity options";
+}
+
+}  // namespace
+
+ast::Ddl TreeConverter::ConvertCreateTable(const CreateStmt& node) {
+  RefuseIf(node.partspec != nullptr, "PARTITION BY");
+  RefuseIf(node.partbound != nullptr, "PARTITION OF");
+  RefuseIf(node.inhRelations != nullptr, "INHERITS");
+  RefuseIf(node.ofTypename != nullptr, "CREATE TABLE OF");
+  RefuseIf(node.accessMethod != nullptr, "a table access method");
+  ast::CreateTable table{.name = ConvertRelationName(*node.relation),
+                         .has_if_not_exists = node.if_not_exists,
+                         .distribution = TakeDistribution()};
+  RefuseIf(node.oncommit != ONCOMMIT_NOOP, "ON COMMIT");
+  CheckStorageOptions(node.options, node.tablespacename);
+  for (const Node* element : GetElements(node.tableElts)) {
+    if (element->type == T_ColumnDef && !HasFailed()) {
+      table.columns.push_back(ConvertColumn(CastNode<ColumnDef>(element), table.constraints));
+    } else if (element->type == T_Constraint) {
+      table.constraints.push_back(ConvertConstraint(CastNode<Constraint>(element)));
+    } else {
+      Refuse("CREATE TABLE with LIKE");
+    }
+  }
+  return {std::move(table), "CREATE TABLE"};
+}
+
+ast::Ddl TreeConverter::ConvertCreateTableAs(const IntoClause& into, const Node* query,
+                                             bool has_if_not_exists) {
+  ast::CreateTableAs table{.name = ConvertRelationName(*into.rel),
+                           .has_if_not_exists = has_if_not_exists,
+                           .column_names = ConvertNames(into.colNames),
+                           .query = ConvertQuery(query),
+                           .is_without_data = into.skipData,
+                           .distribution = TakeDistribution()};
+  RefuseIf(into.onCommit != ONCOMMIT_NOOP, "ON COMMIT");
+  RefuseIf(into.accessMethod != nullptr, "a table access method");
+  CheckStorageOptions(into.options, into.tableSpaceName);
+  return {std::move(table), "CREATE TABLE AS"};
+}
+
+ast::Ddl TreeConverter::ConvertCreateIndex(const IndexStmt& node) {
+  RefuseIf(std::string_view(node.accessMethod) != "btree",
+           fmt::format("index method \"{}\"", node.accessMethod));
+  CheckStorageOptions(node.options, node.tableSpace);
+  ast::CreateIndex index{.name = ToText(node.idxname),
+                         .table = ConvertRelationName(*node.relation),
+                         .has_if_not_exists = node.if_not_exists,
+                         .is_unique = node.unique,
+                         .is_nulls_not_distinct = node.nulls_not_distinct,
+                         .is_concurrent = node.concurrent,
+                         .elements = ConvertIndexElements(node.indexParams),
+                         .predicate = ConvertExpression(node.whereClause)};
+  for (const IndexElem* column : GetElements<IndexElem>(node.indexIncludingParams)) {
+    RefuseIf(column->name == nullptr, "an expression in INCLUDE");
+    index.included_columns.push_back(ToText(column->name));
+  }
+  return {std::move(index), "CREATE INDEX"};
+}
+
+ast::Ddl TreeConverter::ConvertAlterTable(const AlterTableStmt& node) {
+  ast::AlterTable alter{.kind = ConvertObjectKind(node.objtype),
+                        .name = ConvertRelationName(*node.relation),
+                        .has_if_exists = node.missing_ok};
+  for (const AlterTableCmd* action : GetElements<AlterTableCmd>(node.cmds)) {
+    alter.actions.push_back(ConvertAlterAction(*action));
+  }
+  std::string command_tag = MakeCommandTag("ALTER", alter.kind);
+  return {std::move(alter), std::move(command_tag)};
+}
+
+ast::AlterTableAction TreeConverter::ConvertAlterAction(const AlterTableCmd& node) {
+  using enum ast::AlterTableAction::Kind;
+  ast::AlterTableAction action{.name = ToText(node.name),
+                               .is_conditional = node.missing_ok,
+                               .is_cascade = node.behavior == DROP_CASCADE};
+  switch (node.subtype) {
+    case AT_AddColumn:
+      action.column = ConvertColumn(CastNode<ColumnDef>(node.def), action.constraints);
+      break;
+    case AT_DropColumn:
+      action.kind = kDropColumn;
+      break;
+    case AT_ColumnDefault:
+      action.kind = kSetDefault;
+      action.column.default_value = ConvertExpression(node.def);
+      break;
+    case AT_SetNotNull:
+      action.kind = kSetNotNull;
+      break;
+    case AT_DropNotNull:
+      action.kind = kDropNotNull;
+      break;
+    case AT_AlterColumnType:
+      action.kind = kSetType;
+      action.column = ConvertColumn(CastNode<ColumnDef>(node.def), action.constraints);
+      action.conversion = ConvertExpression(CastNode<ColumnDef>(node.def).raw_default);
+      break;
+    case AT_AddIdentity:
+      action.kind = kAddIdentity;
+      action.column.identity = ConvertIdentity(CastNode<Constraint>(node.def));
+      break;
+    case AT_DropIdentity:
+      action.kind = kDropIdentity;
+      break;
+    case AT_AddConstraint:
+      action.kind = kAddConstraint;
+      action.constraints.push_back(ConvertConstraint(CastNode<Constraint>(node.def)));
+      break;
+    case AT_ValidateConstraint:
+      action.kind = kValidateConstraint;
+      break;
+    case AT_DropConstraint:
+      action.kind = kDropConstraint;
+      break;
+    case AT_ChangeOwner:
+      action.kind = kSetOwner;
+      action.name = ConvertRole(*node.newowner);
+      break;
+    default:
+      Refuse(fmt::format("ALTER TABLE {}", GetUnsupportedActionName(node.subtype)));
+  }
+  return action;
+}
+
+ast::ColumnDefinition TreeConverter::ConvertColumn(const ColumnDef& node,
+                                                   std::vector<ast::Constraint>& constraints) {
+  ast::ColumnDefinition column{.name = {ToText(node.colname), ToPosition(node.location)},
+                               .type = ConvertTypeName(*node.typeName)};
+  RefuseIf(node.fdwoptions != nullptr, "OPTIONS", node.location);
+  if (node.collClause != nullptr) ConvertCollation(node.collClause->collname, node.location);
+  bool is_nullable = false;
+  int default_count = 0;
+  for (const Constraint* constraint : GetElements<Constraint>(node.constraints)) {
+    switch (constraint->contype) {
+      case CONSTR_NULL:
+        is_nullable = true;
+        break;
+      case CONSTR_NOTNULL:
+        column.is_not_null = true;
+        break;
+      case CONSTR_DEFAULT:
+        ++default_count;
+        column.default_value = ConvertExpression(constraint->raw_expr);
+        break;
+      case CONSTR_GENERATED:
+        ++default_count;
+        column.generation = ConvertExpression(constraint->raw_expr);
+        break;
+      case CONSTR_IDENTITY:
+        ++default_count;
+        column.is_not_null = true;
+        column.identity = ConvertIdentity(*constraint);
+        break;
+      case CONSTR_ATTR_DEFERRABLE:
+      case CONSTR_ATTR_DEFERRED:
+        Refuse("DEFERRABLE", constraint->location);
+        break;
+      case CONSTR_ATTR_NOT_DEFERRABLE:
+      case CONSTR_ATTR_IMMEDIATE:
+        break;
+      default:
+        constraints.push_back(ConvertConstraint(*constraint));
+        constraints.back().columns = {column.name.name};
+    }
+    if (default_count > 1 || (is_nullable && column.is_not_null)) {
+      Fail(sql_state::kSyntaxError,
+           fmt::format("{} for column \"{}\"",
+                       default_count > 1 ? "multiple default values specified"
+                                         : "conflicting NULL/NOT NULL declarations",
+                       column.name.name),
+           constraint->location);
+    }
+  }
+  return column;
+}
+
+ast::Constraint TreeConverter::ConvertConstraint(const Constraint& node) {
+  using enum ast::Constraint::Kind;
+  RefuseIf(node.contype == CONSTR_EXCLUSION, "EXCLUDE", node.location);
+  RefuseIf(node.deferrable || node.initdeferred, "DEFERRABLE", node.location);
+  RefuseIf(node.indexname != nullptr, "a constraint with USING INDEX", node.location);
+  RefuseIf(node.including != nullptr, "a constraint with INCLUDE", node.location);
+  RefuseIf(node.fk_del_set_cols != nullptr, "a column list in ON DELETE", node.location);
+  CheckStorageOptions(node.options, node.indexspace);
+  ast::Constraint constraint{.name = ToText(node.conname),
+                             .columns = ConvertNames(node.keys),
+                             .check = ConvertExpression(node.raw_expr),
+                             .is_nulls_not_distinct = node.nulls_not_distinct,
+                             .is_not_valid = node.skip_validation,
+                             .position = ToPosition(node.location)};
+  if (node.contype == CONSTR_PRIMARY) constraint.kind = kPrimaryKey;
+  if (node.contype == CONSTR_UNIQUE) constraint.kind = kUnique;
+  if (node.contype == CONSTR_FOREIGN) {
+    constraint.kind = kForeignKey;
+    constraint.columns = ConvertNames(node.fk_attrs);
+    constraint.referenced_table = ConvertRelationName(*node.pktable);
+    constraint.referenced_columns = ConvertNames(node.pk_attrs);
+    constraint.is_match_full = node.fk_matchtype == FKCONSTR_MATCH_FULL;
+    constraint.on_update = ConvertReferentialAction(node.fk_upd_action);
+    constraint.on_delete = ConvertReferentialAction(node.fk_del_action);
+  }
+  return constraint;
+}
+
+ast::Identity TreeConverter::ConvertIdentity(const Constraint& node) {
+  return {.is_always = node.generated_when == 'a', .options = ConvertSequenceOptions(node.options)};
+}
+
+// Accepts the parameters that tune PostgreSQL's storage and cannot change a result.
+void TreeConverter::CheckStorageOptions(const List* options, const char* tablespace) {
+  RefuseIf(tablespace != nullptr && ToText(tablespace) != "pg_default", "TABLESPACE");
+  for (const DefElem* option : GetElements<DefElem>(options)) {
+    const std::string_view name = option->defname;
+    if (name == "fillfactor" || name.starts_with("autovacuum_")) continue;
+    Refuse(fmt::format("storage parameter \"{}\"", name), option->location);
+  }
+}
+
+std::optional<ast::Distribution> TreeConverter::TakeDistribution() {
+  if (clauses_.empty()) return std::nullopt;
+  ast::Distribution distribution = clauses_.front().distribution;
+  clauses_ = clauses_.subspan(1);
+  return distribution;
+}
+
+}  // namespace snapshard::sql

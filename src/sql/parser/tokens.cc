@@ -1,0 +1,136 @@
+#include "sql/parser/tokens.h"
+
+#include <absl/strings/ascii.h>
+#include <pg_query.h>
+#include <pg_query/pg_query.pb-c.h>
+#include <strings.h>
+
+#include <algorithm>
+#include <span>
+
+#include "sql/parser/parser.h"
+
+namespace snapshard::sql {
+namespace {
+
+struct Token {
+  uint32_t offset = 0;
+  std::string_view text;
+  int parenthesis_depth = 0;  // A parenthesis has the depth outside it.
+
+  bool Is(std::string_view word) const {
+    return text.size() == word.size() && strncasecmp(text.data(), word.data(), word.size()) == 0;
+  }
+};
+
+// Omits comments. Returns no tokens if `text` has a lexical error.
+std::vector<Token> ScanTokens(std::string_view text) {
+  const PgQueryScanResult scan = pg_query_scan(std::string(text).c_str());
+  std::vector<Token> tokens;
+  if (scan.error == nullptr) {
+    PgQuery__ScanResult* result = pg_query__scan_result__unpack(
+        nullptr, scan.pbuf.len, reinterpret_cast<const uint8_t*>(scan.pbuf.data));
+    int depth = 0;
+    for (const PgQuery__ScanToken* token : std::span(result->tokens, result->n_tokens)) {
+      if (token->token == PG_QUERY__TOKEN__SQL_COMMENT) continue;
+      if (token->token == PG_QUERY__TOKEN__C_COMMENT) continue;
+      // The end of a U&"..." token can precede its start.
+      const auto spelling = text.substr(token->start, std::max(token->end - token->start, 0));
+      if (spelling == ")") --depth;
+      tokens.push_back({static_cast<uint32_t>(token->start), spelling, depth});
+      if (spelling == "(") ++depth;
+    }
+    pg_query__scan_result__free_unpacked(result, nullptr);
+  }
+  pg_query_free_scan_result(scan);
+  return tokens;
+}
+
+// Lets the grammar fold the case and decode the quoting.
+std::optional<std::string> ParseColumnName(std::string_view text) {
+  const auto statements = ParseStatements(fmt::format("COPY t ({}) FROM STDIN", text));
+  if (!statements.IsOk()) return std::nullopt;
+  return statements->front()->GetIf<ast::Copy>()->columns.front();
+}
+
+// `tokens` starts at DISTRIBUTE. Sets `token_count` to the length of the clause.
+Result<DistributionClause> ParseDistributionClause(std::string_view text,
+                                                   std::span<const Token> tokens,
+                                                   size_t& token_count) {
+  DistributionClause clause{.position = tokens[0].offset + 1};
+  const auto is_token = [&](size_t index, std::string_view word) {
+    return index < tokens.size() && tokens[index].Is(word);
+  };
+  if (is_token(2, "replication")) {
+    clause.distribution.is_replicated = true;
+    token_count = 3;
+    return clause;
+  }
+  if (is_token(2, "hash") && is_token(3, "(") && is_token(5, ")")) {
+    const uint32_t offset = tokens[4].offset;
+    if (auto name = ParseColumnName(text.substr(offset, tokens[5].offset - offset))) {
+      clause.distribution.column = {.name = *std::move(name), .position = offset + 1};
+      token_count = 6;
+      return clause;
+    }
+  }
+  const bool is_other_method = is_token(2, "roundrobin") || is_token(2, "modulo");
+  return Error{.code = is_other_method ? sql_state::kFeatureNotSupported : sql_state::kSyntaxError,
+               .message = is_other_method
+                              ? fmt::format("DISTRIBUTE BY {} is not supported",
+                                            absl::AsciiStrToUpper(std::string(tokens[2].text)))
+                              : "syntax error in DISTRIBUTE BY",
+               .hint = "Use DISTRIBUTE BY HASH (column) or DISTRIBUTE BY REPLICATION.",
+               .position = clause.position};
+}
+
+}  // namespace
+
+Result<std::vector<DistributionClause>> ExtractDistributionClauses(std::string& text) {
+  std::vector<DistributionClause> clauses;
+  if (strcasestr(text.c_str(), "distribute") == nullptr) return clauses;
+  const std::vector<Token> tokens = ScanTokens(text);
+  bool is_create = false;
+  for (size_t index = 0; index + 1 < tokens.size(); ++index) {
+    const Token& token = tokens[index];
+    if (index == 0 || tokens[index - 1].text == ";") is_create = token.Is("create");
+    if (!is_create || token.parenthesis_depth != 0) continue;
+    if (!token.Is("distribute") || !tokens[index + 1].Is("by")) continue;
+
+    size_t token_count = 0;
+    ASSIGN_OR_RETURN(clauses.emplace_back(),
+                     ParseDistributionClause(text, std::span(tokens).subspan(index), token_count));
+    index += token_count - 1;
+    std::fill(text.begin() + token.offset,
+              text.begin() + tokens[index].offset + tokens[index].text.size(), ' ');
+  }
+  return clauses;
+}
+
+std::optional<uint32_t> FindViewQueryOffset(std::string_view statement_text) {
+  const std::vector<Token> tokens = ScanTokens(statement_text);
+  for (size_t index = 1; index + 1 < tokens.size(); ++index) {
+    if (tokens[index - 1].Is("recursive") && tokens[index].Is("view")) break;
+    if (tokens[index].parenthesis_depth == 0 && tokens[index].Is("as") &&
+        tokens[index - 1].text != ".") {
+      return tokens[index + 1].offset;
+    }
+  }
+  return std::nullopt;
+}
+
+std::string GetStatementName(std::string_view statement_text) {
+  static constexpr std::string_view kIncompleteWords[] = {
+      "access",       "alter", "constraint", "create",  "default", "drop",     "event", "foreign",
+      "materialized", "or",    "reassign",   "refresh", "replace", "security", "set",   "text"};
+  std::string name;
+  for (const Token& token : ScanTokens(statement_text)) {
+    if (!token.Is("or") && !token.Is("replace")) {
+      name.append(name.empty() ? "" : " ").append(token.text);
+    }
+    if (std::ranges::none_of(kIncompleteWords, [&](auto word) { return token.Is(word); })) break;
+  }
+  return absl::AsciiStrToUpper(name);
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,167 @@
+#pragma once
+
+// Internal to the parser: the only header that includes PostgreSQL's. Nodes are read, never
+// allocated, because these headers declare thread-local variables of libpg_query as plain globals.
+
+#include <ranges>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "sql/parser/ast.h"
+#include "sql/parser/tokens.h"
+
+// clang-format off: PostgreSQL's headers define macros, so they come last, and in this order.
+#include <pg_query.h>
+extern "C" {
+#include <pg_query/pg_query_internal.h>
+#include <nodes/parsenodes.h>
+}
+// clang-format on
+
+namespace snapshard::sql {
+
+// The elements of a list of nodes, which is null if it is empty.
+template <typename Element = Node>
+auto GetElements(const List* list) {
+  const auto cells = list == nullptr ? std::span<ListCell>()
+                                     : std::span(list->elements, static_cast<size_t>(list->length));
+  return cells | std::views::transform([](const ListCell& cell) {
+           return static_cast<const Element*>(cell.ptr_value);
+         });
+}
+
+template <typename Target>
+const Target& CastNode(const void* node) {
+  return *static_cast<const Target*>(node);
+}
+
+inline NodeTag GetTag(const void* node) { return CastNode<Node>(node).type; }
+inline std::string ToText(const char* text) { return text == nullptr ? "" : text; }
+// An unknown location is -1.
+inline ast::Position ToPosition(int location) { return static_cast<ast::Position>(location + 1); }
+
+ast::NameList ConvertNames(const List* names);
+// The text of an Integer, Float, Boolean, String, A_Star or A_Const node.
+std::string ConvertScalar(const Node* node);
+
+// Converts one statement. After the first error it continues with placeholders, which are
+// discarded, so that the methods need no error paths.
+class TreeConverter {
+ public:
+  // `clauses` are those within the statement.
+  TreeConverter(std::string_view text, uint32_t text_offset, uint32_t text_size,
+                std::span<const DistributionClause> clauses)
+      : text_(text.substr(text_offset, text_size)), text_offset_(text_offset), clauses_(clauses) {}
+
+  ast::StatementPointer ConvertRoot(const Node* node);
+
+ private:
+  using StatementNode = decltype(ast::Statement::node);
+  using ExpressionNode = decltype(ast::Expression::node);
+
+  // Counts one level of nesting while it lives.
+  class NestingGuard {
+   public:
+    explicit NestingGuard(TreeConverter& converter);
+    NestingGuard(const NestingGuard&) = delete;
+    ~NestingGuard() { --converter_.depth_; }
+
+   private:
+    TreeConverter& converter_;
+  };
+
+  bool HasFailed() const { return !status_.IsOk(); }
+  void Fail(SqlState code, std::string message, int location = -1);
+  // Fails with 0A000, naming `feature`.
+  void Refuse(std::string_view feature, int location = -1);
+  void RefuseIf(bool is_used, std::string_view feature, int location = -1) {
+    if (is_used) Refuse(feature, location);
+  }
+
+  // convert_expression.cc. A null node gives a null expression.
+  ast::ExpressionPointer ConvertExpression(const void* node);
+  ast::ExpressionList ConvertExpressions(const List* nodes);
+  void ConvertExpressionNode(const Node* node, ast::Expression& output);
+  void ConvertLiteral(const A_Const& node, ast::Expression& output);
+  void ConvertColumnReference(const ColumnRef& node, ast::Expression& output);
+  void ConvertOperator(const A_Expr& node, ast::Expression& output);
+  void ConvertFunctionCall(const FuncCall& node, ast::Expression& output);
+  void ConvertCase(const CaseExpr& node, ast::Expression& output);
+  void ConvertSubquery(const SubLink& node, ast::Expression& output);
+  void ConvertIndirection(const A_Indirection& node, ast::Expression& output);
+  std::string ConvertOperatorName(const List* names, int location);
+  std::string ConvertCollation(const List* names, int location);
+  ast::QualifiedName ConvertQualifiedName(const List* names, int location = -1);
+  ast::TypeName ConvertTypeName(const TypeName& node);
+  std::vector<ast::SortItem> ConvertSortItems(const List* nodes);
+  ast::WindowDefinition ConvertWindow(const WindowDef& node);
+
+  // convert_query.cc
+  ast::QueryPointer ConvertQuery(const void* node);
+  void ConvertSelectStatement(const SelectStmt& node, ast::Query& output);
+  void ConvertSelect(const SelectStmt& node, ast::Select& output);
+  void ConvertSetOperation(const SelectStmt& node, ast::SetOperation& output);
+  void ConvertInsert(const InsertStmt& node, ast::Query& output);
+  void ConvertUpdate(const UpdateStmt& node, ast::Query& output);
+  void ConvertDelete(const DeleteStmt& node, ast::Query& output);
+  void ConvertModification(const RangeVar& table, const List* returning, ast::Modification& output);
+  void ConvertWith(const WithClause* node, ast::Query& output);
+  ast::LockingClause ConvertLocking(const LockingClause& node);
+  std::unique_ptr<ast::OnConflict> ConvertOnConflict(const OnConflictClause& node);
+  std::vector<ast::SelectItem> ConvertSelectItems(const List* nodes);
+  std::vector<ast::Assignment> ConvertAssignments(const List* nodes);
+  std::vector<ast::IndexElement> ConvertIndexElements(const List* nodes);
+  ast::FromList ConvertFromList(const List* nodes);
+  ast::FromItemPointer ConvertFromItem(const Node* node);
+  void ConvertJoin(const JoinExpr& node, ast::FromItem& output);
+  void ConvertTableFunction(const RangeFunction& node, ast::FromItem& output);
+  ast::QualifiedName ConvertRelationName(const RangeVar& node);
+
+  // convert_statement.cc
+  StatementNode ConvertStatement(const Node* node);
+  ast::StatementPointer ConvertInnerStatement(const Node* node);
+  ast::TransactionControl ConvertTransactionControl(const TransactionStmt& node);
+  StatementNode ConvertSet(const VariableSetStmt& node);
+  ast::Prepare ConvertPrepare(const PrepareStmt& node);
+  ast::Copy ConvertCopy(const CopyStmt& node);
+  ast::Maintenance ConvertVacuum(const VacuumStmt& node);
+
+  // convert_table.cc
+  ast::Ddl ConvertCreateTable(const CreateStmt& node);
+  ast::Ddl ConvertCreateTableAs(const IntoClause& into, const Node* query, bool has_if_not_exists);
+  ast::Ddl ConvertCreateIndex(const IndexStmt& node);
+  ast::Ddl ConvertAlterTable(const AlterTableStmt& node);
+  ast::AlterTableAction ConvertAlterAction(const AlterTableCmd& node);
+  ast::ColumnDefinition ConvertColumn(const ColumnDef& node,
+                                      std::vector<ast::Constraint>& constraints);
+  ast::Constraint ConvertConstraint(const Constraint& node);
+  ast::Identity ConvertIdentity(const Constraint& node);
+  void CheckStorageOptions(const List* options, const char* tablespace);
+  std::optional<ast::Distribution> TakeDistribution();
+
+  // convert_ddl.cc
+  ast::Ddl ConvertDdl(const Node* node);
+  ast::Ddl ConvertCreateView(const ViewStmt& node);
+  ast::Ddl ConvertDrop(const DropStmt& node);
+  ast::Ddl ConvertRename(const RenameStmt& node);
+  ast::Ddl ConvertComment(const CommentStmt& node);
+  ast::Ddl ConvertGrant(const GrantStmt& node);
+  ast::Ddl ConvertGrantRoles(const GrantRoleStmt& node);
+  ast::DefineRole ConvertRoleOptions(const List* options, ast::DefineRole role);
+  ast::SequenceOptions ConvertSequenceOptions(const List* options);
+  int64_t ConvertBigint(const DefElem& option);
+  ast::ObjectKind ConvertObjectKind(ObjectType type);
+  static std::string ConvertRole(const RoleSpec& node);
+  static ast::NameList ConvertRoles(const List* nodes);
+  static std::string MakeCommandTag(std::string_view verb, ast::ObjectKind kind);
+
+  std::string_view text_;  // Of the statement.
+  uint32_t text_offset_;
+  std::span<const DistributionClause> clauses_;  // Those not yet taken.
+  const IntoClause* accepted_into_ = nullptr;    // The INTO of the outermost SELECT.
+  int depth_ = 0;
+  Status status_;
+};
+
+}  // namespace snapshard::sql
