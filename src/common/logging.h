@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -12,7 +13,13 @@ enum class LogLevel { kInfo, kWarning, kError };
 // Discards later records below `level`.
 void SetLogLevel(LogLevel level);
 
-// Thread-safe. `message` must not contain passwords or row values.
+// Adds `node_name` to every record. Unless `file` is empty, records and stderr go to that file,
+// which is rotated at 16 MiB with three older files kept. Returns an error message, or an empty
+// string. Requires: no other thread exists yet.
+[[nodiscard]] std::string ConfigureLogging(std::string_view node_name, const std::string& file);
+
+// Writes one line of logfmt, to stderr by default. Thread-safe. `message` must not contain
+// passwords or row values.
 void WriteLogRecord(LogLevel level, std::string_view message);
 
 template <typename... Arguments>

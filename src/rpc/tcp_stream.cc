@@ -117,6 +117,8 @@ class TcpStream final : public ByteStream, private ScheduledCall {
     error_code error;
     if (socket_.non_blocking(true, error)) return Close(error);
     SetOption(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+    // An outgoing connection must not keep a restarted node from binding its ephemeral port.
+    SetOption(socket_, SOL_SOCKET, SO_REUSEADDR, 1);
     // A client whose machine has vanished releases its locks after 30 + 3 * 10 seconds.
     SetOption(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
     SetOption(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 30);
