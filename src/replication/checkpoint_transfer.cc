@@ -73,11 +73,7 @@ CheckpointEndpoint::CheckpointEndpoint(NodeEnvironment& environment, Worker& wor
       directory_(std::move(directory)),
       done_(std::move(done)) {}
 
-void CheckpointEndpoint::Finish(const Status& status) {
-  link_.reset();
-  lifetime_.reset();
-  std::exchange(done_, nullptr)(status);
-}
+void CheckpointEndpoint::Finish(const Status& status) { std::exchange(done_, nullptr)(status); }
 
 template <typename Job, typename Next>
 void CheckpointEndpoint::RunFileJob(Job job, Next next) {
@@ -86,11 +82,10 @@ void CheckpointEndpoint::RunFileJob(Job job, Next next) {
       [&file_system = file_system_, directory = directory_, job = std::move(job)] {
         return job(file_system, directory);
       },
-      [this, lifetime = std::weak_ptr(lifetime_), next = std::move(next)](auto result) {
-        if (lifetime.expired()) return;
+      lifetime_.Guard([this, next = std::move(next)](auto result) {
         if (!GetStatusOf(result).IsOk()) return Finish(GetStatusOf(result));
         next(std::move(result));
-      });
+      }));
 }
 
 CheckpointSender::CheckpointSender(NodeEnvironment& environment, Worker& worker, Path directory,

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "replication/messages.h"
+#include "rpc/lifetime.h"
 #include "rpc/node_environment.h"
 
 namespace snapshard::replication {
@@ -38,7 +39,7 @@ struct ChunkRequest {
 // What both ends share: a link, a directory of files, and a worker that accesses them.
 class CheckpointEndpoint : protected LinkHandler {
  public:
-  // Called once, and may destroy the endpoint.
+  // Called once, and must destroy the endpoint.
   using Done = Function<void(const Status&)>;
 
   virtual ~CheckpointEndpoint() = default;
@@ -62,7 +63,7 @@ class CheckpointEndpoint : protected LinkHandler {
   Worker& worker_;
   Path directory_;
   Done done_;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 // Serves the checkpoint in `directory` until the receiver closes the link.

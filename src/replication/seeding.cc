@@ -31,10 +31,10 @@ void Seeding::Serve(std::unique_ptr<Link> link) {
       environment_, *worker_, transfer.directory, std::move(link),
       [this, &transfer](const Status& /*reason*/) { EndTransfer(transfer); });
   transfer.is_creating = true;
-  state_machine_.CreateCheckpoint(transfer.directory, [this, lifetime = std::weak_ptr(lifetime_),
-                                                       &transfer](const Result<LogIndex>& index) {
-    if (!lifetime.expired()) HandleCheckpointCreated(transfer, index);
-  });
+  state_machine_.CreateCheckpoint(transfer.directory,
+                                  lifetime_.Guard([this, &transfer](const Result<LogIndex>& index) {
+                                    HandleCheckpointCreated(transfer, index);
+                                  }));
 }
 
 void Seeding::HandleCheckpointCreated(OutgoingTransfer& transfer, const Result<LogIndex>& index) {
@@ -80,12 +80,11 @@ void Seeding::HandleDownload(const Status& status) {
   LogInfo("installing a checkpoint at index {}", position.index);
   is_installing_ = true;
   handler_.HandleInstallStarted();
-  state_machine_.InstallCheckpoint(transfer.directory, [this, lifetime = std::weak_ptr(lifetime_),
-                                                        position](const Status& install_status) {
-    if (lifetime.expired()) return;
-    is_installing_ = false;
-    handler_.HandleInstallFinished(position, install_status);
-  });
+  state_machine_.InstallCheckpoint(transfer.directory,
+                                   lifetime_.Guard([this, position](const Status& install_status) {
+                                     is_installing_ = false;
+                                     handler_.HandleInstallFinished(position, install_status);
+                                   }));
 }
 
 Path Seeding::AllocateDirectory() {

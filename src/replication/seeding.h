@@ -6,6 +6,7 @@
 
 #include "replication/checkpoint_transfer.h"
 #include "replication/raft.h"
+#include "rpc/lifetime.h"
 
 namespace snapshard::replication {
 
@@ -68,7 +69,7 @@ class Seeding {
   std::optional<IncomingTransfer> incoming_;
   bool is_installing_ = false;
   // The state machine outlives this object, and may call `done` afterwards.
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 }  // namespace snapshard::replication

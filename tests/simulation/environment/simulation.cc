@@ -1,0 +1,139 @@
+#include "simulation/environment/simulation.h"
+
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+#include <utility>
+
+#include "common/logging.h"
+
+namespace snapshard::simulation {
+namespace {
+
+class SimulationFormatter final : public spdlog::formatter {
+ public:
+  explicit SimulationFormatter(const Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void format(const spdlog::details::log_msg& record, spdlog::memory_buf_t& output) override {
+    const Process* process = scheduler_.GetCurrentProcess();
+    fmt::format_to(std::back_inserter(output), "{:10.6f} {:14} {}\n",
+                   std::chrono::duration<double>(scheduler_.GetTime()).count(),
+                   process != nullptr ? process->name : "simulation", record.payload);
+  }
+
+  std::unique_ptr<spdlog::formatter> clone() const override {
+    return std::make_unique<SimulationFormatter>(scheduler_);
+  }
+
+ private:
+  const Scheduler& scheduler_;
+};
+
+}  // namespace
+
+SimulatedNode::Instance::Instance(SimulatedNode& node)
+    : process(std::make_shared<Process>(Process{.name = node.GetId().GetName()})),
+      loop(node.simulation_.GetScheduler(), process, node.disk_,
+           node.simulation_.GetOptions().worker_delay),
+      network(node.simulation_.GetNetwork().Attach(node.host_, process)),
+      file_system(node.disk_.Mount(process)),
+      environment{.loop = loop,
+                  .network = *network,
+                  .file_system = *file_system,
+                  .node_id = node.GetId(),
+                  .cluster_id = node.simulation_.GetOptions().cluster_id,
+                  .group_count = node.simulation_.GetOptions().group_count,
+                  .data_directory = kDataDirectory,
+                  .stop_node = [this, &node](const Status& reason) {
+                    if (!process->is_alive) return;
+                    LogInfo("stopping: {}", reason.ToString());
+                    node.stop_reason_ = reason;
+                    node.Kill();
+                  }} {}
+
+SimulatedNode::SimulatedNode(Simulation& simulation, NodeId node_id, ProcessFactory factory)
+    : simulation_(simulation),
+      host_{node_id},
+      factory_(std::move(factory)),
+      disk_(simulation.GetScheduler(), simulation.GetOptions().flush_delay) {
+  simulation.GetNetwork().AssignAddress(host_);
+}
+
+Status SimulatedNode::Start() {
+  if (IsRunning()) return {};
+  host_.has_power = true;
+  stop_reason_ = {};
+  instance_ = std::make_shared<Instance>(*this);
+  const std::shared_ptr<Instance> instance = instance_;  // The node can crash while it starts.
+  Result<std::shared_ptr<void>> application = factory_(instance->environment);
+  if (!application.IsOk()) {
+    Kill();
+    return application.GetStatus();
+  }
+  instance->application = *std::move(application);
+  return IsRunning() ? Status() : MakeError(sql_state::kIoError, "the node crashed while starting");
+}
+
+void SimulatedNode::Kill() {
+  if (!IsRunning()) return;
+  instance_->process->is_alive = false;
+  instance_->process->events_during_pause.clear();
+  simulation_.GetScheduler().Retire(std::exchange(instance_, nullptr));
+}
+
+void SimulatedNode::LosePower() {
+  host_.has_power = false;
+  if (IsRunning()) instance_->process->has_lost_power = true;
+  Kill();
+  disk_.LosePower();
+}
+
+void SimulatedNode::Pause() {
+  if (IsRunning()) instance_->process->is_paused = true;
+}
+
+void SimulatedNode::Resume() {
+  if (IsRunning()) simulation_.GetScheduler().Resume(instance_->process);
+}
+
+Simulation::Simulation(const SimulationOptions& options)
+    : options_(options), scheduler_(options.seed), network_(scheduler_, options.packet_delay) {
+  // Errors remain visible, because a failed assertion reports itself as one.
+  SetLogLevel(std::getenv("SNAPSHARD_SIMULATION_LOG") != nullptr ? LogLevel::kInfo
+                                                                 : LogLevel::kError);
+  spdlog::set_formatter(std::make_unique<SimulationFormatter>(scheduler_));
+}
+
+Simulation::~Simulation() {
+  for (SimulatedNode& node : nodes_) node.Kill();
+  spdlog::set_formatter(std::make_unique<spdlog::pattern_formatter>());
+}
+
+void Simulation::RunFor(Duration duration) {
+  const Duration deadline = GetTime() + duration;
+  while (scheduler_.RunNextEvent(deadline)) {
+  }
+}
+
+void Simulation::Block(SimulatedNode& sender, SimulatedNode& receiver) {
+  sender.GetHost().blocked_receivers.insert(&receiver.GetHost());
+}
+
+void Simulation::Partition(SimulatedNode& left, SimulatedNode& right) {
+  Block(left, right);
+  Block(right, left);
+}
+
+void Simulation::Isolate(SimulatedNode& node) {
+  for (SimulatedNode& other : nodes_) Partition(node, other);
+}
+
+void Simulation::HealNetwork() {
+  for (SimulatedNode& node : nodes_) {
+    node.GetHost().blocked_receivers.clear();
+    node.GetHost().extra_delay = {};
+  }
+}
+
+}  // namespace snapshard::simulation
