@@ -58,9 +58,10 @@ struct Commit {
 struct CounterOperation {
   ObjectId counter_id = 0;
   uint64_t operand = 0;
-  bool is_assignment = false;  // Otherwise an addition.
+  bool is_assignment = false;              // Otherwise an addition.
+  std::optional<uint64_t> expected_value;  // The operation has no effect on any other value.
 
-  SNAPSHARD_FIELDS(counter_id, operand, is_assignment)
+  SNAPSHARD_FIELDS(counter_id, operand, is_assignment, expected_value)
 };
 
 // The part of a request that goes through the manager's log.

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/node_id.h"
@@ -37,6 +38,8 @@ struct FragmentRequest {
   // A promise that the transaction sends no further request to `group` and then commits, which lets
   // the prepare ride on this request.
   bool is_final = false;
+  // Reads under the snapshot of the last TakeLatestSnapshot(). Requires: !acquires_locks.
+  bool uses_latest_snapshot = false;
 };
 
 // The result of a request. Destroying it early cancels a read. A request that acquires locks must
@@ -70,6 +73,9 @@ class Transaction {
   // Sends `request` at once, so that several streams run in parallel. A group runs the requests
   // that acquire locks in the order of these calls, each to its end.
   virtual std::unique_ptr<ResultStream> Execute(FragmentRequest request) = 0;
+  // Takes a second snapshot, with every commit that was recorded before this call, for integrity
+  // checks that must also see rows committed since the transaction began.
+  virtual Task<Status> TakeLatestSnapshot() = 0;
   // Undoes the writes and locks of `command_id` and all later commands. Fails if the transaction
   // was aborted as a whole: by wait-die, or because a participant was lost.
   virtual Status RollBackToCommand(CommandId command_id) = 0;
@@ -120,10 +126,13 @@ class TransactionService {
   virtual const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const = 0;
   virtual Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) = 0;
 
-  // Adds `amount` to a durable counter, which starts at 0, and returns its previous value.
+  // Adds `amount` (modulo 2^64) to a durable counter, initially 0, and returns its previous value.
   // Counters are not transactional. A counter is removed with the catalog object of its ID.
   virtual Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) = 0;
-  virtual Task<Status> SetCounter(ObjectId counter_id, uint64_t value) = 0;
+  // Has no effect if the counter differs from `expected_value`. Takes effect at most once, and
+  // possibly even if it fails.
+  virtual Task<Status> SetCounter(ObjectId counter_id, uint64_t value,
+                                  std::optional<uint64_t> expected_value = {}) = 0;
 };
 
 }  // namespace snapshard

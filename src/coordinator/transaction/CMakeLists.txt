@@ -1,0 +1,1 @@
+snapshard_add_library(coordinator_transaction rpc txn)

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "coordinator/transaction/group_client.h"
+#include "coordinator/transaction/manager_proxy.h"
+#include "rpc/event_loop.h"
+
+namespace snapshard::coordinator {
+
+// A group to which an attempt has sent a request that acquires locks.
+struct Participant {
+  GroupClient* client = nullptr;
+  uint64_t link_epoch = 0;  // Of the link that holds its unprepared state.
+  uint32_t locking_request_count = 0;
+  bool is_prepare_requested = false;
+  bool is_prepared = false;
+
+  bool HasLostState() const { return !is_prepared && link_epoch != client->GetLinkEpoch(); }
+  Error MakeLostStateError() const {
+    return MakeError(sql_state::kSerializationFailure, "lost the transaction's state on group {}",
+                     client->GetRoute().group);
+  }
+};
+
+struct ContendedRow {
+  GroupClient* client = nullptr;
+  std::string key;
+};
+
+// The state of a transaction under one ID, shared with its requests.
+struct Attempt {
+  TransactionStart start;
+  std::shared_ptr<const SharedSnapshot> latest_snapshot;  // Of TakeLatestSnapshot().
+  TransactionId age = kInvalidTransactionId;
+  // The group on which the attempt inherited a row reservation.
+  GroupClient* reservation_client = nullptr;
+  boost::container::small_vector<Participant, 2> participants;
+  // Outstanding requests that were sent with has_no_other_locks.
+  uint32_t privileged_request_count = 0;
+  // The error that aborted the attempt as a whole.
+  Status fatal_status;
+  std::optional<ContendedRow> contended_row;
+
+  Participant* FindParticipant(const GroupClient& client) {
+    for (Participant& participant : participants) {
+      if (participant.client == &client) return &participant;
+    }
+    return nullptr;
+  }
+};
+
+// What the requests of a transaction need from it, across its attempts.
+struct WaitContext {
+  explicit WaitContext(EventLoop& loop) : progress(loop) {}
+
+  Condition progress;  // Notified on every response, failure and interrupt.
+  Status interrupt;
+  std::chrono::milliseconds lock_timeout{0};
+};
+
+}  // namespace snapshard::coordinator

@@ -1,0 +1,30 @@
+#include "coordinator/transaction/control_call.h"
+
+namespace snapshard::coordinator {
+
+Task<Status> ControlCall::Wait() {
+  while (!status_ && context_.interrupt.IsOk()) co_await context_.progress.Wait();
+  co_return status_.value_or(context_.interrupt);
+}
+
+void ControlCall::SendRequest() {
+  std::visit(
+      [&](auto& message) {
+        message.request_id = GetRequestId();
+        GetClient().Send(message);
+      },
+      message_);
+}
+
+void ControlCall::HandleResponse(data_protocol::Response& response) {
+  Finish();
+  Complete(response.status);
+}
+
+void ControlCall::Complete(const Status& status) {
+  Cancel();
+  status_ = status;
+  context_.progress.NotifyAll();
+}
+
+}  // namespace snapshard::coordinator

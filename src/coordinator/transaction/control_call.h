@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "coordinator/transaction/attempt.h"
+#include "coordinator/transaction/group_client.h"
+
+namespace snapshard::coordinator {
+
+// A Prepare or a WaitForRow: answered by a status alone, and never resent.
+class ControlCall final : private GroupCall {
+ public:
+  using Message = std::variant<data_protocol::Prepare, data_protocol::WaitForRow>;
+
+  // Sends `message`, and sets its request ID. `context` outlives the call.
+  ControlCall(GroupClient& client, Message message, WaitContext& context)
+      : GroupCall(client), message_(message), context_(context) {
+    Start();
+  }
+
+  // Returns the answer, a failure of the link, or an interrupt.
+  Task<Status> Wait();
+  // Cancels the call if it is outstanding, and makes Wait() return `status`.
+  void Complete(const Status& status);
+
+ private:
+  void SendRequest() override;
+  void HandleResponse(data_protocol::Response& response) override;
+  void HandleFailure(const Status& status) override { Complete(status); }
+
+  Message message_;
+  WaitContext& context_;
+  std::optional<Status> status_;
+};
+
+}  // namespace snapshard::coordinator

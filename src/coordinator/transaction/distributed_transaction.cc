@@ -1,0 +1,222 @@
+#include "coordinator/transaction/distributed_transaction.h"
+
+#include <algorithm>
+#include <list>
+
+#include "coordinator/transaction/control_call.h"
+#include "coordinator/transaction/fragment_stream.h"
+
+namespace snapshard::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTimeSlice = 1ms;
+// A retry without a row to queue on waits for a random time of up to this much per earlier retry.
+constexpr Duration kRetryBackoffStep = 2ms;
+constexpr Duration kMaxRetryBackoff = 100ms;
+
+}  // namespace
+
+DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, TransactionStart start)
+    : cluster_(cluster), context_(cluster.loop) {
+  attempt_.age = start.id;
+  attempt_.start = std::move(start);
+}
+
+std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest request) {
+  // A transaction that has only read carries on after its session has expired.
+  if (request.acquires_locks) std::ignore = CheckAlive();
+  GroupClient& client = *cluster_.groups.at(request.group);
+  return std::make_unique<FragmentStream>(client, std::move(request), attempt_, context_);
+}
+
+Task<Status> DistributedTransaction::TakeLatestSnapshot() {
+  CO_ASSIGN_OR_RETURN(TransactionStart start, co_await cluster_.proxy.Begin());
+  cluster_.proxy.CommitReadOnly(start.id);
+  attempt_.latest_snapshot = std::move(start.shared_snapshot);
+  co_return CheckAlive();
+}
+
+Status DistributedTransaction::CheckAlive() {
+  if (attempt_.fatal_status.IsOk() && cluster_.snapshots.GetLatest().IsVisible(GetId())) {
+    attempt_.fatal_status = MakeError(
+        sql_state::kSerializationFailure,
+        "transaction {} was aborted when the coordinator's manager session expired", GetId());
+  }
+  return attempt_.fatal_status;
+}
+
+Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
+  RETURN_IF_ERROR(attempt_.fatal_status);
+  for (const Participant& participant : attempt_.participants) {
+    if (participant.is_prepare_requested || participant.HasLostState()) {
+      return attempt_.fatal_status =
+                 MakeError(sql_state::kSerializationFailure,
+                           "the transaction's state on group {} cannot be rolled back in part",
+                           participant.client->GetRoute().group);
+    }
+    participant.client->Send(data_protocol::RollBackToCommand{GetId(), command_id});
+  }
+  attempt_.contended_row.reset();
+  return {};
+}
+
+void DistributedTransaction::RecordTableWrite(ObjectId table_id) {
+  if (std::ranges::count(written_table_ids_, table_id) == 0) written_table_ids_.push_back(table_id);
+}
+
+void DistributedTransaction::SetCatalogChange(CatalogChange change) {
+  catalog_change_ = change.definitions.empty() && change.dropped_storage_ids.empty()
+                        ? nullptr
+                        : std::make_shared<const CatalogChange>(std::move(change));
+}
+
+void DistributedTransaction::Interrupt(Status reason) {
+  context_.interrupt = std::move(reason);
+  context_.progress.NotifyAll();
+}
+
+Task<Status> DistributedTransaction::Yield() {
+  const TimePoint now = cluster_.loop.GetTime();
+  if (!time_slice_end_) time_slice_end_ = now + kTimeSlice;
+  if (now >= *time_slice_end_) {
+    co_await Sleep(cluster_.loop, Duration::zero());
+    time_slice_end_.reset();
+  }
+  co_return context_.interrupt;
+}
+
+Task<Status> DistributedTransaction::Commit() {
+  if (state_ != State::kActive) {
+    CHECK(!attempt_.fatal_status.IsOk());
+    co_return attempt_.fatal_status;
+  }
+  if (attempt_.participants.empty() && catalog_change_ == nullptr && !is_id_exposed_ &&
+      attempt_.fatal_status.IsOk()) {
+    state_ = State::kFinished;
+    ReleaseReservation();
+    cluster_.proxy.CommitReadOnly(GetId());
+    co_return Status();
+  }
+  if (Status status = co_await PrepareParticipants(); !status.IsOk()) {
+    Abort();
+    co_return status;
+  }
+
+  state_ = State::kDeciding;
+  ReleaseReservation();
+  Status status = co_await cluster_.proxy.Commit({.transaction_id = GetId(),
+                                                  .snapshot_version = GetSnapshot().GetVersion(),
+                                                  .written_table_ids = written_table_ids_,
+                                                  .catalog_change = catalog_change_});
+  if (!status.HasCode(sql_state::kTransactionResolutionUnknown)) SendDecision(status.IsOk());
+  co_return status;
+}
+
+Task<Status> DistributedTransaction::PrepareParticipants() {
+  CO_RETURN_IF_ERROR(CheckAlive());
+  std::list<ControlCall> calls;
+  for (const Participant& participant : attempt_.participants) {
+    if (participant.is_prepared) continue;
+    if (participant.HasLostState()) co_return participant.MakeLostStateError();
+    calls.emplace_back(
+        *participant.client,
+        data_protocol::Prepare{.transaction_id = GetId(),
+                               .locking_request_count = participant.locking_request_count},
+        context_);
+  }
+  for (ControlCall& call : calls) CO_RETURN_IF_ERROR(co_await call.Wait());
+  // Abort() may have been called while the votes were awaited.
+  co_return attempt_.fatal_status;
+}
+
+void DistributedTransaction::Abort() {
+  ReleaseReservation();
+  if (state_ != State::kActive) return;
+  if (attempt_.fatal_status.IsOk()) {
+    attempt_.fatal_status = MakeError(sql_state::kInFailedSqlTransaction, "transaction is aborted");
+  }
+  context_.progress.NotifyAll();
+  // No commit was sent, so none can be recorded, and the participants need not wait for the
+  // manager.
+  cluster_.proxy.Abort(GetId());
+  SendDecision(/*is_committed=*/false);
+}
+
+void DistributedTransaction::SendDecision(bool is_committed) {
+  state_ = State::kFinished;
+  const data_protocol::Decide decision{GetId(), is_committed,
+                                       cluster_.snapshots.GetLatest().GetVersion()};
+  for (const Participant& participant : attempt_.participants) {
+    participant.client->SendDecision(decision);
+  }
+}
+
+void DistributedTransaction::ReleaseReservation() {
+  if (GroupClient* client = std::exchange(attempt_.reservation_client, nullptr)) {
+    client->Send(data_protocol::ReleaseRow{attempt_.age});
+  }
+}
+
+Task<> DistributedTransaction::WaitForConflictingHolder() {
+  if (attempt_.fatal_status.IsOk()) co_return;
+  Abort();
+  // The caller reports the conflict however this wait ends.
+  if (attempt_.contended_row) std::ignore = co_await WaitForContendedRow(/*reserves=*/false);
+}
+
+Task<Status> DistributedTransaction::WaitForContendedRow(bool reserves) {
+  const ContendedRow row = *std::exchange(attempt_.contended_row, std::nullopt);
+  // Set first, so that a reservation that crosses a cancellation is released too.
+  if (reserves) attempt_.reservation_client = row.client;
+  ControlCall call(
+      *row.client,
+      data_protocol::WaitForRow{.age = attempt_.age, .key = row.key, .reserves = reserves},
+      context_);
+  const auto timer = cluster_.loop.CreateTimer([&] {
+    call.Complete(
+        MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout"));
+  });
+  if (context_.lock_timeout.count() > 0) timer->Start(context_.lock_timeout);
+  co_return co_await call.Wait();
+}
+
+bool DistributedTransaction::CanRetry(const Status& error) const {
+  return error.HasCode(sql_state::kSerializationFailure) && !is_id_exposed_ &&
+         state_ != State::kDeciding;
+}
+
+Task<Status> DistributedTransaction::Retry() {
+  CHECK(!is_id_exposed_ && state_ != State::kDeciding);
+  Abort();
+  if (attempt_.contended_row) {
+    // After a failover there is no queue to join, and the next attempt finds out what holds the
+    // row.
+    const Status status = co_await WaitForContendedRow(/*reserves=*/true);
+    if (!status.IsOk() && !CanRetry(status)) {
+      ReleaseReservation();
+      co_return status;
+    }
+  } else if (retry_count_ > 0) {
+    const Duration limit = std::min<Duration>(kRetryBackoffStep * retry_count_, kMaxRetryBackoff);
+    co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % limit.count()));
+  }
+  ++retry_count_;
+
+  Result<TransactionStart> start = co_await cluster_.proxy.Begin();
+  if (!start.IsOk()) {
+    ReleaseReservation();
+    co_return start.GetStatus();
+  }
+  attempt_ = {.start = *std::move(start),
+              .age = attempt_.age,
+              .reservation_client = attempt_.reservation_client};
+  state_ = State::kActive;
+  last_command_id_ = 0;
+  written_table_ids_.clear();
+  catalog_change_.reset();
+  co_return context_.interrupt;
+}
+
+}  // namespace snapshard::coordinator

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "coordinator/transaction/attempt.h"
+#include "coordinator/transaction/group_client.h"
+#include "coordinator/transaction/manager_proxy.h"
+#include "txn/transaction.h"
+
+namespace snapshard::coordinator {
+
+// What the transactions of one event loop share. It outlives them.
+struct ClusterAccess {
+  EventLoop& loop;
+  ManagerProxy& proxy;
+  const SnapshotCache& snapshots;
+  const std::vector<std::unique_ptr<GroupClient>>& groups;
+};
+
+// A transaction across groups, and its two-phase commit.
+class DistributedTransaction final : public Transaction {
+ public:
+  DistributedTransaction(const ClusterAccess& cluster, TransactionStart start);
+  ~DistributedTransaction() override { Abort(); }
+
+  const Snapshot& GetSnapshot() const override { return attempt_.start.shared_snapshot->snapshot; }
+  const std::shared_ptr<const CatalogImage>& GetCatalog() const override {
+    return attempt_.start.shared_snapshot->catalog;
+  }
+  TransactionId GetId() const override { return attempt_.start.id; }
+  void ExposeId() override { is_id_exposed_ = true; }
+
+  GroupId GetGroupCount() const override { return cluster_.groups.size(); }
+  GroupId GetGroupOfBucket(BucketId bucket) const override { return bucket % GetGroupCount(); }
+
+  CommandId StartCommand() override { return ++last_command_id_; }
+  std::unique_ptr<ResultStream> Execute(FragmentRequest request) override;
+  Task<Status> TakeLatestSnapshot() override;
+  Status RollBackToCommand(CommandId command_id) override;
+
+  void RecordTableWrite(ObjectId table_id) override;
+  void SetCatalogChange(CatalogChange change) override;
+
+  void SetLockTimeout(std::chrono::milliseconds timeout) override {
+    context_.lock_timeout = timeout;
+  }
+  void Interrupt(Status reason) override;
+  void ClearInterrupt() override { context_.interrupt = {}; }
+  Task<Status> Yield() override;
+
+  Task<Status> Commit() override;
+  void Abort() override;
+
+  Task<> WaitForConflictingHolder() override;
+  bool CanRetry(const Status& error) const override;
+  Task<Status> Retry() override;
+
+ private:
+  enum class State : uint8_t {
+    kActive,
+    // The commit has gone to the proxy. Only the manager's record can end this state; without it,
+    // the participants ask the manager themselves.
+    kDeciding,
+    kFinished,
+  };
+
+  // Returns the error that has aborted the attempt as a whole, if there is one.
+  Status CheckAlive();
+  Task<Status> PrepareParticipants();
+  void SendDecision(bool is_committed);
+  void ReleaseReservation();
+  Task<Status> WaitForContendedRow(bool reserves);
+
+  const ClusterAccess& cluster_;
+  Attempt attempt_;
+  WaitContext context_;
+  State state_ = State::kActive;
+  bool is_id_exposed_ = false;
+  uint32_t retry_count_ = 0;
+  CommandId last_command_id_ = 0;
+  session_protocol::TableIds written_table_ids_;
+  std::shared_ptr<const CatalogChange> catalog_change_;
+  std::optional<TimePoint> time_slice_end_;
+};
+
+}  // namespace snapshard::coordinator

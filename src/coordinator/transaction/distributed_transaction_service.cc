@@ -1,0 +1,58 @@
+#include "coordinator/transaction/distributed_transaction_service.h"
+
+#include <algorithm>
+
+namespace snapshard {
+
+DistributedTransactionService::DistributedTransactionService(NodeEnvironment& environment,
+                                                             ProcessIdentity identity)
+    : proxy_(environment,
+             {environment.node_id.index, identity.loop_index, identity.process_incarnation},
+             snapshots_, *this),
+      cluster_{environment.loop, proxy_, snapshots_, groups_} {
+  for (GroupId group = 0; group < environment.group_count; ++group) {
+    groups_.push_back(std::make_unique<coordinator::GroupClient>(environment, group, snapshots_));
+  }
+}
+
+bool DistributedTransactionService::IsReady() const {
+  return proxy_.IsConnected() && std::ranges::all_of(groups_, &coordinator::GroupClient::IsOpen);
+}
+
+Task<Result<std::unique_ptr<Transaction>>> DistributedTransactionService::Begin() {
+  CO_ASSIGN_OR_RETURN(coordinator::TransactionStart start, co_await proxy_.Begin());
+  co_return std::make_unique<coordinator::DistributedTransaction>(cluster_, std::move(start));
+}
+
+Task<Result<TransactionOutcome>> DistributedTransactionService::GetOutcome(
+    TransactionId transaction_id) {
+  return proxy_.GetOutcome(transaction_id);
+}
+
+Task<Result<uint64_t>> DistributedTransactionService::AdvanceCounter(ObjectId counter_id,
+                                                                     uint64_t amount) {
+  return proxy_.UpdateCounter({.counter_id = counter_id, .operand = amount});
+}
+
+Task<Status> DistributedTransactionService::SetCounter(ObjectId counter_id, uint64_t value,
+                                                       std::optional<uint64_t> expected_value) {
+  co_return (co_await proxy_.UpdateCounter({.counter_id = counter_id,
+                                            .operand = value,
+                                            .is_assignment = true,
+                                            .expected_value = expected_value}))
+      .GetStatus();
+}
+
+void DistributedTransactionService::HandleRoute(const session_protocol::Route& route) {
+  groups_.at(route.group)->SetRoute(route);
+}
+
+std::vector<session_protocol::Route> DistributedTransactionService::ListUnreachableRoutes() const {
+  std::vector<session_protocol::Route> routes;
+  for (const auto& group : groups_) {
+    if (group->IsUnreachable()) routes.push_back(group->GetRoute());
+  }
+  return routes;
+}
+
+}  // namespace snapshard

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "coordinator/transaction/distributed_transaction.h"
+#include "coordinator/transaction/group_client.h"
+#include "coordinator/transaction/manager_proxy.h"
+#include "coordinator/transaction/snapshot_cache.h"
+#include "rpc/node_environment.h"
+#include "txn/transaction.h"
+
+namespace snapshard {
+
+struct ProcessIdentity {
+  uint16_t loop_index = 0;
+  // Random at each start of the process, and the same for all its loops.
+  uint64_t process_incarnation = 0;
+};
+
+// The transaction layer of one event loop of a coordinator. It outlives its transactions and tasks.
+class DistributedTransactionService final : public TransactionService,
+                                            private coordinator::RouteObserver {
+ public:
+  DistributedTransactionService(NodeEnvironment& environment, ProcessIdentity identity);
+
+  // Whether the manager answers, and the primary of every group does.
+  bool IsReady() const;
+
+  Task<Result<std::unique_ptr<Transaction>>> Begin() override;
+  const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const override {
+    return snapshots_.GetCatalog();
+  }
+  Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
+  Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) override;
+  Task<Status> SetCounter(ObjectId counter_id, uint64_t value,
+                          std::optional<uint64_t> expected_value) override;
+
+ private:
+  void HandleRoute(const session_protocol::Route& route) override;
+  std::vector<session_protocol::Route> ListUnreachableRoutes() const override;
+
+  coordinator::SnapshotCache snapshots_;
+  std::vector<std::unique_ptr<coordinator::GroupClient>> groups_;
+  coordinator::ManagerProxy proxy_;
+  coordinator::ClusterAccess cluster_;
+};
+
+}  // namespace snapshard

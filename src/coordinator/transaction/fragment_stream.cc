@@ -1,0 +1,142 @@
+#include "coordinator/transaction/fragment_stream.h"
+
+namespace snapshard::coordinator {
+namespace {
+
+constexpr size_t kMaxRequestSize = kMaxLinkMessageSize / 2;
+
+}  // namespace
+
+FragmentStream::FragmentStream(GroupClient& client, FragmentRequest request, Attempt& attempt,
+                               WaitContext& context)
+    : GroupCall(client),
+      request_(std::move(request)),
+      attempt_(attempt),
+      context_(context),
+      shared_snapshot_(request_.uses_latest_snapshot ? attempt.latest_snapshot
+                                                     : attempt.start.shared_snapshot) {
+  CHECK(shared_snapshot_ != nullptr);
+  const size_t size = request_.code->bytes.size() + request_.arguments.size();
+  if (size <= kMaxRequestSize) {
+    Start();
+    return;
+  }
+  status_ = MakeError(sql_state::kProgramLimitExceeded,
+                      "request of {} bytes to group {} exceeds the limit of {} bytes", size,
+                      request_.group, kMaxRequestSize);
+}
+
+Task<Result<ResultChunk>> FragmentStream::ReadChunk() {
+  while (true) {
+    if (!attempt_.fatal_status.IsOk()) co_return attempt_.fatal_status;
+    if (!context_.interrupt.IsOk()) co_return context_.interrupt;
+    if (next_chunk_index_ < chunks_.size()) break;
+    if (!status_.IsOk()) co_return status_;
+    co_await context_.progress.Wait();
+  }
+  ResultChunk chunk = std::move(chunks_[next_chunk_index_++]);
+  if (next_chunk_index_ == chunks_.size()) {
+    chunks_.clear();
+    next_chunk_index_ = 0;
+    if (std::exchange(is_fetch_due_, false)) GetClient().Send(data_protocol::Fetch{GetRequestId()});
+  }
+  co_return chunk;
+}
+
+void FragmentStream::SendRequest() {
+  if (!attempt_.fatal_status.IsOk()) return Fail(attempt_.fatal_status, /*is_fatal=*/true);
+  const Participant* participant = attempt_.FindParticipant(GetClient());
+  if (participant != nullptr && participant->is_prepare_requested) {
+    return Fail(MakeError(sql_state::kInternalError, "request to group {} after its final one",
+                          request_.group),
+                /*is_fatal=*/true);
+  }
+  if (participant != nullptr && participant->HasLostState()) {
+    return Fail(participant->MakeLostStateError(),
+                /*is_fatal=*/true);
+  }
+
+  data_protocol::Execute execute{
+      .request_id = GetRequestId(),
+      .transaction_id = attempt_.start.id,
+      .age_offset = attempt_.start.id - attempt_.age,
+      .snapshot_version = shared_snapshot_->snapshot.GetVersion(),
+      .command_id = request_.command_id,
+      .locking_request_count = participant == nullptr ? 0 : participant->locking_request_count,
+      .acquires_locks = request_.acquires_locks,
+      .lock_timeout_ms = static_cast<uint32_t>(context_.lock_timeout.count()),
+      .skipped_row_count = received_row_count_,
+      .fragment_id = request_.code->id,
+      .arguments = request_.arguments};
+  if (request_.acquires_locks) RegisterLockingRequest(execute);
+  GetClient().SendPrerequisites(shared_snapshot_->snapshot, *request_.code);
+  GetClient().Send(execute);
+}
+
+void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
+  GroupClient& client = GetClient();
+  auto& participants = attempt_.participants;
+  Participant* participant = attempt_.FindParticipant(client);
+  if (participant == nullptr) {
+    // Waiting for an older transaction there, while taking locks here, could close a cycle.
+    if (participants.size() == 1 && attempt_.privileged_request_count > 0) {
+      participants.front().client->Send(data_protocol::DeclareOtherLocks{attempt_.start.id});
+    }
+    participant = &participants.emplace_back(Participant{&client, client.GetLinkEpoch()});
+  }
+  ++participant->locking_request_count;
+  execute.prepares = participant->is_prepare_requested = request_.is_final;
+  execute.has_no_other_locks = is_privileged_ =
+      participants.size() == 1 &&
+      (attempt_.reservation_client == nullptr || attempt_.reservation_client == &client);
+  attempt_.privileged_request_count += is_privileged_ ? 1 : 0;
+}
+
+void FragmentStream::ReleasePrivilege() {
+  if (std::exchange(is_privileged_, false)) --attempt_.privileged_request_count;
+}
+
+void FragmentStream::HandleResponse(data_protocol::Response& response) {
+  if (!response.status.IsOk()) {
+    if (!response.conflict_key.empty() && attempt_.fatal_status.IsOk()) {
+      attempt_.contended_row = {&GetClient(), std::move(response.conflict_key)};
+    }
+    return Fail(response.status, response.is_fatal);
+  }
+  if (response.chunk.is_last) {
+    Finish();
+    ReleasePrivilege();
+    if (request_.acquires_locks && request_.is_final) {
+      attempt_.FindParticipant(GetClient())->is_prepared = true;
+    }
+  } else if (request_.acquires_locks) {
+    GetClient().Send(data_protocol::Fetch{GetRequestId()});
+  } else {
+    is_fetch_due_ = true;
+  }
+  received_row_count_ += response.chunk.row_count;
+  chunks_.push_back(std::move(response.chunk));
+  context_.progress.NotifyAll();
+}
+
+void FragmentStream::HandleSnapshotMiss() {
+  GetClient().Send(data_protocol::AddSnapshot{shared_snapshot_->snapshot});
+}
+
+void FragmentStream::HandleFailure(const Status& status) {
+  is_fetch_due_ = false;
+  const bool is_link_lost = status.HasCode(sql_state::kSerializationFailure);
+  const bool holds_state = attempt_.FindParticipant(GetClient()) != nullptr;
+  if (is_link_lost && !holds_state) return Start();
+  Fail(status, /*is_fatal=*/holds_state);
+}
+
+void FragmentStream::Fail(const Status& status, bool is_fatal) {
+  Finish();
+  ReleasePrivilege();
+  status_ = status;
+  if (is_fatal && attempt_.fatal_status.IsOk()) attempt_.fatal_status = status;
+  context_.progress.NotifyAll();
+}
+
+}  // namespace snapshard::coordinator

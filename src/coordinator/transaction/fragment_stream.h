@@ -1,0 +1,47 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "coordinator/transaction/attempt.h"
+#include "coordinator/transaction/group_client.h"
+#include "txn/transaction.h"
+
+namespace snapshard::coordinator {
+
+// One fragment's execution on one group, from the coordinator's side.
+//
+// A read stays one chunk ahead of its consumer, and resumes on a new primary after the rows that
+// it has received. A request that acquires locks is never resent, and fetches all its chunks at
+// once, because the transaction's later requests to the group queue behind it.
+class FragmentStream final : public ResultStream, private GroupCall {
+ public:
+  // Sends the request. `attempt` and `context` outlive the stream.
+  FragmentStream(GroupClient& client, FragmentRequest request, Attempt& attempt,
+                 WaitContext& context);
+  ~FragmentStream() override { ReleasePrivilege(); }
+
+  Task<Result<ResultChunk>> ReadChunk() override;
+
+ private:
+  void SendRequest() override;
+  void HandleResponse(data_protocol::Response& response) override;
+  void HandleSnapshotMiss() override;
+  void HandleFailure(const Status& status) override;
+
+  void RegisterLockingRequest(data_protocol::Execute& execute);
+  void ReleasePrivilege();
+  void Fail(const Status& status, bool is_fatal);
+
+  FragmentRequest request_;
+  Attempt& attempt_;
+  WaitContext& context_;
+  std::shared_ptr<const SharedSnapshot> shared_snapshot_;
+  boost::container::small_vector<ResultChunk, 1> chunks_;
+  size_t next_chunk_index_ = 0;
+  uint64_t received_row_count_ = 0;
+  Status status_;
+  bool is_privileged_ = false;
+  bool is_fetch_due_ = false;
+};
+
+}  // namespace snapshard::coordinator

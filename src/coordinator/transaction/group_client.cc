@@ -1,0 +1,176 @@
+#include "coordinator/transaction/group_client.h"
+
+#include <algorithm>
+
+#include "common/logging.h"
+
+namespace snapshard::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMinReconnectDelay = 10ms;
+constexpr Duration kMaxReconnectDelay = 250ms;
+constexpr Duration kUnreachableDelay = 1s;
+// About the size of a whole snapshot with 20,000 IDs in flight.
+constexpr size_t kMaxForwardedDeltaSize = size_t{20} << 10;
+constexpr size_t kMaxCachedFragmentCount = 4096;
+constexpr size_t kMaxCachedFragmentSize = size_t{4} << 20;
+
+}  // namespace
+
+void GroupCall::Start() {
+  if (client_.is_open_) return client_.Dispatch(*this);
+  queue_time_ = client_.environment_.loop.GetTime();
+  client_.queued_calls_.push_back(*this);
+}
+
+void GroupCall::Finish() {
+  if (request_id_ != 0) client_.sent_calls_.erase(std::exchange(request_id_, 0));
+  unlink();
+}
+
+void GroupCall::Cancel() {
+  if (request_id_ != 0) client_.Send(data_protocol::Cancel{request_id_});
+  Finish();
+}
+
+GroupClient::GroupClient(NodeEnvironment& environment, GroupId group,
+                         const SnapshotCache& snapshots)
+    : environment_(environment),
+      snapshots_(snapshots),
+      route_{.group = group},
+      outage_start_time_(environment.loop.GetTime()),
+      timer_(environment.loop.CreateTimer([this] { HandleTimer(); })) {
+  timer_->Start(kMaxReconnectDelay);
+}
+
+void GroupClient::SetRoute(const session_protocol::Route& route) {
+  if (route.term <= route_.term) return;
+  route_ = route;
+  Disconnect();
+  outage_start_time_ = environment_.loop.GetTime();
+  Connect();
+}
+
+bool GroupClient::IsUnreachable() const {
+  return !is_open_ && route_.term != 0 &&
+         environment_.loop.GetTime() - outage_start_time_ >= kUnreachableDelay;
+}
+
+void GroupClient::Send(const data_protocol::Request& request) {
+  if (is_open_) link_->Send(request);
+}
+
+void GroupClient::SendDecision(const data_protocol::Decide& decision) {
+  if (is_open_) return Send(decision);
+  queued_decisions_.push_back(decision);
+}
+
+void GroupClient::SendPrerequisites(const Snapshot& snapshot, const FragmentCode& code) {
+  if (snapshot.GetVersion() > sent_version_) {
+    const auto deltas = snapshots_.GetDeltas().GetRange(sent_version_, snapshot.GetVersion());
+    if (deltas && deltas->bytes.size() <= kMaxForwardedDeltaSize) {
+      Send(data_protocol::AddDeltas{*deltas});
+    } else {
+      Send(data_protocol::AddSnapshot{snapshot});
+    }
+    sent_version_ = snapshot.GetVersion();
+  }
+
+  if (sent_fragment_ids_.contains(code.id)) return;
+  if (sent_fragment_ids_.size() >= kMaxCachedFragmentCount ||
+      sent_fragment_size_ >= kMaxCachedFragmentSize) {
+    Send(data_protocol::ClearFragments{});
+    sent_fragment_ids_.clear();
+    sent_fragment_size_ = 0;
+  }
+  Send(data_protocol::DefineFragment{code.id, code.bytes});
+  sent_fragment_ids_.insert(code.id);
+  sent_fragment_size_ += code.bytes.size();
+}
+
+void GroupClient::Dispatch(GroupCall& call) {
+  call.request_id_ = next_request_id_++;
+  sent_calls_.emplace(call.request_id_, &call);
+  call.SendRequest();
+}
+
+void GroupClient::Connect() {
+  const NodeId primary{NodeRole::kData, route_.group, route_.member_index};
+  link_ = environment_.network.Connect(primary, Service::kData, *this);
+  link_->Send(data_protocol::Request(data_protocol::Open{route_.term}));
+}
+
+void GroupClient::Disconnect() {
+  link_.reset();
+  if (!std::exchange(is_open_, false)) return;
+  ++link_epoch_;
+  outage_start_time_ = environment_.loop.GetTime();
+  timer_->Start(kMinReconnectDelay);
+  sent_version_ = 0;
+  sent_fragment_ids_.clear();
+  sent_fragment_size_ = 0;
+
+  const Status status = MakeError(sql_state::kSerializationFailure,
+                                  "lost the connection to the primary of group {}", route_.group);
+  std::vector<std::pair<data_protocol::RequestId, GroupCall*>> calls(sent_calls_.begin(),
+                                                                     sent_calls_.end());
+  std::ranges::sort(calls);
+  for (const auto& [request_id, call] : calls) {
+    call->Finish();
+    call->HandleFailure(status);
+  }
+}
+
+void GroupClient::HandleTimer() {
+  const TimePoint now = environment_.loop.GetTime();
+  timer_->Start(std::clamp((now - outage_start_time_) / 8, kMinReconnectDelay, kMaxReconnectDelay));
+  if (link_ == nullptr && route_.term != 0) Connect();
+
+  while (!queued_calls_.empty() && now - queued_calls_.front().queue_time_ >= kTimeout) {
+    GroupCall& call = queued_calls_.front();
+    call.Finish();
+    call.HandleFailure(MakeError(sql_state::kCannotConnectNow,
+                                 "group {} has had no reachable primary for {} s", route_.group,
+                                 kTimeout.count()));
+  }
+}
+
+void GroupClient::HandleOpened() {
+  is_open_ = true;
+  timer_->Cancel();
+  for (const auto& decision : std::exchange(queued_decisions_, {})) Send(decision);
+  while (!queued_calls_.empty()) {
+    GroupCall& call = queued_calls_.front();
+    queued_calls_.pop_front();
+    Dispatch(call);
+  }
+}
+
+void GroupClient::HandleMessage(std::string_view message) {
+  auto reply = Decode<data_protocol::Reply>(message);
+  if (!reply.IsOk()) {
+    LogWarning("bad reply from group {}: {}", route_.group, reply.GetStatus().ToString());
+    return Disconnect();
+  }
+  // An unknown request ID belongs to a cancelled call.
+  const auto find_call = [&](data_protocol::RequestId request_id) {
+    const auto entry = sent_calls_.find(request_id);
+    return entry == sent_calls_.end() ? nullptr : entry->second;
+  };
+  std::visit(Overloaded{
+                 [&](data_protocol::Response& response) {
+                   if (auto* call = find_call(response.request_id)) call->HandleResponse(response);
+                 },
+                 [&](data_protocol::SnapshotMiss miss) {
+                   if (auto* call = find_call(miss.request_id)) call->HandleSnapshotMiss();
+                 },
+                 [&](data_protocol::Opened) { HandleOpened(); },
+             },
+             *reply);
+}
+
+void GroupClient::HandleClose(const Status& /*reason*/) { Disconnect(); }
+
+}  // namespace snapshard::coordinator

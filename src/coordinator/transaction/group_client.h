@@ -1,0 +1,107 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include <memory>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "coordinator/transaction/snapshot_cache.h"
+#include "rpc/node_environment.h"
+#include "txn/data_protocol.h"
+#include "txn/session_protocol.h"
+#include "txn/transaction.h"
+
+namespace snapshard::coordinator {
+
+class GroupClient;
+
+// A request that a data primary answers. Destroying it before it has finished cancels it.
+class GroupCall : public boost::intrusive::list_base_hook<
+                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  GroupCall(const GroupCall&) = delete;
+  GroupCall& operator=(const GroupCall&) = delete;
+
+ protected:
+  explicit GroupCall(GroupClient& client) : client_(client) {}
+  ~GroupCall() { Cancel(); }
+
+  // Has SendRequest() called now, or when a link to the primary opens.
+  void Start();
+  // No further callback follows either of these. Cancel() also tells the data node.
+  void Finish();
+  void Cancel();
+
+  GroupClient& GetClient() const { return client_; }
+  data_protocol::RequestId GetRequestId() const { return request_id_; }
+
+  virtual void SendRequest() = 0;
+  virtual void HandleResponse(data_protocol::Response& response) = 0;
+  virtual void HandleSnapshotMiss() {}
+  // The call has finished: with 40001 if the link broke after SendRequest(), and with 57P03 if the
+  // group has had no reachable primary for GroupClient::kTimeout. It may be started again.
+  virtual void HandleFailure(const Status& status) = 0;
+
+ private:
+  friend class GroupClient;
+
+  GroupClient& client_;
+  data_protocol::RequestId request_id_ = 0;  // 0 unless the request was sent and is unanswered.
+  TimePoint queue_time_;
+};
+
+// One event loop's link to the primary of one data group. It follows the manager's routing, and
+// holds calls back while there is no link, so that a failover delays them instead of failing them.
+class GroupClient final : private LinkHandler {
+ public:
+  static constexpr std::chrono::seconds kTimeout{30};
+
+  GroupClient(NodeEnvironment& environment, GroupId group, const SnapshotCache& snapshots);
+
+  void SetRoute(const session_protocol::Route& route);
+  const session_protocol::Route& GetRoute() const { return route_; }
+  bool IsOpen() const { return is_open_; }
+  // Whether the route's primary has not answered for long enough that it should hand over.
+  bool IsUnreachable() const;
+  // Counts the open links that have broken. The primary drops a link's unprepared transactions.
+  uint64_t GetLinkEpoch() const { return link_epoch_; }
+
+  // Dropped unless the link is open.
+  void Send(const data_protocol::Request& request);
+  // Kept for the next link if none is open. If it is lost, the primary asks the manager.
+  void SendDecision(const data_protocol::Decide& decision);
+  // Sends what the link lacks of `snapshot` and `code`, ahead of an Execute.
+  void SendPrerequisites(const Snapshot& snapshot, const FragmentCode& code);
+
+ private:
+  friend class GroupCall;
+
+  void Dispatch(GroupCall& call);
+  void Connect();
+  void Disconnect();
+  void HandleTimer();
+  void HandleOpened();
+  void HandleMessage(std::string_view message) override;
+  void HandleClose(const Status& reason) override;
+
+  NodeEnvironment& environment_;
+  const SnapshotCache& snapshots_;
+  session_protocol::Route route_;
+  std::unique_ptr<Link> link_;
+  bool is_open_ = false;
+  uint64_t link_epoch_ = 0;
+  TimePoint outage_start_time_;
+  std::unique_ptr<Timer> timer_;  // Runs while the link is not open.
+
+  SnapshotVersion sent_version_ = 0;
+  HashSet<uint64_t> sent_fragment_ids_;
+  size_t sent_fragment_size_ = 0;
+
+  data_protocol::RequestId next_request_id_ = 1;
+  HashMap<data_protocol::RequestId, GroupCall*> sent_calls_;
+  boost::intrusive::list<GroupCall, boost::intrusive::constant_time_size<false>> queued_calls_;
+  std::vector<data_protocol::Decide> queued_decisions_;
+};
+
+}  // namespace snapshard::coordinator

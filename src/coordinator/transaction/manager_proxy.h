@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "common/task.h"
+#include "coordinator/transaction/snapshot_cache.h"
+#include "rpc/node_environment.h"
+#include "rpc/primary_link.h"
+#include "txn/session_protocol.h"
+
+namespace snapshard::coordinator {
+
+// The proxy's view of the links to the data groups.
+class RouteObserver {
+ public:
+  // Called before any transaction gets a snapshot that depends on `route`.
+  virtual void HandleRoute(const session_protocol::Route& route) = 0;
+  virtual std::vector<session_protocol::Route> ListUnreachableRoutes() const = 0;
+
+ protected:
+  ~RouteObserver() = default;
+};
+
+struct TransactionStart {
+  TransactionId id = kInvalidTransactionId;
+  std::shared_ptr<const SharedSnapshot> shared_snapshot;
+};
+
+// Combines the manager requests of one event loop into batches. One batch is outstanding, and the
+// next collects whatever arrives meanwhile, so a request never joins a batch that was sent before
+// it. A batch is resent until it is answered, across manager failovers and session expiries.
+//
+// Destroying a returned task is safe. Calls fail with 57P03 after kTimeout.
+class ManagerProxy final : private PrimaryLinkHandler {
+ public:
+  static constexpr std::chrono::seconds kTimeout{15};
+
+  ManagerProxy(NodeEnvironment& environment, session_protocol::ProxyIdentity identity,
+               SnapshotCache& snapshots, RouteObserver& routes);
+
+  // Whether the manager has answered within the last two seconds.
+  bool IsConnected() const;
+
+  // The caller passes the ID to exactly one of the next three functions.
+  Task<Result<TransactionStart>> Begin();
+  // Returns OK for a recorded commit, 40001 for a recorded abort, and otherwise 08007.
+  Task<Status> Commit(session_protocol::Commit commit);
+  // Rides on the next batch without causing one: nobody waits for this outcome.
+  void CommitReadOnly(TransactionId transaction_id);
+  void Abort(TransactionId transaction_id);
+
+  Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id);
+  Task<Result<uint64_t>> UpdateCounter(session_protocol::CounterOperation operation);
+
+ private:
+  struct PendingBatch;
+  class BatchAwaiter;
+
+  // Returns the unsent batch that takes one more item of about `size` bytes.
+  const std::shared_ptr<PendingBatch>& AddItem(size_t size);
+  void RequestBatch();
+  void SendNextBatch();
+  void SendOutstandingRequest();
+  void Tick();
+
+  void HandleOpen() override { SendOutstandingRequest(); }
+  void HandleMessage(std::string_view message) override;
+  void HandleClose(const Status& /*reason*/) override {}
+  void HandleSessionExpired();
+  void HandleBatchApplied(session_protocol::BatchApplied& reply);
+
+  EventLoop& loop_;
+  session_protocol::ProxyIdentity identity_;
+  SnapshotCache& snapshots_;
+  RouteObserver& routes_;
+  PrimaryLink link_;
+  session_protocol::SessionId session_id_ = 0;  // 0 while a session is being opened.
+  uint64_t sequence_ = 1;                       // Of the outstanding batch, or of the next one.
+  std::deque<std::shared_ptr<PendingBatch>> unsent_batches_;
+  std::shared_ptr<PendingBatch> outstanding_batch_;
+  std::shared_ptr<PendingBatch> answered_batch_;  // Until its waiters have claimed their IDs.
+  bool is_batch_requested_ = true;
+  bool is_report_due_ = true;
+  std::vector<session_protocol::Route> unreachable_routes_;
+  std::optional<TimePoint> last_reply_time_;
+  DeferredCall send_next_batch_;
+  std::unique_ptr<Timer> tick_timer_;
+};
+
+}  // namespace snapshard::coordinator

@@ -1,0 +1,52 @@
+#include "coordinator/transaction/snapshot_cache.h"
+
+namespace snapshard::coordinator {
+namespace {
+
+constexpr size_t kRetainedDeltaSize = size_t{1} << 18;
+
+// Data nodes keep the row versions above the horizon in memory, and write those of a pinned
+// snapshot to disk. So this bounds their memory, and should exceed nearly every transaction.
+constexpr std::chrono::seconds kPinAge{5};
+
+}  // namespace
+
+SnapshotCache::SnapshotCache() : deltas_(kRetainedDeltaSize) {}
+
+void SnapshotCache::Update(const std::variant<DeltaRange, Snapshot>& update,
+                           std::shared_ptr<const CatalogImage> catalog) {
+  if (const auto* deltas = std::get_if<DeltaRange>(&update)) {
+    CHECK_OK(mirror_.ApplyDeltas(*deltas));
+    deltas_.AppendRange(*deltas);
+  } else {
+    const auto& snapshot = std::get<Snapshot>(update);
+    CHECK_GE(snapshot.GetVersion(), GetLatest().GetVersion());
+    mirror_.Insert(snapshot);
+    deltas_.Reset(snapshot.GetVersion());
+  }
+  mirror_.DropBefore(GetLatest().GetVersion());
+  if (catalog != nullptr) catalog_ = std::move(catalog);
+}
+
+std::shared_ptr<const SharedSnapshot> SnapshotCache::ShareLatest(TimePoint now) {
+  auto shared = std::make_shared<SharedSnapshot>();
+  shared->snapshot = GetLatest();
+  shared->catalog = catalog_;
+  shared->creation_time = now;
+  in_use_.push_back(*shared);
+  return shared;
+}
+
+Retention SnapshotCache::ComputeRetention(TimePoint now) const {
+  Retention retention{.horizon = GetLatest().GetVersion()};
+  for (const SharedSnapshot& shared : in_use_) {
+    if (now - shared.creation_time < kPinAge) {
+      retention.horizon = shared.snapshot.GetVersion();
+      break;
+    }
+    retention.pinned_snapshots.push_back({shared.snapshot.GetVersion(), shared.snapshot.GetXmax()});
+  }
+  return retention;
+}
+
+}  // namespace snapshard::coordinator

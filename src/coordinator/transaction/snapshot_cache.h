@@ -1,0 +1,52 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include <memory>
+#include <optional>
+#include <variant>
+
+#include "rpc/event_loop.h"
+#include "txn/catalog_image.h"
+#include "txn/delta.h"
+#include "txn/retention.h"
+#include "txn/snapshot_mirror.h"
+
+namespace snapshard::coordinator {
+
+// The snapshot and catalog that the transactions of one batch share. Cleanup keeps the row
+// versions that the snapshot can see for as long as this object exists.
+struct SharedSnapshot
+    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  Snapshot snapshot;
+  std::shared_ptr<const CatalogImage> catalog;
+  TimePoint creation_time;
+};
+
+// A proxy's copy of the manager's state: the latest snapshot and catalog, the recent deltas for
+// forwarding to data nodes, and the snapshots that are in use.
+class SnapshotCache {
+ public:
+  SnapshotCache();
+
+  const Snapshot& GetLatest() const { return mirror_.GetLatest(); }
+  const std::shared_ptr<const CatalogImage>& GetCatalog() const { return catalog_; }
+  const DeltaLog& GetDeltas() const { return deltas_; }
+
+  // A null `catalog` means that it has not changed.
+  // Requires: deltas start right after the latest version, and a snapshot is not below it.
+  void Update(const std::variant<DeltaRange, Snapshot>& update,
+              std::shared_ptr<const CatalogImage> catalog);
+  std::shared_ptr<const SharedSnapshot> ShareLatest(TimePoint now);
+  // Pins the snapshots that have been in use for long, so that the horizon can pass them.
+  Retention ComputeRetention(TimePoint now) const;
+
+ private:
+  SnapshotMirror mirror_;
+  DeltaLog deltas_;
+  std::shared_ptr<const CatalogImage> catalog_ = std::make_shared<CatalogImage>();
+  // Oldest first.
+  boost::intrusive::list<SharedSnapshot, boost::intrusive::constant_time_size<false>> in_use_;
+};
+
+}  // namespace snapshard::coordinator

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <variant>
+
+#include "common/fields.h"
+#include "txn/identifiers.h"
+#include "txn/session_protocol.h"
+
+namespace snapshard::manager {
+
+using session_protocol::Batch;
+using session_protocol::BatchResult;
+using session_protocol::OpenSession;
+using session_protocol::Route;
+using session_protocol::SessionId;
+
+// Aborts the session's transactions and rejects its later batches. Its pinned snapshots stay.
+struct ExpireSession {
+  SessionId session_id = 0;
+  SNAPSHARD_FIELDS(session_id)
+};
+
+// Releases the pinned snapshots of an expired session.
+struct ForgetSession {
+  SessionId session_id = 0;
+  SNAPSHARD_FIELDS(session_id)
+};
+
+// Ignored unless the term is above the group's registered one.
+struct RegisterPrimary {
+  Route route;
+  SNAPSHARD_FIELDS(route)
+};
+
+// Every group has removed the storage that was dropped up to `version`.
+struct ForgetDroppedStorage {
+  SnapshotVersion version = 0;
+  SNAPSHARD_FIELDS(version)
+};
+
+// An entry of the manager's log is a step: one or more encoded commands, one after the other.
+using Command = std::variant<OpenSession, Batch, ExpireSession, ForgetSession, RegisterPrimary,
+                             ForgetDroppedStorage>;
+
+// Keeps the begins of one step within kMaxDeltaBeginCount.
+inline constexpr size_t kMaxStepCommandCount =
+    kMaxDeltaBeginCount / session_protocol::kMaxBatchBeginCount;
+
+}  // namespace snapshard::manager

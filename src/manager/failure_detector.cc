@@ -1,0 +1,95 @@
+#include "manager/failure_detector.h"
+
+#include <algorithm>
+
+namespace snapshard::manager {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int64_t kSilentSessionTicks = 2s / kTickInterval;
+constexpr int64_t kDisconnectedSessionTicks = 500ms / kTickInterval;
+// After a silent failure of the old primary, a proxy needs its link timeout to find the new one.
+constexpr int64_t kInheritedSessionTicks = 5s / kTickInterval;
+constexpr int64_t kPinGraceTicks = 60s / kTickInterval;
+constexpr int64_t kRecentContactTicks = 2s / kTickInterval;
+// A node that rotates through the members spends its link timeout on an unreachable primary.
+constexpr int64_t kRecentRedirectTicks = 4s / kTickInterval;
+constexpr int64_t kHandoverTicks = 1s / kTickInterval;
+
+}  // namespace
+
+FailureDetector::SessionHealth& FailureDetector::GetSessionHealth(SessionId session_id) {
+  const SessionHealth initial{.expiry_tick = tick_ + kInheritedSessionTicks};
+  return sessions_.try_emplace(session_id, initial).first->second;
+}
+
+void FailureDetector::RecordSessionActivity(SessionId session_id) {
+  GetSessionHealth(session_id).expiry_tick = tick_ + kSilentSessionTicks;
+}
+
+void FailureDetector::RecordSessionDisconnect(SessionId session_id) {
+  TickCount& expiry_tick = GetSessionHealth(session_id).expiry_tick;
+  expiry_tick = std::min(expiry_tick, tick_ + kDisconnectedSessionTicks);
+}
+
+void FailureDetector::RecordUnreachableRoutes(SessionId session_id, std::vector<Route> routes) {
+  GetSessionHealth(session_id).unreachable_routes = std::move(routes);
+}
+
+void FailureDetector::RecordContact(NodeId node) { contacts_[node] = tick_; }
+
+void FailureDetector::RecordRedirectedNodes(uint16_t standby_index, std::span<const NodeId> nodes) {
+  for (const NodeId node : nodes) standbys_[standby_index].redirected_nodes[node] = tick_;
+}
+
+std::vector<Command> FailureDetector::Tick(const ManagerState& state) {
+  ++tick_;
+  std::erase_if(sessions_, [&](auto& entry) { return !state.GetSessions().contains(entry.first); });
+  std::erase_if(contacts_, [&](auto& entry) { return tick_ - entry.second > kRecentContactTicks; });
+  for (StandbyHealth& standby : standbys_) {
+    std::erase_if(standby.redirected_nodes,
+                  [&](auto& entry) { return tick_ - entry.second > kRecentRedirectTicks; });
+    const bool is_better = IsBetterConnected(standby, NodeRole::kCoordinator) ||
+                           IsBetterConnected(standby, NodeRole::kData);
+    standby.better_connected_tick_count = is_better ? standby.better_connected_tick_count + 1 : 0;
+  }
+
+  std::vector<Command> commands;
+  for (const auto& [session_id, session] : state.GetSessions()) {
+    const TickCount overdue_tick_count = tick_ - GetSessionHealth(session_id).expiry_tick;
+    if (!session.is_expired && overdue_tick_count > 0) {
+      commands.emplace_back(ExpireSession{session_id});
+    } else if (overdue_tick_count > kPinGraceTicks) {
+      commands.emplace_back(ForgetSession{session_id});
+    }
+  }
+  return commands;
+}
+
+bool FailureDetector::IsBetterConnected(const StandbyHealth& standby, NodeRole role) const {
+  const auto has_role = [&](const auto& entry) { return entry.first.role == role; };
+  const auto is_cut_off = [&](const auto& entry) {
+    return has_role(entry) && !contacts_.contains(entry.first);
+  };
+  return std::ranges::count_if(standby.redirected_nodes, is_cut_off) >
+         std::ranges::count_if(contacts_, has_role);
+}
+
+bool FailureDetector::IsUnreachable(const Route& route, const ManagerState& state) const {
+  int balance = 0;
+  for (const auto& [session_id, health] : sessions_) {
+    if (state.FindLiveSession(session_id) == nullptr) continue;
+    balance += std::ranges::count(health.unreachable_routes, route) > 0 ? 1 : -1;
+  }
+  return balance > 0;
+}
+
+std::optional<uint16_t> FailureDetector::FindBetterConnectedStandby() const {
+  for (uint16_t index = 0; index < kMemberCount; ++index) {
+    if (standbys_[index].better_connected_tick_count >= kHandoverTicks) return index;
+  }
+  return std::nullopt;
+}
+
+}  // namespace snapshard::manager

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/node_id.h"
+#include "manager/command.h"
+#include "manager/manager_state.h"
+
+namespace snapshard::manager {
+
+inline constexpr std::chrono::milliseconds kTickInterval{100};
+
+// The manager primary's judgement of who has failed. It affects progress only, is not replicated,
+// and starts afresh in each term. It counts ticks and not time, so that a pause of the manager
+// itself makes nobody look silent.
+class FailureDetector {
+ public:
+  // A proxy has sent a request, or has been sent a reply.
+  void RecordSessionActivity(SessionId session_id);
+  // A live proxy reconnects at once, so the session expires sooner.
+  void RecordSessionDisconnect(SessionId session_id);
+  void RecordUnreachableRoutes(SessionId session_id, std::vector<Route> routes);
+  void RecordContact(NodeId node);
+  void RecordRedirectedNodes(uint16_t standby_index, std::span<const NodeId> nodes);
+
+  // Advances by kTickInterval. Returns the expiries that are due.
+  std::vector<Command> Tick(const ManagerState& state);
+
+  // Whether most coordinators report that they cannot reach the primary of `route`.
+  bool IsUnreachable(const Route& route, const ManagerState& state) const;
+  // Returns a standby that, for some time, more coordinators or more groups have been reaching
+  // instead of this primary.
+  std::optional<uint16_t> FindBetterConnectedStandby() const;
+
+ private:
+  using TickCount = int64_t;
+  using ContactTicks = std::map<NodeId, TickCount>;
+
+  struct SessionHealth {
+    TickCount expiry_tick = 0;
+    std::vector<Route> unreachable_routes;
+  };
+
+  struct StandbyHealth {
+    ContactTicks redirected_nodes;
+    TickCount better_connected_tick_count = 0;
+  };
+
+  SessionHealth& GetSessionHealth(SessionId session_id);
+  bool IsBetterConnected(const StandbyHealth& standby, NodeRole role) const;
+
+  TickCount tick_ = 0;
+  std::map<SessionId, SessionHealth> sessions_;
+  ContactTicks contacts_;
+  std::array<StandbyHealth, kMemberCount> standbys_;
+};
+
+}  // namespace snapshard::manager

@@ -1,0 +1,63 @@
+#include "manager/manager.h"
+
+#include "common/codec.h"
+
+namespace snapshard {
+
+Result<std::unique_ptr<Manager>> Manager::Open(NodeEnvironment& environment,
+                                               const ReplicationOptions& options,
+                                               KeyValueStoreFactory& open_store) {
+  ASSIGN_OR_RETURN(auto store, manager::ManagerStore::Open(environment, open_store));
+  std::unique_ptr<Manager> node(new Manager(environment, std::move(store)));
+  ASSIGN_OR_RETURN(node->log_, ReplicatedLog::Open(environment, options, *node));
+  for (const Service service : {Service::kManagerSession, Service::kManagerGroup}) {
+    environment.network.Listen(service, [manager = node.get(), service](auto link) {
+      manager->AcceptLink(service, std::move(link));
+    });
+  }
+  node->tick_timer_->Start(manager::kTickInterval);
+  return node;
+}
+
+Manager::Manager(NodeEnvironment& environment, std::unique_ptr<manager::ManagerStore> store)
+    : environment_(environment),
+      store_(std::move(store)),
+      redirect_reporter_(environment.network),
+      tick_timer_(environment.loop.CreateTimer([this] { Tick(); })) {}
+
+void Manager::AcceptLink(Service service, std::unique_ptr<Link> link) {
+  if (primary_ != nullptr) return primary_->AcceptLink(service, std::move(link));
+  redirect_reporter_.RecordRedirect(link->GetPeer());
+}
+
+void Manager::Tick() {
+  tick_timer_->Start(manager::kTickInterval);
+  if (primary_ != nullptr) return primary_->Tick();
+  redirect_reporter_.SendReport(log_->GetPrimaryIndex());
+}
+
+void Manager::Apply(LogIndex index, std::string_view payload) {
+  std::vector<manager::Command> commands;
+  Decoder decoder(payload);
+  while (!decoder.IsAtEnd()) decoder.Read(commands.emplace_back());
+  // The entry has passed its checksum, and a primary encoded it.
+  CHECK(!decoder.HasFailed());
+  const auto opened_session_ids = store_->ApplyStep(index, commands);
+  if (primary_ != nullptr) primary_->HandleStepApplied(index, opened_session_ids);
+}
+
+void Manager::HandlePromotion(Term /*term*/) {
+  primary_ = std::make_unique<manager::ManagerPrimary>(environment_, *log_, *store_);
+}
+
+void Manager::HandleDemotion() { primary_.reset(); }
+
+void Manager::CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) {
+  store_->CreateCheckpoint(directory, std::move(done));
+}
+
+void Manager::InstallCheckpoint(const Path& directory, Function<void(Status)> done) {
+  store_->InstallCheckpoint(directory, std::move(done));
+}
+
+}  // namespace snapshard

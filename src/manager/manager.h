@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+
+#include "manager/manager_primary.h"
+#include "manager/manager_store.h"
+#include "manager/redirect_reporter.h"
+#include "replication/replicated_log.h"
+#include "rpc/node_environment.h"
+#include "storage/key_value_store.h"
+
+namespace snapshard {
+
+// One member of the manager group.
+class Manager final : private ReplicatedStateMachine {
+ public:
+  static Result<std::unique_ptr<Manager>> Open(NodeEnvironment& environment,
+                                               const ReplicationOptions& options,
+                                               KeyValueStoreFactory& open_store);
+
+  ReplicatedLog& GetLog() { return *log_; }
+  const manager::ManagerState& GetState() const { return store_->GetState(); }
+
+ private:
+  Manager(NodeEnvironment& environment, std::unique_ptr<manager::ManagerStore> store);
+
+  void AcceptLink(Service service, std::unique_ptr<Link> link);
+  void Tick();
+
+  void Apply(LogIndex index, std::string_view payload) override;
+  void HandlePromotion(Term term) override;
+  void HandleDemotion() override;
+  LogIndex GetDurableIndex() const override { return store_->GetDurableIndex(); }
+  void RequestFlush() override { store_->RequestFlush(); }
+  void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override;
+  void InstallCheckpoint(const Path& directory, Function<void(Status)> done) override;
+
+  NodeEnvironment& environment_;
+  std::unique_ptr<manager::ManagerStore> store_;
+  std::unique_ptr<ReplicatedLog> log_;
+  std::unique_ptr<manager::ManagerPrimary> primary_;  // Null on a standby.
+  manager::RedirectReporter redirect_reporter_;
+  std::unique_ptr<Timer> tick_timer_;
+};
+
+}  // namespace snapshard

@@ -1,0 +1,216 @@
+#include "manager/manager_primary.h"
+
+#include <algorithm>
+
+#include "common/logging.h"
+#include "manager/replies.h"
+
+namespace snapshard::manager {
+namespace {
+
+using group_protocol::Heartbeat;
+using session_protocol::ReportRedirectedNodes;
+using session_protocol::SubmitBatch;
+
+constexpr size_t kStepSizeThreshold = size_t{1} << 20;
+static_assert(kStepSizeThreshold + session_protocol::kMaxRequestSize <= kMaxLogEntrySize);
+
+}  // namespace
+
+class ManagerPrimary::Connection final : public LinkHandler {
+ public:
+  Connection(ManagerPrimary& primary, ConnectionId id, Service service, std::unique_ptr<Link> link)
+      : id(id), service(service), link(std::move(link)), primary_(primary) {
+    this->link->SetHandler(*this);
+  }
+
+  const ConnectionId id;
+  const Service service;
+  const std::unique_ptr<Link> link;
+  SessionId session_id = 0;
+  int pending_request_count = 0;
+
+ private:
+  void HandleMessage(std::string_view message) override {
+    const Status status = service == Service::kManagerSession
+                              ? primary_.HandleSessionRequest(*this, message)
+                              : primary_.HandleHeartbeat(*this, message);
+    if (status.IsOk()) return;
+    LogWarning("closing the link from {}: {}", link->GetPeer().GetName(), status.ToString());
+    primary_.CloseConnection(*this);
+  }
+
+  void HandleClose(const Status& /*reason*/) override { primary_.CloseConnection(*this); }
+
+  ManagerPrimary& primary_;
+};
+
+ManagerPrimary::ManagerPrimary(NodeEnvironment& environment, ReplicatedLog& log,
+                               ManagerStore& store)
+    : environment_(environment),
+      log_(log),
+      store_(store),
+      propose_step_(environment.loop, TurnPhase::kBatch, [this] { ProposeStep(); }),
+      announced_routes_version_(store.GetState().GetRoutesVersion()),
+      dropped_through_versions_(environment.group_count) {}
+
+ManagerPrimary::~ManagerPrimary() = default;
+
+void ManagerPrimary::AcceptLink(Service service, std::unique_ptr<Link> link) {
+  const ConnectionId id = next_connection_id_++;
+  connections_.emplace(id, std::make_unique<Connection>(*this, id, service, std::move(link)));
+}
+
+void ManagerPrimary::CloseConnection(Connection& connection) {
+  const SessionId session_id = connection.session_id;
+  connections_.erase(ConnectionId{connection.id});
+  const auto serves_session = [&](auto& entry) { return entry.second->session_id == session_id; };
+  if (session_id != 0 && std::ranges::none_of(connections_, serves_session)) {
+    failure_detector_.RecordSessionDisconnect(session_id);
+  }
+}
+
+Status ManagerPrimary::HandleSessionRequest(Connection& connection, std::string_view message) {
+  ASSIGN_OR_RETURN(auto request, Decode<session_protocol::Request>(message));
+  const NodeId peer = connection.link->GetPeer();
+  if (const auto* report = std::get_if<ReportRedirectedNodes>(&request)) {
+    if (peer.role == NodeRole::kManager) {
+      failure_detector_.RecordRedirectedNodes(peer.index, report->nodes);
+    }
+    return {};
+  }
+  failure_detector_.RecordContact(peer);
+  ++connection.pending_request_count;
+  if (const auto* open = std::get_if<OpenSession>(&request)) {
+    AddCommand(*open, {connection.id, *open});
+    return {};
+  }
+
+  auto& submit = std::get<SubmitBatch>(request);
+  if (submit.batch.begin_count > session_protocol::kMaxBatchBeginCount ||
+      message.size() > session_protocol::kMaxRequestSize) {
+    return MakeError(sql_state::kProtocolViolation, "batch of {} bytes and {} begins is too large",
+                     message.size(), submit.batch.begin_count);
+  }
+  connection.session_id = submit.batch.session_id;
+  failure_detector_.RecordSessionActivity(connection.session_id);
+  failure_detector_.RecordUnreachableRoutes(connection.session_id,
+                                            std::move(submit.unreachable_routes));
+  // The reply needs only the batch's name.
+  Batch name{.session_id = submit.batch.session_id, .sequence = submit.batch.sequence};
+  const Command command = std::exchange(submit.batch, std::move(name));
+  AddCommand(command, {connection.id, std::move(submit)});
+  return {};
+}
+
+Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view message) {
+  ASSIGN_OR_RETURN(auto heartbeat, Decode<Heartbeat>(message));
+  const NodeId peer = connection.link->GetPeer();
+  if (peer.role != NodeRole::kData || peer.group >= environment_.group_count) {
+    return MakeError(sql_state::kProtocolViolation, "heartbeat from outside the {} data groups",
+                     environment_.group_count);
+  }
+  failure_detector_.RecordContact(peer);
+  SnapshotVersion& dropped_through_version = dropped_through_versions_[peer.group];
+  dropped_through_version = std::max(dropped_through_version, heartbeat.dropped_through_version);
+
+  if (connection.pending_request_count == 0 &&
+      heartbeat.term <= store_.GetState().GetRegisteredTerm(peer.group)) {
+    SendReply(connection, heartbeat);
+    return {};
+  }
+  ++connection.pending_request_count;
+  const RegisterPrimary command{{peer.group, heartbeat.term, peer.index}};
+  AddCommand(command, {connection.id, std::move(heartbeat)});
+  return {};
+}
+
+void ManagerPrimary::AddCommand(const Command& command, PendingRequest request) {
+  Encoder(next_step_bytes_).Write(command);
+  next_step_requests_.push_back(std::move(request));
+  if (next_step_requests_.size() == kMaxStepCommandCount ||
+      next_step_bytes_.size() >= kStepSizeThreshold) {
+    ProposeStep();
+  } else {
+    propose_step_.Schedule();
+  }
+}
+
+void ManagerPrimary::ProposeStep() {
+  if (next_step_requests_.empty()) return;
+  proposed_steps_.push_back({.index = log_.Propose(std::exchange(next_step_bytes_, {})),
+                             .requests = std::exchange(next_step_requests_, {})});
+}
+
+void ManagerPrimary::HandleStepApplied(LogIndex index,
+                                       std::span<const SessionId> opened_session_ids) {
+  if (proposed_steps_.empty() || proposed_steps_.front().index != index) return;
+  const std::vector<PendingRequest> requests = std::move(proposed_steps_.front().requests);
+  proposed_steps_.pop_front();
+  CHECK_EQ(requests.size(), opened_session_ids.size());
+
+  for (size_t request_index = 0; request_index < requests.size(); ++request_index) {
+    const auto entry = connections_.find(requests[request_index].connection_id);
+    if (entry == connections_.end()) continue;
+    Connection& connection = *entry->second;
+    --connection.pending_request_count;
+    const auto send_session_id = [&](const OpenSession& /*request*/) {
+      connection.session_id = opened_session_ids[request_index];
+      connection.link->Send(
+          session_protocol::Reply(session_protocol::SessionOpened{connection.session_id}));
+    };
+    std::visit(Overloaded{send_session_id, [&](auto& request) { SendReply(connection, request); }},
+               requests[request_index].request);
+  }
+
+  const SnapshotVersion routes_version = store_.GetState().GetRoutesVersion();
+  if (std::exchange(announced_routes_version_, routes_version) == routes_version) return;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->session_id == 0) continue;
+    connection->link->Send(session_protocol::Reply(session_protocol::RoutesChanged{}));
+  }
+}
+
+void ManagerPrimary::SendReply(Connection& connection, const SubmitBatch& request) {
+  const auto reply = BuildBatchReply(request, store_);
+  if (!reply.IsOk()) return environment_.stop_node(reply.GetStatus());
+  connection.link->Send(*reply);
+}
+
+void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbeat) {
+  const NodeId peer = connection.link->GetPeer();
+  auto reply = BuildHeartbeatReply(peer.group, heartbeat, store_);
+  if (!reply.IsOk()) return environment_.stop_node(reply.GetStatus());
+  reply->is_unreachable =
+      failure_detector_.IsUnreachable({peer.group, heartbeat.term, peer.index}, store_.GetState());
+  connection.link->Send(*reply);
+}
+
+void ManagerPrimary::Tick() {
+  for (const auto& [id, connection] : connections_) {
+    // A proxy that waits for a slow log is not silent.
+    if (connection->pending_request_count == 0 || connection->session_id == 0) continue;
+    failure_detector_.RecordSessionActivity(connection->session_id);
+    failure_detector_.RecordContact(connection->link->GetPeer());
+  }
+  const ManagerState& state = store_.GetState();
+  for (const Command& command : failure_detector_.Tick(state)) {
+    if (const auto* expiry = std::get_if<ExpireSession>(&command)) {
+      const auto& proxy = state.GetSessions().at(expiry->session_id).proxy;
+      LogWarning("expiring the session of coordinator-{}, loop {}", proxy.coordinator_index,
+                 proxy.loop_index);
+    }
+    AddCommand(command, {});
+  }
+
+  const auto& dropped = state.GetCatalog().GetDroppedStorage();
+  const SnapshotVersion removed_version = std::ranges::min(dropped_through_versions_);
+  if (!dropped.empty() && dropped.begin()->first <= removed_version) {
+    AddCommand(ForgetDroppedStorage{removed_version}, {});
+  }
+  if (const auto standby_index = failure_detector_.FindBetterConnectedStandby()) {
+    log_.TransferPrimary(standby_index);
+  }
+}
+
+}  // namespace snapshard::manager

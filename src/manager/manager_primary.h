@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "manager/command.h"
+#include "manager/failure_detector.h"
+#include "manager/manager_store.h"
+#include "replication/replicated_log.h"
+#include "rpc/node_environment.h"
+#include "txn/group_protocol.h"
+#include "txn/session_protocol.h"
+
+namespace snapshard::manager {
+
+// What a manager member does while it is the primary: it turns the requests of one turn into one
+// step of the log, and answers them once that step is applied. Destroying it closes its links.
+class ManagerPrimary {
+ public:
+  ManagerPrimary(NodeEnvironment& environment, ReplicatedLog& log, ManagerStore& store);
+  ~ManagerPrimary();
+
+  void AcceptLink(Service service, std::unique_ptr<Link> link);
+  void HandleStepApplied(LogIndex index, std::span<const SessionId> opened_session_ids);
+  // Called every kTickInterval.
+  void Tick();
+
+ private:
+  class Connection;
+  using ConnectionId = uint64_t;
+
+  // The request behind one command of a step.
+  struct PendingRequest {
+    ConnectionId connection_id = 0;  // 0 for the primary's own commands.
+    std::variant<OpenSession, session_protocol::SubmitBatch, group_protocol::Heartbeat> request;
+  };
+
+  struct PendingStep {
+    LogIndex index = 0;
+    std::vector<PendingRequest> requests;
+  };
+
+  Status HandleSessionRequest(Connection& connection, std::string_view message);
+  Status HandleHeartbeat(Connection& connection, std::string_view message);
+  void CloseConnection(Connection& connection);
+
+  void AddCommand(const Command& command, PendingRequest request);
+  void ProposeStep();
+
+  void SendReply(Connection& connection, const session_protocol::SubmitBatch& request);
+  void SendReply(Connection& connection, const group_protocol::Heartbeat& heartbeat);
+
+  NodeEnvironment& environment_;
+  ReplicatedLog& log_;
+  ManagerStore& store_;
+  FailureDetector failure_detector_;
+  ConnectionId next_connection_id_ = 1;
+  std::map<ConnectionId, std::unique_ptr<Connection>> connections_;
+  std::string next_step_bytes_;
+  std::vector<PendingRequest> next_step_requests_;
+  std::deque<PendingStep> proposed_steps_;
+  DeferredCall propose_step_;
+  SnapshotVersion announced_routes_version_;
+  std::vector<SnapshotVersion> dropped_through_versions_;  // By group.
+};
+
+}  // namespace snapshard::manager

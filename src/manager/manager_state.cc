@@ -1,0 +1,179 @@
+#include "manager/manager_state.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace snapshard::manager {
+
+using session_protocol::Commit;
+using session_protocol::RejectionReason;
+
+struct ManagerState::Step {
+  SnapshotVersion version = 0;  // The version that the step yields, if it yields one.
+  Delta delta;
+  StepResult result;
+};
+
+StepResult ManagerState::ApplyStep(std::span<const Command> commands) {
+  CHECK_LE(commands.size(), kMaxStepCommandCount);
+  const TransactionId previous_xmax = xmax_;
+  Step step{.version = version_ + 1};
+  step.result.opened_session_ids.reserve(commands.size());
+  for (const Command& command : commands) {
+    step.result.opened_session_ids.push_back(0);
+    std::visit([&](const auto& alternative) { Apply(alternative, step); }, command);
+  }
+
+  step.delta.begin_count = xmax_ - previous_xmax;
+  if (step.delta.begin_count > 0 || !step.delta.finished_ids.empty() ||
+      routes_version_ == step.version) {
+    std::ranges::sort(step.delta.finished_ids, std::greater());
+    step.result.encoded_delta = EncodeDelta(step.delta, previous_xmax);
+    version_ = step.version;
+  }
+  return std::move(step.result);
+}
+
+void ManagerState::Apply(const OpenSession& command, Step& step) {
+  Session session{.proxy = command.proxy, .retention = {.horizon = version_}};
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+    auto& [session_id, earlier] = *entry;
+    const bool is_same_proxy = earlier.proxy == command.proxy;
+    const bool is_restarted =
+        earlier.proxy.coordinator_index == command.proxy.coordinator_index &&
+        earlier.proxy.process_incarnation != command.proxy.process_incarnation;
+    if (!is_same_proxy && !is_restarted) {
+      ++entry;
+      continue;
+    }
+    // The reports of a proxy that lost its session are still running.
+    if (is_same_proxy) session.retention.pinned_snapshots = earlier.retention.pinned_snapshots;
+    Apply(ExpireSession{session_id}, step);
+    entry = sessions_.erase(entry);
+  }
+  step.result.opened_session_ids.back() = next_session_id_;
+  sessions_.emplace(next_session_id_++, std::move(session));
+}
+
+void ManagerState::Apply(const Batch& batch, Step& step) {
+  const auto entry = sessions_.find(batch.session_id);
+  if (entry == sessions_.end()) return;
+  Session& session = entry->second;
+  if (session.is_expired || batch.sequence != session.last_sequence + 1) return;
+  session.last_sequence = batch.sequence;
+  BatchResult& result = session.last_result = {.first_id = xmax_};
+
+  for (const Commit& commit : batch.commits) {
+    const TransactionId id = commit.transaction_id;
+    if (!Finish(id, batch.session_id, step)) {
+      result.rejections.push_back({id, RejectionReason::kNotInFlight});
+    } else if (const auto reason = catalog_.ApplyCommit(commit, step.version)) {
+      result.rejections.push_back({id, *reason});
+      step.result.aborted_ids.push_back(id);
+    }
+  }
+  for (const TransactionId id : batch.read_only_commit_ids) Finish(id, batch.session_id, step);
+  for (const TransactionId id : batch.abort_ids) {
+    if (Finish(id, batch.session_id, step)) step.result.aborted_ids.push_back(id);
+  }
+  for (uint32_t index = 0; index < batch.begin_count; ++index) {
+    owners_.emplace(xmax_++, batch.session_id);
+  }
+  for (const auto& operation : batch.counter_operations) {
+    result.previous_counter_values.push_back(catalog_.ApplyCounterOperation(operation));
+  }
+  if (batch.retention) UpdateRetention(*batch.retention, session.retention);
+}
+
+void ManagerState::Apply(const ExpireSession& command, Step& step) {
+  const auto entry = sessions_.find(command.session_id);
+  if (entry == sessions_.end()) return;
+  entry->second.is_expired = true;
+
+  std::vector<TransactionId> owned_ids;
+  for (const auto& [id, owner] : owners_) {
+    if (owner == command.session_id) owned_ids.push_back(id);
+  }
+  for (const TransactionId id : owned_ids) {
+    Finish(id, command.session_id, step);
+    step.result.aborted_ids.push_back(id);
+  }
+}
+
+void ManagerState::Apply(const ForgetSession& command, Step& /*step*/) {
+  if (FindLiveSession(command.session_id) == nullptr) sessions_.erase(command.session_id);
+}
+
+void ManagerState::Apply(const RegisterPrimary& command, Step& step) {
+  if (command.route.term <= GetRegisteredTerm(command.route.group)) return;
+  routes_[command.route.group] = {.route = command.route, .version = step.version};
+  routes_version_ = step.version;
+}
+
+void ManagerState::Apply(const ForgetDroppedStorage& command, Step& /*step*/) {
+  catalog_.ForgetDroppedStorage(command.version);
+}
+
+bool ManagerState::Finish(TransactionId transaction_id, SessionId session_id, Step& step) {
+  const auto entry = owners_.find(transaction_id);
+  if (entry == owners_.end() || entry->second != session_id) return false;
+  owners_.erase(entry);
+  step.delta.finished_ids.push_back(transaction_id);
+  return true;
+}
+
+void ManagerState::UpdateRetention(const Retention& report, Retention& retention) const {
+  std::vector<PinnedSnapshot> pinned_snapshots;
+  for (const PinnedSnapshot& snapshot : report.pinned_snapshots) {
+    // Any other snapshot has lapsed: some of its row versions may be gone.
+    if (snapshot.version >= retention.horizon ||
+        std::ranges::binary_search(retention.pinned_snapshots, snapshot)) {
+      pinned_snapshots.push_back(snapshot);
+    }
+  }
+  retention.pinned_snapshots = std::move(pinned_snapshots);
+  retention.horizon = std::clamp(report.horizon, retention.horizon, version_);
+}
+
+Snapshot ManagerState::BuildSnapshot() const {
+  std::vector<TransactionId> ids;
+  ids.reserve(owners_.size());
+  for (const auto& [id, owner] : owners_) ids.push_back(id);
+  std::ranges::sort(ids);
+  return {version_, xmax_, std::move(ids)};
+}
+
+const Session* ManagerState::FindLiveSession(SessionId session_id) const {
+  const auto entry = sessions_.find(session_id);
+  return entry == sessions_.end() || entry->second.is_expired ? nullptr : &entry->second;
+}
+
+Retention ManagerState::ComputeRetention() const {
+  Retention retention{.horizon = version_};
+  auto& pinned = retention.pinned_snapshots;
+  for (const auto& [session_id, session] : sessions_) {
+    if (!session.is_expired)
+      retention.horizon = std::min(retention.horizon, session.retention.horizon);
+    const auto& session_pinned = session.retention.pinned_snapshots;
+    pinned.insert(pinned.end(), session_pinned.begin(), session_pinned.end());
+  }
+  std::ranges::sort(pinned);
+  pinned.erase(std::ranges::unique(pinned).begin(), pinned.end());
+  return retention;
+}
+
+Term ManagerState::GetRegisteredTerm(GroupId group) const {
+  const auto entry = routes_.find(group);
+  return entry == routes_.end() ? 0 : entry->second.route.term;
+}
+
+std::vector<Route> ManagerState::ListRoutesChangedAfter(SnapshotVersion version) const {
+  std::vector<Route> routes;
+  if (routes_version_ <= version) return routes;
+  for (const auto& [group, registered] : routes_) {
+    if (registered.version > version) routes.push_back(registered.route);
+  }
+  return routes;
+}
+
+}  // namespace snapshard::manager

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/fields.h"
+#include "common/hash_map.h"
+#include "manager/catalog_state.h"
+#include "manager/command.h"
+#include "txn/delta.h"
+#include "txn/retention.h"
+#include "txn/snapshot.h"
+
+namespace snapshard::manager {
+
+struct Session {
+  session_protocol::ProxyIdentity proxy;
+  bool is_expired = false;
+  uint64_t last_sequence = 0;
+  BatchResult last_result;
+  Retention retention;
+
+  SNAPSHARD_FIELDS(proxy, is_expired, last_sequence, last_result, retention)
+};
+
+struct StepResult {
+  // For each OpenSession the new session, and 0 for the other commands.
+  std::vector<SessionId> opened_session_ids;
+  // Absent if the step changed nothing that a snapshot version stands for.
+  std::optional<std::string> encoded_delta;
+  // The other finished transactions have committed.
+  std::vector<TransactionId> aborted_ids;
+};
+
+// The manager's replicated state: a deterministic function of its log, without I/O.
+class ManagerState {
+ public:
+  // Applies the commands as one step, which yields at most one new version.
+  // Requires: commands.size() <= kMaxStepCommandCount.
+  StepResult ApplyStep(std::span<const Command> commands);
+
+  SnapshotVersion GetVersion() const { return version_; }
+  TransactionId GetXmax() const { return xmax_; }
+  size_t GetInFlightCount() const { return owners_.size(); }
+  bool IsInFlight(TransactionId transaction_id) const { return owners_.contains(transaction_id); }
+  Snapshot BuildSnapshot() const;
+
+  const std::map<SessionId, Session>& GetSessions() const { return sessions_; }
+  // Returns null if the session has expired.
+  const Session* FindLiveSession(SessionId session_id) const;
+  // The horizon never decreases, and a snapshot below it is never newly pinned.
+  Retention ComputeRetention() const;
+
+  Term GetRegisteredTerm(GroupId group) const;
+  std::vector<Route> ListRoutesChangedAfter(SnapshotVersion version) const;
+  SnapshotVersion GetRoutesVersion() const { return routes_version_; }
+
+  const CatalogState& GetCatalog() const { return catalog_; }
+
+  SNAPSHARD_FIELDS(version_, xmax_, owners_, next_session_id_, sessions_, routes_, routes_version_,
+                   catalog_)
+
+ private:
+  struct Step;
+
+  struct RegisteredRoute {
+    Route route;
+    SnapshotVersion version = 0;
+    SNAPSHARD_FIELDS(route, version)
+  };
+
+  void Apply(const OpenSession& command, Step& step);
+  void Apply(const Batch& batch, Step& step);
+  void Apply(const ExpireSession& command, Step& step);
+  void Apply(const ForgetSession& command, Step& step);
+  void Apply(const RegisterPrimary& command, Step& step);
+  void Apply(const ForgetDroppedStorage& command, Step& step);
+
+  // Removes the ID from the list. Returns false unless it was in flight and owned by the session.
+  bool Finish(TransactionId transaction_id, SessionId session_id, Step& step);
+  void UpdateRetention(const Retention& report, Retention& retention) const;
+
+  SnapshotVersion version_ = 0;
+  TransactionId xmax_ = kFirstTransactionId;
+  HashMap<TransactionId, SessionId> owners_;  // The in-flight list.
+  SessionId next_session_id_ = 1;
+  std::map<SessionId, Session> sessions_;
+  std::map<GroupId, RegisteredRoute> routes_;
+  SnapshotVersion routes_version_ = 0;
+  CatalogState catalog_;
+};
+
+}  // namespace snapshard::manager

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "manager/manager_state.h"
+#include "replication/replicated_log.h"
+#include "rpc/node_environment.h"
+#include "storage/key_value_store.h"
+#include "txn/delta.h"
+
+namespace snapshard::manager {
+
+// The applied state of one manager member: ManagerState in memory, its last saved copy, the recent
+// deltas, and the outcome of every transaction.
+//
+// Only aborts are stored. An ID below xmax that is neither in flight nor aborted has committed, so
+// outcomes take space in proportion to the aborts, and are never dropped.
+class ManagerStore {
+ public:
+  static Result<std::unique_ptr<ManagerStore>> Open(NodeEnvironment& environment,
+                                                    KeyValueStoreFactory& open_store);
+
+  const ManagerState& GetState() const { return state_; }
+  const DeltaLog& GetDeltas() const { return deltas_; }
+  LogIndex GetDurableIndex() const { return durable_index_; }
+  Result<TransactionOutcome> GetOutcome(TransactionId transaction_id);
+
+  // Returns StepResult::opened_session_ids.
+  std::vector<SessionId> ApplyStep(LogIndex index, std::span<const Command> commands);
+
+  // Starts saving the state, unless a save is in progress.
+  void RequestFlush();
+  // As in ReplicatedStateMachine.
+  void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done);
+  void InstallCheckpoint(const Path& directory, Function<void(Status)> done);
+
+ private:
+  ManagerStore(NodeEnvironment& environment, std::unique_ptr<KeyValueStore> store);
+
+  Status Load();
+  void Save();
+  void RunOnWorker(Function<Status()> job, Function<void(Status)> done);
+
+  NodeEnvironment& environment_;
+  ManagerState state_;
+  DeltaLog deltas_;
+  LogIndex applied_index_ = 0;
+  LogIndex durable_index_ = 0;
+  HashSet<TransactionId> unsaved_aborted_ids_;
+  int running_save_count_ = 0;
+  Status save_status_;
+  std::unique_ptr<KeyValueStore> store_;
+  std::unique_ptr<Worker> worker_;  // Last, so that its jobs end before store_ is destroyed.
+};
+
+}  // namespace snapshard::manager
