@@ -1,0 +1,150 @@
+#!/usr/bin/python3
+"""Runs the wallet workload through pgbench on PostgreSQL and on Snapshard, on this machine.
+
+Each run starts a new server under $TMPDIR and deletes it afterwards. The last line is the headline.
+The exit status is 1 after a failed transaction or a wrong total, and 2 after an error.
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import signal
+import statistics
+import sys
+import urllib.parse
+from pathlib import Path
+
+from servers import BenchmarkError, Server, run_sql, start_postgres, start_snapshard
+from wallet_pgbench import RunResult, Workload, load_accounts, run_workload
+
+SYSTEMS = ["postgres", "snapshard"]
+DEFAULT_BINARY = Path(__file__).resolve().parent.parent / "build" / "release" / "snapshard"
+
+
+def parse_positive_integer(text: str) -> int:
+    if not text.isdigit() or int(text) == 0:
+        raise argparse.ArgumentTypeError(f"{text} is not a positive integer")
+    return int(text)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--only", choices=SYSTEMS, help="run one system instead of both")
+    for name, default, description in [
+        ("--rounds", 1, "runs of each system, in alternation"),
+        ("--accounts", 4_000_000, "number of accounts, at least 1000"),
+        ("--duration", 20, "measured seconds"),
+        ("--warmup", 5, "seconds of load before the measurement"),
+        ("--postgres-clients", 128, "connections to PostgreSQL"),
+        ("--snapshard-clients", 256, "connections to Snapshard, over all coordinators"),
+        ("--threads", 16, "pgbench threads in total"),
+        ("--groups", 4, "Snapshard's data groups"),
+        ("--coordinators", 2, "Snapshard's coordinators"),
+        ("--port", 25432, "first of the loopback ports to use"),
+    ]:
+        parser.add_argument(name, type=parse_positive_integer, default=default, help=description)
+    parser.add_argument(
+        "--protocol", choices=["simple", "extended", "prepared"], default="prepared", help="-M"
+    )
+    parser.add_argument(
+        "--sslmode", choices=["disable", "require"], default="disable", help="for both systems"
+    )
+    parser.add_argument("--shared-buffers", default="8GB", help="of each PostgreSQL node")
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY, help="snapshard executable")
+    arguments = parser.parse_args()
+    if arguments.accounts < 1000:
+        parser.error("--accounts must be at least 1000")
+    return arguments
+
+
+def set_sslmode(url: str, sslmode: str) -> str:
+    parts = urllib.parse.urlsplit(url)
+    parameters = {**dict(urllib.parse.parse_qsl(parts.query)), "sslmode": sslmode}
+    query = urllib.parse.urlencode(parameters, quote_via=urllib.parse.quote)
+    return parts._replace(query=query).geturl()
+
+
+def start_system(
+    system: str, arguments: argparse.Namespace
+) -> contextlib.AbstractContextManager[Server]:
+    if system == "snapshard":
+        return start_snapshard(
+            arguments.binary, arguments.port, arguments.groups, arguments.coordinators
+        )
+    settings = {
+        "shared_buffers": arguments.shared_buffers,
+        "max_connections": str(arguments.postgres_clients + 20),
+    }
+    return start_postgres(arguments.port, standby_count=2, settings=settings)
+
+
+def measure_system(system: str, arguments: argparse.Namespace) -> RunResult:
+    workload = Workload(
+        account_count=arguments.accounts,
+        client_count=getattr(arguments, f"{system}_clients"),
+        thread_count=arguments.threads,
+        protocol=arguments.protocol,
+        warmup_s=arguments.warmup,
+        duration_s=arguments.duration,
+    )
+    with start_system(system, arguments) as server:
+        urls = [set_sslmode(url, arguments.sslmode) for url in server.urls]
+        load_s = load_accounts(urls[0], workload.account_count)
+        print(f"{system}: loaded {workload.account_count} accounts in {load_s:.1f} s", flush=True)
+        run_sql(urls[0], "VACUUM ANALYZE accounts")
+        if system == "postgres":
+            run_sql(urls[0], "CHECKPOINT")
+        return run_workload(dataclasses.replace(server, urls=urls), workload)
+
+
+def format_result(system: str, result: RunResult) -> str:
+    roles = ", ".join(f"{role} {us:.0f}" for role, us in result.server_cpu_us_by_role.items())
+    return (
+        f"{system}: {result.tps:.0f} tps, p50 {result.p50_ms:.1f} ms, p99 {result.p99_ms:.1f} ms, "
+        f"transfer p99 {result.transfer_p99_ms:.1f} ms\n"
+        f"  {result.failed_count} failed, {result.retried_count} retried, "
+        f"{result.wrong_total_count} wrong totals in {result.report_count} reports "
+        f"(median {result.report_median_ms:.0f} ms), "
+        f"final state {'correct' if result.is_final_state_correct else 'WRONG'}\n"
+        f"  CPU us/tx: server {result.get_server_cpu_us():.0f} ({roles}), "
+        f"pgbench {result.pgbench_cpu_us:.0f}"
+    )
+
+
+def format_headline(results: dict[str, list[RunResult]]) -> str:
+    """Returns the medians over the rounds, and the total counts of errors."""
+    tps = {system: statistics.median(run.tps for run in runs) for system, runs in results.items()}
+    parts = [
+        f"{system} {tps[system]:.0f} tps at "
+        f"{statistics.median(run.get_server_cpu_us() for run in runs):.0f} us/tx"
+        for system, runs in results.items()
+    ]
+    if len(results) == len(SYSTEMS):
+        parts.append(f"ratio {tps['snapshard'] / tps['postgres']:.2f}")
+    all_runs = [run for runs in results.values() for run in runs]
+    wrong_count = sum(run.wrong_total_count + (not run.is_final_state_correct) for run in all_runs)
+    parts += [f"{sum(run.failed_count for run in all_runs)} failed", f"{wrong_count} wrong totals"]
+    return ", ".join(parts)
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    # SIGTERM must stop the servers too.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    results: dict[str, list[RunResult]] = {}
+    try:
+        for system in ([arguments.only] if arguments.only else SYSTEMS) * arguments.rounds:
+            result = measure_system(system, arguments)
+            print(format_result(system, result), flush=True)
+            results.setdefault(system, []).append(result)
+    except (BenchmarkError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        return 2
+    print(format_headline(results))
+    return 0 if all(run.is_correct() for runs in results.values() for run in runs) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

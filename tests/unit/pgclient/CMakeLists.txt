@@ -1,0 +1,1 @@
+snapshard_add_test(pgclient_test pgclient)
