@@ -1,5 +1,7 @@
 #include "rpc/address.h"
 
+#include <arpa/inet.h>
+
 #include <algorithm>
 #include <cctype>
 #include <charconv>
@@ -15,6 +17,12 @@ bool IsValidHost(std::string_view host) {
   // An IPv6 address has at least two colons. One colon separates a port.
   return !host.empty() && host.size() <= kMaxHostSize && std::ranges::all_of(host, is_valid) &&
          std::ranges::count(host, ':') != 1;
+}
+
+bool IsIpAddress(const std::string& host) {
+  in6_addr address{};
+  return inet_pton(AF_INET, host.c_str(), &address) == 1 ||
+         inet_pton(AF_INET6, host.c_str(), &address) == 1;
 }
 
 Result<Address> Address::Parse(std::string_view text) {

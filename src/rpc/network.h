@@ -20,6 +20,7 @@ enum class Service : uint8_t {
   kManagerGroup,    // From a data node to a manager.
   kData,            // From a coordinator to a data node.
   kCoordinator,     // Between coordinators.
+  kAdministration,  // From an operator's command to the member of a group.
 };
 
 inline constexpr size_t kMaxLinkMessageSize = size_t{256} << 20;

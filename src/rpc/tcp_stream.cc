@@ -40,6 +40,7 @@ class TcpStream final : public ByteStream, private ScheduledCall {
 
   void Connect(const Address& address) {
     peer_address_ = address.ToString();
+    if (address.host.empty()) return Close("the peer has no address");
     error_code error;
     const auto ip_address = boost::asio::ip::make_address(address.host, error);
     if (!error) return ConnectToAny(std::array{tcp::endpoint(ip_address, address.port)});

@@ -1,0 +1,179 @@
+#include "cluster/administration.h"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <set>
+
+#include "cluster/launcher.h"
+#include "cluster/placement.h"
+#include "cluster/secrets.h"
+#include "rpc/stream_network.h"
+#include "rpc/system_event_loop.h"
+
+namespace snapshard::cluster {
+namespace {
+
+constexpr Duration kSwitchoverTimeout = std::chrono::seconds(20);
+constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
+
+class ReplyHandler final : public LinkHandler {
+ public:
+  explicit ReplyHandler(SystemEventLoop& loop) : loop_(loop) {}
+
+  const Status& GetStatus() const { return *status_; }
+
+ private:
+  void HandleMessage(std::string_view) override { HandleClose({}); }
+  void HandleClose(const Status& reason) override {
+    if (!status_) status_ = reason;
+    loop_.Stop();
+  }
+
+  SystemEventLoop& loop_;
+  std::optional<Status> status_;
+};
+
+Status RequestHandover(const Config& config, const std::string& cluster_key, NodeId primary,
+                       NodeId target) {
+  const auto loop = SystemEventLoop::Create();
+  // A command has no NodeId, so it names the receiver as the sender too.
+  StreamNetwork network(*loop, {config.cluster_id, primary, cluster_key}, [&](NodeId peer) {
+    return PeerStream{loop->Connect(config.nodes.at(peer).GetLinkAddress()), true};
+  });
+  ReplyHandler handler(*loop);
+  const auto link = network.Connect(primary, Service::kAdministration, handler);
+  link->Send(HandoverRequest{.member_index = target.index});
+  loop->Run();
+  return handler.GetStatus();
+}
+
+// Finds chains of handovers that take one primary from a host to another with at least two fewer.
+// When none is left, no assignment is more even.
+class Rebalancer {
+ public:
+  Rebalancer(const Config& config, const ClusterStatus& status) : config_(config), status_(status) {
+    for (const auto& [node_id, node_status] : status) {
+      if (FindPrimaryOf(node_id) == node_id) primaries_[GetHost(node_id)].insert(node_id);
+    }
+  }
+
+  std::vector<NodeId> Run() {
+    while (std::ranges::any_of(
+        config_.nodes, [this](const auto& entry) { return MovePrimaryFrom(entry.second.host); })) {
+    }
+    std::vector<NodeId> targets;
+    for (const auto& [host, members] : primaries_) {
+      std::ranges::copy_if(members, std::back_inserter(targets),
+                           [this](NodeId member) { return FindPrimaryOf(member) != member; });
+    }
+    return targets;
+  }
+
+ private:
+  struct Handover {
+    NodeId source;
+    NodeId target;
+  };
+
+  const std::string& GetHost(NodeId node_id) const { return config_.nodes.at(node_id).host; }
+
+  std::optional<NodeId> FindPrimaryOf(NodeId node_id) const {
+    return node_id.role == NodeRole::kCoordinator ? std::nullopt : FindPrimary(status_, node_id);
+  }
+
+  bool MovePrimaryFrom(const std::string& first_host) {
+    std::map<std::string, Handover> incoming_handovers = {{first_host, {}}};
+    for (std::deque hosts = {first_host}; !hosts.empty(); hosts.pop_front()) {
+      if (primaries_[hosts.front()].size() + 2 <= primaries_[first_host].size()) {
+        for (std::string host = hosts.front(); host != first_host;) {
+          const auto [source, target] = incoming_handovers.at(host);
+          primaries_[host].insert(target);
+          host = GetHost(source);
+          primaries_[host].erase(source);
+        }
+        return true;
+      }
+      for (const NodeId source : primaries_[hosts.front()]) {
+        for (const NodeId target : GetGroupMembers(source)) {
+          if (status_.at(target).is_ready &&
+              incoming_handovers.emplace(GetHost(target), Handover{source, target}).second) {
+            hosts.push_back(GetHost(target));
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  const Config& config_;
+  const ClusterStatus& status_;
+  std::map<std::string, std::set<NodeId>> primaries_;  // By host, as planned so far.
+};
+
+Status CheckIsMember(NodeId node_id) {
+  if (node_id.role != NodeRole::kCoordinator) return {};
+  return MakeError(sql_state::kWrongObjectType, "{} is not the member of a group",
+                   node_id.GetName());
+}
+
+}  // namespace
+
+Status SwitchPrimary(const Config& config, NodeId target) {
+  RETURN_IF_ERROR(CheckIsMember(target));
+  ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(config));
+  const auto check_state = [&](NodeState expected_state) -> Status {
+    const NodeState state = QueryStatus(config, {target}).at(target).state;
+    if (state == expected_state || state == NodeState::kPrimary) return {};
+    return MakeError(sql_state::kObjectNotInPrerequisiteState, "{} is {}; expected {}",
+                     target.GetName(), GetStateName(state), GetStateName(expected_state));
+  };
+  RETURN_IF_ERROR(check_state(NodeState::kStandby));
+  return PollUntilOk(kSwitchoverTimeout, [&]() -> Status {
+    const std::optional<NodeId> primary =
+        FindPrimary(QueryStatus(config, GetGroupMembers(target)), target);
+    if (primary && primary != target) {
+      RETURN_IF_ERROR(RequestHandover(config, cluster_key, *primary, target));
+    }
+    return PollUntilOk(kHandoverTimeout, [&] { return check_state(NodeState::kPrimary); });
+  });
+}
+
+std::vector<NodeId> PlanRebalance(const Config& config, const ClusterStatus& status) {
+  return Rebalancer(config, status).Run();
+}
+
+Status ReplaceMember(Config& config, NodeId member, const std::string& host, uint16_t first_port) {
+  RETURN_IF_ERROR(CheckIsMember(member));
+  for (const NodeId peer : GetGroupMembers(member)) {
+    if (peer == member || config.nodes.at(peer).host != host || IsLoopbackHost(host)) continue;
+    return MakeError(sql_state::kInvalidParameterValue, "host {} already has the member {}", host,
+                     peer.GetName());
+  }
+  ASSIGN_OR_RETURN(NodeConfig node, PlaceNode(config, member.role, host, first_port));
+  node.generation = config.nodes.at(member).generation + 1;
+  config.nodes[member] = node;
+  return {};
+}
+
+Result<NodeId> AddCoordinator(Config& config, const std::string& host, uint16_t first_port) {
+  NodeId node_id = {.role = NodeRole::kCoordinator};
+  while (config.nodes.contains(node_id)) ++node_id.index;
+  ASSIGN_OR_RETURN(const NodeConfig node, PlaceNode(config, node_id.role, host, first_port));
+  config.nodes[node_id] = node;
+  return node_id;
+}
+
+Status RemoveCoordinator(Config& config, NodeId coordinator) {
+  if (coordinator.role != NodeRole::kCoordinator) {
+    return MakeError(sql_state::kWrongObjectType, "{} is not a coordinator", coordinator.GetName());
+  }
+  if (config.GetNodes(NodeRole::kCoordinator).size() == 1) {
+    return MakeError(sql_state::kObjectNotInPrerequisiteState, "{} is the only coordinator",
+                     coordinator.GetName());
+  }
+  config.nodes.erase(coordinator);
+  return {};
+}
+
+}  // namespace snapshard::cluster

@@ -1,0 +1,35 @@
+#pragma once
+
+// An operator's changes to a running cluster.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "cluster/config.h"
+#include "cluster/node_status.h"
+#include "common/fields.h"
+
+namespace snapshard::cluster {
+
+// The message of Service::kAdministration. The member answers with an empty message once it has
+// started the handover.
+struct HandoverRequest {
+  uint16_t member_index = 0;
+
+  SNAPSHARD_FIELDS(member_index)
+};
+
+// Makes the standby `target` its group's primary, and returns when it is.
+Status SwitchPrimary(const Config& config, NodeId target);
+
+// Returns the standbys to promote so that the primaries are spread over the hosts as evenly as the
+// members' placement allows. A group without a primary is left out.
+std::vector<NodeId> PlanRebalance(const Config& config, const ClusterStatus& status);
+
+// These change only `config`, and give a new node ports from `first_port`.
+Status ReplaceMember(Config& config, NodeId member, const std::string& host, uint16_t first_port);
+Result<NodeId> AddCoordinator(Config& config, const std::string& host, uint16_t first_port);
+Status RemoveCoordinator(Config& config, NodeId coordinator);
+
+}  // namespace snapshard::cluster

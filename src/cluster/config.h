@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/node_id.h"
+#include "common/status.h"
+#include "rpc/address.h"
+#include "rpc/file_system.h"
+
+namespace snapshard::cluster {
+
+inline constexpr int kConfigFormatVersion = 1;
+inline constexpr int kMaxGroupCount = 1024;
+inline constexpr int kMaxCoordinatorCount = 256;
+inline constexpr int kMaxEventLoopCount = 128;
+inline constexpr std::string_view kSuperuserName = "snapshard";
+
+struct NodeConfig {
+  std::string host;
+  uint16_t port = 0;  // For the links between nodes.
+  uint16_t metrics_port = 0;
+  uint16_t sql_port = 0;    // 0 unless the node is a coordinator.
+  uint32_t generation = 0;  // Incremented when the member's machine is replaced.
+
+  Address GetLinkAddress() const { return {host, port}; }
+  Address GetMetricsAddress() const { return {host, metrics_port}; }
+  Address GetSqlAddress() const { return {host, sql_port}; }
+  std::vector<uint16_t> GetPorts() const;
+};
+
+// The contents of cluster.toml; docs/configuration.md describes each key.
+struct Config {
+  uint64_t cluster_id = 0;
+  std::string listen_host;
+
+  // Relative to the directory of `file`, unless they are absolute.
+  std::string data_directory = "data";
+  std::string log_directory = "logs";
+  std::string cluster_key_file = "cluster.key";
+  std::string password_file = "password";
+  std::string certificate_file = "server.crt";
+  std::string private_key_file = "server.key";
+
+  bool require_client_tls = true;
+  bool encrypt_node_links = true;
+  uint32_t event_loop_count = 0;  // 0 selects it from the machine.
+  uint32_t cache_size_mb = 0;     // 0 selects it from the machine.
+  uint32_t slow_statement_ms = 1000;
+  uint32_t drain_timeout_ms = 10'000;
+
+  // Every group has all its members, and the data groups are numbered without gaps.
+  std::map<NodeId, NodeConfig> nodes;
+  Path file;  // The absolute path of cluster.toml.
+
+  Path ResolvePath(const std::string& path) const { return file.parent_path() / path; }
+  Path GetDataDirectory(NodeId node_id) const;
+  Path GetLogFile(NodeId node_id) const;
+  Address GetListenAddress(NodeId node_id, uint16_t port) const;
+
+  GroupId GetGroupCount() const;
+  // These return nodes in the order of `nodes`.
+  std::vector<NodeId> GetNodes() const;
+  std::vector<NodeId> GetNodes(NodeRole role) const;
+  std::vector<NodeId> GetNodesOfHost(std::string_view host) const;
+  Result<NodeId> FindNode(std::string_view name) const;
+};
+
+// The inverse of NodeId::GetName().
+Result<NodeId> ParseNodeName(std::string_view name);
+
+// Returns the members of the group of `node_id`. Requires: it is not a coordinator.
+std::vector<NodeId> GetGroupMembers(NodeId node_id);
+
+// Returns "manager", "data" or "coordinator".
+std::string_view GetRoleName(NodeRole role);
+
+bool IsLoopbackHost(std::string_view host);
+
+}  // namespace snapshard::cluster

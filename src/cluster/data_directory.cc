@@ -1,0 +1,98 @@
+#include "cluster/data_directory.h"
+
+#include <boost/json.hpp>
+#include <fcntl.h>
+
+#include "cluster/files.h"
+#include "rpc/system_file_system.h"
+
+namespace snapshard::cluster {
+namespace {
+
+constexpr std::string_view kLockFileName = "node.lock";
+constexpr std::string_view kIdentityFileName = "node.json";
+constexpr std::string_view kFoundingMemberFileName = "founding-member";
+
+// Unlike a file that holds a process ID, a POSIX lock names its holder and cannot be stale.
+std::optional<pid_t> FindLockHolder(const FileDescriptor& file) {
+  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  if (fcntl(file.Get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK || lock.l_pid <= 0) {
+    return std::nullopt;
+  }
+  return lock.l_pid;
+}
+
+Result<FileDescriptor> LockDirectory(const Path& path) {
+  ASSIGN_OR_RETURN(FileDescriptor file, OpenDescriptor(path / kLockFileName, O_RDWR | O_CREAT));
+  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  if (fcntl(file.Get(), F_SETLK, &lock) == 0) return file;
+  if (errno != EAGAIN && errno != EACCES) return MakeFileError("lock", path);
+  return MakeError(sql_state::kObjectInUse, "data directory \"{}\" is in use by process {}",
+                   path.string(), FindLockHolder(file).value_or(0));
+}
+
+boost::json::object MakeIdentity(const Config& config, NodeId node_id) {
+  return {{"format_version", kDataFormatVersion},
+          {"cluster_id", fmt::format("{:016x}", config.cluster_id)},
+          {"node", node_id.GetName()},
+          {"generation", config.nodes.at(node_id).generation},
+          {"group_count", config.GetGroupCount()}};
+}
+
+Status CheckIdentity(const Path& path, const boost::json::object& expected_identity) {
+  ASSIGN_OR_RETURN(const std::string text, ReadSmallFile(path / kIdentityFileName));
+  boost::json::error_code error;
+  boost::json::value identity = boost::json::parse(text, error);
+  if (!identity.is_object()) {
+    return MakeError(sql_state::kDataCorrupted, "\"{}\" is not a JSON object",
+                     (path / kIdentityFileName).string());
+  }
+  for (const auto& [key, expected_value] : expected_identity) {
+    const boost::json::value& value = identity.get_object()[key];
+    if (value == expected_value) continue;
+    return MakeError(sql_state::kConfigFileError, "data directory \"{}\" has {} {}; expected {}",
+                     path.string(), std::string_view(key), serialize(value),
+                     serialize(expected_value));
+  }
+  return {};
+}
+
+Status InitializeDirectory(const Path& path, const boost::json::object& identity) {
+  ASSIGN_OR_RETURN(const auto names, GetSystemFileSystem().ListDirectory(path));
+  for (const std::string& name : names) {
+    if (name == kLockFileName || name.starts_with(kIdentityFileName) || name == "lost+found")
+      continue;
+    return MakeError(sql_state::kDataCorrupted,
+                     "data directory \"{}\" holds \"{}\" but no {}; empty it to copy the node's "
+                     "state from its peers",
+                     path.string(), name, kIdentityFileName);
+  }
+  return ReplaceFile(path / kIdentityFileName, serialize(identity) + "\n");
+}
+
+}  // namespace
+
+Result<DataDirectory> DataDirectory::Open(const Config& config, NodeId node_id) {
+  const Path path = config.GetDataDirectory(node_id);
+  RETURN_IF_ERROR(CreatePrivateDirectories(path));
+  ASSIGN_OR_RETURN(FileDescriptor lock, LockDirectory(path));
+  DataDirectory directory(path, std::move(lock));
+  directory.is_new_ = !DoesFileExist(path / kIdentityFileName);
+  directory.is_founding_member_ = DoesFileExist(path / kFoundingMemberFileName);
+  const boost::json::object identity = MakeIdentity(config, node_id);
+  RETURN_IF_ERROR(directory.is_new_ ? InitializeDirectory(path, identity)
+                                    : CheckIdentity(path, identity));
+  return directory;
+}
+
+Status DataDirectory::MarkAsFoundingMember() {
+  is_founding_member_ = true;
+  return ReplaceFile(path_ / kFoundingMemberFileName, "");
+}
+
+std::optional<pid_t> FindNodeProcess(const Config& config, NodeId node_id) {
+  const auto file = OpenDescriptor(config.GetDataDirectory(node_id) / kLockFileName, O_RDONLY);
+  return file.IsOk() ? FindLockHolder(*file) : std::nullopt;
+}
+
+}  // namespace snapshard::cluster

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "cluster/config.h"
+#include "rpc/file_descriptor.h"
+
+namespace snapshard::cluster {
+
+// The version of the layout of a data directory, and of everything in it.
+inline constexpr int kDataFormatVersion = 1;
+
+// A node's data directory, locked until this object or its process ends.
+class DataDirectory {
+ public:
+  // Checks that the directory belongs to this cluster, node, member generation and format. A
+  // missing or empty one is initialized, as that of a member which must copy its peers' state.
+  static Result<DataDirectory> Open(const Config& config, NodeId node_id);
+
+  // The explicit step that creates a cluster: lets this member form its group with no data.
+  Status MarkAsFoundingMember();
+  bool IsFoundingMember() const { return is_founding_member_; }
+  // Whether Open() initialized the directory.
+  bool IsNew() const { return is_new_; }
+
+ private:
+  DataDirectory(Path path, FileDescriptor lock) : path_(std::move(path)), lock_(std::move(lock)) {}
+
+  Path path_;
+  FileDescriptor lock_;
+  bool is_founding_member_ = false;
+  bool is_new_ = false;
+};
+
+// Returns the process of this machine that has the node's directory open. The calling process must
+// not be that one: closing any descriptor of a file releases its POSIX locks.
+std::optional<pid_t> FindNodeProcess(const Config& config, NodeId node_id);
+
+}  // namespace snapshard::cluster

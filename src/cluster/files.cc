@@ -1,0 +1,54 @@
+#include "cluster/files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "rpc/system_file_system.h"
+
+namespace snapshard::cluster {
+
+Path MakeAbsolute(const Path& path) {
+  std::error_code error;
+  const Path resolved = std::filesystem::weakly_canonical(
+      std::filesystem::absolute(path, error).parent_path(), error);
+  return error ? path : resolved / path.filename();
+}
+
+bool DoesFileExist(const Path& path) { return access(path.c_str(), F_OK) == 0 || errno != ENOENT; }
+
+Result<std::string> ReadSmallFile(const Path& path) {
+  constexpr size_t kMaxSize = size_t{4} << 20;
+  ASSIGN_OR_RETURN(const FileDescriptor file, OpenDescriptor(path, O_RDONLY));
+  std::string contents;
+  std::array<char, 16384> buffer{};
+  while (const ssize_t size = read(file.Get(), buffer.data(), buffer.size())) {
+    if (size < 0) return MakeFileError("read", path);
+    contents.append(buffer.data(), size);
+    if (contents.size() > kMaxSize) return MakeFileError("read", path, EFBIG);
+  }
+  return contents;
+}
+
+Status ReplaceFile(const Path& path, std::string_view contents) {
+  FileSystem& file_system = GetSystemFileSystem();
+  const Path temporary_path = path.string() + ".new";
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(temporary_path, OpenMode::kCreate));
+  RETURN_IF_ERROR(file->Write(0, contents));
+  RETURN_IF_ERROR(file->Sync());
+  RETURN_IF_ERROR(file_system.Rename(temporary_path, path));
+  return file_system.SyncDirectory(path.parent_path());
+}
+
+Status CreatePrivateDirectories(const Path& path) {
+  if (path.empty() || DoesFileExist(path)) return {};
+  RETURN_IF_ERROR(CreatePrivateDirectories(path.parent_path()));
+  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    return MakeFileError("create directory", path);
+  }
+  return GetSystemFileSystem().SyncDirectory(path.parent_path());
+}
+
+}  // namespace snapshard::cluster

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+#include "rpc/file_system.h"
+
+namespace snapshard::cluster {
+
+Path MakeAbsolute(const Path& path);
+bool DoesFileExist(const Path& path);
+
+// Needs no write permission. Refuses a file of more than 4 MiB.
+Result<std::string> ReadSmallFile(const Path& path);
+// Creates or replaces a file atomically and durably. Only its owner can read it.
+Status ReplaceFile(const Path& path, std::string_view contents);
+// Creates `path` and its missing parents durably. Only their owner can enter the new directories.
+Status CreatePrivateDirectories(const Path& path);
+
+}  // namespace snapshard::cluster

@@ -1,0 +1,200 @@
+#include "cluster/launcher.h"
+
+#include <csignal>
+#include <fstream>
+#include <map>
+#include <thread>
+
+#include "cluster/data_directory.h"
+#include "cluster/files.h"
+#include "cluster/node_status.h"
+#include "cluster/process.h"
+#include "rpc/system_event_loop.h"
+
+namespace snapshard::cluster {
+namespace {
+
+using std::chrono::steady_clock;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(25);
+// Includes opening a large store and scanning its log.
+constexpr Duration kStartTimeout = std::chrono::seconds(120);
+// A group tolerates a failure only once its last member has recovered, which is usually a moment
+// after it serves. A member that has much to copy must not hold up the command.
+constexpr Duration kRecoveryTimeout = std::chrono::seconds(5);
+constexpr Duration kExitTimeout = std::chrono::seconds(10);
+
+std::string ReadLastLine(const Path& path) {
+  std::string last_line;
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) last_line = line;
+  return last_line;
+}
+
+Result<std::vector<Process>> FindProcesses(const Config& config,
+                                           const std::vector<NodeId>& node_ids) {
+  std::vector<Process> processes;
+  for (const NodeId node_id : node_ids) {
+    const std::optional<pid_t> pid = FindNodeProcess(config, node_id);
+    if (!pid) continue;
+    ASSIGN_OR_RETURN(std::optional<Process> process, Process::Find(*pid));
+    if (process) processes.push_back(*std::move(process));
+  }
+  return processes;
+}
+
+class Startup {
+ public:
+  Startup(const Config& config, std::vector<NodeId> node_ids)
+      : config_(config), pending_nodes_(std::move(node_ids)) {}
+
+  Status Run() {
+    RETURN_IF_ERROR(CreatePrivateDirectories(config_.ResolvePath(config_.log_directory)));
+    const auto deadline = steady_clock::now() + kStartTimeout;
+    while (!pending_nodes_.empty()) {
+      if (steady_clock::now() > deadline) return MakeTimeoutError(pending_nodes_.front());
+      for (const NodeId node_id : pending_nodes_) RETURN_IF_ERROR(EnsureRunning(node_id));
+      std::this_thread::sleep_for(kPollInterval);
+      const ClusterStatus status = QueryStatus(config_, pending_nodes_);
+      std::erase_if(pending_nodes_,
+                    [&](NodeId id) { return status.at(id).state != NodeState::kDown; });
+    }
+    return {};
+  }
+
+  Status KillStartedNodes() {
+    for (const auto& [node_id, process] : processes_) RETURN_IF_ERROR(process.SendSignal(SIGKILL));
+    for (const auto& [node_id, process] : processes_) process.WaitForExit(kExitTimeout);
+    return {};
+  }
+
+  bool HasNodeExited() const { return has_node_exited_; }
+
+ private:
+  // Runs in every round, because a process that was just killed holds its lock a little longer.
+  Status EnsureRunning(NodeId node_id) {
+    const Path log_file = config_.GetLogFile(node_id);
+    if (const auto entry = processes_.find(node_id); entry != processes_.end()) {
+      if (!entry->second.WaitForExit(Duration::zero())) return {};
+      has_node_exited_ = true;
+      return MakeError(sql_state::kIoError, "{} exited; the end of {} is:\n{}", node_id.GetName(),
+                       log_file.string(), ReadLastLine(log_file));
+    }
+    if (FindNodeProcess(config_, node_id)) return {};
+    ASSIGN_OR_RETURN(Process process,
+                     Process::StartSelf({"node", "--config", config_.file, "--name",
+                                         node_id.GetName(), "--log-file", log_file},
+                                        log_file));
+    processes_.emplace(node_id, std::move(process));
+    return {};
+  }
+
+  Error MakeTimeoutError(NodeId node_id) const {
+    return MakeError(sql_state::kCannotConnectNow, "{} runs but does not answer on {}; see {}",
+                     node_id.GetName(), config_.nodes.at(node_id).GetMetricsAddress().ToString(),
+                     config_.GetLogFile(node_id).string());
+  }
+
+  const Config& config_;
+  std::vector<NodeId> pending_nodes_;
+  std::map<NodeId, Process> processes_;
+  bool has_node_exited_ = false;
+};
+
+Status CheckReadiness(const Config& config, bool needs_all_members) {
+  const ClusterStatus cluster_status = QueryStatus(config, config.GetNodes());
+  for (const auto& [node_id, status] : cluster_status) {
+    const bool is_member = node_id.role != NodeRole::kCoordinator;
+    if (is_member && !FindPrimary(cluster_status, node_id)) {
+      return MakeError(sql_state::kCannotConnectNow, "the group of {} has no primary",
+                       node_id.GetName());
+    }
+    if (!status.is_ready && (needs_all_members || !is_member)) {
+      return MakeError(sql_state::kCannotConnectNow, "{} is {}", node_id.GetName(),
+                       GetStateName(status.state));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status CheckPorts(const Config& config, const std::vector<NodeId>& node_ids) {
+  const auto loop = SystemEventLoop::Create();
+  for (const NodeId node_id : node_ids) {
+    const NodeConfig& node = config.nodes.at(node_id);
+    for (const uint16_t port : node.GetPorts()) {
+      RETURN_IF_ERROR(loop->Listen(config.GetListenAddress(node_id, port), nullptr).GetStatus());
+    }
+  }
+  return {};
+}
+
+Status PrepareNodes(const Config& config, const std::vector<NodeId>& node_ids) {
+  for (const NodeId node_id : node_ids) {
+    ASSIGN_OR_RETURN(DataDirectory directory, DataDirectory::Open(config, node_id));
+    if (node_id.role != NodeRole::kCoordinator) RETURN_IF_ERROR(directory.MarkAsFoundingMember());
+  }
+  return {};
+}
+
+Status StartNodes(const Config& config, const std::vector<NodeId>& node_ids) {
+  Startup startup(config, node_ids);
+  Status status = startup.Run();
+  if (startup.HasNodeExited()) RETURN_IF_ERROR(startup.KillStartedNodes());
+  return status;
+}
+
+Status WaitUntilServing(const Config& config, Duration timeout) {
+  const Status status =
+      PollUntilOk(timeout, [&] { return CheckReadiness(config, /*needs_all_members=*/false); });
+  if (!status.IsOk()) {
+    return MakeError(sql_state::kCannotConnectNow,
+                     "the cluster does not serve after {} s: {}; see the logs in {}",
+                     timeout / std::chrono::seconds(1), status.GetError().message,
+                     config.ResolvePath(config.log_directory).string());
+  }
+  std::ignore = PollUntilOk(kRecoveryTimeout,
+                            [&] { return CheckReadiness(config, /*needs_all_members=*/true); });
+  return {};
+}
+
+Status StopNodes(const Config& config, const std::vector<NodeId>& node_ids, int signal_number) {
+  ASSIGN_OR_RETURN(const std::vector<Process> processes, FindProcesses(config, node_ids));
+  for (const Process& process : processes) {
+    RETURN_IF_ERROR(process.SendSignal(signal_number));
+    RETURN_IF_ERROR(process.SendSignal(SIGCONT));
+  }
+  const auto deadline =
+      steady_clock::now() + std::chrono::milliseconds(config.drain_timeout_ms) + kExitTimeout;
+  for (const Process& process : processes) {
+    if (process.WaitForExit(deadline - steady_clock::now())) continue;
+    RETURN_IF_ERROR(process.SendSignal(SIGKILL));
+    if (process.WaitForExit(kExitTimeout)) continue;
+    return MakeError(sql_state::kIoError, "a node has not exited after SIGKILL");
+  }
+  return {};
+}
+
+Status StopAllNodes(const Config& config) {
+  RETURN_IF_ERROR(StopNodes(config, config.GetNodes(NodeRole::kCoordinator), SIGTERM));
+  return StopNodes(config, config.GetNodes(), SIGINT);
+}
+
+Result<size_t> SignalNodes(const Config& config, const std::vector<NodeId>& node_ids,
+                           int signal_number) {
+  ASSIGN_OR_RETURN(const std::vector<Process> processes, FindProcesses(config, node_ids));
+  for (const Process& process : processes) RETURN_IF_ERROR(process.SendSignal(signal_number));
+  return processes.size();
+}
+
+Status PollUntilOk(Duration timeout, Function<Status()> check) {
+  const auto deadline = steady_clock::now() + timeout;
+  while (true) {
+    Status status = check();
+    if (status.IsOk() || steady_clock::now() > deadline) return status;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace snapshard::cluster

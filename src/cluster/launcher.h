@@ -1,0 +1,39 @@
+#pragma once
+
+// Starts and stops the nodes of this machine as background processes.
+
+#include <vector>
+
+#include "cluster/config.h"
+#include "common/functional.h"
+#include "rpc/event_loop.h"
+
+namespace snapshard::cluster {
+
+// Returns an error if a port of `node_ids` is in use, or their host is not this machine.
+Status CheckPorts(const Config& config, const std::vector<NodeId>& node_ids);
+
+// Creates the data directories of a new cluster's nodes.
+Status PrepareNodes(const Config& config, const std::vector<NodeId>& node_ids);
+
+// Starts those of `node_ids` that are not running, and returns when all answer. If one exits, it
+// stops the others that it started, and returns the node's last log line.
+Status StartNodes(const Config& config, const std::vector<NodeId>& node_ids);
+
+// Returns when every group has a primary and every coordinator is ready.
+Status WaitUntilServing(const Config& config, Duration timeout);
+
+// Sends `signal_number`, and SIGKILL to a node that is still running after the drain timeout.
+// Returns when all have exited.
+Status StopNodes(const Config& config, const std::vector<NodeId>& node_ids, int signal_number);
+// Drains the coordinators, then stops the other nodes without handovers.
+Status StopAllNodes(const Config& config);
+
+// Sends `signal_number` to those of `node_ids` that run on this machine, and returns their number.
+Result<size_t> SignalNodes(const Config& config, const std::vector<NodeId>& node_ids,
+                           int signal_number);
+
+// Calls `check` until it returns OK, and returns its last error after `timeout`.
+Status PollUntilOk(Duration timeout, Function<Status()> check);
+
+}  // namespace snapshard::cluster

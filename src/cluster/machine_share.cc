@@ -1,0 +1,41 @@
+#include "cluster/machine_share.h"
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace snapshard::cluster {
+namespace {
+
+// Every loop has its own links, so more loops mean smaller batches.
+constexpr size_t kMaxDefaultLoopCount = 8;
+constexpr size_t kMinDefaultCacheSize = size_t{16} << 20;
+constexpr size_t kMaxDefaultCacheSize = size_t{2} << 30;
+
+size_t CountNodesOnHost(const Config& config, NodeId node_id, NodeRole role) {
+  return std::ranges::count(config.GetNodesOfHost(config.nodes.at(node_id).host), role,
+                            &NodeId::role);
+}
+
+}  // namespace
+
+uint16_t ChooseEventLoopCount(const Config& config, NodeId coordinator) {
+  if (config.event_loop_count != 0) return config.event_loop_count;
+  cpu_set_t cpu_set = {};
+  sched_getaffinity(0, sizeof(cpu_set), &cpu_set);
+  size_t core_count = CPU_COUNT(&cpu_set);
+  if (CountNodesOnHost(config, coordinator, NodeRole::kData) > 0) core_count /= 2;
+  const size_t share = core_count / CountNodesOnHost(config, coordinator, NodeRole::kCoordinator);
+  return std::clamp<size_t>(share, 1, kMaxDefaultLoopCount);
+}
+
+size_t ChooseCacheSize(const Config& config, NodeId member) {
+  if (config.cache_size_mb != 0) return size_t{config.cache_size_mb} << 20;
+  const size_t memory_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const size_t member_count = CountNodesOnHost(config, member, NodeRole::kData) +
+                              CountNodesOnHost(config, member, NodeRole::kManager);
+  return std::clamp(memory_size / 4 / member_count, kMinDefaultCacheSize, kMaxDefaultCacheSize);
+}
+
+}  // namespace snapshard::cluster

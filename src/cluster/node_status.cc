@@ -1,0 +1,122 @@
+#include "cluster/node_status.h"
+
+#include <boost/json.hpp>
+
+#include <algorithm>
+#include <array>
+
+#include "cluster/data_directory.h"
+#include "cluster/http.h"
+
+namespace snapshard::cluster {
+namespace {
+
+constexpr Duration kStatusTimeout = std::chrono::milliseconds(1500);
+constexpr std::array<std::string_view, 5> kStateNames = {"down", "recovering", "standby", "primary",
+                                                         "up"};
+
+// Returns kDown if another program or node has answered on the address.
+NodeStatus ParseNodeStatus(uint64_t cluster_id, NodeId node_id, std::string_view body) {
+  boost::json::error_code error;
+  boost::json::value document = boost::json::parse(body, error);
+  if (!document.is_object()) return {};
+  boost::json::object& fields = document.get_object();
+  const auto state = std::ranges::find_if(kStateNames, [&](std::string_view name) {
+    return fields["state"] == boost::json::value(name);
+  });
+  if (fields["cluster_id"] != fmt::format("{:016x}", cluster_id).c_str() ||
+      fields["name"] != node_id.GetName().c_str() || state == kStateNames.end()) {
+    return {};
+  }
+  return {.state = static_cast<NodeState>(state - kStateNames.begin()),
+          .pid = fields["pid"].to_number<pid_t>(error),
+          .is_ready = fields["is_ready"] == true};
+}
+
+// The address to which clients connect, or else the one for links.
+Address GetMainAddress(const NodeConfig& node) {
+  return node.sql_port != 0 ? node.GetSqlAddress() : node.GetLinkAddress();
+}
+
+}  // namespace
+
+std::string_view GetStateName(NodeState state) { return kStateNames[static_cast<size_t>(state)]; }
+
+std::string FormatNodeStatus(uint64_t cluster_id, NodeId node_id, const NodeStatus& status) {
+  return serialize(boost::json::object{{"cluster_id", fmt::format("{:016x}", cluster_id)},
+                                       {"name", node_id.GetName()},
+                                       {"state", GetStateName(status.state)},
+                                       {"pid", status.pid.value_or(0)},
+                                       {"is_ready", status.is_ready}}) +
+         "\n";
+}
+
+ClusterStatus QueryStatus(const Config& config, const std::vector<NodeId>& node_ids) {
+  std::vector<Address> addresses;
+  addresses.reserve(node_ids.size());
+  for (const NodeId node_id : node_ids) {
+    addresses.push_back(config.nodes.at(node_id).GetMetricsAddress());
+  }
+  const auto bodies = FetchAll(addresses, "/status", kStatusTimeout);
+  ClusterStatus cluster_status;
+  for (size_t index = 0; index < node_ids.size(); ++index) {
+    NodeStatus& status = cluster_status[node_ids[index]];
+    status = ParseNodeStatus(config.cluster_id, node_ids[index], bodies[index].value_or(""));
+    if (!status.pid) status.pid = FindNodeProcess(config, node_ids[index]);
+  }
+  return cluster_status;
+}
+
+std::optional<NodeId> FindPrimary(const ClusterStatus& status, NodeId member) {
+  for (const NodeId candidate : GetGroupMembers(member)) {
+    if (status.at(candidate).state == NodeState::kPrimary) return candidate;
+  }
+  return std::nullopt;
+}
+
+std::string FormatStatusJson(const Config& config, const ClusterStatus& cluster_status) {
+  using boost::json::value;
+  boost::json::array nodes;
+  for (const auto& [node_id, status] : cluster_status) {
+    const NodeConfig& node = config.nodes.at(node_id);
+    nodes.push_back(boost::json::object{
+        {"name", node_id.GetName()},
+        {"role", GetRoleName(node_id.role)},
+        {"group", node_id.role == NodeRole::kData ? value(node_id.group) : value()},
+        {"state", GetStateName(status.state)},
+        {"pid", status.pid ? value(*status.pid) : value()},
+        {"address", GetMainAddress(node).ToString()},
+        {"link_address", node.GetLinkAddress().ToString()},
+        {"metrics_address", node.GetMetricsAddress().ToString()},
+        {"data_dir", config.GetDataDirectory(node_id).string()},
+        {"log_file", config.GetLogFile(node_id).string()}});
+  }
+  return serialize(boost::json::object{{"nodes", nodes}}) + "\n";
+}
+
+std::string FormatStatusTable(const Config& config, const ClusterStatus& cluster_status) {
+  constexpr std::string_view kRowFormat = "{:<16} {:<12} {:<6} {:<11} {:<8} {}\n";
+  std::string table = fmt::format(kRowFormat, "NAME", "ROLE", "GROUP", "STATE", "PID", "ADDRESS");
+  for (const auto& [node_id, status] : cluster_status) {
+    table += fmt::format(kRowFormat, node_id.GetName(), GetRoleName(node_id.role),
+                         node_id.role == NodeRole::kData ? std::to_string(node_id.group) : "-",
+                         GetStateName(status.state), status.pid ? std::to_string(*status.pid) : "-",
+                         GetMainAddress(config.nodes.at(node_id)).ToString());
+  }
+  return table;
+}
+
+std::string FormatPrometheusTargets(const Config& config) {
+  boost::json::array targets;
+  for (const auto& [node_id, node] : config.nodes) {
+    boost::json::object labels = {{"node", node_id.GetName()}, {"role", GetRoleName(node_id.role)}};
+    if (node_id.role == NodeRole::kData) labels["group"] = std::to_string(node_id.group);
+    if (node_id.role == NodeRole::kManager) labels["group"] = "manager";
+    boost::json::array addresses;
+    addresses.emplace_back(node.GetMetricsAddress().ToString());
+    targets.push_back(boost::json::object{{"targets", addresses}, {"labels", labels}});
+  }
+  return serialize(targets) + "\n";
+}
+
+}  // namespace snapshard::cluster

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/config.h"
+
+namespace snapshard::cluster {
+
+// A group's member is kPrimary, kStandby or kRecovering. A coordinator is kUp, or kRecovering while
+// it has no session at the manager. A node that does not answer is kDown.
+enum class NodeState : uint8_t { kDown, kRecovering, kStandby, kPrimary, kUp };
+
+std::string_view GetStateName(NodeState state);
+
+struct NodeStatus {
+  NodeState state = NodeState::kDown;
+  std::optional<pid_t> pid;  // Also known for a process of this machine that does not answer.
+  bool is_ready = false;     // It has recovered, and is not shutting down.
+};
+
+using ClusterStatus = std::map<NodeId, NodeStatus>;
+
+// The body of a node's /status.
+std::string FormatNodeStatus(uint64_t cluster_id, NodeId node_id, const NodeStatus& status);
+
+// Asks all the nodes in parallel, and waits 1.5 s at most.
+ClusterStatus QueryStatus(const Config& config, const std::vector<NodeId>& node_ids);
+
+// Returns the primary of the group of `member`. Requires: `status` includes all its members.
+std::optional<NodeId> FindPrimary(const ClusterStatus& status, NodeId member);
+
+// The output of `snapshard cluster status`.
+std::string FormatStatusJson(const Config& config, const ClusterStatus& status);
+std::string FormatStatusTable(const Config& config, const ClusterStatus& status);
+
+// Returns a file for Prometheus's file_sd_configs, with the labels node, role and group.
+std::string FormatPrometheusTargets(const Config& config);
+
+}  // namespace snapshard::cluster

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "rpc/event_loop.h"
+#include "rpc/file_descriptor.h"
+#include "rpc/file_system.h"
+
+namespace snapshard::cluster {
+
+// A process of this machine. Unlike a process ID, it never comes to mean another process.
+class Process {
+ public:
+  // Starts this program again with `arguments`, in a new session, with its output appended to
+  // `output_file`. It outlives the caller.
+  static Result<Process> StartSelf(const std::vector<std::string>& arguments,
+                                   const Path& output_file);
+  // Returns nothing if the process has ended.
+  static Result<std::optional<Process>> Find(pid_t pid);
+
+  Status SendSignal(int signal_number) const;
+  // Returns true once it has exited, and so has released its ports and locks.
+  bool WaitForExit(Duration timeout) const;
+
+ private:
+  Process(pid_t pid, FileDescriptor handle) : pid_(pid), handle_(std::move(handle)) {}
+
+  pid_t pid_;
+  FileDescriptor handle_;
+};
+
+// Raises the soft limit on open files to the hard limit.
+void RaiseOpenFileLimit();
+
+}  // namespace snapshard::cluster

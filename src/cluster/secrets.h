@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+#include "cluster/config.h"
+
+namespace snapshard::cluster {
+
+// Generates the cluster key, the superuser's password, and a self-signed certificate for all hosts
+// with its private key. It keeps any of them whose file exists.
+Status GenerateSecrets(const Config& config);
+
+// Each is the first line of its file. They refuse a file that every user can read.
+Result<std::string> ReadClusterKey(const Config& config);
+Result<std::string> ReadPassword(const Config& config);
+
+// Returns a libpq URL for the superuser.
+std::string FormatUrl(const NodeConfig& coordinator, std::string_view password);
+
+}  // namespace snapshard::cluster
