@@ -32,6 +32,7 @@ void Manager::AcceptLink(Service service, std::unique_ptr<Link> link) {
 
 void Manager::Tick() {
   tick_timer_->Start(manager::kTickInterval);
+  metrics_.Update(GetState(), environment_.loop.GetTime());
   if (primary_ != nullptr) return primary_->Tick();
   redirect_reporter_.SendReport(log_->GetPrimaryIndex());
 }

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "manager/manager_metrics.h"
 #include "manager/manager_primary.h"
 #include "manager/manager_store.h"
 #include "manager/redirect_reporter.h"
@@ -40,6 +41,7 @@ class Manager final : private ReplicatedStateMachine {
   std::unique_ptr<ReplicatedLog> log_;
   std::unique_ptr<manager::ManagerPrimary> primary_;  // Null on a standby.
   manager::RedirectReporter redirect_reporter_;
+  manager::ManagerMetrics metrics_;
   std::unique_ptr<Timer> tick_timer_;
 };
 

@@ -45,10 +45,7 @@ Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(
     }
   }
 
-  SnapshotVersion oldest_version = reply.retention.horizon;
-  if (!reply.retention.pinned_snapshots.empty()) {
-    oldest_version = std::min(oldest_version, reply.retention.pinned_snapshots.front().version);
-  }
+  const SnapshotVersion oldest_version = reply.retention.GetOldestVersion();
   const auto& dropped = state.GetCatalog().GetDroppedStorage();
   for (auto drop = dropped.upper_bound(heartbeat.dropped_through_version);
        drop != dropped.end() && drop->first <= oldest_version; ++drop) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <vector>
 
@@ -22,6 +23,10 @@ struct PinnedSnapshot {
 struct Retention {
   SnapshotVersion horizon = 0;
   std::vector<PinnedSnapshot> pinned_snapshots;  // Increasing. Some can be above the horizon.
+
+  SnapshotVersion GetOldestVersion() const {
+    return pinned_snapshots.empty() ? horizon : std::min(horizon, pinned_snapshots.front().version);
+  }
 
   bool operator==(const Retention&) const = default;
   SNAPSHARD_FIELDS(horizon, pinned_snapshots)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 
+#include "common/metrics.h"
 #include "coordinator/transaction/control_call.h"
 #include "coordinator/transaction/fragment_stream.h"
 
@@ -15,6 +16,14 @@ constexpr Duration kTimeSlice = 1ms;
 // A retry without a row to queue on waits for a random time of up to this much per earlier retry.
 constexpr Duration kRetryBackoffStep = 2ms;
 constexpr Duration kMaxRetryBackoff = 100ms;
+
+Counter commit_counter("coordinator_commits_total",
+                       "Transactions that committed, read-only ones included.");
+Counter abort_counter("coordinator_aborts_total", "Transaction attempts that aborted.");
+Counter retry_counter("coordinator_retries_total", "Attempts that the coordinator repeated.");
+Counter unknown_outcome_counter("coordinator_unknown_outcomes_total",
+                                "Commits that were answered with 08007.");
+Histogram commit_histogram("coordinator_commit_seconds", "Time for the prepare and the decision.");
 
 }  // namespace
 
@@ -97,8 +106,10 @@ Task<Status> DistributedTransaction::Commit() {
     state_ = State::kFinished;
     ReleaseReservation();
     cluster_.proxy.CommitReadOnly(GetId());
+    commit_counter.Increment();
     co_return Status();
   }
+  const TimePoint start_time = cluster_.loop.GetTime();
   if (Status status = co_await PrepareParticipants(); !status.IsOk()) {
     Abort();
     co_return status;
@@ -110,7 +121,12 @@ Task<Status> DistributedTransaction::Commit() {
                                                   .snapshot_version = GetSnapshot().GetVersion(),
                                                   .written_table_ids = written_table_ids_,
                                                   .catalog_change = catalog_change_});
-  if (!status.HasCode(sql_state::kTransactionResolutionUnknown)) SendDecision(status.IsOk());
+  commit_histogram.Record(cluster_.loop.GetTime() - start_time);
+  if (status.HasCode(sql_state::kTransactionResolutionUnknown)) {
+    unknown_outcome_counter.Increment();
+  } else {
+    SendDecision(status.IsOk());
+  }
   co_return status;
 }
 
@@ -146,6 +162,7 @@ void DistributedTransaction::Abort() {
 
 void DistributedTransaction::SendDecision(bool is_committed) {
   state_ = State::kFinished;
+  (is_committed ? commit_counter : abort_counter).Increment();
   const data_protocol::Decide decision{GetId(), is_committed,
                                        cluster_.snapshots.GetLatest().GetVersion()};
   for (const Participant& participant : attempt_.participants) {
@@ -203,6 +220,7 @@ Task<Status> DistributedTransaction::Retry() {
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % limit.count()));
   }
   ++retry_count_;
+  retry_counter.Increment();
 
   Result<TransactionStart> start = co_await cluster_.proxy.Begin();
   if (!start.IsOk()) {

@@ -1,9 +1,13 @@
 #include "coordinator/transaction/fragment_stream.h"
 
+#include "common/metrics.h"
+
 namespace snapshard::coordinator {
 namespace {
 
 constexpr size_t kMaxRequestSize = kMaxLinkMessageSize / 2;
+
+Counter conflict_counter("coordinator_conflicts_total", "Requests that failed on a contended row.");
 
 }  // namespace
 
@@ -99,6 +103,7 @@ void FragmentStream::ReleasePrivilege() {
 void FragmentStream::HandleResponse(data_protocol::Response& response) {
   if (!response.status.IsOk()) {
     if (!response.conflict_key.empty() && attempt_.fatal_status.IsOk()) {
+      conflict_counter.Increment();
       attempt_.contended_row = {&GetClient(), std::move(response.conflict_key)};
     }
     return Fail(response.status, response.is_fatal);

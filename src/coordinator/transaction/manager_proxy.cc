@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/logging.h"
+#include "common/metrics.h"
 
 namespace snapshard::coordinator {
 namespace {
@@ -22,6 +23,8 @@ constexpr Duration kConnectedInterval = 2s;
 constexpr size_t kItemSize = 32;
 constexpr size_t kBatchSizeThreshold = kItemSize * session_protocol::kMaxBatchBeginCount;
 constexpr size_t kMaxCommitSize = session_protocol::kMaxRequestSize / 2;
+
+Histogram begin_histogram("coordinator_begin_seconds", "Time to get an ID and a snapshot.");
 
 constexpr std::string_view kSessionExpiryCause = "the expiry of the coordinator's manager session";
 
@@ -51,14 +54,16 @@ struct ManagerProxy::PendingBatch {
 class ManagerProxy::BatchAwaiter {
  public:
   BatchAwaiter(EventLoop& loop, std::shared_ptr<PendingBatch> batch)
-      : loop_(loop), batch_(std::move(batch)), deadline_(loop.GetTime() + kTimeout) {}
+      : loop_(loop), batch_(std::move(batch)), start_time_(loop.GetTime()) {}
 
   PendingBatch* operator->() const { return batch_.get(); }
+
+  Duration GetElapsedTime() const { return loop_.GetTime() - start_time_; }
 
   Task<Status> Wait() {
     while (!batch_->is_answered) {
       co_await batch_->answered.Wait();
-      if (!batch_->is_answered && loop_.GetTime() >= deadline_) {
+      if (!batch_->is_answered && GetElapsedTime() >= kTimeout) {
         co_return MakeError(sql_state::kCannotConnectNow,
                             "the transaction manager has not answered for {} s", kTimeout.count());
       }
@@ -69,7 +74,7 @@ class ManagerProxy::BatchAwaiter {
  private:
   EventLoop& loop_;
   std::shared_ptr<PendingBatch> batch_;
-  TimePoint deadline_;
+  TimePoint start_time_;
 };
 
 ManagerProxy::ManagerProxy(NodeEnvironment& environment, session_protocol::ProxyIdentity identity,
@@ -95,6 +100,7 @@ Task<Result<TransactionStart>> ManagerProxy::Begin() {
   const absl::Cleanup stop_waiting = [&] { --batch->waiting_begin_count; };
   RequestBatch();
   CO_RETURN_IF_ERROR(co_await batch.Wait());
+  begin_histogram.Record(batch.GetElapsedTime());
   CHECK_LT(batch->claimed_id_count, batch->request.batch.begin_count);
   co_return TransactionStart{.id = batch->result.first_id + batch->claimed_id_count++,
                              .shared_snapshot = batch->shared_snapshot};

@@ -1,0 +1,2 @@
+add_executable(snapshot_benchmark snapshot_benchmark.cc)
+target_link_libraries(snapshot_benchmark PRIVATE txn benchmark_main benchmark)

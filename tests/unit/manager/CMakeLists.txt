@@ -1,0 +1,1 @@
+snapshard_add_test(manager_test manager)

@@ -1,0 +1,210 @@
+#include "manager/manager_state.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "manager/failure_detector.h"
+#include "txn/snapshot_mirror.h"
+
+namespace snapshard::manager {
+namespace {
+
+using session_protocol::Commit;
+using session_protocol::ProxyIdentity;
+using session_protocol::RejectionReason;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Every step also checks that a mirror of the deltas, and a decoded copy, agree with the state.
+class ManagerStateTest : public testing::Test {
+ protected:
+  StepResult Apply(const Command& command) {
+    StepResult result = state_.ApplyStep({&command, 1});
+    if (result.encoded_delta) deltas_.Append(*result.encoded_delta);
+    CHECK_OK(mirror_.ApplyDeltas(*deltas_.GetRange(0, state_.GetVersion())));
+    state_ = *Decode<ManagerState>(Encode(state_));
+    EXPECT_EQ(Encode(mirror_.GetLatest()), Encode(state_.BuildSnapshot()));
+    return result;
+  }
+
+  SessionId Open(ProxyIdentity proxy) { return Apply(OpenSession{proxy}).opened_session_ids[0]; }
+
+  BatchResult Submit(Batch batch) {
+    batch.sequence = state_.GetSessions().at(batch.session_id).last_sequence + 1;
+    Apply(batch);
+    return state_.GetSessions().at(batch.session_id).last_result;
+  }
+
+  Commit Begin(SessionId session_id) {
+    const TransactionId id = Submit({.session_id = session_id, .begin_count = 1}).first_id;
+    return {.transaction_id = id, .snapshot_version = state_.GetVersion()};
+  }
+
+  std::vector<TransactionId> ListInFlightIds() { return state_.BuildSnapshot().ListInFlightIds(); }
+
+  ManagerState state_;
+  DeltaLog deltas_{1 << 20};
+  SnapshotMirror mirror_;
+};
+
+TEST_F(ManagerStateTest, RepeatedBatchHasNoEffect) {
+  const Batch batch{.session_id = Open({}),
+                    .sequence = 1,
+                    .begin_count = 2,
+                    .counter_operations = {{.counter_id = 5, .operand = 10}}};
+  Apply(batch);
+  EXPECT_FALSE(Apply(batch).encoded_delta.has_value());
+  EXPECT_THAT(ListInFlightIds(), ElementsAre(1, 2));
+  const BatchResult next = Submit(batch);
+  EXPECT_EQ(next.first_id, 3U);
+  EXPECT_THAT(next.previous_counter_values, ElementsAre(10));
+}
+
+TEST_F(ManagerStateTest, ExpiryAbortsOnlyTheUndecidedTransactionsOfItsSession) {
+  const SessionId expiring = Open({.coordinator_index = 0});
+  const SessionId other = Open({.coordinator_index = 1});
+  const Commit committed = Begin(expiring);
+  const Commit undecided = Begin(expiring);
+  const Commit unrelated = Begin(other);
+  EXPECT_THAT(Submit({.session_id = expiring, .commits = {committed}}).rejections, IsEmpty());
+
+  EXPECT_THAT(Apply(ExpireSession{expiring}).aborted_ids, ElementsAre(undecided.transaction_id));
+  Submit({.session_id = expiring, .begin_count = 1});
+  EXPECT_THAT(ListInFlightIds(), ElementsAre(unrelated.transaction_id));
+
+  const BatchResult resent =
+      Submit({.session_id = Open({}), .commits = {committed, undecided, unrelated}});
+  ASSERT_EQ(resent.rejections.size(), 3U);
+  for (const auto& rejection : resent.rejections) {
+    EXPECT_EQ(rejection.reason, RejectionReason::kNotInFlight);
+  }
+}
+
+TEST_F(ManagerStateTest, RestartEndsTheSessionsOfAllLoopsOfThatCoordinator) {
+  Begin(Open({.coordinator_index = 0, .loop_index = 0, .process_incarnation = 1}));
+  Begin(Open({.coordinator_index = 0, .loop_index = 1, .process_incarnation = 1}));
+  Begin(Open({.coordinator_index = 1, .loop_index = 0, .process_incarnation = 9}));
+  EXPECT_THAT(ListInFlightIds(), ElementsAre(1, 2, 3));
+  Open({.coordinator_index = 0, .loop_index = 0, .process_incarnation = 2});
+  EXPECT_THAT(ListInFlightIds(), ElementsAre(3));
+}
+
+TEST_F(ManagerStateTest, OrdersConcurrentSchemaChangesAndWrites) {
+  const auto make_change = [](CatalogChange change) {
+    return Commit{.catalog_change = std::make_shared<CatalogChange>(std::move(change))};
+  };
+  const Commit write{.written_table_ids = {1}};
+  const Commit alter = make_change({.definitions = {{1, "altered"}}});
+  const Commit validate = make_change({.definitions = {{1, "checked"}}, .scanned_table_ids = {1}});
+  const Commit drop = make_change({.definitions = {{1, std::nullopt}}});
+  const Commit create_other = make_change({.definitions = {{2, "other"}}});
+  const struct {
+    std::string_view name;
+    Commit first, second;
+    std::optional<RejectionReason> expected_reason;
+  } kTestCases[] = {
+      {"two writes", write, write, std::nullopt},
+      {"write, then alter", write, alter, std::nullopt},
+      {"alter, then write", alter, write, RejectionReason::kCatalogChanged},
+      {"drop, then write", drop, write, RejectionReason::kCatalogChanged},
+      {"write, then validation", write, validate, RejectionReason::kTableWritten},
+      {"other table, then write", create_other, write, std::nullopt},
+      {"two schema changes", create_other, alter, RejectionReason::kCatalogChanged},
+  };
+  const SessionId session_id = Open({});
+  const auto begin = [&](Commit commit) {
+    commit.transaction_id = Begin(session_id).transaction_id;
+    commit.snapshot_version = state_.GetVersion();
+    return commit;
+  };
+  for (const auto& test_case : kTestCases) {
+    SCOPED_TRACE(test_case.name);
+    Submit({.session_id = session_id, .commits = {begin(alter)}});
+    const Commit first = begin(test_case.first);
+    const Commit second = begin(test_case.second);
+    const auto rejections =
+        Submit({.session_id = session_id, .commits = {first, second}}).rejections;
+    ASSERT_EQ(rejections.size(), test_case.expected_reason ? 1U : 0U);
+    if (rejections.empty()) continue;
+    EXPECT_EQ(rejections[0].transaction_id, second.transaction_id);
+    EXPECT_EQ(rejections[0].reason, test_case.expected_reason);
+  }
+}
+
+TEST_F(ManagerStateTest, PinSurvivesExpiryButALapsedSnapshotIsNeverPinnedAgain) {
+  SessionId session_id = Open({});
+  const PinnedSnapshot lapsed{Begin(session_id).snapshot_version, state_.GetXmax()};
+  const PinnedSnapshot report{Begin(session_id).snapshot_version, state_.GetXmax()};
+  const SnapshotVersion horizon = Begin(session_id).snapshot_version;
+  Submit({.session_id = session_id, .retention = {{horizon, {report}}}});
+  Submit({.session_id = session_id, .retention = {{0, {lapsed, report}}}});
+  EXPECT_EQ(state_.ComputeRetention(), (Retention{horizon, {report}}));
+
+  Apply(ExpireSession{session_id});
+  EXPECT_EQ(state_.ComputeRetention(), (Retention{state_.GetVersion(), {report}}));
+  session_id = Open({});
+  Submit({.session_id = session_id, .retention = {{0, {report}}}});
+  EXPECT_EQ(state_.ComputeRetention(), (Retention{state_.GetVersion(), {report}}));
+
+  Apply(ExpireSession{session_id});
+  Apply(ForgetSession{session_id});
+  EXPECT_THAT(state_.ComputeRetention().pinned_snapshots, IsEmpty());
+}
+
+TEST_F(ManagerStateTest, IgnoresThePrimaryOfALowerTerm) {
+  const Route current{.group = 3, .term = 5, .member_index = 1};
+  Apply(RegisterPrimary{current});
+  Apply(RegisterPrimary{{.group = 3, .term = 4, .member_index = 2}});
+  EXPECT_THAT(state_.ListRoutesChangedAfter(0), ElementsAre(current));
+  EXPECT_THAT(state_.ListRoutesChangedAfter(state_.GetVersion()), IsEmpty());
+}
+
+TEST_F(ManagerStateTest, CounterAssignmentComparesTheExpectedValue) {
+  const BatchResult result = Submit({.session_id = Open({}),
+                                     .counter_operations = {{1, 100},
+                                                            {1, 7, true, /*expected_value=*/99},
+                                                            {1, 60, true, /*expected_value=*/100},
+                                                            {1, 0}}});
+  EXPECT_THAT(result.previous_counter_values, ElementsAre(0, 100, 100, 60));
+}
+
+TEST_F(ManagerStateTest, FailureDetectorExpiresSessionsByTheirLastSignal) {
+  using namespace std::chrono_literals;
+  const SessionId silent = Open({.coordinator_index = 0});
+  const SessionId disconnected = Open({.coordinator_index = 1});
+  const SessionId inherited = Open({.coordinator_index = 2});
+  const SessionId active = Open({.coordinator_index = 3});
+  FailureDetector detector;
+  detector.RecordSessionActivity(silent);
+  detector.RecordSessionDisconnect(disconnected);
+
+  std::map<SessionId, std::chrono::milliseconds> expiry_times;
+  for (auto time = kTickInterval; time < 10s; time += kTickInterval) {
+    detector.RecordSessionActivity(active);
+    for (const Command& command : detector.Tick(state_)) {
+      expiry_times.emplace(std::get<ExpireSession>(command).session_id, time);
+      Apply(command);
+    }
+  }
+  EXPECT_EQ(expiry_times,
+            (decltype(expiry_times){{disconnected, 600ms}, {silent, 2100ms}, {inherited, 5200ms}}));
+}
+
+TEST_F(ManagerStateTest, FailureDetectorHandsOverOnlyWhenMostCoordinatorsAreCutOff) {
+  for (const uint16_t cut_off_count : {1, 2}) {
+    FailureDetector detector;
+    for (int tick = 0; tick < 50; ++tick) {
+      for (uint16_t index = 0; index < 3; ++index) {
+        const NodeId node{.role = NodeRole::kCoordinator, .index = index};
+        detector.RecordRedirectedNodes(/*standby_index=*/2, {&node, 1});
+        if (index >= cut_off_count) detector.RecordContact(node);
+      }
+      detector.Tick(state_);
+    }
+    EXPECT_EQ(detector.FindBetterConnectedStandby(),
+              cut_off_count == 2 ? std::optional<uint16_t>(2) : std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace snapshard::manager
