@@ -15,7 +15,8 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 enable_testing()
 
-file(GLOB_RECURSE module_files CONFIGURE_DEPENDS src/CMakeLists.txt tests/CMakeLists.txt)
+file(GLOB_RECURSE module_files CONFIGURE_DEPENDS src/CMakeLists.txt tests/CMakeLists.txt
+     benchmarks/CMakeLists.txt)
 foreach(module_file ${module_files})
   cmake_path(GET module_file PARENT_PATH module_directory)
   add_subdirectory(${module_directory})
