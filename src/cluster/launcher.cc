@@ -109,8 +109,8 @@ Status CheckReadiness(const Config& config, bool needs_all_members) {
       return MakeError(sql_state::kCannotConnectNow, "the group of {} has no primary",
                        node_id.GetName());
     }
-    if (!status.is_ready && (needs_all_members || !is_member)) {
-      return MakeError(sql_state::kCannotConnectNow, "{} is {}", node_id.GetName(),
+    if (is_member ? needs_all_members && !status.is_ready : !status.reaches_all_groups) {
+      return MakeError(sql_state::kCannotConnectNow, "{} is {} and not ready", node_id.GetName(),
                        GetStateName(status.state));
     }
   }

@@ -30,7 +30,8 @@ NodeStatus ParseNodeStatus(uint64_t cluster_id, NodeId node_id, std::string_view
   }
   return {.state = static_cast<NodeState>(state - kStateNames.begin()),
           .pid = fields["pid"].to_number<pid_t>(error),
-          .is_ready = fields["is_ready"] == true};
+          .is_ready = fields["is_ready"] == true,
+          .reaches_all_groups = fields["reaches_all_groups"] == true};
 }
 
 // The address to which clients connect, or else the one for links.
@@ -47,7 +48,8 @@ std::string FormatNodeStatus(uint64_t cluster_id, NodeId node_id, const NodeStat
                                        {"name", node_id.GetName()},
                                        {"state", GetStateName(status.state)},
                                        {"pid", status.pid.value_or(0)},
-                                       {"is_ready", status.is_ready}}) +
+                                       {"is_ready", status.is_ready},
+                                       {"reaches_all_groups", status.reaches_all_groups}}) +
          "\n";
 }
 

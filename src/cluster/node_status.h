@@ -12,8 +12,8 @@
 
 namespace snapshard::cluster {
 
-// A group's member is kPrimary, kStandby or kRecovering. A coordinator is kUp, or kRecovering while
-// it has no session at the manager. A node that does not answer is kDown.
+// A group's member is kPrimary, kStandby or kRecovering. A coordinator is kUp. A node that does
+// not answer is kDown.
 enum class NodeState : uint8_t { kDown, kRecovering, kStandby, kPrimary, kUp };
 
 std::string_view GetStateName(NodeState state);
@@ -21,7 +21,10 @@ std::string_view GetStateName(NodeState state);
 struct NodeStatus {
   NodeState state = NodeState::kDown;
   std::optional<pid_t> pid;  // Also known for a process of this machine that does not answer.
-  bool is_ready = false;     // It has recovered, and is not shutting down.
+  // A member has recovered, or a coordinator reaches the manager, and it is not shutting down. One
+  // failed data group must not make a load balancer drop every coordinator.
+  bool is_ready = false;
+  bool reaches_all_groups = false;  // Of a coordinator.
 };
 
 using ClusterStatus = std::map<NodeId, NodeStatus>;

@@ -1,0 +1,35 @@
+# Each target first installs the Debian packages that it lacks, with sudo unless run as root.
+
+# One compiler takes up to 1.5 GB.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { jobs = int($$2 / 1500000); \
+  print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
+# Each test process runs a cluster of about a dozen nodes.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+# release, asan or tsan: see CMakePresets.json.
+PRESET ?= release
+
+BUILD_DIRECTORY := build/$(PRESET)
+BINARY := $(BUILD_DIRECTORY)/snapshard
+
+.PHONY: build configure demo lint test
+.NOTPARALLEL:
+
+build: configure
+	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) snapshard
+
+configure:
+	scripts/install-packages build
+	cmake --preset $(PRESET) --log-level=WARNING
+
+demo: build
+	scripts/demo $(BINARY) $(PORT)
+
+lint: configure
+	scripts/install-packages lint
+	scripts/lint
+
+test: configure
+	scripts/install-packages test
+	ninja -C $(BUILD_DIRECTORY) -j $(JOBS)
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure
+	SNAPSHARD_BINARY=$(BINARY) /usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --dist loadfile
