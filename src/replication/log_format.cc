@@ -62,10 +62,8 @@ uint64_t ComputeChecksum(std::string_view bytes, uint64_t seed) {
 }
 
 std::string EncodeFrame(uint64_t frame_number, const LogWrite& write) {
-  size_t capacity = sizeof(RecordPrefix) + sizeof(LogWrite);
-  for (const EntryView& entry : write.entries) capacity += GetEntrySize(entry);
   std::string frame;
-  frame.reserve(capacity);
+  frame.reserve(sizeof(RecordPrefix) + sizeof(LogWrite) + GetTotalSize(write.entries));
   frame.resize(sizeof(RecordPrefix));
   Encoder(frame).Write(std::tie(frame_number, write));
   return frame;

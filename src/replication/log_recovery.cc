@@ -109,7 +109,8 @@ Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOption
   for (const uint64_t number : numbers) RETURN_IF_ERROR(replay.ReplaySegment(directory, number));
 
   state.term = std::max(state.term, replay.log.GetLast().term);
-  state.required_index = std::max({state.required_index, replay.known_commit_index, durable_index});
+  state.required_index = std::max({state.required_index, replay.known_commit_index, durable_index,
+                                   LogIndex{options.is_founding_member ? 0U : 1U}});
   for (MemberIndex index = 0; index < kMemberCount; ++index) {
     state.generations[index] =
         std::max(state.generations[index], options.member_generations[index]);

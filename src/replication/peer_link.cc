@@ -7,7 +7,8 @@
 namespace snapshard::replication {
 namespace {
 
-constexpr Duration kReconnectDelay = std::chrono::milliseconds(100);
+constexpr Duration kLowerIndexDelay = std::chrono::milliseconds(100);
+constexpr Duration kHigherIndexDelay = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -16,10 +17,11 @@ PeerLink::PeerLink(NodeEnvironment& environment, MemberIndex peer_index, PeerLin
       peer_id_(GetPeerId(environment.node_id, peer_index)),
       handler_(handler),
       connect_timer_(environment.loop.CreateTimer([this] { Connect(); })) {
-  if (IsInitiator()) connect_timer_->Start(Duration::zero());
+  connect_timer_->Start(HasLowerIndex() ? Duration::zero() : kHigherIndexDelay);
 }
 
 void PeerLink::Accept(std::unique_ptr<Link> link) {
+  connect_timer_->Cancel();
   link_ = std::move(link);
   link_->SetHandler(*this);
   handler_.HandleLinkOpened(peer_id_.index);
@@ -38,7 +40,7 @@ void PeerLink::HandleMessage(std::string_view bytes) {
 
 void PeerLink::HandleClose(const Status& /*reason*/) {
   link_.reset();
-  if (IsInitiator()) connect_timer_->Start(kReconnectDelay);
+  connect_timer_->Start(HasLowerIndex() ? kLowerIndexDelay : kHigherIndexDelay);
   handler_.HandleLinkClosed(peer_id_.index);
 }
 

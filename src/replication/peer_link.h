@@ -18,7 +18,8 @@ class PeerLinkHandler {
   ~PeerLinkHandler() = default;
 };
 
-// The link between two members. The one with the lower index connects, and keeps reconnecting.
+// The link between two members. Each connects while it has no link, the lower index much sooner.
+// The higher one must try too: if it is a replacement, its peers may be linked to the old machine.
 class PeerLink final : private LinkHandler {
  public:
   PeerLink(NodeEnvironment& environment, MemberIndex peer_index, PeerLinkHandler& handler);
@@ -32,7 +33,7 @@ class PeerLink final : private LinkHandler {
   void HandleMessage(std::string_view bytes) override;
   void HandleClose(const Status& reason) override;
   void Connect();
-  bool IsInitiator() const { return environment_.node_id.index < peer_id_.index; }
+  bool HasLowerIndex() const { return environment_.node_id.index < peer_id_.index; }
 
   NodeEnvironment& environment_;
   NodeId peer_id_;

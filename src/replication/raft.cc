@@ -154,6 +154,8 @@ void Raft::RecordGenerations(const Generations& generations) {
     state_.generations[peer.index] = generations[peer.index];
     host_.SaveState(state_);
     SetIncarnation(peer, 0);
+    // The term that a replaced member reported does not count.
+    if (!HasLearnedTerms()) peer.has_reported_term = false;
   }
 }
 

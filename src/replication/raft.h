@@ -27,7 +27,7 @@ inline constexpr Duration kFlushTimeout = std::chrono::milliseconds(1500);
 struct DurableState {
   Term term = 0;
   Generations generations{};
-  // The member has lost entries, and knows that the group committed up to this index.
+  // The group has committed up to this index, even if this member has since lost the entries.
   LogIndex required_index = 0;
 
   bool operator==(const DurableState&) const = default;
@@ -112,6 +112,7 @@ class Raft {
   // The entries up to this index are committed, and durable on this member.
   LogIndex GetApplicableIndex() const { return std::min(commit_index_, flushed_index_); }
   LogIndex GetReplicatedIndex() const { return replicated_index_; }
+  int CountSynchronousStandbys() const;
 
  private:
   enum class Role : uint8_t { kStandby, kPreCandidate, kCandidate, kPrimary };

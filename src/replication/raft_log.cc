@@ -7,6 +7,12 @@
 
 namespace snapshard::replication {
 
+size_t GetTotalSize(const std::vector<EntryView>& entries) {
+  size_t size = 0;
+  for (const EntryView& entry : entries) size += GetEntrySize(entry);
+  return size;
+}
+
 LogPosition RaftLog::GetPosition(LogIndex index) const {
   CHECK_GE(index, GetBase().index);
   CHECK_LE(index, last_index_);

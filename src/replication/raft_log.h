@@ -55,5 +55,6 @@ class RaftLog {
 
 // The size that `entry` counts for in size limits.
 inline size_t GetEntrySize(const EntryView& entry) { return sizeof(entry) + entry.payload.size(); }
+size_t GetTotalSize(const std::vector<EntryView>& entries);
 
 }  // namespace snapshard::replication

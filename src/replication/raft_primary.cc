@@ -22,6 +22,11 @@ void Raft::TransferPrimary(std::optional<MemberIndex> target) {
   if (IsPrimary() && target != member_index_) transfer_ = {target, now_ + kElectionTimeout};
 }
 
+int Raft::CountSynchronousStandbys() const {
+  return std::ranges::count_if(
+      peers_, [&](const Peer& peer) { return IsPrimary() && peer.progress.is_synchronous; });
+}
+
 void Raft::HandleEntriesRead(MemberIndex receiver, Term term, LogIndex first_index,
                              std::vector<EntryView> entries) {
   if (!IsPrimary() || term != state_.term) return;
@@ -91,8 +96,7 @@ void Raft::SendAppend(Peer& peer, std::vector<EntryView> entries) {
   const LogPosition previous =
       needs_checkpoint ? log_.GetBase() : log_.GetPosition(progress.next_index - 1);
   if (!entries.empty()) {
-    size_t size = 0;
-    for (const EntryView& entry : entries) size += GetEntrySize(entry);
+    const size_t size = GetTotalSize(entries);
     progress.next_index += entries.size();
     progress.unacknowledged_batches.push_back({progress.next_index - 1, size});
     progress.unacknowledged_size += size;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/logging.h"
+#include "common/metrics.h"
 #include "replication/log_store.h"
 #include "replication/peer_link.h"
 #include "replication/raft.h"
@@ -27,6 +28,14 @@ constexpr Duration kFlushRequestInterval = seconds(2);
 constexpr Duration kCatchUpTimeout = seconds(30);
 constexpr uint64_t kCatchUpRetentionFactor = 8;
 constexpr size_t kMaxHeldMessageCount = 256;
+
+Histogram flush_histogram("replication_flush_seconds", "Duration of a write and flush of the log.");
+Counter election_counter("replication_elections_total", "Elections that this member has won.");
+Gauge term_gauge("replication_term", "The member's current term.");
+Gauge lag_gauge("replication_lag_entries",
+                "On a primary, the entries that its slowest standby has not flushed.");
+Gauge synchronous_gauge("replication_synchronous_standbys",
+                        "On a primary, the standbys that commits wait for.");
 
 // Connects a Raft to the network, the disk, the clock and the state machine.
 class GroupMember final : public ReplicatedLog,
@@ -75,6 +84,7 @@ class GroupMember final : public ReplicatedLog,
   void ProduceBatch();
   void StartTimer();
   void TruncateLog();
+  void SampleGauges() const;
   void Stop(const Status& reason);
 
   NodeEnvironment& environment_;
@@ -86,9 +96,11 @@ class GroupMember final : public ReplicatedLog,
   std::array<std::optional<PeerLink>, kMemberCount> links_;
   DeferredCall batch_call_;
   std::unique_ptr<Timer> timer_;
+  GaugeSampler sampler_{[this] { SampleGauges(); }};
   bool is_stopped_ = false;
 
   TimePoint clock_reading_;
+  TimePoint flush_start_time_;
   Duration now_{};
   std::optional<Duration> timer_deadline_;
   Duration maintenance_deadline_{};
@@ -185,11 +197,13 @@ void GroupMember::SaveState(const DurableState& state) {
 }
 
 void GroupMember::WriteLog(const LogWrite& write) {
-  size_t size = 0;
-  for (const EntryView& entry : write.entries) size += GetEntrySize(entry);
-  store_.Append(write, [this, size] {
+  flush_start_time_ = clock_reading_;
+  store_.Append(write, [this, size = GetTotalSize(write.entries)] {
     apply_budget_ += size;
-    Step([&] { raft_.HandleLogFlushed(); });
+    Step([&] {
+      flush_histogram.Record(clock_reading_ - flush_start_time_);
+      raft_.HandleLogFlushed();
+    });
   });
 }
 
@@ -270,6 +284,7 @@ void GroupMember::ApplyEntries() {
     state_machine_.Apply(applied_index_, entry.payload);
     if (!promoted_term_ && raft_.IsPrimary() && entry.term == raft_.GetTerm()) {
       promoted_term_ = entry.term;
+      election_counter.Increment();
       LogInfo("{} is the primary of term {}", environment_.node_id.GetName(), entry.term);
       state_machine_.HandlePromotion(entry.term);
     }
@@ -319,6 +334,13 @@ void GroupMember::TruncateLog() {
     flush_request_deadline_ = now_ + kFlushRequestInterval;
     state_machine_.RequestFlush();
   }
+}
+
+void GroupMember::SampleGauges() const {
+  term_gauge.Set(raft_.GetTerm());
+  lag_gauge.Set(raft_.IsPrimary() ? raft_.GetLog().GetLast().index - raft_.GetReplicatedIndex()
+                                  : 0);
+  synchronous_gauge.Set(raft_.CountSynchronousStandbys());
 }
 
 void GroupMember::Stop(const Status& reason) {

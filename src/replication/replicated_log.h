@@ -51,6 +51,9 @@ class ReplicatedStateMachine {
 struct ReplicationOptions {
   // The generation of each member in the configuration. Replacing a machine increments it.
   std::array<uint32_t, kMemberCount> member_generations{};
+  // False if the data directory was found empty and the cluster is not being created. The member
+  // then never helps to elect an empty log, so three lost disks do not become a new, empty group.
+  bool is_founding_member = true;
 
   // Sizes in bytes. Each segment is twice as large as the previous one, up to the maximum.
   size_t initial_segment_size = size_t{256} << 10;

@@ -1,2 +1,2 @@
-snapshard_add_library(simulation rpc)
+snapshard_add_library(simulation replication)
 target_include_directories(simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -1,0 +1,91 @@
+#include "simulation/environment/deployment.h"
+
+#include <array>
+#include <utility>
+
+namespace snapshard::simulation {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+DelayDistribution GenerateDelayDistribution(Random& random) {
+  constexpr std::array kTypicalDelays = {microseconds(20), microseconds(200), microseconds(1500)};
+  return {random.Choose(kTypicalDelays), milliseconds(random.IsOneIn(2) ? 5 : 60),
+          random.IsOneIn(2) ? 50U : 1000U};
+}
+
+}  // namespace
+
+SimulationOptions GenerateSimulationOptions(uint64_t seed, GroupId group_count) {
+  Random random(~seed);
+  return {.seed = seed,
+          .group_count = group_count,
+          .packet_delay = GenerateDelayDistribution(random),
+          .flush_delay = GenerateDelayDistribution(random),
+          .worker_delay = GenerateDelayDistribution(random)};
+}
+
+ReplicationOptions GenerateReplicationOptions(Random& random) {
+  const size_t segment_size = size_t{512} << random.GenerateBelow(5);
+  return {.initial_segment_size = 512,
+          .max_segment_size = segment_size,
+          .flush_request_size = segment_size << random.GenerateBelow(3),
+          .max_retained_size = segment_size << random.GenerateBelow(5),
+          .max_cache_size = size_t{256} << random.GenerateBelow(8),
+          .max_batch_size = size_t{512} << random.GenerateBelow(6)};
+}
+
+Deployment::Deployment(Simulation& simulation, const ReplicationOptions& options,
+                       ApplicationFactory factory)
+    : simulation_(simulation),
+      options_(options),
+      factory_(std::make_shared<ApplicationFactory>(std::move(factory))) {}
+
+void Deployment::AddNode(NodeId node_id) { CHECK_OK(AddMachine(node_id).Start()); }
+
+void Deployment::AddGroup(NodeRole role, GroupId group) {
+  for (uint16_t index = 0; index < kMemberCount; ++index) AddNode({role, group, index});
+}
+
+SimulatedNode& Deployment::ReplaceMember(NodeId node_id) {
+  ++generations_[node_id];
+  AddNode(node_id);
+  return GetNode(node_id);
+}
+
+SimulatedNode& Deployment::AddMachine(NodeId node_id) {
+  ReplicationOptions options = options_;
+  for (uint16_t index = 0; index < kMemberCount; ++index) {
+    options.member_generations[index] = generations_[{node_id.role, node_id.group, index}];
+  }
+  SimulatedNode& node =
+      simulation_.AddNode(node_id, [factory = factory_, options](NodeEnvironment& environment) {
+        return (*factory)(environment, options);
+      });
+  nodes_[node_id] = &node;
+  return node;
+}
+
+std::vector<SimulatedNode*> Deployment::GetNodes() const {
+  std::vector<SimulatedNode*> nodes;
+  nodes.reserve(nodes_.size());
+  for (const auto& [node_id, node] : nodes_) nodes.push_back(node);
+  return nodes;
+}
+
+std::optional<MemberState> Deployment::GetState(NodeId node_id) const {
+  auto* application = GetApplication<Application>(node_id);
+  if (application == nullptr || application->GetLog() == nullptr) return std::nullopt;
+  return application->GetLog()->GetState();
+}
+
+SimulatedNode* Deployment::FindPrimary(NodeId member) const {
+  for (member.index = 0; member.index < kMemberCount; ++member.index) {
+    SimulatedNode& node = GetNode(member);
+    if (GetState(member) == MemberState::kPrimary && !node.IsPaused()) return &node;
+  }
+  return nullptr;
+}
+
+}  // namespace snapshard::simulation

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "simulation/environment/deployment.h"
+
+namespace snapshard::simulation {
+
+// Injects random faults into a deployment, independently of its workload. Each seed enables its own
+// subset of the kinds, which lets rare combinations occur often in some runs.
+//
+// Faults overlap freely, with the one limit that the promises have too: a member loses durable
+// data only after the last member of its group that did so has recovered.
+class FaultInjector {
+ public:
+  explicit FaultInjector(Deployment& deployment);
+
+  // Injects faults for `duration`, then ends them all and starts every node.
+  void Run(Duration duration);
+
+  // Kills, pauses or cuts off `node`, and undoes that after a random time. Has no effect outside
+  // Run().
+  void InterruptNode(SimulatedNode& node);
+
+  // How often each kind of fault was injected.
+  const std::map<std::string_view, uint64_t>& GetFaultCounts() const { return fault_counts_; }
+
+ private:
+  struct FaultKind {
+    std::string_view name;
+    void (FaultInjector::*inject)(SimulatedNode&);
+  };
+
+  void InjectRandomFault();
+  void Inject(const FaultKind& kind, SimulatedNode& node);
+  SimulatedNode& ChooseNode();
+  Duration GenerateDuration();
+  void ScheduleUndo(Function<void()> undo);
+  void Supervise();
+  void StartNode(SimulatedNode& node);
+  void EndFaults();
+
+  void Kill(SimulatedNode& node);
+  void CutPower(SimulatedNode& node);
+  void Pause(SimulatedNode& node);
+  void CrashDuringDiskChange(SimulatedNode& node);
+  void CutClusterPower(SimulatedNode& node);
+  void InterruptEveryGroup(SimulatedNode& node);
+  void TransferPrimary(SimulatedNode& node);
+  void JumpClocks(SimulatedNode& node);
+
+  void Isolate(SimulatedNode& node);
+  void IsolateFromOtherGroups(SimulatedNode& node);
+  void BlockRandomPaths(SimulatedNode& node);
+  void BlockOneDirection(SimulatedNode& node);
+  void BlockPaths(const std::vector<std::pair<SimulatedNode*, SimulatedNode*>>& paths);
+  void DelayPackets(SimulatedNode& node);
+  void BreakLinks(SimulatedNode& node);
+
+  void FailFlushes(SimulatedNode& node);
+  void HangFlushes(SimulatedNode& node);
+  void FillDisk(SimulatedNode& node);
+  void EraseDisk(SimulatedNode& node);
+  void RevertDisk(SimulatedNode& node);
+  void DamageFile(SimulatedNode& node);
+  void ReplaceMachine(SimulatedNode& node);
+  // Returns whether `node` may lose durable data now, and if so records that it does.
+  bool BeginDataLoss(SimulatedNode& node);
+
+  Deployment& deployment_;
+  Simulation& simulation_;
+  Random& random_;
+  std::vector<FaultKind> enabled_kinds_;
+  bool is_running_ = false;
+  std::map<std::string_view, uint64_t> fault_counts_;
+  // Nodes that stay down until their fault ends. Any other stopped node is restarted soon.
+  std::multiset<NodeId> held_down_nodes_;
+  std::set<NodeId> members_missing_data_;
+  std::map<NodeId, SimulatedDisk::Image> old_images_;
+};
+
+}  // namespace snapshard::simulation

@@ -1,0 +1,1 @@
+snapshard_add_test(replication_test replication simulation)
