@@ -40,9 +40,10 @@ void Seeding::Serve(std::unique_ptr<Link> link) {
 void Seeding::HandleCheckpointCreated(OutgoingTransfer& transfer, const Result<LogIndex>& index) {
   transfer.is_creating = false;
   if (!index.IsOk()) LogWarning("cannot create a checkpoint: {}", index.GetStatus().ToString());
-  // The log tells the term of the checkpoint only if it holds the committed entry at its index.
-  const bool is_usable = index.IsOk() && *index >= raft_.GetLog().GetBase().index &&
-                         *index <= raft_.GetApplicableIndex();
+  // A primary's log holds every committed entry, so it tells the term of the checkpoint. That is
+  // so even before the primary knows them to be committed, which may take this very transfer.
+  const bool is_usable =
+      index.IsOk() && raft_.IsPrimary() && *index >= raft_.GetLog().GetBase().index;
   if (!is_usable || transfer.sender == nullptr) return EndTransfer(transfer);
   transfer.sender->Start(raft_.GetLog().GetPosition(*index));
 }

@@ -1,0 +1,272 @@
+// Explicit interleavings. Most of them lose an entry or elect two primaries in plain Raft, once a
+// member can restart with an old or empty disk. RaftModel asserts safety after every step.
+
+#include <gtest/gtest.h>
+
+#include "unit/replication/raft_model.h"
+
+namespace snapshard::replication {
+namespace {
+
+using Packet = RaftModel::Packet;
+
+constexpr size_t kA = 0;
+constexpr size_t kB = 1;
+constexpr size_t kC = 2;
+
+bool IsVoteRequest(const Packet& packet) {
+  const Message message = *Decode<Message>(packet.bytes);
+  const auto* request = std::get_if<VoteRequest>(&message.body);
+  return request != nullptr && !request->is_pre_vote;
+}
+
+bool IsAppend(const Packet& packet) { return packet.Holds<AppendRequest>(); }
+
+class RaftTest : public testing::Test {
+ protected:
+  RaftTest() { model_.Settle(); }
+
+  Raft& GetRaft(size_t machine) { return model_.GetRaft(machine); }
+
+  void DeliverAll(const std::vector<Packet>& packets) {
+    for (const Packet& packet : packets) model_.Deliver(packet);
+  }
+
+  // Lets `voter` forget its primary without campaigning itself, and then `candidate` campaign.
+  void Campaign(size_t candidate, size_t voter, Function<bool(const Packet&)> is_held = nullptr) {
+    model_.ExpireElectionTimeout(voter);
+    model_.TakePackets(voter, (voter + 1) % kMemberCount);
+    model_.TakePackets(voter, (voter + 2) % kMemberCount);
+    model_.ExpireElectionTimeout(candidate);
+    model_.Settle({candidate, voter}, std::move(is_held));
+  }
+
+  // Commits an entry with the primary and one standby. The other one does not receive it.
+  void CommitWith(size_t primary, size_t standby, const std::string& payload) {
+    model_.Propose(primary, payload);
+    model_.Settle({primary, standby});
+    model_.AdvanceTime(primary, kSynchronousTimeout);
+    model_.TakePackets(primary, kMemberCount - primary - standby);
+    ASSERT_TRUE(model_.IsCommitted(payload));
+  }
+
+  RaftModel model_;
+};
+
+TEST_F(RaftTest, MemberZeroWinsTheFirstElection) {
+  EXPECT_TRUE(GetRaft(kA).IsPrimary());
+  EXPECT_EQ(GetRaft(kA).GetTerm(), 1);
+  EXPECT_FALSE(GetRaft(kB).IsRecovering());
+  EXPECT_FALSE(GetRaft(kC).IsRecovering());
+}
+
+TEST_F(RaftTest, CommitWaitsForBothStandbysUntilTheTimeout) {
+  model_.Propose(kA, "x");
+  model_.Settle({kA, kB});
+  model_.AdvanceTime(kA, kSynchronousTimeout / 2);
+  EXPECT_FALSE(model_.IsCommitted("x"));
+  model_.AdvanceTime(kA, kSynchronousTimeout / 2);
+  EXPECT_TRUE(model_.IsCommitted("x"));
+
+  model_.Propose(kA, "while left out");
+  model_.Settle({kA, kB});
+  EXPECT_TRUE(model_.IsCommitted("while left out"));
+
+  model_.Settle();
+  model_.Propose(kA, "after rejoining");
+  model_.Settle({kA, kB});
+  EXPECT_FALSE(model_.IsCommitted("after rejoining"));
+}
+
+TEST_F(RaftTest, NeverCommitsWithOneCopy) {
+  model_.Propose(kA, "x");
+  model_.Settle({kA});
+  model_.AdvanceTime(kA, kElectionTimeout / 2);
+  EXPECT_FALSE(model_.IsCommitted("x"));
+  model_.AdvanceTime(kA, kElectionTimeout / 2);
+  EXPECT_FALSE(GetRaft(kA).IsPrimary());
+}
+
+TEST_F(RaftTest, StandbyThatLostOnlyItsLinkDoesNotDisturbThePrimary) {
+  GetRaft(kB).HandleLinkClosed(kA);
+  model_.ExpireElectionTimeout(kB);
+  model_.Settle({kB, kC});
+  model_.Settle();
+  EXPECT_TRUE(GetRaft(kA).IsPrimary());
+  EXPECT_EQ(GetRaft(kB).GetTerm(), 1);
+}
+
+TEST_F(RaftTest, DelayedAcknowledgementOfAnEarlierIncarnationCommitsNothing) {
+  model_.Propose(kA, "x");
+  model_.FlushLog(kA);
+  model_.TakePackets(kA, kC);
+  DeliverAll(model_.TakePackets(kA, kB));
+  model_.FlushLog(kB);
+  const std::vector<Packet> acknowledgement = model_.TakePackets(kB, kA);
+
+  model_.Restart(kB, {});
+  model_.Settle({kA, kB, kC}, IsAppend);
+  DeliverAll(acknowledgement);
+  model_.AdvanceTime(kA, kSynchronousTimeout);
+  EXPECT_FALSE(model_.IsCommitted("x"));
+}
+
+TEST_F(RaftTest, RecoveryEndsAtTheLastIndexAndNotAtTheCommitIndex) {
+  model_.Propose(kA, "w");
+  model_.Settle();
+  model_.Propose(kA, "x");
+  model_.FlushLog(kA);
+  model_.GetPackets().clear();
+
+  model_.Restart(kB, {});
+  model_.Settle({kA, kB, kC}, [](const Packet& packet) {
+    return IsAppend(packet) && (packet.receiver == kC || packet.bytes.ends_with("\x01x"));
+  });
+  ASSERT_EQ(model_.GetDisk(kB).entries.size(), model_.GetCommittedEntries().size());
+  EXPECT_TRUE(GetRaft(kB).IsRecovering());
+  model_.Settle({kA, kB});
+  EXPECT_FALSE(GetRaft(kB).IsRecovering());
+}
+
+TEST_F(RaftTest, DelayedAppendToAnEarlierIncarnationDoesNotEndRecovery) {
+  const RaftModel::Disk old_disk = model_.GetDisk(kC);
+  model_.AdvanceTime(kA, kHeartbeatInterval);
+  const std::vector<Packet> old_heartbeat = model_.TakePackets(kA, kC);
+  CommitWith(kA, kC, "x");
+
+  model_.Restart(kC, old_disk);
+  model_.Settle({kA, kB, kC}, IsAppend);
+  model_.GetPackets().clear();
+  DeliverAll(old_heartbeat);
+  EXPECT_TRUE(GetRaft(kC).IsRecovering());
+  Campaign(kC, kB);
+  EXPECT_FALSE(GetRaft(kC).IsPrimary());
+  Campaign(kB, kC);
+  EXPECT_FALSE(GetRaft(kB).IsPrimary());
+}
+
+TEST_F(RaftTest, VoteForAnEarlierIncarnationDoesNotElectAnEmptyLog) {
+  for (const size_t machine : {kA, kC}) model_.ExpireElectionTimeout(machine);
+  model_.GetPackets().clear();
+  model_.ExpireElectionTimeout(kB);
+  DeliverAll(std::exchange(model_.GetPackets(), {}));
+  const std::vector<Packet> old_pre_votes = std::exchange(model_.GetPackets(), {});
+  DeliverAll(old_pre_votes);
+  model_.FlushState(kB);
+  ASSERT_EQ(GetRaft(kB).GetTerm(), 2);
+  const std::vector<Packet> old_requests = std::exchange(model_.GetPackets(), {});
+
+  model_.Restart(kB, {});
+  model_.Settle();
+  model_.ExpireElectionTimeout(kB);
+  DeliverAll(old_pre_votes);
+  model_.FlushState(kB);
+  model_.GetPackets().clear();
+  DeliverAll(old_requests);
+  model_.Settle();
+  EXPECT_FALSE(GetRaft(kB).IsPrimary());
+}
+
+TEST_F(RaftTest, MemberThatLostItsDiskDoesNotVoteAgainInTheSameTerm) {
+  // A and C both campaign for term 2, and A wins with B's vote.
+  Campaign(kC, kB, IsVoteRequest);
+  ASSERT_EQ(GetRaft(kC).GetTerm(), 2);
+  model_.GetPackets().clear();
+  model_.ExpireElectionTimeout(kA);
+  Campaign(kA, kB, IsAppend);
+  ASSERT_TRUE(GetRaft(kA).IsPrimary());
+  ASSERT_EQ(GetRaft(kA).GetTerm(), 2);
+  model_.GetPackets().clear();
+
+  model_.Restart(kB, {});
+  model_.Settle({kA, kB, kC}, IsAppend);
+  ASSERT_EQ(GetRaft(kB).GetTerm(), 2);
+  Message request = *Decode<Message>(model_.TakePackets(kA, kB).at(0).bytes);
+  model_.ExpireElectionTimeout(kC);
+  request.sender_incarnation =
+      Decode<Message>(model_.TakePackets(kC, kB).at(0).bytes)->sender_incarnation;
+  request.body = VoteRequest{.last = GetRaft(kC).GetLog().GetLast()};
+  model_.Deliver({kC, kB, Encode(request)});
+  const Message reply = *Decode<Message>(model_.TakePackets(kB, kC).at(0).bytes);
+  EXPECT_FALSE(std::get<VoteReply>(reply.body).is_granted);
+}
+
+TEST_F(RaftTest, PrimaryWithAnOldDiskDoesNotWinItsTermAgain) {
+  const RaftModel::Disk old_disk = model_.GetDisk(kC);
+  Campaign(kC, kB, IsAppend);
+  ASSERT_TRUE(GetRaft(kC).IsPrimary());
+  model_.Propose(kC, "old");
+  model_.FlushLog(kC);
+  const std::vector<Packet> old_appends = model_.TakePackets(kC, kB);
+  model_.GetPackets().clear();
+
+  model_.Restart(kC, old_disk);
+  model_.Settle();
+  model_.ExpireElectionTimeout(kC);
+  model_.Settle();
+  ASSERT_TRUE(GetRaft(kC).IsPrimary());
+  EXPECT_EQ(GetRaft(kC).GetTerm(), 3);
+  DeliverAll(old_appends);
+  model_.Propose(kC, "new");
+  model_.Settle();
+  EXPECT_TRUE(model_.IsCommitted("new"));
+  EXPECT_FALSE(model_.IsCommitted("old"));
+}
+
+TEST_F(RaftTest, ReplacedMemberThatWasOnlyPausedCannotSplitTheGroup) {
+  const size_t new_b = model_.Replace(kB);
+  model_.Settle({kA, new_b, kC});
+  EXPECT_EQ(model_.GetDisk(kC).state.generations[kB], new_b);
+  model_.Propose(kA, "x");
+  model_.Settle({kA, new_b});
+  model_.AdvanceTime(kA, kSynchronousTimeout);
+  ASSERT_TRUE(model_.IsCommitted("x"));
+  model_.GetPackets().clear();
+
+  Campaign(kC, kB);
+  EXPECT_FALSE(GetRaft(kC).IsPrimary());
+  GetRaft(kB).HandleLinkOpened(kC);
+  model_.Settle({kB, kC});
+  EXPECT_TRUE(model_.IsStopped(kB));
+}
+
+TEST_F(RaftTest, RestartedMemberStaysSilentUntilBothPeersHaveReportedTheirTerms) {
+  // B helps C to term 2, which A does not know.
+  Campaign(kC, kB);
+  ASSERT_TRUE(GetRaft(kC).IsPrimary());
+  model_.GetPackets().clear();
+  model_.Restart(kB, {});
+  model_.Propose(kA, "x");
+  model_.Settle({kA, kB});
+  model_.AdvanceTime(kA, kHeartbeatInterval);
+  model_.Settle({kA, kB});
+  model_.AdvanceTime(kA, kHeartbeatInterval);
+  EXPECT_FALSE(model_.IsCommitted("x"));
+}
+
+// Figure 8 of the Raft paper.
+TEST_F(RaftTest, EntryOfAnEarlierTermIsNotCommittedByCountingCopies) {
+  model_.Propose(kA, "w");
+  model_.Propose(kA, "x");
+  model_.Settle({kA});
+  model_.GetPackets().clear();
+  Campaign(kC, kB, IsAppend);
+  ASSERT_TRUE(GetRaft(kC).IsPrimary());
+  model_.GetPackets().clear();
+
+  // A wins term 3, and B receives its old entries but not the first one of term 3.
+  model_.ExpireElectionTimeout(kA);
+  Campaign(kA, kB);
+  Campaign(kA, kB, [](const Packet& packet) {
+    const Message message = *Decode<Message>(packet.bytes);
+    const auto* request = std::get_if<AppendRequest>(&message.body);
+    return request != nullptr && request->previous.index == 3 && request->probe_number > 4;
+  });
+  ASSERT_TRUE(GetRaft(kA).IsPrimary());
+  ASSERT_EQ(model_.GetDisk(kB).entries.back().payload, "x");
+  model_.AdvanceTime(kA, kSynchronousTimeout);
+  EXPECT_FALSE(model_.IsCommitted("x"));
+}
+
+}  // namespace
+}  // namespace snapshard::replication
