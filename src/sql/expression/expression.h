@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -25,6 +26,9 @@ enum class ExpressionKind : uint8_t {
   // [left, right]. Compares with CompareValues(): the operands need no conversion, so either can be
   // encoded as a key of the other, or hashed to its bucket.
   kComparison,
+  // [left, right]...: `(left, ...) comparison (right, ...)` for an ordering comparison. The first
+  // pair that is not equal decides. Each pair is as for kComparison.
+  kRowComparison,
   kIsDistinct,  // [left, right], with operands as for kComparison.
   kAnd,         // Two or more.
   kOr,          // Two or more.
@@ -55,6 +59,7 @@ enum class Comparison : uint8_t {
 // Returns c such that `a comparison b` is `b c a`.
 Comparison CommuteComparison(Comparison comparison);
 std::string_view GetOperatorName(Comparison comparison);
+std::optional<Comparison> FindComparison(std::string_view operator_name);
 
 // A node of a typed scalar expression. Immutable, so trees share subtrees and threads share trees.
 // Aggregates, window functions, set-returning functions and subqueries are not expressions: the
@@ -83,6 +88,7 @@ struct Expression {
   uint8_t properties = 0;
   uint32_t index = 0;
   Type type;
+  // For kAny and kAll over a long constant array, MakeExpression() stores its sorted elements here.
   Value value;
   std::vector<ExpressionPtr> arguments;
   BoundFunction function;
@@ -133,6 +139,12 @@ void VisitExpression(const Expression& root, absl::FunctionRef<void(const Expres
 // visited. Unchanged subtrees are shared with `root`.
 ExpressionPtr RewriteExpression(const ExpressionPtr& root,
                                 absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> replace);
+
+// Returns `node` itself if `arguments` are its own.
+ExpressionPtr ReplaceArguments(const ExpressionPtr& node, std::vector<ExpressionPtr> arguments);
+
+// Replaces the kLetValue nodes that refer to the kLet whose body is `body`.
+ExpressionPtr SubstituteLetValue(const ExpressionPtr& body, const Value& value);
 
 // SQL text in the style of EXPLAIN and pg_get_expr(): "((balance + 1) > 0)".
 std::string FormatExpression(const Expression& expression,

@@ -22,14 +22,24 @@ Result<ExpressionPtr> MakeNumberLiteral(std::string_view text);
 // unknown. It keeps a modifier that all share. Fails with 42804, naming `construct`.
 Result<Type> SelectCommonType(std::span<const Type> types, std::string_view construct);
 
+std::vector<Type> GetTypes(std::span<const ExpressionPtr> expressions);
+
+// Returns `expression`, or 54001 if it is deeper than Expression::kMaxDepth.
+Result<ExpressionPtr> CheckDepth(ExpressionPtr expression);
+
 // Builds expressions by PostgreSQL's rules for overloads and conversions, with its SQLSTATEs and
 // messages. The caller adds Error::position.
 class ExpressionResolver {
  public:
   // When a parameter of TypeId::kUnknown is converted, its inferred type is stored in
   // (*parameter_types)[index], if that element exists. A conflict gives 42P08.
-  explicit ExpressionResolver(std::vector<Type>* parameter_types = nullptr)
-      : parameter_types_(parameter_types) {}
+  //
+  // A literal whose value depends on the session, such as a timestamptz without an offset, is
+  // converted with `settings`, which suits an expression that the catalog stores. Without them it
+  // is converted at each execution, which suits a cached plan.
+  explicit ExpressionResolver(std::vector<Type>* parameter_types = nullptr,
+                              const SessionSettings* settings = nullptr)
+      : parameter_types_(parameter_types), settings_(settings) {}
 
   // Converts to `target` and applies its modifier. Fails with 42846 if CanCoerce() is false.
   Result<ExpressionPtr> Coerce(ExpressionPtr operand, Type target, CoercionContext context);
@@ -66,7 +76,23 @@ class ExpressionResolver {
   Result<ExpressionPtr> ResolveSlice(ExpressionPtr array, ExpressionPtr lower, ExpressionPtr upper);
 
  private:
+  Result<ExpressionPtr> CoerceUnknown(ExpressionPtr operand, Type target);
+  Result<ExpressionPtr> CoerceLiteral(const Value& literal, Type target);
+  // An implicit conversion that omits a relabeling.
+  Result<ExpressionPtr> CoerceArgument(ExpressionPtr operand, Type target);
+  Result<ResolvedCall> CoerceArguments(BoundFunction function,
+                                       std::vector<ExpressionPtr> arguments);
+  Result<ResolvedCall> ResolveTypeNameCall(Type target, ExpressionPtr operand);
+  Result<ExpressionPtr> ResolveRowComparison(Comparison comparison, const Expression& left,
+                                             const Expression& right);
+  Result<ExpressionPtr> ResolveSyntaxFunction(std::string_view name,
+                                              std::vector<ExpressionPtr> arguments);
+
+  Result<ExpressionPtr> ResolveArrayAccess(std::string_view name,
+                                           std::vector<ExpressionPtr> operands);
+
   std::vector<Type>* parameter_types_;
+  const SessionSettings* settings_;
 };
 
 }  // namespace snapshard::sql

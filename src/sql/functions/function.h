@@ -116,6 +116,9 @@ struct FunctionDefinition {
   // Set by the registry: a hash of the name and the argument types, stable across versions.
   uint32_t id = 0;
 
+  bool AcceptsArgumentCount(size_t count) const {
+    return is_variadic ? count >= argument_types.size() : count == argument_types.size();
+  }
   bool IsAggregate() const { return std::holds_alternative<AggregateFunction>(implementation); }
   bool IsWindow() const { return std::holds_alternative<WindowFunction>(implementation); }
   bool IsSetReturning() const {

@@ -19,6 +19,11 @@ void RegisterFunctions(std::vector<FunctionDefinition> definitions);
 // Literals, parameters and integers reach those types through these two casts.
 void RegisterCast(CoercionContext context, FunctionDefinition definition);
 
+// Functions that implement syntax.
+inline constexpr std::string_view kIdentityFunctionName = "(identity)";
+inline constexpr std::string_view kSubscriptFunctionName = "(subscript)";
+inline constexpr std::string_view kSliceFunctionName = "(slice)";
+
 std::vector<const FunctionDefinition*> FindOverloads(std::string_view name);
 const FunctionDefinition* FindFunctionById(uint32_t id);
 

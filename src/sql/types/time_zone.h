@@ -19,6 +19,8 @@ class TimeZone {
   // Accepts what SET TIME ZONE does: an IANA name in any case, a POSIX offset ("UTC+3", west
   // positive) or a number of hours (east positive). Fails with 22023. Thread-safe.
   static Result<TimeZone> Load(std::string_view name);
+  // For AT TIME ZONE and timestamp input, which also accept abbreviations such as "PST".
+  static Result<TimeZone> LoadWithAbbreviations(std::string_view name);
   // Requires: |seconds_east| < 168 hours.
   static TimeZone FromOffset(int32_t seconds_east);
 

@@ -120,6 +120,8 @@ struct Type {
   TypeCategory GetCategory() const;
   // Whether values can be compared, grouped, sorted and used as keys. False for json.
   bool IsComparable() const;
+  // Whether the type, or its element type, is one of the reg* types.
+  bool IsObjectReference() const;
   // As format_type(): "numeric(18,2)", "character varying(5)[]".
   std::string ToString() const;
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <bit>
 #include <cstdint>
 #include <cstring>
 #include <span>
@@ -45,6 +47,10 @@ enum class ValueKind : uint8_t {
   kNamedOid,  // Compares as its OID and prints as its name.
 };
 
+// The kind of the non-null values of `type`. A value of oid or a reg* type may be either kInteger
+// or kNamedOid.
+ValueKind GetValueKind(Type type);
+
 // An immutable SQL value in 24 bytes. Strings of up to 21 bytes and numerics of up to 37 digits are
 // stored inline. Larger contents are shared by an atomic reference count, so a copy never
 // allocates and may be used by another thread. The accessors require the matching kind.
@@ -68,7 +74,9 @@ class Value {
     Replace(std::exchange(other.data_, {}));
     return *this;
   }
-  ~Value() { Release(data_); }
+  ~Value() {
+    if (IsShared()) ReleaseShared(GetHeader(), GetKind());
+  }
 
   static Value FromBool(bool value) { return {ValueKind::kBool, int64_t{value}}; }
   static Value FromInteger(int64_t value) { return {ValueKind::kInteger, value}; }
@@ -81,10 +89,10 @@ class Value {
   static Value FromRecord(Record record);
   static Value FromNamedOid(uint32_t oid, std::string_view name);
 
-  ValueKind GetKind() const { return data_.kind; }
-  bool IsNull() const { return data_.kind == ValueKind::kNull; }
+  ValueKind GetKind() const { return static_cast<ValueKind>(data_[2] >> kKindShift); }
+  bool IsNull() const { return GetKind() == ValueKind::kNull; }
   // False for NULL.
-  bool IsTrue() const { return data_.kind == ValueKind::kBool && AsBool(); }
+  bool IsTrue() const { return GetKind() == ValueKind::kBool && AsBool(); }
 
   bool AsBool() const { return Load<int64_t>() != 0; }
   int64_t AsInteger() const { return Load<int64_t>(); }  // Also the OID of kNamedOid.
@@ -94,15 +102,15 @@ class Value {
   // For kString, kPaddedString, kJsonb and the name of kNamedOid. An inline string lives in this
   // object, so moving the Value invalidates the view.
   std::string_view AsString() const {
-    if (!data_.is_shared) return {data_.bytes, data_.inline_size};
-    const SharedHeader* header = GetHeader(data_);
-    return {reinterpret_cast<const char*>(header + 1), header->size};
+    if (IsShared()) return {&GetShared<char>(), GetHeader()->size};
+    return {reinterpret_cast<const char*>(data_.data()),
+            static_cast<uint8_t>(data_[2] >> kInlineSizeShift)};
   }
   const Array& AsArray() const;
   const Record& AsRecord() const;
 
   // The bytes that this value keeps allocated, including sizeof(Value).
-  size_t GetMemorySize() const { return sizeof(Value) + (data_.is_shared ? GetSharedSize() : 0); }
+  size_t GetMemorySize() const { return sizeof(Value) + (IsShared() ? GetSharedSize() : 0); }
 
   // Identity of representation: NULL equals NULL, and 1.0 differs from 1.00. For SQL equality, see
   // comparison.h.
@@ -115,43 +123,47 @@ class Value {
   friend class Numeric;
 
   // Starts every shared allocation. The contents follow it.
-  struct SharedHeader {
+  struct alignas(16) SharedHeader {
     std::atomic<uint32_t> reference_count{1};
     uint32_t size = 0;
   };
 
-  struct alignas(8) Data {
-    char bytes[kMaxInlineSize];  // A shared value has its SharedHeader* at offset 8.
-    uint8_t inline_size;
-    bool is_shared;
-    ValueKind kind;
-  };
+  // Bytes 0 to 20 hold the payload, in which a shared value has its SharedHeader* at offset 8.
+  // The last three hold the inline string size, the shared flag and the kind. Whole words are
+  // written wherever possible, because a load that spans narrower stores stalls.
+  using Data = std::array<uint64_t, 3>;
+  static_assert(std::endian::native == std::endian::little);
+  static constexpr int kInlineSizeShift = 40;
+  static constexpr uint64_t kSharedFlag = uint64_t{1} << 48;
+  static constexpr int kKindShift = 56;
 
   template <typename T>
-  Value(ValueKind kind, T payload) {
-    std::memcpy(data_.bytes, &payload, sizeof(T));
-    data_.kind = kind;
+  Value(ValueKind kind, T payload, uint32_t extra_payload = 0) {
+    std::memcpy(data_.data(), &payload, sizeof(T));
+    data_[2] = static_cast<uint64_t>(kind) << kKindShift | extra_payload;
   }
 
   template <typename T>
-  T Load(size_t offset = 0) const {
+  T Load() const {
     T payload;
-    std::memcpy(&payload, data_.bytes + offset, sizeof(T));
+    std::memcpy(static_cast<void*>(&payload), data_.data(), sizeof(T));
     return payload;
   }
 
-  static SharedHeader* GetHeader(const Data& data) {
-    SharedHeader* header = nullptr;
-    std::memcpy(static_cast<void*>(&header), data.bytes + 8, 8);
-    return header;
+  bool IsShared() const { return (data_[2] & kSharedFlag) != 0; }
+  SharedHeader* GetHeader() const { return std::bit_cast<SharedHeader*>(data_[1]); }
+  template <typename T>
+  const T& GetShared() const {
+    return *reinterpret_cast<const T*>(GetHeader() + 1);
   }
+
   void Retain() const {
-    if (data_.is_shared) GetHeader(data_)->reference_count.fetch_add(1, std::memory_order_relaxed);
+    if (IsShared()) GetHeader()->reference_count.fetch_add(1, std::memory_order_relaxed);
   }
-  static void Release(const Data& data) {
-    if (data.is_shared) ReleaseShared(GetHeader(data), data.kind);
+  void Replace(Data data) {
+    if (IsShared()) ReleaseShared(GetHeader(), GetKind());
+    data_ = data;
   }
-  void Replace(Data data) { Release(std::exchange(data_, data)); }
 
   static void ReleaseShared(SharedHeader* header, ValueKind kind);
   // Makes this value shared, and returns the address of `size` uninitialized bytes.

@@ -36,6 +36,15 @@ void AppendBinary(Type type, const Value& value, std::string& output);
 // The text format, or "null", as in the detail of a constraint violation.
 std::string FormatValue(Type type, const Value& value, const SessionSettings& settings = {});
 
+// The contents of a pg_snapshot value.
+struct SnapshotFields {
+  int64_t xmin = 0;
+  int64_t xmax = 0;
+  std::vector<int64_t> in_flight_ids;  // Ascending.
+};
+
+Result<SnapshotFields> ParseSnapshotText(std::string_view text);
+
 // Rounds, pads or checks `value` for type.modifier. An explicit cast truncates a string that is too
 // long; an assignment fails with 22001.
 Result<Value> ApplyModifier(Type type, Value value, bool is_explicit = false);

@@ -1,0 +1,17 @@
+#pragma once
+
+// Chooses among overloads by the rules in the chapter "Type Conversion" of PostgreSQL's manual.
+
+#include <span>
+#include <string_view>
+
+#include "sql/functions/function.h"
+
+namespace snapshard::sql {
+
+// These return the overload with the types to which the arguments must be converted. They fail with
+// 42883 if no overload matches, and with 42725 if several match equally well.
+Result<BoundFunction> SelectFunction(std::string_view name, std::span<const Type> argument_types);
+Result<BoundFunction> SelectOperator(std::string_view name, std::span<const Type> operand_types);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,155 @@
+// Comparisons, conditional functions, window functions and the functions that belong to no type.
+
+#include <openssl/rand.h>
+
+#include <chrono>
+
+#include "sql/functions/function_set.h"
+#include "sql/functions/registry.h"
+#include "sql/types/comparison.h"
+
+namespace snapshard::sql {
+namespace {
+
+using enum TypeId;
+
+template <typename Predicate>
+bool Compare(const Value& left, const Value& right) {
+  return Predicate()(CompareValues(left, right), 0);
+}
+
+void AddComparisons(FunctionSet& set, Type left, Type right) {
+  set.Add<Compare<std::equal_to<>>>("=", {left, right}, kBool);
+  set.Add<Compare<std::not_equal_to<>>>("<>", {left, right}, kBool);
+  set.Add<Compare<std::less<>>>("<", {left, right}, kBool);
+  set.Add<Compare<std::less_equal<>>>("<=", {left, right}, kBool);
+  set.Add<Compare<std::greater<>>>(">", {left, right}, kBool);
+  set.Add<Compare<std::greater_equal<>>>(">=", {left, right}, kBool);
+}
+
+void AddComparisonOperators(FunctionSet& set) {
+  using Family = std::vector<TypeId>;
+  for (const Family& family :
+       {Family{kInt2, kInt4, kInt8}, Family{kFloat4, kFloat8}, Family{kText, kName}}) {
+    for (const TypeId left : family) {
+      for (const TypeId right : family) AddComparisons(set, left, right);
+    }
+  }
+  for (const TypeId type :
+       {kBool, kBytea, kChar, kOid, kXid, kXid8, kBpchar, kDate, kTime, kTimestamp, kTimestampTz,
+        kInterval, kNumeric, kUuid, kJsonb, kRecord}) {
+    AddComparisons(set, type, type);
+  }
+  AddComparisons(set, Type::ArrayOf(kAnyElement), Type::ArrayOf(kAnyElement));
+}
+
+template <int kSign>
+Value SelectExtreme(const FunctionCall& call) {
+  const Value* extreme = call.arguments.data();
+  for (const Value& value : call.arguments) {
+    if (!value.IsNull() && (extreme->IsNull() || CompareValues(value, *extreme) * kSign > 0)) {
+      extreme = &value;
+    }
+  }
+  return *extreme;
+}
+
+template <bool kIsNull>
+int64_t CountArguments(const FunctionCall& call) {
+  return std::ranges::count(call.arguments, kIsNull, &Value::IsNull);
+}
+
+void AddWindowFunctions(FunctionSet& set) {
+  using enum WindowFunction;
+  set.AddDefinition("row_number", {}, kInt8, kRowNumber);
+  set.AddDefinition("rank", {}, kInt8, kRank);
+  set.AddDefinition("dense_rank", {}, kInt8, kDenseRank);
+  set.AddDefinition("percent_rank", {}, kFloat8, kPercentRank);
+  set.AddDefinition("cume_dist", {}, kFloat8, kCumeDist);
+  set.AddDefinition("ntile", {kInt4}, kInt4, kNtile);
+  for (const auto& [name, function] : {std::pair("lag", kLag), std::pair("lead", kLead)}) {
+    set.AddDefinition(name, {kAnyElement, kInt4}, kAnyElement, function, /*optional_count=*/1);
+    set.AddDefinition(name, {kAnyCompatible, kInt4, kAnyCompatible}, kAnyCompatible, function);
+  }
+  set.AddDefinition("first_value", {kAnyElement}, kAnyElement, kFirstValue);
+  set.AddDefinition("last_value", {kAnyElement}, kAnyElement, kLastValue);
+  set.AddDefinition("nth_value", {kAnyElement, kInt4}, kAnyElement, kNthValue);
+}
+
+// Refills in blocks, because a call of the generator costs about as much as 1 KiB of its output.
+uint64_t GenerateRandomWord() {
+  thread_local std::array<uint64_t, 128> words;
+  thread_local size_t remaining_count = 0;
+  if (remaining_count == 0) {
+    CHECK_EQ(RAND_bytes(reinterpret_cast<unsigned char*>(words.data()), sizeof(words)), 1);
+    remaining_count = words.size();
+  }
+  return words[--remaining_count];
+}
+
+// Version 4, variant 1.
+Value GenerateUuid() {
+  auto bytes =
+      std::bit_cast<std::array<char, 16>>(std::array{GenerateRandomWord(), GenerateRandomWord()});
+  bytes[6] = static_cast<char>((bytes[6] & 0x0f) | 0x40);
+  bytes[8] = static_cast<char>((bytes[8] & 0x3f) | 0x80);
+  return Value::FromString({bytes.data(), bytes.size()});
+}
+
+int64_t ReadClock() {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  return now / std::chrono::microseconds(1) - kUnixToTimestampMicroseconds;
+}
+
+Result<std::unique_ptr<RowGenerator>> ListInFlightIds(std::string_view snapshot) {
+  const SnapshotFields fields = *ParseSnapshotText(snapshot);
+  std::vector<Value> ids;
+  for (const int64_t id : fields.in_flight_ids) ids.push_back(Value::FromInteger(id));
+  return MakeListGenerator(std::move(ids));
+}
+
+void AddSnapshotFunctions(FunctionSet& set) {
+  set.Add("pg_snapshot_xmin", {kPgSnapshot}, kXid8,
+          [](std::string_view snapshot) { return ParseSnapshotText(snapshot)->xmin; });
+  set.Add("pg_snapshot_xmax", {kPgSnapshot}, kXid8,
+          [](std::string_view snapshot) { return ParseSnapshotText(snapshot)->xmax; });
+  set.AddSetReturning<ListInFlightIds>("pg_snapshot_xip", {kPgSnapshot}, kXid8);
+  set.Add("pg_visible_in_snapshot", {kXid8, kPgSnapshot}, kBool,
+          [](int64_t id, std::string_view snapshot) {
+            const SnapshotFields fields = *ParseSnapshotText(snapshot);
+            return id < fields.xmax && !std::ranges::binary_search(fields.in_flight_ids, id);
+          });
+}
+
+}  // namespace
+
+void AddGeneralFunctions(FunctionSet& set) {
+  AddComparisonOperators(set);
+  AddWindowFunctions(set);
+  AddSnapshotFunctions(set);
+  set.Add<SelectExtreme<1>>("greatest", {kAnyElement}, kAnyElement).MarkVariadic().AcceptNulls();
+  set.Add<SelectExtreme<-1>>("least", {kAnyElement}, kAnyElement).MarkVariadic().AcceptNulls();
+  set.Add<CountArguments<true>>("num_nulls", {kAny}, kInt4).MarkVariadic().AcceptNulls();
+  set.Add<CountArguments<false>>("num_nonnulls", {kAny}, kInt4).MarkVariadic().AcceptNulls();
+  set.Add(kIdentityFunctionName, {kAnyElement}, kAnyElement,
+          [](const Value& value) { return value; });
+  set.Add("pg_typeof", {kAny}, kRegtype,
+          [](const FunctionCall& call) {
+            const Type type = call.argument_types[0].WithoutModifier();
+            return Value::FromNamedOid(type.GetOid(), type.ToString());
+          })
+      .AcceptNulls();
+  set.Add("random", {}, kFloat8,
+          [] { return static_cast<double>(GenerateRandomWord() >> 11) * 0x1p-53; })
+      .MarkVolatile();
+  set.Add<GenerateUuid>("gen_random_uuid", {}, kUuid).MarkVolatile();
+  set.Add<ReadClock>("clock_timestamp", {}, kTimestampTz).MarkVolatile();
+  for (const char* name : {"now", "transaction_timestamp"}) {
+    set.Add(name, {}, kTimestampTz,
+            [](const SessionSettings& settings) { return settings.transaction_timestamp; });
+  }
+  set.Add("statement_timestamp", {}, kTimestampTz,
+          [](const SessionSettings& settings) { return settings.statement_timestamp; });
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,26 @@
+#pragma once
+
+// The text formats of arrays and records, for value_io.h.
+
+#include "sql/types/value_io.h"
+
+namespace snapshard::sql {
+
+// The limit on the number of elements of an array.
+inline constexpr size_t kMaxArraySize = size_t{1} << 24;
+
+// Fails with 54000 past kMaxArraySize, or if the upper bound is not an int4.
+Result<Value> MakeArray(std::vector<Value> elements, int64_t lower_bound = 1);
+// 0A000.
+Error MakeMultidimensionalArrayError();
+
+// The element type of an array, int2vector or oidvector type.
+Type GetContainerElementType(Type type);
+
+// `type` may be int2vector or oidvector.
+Result<Value> ParseArrayText(Type type, std::string_view text, const SessionSettings& settings);
+void AppendArrayText(Type type, const Array& array, const SessionSettings& settings,
+                     std::string& output);
+void AppendRecordText(const Record& record, const SessionSettings& settings, std::string& output);
+
+}  // namespace snapshard::sql

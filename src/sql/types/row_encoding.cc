@@ -1,0 +1,219 @@
+#include "sql/types/row_encoding.h"
+
+#include <algorithm>
+
+#include "sql/types/numeric.h"
+
+namespace snapshard::sql {
+namespace {
+
+// The first byte of an encoded value. The comments give the codec fields that follow.
+enum class Tag : uint8_t {
+  kNull,
+  kFalse,
+  kTrue,
+  kInteger,       // int64_t
+  kFloat,         // 8 little-endian bytes
+  kShortNumeric,  // uint16_t scale, int64_t coefficient
+  kLongNumeric,   // string: the text format
+  kString,        // string
+  kPaddedString,  // string
+  kJsonb,         // string
+  kInterval,      // int32_t months, int32_t days, int64_t microseconds
+  kArray,         // int32_t lower_bound, vector<Value>
+  kRecord,        // vector<Value>, vector<Type>, vector<string>
+  kNamedOid,      // uint32_t, string
+};
+
+Tag ReadTag(Decoder& decoder) { return static_cast<Tag>(decoder.Read<uint8_t>()); }
+
+void EncodeNumeric(const Value& value, Encoder& encoder) {
+  const Int128 coefficient = Numeric::GetSmallCoefficient(value);
+  if (Numeric::IsSmall(value) && coefficient == static_cast<int64_t>(coefficient)) {
+    encoder.Write(std::tuple(Tag::kShortNumeric, static_cast<uint16_t>(Numeric::GetScale(value)),
+                             static_cast<int64_t>(coefficient)));
+  } else {
+    encoder.Write(std::pair(Tag::kLongNumeric, value.AsNumeric().ToString()));
+  }
+}
+
+[[gnu::noinline]] Value DecodeUncommonValue(Tag tag, Decoder& decoder) {
+  switch (tag) {
+    case Tag::kLongNumeric:
+      if (auto number = Numeric::Parse(decoder.Read<std::string_view>()); number.IsOk()) {
+        return Value::FromNumeric(*std::move(number));
+      }
+      break;
+    case Tag::kInterval: {
+      const auto [months, days, microseconds] =
+          decoder.Read<std::tuple<int32_t, int32_t, int64_t>>();
+      return Value::FromInterval({microseconds, days, months});
+    }
+    case Tag::kArray: {
+      auto [lower_bound, elements] = decoder.Read<std::pair<int32_t, Row>>();
+      return Value::FromArray(std::move(elements), lower_bound);
+    }
+    case Tag::kRecord: {
+      Record record;
+      auto fields = std::tie(record.fields, record.types, record.names);
+      decoder.Read(fields);
+      if (record.types.size() != record.fields.size()) break;
+      if (!record.names.empty() && record.names.size() != record.fields.size()) break;
+      return Value::FromRecord(std::move(record));
+    }
+    case Tag::kNamedOid: {
+      const auto [oid, name] = decoder.Read<std::pair<uint32_t, std::string_view>>();
+      return Value::FromNamedOid(oid, name);
+    }
+    default:
+      break;
+  }
+  decoder.Fail();
+  return {};
+}
+
+[[gnu::always_inline]] inline Value DecodeValue(Decoder& decoder) {
+  switch (const Tag tag = ReadTag(decoder)) {
+    case Tag::kNull:
+      return {};
+    case Tag::kFalse:
+    case Tag::kTrue:
+      return Value::FromBool(tag == Tag::kTrue);
+    case Tag::kInteger:
+      return Value::FromInteger(decoder.Read<int64_t>());
+    case Tag::kFloat: {
+      double number = 0;
+      decoder.ReadBytes(sizeof(number)).copy(reinterpret_cast<char*>(&number), sizeof(number));
+      return Value::FromFloat(number);
+    }
+    case Tag::kShortNumeric: {
+      const auto scale = decoder.Read<uint16_t>();
+      if (scale > Numeric::kMaxScale) decoder.Fail();
+      return Value::FromNumeric(Numeric(decoder.Read<int64_t>(), scale));
+    }
+    case Tag::kString:
+      return Value::FromString(decoder.Read<std::string_view>());
+    case Tag::kPaddedString:
+      return Value::FromString(decoder.Read<std::string_view>(), ValueKind::kPaddedString);
+    case Tag::kJsonb:
+      return Value::FromString(decoder.Read<std::string_view>(), ValueKind::kJsonb);
+    default:
+      return DecodeUncommonValue(tag, decoder);
+  }
+}
+
+void SkipValue(Decoder& decoder) {
+  switch (const Tag tag = ReadTag(decoder)) {
+    case Tag::kNull:
+    case Tag::kFalse:
+    case Tag::kTrue:
+      break;
+    case Tag::kShortNumeric:
+      decoder.ReadVarint();
+      [[fallthrough]];
+    case Tag::kInteger:
+      decoder.ReadVarint();
+      break;
+    case Tag::kFloat:
+      decoder.ReadBytes(sizeof(double));
+      break;
+    case Tag::kLongNumeric:
+    case Tag::kString:
+    case Tag::kPaddedString:
+    case Tag::kJsonb:
+      decoder.Read<std::string_view>();
+      break;
+    default:
+      DecodeUncommonValue(tag, decoder);
+  }
+}
+
+Status CheckDecoded(const Decoder& decoder) {
+  if (decoder.HasFailed()) [[unlikely]] {
+    return MakeError(sql_state::kDataCorrupted, "malformed row encoding");
+  }
+  return {};
+}
+
+}  // namespace
+
+void Value::EncodeTo(Encoder& encoder) const {
+  switch (GetKind()) {
+    case ValueKind::kNull:
+      return encoder.Write(Tag::kNull);
+    case ValueKind::kBool:
+      return encoder.Write(AsBool() ? Tag::kTrue : Tag::kFalse);
+    case ValueKind::kInteger:
+      return encoder.Write(std::pair(Tag::kInteger, AsInteger()));
+    case ValueKind::kFloat:
+      encoder.Write(Tag::kFloat);
+      return encoder.WriteBytes({reinterpret_cast<const char*>(data_.data()), sizeof(double)});
+    case ValueKind::kNumeric:
+      return EncodeNumeric(*this, encoder);
+    case ValueKind::kString:
+      return encoder.Write(std::pair(Tag::kString, AsString()));
+    case ValueKind::kPaddedString:
+      return encoder.Write(std::pair(Tag::kPaddedString, AsString()));
+    case ValueKind::kJsonb:
+      return encoder.Write(std::pair(Tag::kJsonb, AsString()));
+    case ValueKind::kInterval: {
+      const Interval interval = AsInterval();
+      return encoder.Write(
+          std::tuple(Tag::kInterval, interval.months, interval.days, interval.microseconds));
+    }
+    case ValueKind::kArray:
+      encoder.Write(Tag::kArray);
+      return encoder.Write(std::tie(AsArray().lower_bound, AsArray().elements));
+    case ValueKind::kRecord:
+      encoder.Write(Tag::kRecord);
+      return encoder.Write(std::tie(AsRecord().fields, AsRecord().types, AsRecord().names));
+    case ValueKind::kNamedOid:
+      return encoder.Write(
+          std::tuple(Tag::kNamedOid, static_cast<uint32_t>(AsInteger()), AsString()));
+  }
+}
+
+void Value::DecodeFrom(Decoder& decoder) { *this = DecodeValue(decoder); }
+
+void AppendRow(RowView row, std::string& output) {
+  Encoder encoder(output);
+  for (const Value& value : row) value.EncodeTo(encoder);
+}
+
+Status ReadRow(std::string_view& input, std::span<Value> row) {
+  Decoder decoder(input);
+  for (Value& value : row) value = DecodeValue(decoder);
+  input = decoder.GetRemainingBytes();
+  return CheckDecoded(decoder);
+}
+
+RowDecoder::RowDecoder(std::span<const StoredColumn> columns) {
+  for (uint32_t index = 0; index < columns.size(); ++index) {
+    steps_.push_back({.column = columns[index], .output_index = index});
+  }
+  std::ranges::sort(steps_, {}, [](const Step& step) { return step.column.position; });
+}
+
+Status RowDecoder::Decode(std::string_view bytes, std::span<Value> output) const {
+  Decoder decoder(bytes);
+  uint32_t next_position = 0;
+  const Value* previous_value = nullptr;
+  for (const Step& step : steps_) {
+    Value& value = output[step.output_index];
+    for (; next_position < step.column.position && !decoder.IsAtEnd(); ++next_position) {
+      SkipValue(decoder);
+    }
+    if (previous_value != nullptr && step.column.position < next_position) {
+      value = *previous_value;
+    } else if (decoder.IsAtEnd()) {
+      value = step.column.missing_value;
+    } else {
+      value = DecodeValue(decoder);
+      ++next_position;
+    }
+    previous_value = &value;
+  }
+  return CheckDecoded(decoder);
+}
+
+}  // namespace snapshard::sql
