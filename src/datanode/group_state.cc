@@ -1,6 +1,7 @@
 #include "datanode/group_state.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "storage/key_range.h"
 
@@ -23,9 +24,11 @@ bool ReleasesPinnedSnapshot(const Retention& current, const Retention& next) {
 }  // namespace
 
 struct GroupState::WriteBackJob {
-  std::vector<const WriteSet*> write_sets;  // A prefix of committed_.
+  std::vector<const WriteSet*> write_sets;  // Consecutive elements of committed_.
+  std::vector<Spill> spills;
   std::vector<StorageId> dropped_storage_ids;
-  KeyRange sweep_range;
+  KeyRange history_sweep_range;
+  std::optional<std::pair<TransactionId, KeyRange>> spill_sweep;
   Progress progress;
   bool flushes = false;
   Status status;
@@ -34,7 +37,7 @@ struct GroupState::WriteBackJob {
 GroupState::GroupState(NodeEnvironment& environment, std::unique_ptr<KeyValueStore> store)
     : environment_(environment),
       store_(std::move(store)),
-      row_store_(*store_),
+      row_store_(*store_, bulk_loads_),
       worker_(environment.loop.CreateWorker({.name = "write-back"})) {}
 
 Result<std::unique_ptr<GroupState>> GroupState::Open(NodeEnvironment& environment,
@@ -54,11 +57,12 @@ Result<GroupState::Progress> GroupState::LoadProgress() const {
 void GroupState::ResetTo(Progress progress) {
   progress_ = std::move(progress);
   applied_index_ = durable_index_ = progress_.replay_index;
+  bulk_loads_.ImportLoads(progress_.bulk_loads);
   prepared_.clear();
   committed_.clear();
   dropped_storage_ids_.clear();
   // An interrupted sweep is not recorded, so every start repeats it.
-  sweep_range_ = GetFullRange();
+  history_sweep_range_ = GetFullRange();
 }
 
 void GroupState::Apply(LogIndex index, std::string_view payload) {
@@ -86,8 +90,12 @@ void GroupState::ApplyRecord(const PrepareRecord& record) {
 }
 
 void GroupState::ApplyRecord(const DecisionRecord& record) {
+  if (applied_index_ > progress_.spill_index && bulk_loads_.IsUndecided(record.transaction_id)) {
+    bulk_loads_.Decide(record.transaction_id, record.is_committed);
+    if (listener_ != nullptr) listener_->HandleBulkLoadDecision();
+  }
   const auto entry = prepared_.find(record.transaction_id);
-  if (entry == prepared_.end()) return;  // Replay started after its prepare.
+  if (entry == prepared_.end()) return;  // It did not prepare, or replay started later.
   std::unique_ptr<LoggedTransaction> transaction = std::move(entry->second);
   prepared_.erase(entry);
   WriteSet& write_set = transaction->write_set;
@@ -112,12 +120,34 @@ void GroupState::ApplyRecord(const CleanupRecord& record) {
       retention.pinned_snapshots.push_back(snapshot);
     }
   }
-  if (ReleasesPinnedSnapshot(progress_.retention, retention)) sweep_range_ = GetFullRange();
+  if (ReleasesPinnedSnapshot(progress_.retention, retention)) history_sweep_range_ = GetFullRange();
   progress_.retention = std::move(retention);
   if (record.dropped_through_version > progress_.dropped_through_version) {
     progress_.dropped_through_version = record.dropped_through_version;
     std::ranges::copy(record.dropped_storage_ids, std::back_inserter(dropped_storage_ids_));
   }
+}
+
+void GroupState::ApplyRecord(const SpillRecord& record) {
+  if (applied_index_ <= progress_.spill_index) return;
+  std::optional<std::string_view> first_key;
+  std::string_view last_key;
+  VisitRecords<RowWrite>(record.rows, [&](const RowWrite& write) {
+    first_key = std::min(first_key.value_or(write.key), write.key);
+    last_key = std::max(last_key, write.key);
+  });
+  CHECK(first_key.has_value());
+  bulk_loads_.AddRows(record.transaction_id, record.transaction_id - record.age_offset, *first_key,
+                      last_key);
+  spills_.push_back({record.transaction_id, record.command_id, std::string(record.rows)});
+  ++pending_spill_count_;
+}
+
+void GroupState::ApplyRecord(const SpillRollbackRecord& record) {
+  if (applied_index_ <= progress_.spill_index) return;
+  bulk_loads_.RollBack(record.transaction_id, record.first_command_id, record.last_command_id);
+  spills_.push_back({record.transaction_id});
+  ++pending_spill_count_;
 }
 
 void GroupState::RemoveTransaction(std::unique_ptr<LoggedTransaction> transaction) {
@@ -143,75 +173,106 @@ void GroupState::RequestFlush() {
 }
 
 size_t GroupState::CountWritableCommits() const {
-  const auto first_unwritable = std::ranges::find_if(committed_, [&](const auto& transaction) {
+  const auto begin = committed_.begin() + static_cast<ptrdiff_t>(submitted_commit_count_);
+  const auto first_unwritable = std::find_if(begin, committed_.end(), [&](const auto& transaction) {
     return transaction->write_set.commit_version > progress_.retention.horizon;
   });
-  if (first_unwritable == committed_.end()) return committed_.size();
   // Progress::written_index cannot describe a part of an entry's commits.
   auto end = first_unwritable;
-  while (end != committed_.begin() &&
+  while (end != begin && first_unwritable != committed_.end() &&
          (*std::prev(end))->decision_index == (*first_unwritable)->decision_index) {
     --end;
   }
-  return end - committed_.begin();
+  return end - begin;
+}
+
+bool GroupState::HasWork() const {
+  if (is_installing_) return false;
+  // A spill must follow the commits that the primary had stored when it found the keys absent, and
+  // precede those that change its rows. A job per entry keeps that order on every member.
+  if (!spills_.empty()) return true;
+  return job_count_ == 0 &&
+         (CountWritableCommits() > 0 || !dropped_storage_ids_.empty() || is_flush_requested_ ||
+          !IsEmpty(history_sweep_range_) || bulk_loads_.FindSweep());
 }
 
 void GroupState::StartWriteBack() {
-  if (is_job_running_ || is_installing_) return;
-  const size_t commit_count = CountWritableCommits();
-  if (commit_count == 0 && dropped_storage_ids_.empty() && IsEmpty(sweep_range_) &&
-      !is_flush_requested_) {
-    return;
-  }
-
+  if (!HasWork()) return;
   auto job = std::make_shared<WriteBackJob>();
+  TakeWritableCommits(*job);
+  progress_.spill_index = std::max(progress_.spill_index, applied_index_);
+  progress_.bulk_loads = bulk_loads_.ExportLoads();
+  job->progress = progress_;
+  job->spills = std::exchange(spills_, {});
+  job->dropped_storage_ids = std::exchange(dropped_storage_ids_, {});
+  job->flushes = std::exchange(is_flush_requested_, false);
+  if (job_count_++ == 0) {
+    job->history_sweep_range = std::exchange(history_sweep_range_, {});
+    job->spill_sweep = bulk_loads_.FindSweep();
+  }
+  worker_->Submit(
+      [this, job] {
+        // A later batch would record progress over the one that is missing.
+        if (write_status_.IsOk()) write_status_ = RunWriteBack(*job);
+        job->status = write_status_;
+      },
+      [this, job] { FinishWriteBack(*job); });
+}
+
+void GroupState::TakeWritableCommits(WriteBackJob& job) {
+  for (size_t count = CountWritableCommits(); count > 0; --count) {
+    const LoggedTransaction& transaction = *committed_[submitted_commit_count_++];
+    job.write_sets.push_back(&transaction.write_set);
+    progress_.written_index = transaction.decision_index;
+  }
   LogIndex first_needed_index = applied_index_ + 1;
-  for (const auto& transaction : committed_) {
-    if (job->write_sets.size() < commit_count) {
-      job->write_sets.push_back(&transaction->write_set);
-      progress_.written_index = transaction->decision_index;
-    } else {
-      first_needed_index = std::min(first_needed_index, transaction->write_set.prepare_index);
-    }
+  for (const auto& transaction : committed_ | std::views::drop(submitted_commit_count_)) {
+    first_needed_index = std::min(first_needed_index, transaction->write_set.prepare_index);
   }
   for (const auto& [transaction_id, transaction] : prepared_) {
     first_needed_index = std::min(first_needed_index, transaction->write_set.prepare_index);
   }
   progress_.replay_index = first_needed_index - 1;
-  job->progress = progress_;
-  job->dropped_storage_ids = std::exchange(dropped_storage_ids_, {});
-  job->sweep_range = std::exchange(sweep_range_, {});
-  job->flushes = std::exchange(is_flush_requested_, false);
-  is_job_running_ = true;
-  worker_->Submit([this, job] { job->status = RunWriteBack(*job); },
-                  [this, job] { FinishWriteBack(*job); });
 }
 
 Status GroupState::RunWriteBack(WriteBackJob& job) const {
-  const auto& pinned_snapshots = job.progress.retention.pinned_snapshots;
-  std::unique_ptr<WriteBatch> batch = store_->CreateBatch();
-  RETURN_IF_ERROR(row_store_.AddCommits(job.write_sets, pinned_snapshots, *batch));
+  const std::unique_ptr<WriteBatch> batch = store_->CreateBatch();
+  RETURN_IF_ERROR(
+      row_store_.AddCommits(job.write_sets, job.progress.retention.pinned_snapshots, *batch));
+  for (const Spill& spill : job.spills) {
+    RowStore::AddSpilledRows(spill.transaction_id, spill.command_id, spill.rows, *batch);
+  }
   for (const StorageId storage_id : job.dropped_storage_ids) {
     RowStore::AddStorageRemoval(storage_id, *batch);
   }
   batch->Put(Keyspace::kMetadata, kProgressKey, Encode(job.progress));
   RETURN_IF_ERROR(store_->Write(*batch));
-  if (!IsEmpty(job.sweep_range)) {
-    batch = store_->CreateBatch();
-    RETURN_IF_ERROR(row_store_.AddSweep(job.sweep_range, pinned_snapshots, *batch));
-    RETURN_IF_ERROR(store_->Write(*batch));
-  }
+  if (job.spill_sweep || !IsEmpty(job.history_sweep_range)) RETURN_IF_ERROR(RunSweeps(job));
   return job.flushes ? store_->Flush() : Status();
+}
+
+Status GroupState::RunSweeps(WriteBackJob& job) const {
+  const std::unique_ptr<WriteBatch> batch = store_->CreateBatch();
+  RETURN_IF_ERROR(row_store_.AddHistorySweep(job.history_sweep_range,
+                                             job.progress.retention.pinned_snapshots, *batch));
+  if (job.spill_sweep) RETURN_IF_ERROR(row_store_.AddSpillSweep(job.spill_sweep->second, *batch));
+  return store_->Write(*batch);
 }
 
 void GroupState::FinishWriteBack(WriteBackJob& job) {
   if (!job.status.IsOk()) return environment_.stop_node(job.status);
-  is_job_running_ = false;
+  --job_count_;
   if (job.flushes) durable_index_ = job.progress.replay_index;
-  if (IsEmpty(sweep_range_)) sweep_range_ = std::move(job.sweep_range);
+  if (IsEmpty(history_sweep_range_)) history_sweep_range_ = std::move(job.history_sweep_range);
+  if (job.spill_sweep) bulk_loads_.RecordSweep(job.spill_sweep->first, job.spill_sweep->second);
+  submitted_commit_count_ -= job.write_sets.size();
   for (size_t count = 0; count < job.write_sets.size(); ++count) {
     RemoveTransaction(std::move(committed_.front()));
     committed_.pop_front();
+  }
+  for (const Spill& spill : job.spills) {
+    --pending_spill_count_;
+    if (listener_ != nullptr) listener_->HandleSpillStored(spill.transaction_id);
   }
   StartWriteBack();
 }

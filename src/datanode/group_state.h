@@ -30,6 +30,9 @@ class GroupStateListener {
   virtual void HandlePreparePart(LoggedTransaction& transaction, std::string_view segment) = 0;
   // The transaction was aborted, or is now in the row store. Commits arrive in commit order.
   virtual void HandleRemoval(std::unique_ptr<LoggedTransaction> transaction) = 0;
+  // A SpillRecord or a SpillRollbackRecord has taken effect in the row store.
+  virtual void HandleSpillStored(TransactionId transaction_id) = 0;
+  virtual void HandleBulkLoadDecision() = 0;
 
  protected:
   ~GroupStateListener() = default;
@@ -56,6 +59,9 @@ class GroupState {
   void SetListener(GroupStateListener* listener) { listener_ = listener; }
 
   const RowStore& GetRowStore() const { return row_store_; }
+  const BulkLoadTable& GetBulkLoads() const { return bulk_loads_; }
+  // The applied spill records that HandleSpillStored() has not reported yet.
+  size_t GetPendingSpillCount() const { return pending_spill_count_; }
   const PreparedTransactions& GetPreparedTransactions() const { return prepared_; }
   // In commit order.
   const CommittedTransactions& GetCommittedTransactions() const { return committed_; }
@@ -76,8 +82,18 @@ class GroupState {
     LogIndex written_index = 0;
     Retention retention;  // Without the pinned snapshots from the horizon upward.
     SnapshotVersion dropped_through_version = 0;
+    // The row store and `bulk_loads` reflect the spills, and their decisions, up to this index.
+    LogIndex spill_index = 0;
+    BulkLoads bulk_loads;
 
-    SNAPSHARD_FIELDS(replay_index, written_index, retention, dropped_through_version)
+    SNAPSHARD_FIELDS(replay_index, written_index, retention, dropped_through_version, spill_index,
+                     bulk_loads)
+  };
+
+  struct Spill {
+    TransactionId transaction_id = kInvalidTransactionId;
+    CommandId command_id = 0;
+    std::string rows;  // Empty for a rollback.
   };
 
   struct WriteBackJob;
@@ -90,30 +106,40 @@ class GroupState {
   void ApplyRecord(const PrepareRecord& record);
   void ApplyRecord(const DecisionRecord& record);
   void ApplyRecord(const CleanupRecord& record);
+  void ApplyRecord(const SpillRecord& record);
+  void ApplyRecord(const SpillRollbackRecord& record);
   void RemoveTransaction(std::unique_ptr<LoggedTransaction> transaction);
 
   size_t CountWritableCommits() const;
+  bool HasWork() const;
   void StartWriteBack();
+  void TakeWritableCommits(WriteBackJob& job);
   Status RunWriteBack(WriteBackJob& job) const;
+  Status RunSweeps(WriteBackJob& job) const;
   void FinishWriteBack(WriteBackJob& job);
 
   NodeEnvironment& environment_;
   std::unique_ptr<KeyValueStore> store_;
+  BulkLoadTable bulk_loads_;
   RowStore row_store_;
   GroupStateListener* listener_ = nullptr;
 
   LogIndex applied_index_ = 0;
   LogIndex durable_index_ = 0;
-  Progress progress_;  // The indexes are those of the last job that was started.
+  Progress progress_;  // The indexes and loads are those of the last job that was started.
   PreparedTransactions prepared_;
   CommittedTransactions committed_;
+  size_t submitted_commit_count_ = 0;  // The prefix of committed_ that jobs are writing.
+  size_t pending_spill_count_ = 0;
 
   // Work for the next job.
   std::vector<StorageId> dropped_storage_ids_;
-  KeyRange sweep_range_;
+  std::vector<Spill> spills_;
+  KeyRange history_sweep_range_;
   bool is_flush_requested_ = false;
 
-  bool is_job_running_ = false;  // Stays true after a failure.
+  size_t job_count_ = 0;  // A job that has failed counts forever.
+  Status write_status_;   // Only for the worker's thread.
   bool is_installing_ = false;
   std::unique_ptr<Worker> worker_;  // Last, because its jobs use the other members.
 };

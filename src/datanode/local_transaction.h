@@ -9,6 +9,7 @@
 
 #include "common/status.h"
 #include "datanode/lock_table.h"
+#include "datanode/spill_queue.h"
 #include "datanode/write_buffer.h"
 #include "rpc/event_loop.h"
 
@@ -49,6 +50,7 @@ struct LocalTransaction {
   LockOwner owner;
   LockRequest lock_request;  // Locking requests run one at a time, so they share this.
   WriteBuffer writes;
+  std::unique_ptr<SpillQueue> spills;                   // Null unless it has spilled rows.
   absl::InlinedVector<CommandStart, 4> command_starts;  // In increasing order of command.
 
   uint64_t link_id = 0;  // 0 if an earlier primary prepared it.
@@ -69,7 +71,7 @@ struct LocalTransaction {
   size_t next_acquisition_index = 0;
 
   boost::intrusive::list<TransactionUser, boost::intrusive::constant_time_size<false>> users;
-  // Notified when next_request_index, the phase or lock_request changes, and at the end.
+  // Notified when next_request_index, the phase, lock_request or spills changes, and at the end.
   Condition changed;
 };
 

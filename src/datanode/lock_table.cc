@@ -57,6 +57,19 @@ void LockTable::ReleaseAfter(LockOwner& owner, size_t acquisition_count) {
   }
 }
 
+void LockTable::TransferLastLock(LockOwner& source, LockOwner& target) {
+  const LockOwner::Acquisition acquisition = source.acquisitions.back();
+  CHECK(!acquisition.previous_mode);
+  source.acquisitions.pop_back();
+  target.acquisitions.push_back(acquisition);
+  FindHolder(*acquisition.lock, source)->owner = &target;
+}
+
+const LockOwner* LockTable::FindFirstOwner(std::string_view key) const {
+  const auto entry = locks_.find(key);
+  return entry == locks_.end() ? nullptr : entry->second->holders.front().owner;
+}
+
 LockHolder* LockTable::FindHolder(std::string_view key, const LockOwner& owner) {
   const auto entry = locks_.find(key);
   return entry == locks_.end() ? nullptr : FindHolder(*entry->second, owner);
@@ -89,7 +102,7 @@ LockResult LockTable::JudgeRequest(const RowLock& lock, const LockRequest& reque
     if (holder.owner == &owner || !AreConflicting(holder.mode, request.mode)) continue;
     if (!request.may_wait) return LockResult::kUnavailable;
     result = LockResult::kWaiting;
-    // An equal age means an earlier attempt, which has been aborted.
+    // An equal age means an aborted earlier attempt, or a batch that the owner is spilling.
     if (owner.age <= holder.owner->age || HasFinished(*holder.owner, request.snapshot)) continue;
     const bool holds_no_lock = owner.has_no_other_locks && owner.acquisitions.empty() &&
                                !reservation_counts_.contains(owner.age);

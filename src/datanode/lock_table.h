@@ -89,13 +89,19 @@ class LockTable {
   // Judges `request` again, if it waits, after its owner has lost has_no_other_locks.
   void ReviewRequest(LockRequest& request);
 
-  // Grants a lock regardless of other holders: for a transaction that an earlier primary prepared.
+  // Grants a lock regardless of other holders: for a transaction that an earlier primary prepared,
+  // or that has spilled the row.
   void Restore(std::string_view key, LockOwner& owner, LockMode mode);
 
   // Undoes the acquisitions of `owner` after its first `acquisition_count`, and serves the waiters
   // in arrival order.
   void ReleaseAfter(LockOwner& owner, size_t acquisition_count);
 
+  // Requires: the last acquisition of `source` is a new lock, and the owners have the same age.
+  static void TransferLastLock(LockOwner& source, LockOwner& target);
+
+  // Returns null if nobody holds `key`.
+  const LockOwner* FindFirstOwner(std::string_view key) const;
   // Returns null if `owner` does not hold `key`. The next change invalidates the result.
   LockHolder* FindHolder(std::string_view key, const LockOwner& owner);
   static LockHolder* FindHolder(RowLock& lock, const LockOwner& owner);

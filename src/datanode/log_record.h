@@ -44,6 +44,24 @@ struct CleanupRecord {
   SNAPSHARD_FIELDS(retention, dropped_through_version, dropped_storage_ids)
 };
 
-using LogRecord = std::variant<PrepareRecord, DecisionRecord, CleanupRecord>;
+// Rows that one command has inserted. They go to the row store at once.
+struct SpillRecord {
+  TransactionId transaction_id = kInvalidTransactionId;
+  uint64_t age_offset = 0;
+  CommandId command_id = 0;
+  std::string_view rows;  // Encoded RowWrites; at least one.
+  SNAPSHARD_FIELDS(transaction_id, age_offset, command_id, rows)
+};
+
+// Discards the spilled rows of an inclusive range of commands.
+struct SpillRollbackRecord {
+  TransactionId transaction_id = kInvalidTransactionId;
+  CommandId first_command_id = 0;
+  CommandId last_command_id = 0;
+  SNAPSHARD_FIELDS(transaction_id, first_command_id, last_command_id)
+};
+
+using LogRecord =
+    std::variant<PrepareRecord, DecisionRecord, CleanupRecord, SpillRecord, SpillRollbackRecord>;
 
 }  // namespace snapshard::datanode

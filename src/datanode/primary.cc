@@ -49,6 +49,7 @@ Primary::~Primary() {
 }
 
 void Primary::AcceptLink(std::unique_ptr<Link> link) {
+  if (!transactions_.IsReady()) return;
   const uint64_t link_id = ++last_link_id_;
   links_[link_id] = std::make_unique<CoordinatorLink>(context_, link_id, std::move(link),
                                                       [this, link_id] { links_.erase(link_id); });

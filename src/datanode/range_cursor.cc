@@ -42,25 +42,37 @@ Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
   }
   while (const TransactionId undecided_id = context.transactions.GetOverlay().ScanVisible(
              slice, request_.GetSnapshot(), memory_limit, overlay_run_)) {
-    co_await access_.WaitForDecision(undecided_id);
+    co_await context.transactions.WaitForDecision(undecided_id);
   }
 
+  Result<TransactionId> undecided_id = kInvalidTransactionId;
   if (uses_worker) {
     co_await request_.ResumeOnWorker(context.scan_worker);
-    const Result<bool> is_full = ScanStore(slice, limit, ReadMode::kBlocking);
-    if (!is_full.IsOk()) {
-      co_await request_.ResumeOnLoop();
-      co_return access_.CheckStoreStatus(is_full.GetStatus());
-    }
-    // Versions copied beyond the end of a slice are wasted, and too few make the slices short.
-    overlay_key_limit_ = std::clamp(*is_full ? overlay_key_limit_ * 7 / 8 : overlay_key_limit_ * 2,
-                                    kMinOverlayKeyCount, kMaxOverlayKeyCount);
+    undecided_id = ScanStore(slice, limit, ReadMode::kBlocking);
   } else {
-    const Result<bool> is_full =
+    undecided_id =
         co_await access_.ReadStore([&](ReadMode mode) { return ScanStore(slice, limit, mode); });
-    CO_RETURN_IF_ERROR(is_full.GetStatus());
+  }
+  if (!undecided_id.IsOk() || *undecided_id != kInvalidTransactionId) {
+    co_await request_.ResumeOnLoop();
+    CO_RETURN_IF_ERROR(access_.CheckStoreStatus(undecided_id.GetStatus()));
+    co_await context.transactions.WaitForDecision(*undecided_id);
+    co_return Status();  // The caller repeats the slice.
   }
 
+  const size_t key_count = MergeRuns(slice);
+  if (uses_worker) {
+    // Versions copied beyond the end of a slice are wasted, and too few make the slices short.
+    const bool is_full = newest_run_.GetKeyCount() >= limit.key_count;
+    overlay_key_limit_ = std::clamp(is_full ? overlay_key_limit_ * 7 / 8 : overlay_key_limit_ * 2,
+                                    kMinOverlayKeyCount, kMaxOverlayKeyCount);
+  } else if (access_.MustYield(1 + key_count)) {
+    co_await Sleep(request_.GetLoop(), {});
+  }
+  co_return Status();
+}
+
+size_t RangeCursor::MergeRuns(const KeyRange& slice) {
   rows_.clear();
   next_row_index_ = 0;
   size_t key_count = 0;
@@ -69,22 +81,22 @@ Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
     key_count = std::max(key_count, run->GetKeyCount());
   }
   examined_key_count_ += key_count;
-  if (!uses_worker && access_.MustYield(1 + key_count)) co_await Sleep(request_.GetLoop(), {});
   RemovePrefix(remaining_range_, slice);
-  co_return Status();
+  return key_count;
 }
 
-Result<bool> RangeCursor::ScanStore(KeyRange& slice, SliceLimit limit, ReadMode mode) {
+Result<TransactionId> RangeCursor::ScanStore(KeyRange& slice, SliceLimit limit, ReadMode mode) {
   const RowStore& store = request_.GetContext().state.GetRowStore();
   const Snapshot& snapshot = request_.GetSnapshot();
-  RETURN_IF_ERROR(store.ScanNewest(slice, snapshot, limit, mode, newest_run_));
+  ASSIGN_OR_RETURN(const TransactionId undecided_id,
+                   store.ScanNewest(slice, request_.GetReader(), limit, mode, newest_run_));
   // Off the loop's thread, the horizon can pass the snapshot at any moment.
   if (mode == ReadMode::kBlocking || access_.IsBelowHorizon()) {
     RETURN_IF_ERROR(store.ScanSuperseded(slice, snapshot, limit, mode, superseded_run_));
   } else {
     superseded_run_.Clear();
   }
-  return newest_run_.GetKeyCount() >= limit.key_count;
+  return undecided_id;
 }
 
 }  // namespace snapshard::datanode

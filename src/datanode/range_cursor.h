@@ -22,8 +22,11 @@ class RangeCursor final : public RowCursor {
 
  private:
   Task<Status> ReadSlice(size_t min_row_count);
-  // Returns whether the store's limit ended the slice.
-  Result<bool> ScanStore(KeyRange& slice, SliceLimit limit, ReadMode mode);
+  // Returns the writer whose decision must be awaited before the slice is repeated, if any.
+  Result<TransactionId> ScanStore(KeyRange& slice, SliceLimit limit, ReadMode mode);
+
+  // Returns the number of keys that the slice has examined.
+  size_t MergeRuns(const KeyRange& slice);
 
   Request& request_;
   RequestAccess& access_;

@@ -17,9 +17,9 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
   } else {
     owner_.SendReply(data_protocol::SnapshotMiss{request_id_});
   }
-  const bool has_predecessor =
-      transaction_ != nullptr && transaction_->next_request_index < message.locking_request_count;
-  if (!snapshot_ || has_predecessor) message_.arguments = argument_copy_.assign(message.arguments);
+  if (!snapshot_ || !HasTurn() || MustDrainSpills()) {
+    message_.arguments = argument_copy_.assign(message.arguments);
+  }
   task_ = Run();
   task_.Start();
 }
@@ -65,18 +65,35 @@ Status Request::JoinTransaction(uint64_t link_id) {
   return {};
 }
 
+bool Request::HasTurn() const {
+  return transaction_ == nullptr ||
+         transaction_->next_request_index >= message_.locking_request_count;
+}
+
+bool Request::MustDrainSpills() const {
+  return transaction_ != nullptr && transaction_->spills != nullptr &&
+         !transaction_->spills->AdmitsCommand(message_.command_id);
+}
+
+Task<> Request::DrainSpills() {
+  while (!transaction_->spills->IsEmpty()) {
+    transaction_->spills->Seal();
+    co_await transaction_->changed.Wait();
+  }
+}
+
 Task<> Request::Run() {
   while (fragment_ != nullptr && !snapshot_) co_await signal_.Wait();
   Result<ResultChunk> result = ResultChunk();
   if (transaction_ != nullptr) {
-    while (transaction_->next_request_index < message_.locking_request_count) {
-      co_await transaction_->changed.Wait();
-    }
+    while (!HasTurn()) co_await transaction_->changed.Wait();
     if (!transaction_->failure.IsOk()) co_return Finish(transaction_->failure);
+    if (MustDrainSpills()) co_await DrainSpills();
     if (is_locking_) TransactionTable::StartRequest(*transaction_, message_.command_id);
   }
   if (fragment_ != nullptr) result = co_await RunFragment(message_.arguments);
   if (result.IsOk() && message_.prepares && transaction_ != nullptr) {
+    if (transaction_->spills != nullptr) co_await DrainSpills();
     EndLocking(Status());
     context_.transactions.StartPrepare(*transaction_);
     while (transaction_->phase != TransactionPhase::kPrepared) {

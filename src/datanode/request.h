@@ -52,6 +52,10 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   LocalTransaction* GetTransaction() const { return transaction_; }
   bool IsLargeScan() const { return fragment_->IsLargeScan(); }
 
+  RowReader GetReader() const { return {*snapshot_, message_.transaction_id, message_.command_id}; }
+
+  // Returns once the transaction's spilled rows are in the row store. Requires: it has spilled.
+  Task<> DrainSpills();
   // Returns 72000 if versions that the snapshot sees may have been removed.
   Status CheckSnapshotRetention() const;
   // Returns the 40001 for a conflict on `key`, and records it for the response.
@@ -81,6 +85,9 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
 
   void SubmitTo(Worker& worker, std::coroutine_handle<> handle);
   Status JoinTransaction(uint64_t link_id);
+  // Whether the earlier locking requests of the transaction have ended.
+  bool HasTurn() const;
+  bool MustDrainSpills() const;
   void EndLocking(const Status& status);
   void LeaveTransaction(const Status& status);
 

@@ -14,6 +14,12 @@ OptionalValue CopyValue(OptionalValue value, std::string& buffer) {
   return value ? OptionalValue(buffer.assign(*value)) : std::nullopt;
 }
 
+Status CheckRowSize(std::string_view key, std::string_view value) {
+  if (key.size() + value.size() <= kMaxRowSize) return {};
+  return MakeError(sql_state::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
+                   key.size() + value.size(), kMaxRowSize);
+}
+
 }  // namespace
 
 Task<Result<OptionalValue>> RequestAccess::Read(std::string_view key) {
@@ -34,17 +40,22 @@ std::unique_ptr<RowCursor> RequestAccess::OpenCursor(KeyRange range) {
 
 Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std::string& buffer) {
   const Snapshot& snapshot = request_.GetSnapshot();
+  const RowStore& store = context_.state.GetRowStore();
   while (true) {
     const auto lookup = context_.transactions.GetOverlay().FindVisible(key, snapshot);
     if (lookup.version) co_return CopyValue(lookup.version->value, buffer);
-    if (lookup.undecided_id == kInvalidTransactionId) break;
-    co_await WaitForDecision(lookup.undecided_id);
+    TransactionId undecided_id = lookup.undecided_id;
+    if (undecided_id == kInvalidTransactionId) {
+      CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadStore([&](ReadMode mode) {
+                            return store.ReadNewest(key, mode, buffer);
+                          }));
+      const RowReader::Visibility visibility = request_.GetReader().GetVisibility(newest);
+      if (!newest.value || visibility == RowReader::Visibility::kInvisible) break;
+      if (visibility == RowReader::Visibility::kVisible) co_return newest.value;
+      undecided_id = newest.writer_id;
+    }
+    co_await context_.transactions.WaitForDecision(undecided_id);
   }
-  const RowStore& store = context_.state.GetRowStore();
-  CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadStore([&](ReadMode mode) {
-                        return store.ReadNewest(key, mode, buffer);
-                      }));
-  if (newest.value && snapshot.IsVisible(newest.writer_id)) co_return newest.value;
   if (!IsBelowHorizon()) co_return std::nullopt;
   Result<OptionalValue> value = co_await ReadStore(
       [&](ReadMode mode) { return store.ReadSuperseded(key, snapshot, mode, buffer); });
@@ -60,7 +71,7 @@ Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::st
       co_return *lookup.version;
     }
     if (lookup.undecided_id == kInvalidTransactionId) break;
-    co_await WaitForDecision(lookup.undecided_id);
+    co_await context_.transactions.WaitForDecision(lookup.undecided_id);
   }
   const RowStore& store = context_.state.GetRowStore();
   CO_ASSIGN_OR_RETURN(RowVersion newest, co_await ReadStore([&](ReadMode mode) {
@@ -74,29 +85,71 @@ Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::st
   co_return newest;
 }
 
+Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_view key,
+                                                                  LockMode mode,
+                                                                  LockWaitPolicy policy,
+                                                                  std::string& buffer) {
+  if (MustYield(1)) co_await Sleep(request_.GetLoop(), {});
+  LocalTransaction& transaction = *request_.GetTransaction();
+  LockRequest& lock_request = transaction.lock_request;
+  lock_request.mode = mode;
+  lock_request.may_wait = policy == LockWaitPolicy::kWait;
+  lock_request.snapshot = &request_.GetSnapshot();
+  while (true) {
+    acquisition_count_ = transaction.owner.acquisitions.size();
+    if (context_.transactions.GetLocks().Acquire(key, lock_request) == LockResult::kWaiting) {
+      CO_RETURN_IF_ERROR(co_await WaitForLock());
+    }
+    if (lock_request.result == LockResult::kMustAbort) {
+      co_return request_.ReportConflict(key, /*is_fatal=*/true);
+    }
+    if (lock_request.result == LockResult::kUnavailable) {
+      if (policy == LockWaitPolicy::kSkip) co_return std::nullopt;
+      co_return MakeError(sql_state::kLockNotAvailable, "could not obtain lock on row");
+    }
+    if (const WriteBuffer::Write* write = transaction.writes.Find(key)) {
+      co_return RowVersion{transaction.GetId(), transaction.GetId(),
+                           CopyValue(write->row.value, buffer), write->command_id};
+    }
+    CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
+    if (!newest.undecided_command_id || newest.writer_id == transaction.GetId()) co_return newest;
+    ReleaseNewLock();
+    co_await RestoreSpilledLock(key, newest.writer_id);
+  }
+}
+
+Task<> RequestAccess::RestoreSpilledLock(std::string_view key, TransactionId writer_id) {
+  if (LocalTransaction* writer = context_.transactions.Find(writer_id)) {
+    context_.transactions.GetLocks().Restore(key, writer->owner, LockMode::kUpdate);
+  } else {
+    co_await context_.transactions.WaitForDecision(writer_id);
+  }
+}
+
 Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
                                             LockWaitPolicy policy) {
   CO_RETURN_IF_ERROR(CheckCapacity());
   LocalTransaction& transaction = *request_.GetTransaction();
-  const size_t acquisition_count = transaction.owner.acquisitions.size();
-  CO_ASSIGN_OR_RETURN(const bool is_locked, co_await AcquireLock(key, mode, policy));
-  if (!is_locked) co_return LockedRow{.is_skipped = true};
-
+  if (transaction.spills != nullptr && transaction.spills->Contains(key)) {
+    co_await request_.DrainSpills();
+  }
   std::string& buffer = SwitchResultBuffer();
-  if (const WriteBuffer::Write* write = transaction.writes.Find(key)) {
-    co_return LockedRow{
-        .value = CopyValue(write->row.value, buffer),
-        .is_written_by_current_command = write->command_id == request_.GetMessage().command_id};
+  CO_ASSIGN_OR_RETURN(const auto newest, co_await LockNewest(key, mode, policy, buffer));
+  if (!newest) co_return LockedRow{.is_skipped = true};
+  if (newest->undecided_command_id) {
+    co_return LockedRow{.value = newest->value,
+                        .is_written_by_current_command =
+                            newest->undecided_command_id == request_.GetMessage().command_id};
   }
-  CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
   const Snapshot& snapshot = request_.GetSnapshot();
-  if (snapshot.IsVisible(newest.writer_id)) {
+  if (snapshot.IsVisible(newest->writer_id)) {
     context_.transactions.GetLocks().FindHolder(key, transaction.owner)->key_writer_id =
-        newest.value ? newest.key_writer_id : kInvalidTransactionId;
-    co_return LockedRow{.value = newest.value};
+        newest->value ? newest->key_writer_id : kInvalidTransactionId;
+    co_return LockedRow{.value = newest->value};
   }
-  if (mode != LockMode::kKeyShare || !newest.value || !snapshot.IsVisible(newest.key_writer_id)) {
-    co_return RejectLockedRow(key, acquisition_count);
+  if (mode != LockMode::kKeyShare || !newest->value || !snapshot.IsVisible(newest->key_writer_id)) {
+    ReleaseNewLock();
+    co_return request_.ReportConflict(key, /*is_fatal=*/false);
   }
   CO_ASSIGN_OR_RETURN(const OptionalValue value, co_await ReadVisible(key, buffer));
   co_return LockedRow{.value = value};
@@ -104,27 +157,42 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
 
 Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view value) {
   CO_RETURN_IF_ERROR(CheckCapacity());
+  CO_RETURN_IF_ERROR(CheckRowSize(key, value));
   LocalTransaction& transaction = *request_.GetTransaction();
-  const size_t acquisition_count = transaction.owner.acquisitions.size();
-  CO_RETURN_IF_ERROR(
-      (co_await AcquireLock(key, LockMode::kUpdate, LockWaitPolicy::kWait)).GetStatus());
-
-  if (const WriteBuffer::Write* write = transaction.writes.Find(key)) {
-    if (write->row.value) co_return false;
-  } else {
-    std::string buffer;
-    CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
-    if (newest.value) co_return false;
-    if (!request_.GetSnapshot().IsVisible(newest.writer_id)) {
-      co_return RejectLockedRow(key, acquisition_count);
-    }
+  if (transaction.spills != nullptr) {
+    if (transaction.spills->Contains(key)) co_return false;
+    while (transaction.spills->IsFull()) co_await transaction.changed.Wait();
   }
-  CO_RETURN_IF_ERROR(BufferWrite({key, value}));
+  std::string buffer;
+  CO_ASSIGN_OR_RETURN(const auto newest,
+                      co_await LockNewest(key, LockMode::kUpdate, LockWaitPolicy::kWait, buffer));
+  if (newest->value) co_return false;
+  if (!newest->undecided_command_id && !request_.GetSnapshot().IsVisible(newest->writer_id)) {
+    ReleaseNewLock();
+    co_return request_.ReportConflict(key, /*is_fatal=*/false);
+  }
+  const CommandId command_id = request_.GetMessage().command_id;
+  if (CanSpill(key, *newest)) {
+    context_.transactions.GetSpillQueue(transaction).Add(command_id, key, value);
+  } else {
+    transaction.writes.Add({key, value}, command_id);
+  }
   co_return true;
+}
+
+bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) const {
+  const LocalTransaction& transaction = *request_.GetTransaction();
+  const auto& acquisitions = transaction.owner.acquisitions;
+  const LocalTransaction::CommandStart& start = transaction.command_starts.back();
+  return acquisitions.size() > start.acquisition_count + kSpillThreshold &&
+         start.command_id == request_.GetMessage().command_id &&
+         newest.writer_id == kInvalidTransactionId && acquisitions.size() > acquisition_count_ &&
+         acquisitions.back().lock->key == key && !acquisitions.back().previous_mode;
 }
 
 Status RequestAccess::Write(std::string_view key, OptionalValue value) {
   RETURN_IF_ERROR(CheckCapacity());
+  RETURN_IF_ERROR(CheckRowSize(key, value.value_or("")));
   LocalTransaction& transaction = *request_.GetTransaction();
   RowWrite write{key, value};
   const LockHolder* holder = context_.transactions.GetLocks().FindHolder(key, transaction.owner);
@@ -132,16 +200,7 @@ Status RequestAccess::Write(std::string_view key, OptionalValue value) {
       holder->key_writer_id != kInvalidTransactionId) {
     write.key_writer_offset = static_cast<int64_t>(transaction.GetId() - holder->key_writer_id);
   }
-  return BufferWrite(write);
-}
-
-Status RequestAccess::BufferWrite(const RowWrite& write) {
-  const size_t row_size = write.key.size() + write.value.value_or("").size();
-  if (row_size > kMaxRowSize) {
-    return MakeError(sql_state::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
-                     row_size, kMaxRowSize);
-  }
-  request_.GetTransaction()->writes.Add(write, request_.GetMessage().command_id);
+  transaction.writes.Add(write, request_.GetMessage().command_id);
   return {};
 }
 
@@ -161,24 +220,6 @@ Status RequestAccess::CheckCapacity() const {
     return error;
   }
   return {};
-}
-
-Task<Result<bool>> RequestAccess::AcquireLock(std::string_view key, LockMode mode,
-                                              LockWaitPolicy policy) {
-  if (MustYield(1)) co_await Sleep(request_.GetLoop(), {});
-  LockRequest& lock_request = request_.GetTransaction()->lock_request;
-  lock_request.mode = mode;
-  lock_request.may_wait = policy == LockWaitPolicy::kWait;
-  lock_request.snapshot = &request_.GetSnapshot();
-  if (context_.transactions.GetLocks().Acquire(key, lock_request) == LockResult::kWaiting) {
-    CO_RETURN_IF_ERROR(co_await WaitForLock());
-  }
-  if (lock_request.result == LockResult::kGranted) co_return true;
-  if (lock_request.result == LockResult::kMustAbort) {
-    co_return request_.ReportConflict(key, /*is_fatal=*/true);
-  }
-  if (policy == LockWaitPolicy::kSkip) co_return false;
-  co_return MakeError(sql_state::kLockNotAvailable, "could not obtain lock on row");
 }
 
 Task<Status> RequestAccess::WaitForLock() {
@@ -203,11 +244,10 @@ Task<Status> RequestAccess::WaitForLock() {
   co_return MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
 }
 
-Status RequestAccess::RejectLockedRow(std::string_view key, size_t acquisition_count) {
-  // The next waiter need not wait for this transaction's abort to arrive.
+// After a conflict, the next waiter need not wait for this transaction's abort to arrive.
+void RequestAccess::ReleaseNewLock() {
   context_.transactions.GetLocks().ReleaseAfter(request_.GetTransaction()->owner,
-                                                acquisition_count);
-  return request_.ReportConflict(key, /*is_fatal=*/false);
+                                                acquisition_count_);
 }
 
 bool RequestAccess::MustYield(size_t row_count) {
@@ -215,13 +255,6 @@ bool RequestAccess::MustYield(size_t row_count) {
   if (row_count_since_yield_ <= kRowCountPerTurn) return false;
   row_count_since_yield_ = 0;
   return true;
-}
-
-Task<> RequestAccess::WaitForDecision(TransactionId transaction_id) {
-  while (LocalTransaction* transaction = context_.transactions.Find(transaction_id)) {
-    context_.transactions.MarkAwaited(*transaction);
-    co_await transaction->changed.Wait();
-  }
 }
 
 bool RequestAccess::IsBelowHorizon() const {

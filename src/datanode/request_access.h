@@ -9,7 +9,10 @@
 
 namespace snapshard::datanode {
 
-// The limits of one transaction on one group. Exceeding one is error 54000.
+// Once a command has locked this many rows, the rows that it inserts are spilled to the row store.
+inline constexpr size_t kSpillThreshold = 4096;
+
+// The limits of one transaction on one group, without spilled rows. Exceeding one is error 54000.
 inline constexpr size_t kMaxRowSize = size_t{32} << 20;  // Bytes of a key and its value.
 inline constexpr size_t kMaxBufferedSize = size_t{1} << 30;
 inline constexpr size_t kMaxBufferedRowCount = 10'000'000;  // Of writes, and also of locks.
@@ -30,8 +33,6 @@ class RequestAccess final : public ShardAccess {
 
   // Counts work, and returns whether the request must let other requests run first.
   bool MustYield(size_t row_count);
-  // Returns at once if the transaction has no state here.
-  Task<> WaitForDecision(TransactionId transaction_id);
   // Whether the snapshot may see versions that have been superseded in the row store.
   bool IsBelowHorizon() const;
   // Stops the node if `status`, the result of a store call, is an error, and returns it.
@@ -56,21 +57,26 @@ class RequestAccess final : public ShardAccess {
 
   Task<Result<std::optional<std::string_view>>> ReadVisible(std::string_view key,
                                                             std::string& buffer);
-  // Returns the newest committed version. Requires: the transaction holds a lock on `key`.
+  // Returns the newest version that is committed or spilled. Requires: `key` is locked.
   Task<Result<RowVersion>> ReadNewest(std::string_view key, std::string& buffer);
+  // Locks `key`, and returns the transaction's own version or else the newest committed one.
+  // Returns nothing if `policy` skips the row.
+  Task<Result<std::optional<RowVersion>>> LockNewest(std::string_view key, LockMode mode,
+                                                     LockWaitPolicy policy, std::string& buffer);
+  // Makes the lock that a spilled row of another transaction stands for explicit.
+  Task<> RestoreSpilledLock(std::string_view key, TransactionId writer_id);
 
   Status CheckCapacity() const;
-  // Returns false if `policy` skips the row.
-  Task<Result<bool>> AcquireLock(std::string_view key, LockMode mode, LockWaitPolicy policy);
   Task<Status> WaitForLock();
-  // Gives up the lock that the current call has acquired, and returns 40001.
-  Status RejectLockedRow(std::string_view key, size_t acquisition_count);
-  Status BufferWrite(const RowWrite& write);
+  // Gives up the lock that the last LockNewest() has acquired.
+  void ReleaseNewLock();
+  bool CanSpill(std::string_view key, const RowVersion& newest) const;
 
   Request& request_;
   PrimaryContext& context_;
   std::array<std::string, 2> result_buffers_;
   size_t buffer_index_ = 0;
+  size_t acquisition_count_ = 0;  // Of the transaction, before the last LockNewest().
   size_t row_count_since_yield_ = 0;
 };
 

@@ -29,6 +29,8 @@ TransactionTable::TransactionTable(EventLoop& loop, GroupState& state, LogWriter
       state_(state),
       log_writer_(log_writer),
       handle_late_decision_(std::move(handle_late_decision)),
+      inherited_spill_count_(state.GetPendingSpillCount()),
+      bulk_load_decided_(loop),
       late_decision_timer_(loop.CreateTimer([this] { CheckAwaitedDecisions(); })),
       cleanup_timer_(loop.CreateTimer([this] { RunCleanupSlice(); })) {
   for (const auto& logged : state.GetCommittedTransactions()) {
@@ -39,18 +41,29 @@ TransactionTable::TransactionTable(EventLoop& loop, GroupState& state, LogWriter
   for (const auto& [transaction_id, logged] : state.GetPreparedTransactions()) {
     RestorePrepared(*logged);
   }
+  for (const auto& [transaction_id, load] : state.GetBulkLoads().ExportLoads()) {
+    if (load.outcome == TransactionOutcome::kInProgress && Find(transaction_id) == nullptr) {
+      Inherit(transaction_id, load.age);
+    }
+  }
   state.SetListener(this);
 }
 
 TransactionTable::~TransactionTable() { state_.SetListener(nullptr); }
 
+// It may not have voted, in which case the manager aborts it.
+LocalTransaction& TransactionTable::Inherit(TransactionId transaction_id, TransactionId age) {
+  LocalTransaction& transaction = Create(transaction_id, age, /*link_id=*/0);
+  transaction.phase = TransactionPhase::kPrepared;
+  transaction.is_awaited = true;
+  return transaction;
+}
+
 void TransactionTable::RestorePrepared(LoggedTransaction& logged) {
   WriteSet& write_set = logged.write_set;
   // This member may have seen the outcome as an earlier primary, without logging it.
   write_set.outcome = TransactionOutcome::kInProgress;
-  LocalTransaction& transaction = Create(write_set.transaction_id, logged.age, /*link_id=*/0);
-  transaction.phase = TransactionPhase::kPrepared;
-  transaction.is_awaited = true;
+  LocalTransaction& transaction = Inherit(write_set.transaction_id, logged.age);
   for (const std::string& segment : write_set.segments) {
     overlay_.AddSegment(write_set, segment);
     VisitRecords<RowWrite>(segment, [&](const RowWrite& write) {
@@ -108,6 +121,7 @@ void TransactionTable::EndRequest(LocalTransaction& transaction, uint32_t reques
 void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandId command_id) {
   if (transaction.phase != TransactionPhase::kActive) return;
   if (transaction.failed_command_id >= command_id) transaction.failure = {};
+  if (transaction.spills != nullptr) transaction.spills->RollBackToCommand(command_id);
   auto& starts = transaction.command_starts;
   auto* start =
       std::ranges::lower_bound(starts, command_id, {}, &LocalTransaction::CommandStart::command_id);
@@ -115,6 +129,23 @@ void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandI
   transaction.writes.Truncate(start->write_count);
   locks_.ReleaseAfter(transaction.owner, start->acquisition_count);
   starts.erase(start, starts.end());
+}
+
+SpillQueue& TransactionTable::GetSpillQueue(LocalTransaction& transaction) {
+  if (transaction.spills == nullptr) {
+    transaction.spills = std::make_unique<SpillQueue>(transaction.owner, locks_, log_writer_);
+  }
+  return *transaction.spills;
+}
+
+void TransactionTable::HandleSpillStored(TransactionId transaction_id) {
+  if (inherited_spill_count_ > 0) {
+    --inherited_spill_count_;
+  } else if (LocalTransaction* transaction = Find(transaction_id);
+             transaction != nullptr && transaction->spills != nullptr) {
+    transaction->spills->HandleRecordStored();
+    transaction->changed.NotifyAll();
+  }
 }
 
 void TransactionTable::StartPrepare(LocalTransaction& transaction) {
@@ -201,12 +232,16 @@ void TransactionTable::EndTransaction(const DecisionRecord& decision, const Stat
     logged->second->write_set.outcome =
         is_committed ? TransactionOutcome::kCommitted : TransactionOutcome::kAborted;
   }
-  if (logged != prepared.end() || transaction->phase == TransactionPhase::kPreparing) {
-    log_writer_.AppendLazily(
-        DecisionRecord{decision.transaction_id, is_committed, decision.version});
+  const DecisionRecord record{decision.transaction_id, is_committed, decision.version};
+  if (transaction->spills != nullptr ||
+      (transaction->link_id == 0 && state_.GetBulkLoads().IsUndecided(record.transaction_id))) {
+    log_writer_.Append(record);  // Spilled rows show only a logged outcome.
+  } else if (logged != prepared.end() || transaction->phase == TransactionPhase::kPreparing) {
+    log_writer_.AppendLazily(record);
   }
 
   transaction->lock_request.unlink();
+  if (transaction->spills != nullptr) transaction->spills->ReleaseLocks();
   transaction->users.clear_and_dispose(
       [&](TransactionUser* user) { user->HandleTransactionEnd(reason); });
   transaction->changed.NotifyAll();
@@ -215,6 +250,14 @@ void TransactionTable::EndTransaction(const DecisionRecord& decision, const Stat
     releasing_transactions_.push_back(std::move(transaction));
     cleanup_timer_->Start(0s);
   }
+}
+
+Task<> TransactionTable::WaitForDecision(TransactionId transaction_id) {
+  while (LocalTransaction* transaction = Find(transaction_id)) {
+    MarkAwaited(*transaction);
+    co_await transaction->changed.Wait();
+  }
+  while (state_.GetBulkLoads().IsUndecided(transaction_id)) co_await bulk_load_decided_.Wait();
 }
 
 void TransactionTable::MarkAwaited(LocalTransaction& transaction) {

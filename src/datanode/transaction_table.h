@@ -40,8 +40,11 @@ class TransactionTable final : private GroupStateListener {
   // Has no effect once the prepare has started.
   void RollBackToCommand(LocalTransaction& transaction, CommandId command_id);
 
+  SpillQueue& GetSpillQueue(LocalTransaction& transaction);
+
   // Starts logging the writes and locks, unless that has been done. The phase then becomes
-  // kPrepared, or the transaction ends. Requires: no locking request is running.
+  // kPrepared, or the transaction ends. Requires: no locking request is running, and the spill
+  // queue is empty.
   void StartPrepare(LocalTransaction& transaction);
 
   // Applies the outcome at once and logs it lazily: if this primary fails first, its successor gets
@@ -52,17 +55,24 @@ class TransactionTable final : private GroupStateListener {
   // Aborts the transactions of a closed link that have not voted.
   void AbortUnprepared(uint64_t link_id);
 
+  // Returns once the rows of `transaction_id` show its outcome.
+  Task<> WaitForDecision(TransactionId transaction_id);
   // Records that a request waits for the decision of a transaction that has left the list.
   void MarkAwaited(LocalTransaction& transaction);
   // Returns the transactions whose outcome the manager should be asked for.
   std::vector<TransactionId> ListUnresolvedIds() const;
 
+  // False until the rows that earlier primaries have spilled are in the row store.
+  bool IsReady() const { return inherited_spill_count_ == 0; }
   size_t GetTransactionCount() const { return transactions_.size(); }
 
  private:
   void HandlePreparePart(LoggedTransaction& logged, std::string_view segment) override;
   void HandleRemoval(std::unique_ptr<LoggedTransaction> logged) override;
+  void HandleSpillStored(TransactionId transaction_id) override;
+  void HandleBulkLoadDecision() override { bulk_load_decided_.NotifyAll(); }
 
+  LocalTransaction& Inherit(TransactionId transaction_id, TransactionId age);
   void RestorePrepared(LoggedTransaction& logged);
   void ProposePreparePart(LocalTransaction& transaction);
   void EndTransaction(const DecisionRecord& decision, const Status& reason);
@@ -79,6 +89,8 @@ class TransactionTable final : private GroupStateListener {
   LockTable locks_;
   VersionOverlay overlay_;
   HashMap<TransactionId, std::unique_ptr<LocalTransaction>> transactions_;
+  size_t inherited_spill_count_;
+  Condition bulk_load_decided_;
   std::string write_bytes_;  // Reused by ProposePreparePart().
   std::string lock_bytes_;
 

@@ -40,21 +40,65 @@ std::optional<std::string_view> FindVisibleValue(std::string_view history,
   return value;
 }
 
-// A value in Keyspace::kRows is the writer's ID, the key writer's offset, and then the row.
-void EncodeStoredRow(TransactionId writer_id, const RowWrite& write, std::string& output) {
+// A value in Keyspace::kRows is the writer's ID, a tag, and then the row. The tag is twice the key
+// writer's offset, or for a spilled row twice its command plus one.
+void EncodeStoredRow(TransactionId writer_id, int64_t tag, std::string_view row,
+                     std::string& output) {
   output.clear();
   Encoder encoder(output);
   encoder.Write(writer_id);
-  encoder.Write(write.key_writer_offset);
-  encoder.WriteBytes(*write.value);
+  encoder.Write(tag);
+  encoder.WriteBytes(row);
 }
 
-RowVersion DecodeStoredRow(std::string_view bytes) {
-  Decoder decoder(bytes);
-  const auto writer_id = decoder.Read<TransactionId>();
-  const auto key_writer_offset = decoder.Read<int64_t>();
-  CHECK(!decoder.HasFailed());
-  return {writer_id, writer_id - key_writer_offset, decoder.GetRemainingBytes()};
+// Decodes values of Keyspace::kRows for one read or one slice.
+class StoredRowDecoder {
+ public:
+  explicit StoredRowDecoder(const BulkLoadTable& bulk_loads) : bulk_loads_(bulk_loads) {}
+
+  // Returns a version without a writer and a value for a spilled row that was discarded.
+  RowVersion Decode(std::string_view bytes) {
+    Decoder decoder(bytes);
+    const auto writer_id = decoder.Read<TransactionId>();
+    const auto tag = decoder.Read<int64_t>();
+    CHECK(!decoder.HasFailed());
+    if (tag % 2 == 0) return {writer_id, writer_id - tag / 2, decoder.GetRemainingBytes()};
+
+    const auto command_id = static_cast<CommandId>(tag / 2);
+    if (writer_id != cached_writer_id_ || command_id != cached_command_id_) {
+      cached_writer_id_ = writer_id;
+      cached_command_id_ = command_id;
+      cached_outcome_ = bulk_loads_.GetRowOutcome(writer_id, command_id);
+    }
+    if (cached_outcome_ == TransactionOutcome::kAborted) return {};
+    RowVersion version{writer_id, writer_id, decoder.GetRemainingBytes()};
+    if (cached_outcome_ == TransactionOutcome::kInProgress) {
+      version.undecided_command_id = command_id;
+    }
+    return version;
+  }
+
+ private:
+  const BulkLoadTable& bulk_loads_;
+  TransactionId cached_writer_id_ = kInvalidTransactionId;
+  CommandId cached_command_id_ = 0;
+  TransactionOutcome cached_outcome_ = TransactionOutcome::kCommitted;
+};
+
+// Calls `sweep_key` for a bounded prefix of `range`, and removes that prefix from `range`. When
+// `sweep_key` returns false, it has dealt with the rest of the range.
+Status SweepSlice(KeyValueStore& store, Keyspace keyspace, KeyRange& range, ScanVisitor sweep_key) {
+  KeyRange swept_range = range;
+  size_t key_count = 0;
+  RETURN_IF_ERROR(store.Scan(keyspace, range, ReadMode::kBlocking,
+                             [&](std::string_view key, std::string_view value) {
+                               if (!sweep_key(key, value)) return false;
+                               if (++key_count < kSweepKeyCount) return true;
+                               TruncateAfter(swept_range, key);
+                               return false;
+                             }));
+  RemovePrefix(range, swept_range);
+  return {};
 }
 
 // Scans one slice. `find_value` maps a stored value to the visible row, if there is one.
@@ -87,7 +131,7 @@ struct RowStore::CommittedWrite {
 Result<RowVersion> RowStore::ReadNewest(std::string_view key, ReadMode mode,
                                         std::string& buffer) const {
   ASSIGN_OR_RETURN(const bool is_found, store_.Read(Keyspace::kRows, key, mode, buffer));
-  return is_found ? DecodeStoredRow(buffer) : RowVersion();
+  return is_found ? StoredRowDecoder(bulk_loads_).Decode(buffer) : RowVersion();
 }
 
 Result<std::optional<std::string_view>> RowStore::ReadSuperseded(std::string_view key,
@@ -109,12 +153,19 @@ Result<TransactionId> RowStore::ReadDeleter(std::string_view key, ReadMode mode)
   return deleter_id;
 }
 
-Status RowStore::ScanNewest(KeyRange& range, const Snapshot& snapshot, SliceLimit limit,
-                            ReadMode mode, RowRun& run) const {
-  return ScanSlice(store_, Keyspace::kRows, range, limit, mode, run, [&](std::string_view bytes) {
-    const RowVersion version = DecodeStoredRow(bytes);
-    return snapshot.IsVisible(version.writer_id) ? version.value : std::nullopt;
-  });
+Result<TransactionId> RowStore::ScanNewest(KeyRange& range, const RowReader& reader,
+                                           SliceLimit limit, ReadMode mode, RowRun& run) const {
+  StoredRowDecoder decoder(bulk_loads_);
+  TransactionId undecided_id = kInvalidTransactionId;
+  const auto find_value = [&](std::string_view bytes) {
+    const RowVersion version = decoder.Decode(bytes);
+    const RowReader::Visibility visibility = reader.GetVisibility(version);
+    if (visibility == RowReader::Visibility::kUnknownUntilDecision)
+      undecided_id = version.writer_id;
+    return visibility == RowReader::Visibility::kVisible ? version.value : std::nullopt;
+  };
+  RETURN_IF_ERROR(ScanSlice(store_, Keyspace::kRows, range, limit, mode, run, find_value));
+  return undecided_id;
 }
 
 Status RowStore::ScanSuperseded(KeyRange& range, const Snapshot& snapshot, SliceLimit limit,
@@ -148,7 +199,8 @@ Status RowStore::AddCommits(std::span<const WriteSet* const> write_sets,
       RETURN_IF_ERROR(AddSupersededVersions({first, last}, pinned_snapshots, batch));
     }
     if (const CommittedWrite& newest = *std::prev(last); newest.write.value) {
-      EncodeStoredRow(newest.GetWriteSet().transaction_id, newest.write, stored_row);
+      EncodeStoredRow(newest.GetWriteSet().transaction_id, 2 * newest.write.key_writer_offset,
+                      *newest.write.value, stored_row);
       batch.Put(Keyspace::kRows, key, stored_row);
     } else {
       batch.Delete(Keyspace::kRows, key);
@@ -187,16 +239,23 @@ Status RowStore::AddSupersededVersions(std::span<const CommittedWrite> writes,
   return {};
 }
 
+void RowStore::AddSpilledRows(TransactionId transaction_id, CommandId command_id,
+                              std::string_view rows, WriteBatch& batch) {
+  std::string stored_row;
+  VisitRecords<RowWrite>(rows, [&](const RowWrite& write) {
+    EncodeStoredRow(transaction_id, 2 * int64_t{command_id} + 1, *write.value, stored_row);
+    batch.Put(Keyspace::kRows, write.key, stored_row);
+  });
+}
+
 void RowStore::AddStorageRemoval(StorageId storage_id, WriteBatch& batch) {
   const KeyRange range = GetStorageRange(storage_id);
   batch.DeleteRange(Keyspace::kRows, range.begin, range.end);
   batch.DeleteRange(Keyspace::kHistory, range.begin, range.end);
 }
 
-Status RowStore::AddSweep(KeyRange& range, std::span<const PinnedSnapshot> pinned_snapshots,
-                          WriteBatch& batch) const {
-  KeyRange swept_range = range;
-  size_t key_count = 0;
+Status RowStore::AddHistorySweep(KeyRange& range, std::span<const PinnedSnapshot> pinned_snapshots,
+                                 WriteBatch& batch) const {
   std::string kept_history;
   const auto sweep_key = [&](std::string_view key, std::string_view history) {
     if (pinned_snapshots.empty()) {
@@ -212,13 +271,18 @@ Status RowStore::AddSweep(KeyRange& range, std::span<const PinnedSnapshot> pinne
     } else if (kept_history.size() < history.size()) {
       batch.Put(Keyspace::kHistory, key, kept_history);
     }
-    if (++key_count < kSweepKeyCount) return true;
-    TruncateAfter(swept_range, key);
-    return false;
+    return true;
   };
-  RETURN_IF_ERROR(store_.Scan(Keyspace::kHistory, range, ReadMode::kBlocking, sweep_key));
-  RemovePrefix(range, swept_range);
-  return {};
+  return SweepSlice(store_, Keyspace::kHistory, range, sweep_key);
+}
+
+Status RowStore::AddSpillSweep(KeyRange& range, WriteBatch& batch) const {
+  StoredRowDecoder decoder(bulk_loads_);
+  return SweepSlice(store_, Keyspace::kRows, range,
+                    [&](std::string_view key, std::string_view row) {
+                      if (!decoder.Decode(row).value) batch.Delete(Keyspace::kRows, key);
+                      return true;
+                    });
 }
 
 }  // namespace snapshard

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "storage/bulk_load_table.h"
 #include "storage/key_value_store.h"
 #include "storage/row_run.h"
 #include "storage/write_set.h"
@@ -13,13 +14,36 @@
 
 namespace snapshard {
 
+// A request that reads the row store.
+struct RowReader {
+  enum class Visibility : uint8_t { kVisible, kInvisible, kUnknownUntilDecision };
+
+  Visibility GetVisibility(const RowVersion& version) const {
+    const bool has_finished = snapshot.IsVisible(version.writer_id);
+    if (!version.undecided_command_id) {
+      return has_finished ? Visibility::kVisible : Visibility::kInvisible;
+    }
+    if (has_finished) return Visibility::kUnknownUntilDecision;
+    return version.writer_id == transaction_id && *version.undecided_command_id < command_id
+               ? Visibility::kVisible
+               : Visibility::kInvisible;
+  }
+
+  const Snapshot& snapshot;
+  TransactionId transaction_id = kInvalidTransactionId;
+  CommandId command_id = 0;
+};
+
 // The committed rows as of the cleanup horizon, and the superseded versions that a pinned snapshot
 // can see. The result of a read is right only if its snapshot is still retained afterwards.
+//
+// It also holds the rows that bulk loads have spilled, whatever their outcome.
 //
 // Reads are thread-safe. One thread at a time builds and writes batches.
 class RowStore {
  public:
-  explicit RowStore(KeyValueStore& store) : store_(store) {}
+  RowStore(KeyValueStore& store, const BulkLoadTable& bulk_loads)
+      : store_(store), bulk_loads_(bulk_loads) {}
 
   // Returns the newest stored version, or one without a writer and a value. It points into
   // `buffer`.
@@ -36,21 +60,27 @@ class RowStore {
   Result<TransactionId> ReadDeleter(std::string_view key, ReadMode mode) const;
 
   // These replace `run` by the versions of `range` that `snapshot` sees, and truncate `range` if
-  // `limit` is reached. As with point reads, ScanSuperseded() comes second.
-  Status ScanNewest(KeyRange& range, const Snapshot& snapshot, SliceLimit limit, ReadMode mode,
-                    RowRun& run) const;
+  // `limit` is reached. As with point reads, ScanSuperseded() comes second. ScanNewest()
+  // returns the writer whose decision must be awaited before it is repeated, if there is one.
+  Result<TransactionId> ScanNewest(KeyRange& range, const RowReader& reader, SliceLimit limit,
+                                   ReadMode mode, RowRun& run) const;
   Status ScanSuperseded(KeyRange& range, const Snapshot& snapshot, SliceLimit limit, ReadMode mode,
                         RowRun& run) const;
 
   // Adds the effect of `write_sets`, which are committed and in commit order, to `batch`.
   Status AddCommits(std::span<const WriteSet* const> write_sets,
                     std::span<const PinnedSnapshot> pinned_snapshots, WriteBatch& batch) const;
+  // `rows` is a sequence of encoded RowWrites that insert keys without a version.
+  static void AddSpilledRows(TransactionId transaction_id, CommandId command_id,
+                             std::string_view rows, WriteBatch& batch);
   static void AddStorageRemoval(StorageId storage_id, WriteBatch& batch);
 
   // Adds to `batch` the removal of the superseded versions that no pinned snapshot sees, for a
   // prefix of `range`, and removes that prefix from `range`.
-  Status AddSweep(KeyRange& range, std::span<const PinnedSnapshot> pinned_snapshots,
-                  WriteBatch& batch) const;
+  Status AddHistorySweep(KeyRange& range, std::span<const PinnedSnapshot> pinned_snapshots,
+                         WriteBatch& batch) const;
+  // The same for the spilled rows that were aborted or rolled back.
+  Status AddSpillSweep(KeyRange& range, WriteBatch& batch) const;
 
  private:
   struct CommittedWrite;
@@ -60,6 +90,7 @@ class RowStore {
                                WriteBatch& batch) const;
 
   KeyValueStore& store_;
+  const BulkLoadTable& bulk_loads_;
 };
 
 }  // namespace snapshard

@@ -17,6 +17,8 @@ struct RowVersion {
   TransactionId writer_id = kInvalidTransactionId;
   TransactionId key_writer_id = kInvalidTransactionId;
   std::optional<std::string_view> value;  // Nothing for a deletion.
+  // The command that wrote it, if it is buffered or spilled and has no logged outcome yet.
+  std::optional<CommandId> undecided_command_id;
 };
 
 // A transaction's final write to one key, as it is logged.

@@ -1,0 +1,62 @@
+#include "datanode/spill_queue.h"
+
+#include <algorithm>
+
+#include "storage/write_set.h"
+
+namespace snapshard::datanode {
+namespace {
+
+constexpr size_t kBatchSize = size_t{128} << 10;
+constexpr size_t kMaxSealedBatchCount = 16;
+
+}  // namespace
+
+void SpillQueue::Add(CommandId command_id, std::string_view key, std::string_view value) {
+  if (open_batch_ == nullptr) {
+    open_batch_ = std::make_unique<LockOwner>(
+        LockOwner{.transaction_id = owner_.transaction_id, .age = owner_.age});
+  }
+  command_id_ = command_id;
+  last_command_id_ = std::max(last_command_id_, command_id);
+  LockTable::TransferLastLock(owner_, *open_batch_);
+  Encoder(rows_).Write(RowWrite{key, value});
+  if (rows_.size() >= kBatchSize) Seal();
+}
+
+void SpillQueue::Seal() {
+  if (open_batch_ == nullptr) return;
+  log_writer_.Append(SpillRecord{.transaction_id = owner_.transaction_id,
+                                 .age_offset = owner_.transaction_id - owner_.age,
+                                 .command_id = *command_id_,
+                                 .rows = rows_});
+  rows_.clear();
+  sealed_batches_.push_back(std::move(open_batch_));
+}
+
+void SpillQueue::RollBackToCommand(CommandId command_id) {
+  if (command_id > last_command_id_) return;
+  Seal();
+  log_writer_.Append(SpillRollbackRecord{owner_.transaction_id, command_id, last_command_id_});
+  sealed_batches_.push_back(std::make_unique<LockOwner>());
+  command_id_.reset();
+}
+
+void SpillQueue::HandleRecordStored() {
+  locks_.ReleaseAfter(*sealed_batches_.front(), 0);
+  sealed_batches_.pop_front();
+}
+
+void SpillQueue::ReleaseLocks() {
+  if (open_batch_ != nullptr) sealed_batches_.push_back(std::move(open_batch_));
+  while (!sealed_batches_.empty()) HandleRecordStored();
+}
+
+bool SpillQueue::IsFull() const { return sealed_batches_.size() >= kMaxSealedBatchCount; }
+
+bool SpillQueue::Contains(std::string_view key) const {
+  const LockOwner* holder = locks_.FindFirstOwner(key);
+  return holder != nullptr && holder != &owner_ && holder->transaction_id == owner_.transaction_id;
+}
+
+}  // namespace snapshard::datanode

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "datanode/lock_table.h"
+#include "datanode/log_writer.h"
+
+namespace snapshard::datanode {
+
+// The inserted rows of a large command on their way through the log to the row store, where they
+// stay invisible until the transaction commits. A batch holds the locks of its rows until it is
+// stored. After that the stored row, with its undecided writer, stands for the lock.
+//
+// The queue holds rows of one command only: a request of another command first drains it.
+class SpillQueue {
+ public:
+  // `owner` is the transaction's.
+  SpillQueue(LockOwner& owner, LockTable& locks, LogWriter& log_writer)
+      : owner_(owner), locks_(locks), log_writer_(log_writer) {}
+
+  // Requires: the owner's last acquisition is a new lock on `key`, and the key has no version in
+  // the overlay or the row store.
+  void Add(CommandId command_id, std::string_view key, std::string_view value);
+  // Logs the rows that have been added.
+  void Seal();
+  // Discards the rows of `command_id` and later commands, including those that are stored.
+  void RollBackToCommand(CommandId command_id);
+  // The oldest record that this queue has logged has taken effect in the row store.
+  void HandleRecordStored();
+  void ReleaseLocks();
+
+  bool IsEmpty() const { return open_batch_ == nullptr && sealed_batches_.empty(); }
+  bool IsFull() const;
+  // Whether a request of `command_id` may run before the queue is empty.
+  bool AdmitsCommand(CommandId command_id) const { return command_id == command_id_; }
+  bool Contains(std::string_view key) const;
+
+ private:
+  LockOwner& owner_;
+  LockTable& locks_;
+  LogWriter& log_writer_;
+  std::optional<CommandId> command_id_;  // Nothing after a rollback.
+  CommandId last_command_id_ = 0;        // The highest that has spilled.
+  std::string rows_;                     // Of the open batch.
+  std::unique_ptr<LockOwner> open_batch_;
+  std::deque<std::unique_ptr<LockOwner>> sealed_batches_;
+};
+
+}  // namespace snapshard::datanode
