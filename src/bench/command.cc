@@ -65,7 +65,7 @@ void AddCommonOptions(CLI::App& command, Arguments& arguments) {
   AddNumber(command, "--response-timeout", arguments.options.response_timeout_s, 0.001, 3600,
             "Seconds of silence after which a client reconnects");
   AddNumber(command, "--transaction-timeout", arguments.options.transaction_timeout_s, 0.001, 3600,
-            "Seconds after which a transaction is no longer retried");
+            "Seconds after which a transaction is no longer retried, or a report is abandoned");
 }
 
 void AddDatasetOptions(CLI::App& command, Arguments& arguments) {

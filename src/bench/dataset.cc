@@ -34,21 +34,23 @@ std::optional<int64_t> Dataset::ParseAmount(std::string_view text) const {
   return ParseInteger(std::string(text).erase(text.size() - 3, 1));
 }
 
-std::string Dataset::GetSchemaSql() const {
+std::vector<std::string> Dataset::GetSchemaStatements() const {
   constexpr std::array kKeyTypeNames = {"bigint", "uuid", "text"};
-  return fmt::format(
-      R"(DROP TABLE IF EXISTS accounts, ledger_entries, holds;
-CREATE TABLE accounts (
-    id {0} PRIMARY KEY, balance {1} NOT NULL CHECK (balance >= 0),
-    region integer NOT NULL, status text NOT NULL);
-CREATE TABLE ledger_entries (
-    account_id {0}, transfer_id bigint, amount {1} NOT NULL,
-    created_at timestamptz NOT NULL DEFAULT now(), PRIMARY KEY (account_id, transfer_id));
-CREATE TABLE holds (
-    account_id {0}, hold_id bigint, amount {1} NOT NULL,
-    created_at timestamptz NOT NULL DEFAULT now(), PRIMARY KEY (account_id, hold_id)))",
-      kKeyTypeNames[static_cast<size_t>(key_type)],
-      amount_type == AmountType::kBigint ? "bigint" : "numeric(18, 2)");
+  const std::string_view key = kKeyTypeNames[static_cast<size_t>(key_type)];
+  const std::string_view amount = amount_type == AmountType::kBigint ? "bigint" : "numeric(18, 2)";
+  const auto create_entry_table = [&](std::string_view table, std::string_view id_column) {
+    return fmt::format(
+        "CREATE TABLE {0} (account_id {1}, {2} bigint, amount {3} NOT NULL, "
+        "created_at timestamptz NOT NULL DEFAULT now(), PRIMARY KEY (account_id, {2}))",
+        table, key, id_column, amount);
+  };
+  return {"DROP TABLE IF EXISTS accounts, ledger_entries, holds",
+          fmt::format("CREATE TABLE accounts (id {} PRIMARY KEY, "
+                      "balance {} NOT NULL CHECK (balance >= 0), "
+                      "region integer NOT NULL, status text NOT NULL)",
+                      key, amount),
+          create_entry_table("ledger_entries", "transfer_id"),
+          create_entry_table("holds", "hold_id")};
 }
 
 std::optional<int64_t> ParseInteger(std::string_view text) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/fields.h"
 
@@ -26,7 +27,7 @@ struct Dataset {
   void AppendAmount(std::string& output, int64_t amount) const;
   std::optional<int64_t> ParseAmount(std::string_view text) const;
   // Statements that drop the tables and create them empty.
-  std::string GetSchemaSql() const;
+  std::vector<std::string> GetSchemaStatements() const;
 
   bool operator==(const Dataset&) const = default;
   SNAPSHARD_FIELDS(account_count, key_type, amount_type)

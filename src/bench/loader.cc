@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kMaxRowsPerTransaction = 50'000;
 constexpr size_t kCopyMessageSize = 64 << 10;
 constexpr uint64_t kRegionCount = 16;
+constexpr Duration kLoadTimeout = std::chrono::minutes(30);
 
 class Loader {
  public:
@@ -24,8 +25,9 @@ class Loader {
 
   Task<Status> Load() {
     CO_ASSIGN_OR_RETURN(const auto connection, co_await Connect(0));
-    const std::string schema_sql = dataset_.GetSchemaSql();
-    CO_RETURN_IF_ERROR((co_await connection->Query(schema_sql)).GetStatus());
+    for (const std::string& sql : dataset_.GetSchemaStatements()) {
+      CO_RETURN_IF_ERROR((co_await connection->Query(sql)).GetStatus());
+    }
     CO_RETURN_IF_ERROR(co_await RunConcurrently(
         loop_, options_.load_connection_count, [this](size_t index) { return CopyChunks(index); }));
     co_return (co_await connection->Query("VACUUM ANALYZE accounts")).GetStatus();
@@ -47,7 +49,7 @@ class Loader {
   Task<Result<std::unique_ptr<pgclient::Connection>>> Connect(size_t index) {
     CO_ASSIGN_OR_RETURN(auto connection, co_await servers_.Connect(
                                              index, ConvertSeconds(options_.response_timeout_s)));
-    connection->SetTimeout(kBulkTimeout);
+    connection->SetTimeout(kLoadTimeout);
     co_return std::move(connection);
   }
 

@@ -61,7 +61,7 @@ class ObservingDriver : public Driver {
 class ReportDriver final : public ObservingDriver {
  public:
   explicit ReportDriver(DriverContext& context)
-      : ObservingDriver(context, kBulkTimeout),
+      : ObservingDriver(context, GetScanTimeout(context.options)),
         is_held_(context.options.report_mode == ReportMode::kHeld) {}
 
   Task<> Run(RunPeriod period) override {

@@ -2,7 +2,13 @@
 
 #include <algorithm>
 
+#include "bench/coroutines.h"
+
 namespace snapshard::bench {
+
+Duration GetScanTimeout(const Options& options) {
+  return ConvertSeconds(std::max(options.response_timeout_s, options.transaction_timeout_s));
+}
 
 ServerList::ServerList(SystemEventLoop& loop, std::span<const pgclient::ConnectionUrl> urls)
     : loop_(loop) {

@@ -4,12 +4,13 @@
 #include <memory>
 #include <span>
 
+#include "bench/options.h"
 #include "pgclient/connector.h"
 
 namespace snapshard::bench {
 
-// The response timeout of statements that read or write a whole table.
-inline constexpr Duration kBulkTimeout = std::chrono::minutes(30);
+// The response timeout of a report or a verification, which may compute for long without output.
+Duration GetScanTimeout(const Options& options);
 
 // The servers of a run, for the coroutines of one loop.
 class ServerList {

@@ -163,7 +163,7 @@ Task<Result<Evidence>> VerifyOnServer(ServerList& servers, size_t server_index,
   CO_ASSIGN_OR_RETURN(
       const auto connection,
       co_await servers.Connect(server_index, ConvertSeconds(options.response_timeout_s)));
-  connection->SetTimeout(kBulkTimeout);
+  connection->SetTimeout(GetScanTimeout(options));
   Verifier verifier(*connection, result);
   co_return co_await verifier.Run();
 }
