@@ -19,9 +19,6 @@ using std::chrono::steady_clock;
 constexpr Duration kPollInterval = std::chrono::milliseconds(25);
 // Includes opening a large store and scanning its log.
 constexpr Duration kStartTimeout = std::chrono::seconds(120);
-// A group tolerates a failure only once its last member has recovered, which is usually a moment
-// after it serves. A member that has much to copy must not hold up the command.
-constexpr Duration kRecoveryTimeout = std::chrono::seconds(5);
 constexpr Duration kExitTimeout = std::chrono::seconds(10);
 
 std::string ReadLastLine(const Path& path) {
@@ -145,18 +142,13 @@ Status StartNodes(const Config& config, const std::vector<NodeId>& node_ids) {
   return status;
 }
 
-Status WaitUntilServing(const Config& config, Duration timeout) {
+Status WaitUntilServing(const Config& config, Duration timeout, bool needs_all_members) {
   const Status status =
-      PollUntilOk(timeout, [&] { return CheckReadiness(config, /*needs_all_members=*/false); });
-  if (!status.IsOk()) {
-    return MakeError(sql_state::kCannotConnectNow,
-                     "the cluster does not serve after {} s: {}; see the logs in {}",
-                     timeout / std::chrono::seconds(1), status.GetError().message,
-                     config.ResolvePath(config.log_directory).string());
-  }
-  std::ignore = PollUntilOk(kRecoveryTimeout,
-                            [&] { return CheckReadiness(config, /*needs_all_members=*/true); });
-  return {};
+      PollUntilOk(timeout, [&] { return CheckReadiness(config, needs_all_members); });
+  if (status.IsOk()) return {};
+  return MakeError(sql_state::kCannotConnectNow, "after {} s, {}; see the logs in {}",
+                   timeout / std::chrono::seconds(1), status.GetError().message,
+                   config.ResolvePath(config.log_directory).string());
 }
 
 Status StopNodes(const Config& config, const std::vector<NodeId>& node_ids, int signal_number) {

@@ -20,8 +20,9 @@ Status PrepareNodes(const Config& config, const std::vector<NodeId>& node_ids);
 // stops the others that it started, and returns the node's last log line.
 Status StartNodes(const Config& config, const std::vector<NodeId>& node_ids);
 
-// Returns when every group has a primary and every coordinator is ready.
-Status WaitUntilServing(const Config& config, Duration timeout);
+// Returns when every group has a primary that every coordinator reaches, and with
+// `needs_all_members` when each member has recovered too.
+Status WaitUntilServing(const Config& config, Duration timeout, bool needs_all_members);
 
 // Sends `signal_number`, and SIGKILL to a node that is still running after the drain timeout.
 // Returns when all have exited.

@@ -83,9 +83,7 @@ class Cluster:
 
     def wait_until_recovered(self):
         """Waits until every node runs and has caught up."""
-        wait_until(lambda: {node["state"] for node in self.get_nodes()}
-                   <= {"primary", "standby", "up"})
-        self.run("wait")
+        self.run("wait", "--all")
 
     def kill(self, *names):
         """Sends SIGKILL to the nodes, and waits until they have exited."""

@@ -1,0 +1,1 @@
+snapshard_add_test(cluster_test cluster)
