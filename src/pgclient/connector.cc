@@ -1,7 +1,6 @@
 #include "pgclient/connector.h"
 
 #include "pgwire/message_writer.h"
-#include "pgwire/scram.h"
 
 namespace snapshard::pgclient {
 namespace {
@@ -91,7 +90,7 @@ Task<Status> Connector::Authenticate(Connection& connection) {
                         "authentication method {} is not supported; use SCRAM-SHA-256",
                         request.code);
   }
-  pgwire::ScramClient scram(url_.password);
+  pgwire::ScramClient scram(url_.password, scram_key_cache_);
   MessageWriter(connection.output_, 'p')
       .WriteString(pgwire::kScramMechanism)
       .WriteValue(scram.GetClientFirst());

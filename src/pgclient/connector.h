@@ -5,6 +5,7 @@
 
 #include "pgclient/connection.h"
 #include "pgclient/connection_url.h"
+#include "pgwire/scram.h"
 #include "rpc/system_event_loop.h"
 #include "rpc/tls_context.h"
 
@@ -30,6 +31,7 @@ class Connector {
 
   SystemEventLoop& loop_;
   ConnectionUrl url_;
+  pgwire::ScramKeyCache scram_key_cache_;
   std::optional<TlsContext> tls_context_;
 };
 

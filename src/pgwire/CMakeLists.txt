@@ -1,1 +1,1 @@
-snapshard_add_library(pgwire common external::absl_time external::openssl)
+snapshard_add_library(pgwire rpc external::absl_time)

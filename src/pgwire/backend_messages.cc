@@ -110,6 +110,7 @@ void WriteDiagnostic(std::string& output, Severity severity, const Error& error,
   write_field('t', error.table_name);
   write_field('c', error.column_name);
   write_field('n', error.constraint_name);
+  if (error.message == kChangedResultTypeMessage) write_field('R', "RevalidateCachedQuery");
   writer.WriteInteger<char>(0);
 }
 

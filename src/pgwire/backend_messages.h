@@ -26,6 +26,11 @@ inline constexpr char kParseComplete = '1';
 inline constexpr char kPortalSuspended = 's';
 }  // namespace backend
 
+// JDBC and asyncpg prepare a statement again after this error. They recognize it by the name of the
+// PostgreSQL routine that raises it, which WriteDiagnostic() therefore adds.
+inline constexpr std::string_view kChangedResultTypeMessage =
+    "cached plan must not change result type";
+
 enum class AuthenticationCode : int32_t {
   kOk = 0,
   kSasl = 10,

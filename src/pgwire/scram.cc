@@ -1,10 +1,7 @@
 #include "pgwire/scram.h"
 
 #include <absl/strings/escaping.h>
-#include <openssl/crypto.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
-#include <openssl/rand.h>
 #include <openssl/sha.h>
 
 #include <charconv>
@@ -27,13 +24,6 @@ unsigned char* GetMutableBytes(std::string& text) {
 std::string ComputeHash(std::string_view data) {
   std::string digest(kKeySize, 0);
   CHECK(SHA256(GetBytes(data), data.size(), GetMutableBytes(digest)) != nullptr);
-  return digest;
-}
-
-std::string ComputeHmac(std::string_view key, std::string_view data) {
-  std::string digest(kKeySize, 0);
-  CHECK(HMAC(EVP_sha256(), key.data(), key.size(), GetBytes(data), data.size(),
-             GetMutableBytes(digest), nullptr) != nullptr);
   return digest;
 }
 
@@ -89,12 +79,6 @@ Result<std::string_view> ConsumeAttribute(std::string_view& message, char name) 
 
 }  // namespace
 
-std::string GenerateSecureBytes(size_t size) {
-  std::string bytes(size, 0);
-  CHECK(RAND_bytes(GetMutableBytes(bytes), size) == 1);
-  return bytes;
-}
-
 ScramVerifier ScramVerifier::Create(std::string_view password, std::string salt,
                                     uint32_t iteration_count) {
   const std::string salted_password = ComputeSaltedPassword(password, salt, iteration_count);
@@ -132,13 +116,21 @@ std::string ScramVerifier::Format() const {
 
 std::string ScramServer::GenerateNonce() { return EncodeBase64(GenerateSecureBytes(18)); }
 
-Result<std::string> ScramServer::HandleClientFirst(std::string_view message) {
-  // "y" means that the client supports channel binding and has noticed that it is not offered.
-  if (!message.starts_with(kNoBindingHeader) && !message.starts_with("y,,")) {
-    return MakeMalformedError("channel binding and authorization identities are not supported");
+Result<std::string> ScramServer::HandleClientFirst(std::string_view mechanism,
+                                                   std::string_view message) {
+  const bool is_bound = mechanism == kScramPlusMechanism && !channel_binding_.empty();
+  if (!is_bound && mechanism != kScramMechanism) return MakeMalformedError("mechanism not offered");
+  // "y" means that the client could bind but saw no offer. If there was one, it was removed in
+  // transit.
+  const std::string_view header = is_bound ? "p=tls-server-end-point,,"
+                                  : channel_binding_.empty() && message.starts_with('y')
+                                      ? "y,,"
+                                      : kNoBindingHeader;
+  if (!message.starts_with(header)) {
+    return MakeMalformedError(fmt::format(R"(expected the header "{}")", header));
   }
-  binding_header_ = message.substr(0, kNoBindingHeader.size());
-  message.remove_prefix(binding_header_.size());
+  expected_binding_ = fmt::format("{}{}", header, is_bound ? channel_binding_ : "");
+  message.remove_prefix(header.size());
   transcript_ = message;
   // The role name of the startup packet applies, as in PostgreSQL.
   RETURN_IF_ERROR(ConsumeAttribute(message, 'n').GetStatus());
@@ -158,13 +150,13 @@ Result<std::string> ScramServer::HandleClientFinal(std::string_view message) {
   message = message.substr(0, proof_offset);
   transcript_ += message;
   ASSIGN_OR_RETURN(const std::string_view binding, ConsumeAttribute(message, 'c'));
-  if (DecodeBase64(binding) != binding_header_)
+  if (DecodeBase64(binding) != expected_binding_)
     return MakeMalformedError("channel binding differs");
   ASSIGN_OR_RETURN(const std::string_view nonce, ConsumeAttribute(message, 'r'));
   if (nonce != nonce_) return MakeMalformedError("nonce differs");
 
   const std::string client_key = ComputeXor(proof, ComputeHmac(verifier_.stored_key, transcript_));
-  if (CRYPTO_memcmp(ComputeHash(client_key).data(), verifier_.stored_key.data(), kKeySize) != 0) {
+  if (!AreSecretsEqual(ComputeHash(client_key), verifier_.stored_key)) {
     return MakeError(sql_state::kInvalidPassword, "password authentication failed");
   }
   return "v=" + EncodeBase64(ComputeHmac(verifier_.server_key, transcript_));
@@ -186,8 +178,11 @@ Result<std::string> ScramClient::HandleServerFirst(std::string_view message) {
   const std::string reply = fmt::format("c={},r={}", EncodeBase64(kNoBindingHeader), nonce);
   const std::string transcript =
       fmt::format("{},{},{}", GetClientFirst().substr(kNoBindingHeader.size()), message, reply);
-  const std::string salted_password =
-      ComputeSaltedPassword(password_, DecodeBase64(salt), iteration_count);
+  if (key_cache_.salt != salt || key_cache_.iteration_count != iteration_count) {
+    key_cache_ = {std::string(salt), iteration_count,
+                  ComputeSaltedPassword(password_, DecodeBase64(salt), iteration_count)};
+  }
+  const std::string& salted_password = key_cache_.salted_password;
   const std::string client_key = ComputeHmac(salted_password, "Client Key");
   const std::string proof =
       ComputeXor(client_key, ComputeHmac(ComputeHash(client_key), transcript));

@@ -1,6 +1,6 @@
 #pragma once
 
-// SCRAM-SHA-256 (RFC 5802, RFC 7677) without channel binding. Passwords are used as given, without
+// SCRAM-SHA-256 (RFC 5802, RFC 7677). Passwords are used as given, without
 // SASLprep, which changes no ASCII password.
 
 #include <cstdint>
@@ -9,13 +9,12 @@
 #include <string_view>
 
 #include "common/status.h"
+#include "rpc/crypto.h"
 
 namespace snapshard::pgwire {
 
 inline constexpr std::string_view kScramMechanism = "SCRAM-SHA-256";
-
-// Returns bytes from the operating system's cryptographic generator.
-std::string GenerateSecureBytes(size_t size);
+inline constexpr std::string_view kScramPlusMechanism = "SCRAM-SHA-256-PLUS";
 
 // What a server stores instead of a password.
 struct ScramVerifier {
@@ -42,28 +41,43 @@ struct ScramVerifier {
 // The server's side of one exchange. A malformed message gives 08P01.
 class ScramServer {
  public:
-  explicit ScramServer(ScramVerifier verifier, std::string nonce = GenerateNonce())
-      : verifier_(std::move(verifier)), nonce_(std::move(nonce)) {}
+  // `channel_binding` is the tls-server-end-point data, or empty if the server does not offer
+  // kScramPlusMechanism.
+  ScramServer(ScramVerifier verifier, std::string channel_binding,
+              std::string nonce = GenerateNonce())
+      : verifier_(std::move(verifier)),
+        channel_binding_(std::move(channel_binding)),
+        nonce_(std::move(nonce)) {}
 
   static std::string GenerateNonce();
 
   // Returns the server-first message.
-  Result<std::string> HandleClientFirst(std::string_view message);
+  Result<std::string> HandleClientFirst(std::string_view mechanism, std::string_view message);
   // Returns the server-final message, or 28P01 if the proof is wrong.
   Result<std::string> HandleClientFinal(std::string_view message);
 
  private:
   ScramVerifier verifier_;
+  std::string channel_binding_;
   std::string nonce_;
-  std::string binding_header_;
+  std::string expected_binding_;
   std::string transcript_;
 };
 
-// The client's side of one exchange.
+// The last key that a client has derived from one password, which saves the next connection the
+// key derivation.
+struct ScramKeyCache {
+  std::string salt;
+  uint32_t iteration_count = 0;
+  std::string salted_password;
+};
+
+// The client's side of one exchange, without channel binding.
 class ScramClient {
  public:
-  explicit ScramClient(std::string password, std::string nonce = ScramServer::GenerateNonce())
-      : password_(std::move(password)), nonce_(std::move(nonce)) {}
+  // `key_cache` outlives the client.
+  ScramClient(std::string password, ScramKeyCache& key_cache)
+      : password_(std::move(password)), key_cache_(key_cache) {}
 
   std::string GetClientFirst() const;
   // Returns the client-final message.
@@ -73,7 +87,8 @@ class ScramClient {
 
  private:
   std::string password_;
-  std::string nonce_;
+  ScramKeyCache& key_cache_;
+  std::string nonce_ = ScramServer::GenerateNonce();
   std::string expected_server_final_;
 };
 

@@ -30,6 +30,7 @@ bool ClientConnection::ExtendInput() {
   }
   const size_t obsolete_size = has_checkpoint_ ? checkpoint_read_offset_ : read_offset_;
   input_.erase(0, obsolete_size);
+  discarded_size_ += obsolete_size;
   read_offset_ -= obsolete_size;
   checkpoint_read_offset_ = 0;
   if (new_input_.empty()) return false;
@@ -59,13 +60,14 @@ void ClientConnection::Flush() {
 
 Task<> ClientConnection::DrainOutput() {
   Flush();
+  static_assert(kOutputWindowSize >= ByteStream::kDrainThreshold);
   while (IsCongested()) co_await has_event_.Wait();
 }
 
-void ClientConnection::SetCheckpoint(size_t consumed_size) {
-  checkpoint_read_offset_ = read_offset_ - consumed_size;
+void ClientConnection::SetCheckpoint(uint64_t input_position) {
+  has_checkpoint_ = input_position >= discarded_size_;
+  checkpoint_read_offset_ = input_position - discarded_size_;
   checkpoint_output_size_ = output_.size();
-  has_checkpoint_ = true;
 }
 
 void ClientConnection::RewindToCheckpoint() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -34,6 +35,8 @@ class ClientConnection final : private ByteStreamHandler {
   // Views of the input stay valid until ExtendInput() or WaitForInput().
   std::string_view GetInput() const { return std::string_view(input_).substr(read_offset_); }
   void ConsumeInput(size_t size) { read_offset_ += size; }
+  // The number of bytes consumed since the connection was opened.
+  uint64_t GetInputPosition() const { return discarded_size_ + read_offset_; }
   // Appends what has arrived since the last call to GetInput(). Returns false if that is nothing.
   bool ExtendInput();
   // Requires: ExtendInput() has just returned false.
@@ -44,12 +47,12 @@ class ClientConnection final : private ByteStreamHandler {
   void Flush();
   bool IsOutputFull() const { return output_.size() >= kOutputWindowSize; }
   // Whether the client reads more slowly than output is produced.
-  bool IsCongested() const { return IsOpen() && stream_->GetQueuedSize() > kOutputWindowSize; }
+  bool IsCongested() const { return IsOpen() && stream_->GetQueuedSize() >= kOutputWindowSize; }
   // Flushes, and waits until !IsCongested().
   Task<> DrainOutput();
 
-  // Records the output size, and the input position `consumed_size` bytes before the current one.
-  void SetCheckpoint(size_t consumed_size);
+  // Records the output size and `input_position`, unless that input was already discarded.
+  void SetCheckpoint(uint64_t input_position);
   void RemoveCheckpoint() { has_checkpoint_ = false; }
   bool HasCheckpoint() const { return has_checkpoint_; }
   // Restores the input and discards the output since the checkpoint. Requires: HasCheckpoint().
@@ -67,6 +70,7 @@ class ClientConnection final : private ByteStreamHandler {
   // Separate from `input_`, into which a suspended coroutine may hold views.
   std::string new_input_;
   std::string output_;
+  uint64_t discarded_size_ = 0;
   size_t read_offset_ = 0;
   size_t checkpoint_read_offset_ = 0;
   size_t checkpoint_output_size_ = 0;

@@ -4,12 +4,14 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "common/functional.h"
 #include "rpc/byte_stream.h"
 #include "rpc/node_environment.h"
+#include "rpc/tls_context.h"
 #include "txn/transaction.h"
 
 namespace snapshard {
@@ -23,10 +25,13 @@ class SessionServerGroup {
   explicit SessionServerGroup(uint16_t loop_count) : hosts_(loop_count) {}
 
   uint16_t GetLoopCount() const { return hosts_.size(); }
+  // `host` is null once the loop's server is destroyed.
+  void SetHost(uint16_t loop_index, SessionHost* host);
+  // Runs `callback` on the given loop if its server still exists then. Returns false if it has no
+  // server now.
+  bool PostToHost(uint16_t loop_index, Function<void(SessionHost&)> callback);
 
  private:
-  friend class SessionHost;
-
   std::mutex mutex_;
   std::vector<SessionHost*> hosts_;
 };
@@ -36,12 +41,19 @@ struct SessionServerOptions {
   static constexpr uint16_t kMaxCoordinatorCount = 256;
   static constexpr uint16_t kMaxLoopCount = 128;
 
-  uint16_t coordinator_count = 1;
+  // Returns the indexes of the cluster's current coordinators, including this one.
+  Function<std::vector<uint16_t>() const> get_coordinator_indexes;
   uint16_t loop_index = 0;
   // The role that exists in a new cluster, and its password. An empty password turns
   // authentication off for every role.
   std::string superuser_name = "snapshard";
   std::string superuser_password;
+  // Without it, TLS is not offered.
+  std::optional<TlsContext> tls_context;
+  // Refuses unencrypted sessions from any address but loopback.
+  bool requires_tls = true;
+  // The initial log_min_duration_statement. Zero turns the log off.
+  Duration slow_statement_threshold{};
 };
 
 // Serves the PostgreSQL clients of one event loop, and listens on Service::kCoordinator, where a

@@ -20,7 +20,7 @@ struct DdlContext {
   // ExecuteDdl() replaces it, and restores it on an error.
   std::shared_ptr<const Catalog>& catalog;
   const AccessContext& access;
-  ExecutionHost& host;
+  VirtualTableSource& virtual_tables;
   const EvaluationContext& evaluation;
   // The statement is the only one of an implicit transaction. DDL that reads rows then works
   // online, in transactions of its own; `transaction` stays in flight meanwhile and changes

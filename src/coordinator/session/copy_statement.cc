@@ -1,0 +1,200 @@
+#include "coordinator/session/copy_statement.h"
+
+#include "coordinator/session/copy_options.h"
+#include "coordinator/session/statement_runner.h"
+#include "coordinator/session/value_formats.h"
+#include "pgwire/copy_reader.h"
+#include "pgwire/copy_writer.h"
+
+namespace snapshard {
+namespace {
+
+using pgwire::CopyFormat;
+
+pgwire::Format GetValueFormat(const CopyFormat& format) {
+  return format.kind == CopyFormat::Kind::kBinary ? pgwire::Format::kBinary : pgwire::Format::kText;
+}
+
+// Turns the client's CopyData messages into rows.
+class CopyInput final : public sql::RowSource {
+ public:
+  CopyInput(SessionState& session, const CopyFormat& format, std::span<const sql::Type> types,
+            std::string_view table_name)
+      : session_(session),
+        format_(format),
+        types_(types),
+        table_name_(table_name),
+        settings_(session.GetSettings()),
+        reader_(format) {}
+
+  Task<Status> ReadRows(sql::RowBatch& batch) override {
+    batch.Reset(types_.size());
+    batch_byte_count_ = 0;
+    while (true) {
+      CO_RETURN_IF_ERROR(ParseRows(batch));
+      if (IsFull(batch) || has_all_data_) co_return Status();
+      // Most clients send one message per row, so only an incomplete one starts a coroutine.
+      CO_ASSIGN_OR_RETURN(const bool has_message, ConsumeMessage());
+      if (!has_message) CO_RETURN_IF_ERROR(co_await session_.WaitForInput());
+    }
+  }
+
+ private:
+  static constexpr size_t kMaxBatchRowCount = 1024;
+  static constexpr size_t kMaxBatchByteCount = size_t{1} << 20;
+  static constexpr size_t kMaxShownValueSize = 100;
+
+  bool IsFull(const sql::RowBatch& batch) const {
+    return batch.GetRowCount() >= kMaxBatchRowCount || batch_byte_count_ >= kMaxBatchByteCount;
+  }
+
+  Result<bool> ConsumeMessage() {
+    ASSIGN_OR_RETURN(const std::optional<pgwire::Message> message,
+                     pgwire::PeekMessage(session_.connection.GetInput(), pgwire::kMaxMessageSize));
+    if (!message) return false;
+    session_.connection.ConsumeInput(message->GetFramedSize());
+    if (message->type == pgwire::frontend::kCopyData) {
+      reader_.AppendData(message->body);
+    } else if (message->type == pgwire::frontend::kCopyDone) {
+      reader_.EndData();
+      has_all_data_ = true;
+    } else if (message->type == pgwire::frontend::kCopyFail) {
+      ASSIGN_OR_RETURN(const std::string_view reason, pgwire::DecodeText(message->body));
+      return MakeError(sql_state::kQueryCanceled, "COPY from stdin failed: {}", reason);
+    } else if (message->type != pgwire::frontend::kFlush &&
+               message->type != pgwire::frontend::kSync) {
+      return MakeError(sql_state::kProtocolViolation,
+                       "unexpected message type {:#04x} during COPY from stdin",
+                       static_cast<uint8_t>(message->type));
+    }
+    return true;
+  }
+
+  Status ParseRows(sql::RowBatch& batch) {
+    while (!IsFull(batch)) {
+      const Result<bool> has_row = reader_.ReadRow();
+      if (!has_row.IsOk()) return AddErrorContext(has_row.GetStatus(), DescribeLine());
+      if (!*has_row) break;
+      RETURN_IF_ERROR(ParseFields(batch.AddRow()));
+    }
+    return {};
+  }
+
+  Status ParseFields(std::span<sql::Value> row) {
+    for (size_t index = 0; index < row.size(); ++index) {
+      const pgwire::CopyReader::Field& field = reader_.GetFields()[index];
+      Result<sql::Value> value =
+          ParseFormattedValue(types_[index], field, GetValueFormat(format_), settings_);
+      if (!value.IsOk()) return AddErrorContext(value.GetStatus(), DescribeField(index, *field));
+      row[index] = *std::move(value);
+      batch_byte_count_ += field.value_or("").size();
+    }
+    return {};
+  }
+
+  std::string DescribeLine() const {
+    return fmt::format("COPY {}, line {}", table_name_, reader_.GetLineNumber());
+  }
+
+  std::string DescribeField(size_t index, std::string_view text) const {
+    std::string context = fmt::format("{}, column {}", DescribeLine(), format_.columns[index].name);
+    if (format_.kind == CopyFormat::Kind::kBinary || !sql::ValidateUtf8(text).IsOk())
+      return context;
+    return fmt::format(R"({}: "{:.{}}{}")", context, text, kMaxShownValueSize,
+                       text.size() > kMaxShownValueSize ? "..." : "");
+  }
+
+  SessionState& session_;
+  const CopyFormat& format_;
+  std::span<const sql::Type> types_;
+  std::string_view table_name_;
+  sql::SessionSettings settings_;
+  pgwire::CopyReader reader_;
+  size_t batch_byte_count_ = 0;
+  bool has_all_data_ = false;
+};
+
+Task<Result<uint64_t>> RunCopyFrom(SessionState& session, PreparedStatement& prepared,
+                                   const CopyFormat& format, std::string_view table_name) {
+  CopyInput input(session, format, prepared.plan->result->types, table_name);
+  CO_ASSIGN_OR_RETURN(const auto execution,
+                      StartExecution(session, prepared, {.row_source = &input}));
+  pgwire::WriteCopyResponse(session.connection.GetOutput(), pgwire::backend::kCopyInResponse,
+                            GetValueFormat(format), format.columns.size());
+  session.connection.Flush();
+  sql::RowBatch batch;
+  while (!execution->IsFinished()) CO_RETURN_IF_ERROR(co_await execution->ReadBatch(batch));
+  co_return execution->GetAffectedRowCount();
+}
+
+// Encodes rows as CopyData messages.
+class CopyOutput {
+ public:
+  CopyOutput(const CopyFormat& format, std::span<const sql::Type> types,
+             sql::SessionSettings settings)
+      : writer_(format),
+        value_format_(GetValueFormat(format)),
+        types_(types),
+        settings_(settings),
+        texts_(types.size()),
+        fields_(types.size()) {}
+
+  const pgwire::CopyWriter& GetWriter() const { return writer_; }
+
+  void WriteRow(sql::RowView row, std::string& output) {
+    for (size_t index = 0; index < row.size(); ++index) {
+      fields_[index].reset();
+      if (row[index].IsNull()) continue;
+      texts_[index].clear();
+      AppendFormattedValue(types_[index], row[index], value_format_, settings_, texts_[index]);
+      fields_[index] = texts_[index];
+    }
+    writer_.WriteRow(fields_, output);
+  }
+
+ private:
+  pgwire::CopyWriter writer_;
+  pgwire::Format value_format_;
+  std::span<const sql::Type> types_;
+  sql::SessionSettings settings_;
+  std::vector<std::string> texts_;
+  std::vector<pgwire::CopyWriter::Field> fields_;
+};
+
+Task<Result<uint64_t>> RunCopyTo(SessionState& session, PreparedStatement& prepared,
+                                 const CopyFormat& format) {
+  CO_ASSIGN_OR_RETURN(const auto execution, StartExecution(session, prepared, {}));
+  CopyOutput encoder(format, prepared.plan->result->types, session.GetSettings());
+  std::string& output = session.connection.GetOutput();
+  pgwire::WriteCopyResponse(output, pgwire::backend::kCopyOutResponse, GetValueFormat(format),
+                            format.columns.size());
+  encoder.GetWriter().WriteHeader(output);
+  uint64_t row_count = 0;
+  for (sql::RowBatch batch; !execution->IsFinished(); row_count += batch.GetRowCount()) {
+    CO_RETURN_IF_ERROR(co_await execution->ReadBatch(batch));
+    for (size_t index = 0; index < batch.GetRowCount(); ++index) {
+      encoder.WriteRow(batch.GetRow(index), output);
+      if (session.connection.IsOutputFull()) CO_RETURN_IF_ERROR(co_await session.DrainOutput());
+    }
+  }
+  encoder.GetWriter().WriteTrailer(output);
+  pgwire::WriteEmptyMessage(output, pgwire::backend::kCopyDone);
+  co_return row_count;
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> RunCopy(SessionState& session, std::shared_ptr<ParsedStatement> statement,
+                               const sql::ast::Copy& copy) {
+  PreparedStatement prepared{std::move(statement)};
+  CO_ASSIGN_OR_RETURN(prepared.plan,
+                      prepared.statement->GetPlan({.catalog = session.block.GetCatalog(),
+                                                   .access = session.GetAccessContext(),
+                                                   .allows_parameters = false}));
+  CO_ASSIGN_OR_RETURN(const CopyFormat format,
+                      ParseCopyOptions(copy, prepared.plan->result->fields));
+  if (copy.is_from) co_return co_await RunCopyFrom(session, prepared, format, copy.table.name);
+  co_return co_await RunCopyTo(session, prepared, format);
+}
+
+}  // namespace snapshard

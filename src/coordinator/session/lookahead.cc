@@ -1,0 +1,84 @@
+#include "coordinator/session/lookahead.h"
+
+#include "coordinator/session/session_host.h"
+
+namespace snapshard {
+
+bool Lookahead::IsCommitNext() {
+  const Step step = ReadStep();
+  return step == Step::kCommit || (step == Step::kEndOfBatch && !session_.block.IsInBlock());
+}
+
+bool Lookahead::IsRestOfTransactionReceived() {
+  for (bool is_in_block = session_.block.IsInBlock();;) {
+    const Step step = ReadStep();
+    if (step == Step::kCommit || step == Step::kRollback) return true;
+    if (step == Step::kEndOfBatch) return !is_in_block;
+    if (step == Step::kUnknown) return false;
+    is_in_block |= step == Step::kBegin;
+  }
+}
+
+Lookahead::Step Lookahead::ClassifyStatement(const ParsedStatement* statement) {
+  using Control = sql::ast::TransactionControl;
+  const Control* control = statement ? statement->GetNode().GetIf<Control>() : nullptr;
+  if (control == nullptr) return Step::kOtherStatement;
+  if (control->kind == Control::Kind::kBegin || control->kind == Control::Kind::kStart)
+    return Step::kBegin;
+  if (control->kind == Control::Kind::kCommit) return Step::kCommit;
+  return control->kind == Control::Kind::kRollback ? Step::kRollback : Step::kOtherStatement;
+}
+
+Lookahead::Step Lookahead::ReadStep() {
+  if (remaining_statements_) {
+    if (remaining_statements_->empty()) return Step::kEndOfBatch;
+    const Step step = ClassifyStatement(remaining_statements_->front().get());
+    remaining_statements_ = remaining_statements_->subspan(1);
+    return step;
+  }
+  while (true) {
+    const auto message = pgwire::PeekMessage(input_, pgwire::kMaxMessageSize);
+    if (!message.IsOk() || !*message) return Step::kUnknown;
+    if ((*message)->type == pgwire::frontend::kSync) return Step::kEndOfBatch;
+    input_.remove_prefix((*message)->GetFramedSize());
+    const Result<std::optional<Step>> step = InterpretMessage(**message);
+    if (!step.IsOk()) return Step::kUnknown;
+    if (*step) return **step;
+  }
+}
+
+Result<std::optional<Lookahead::Step>> Lookahead::InterpretMessage(const pgwire::Message& message) {
+  pgwire::MessageReader reader(message.body);
+  const std::string_view name = reader.ReadString();
+  switch (message.type) {
+    case pgwire::frontend::kParse: {
+      ASSIGN_OR_RETURN(const auto parsed,
+                       session_.host.GetStatementCache().Parse(reader.ReadString()));
+      statement_steps_[name] =
+          ClassifyStatement(parsed->statements.empty() ? nullptr : parsed->statements[0].get());
+      return std::nullopt;
+    }
+    case pgwire::frontend::kBind: {
+      const std::string_view statement_name = reader.ReadString();
+      bound_portal_name_ = name;
+      if (const auto entry = statement_steps_.find(statement_name);
+          entry != statement_steps_.end()) {
+        bound_portal_step_ = entry->second;
+      } else {
+        ASSIGN_OR_RETURN(const auto prepared, session_.prepared_statements.Get(statement_name));
+        bound_portal_step_ = ClassifyStatement(prepared->statement.get());
+      }
+      return std::nullopt;
+    }
+    case pgwire::frontend::kExecute:
+      return name == bound_portal_name_ ? bound_portal_step_.value_or(Step::kUnknown)
+                                        : Step::kUnknown;
+    case pgwire::frontend::kDescribe:
+    case pgwire::frontend::kClose:
+      return std::nullopt;
+    default:
+      return Step::kUnknown;
+  }
+}
+
+}  // namespace snapshard

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "coordinator/session/session_state.h"
+
+namespace snapshard {
+
+// Predicts, from input that has already arrived, how the current transaction goes on. It changes
+// nothing in the session.
+class Lookahead {
+ public:
+  using Statements = std::span<const std::shared_ptr<ParsedStatement>>;
+
+  // Reads the extended-protocol messages after the current one.
+  explicit Lookahead(SessionState& session)
+      : session_(session), input_(session.connection.GetInput()) {}
+  // Reads the rest of a simple query.
+  Lookahead(SessionState& session, Statements remaining_statements)
+      : session_(session), remaining_statements_(remaining_statements) {}
+
+  // Call one of these, once.
+
+  // Whether the transaction commits before any other statement runs.
+  bool IsCommitNext();
+  // Whether the transaction ends before the client gets any further result.
+  bool IsRestOfTransactionReceived();
+
+ private:
+  enum class Step : uint8_t {
+    kBegin,
+    kCommit,
+    kRollback,
+    kOtherStatement,
+    kEndOfBatch,  // Sync, or the end of a simple query.
+    kUnknown,     // The input ends, or the client asks for results.
+  };
+
+  static Step ClassifyStatement(const ParsedStatement* statement);
+  Step ReadStep();
+  // Returns nullopt for a message that executes nothing.
+  Result<std::optional<Step>> InterpretMessage(const pgwire::Message& message);
+
+  SessionState& session_;
+  std::optional<Statements> remaining_statements_;
+  std::string_view input_;
+  // What the messages read so far define.
+  HashMap<std::string_view, Step, StringHash> statement_steps_;
+  std::string_view bound_portal_name_;
+  std::optional<Step> bound_portal_step_;
+};
+
+}  // namespace snapshard

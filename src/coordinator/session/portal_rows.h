@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+
+#include "sql/executor/execution.h"
+
+namespace snapshard {
+
+// A forward-only position in the rows of a running execution, or in stored rows.
+class PortalRows {
+ public:
+  explicit PortalRows(std::unique_ptr<sql::Execution> execution)
+      : execution_(std::move(execution)) {}
+  explicit PortalRows(sql::RowBatch rows) : batch_(std::move(rows)) {}
+
+  bool HasBufferedRow() const { return next_row_index_ < batch_.GetRowCount(); }
+  // Requires: HasBufferedRow(). The row is valid until Refill().
+  sql::RowView TakeRow() {
+    ++taken_row_count_;
+    return batch_.GetRow(next_row_index_++);
+  }
+  // Whether Refill() may produce more rows.
+  bool CanRefill() const {
+    return execution_ != nullptr || !stored_batches_.empty() || has_failed_;
+  }
+  // Requires: !HasBufferedRow() && CanRefill(). After an error, every later call fails.
+  Task<Status> Refill();
+  Task<Status> SkipRows(uint64_t row_count);
+  // Reads all remaining rows, so that the cursor can outlive its transaction.
+  Task<Status> Materialize(size_t memory_limit_bytes);
+
+  uint64_t GetTakenRowCount() const { return taken_row_count_; }
+  // Requires: the execution has finished.
+  uint64_t GetAffectedRowCount() const { return affected_row_count_; }
+
+ private:
+  Status FinishRead(Status status);
+
+  std::unique_ptr<sql::Execution> execution_;
+  sql::RowBatch batch_;
+  std::list<sql::RowBatch> stored_batches_;
+  size_t next_row_index_ = 0;
+  uint64_t taken_row_count_ = 0;
+  uint64_t affected_row_count_ = 0;
+  bool has_failed_ = false;
+};
+
+}  // namespace snapshard

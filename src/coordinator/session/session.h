@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "coordinator/session/lookahead.h"
+#include "coordinator/session/statement_runner.h"
+
+namespace snapshard {
+
+// One client connection: a coroutine that runs the start-up and then the query protocols.
+class Session {
+ public:
+  Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream)
+      : state_(host, process_id, std::move(stream)) {}
+
+  void Start();
+  SessionState& GetState() { return state_; }
+  // Ends the session with 57P01 if it is waiting for the client outside a transaction.
+  void EndIfIdle();
+
+ private:
+  Task<> Run();
+  // Returns the FATAL error, or OK after Terminate.
+  Task<Status> ServeMessages();
+
+  // Starts a statement, and marks the start of a transaction as the point to which a retry returns.
+  void BeginStatement(size_t statement_index = 0);
+  // Handles `error`, and returns true if the transaction was rewound to run again.
+  Task<bool> RecoverFromError(Status error, const Lookahead::Statements* remaining_statements);
+  bool ShouldRetry(const Status& error, const Lookahead::Statements* remaining_statements);
+  void SendReadyForQuery();
+
+  Task<> HandleQuery(std::string_view body);
+  Task<Status> RunSimpleStatement(const ParsedText& parsed, size_t statement_index);
+
+  Task<Status> HandleParse(std::string_view body);
+  // Returns the portal if it must be started now, and otherwise null.
+  Result<std::shared_ptr<Portal>> HandleBind(std::string_view body);
+  Status HandleDescribe(std::string_view body);
+  Task<Status> HandleExecute(std::string_view body);
+  Status HandleClose(std::string_view body);
+  Task<> HandleSync();
+
+  Result<std::shared_ptr<const ParsedText>> ParseText(std::string_view text);
+  bool CanMarkLastStatement() const;
+  void SendCompletion(const Completion& completion);
+  std::string& GetOutput() { return state_.connection.GetOutput(); }
+
+  SessionState state_;
+  pgwire::BindMessage bind_message_;
+  uint64_t message_position_ = 0;
+  // The statements that the current transaction has executed.
+  size_t executed_statement_count_ = 0;
+  // The statement of a simple query with which the current transaction began.
+  size_t checkpoint_statement_index_ = 0;
+  bool is_rewound_ = false;
+  std::optional<TimePoint> retry_deadline_;
+  bool is_skipping_to_sync_ = false;
+  bool is_waiting_for_message_ = false;
+  // Last, because its frames refer to the other members.
+  Task<> task_;
+};
+
+}  // namespace snapshard

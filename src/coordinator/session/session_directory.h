@@ -1,0 +1,112 @@
+#pragma once
+
+// Requests about sessions of any loop of any coordinator: cancel, terminate and list.
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/fields.h"
+#include "common/functional.h"
+#include "common/task.h"
+#include "rpc/network.h"
+#include "txn/identifiers.h"
+
+namespace snapshard {
+
+class SessionHost;
+
+// A session's process ID says where the session is, so any coordinator can route a request to it.
+struct SessionAddress {
+  static SessionAddress FromProcessId(int32_t process_id) {
+    return {static_cast<uint16_t>(process_id >> 23), static_cast<uint16_t>(process_id >> 16 & 0x7f),
+            static_cast<uint16_t>(process_id)};
+  }
+  int32_t ToProcessId() const {
+    return coordinator_index << 23 | loop_index << 16 | session_number;
+  }
+
+  uint16_t coordinator_index = 0;
+  uint16_t loop_index = 0;
+  uint16_t session_number = 0;
+};
+
+// A row of pg_stat_activity. Times are timestamptz values.
+struct SessionActivity {
+  int32_t process_id = 0;
+  std::string database;
+  std::string user;
+  std::string application_name;
+  std::string client_address;
+  std::string state;
+  std::string query;
+  int64_t session_start = 0;
+  std::optional<int64_t> transaction_start;
+  std::optional<int64_t> query_start;
+  int64_t state_change = 0;
+  std::optional<TransactionId> transaction_id;
+  std::optional<TransactionId> xmin;
+
+  SNAPSHARD_FIELDS(process_id, database, user, application_name, client_address, state, query,
+                   session_start, transaction_start, query_start, state_change, transaction_id,
+                   xmin)
+};
+
+struct SessionRequest {
+  enum class Kind : uint8_t { kCancelWithSecret, kCancel, kTerminate, kList };
+
+  Kind kind = Kind::kList;
+  int32_t process_id = 0;  // Unless kList.
+  uint32_t secret = 0;
+  // The requester, who may signal and inspect only sessions of the same role unless a superuser.
+  std::string role;
+  bool is_superuser = false;
+
+  SNAPSHARD_FIELDS(kind, process_id, secret, role, is_superuser)
+};
+
+struct SessionReply {
+  bool is_signaled = false;
+  bool is_denied = false;
+  std::vector<SessionActivity> sessions;
+  std::vector<uint16_t> unreachable_coordinators;
+
+  SNAPSHARD_FIELDS(is_signaled, is_denied, sessions, unreachable_coordinators)
+};
+
+// One per loop. A request to another coordinator uses a link of its own, since requests are rare.
+class SessionDirectory {
+ public:
+  explicit SessionDirectory(SessionHost& host);
+  ~SessionDirectory();
+
+  // Returns the merged replies of the loops that `request` concerns. Destroying the task does not
+  // withdraw the request.
+  Task<Result<SessionReply>> SendRequest(SessionRequest request);
+
+ private:
+  class Exchange;
+  // A request that awaits replies.
+  struct Call {
+    SessionReply reply;
+    size_t missing_reply_count = 0;
+    Function<void(SessionReply)> on_reply;
+  };
+
+  uint64_t StartCall(Function<void(SessionReply)> on_reply);
+  void AskLocalLoops(uint64_t call_id, const SessionRequest& request);
+  void AskCoordinator(uint64_t call_id, uint16_t coordinator_index, const SessionRequest& request);
+  void AddReply(uint64_t call_id, SessionReply reply);
+  void AcceptLink(std::unique_ptr<Link> link);
+  void ServeRequest(uint64_t exchange_id, const SessionRequest& request);
+
+  SessionHost& host_;
+  std::map<uint64_t, Call> calls_;
+  std::map<uint64_t, std::unique_ptr<Exchange>> exchanges_;
+  uint64_t next_id_ = 0;
+};
+
+}  // namespace snapshard

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "coordinator/session/catalog_cache.h"
+#include "coordinator/session/session_directory.h"
+#include "coordinator/session/session_server.h"
+#include "coordinator/session/statement_cache.h"
+#include "pgwire/scram.h"
+
+namespace snapshard {
+
+class Session;
+
+// The implementation of SessionServer: it owns the sessions of one loop and what they share.
+class SessionHost {
+ public:
+  SessionHost(NodeEnvironment& environment, TransactionService& transaction_service,
+              SessionServerGroup& group, SessionServerOptions options);
+  ~SessionHost();
+
+  NodeEnvironment& GetEnvironment() { return environment_; }
+  EventLoop& GetLoop() { return environment_.loop; }
+  TransactionService& GetTransactionService() { return transaction_service_; }
+  SessionServerGroup& GetGroup() { return group_; }
+  const SessionServerOptions& GetOptions() const { return options_; }
+  const pgwire::ScramVerifier& GetSuperuserVerifier() const { return superuser_verifier_; }
+  StatementCache& GetStatementCache() { return statement_cache_; }
+  CatalogCache& GetCatalogCache() { return catalog_cache_; }
+  SessionDirectory& GetDirectory() { return directory_; }
+  // The wall time as a timestamptz value.
+  int64_t GetTimestamp() const;
+
+  void AddConnection(std::unique_ptr<ByteStream> stream);
+  size_t GetConnectionCount() const { return sessions_.size(); }
+  // Destroys the session at the end of the turn, unless it is committing then.
+  void ScheduleRemoval(int32_t process_id);
+  // Answers for the sessions of this loop.
+  SessionReply HandleRequest(const SessionRequest& request);
+
+  // Logs at most one failure a second, so that an attacker cannot flood the log.
+  void LogFailedLogin(std::string_view user, std::string_view client_address);
+
+  void Drain(Function<void()> on_drained);
+  bool IsDraining() const { return is_draining_; }
+
+ private:
+  void RemoveSessions();
+  Task<> RemoveAbandonedBuildsPeriodically();
+
+  NodeEnvironment& environment_;
+  TransactionService& transaction_service_;
+  SessionServerGroup& group_;
+  const SessionServerOptions options_;
+  const pgwire::ScramVerifier superuser_verifier_;
+  StatementCache statement_cache_;
+  CatalogCache catalog_cache_;
+  SessionDirectory directory_;
+  HashMap<int32_t, std::unique_ptr<Session>> sessions_;
+  uint16_t last_session_number_ = 0;
+  std::vector<int32_t> closed_process_ids_;
+  DeferredCall removal_call_;
+  TimePoint next_login_log_time_;
+  bool is_draining_ = false;
+  Function<void()> on_drained_;
+  Task<> build_cleanup_task_;
+};
+
+}  // namespace snapshard

@@ -1,0 +1,207 @@
+#include "coordinator/session/session_state.h"
+
+#include "common/logging.h"
+#include "common/metrics.h"
+#include "coordinator/session/session_host.h"
+#include "coordinator/session/sql_scanner.h"
+#include "coordinator/session/system_views.h"
+
+namespace snapshard {
+namespace {
+
+constexpr Duration kStartupTimeout = std::chrono::seconds(60);
+constexpr size_t kMaxShownTextSize = 1024;
+
+Histogram statement_histogram("coordinator_statement_seconds",
+                              "Time from a statement's first message to its completion.");
+
+// Cuts at a character boundary.
+std::string_view TruncateUtf8(std::string_view text, size_t max_size) {
+  if (text.size() <= max_size) return text;
+  while (max_size > 0 && (text[max_size] & 0xc0) == 0x80) --max_size;
+  return text.substr(0, max_size);
+}
+
+Task<> WaitForConnectionInput(ClientConnection& connection) {
+  while (!connection.ExtendInput()) co_await connection.WaitForInput();
+}
+
+}  // namespace
+
+SessionState::SessionState(SessionHost& host, int32_t process_id,
+                           std::unique_ptr<ByteStream> stream)
+    : host(host),
+      identity{.process_id = process_id,
+               .client_address = stream->GetPeerAddress(),
+               .start_timestamp = host.GetTimestamp()},
+      connection(host.GetLoop(), std::move(stream), [this] { Close(); }),
+      interrupter(host.GetLoop()),
+      variables(VariableValues::GetDefaults()),
+      block(host, variables, portals, interrupter),
+      sequences_(host.GetTransactionService()),
+      statement_end_timestamp_(identity.start_timestamp),
+      statement_deadline_(host.GetLoop(),
+                          [this] {
+                            Cancel(MakeError(sql_state::kQueryCanceled,
+                                             "canceling statement due to statement timeout"));
+                          }),
+      client_deadline_(host.GetLoop(), [this] { HandleClientTimeout(); }) {
+  client_deadline_.Set(kStartupTimeout);
+}
+
+const sql::AccessContext& SessionState::GetAccessContext() {
+  if (access_source_ != variables.GetState().current) [[unlikely]] {
+    access_source_ = variables.GetState().current;
+    const std::string_view role = *access_source_->GetText("role");
+    access_.search_path = access_source_->search_path;
+    access_.role = role == "none" ? identity.user : role;
+    access_.is_administrator = access_.role == host.GetOptions().superuser_name;
+  }
+  return access_;
+}
+
+Result<std::vector<sql::Row>> SessionState::ReadVirtualTable(std::string_view name) {
+  Task<Result<std::vector<sql::Row>>> task = ReadSystemView(*this, name);
+  task.Start();
+  if (task.IsDone()) return task.TakeResult();
+  return MakeError(sql_state::kFeatureNotSupported, "{} is not supported", name);
+}
+
+void SessionState::BeginStatement() {
+  if (!std::exchange(is_in_statement_, true)) {
+    statement_timestamp_ = host.GetTimestamp();
+    statement_deadline_.Set(variables.GetValues().statement_timeout);
+  }
+  if (block.GetState() == TransactionBlock::State::kIdle) block.StartImplicit(statement_timestamp_);
+}
+
+void SessionState::EndStatement() {
+  if (!std::exchange(is_in_statement_, false)) return;
+  statement_deadline_.Clear();
+  if (!interrupter.GetReason().IsOk()) [[unlikely]] {
+    interrupter.Clear();
+    if (Transaction* transaction = block.FindTransaction()) transaction->ClearInterrupt();
+  }
+  statement_end_timestamp_ = host.GetTimestamp();
+  const std::chrono::milliseconds threshold = variables.GetValues().slow_statement_duration;
+  const std::chrono::microseconds duration(statement_end_timestamp_ - statement_timestamp_);
+  statement_histogram.Record(std::max<Duration>(duration, {}));
+  if (duration >= threshold && threshold.count() >= 0 && statement_text_ != nullptr) [[unlikely]] {
+    LogInfo("slow statement: duration_ms={} pid={} user={:?} statement={:?}",
+            duration.count() / 1000, identity.process_id, identity.user,
+            RedactLiterals(TruncateUtf8(*statement_text_, kMaxShownTextSize)));
+  }
+}
+
+void SessionState::Cancel(const Status& reason) {
+  if (!is_in_statement_) return;
+  interrupter.Interrupt(reason);
+  if (Transaction* transaction = block.FindTransaction()) transaction->Interrupt(reason);
+}
+
+void SessionState::Terminate(const Error& reason) {
+  // The buffer may hold the completion of a statement whose commit has not been recorded.
+  if (block.GetState() == TransactionBlock::State::kImplicit) connection.GetOutput().clear();
+  pgwire::WriteDiagnostic(connection.GetOutput(), pgwire::Severity::kFatal, reason);
+  Close();
+}
+
+void SessionState::Close() {
+  connection.Close();
+  host.ScheduleRemoval(identity.process_id);
+}
+
+void SessionState::SendError(const Error& error) {
+  pgwire::WriteDiagnostic(connection.GetOutput(), pgwire::Severity::kError, error,
+                          statement_text_ ? std::string_view(*statement_text_) : "");
+  if (error.code.GetText().starts_with("XX")) {
+    LogError("statement of pid {} failed with {}: {}", identity.process_id, error.code.GetText(),
+             error.message);
+  }
+}
+
+void SessionState::SendNotice(pgwire::Severity severity, const Error& notice) {
+  if (severity < variables.GetValues().min_notice_severity) return;
+  pgwire::WriteDiagnostic(connection.GetOutput(), severity, notice);
+}
+
+Task<Status> SessionState::WaitForClient(Task<> wait) {
+  // The start-up timeout covers the whole start-up.
+  if (identity.is_authenticated) StartClientTimeout();
+  Status status = co_await interrupter.RunInterruptibly(std::move(wait));
+  if (identity.is_authenticated) StopClientTimeout();
+  co_return status;
+}
+
+Task<Status> SessionState::DrainOutput() { return WaitForClient(connection.DrainOutput()); }
+
+Task<Status> SessionState::WaitForInput() {
+  return WaitForClient(WaitForConnectionInput(connection));
+}
+
+Task<Result<pgwire::Message>> SessionState::ReadMessage(size_t max_body_size) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::optional<pgwire::Message> message,
+                        pgwire::PeekMessage(connection.GetInput(), max_body_size));
+    if (message) {
+      connection.ConsumeInput(message->GetFramedSize());
+      co_return *message;
+    }
+    CO_RETURN_IF_ERROR(co_await WaitForInput());
+  }
+}
+
+void SessionState::StartClientTimeout() {
+  const VariableValues& values = variables.GetValues();
+  client_deadline_.Set(block.GetState() == TransactionBlock::State::kIdle
+                           ? values.idle_session_timeout
+                           : values.idle_in_transaction_timeout);
+}
+
+void SessionState::HandleClientTimeout() {
+  if (!identity.is_authenticated) return Close();
+  Terminate(block.GetState() == TransactionBlock::State::kIdle
+                ? MakeError(sql_state::kIdleSessionTimeout,
+                            "terminating connection due to idle-session timeout")
+                : MakeError(sql_state::kIdleInTransactionSessionTimeout,
+                            "terminating connection due to idle-in-transaction timeout"));
+}
+
+Task<Result<SessionReply>> SessionState::AskSessions(SessionRequest::Kind kind,
+                                                     int32_t process_id) {
+  co_return co_await interrupter.RunInterruptibly(host.GetDirectory().SendRequest(
+      {.kind = kind,
+       .process_id = process_id,
+       .role = GetAccessContext().role,
+       .is_superuser = sql::IsSuperuser(GetCatalog(), GetAccessContext())}));
+}
+
+SessionActivity SessionState::DescribeActivity(bool includes_details) {
+  using State = TransactionBlock::State;
+  const State state = block.GetState();
+  SessionActivity activity{
+      .process_id = identity.process_id,
+      .database = identity.database,
+      .user = identity.user,
+      .application_name = std::string(*variables.GetValues().GetText("application_name")),
+      .state = is_in_statement_          ? "active"
+               : state == State::kIdle   ? "idle"
+               : state == State::kFailed ? "idle in transaction (aborted)"
+                                         : "idle in transaction",
+      .query = "<insufficient privilege>",
+      .session_start = identity.start_timestamp,
+      .state_change = is_in_statement_ ? statement_timestamp_ : statement_end_timestamp_};
+  if (state != State::kIdle) activity.transaction_start = block.GetStartTimestamp();
+  if (statement_text_ != nullptr) activity.query_start = statement_timestamp_;
+  if (block.HasSnapshot()) {
+    activity.transaction_id = block.GetTransaction().GetId();
+    activity.xmin = block.GetTransaction().GetSnapshot().GetXmin();
+  }
+  if (includes_details) {
+    activity.client_address = identity.client_address;
+    activity.query = statement_text_ ? TruncateUtf8(*statement_text_, kMaxShownTextSize) : "";
+  }
+  return activity;
+}
+
+}  // namespace snapshard

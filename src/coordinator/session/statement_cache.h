@@ -1,0 +1,105 @@
+#pragma once
+
+// The parsed statements and plans that the sessions of one loop share.
+
+#include <cstddef>
+#include <list>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "pgwire/backend_messages.h"
+#include "sql/binder/binder.h"
+#include "sql/executor/execution.h"
+
+namespace snapshard {
+
+// The columns of a statement that returns rows.
+struct ResultDescription {
+  static std::shared_ptr<const ResultDescription> Create(
+      std::span<const sql::ResultColumn> columns);
+
+  bool HasSameNamesAndTypes(const ResultDescription& other) const;
+
+  std::vector<sql::Type> types;
+  std::vector<pgwire::FieldDescription> fields;
+};
+
+// Everything besides the text on which a plan depends.
+struct PlanningInputs {
+  const std::shared_ptr<const sql::Catalog>& catalog;
+  const sql::AccessContext& access;
+  std::span<const sql::Type> declared_types;
+  bool allows_parameters = true;
+};
+
+struct PlannedStatement {
+  bool IsValidFor(const std::shared_ptr<const sql::Catalog>& current_catalog,
+                  const sql::AccessContext& current_access) const {
+    return !catalog.owner_before(current_catalog) && !current_catalog.owner_before(catalog) &&
+           access == current_access;
+  }
+
+  // Compared by identity. It is weak so that cached plans do not keep old catalogs allocated.
+  std::weak_ptr<const sql::Catalog> catalog;
+  sql::AccessContext access;
+  std::vector<sql::Type> declared_types;
+
+  std::shared_ptr<const sql::ExecutablePlan> plan;
+  std::vector<sql::Type> parameter_types;
+  // Null if no rows are returned. For COPY, the copied columns.
+  std::shared_ptr<const ResultDescription> result;
+  sql::CommandKind command = sql::CommandKind::kSelect;
+  bool acquires_locks = false;
+};
+
+// One statement and its most recently used plans.
+class ParsedStatement {
+ public:
+  // `text` is the whole text to which the positions in `node` refer.
+  ParsedStatement(std::shared_ptr<const std::string> text, sql::ast::StatementPointer node)
+      : text_(std::move(text)), node_(std::move(node)) {}
+
+  const std::shared_ptr<const std::string>& GetText() const { return text_; }
+  const sql::ast::Statement& GetNode() const { return *node_; }
+  // The query of the statement itself, or the one in EXPLAIN or DECLARE; otherwise null.
+  const sql::ast::Query* FindQuery() const;
+
+  // Requires: the statement has a query, or is a COPY.
+  Result<std::shared_ptr<const PlannedStatement>> GetPlan(const PlanningInputs& inputs);
+
+ private:
+  Result<std::shared_ptr<const PlannedStatement>> CreatePlan(const PlanningInputs& inputs) const;
+
+  std::shared_ptr<const std::string> text_;
+  sql::ast::StatementPointer node_;
+  std::vector<std::shared_ptr<const PlannedStatement>> plans_;
+};
+
+struct ParsedText {
+  std::shared_ptr<const std::string> text;
+  std::vector<std::shared_ptr<ParsedStatement>> statements;
+};
+
+// Maps texts to their statements, and evicts the least recently used ones.
+class StatementCache {
+ public:
+  static constexpr size_t kMaxEntryCount = 2048;
+  // An AST and its plans take about 100 times the size of their text.
+  static constexpr size_t kMaxTotalTextSize = size_t{512} << 10;
+  static constexpr size_t kMaxTextSize = size_t{32} << 10;
+
+  Result<std::shared_ptr<const ParsedText>> Parse(std::string_view text);
+
+ private:
+  using Entries = std::list<std::shared_ptr<const ParsedText>>;
+
+  Entries entries_;  // The most recently used one is first.
+  HashMap<std::string_view, Entries::iterator, StringHash> entries_by_text_;
+  size_t total_text_size_ = 0;
+};
+
+}  // namespace snapshard

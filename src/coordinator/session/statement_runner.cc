@@ -1,0 +1,189 @@
+#include "coordinator/session/statement_runner.h"
+
+#include "coordinator/session/utility_statements.h"
+#include "coordinator/session/value_formats.h"
+#include "pgwire/message_writer.h"
+
+namespace snapshard {
+namespace {
+
+namespace ast = sql::ast;
+
+constexpr size_t kMaxDataRowSize = size_t{1} << 30;
+
+std::string_view GetCommandName(sql::CommandKind command) {
+  constexpr std::array<std::string_view, 4> kNames = {"SELECT", "INSERT", "UPDATE", "DELETE"};
+  return kNames[static_cast<size_t>(command)];
+}
+
+Status RefreshPlan(SessionState& session, PreparedStatement& prepared) {
+  const std::shared_ptr<const sql::Catalog>& catalog = session.block.GetCatalog();
+  const sql::AccessContext& access = session.GetAccessContext();
+  if (prepared.plan != nullptr && prepared.plan->IsValidFor(catalog, access)) [[likely]]
+    return {};
+  ASSIGN_OR_RETURN(auto plan,
+                   prepared.statement->GetPlan({catalog, access, prepared.parameter_types}));
+  const ResultDescription* old_result = prepared.plan ? prepared.plan->result.get() : nullptr;
+  if (old_result != nullptr && !old_result->HasSameNamesAndTypes(*plan->result)) {
+    return MakeError(sql_state::kFeatureNotSupported, "{}", pgwire::kChangedResultTypeMessage);
+  }
+  prepared.plan = std::move(plan);
+  return {};
+}
+
+Status WriteDataRow(const Portal& portal, sql::RowView row, const sql::SessionSettings& settings,
+                    std::string& output) {
+  const size_t start_size = output.size();
+  {
+    pgwire::MessageWriter writer(output, pgwire::backend::kDataRow);
+    writer.WriteInteger<uint16_t>(row.size());
+    for (size_t index = 0; index < row.size() && output.size() - start_size <= kMaxDataRowSize;
+         ++index) {
+      if (row[index].IsNull()) {
+        writer.WriteValue(std::nullopt);
+        continue;
+      }
+      pgwire::AppendValueWith(output, [&] {
+        AppendFormattedValue(portal.result->types[index], row[index],
+                             pgwire::GetColumnFormat(portal.result_formats, index), settings,
+                             output);
+      });
+    }
+  }
+  if (output.size() - start_size <= kMaxDataRowSize) [[likely]]
+    return {};
+  output.resize(start_size);
+  return MakeError(sql_state::kProgramLimitExceeded, "result row exceeds the limit of {} bytes",
+                   kMaxDataRowSize);
+}
+
+Completion GetCompletion(const Portal& portal, uint64_t sent_row_count) {
+  switch (portal.tag_count) {
+    case Portal::TagCount::kSentRows:
+      return {portal.command_tag, sent_row_count};
+    case Portal::TagCount::kAffectedRows:
+      return {portal.command_tag, portal.rows->GetAffectedRowCount()};
+    case Portal::TagCount::kNone:
+      break;
+  }
+  return {portal.command_tag};
+}
+
+}  // namespace
+
+Error MakeReadOnlyError(std::string_view command) {
+  return MakeError(sql_state::kReadOnlySqlTransaction,
+                   "cannot execute {} in a read-only transaction", command);
+}
+
+Status CheckTransactionIsUsable(const SessionState& session, const ParsedStatement& statement) {
+  if (session.block.GetState() != TransactionBlock::State::kFailed) [[likely]]
+    return {};
+  using Kind = ast::TransactionControl::Kind;
+  const auto* control = statement.GetNode().GetIf<ast::TransactionControl>();
+  if (control != nullptr && (control->kind == Kind::kCommit || control->kind == Kind::kRollback ||
+                             control->kind == Kind::kRollbackTo)) {
+    return {};
+  }
+  return MakeError(
+      sql_state::kInFailedSqlTransaction,
+      "current transaction is aborted, commands ignored until end of transaction block");
+}
+
+Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
+    SessionState& session, std::shared_ptr<ParsedStatement> statement,
+    std::vector<sql::Type> declared_types, bool allows_parameters) {
+  CO_RETURN_IF_ERROR(CheckTransactionIsUsable(session, *statement));
+  if (const auto* rejected = statement->GetNode().GetIf<ast::Rejected>()) co_return rejected->error;
+  auto prepared = std::make_shared<PreparedStatement>(
+      PreparedStatement{std::move(statement), std::move(declared_types)});
+  if (prepared->statement->FindQuery() == nullptr) co_return prepared;
+
+  if (!session.block.HasSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
+  CO_ASSIGN_OR_RETURN(prepared->plan, prepared->statement->GetPlan(
+                                          {session.block.GetCatalog(), session.GetAccessContext(),
+                                           prepared->parameter_types, allows_parameters}));
+  prepared->parameter_types = prepared->plan->parameter_types;
+  co_return prepared;
+}
+
+std::shared_ptr<const ResultDescription> DescribeResult(const SessionState& session,
+                                                        const PreparedStatement& prepared) {
+  if (prepared.statement == nullptr) return nullptr;
+  const ast::Statement& node = prepared.statement->GetNode();
+  return node.GetIf<ast::Query>() ? prepared.plan->result : DescribeUtilityResult(session, node);
+}
+
+Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
+                                                       PreparedStatement& prepared,
+                                                       const ExecutionOptions& options) {
+  RETURN_IF_ERROR(RefreshPlan(session, prepared));
+  const PlannedStatement& plan = *prepared.plan;
+  if (plan.acquires_locks && session.IsReadOnly() && !options.is_explained_only) {
+    return MakeReadOnlyError(options.row_source != nullptr ? "COPY FROM"
+                             : plan.command == sql::CommandKind::kSelect
+                                 ? "SELECT FOR UPDATE"
+                                 : GetCommandName(plan.command));
+  }
+  const VariableValues& variables = session.variables.GetValues();
+  Transaction& transaction = session.block.GetTransaction();
+  transaction.SetLockTimeout(variables.lock_timeout);
+  return sql::Execution::Start(plan.plan,
+                               {.transaction = transaction,
+                                .virtual_tables = session,
+                                .context = session.GetEvaluationContext(options.parameters),
+                                .row_source = options.row_source,
+                                .is_last_statement = options.is_last_statement,
+                                .collects_statistics = options.collects_statistics,
+                                .memory_budget_bytes = variables.work_memory_bytes});
+}
+
+Status StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,
+                  const ExecutionOptions& options) {
+  ASSIGN_OR_RETURN(auto execution, StartExecution(session, prepared, options));
+  portal.rows = std::make_shared<PortalRows>(std::move(execution));
+  const sql::CommandKind command = prepared.plan->command;
+  portal.command_tag = command == sql::CommandKind::kInsert ? "INSERT 0" : GetCommandName(command);
+  portal.tag_count = command == sql::CommandKind::kSelect ? Portal::TagCount::kSentRows
+                                                          : Portal::TagCount::kAffectedRows;
+  return {};
+}
+
+Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPosition position) {
+  portal.is_started = true;
+  if (portal.prepared->statement->GetNode().GetIf<ast::Query>() == nullptr) {
+    co_return co_await RunUtilityStatement(session, portal, position);
+  }
+  if (!session.block.HasSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
+  co_return StartQuery(session, portal, *portal.prepared,
+                       {.parameters = portal.parameters, .is_last_statement = position.is_last});
+}
+
+Task<Result<std::optional<Completion>>> RunPortal(SessionState& session, Portal& portal,
+                                                  uint64_t row_limit) {
+  const bool sends_rows = portal.result != nullptr;
+  if (!sends_rows) row_limit = Portal::kNoLimit;
+  const sql::SessionSettings settings = session.GetSettings();
+  uint64_t row_count = 0;
+  for (PortalRows* rows = portal.rows.get();
+       rows != nullptr && portal.remaining_row_limit > 0 && row_count < row_limit;) {
+    if (!rows->HasBufferedRow()) {
+      if (!rows->CanRefill()) break;
+      CO_RETURN_IF_ERROR(co_await rows->Refill());
+      continue;
+    }
+    const sql::RowView row = rows->TakeRow();
+    ++row_count;
+    --portal.remaining_row_limit;
+    if (!sends_rows) continue;
+    CO_RETURN_IF_ERROR(WriteDataRow(portal, row, settings, session.connection.GetOutput()));
+    if (session.connection.IsOutputFull()) CO_RETURN_IF_ERROR(co_await session.DrainOutput());
+  }
+  if (session.GetSequenceState().NeedsFinishStatement()) {
+    co_await session.GetSequenceState().FinishStatement();
+  }
+  if (row_count == row_limit) co_return std::nullopt;
+  co_return GetCompletion(portal, row_count);
+}
+
+}  // namespace snapshard

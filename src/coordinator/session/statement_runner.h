@@ -1,0 +1,68 @@
+#pragma once
+
+// The steps of a statement, which the simple and the extended protocol share.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "coordinator/session/session_state.h"
+
+namespace snapshard {
+
+// Where a statement stands in its transaction.
+struct StatementPosition {
+  // The transaction commits right after it.
+  bool is_last = false;
+  // It is not the only statement of its implicit transaction.
+  bool has_other_statements = false;
+};
+
+// The content of CommandComplete.
+struct Completion {
+  std::string tag;
+  std::optional<uint64_t> row_count;
+};
+
+// The 25006 error. `command` is "INSERT", for example.
+Error MakeReadOnlyError(std::string_view command);
+
+// Fails with 25P02 in a failed block, unless `statement` can end it.
+Status CheckTransactionIsUsable(const SessionState& session, const ParsedStatement& statement);
+
+// Plans the statement if it has a query, which takes the transaction's snapshot: only that catalog
+// is known to be current. Parameters without a declared type are inferred.
+Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
+    SessionState& session, std::shared_ptr<ParsedStatement> statement,
+    std::vector<sql::Type> declared_types, bool allows_parameters);
+
+// Returns null if the statement returns no rows.
+std::shared_ptr<const ResultDescription> DescribeResult(const SessionState& session,
+                                                        const PreparedStatement& prepared);
+
+struct ExecutionOptions {
+  sql::RowView parameters;
+  bool is_last_statement = false;
+  bool is_explained_only = false;
+  bool collects_statistics = false;
+  sql::RowSource* row_source = nullptr;
+};
+
+// Starts the query of `prepared`, planning it again if the catalog, the role or the search path has
+// changed. Requires: session.block.HasSnapshot().
+Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
+                                                       PreparedStatement& prepared,
+                                                       const ExecutionOptions& options);
+// Makes `portal` return the rows and the command tag of that query.
+Status StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,
+                  const ExecutionOptions& options);
+
+// Starts a query, or runs any other statement. Requires: !portal.is_started.
+Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPosition position);
+
+// Sends up to `row_limit` rows of a started portal. Returns nullopt if it reaches the limit.
+Task<Result<std::optional<Completion>>> RunPortal(SessionState& session, Portal& portal,
+                                                  uint64_t row_limit);
+
+}  // namespace snapshard

@@ -1,0 +1,17 @@
+#pragma once
+
+// The virtual tables whose rows a session supplies.
+
+#include <string_view>
+#include <vector>
+
+#include "coordinator/session/session_state.h"
+
+namespace snapshard {
+
+// Idempotent and thread-safe.
+void RegisterSystemViews();
+
+Task<Result<std::vector<sql::Row>>> ReadSystemView(SessionState& session, std::string_view name);
+
+}  // namespace snapshard

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "coordinator/session/interrupter.h"
+#include "coordinator/session/portal.h"
+#include "coordinator/session/variables.h"
+#include "sql/parser/ast.h"
+#include "txn/transaction.h"
+
+namespace snapshard {
+
+class SessionHost;
+
+// PostgreSQL's transaction-block state machine. It commits and rolls back the session's variables
+// and portals along with the Transaction, which it begins only when a statement needs it.
+class TransactionBlock {
+ public:
+  enum class State : uint8_t {
+    kIdle,
+    kImplicit,  // Until the end of the simple query, or the next Sync.
+    kExplicit,  // After BEGIN.
+    kFailed,    // Until ROLLBACK, COMMIT or ROLLBACK TO.
+  };
+
+  struct Modes {
+    IsolationLevel isolation_level = IsolationLevel::kRepeatableRead;
+    bool is_read_only = false;
+  };
+
+  TransactionBlock(SessionHost& host, SessionVariables& variables, Portals& portals,
+                   Interrupter& interrupter)
+      : host_(host), variables_(variables), portals_(portals), interrupter_(interrupter) {}
+  ~TransactionBlock() { portals_.RollBackTo(0); }
+
+  State GetState() const { return state_; }
+  bool IsInBlock() const { return state_ >= State::kExplicit; }
+  bool HasSavepoints() const { return !savepoints_.empty(); }
+  const Modes& GetModes() const { return modes_; }
+  int64_t GetStartTimestamp() const { return start_timestamp_; }
+  // Whether Commit() was called and has not succeeded.
+  bool IsCommitRequested() const { return is_commit_requested_; }
+  // Whether Transaction::Commit() is running. The session must not be destroyed meanwhile.
+  bool IsCommitting() const { return is_committing_; }
+
+  // Requires: kIdle.
+  void StartImplicit(int64_t timestamp);
+  // Requires: kImplicit or kExplicit.
+  void MakeExplicit() { state_ = State::kExplicit; }
+  // AND CHAIN. Requires: kIdle.
+  void StartChained(int64_t timestamp, Modes modes);
+  Status SetModes(const sql::ast::TransactionModes& modes);
+
+  // Whether a statement has fixed the snapshot. GetTransaction() and GetCatalog() require it.
+  bool HasSnapshot() const { return catalog_ != nullptr; }
+  // Requires: !HasSnapshot(), and kImplicit or kExplicit.
+  Task<Status> TakeSnapshot();
+  Transaction& GetTransaction() { return *transaction_; }
+  // Includes the transaction's own DDL.
+  std::shared_ptr<const sql::Catalog>& GetCatalog() { return catalog_; }
+  // Null before the first snapshot and after the end.
+  Transaction* FindTransaction() const { return transaction_.get(); }
+
+  void AddSavepoint(std::string name);
+  Status ReleaseSavepoint(std::string_view name);
+  Status RollBackToSavepoint(std::string_view name);
+
+  // After an error, the caller calls Retry() or HandleError().
+  Task<Status> Commit();
+  void RollBack() { End(/*is_committed=*/false); }
+  // Ends an implicit transaction. Fails a block, and undoes it to its last savepoint or wholly.
+  void HandleError();
+  // Undoes everything and becomes kIdle, but keeps the next attempt for TakeSnapshot().
+  // Requires: FindTransaction()->CanRetry().
+  Task<Status> Retry();
+
+ private:
+  struct Savepoint {
+    std::string name;
+    std::optional<CommandId> command_id;  // Empty, as is `catalog`, until the snapshot is taken.
+    std::shared_ptr<const sql::Catalog> catalog;
+    SessionVariables::State variables;
+    uint64_t portal_serial_number = 0;
+    Modes modes;
+  };
+
+  // Removes the later savepoints.
+  Status MakeSavepointLast(std::string_view name);
+  Status UndoToLastSavepoint();
+  void ResetState(bool is_committed);
+  void End(bool is_committed);
+
+  SessionHost& host_;
+  SessionVariables& variables_;
+  Portals& portals_;
+  Interrupter& interrupter_;
+  std::unique_ptr<Transaction> transaction_;
+  std::shared_ptr<const sql::Catalog> catalog_;
+  std::vector<Savepoint> savepoints_;
+  int64_t start_timestamp_ = 0;
+  State state_ = State::kIdle;
+  Modes modes_;
+  bool is_commit_requested_ = false;
+  bool is_committing_ = false;
+};
+
+}  // namespace snapshard

@@ -1,0 +1,103 @@
+#pragma once
+
+// The run-time parameters of SET and SHOW. A parameter that could change a result accepts only the
+// values that are implemented; any other gives 0A000.
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "pgwire/backend_messages.h"
+#include "sql/types/time_zone.h"
+
+namespace snapshard {
+
+// Every level runs as snapshot isolation. The requested one is kept for SHOW.
+enum class IsolationLevel : uint8_t { kReadUncommitted, kReadCommitted, kRepeatableRead };
+
+// Refuses "serializable" with 0A000.
+Result<IsolationLevel> ParseIsolationLevel(std::string_view text);
+std::string_view GetIsolationLevelName(IsolationLevel level);
+// Accepts PostgreSQL's spellings. `name` appears in the error.
+Result<bool> ParseBooleanOption(std::string_view name, std::string_view text);
+std::string ToLowerCase(std::string_view text);
+
+// The values of all variables. Timeouts of 0 are disabled.
+struct VariableValues {
+  // Returns the defaults, which all sessions share until they set a variable.
+  static const std::shared_ptr<const VariableValues>& GetDefaults();
+
+  // Names are case-insensitive. Fails with 42704 for an unknown one.
+  Result<std::string_view> GetText(std::string_view name) const;
+  // Validates `text`, and stores its canonical form. A name with a dot defines a new variable.
+  Status SetText(std::string_view name, std::string_view text);
+
+  // By lower-case name; only those that were set.
+  std::map<std::string, std::string, std::less<>> texts;
+  sql::TimeZone time_zone;
+  std::vector<std::string> search_path;
+  std::chrono::milliseconds statement_timeout{};
+  std::chrono::milliseconds lock_timeout{};
+  std::chrono::milliseconds idle_in_transaction_timeout{};
+  std::chrono::milliseconds idle_session_timeout{};
+  std::chrono::milliseconds slow_statement_duration{};  // Negative if disabled.
+  size_t work_memory_bytes = 0;
+  pgwire::Severity min_notice_severity = pgwire::Severity::kNotice;
+  IsolationLevel default_isolation_level = IsolationLevel::kRepeatableRead;
+  bool is_read_only_by_default = false;
+};
+
+struct VariableDefinition {
+  // Returns the canonical form of `text`, and updates the decoded members of `values`.
+  using Parser = Result<std::string> (*)(const VariableDefinition& definition,
+                                         std::string_view text, VariableValues& values);
+
+  std::string_view name;
+  std::string_view default_text;
+  Parser parse = nullptr;    // Null if the variable cannot be set.
+  bool is_reported = false;  // By ParameterStatus.
+};
+
+std::span<const VariableDefinition> GetVariableDefinitions();
+const VariableDefinition* FindVariableDefinition(std::string_view name);
+
+// The variables of one session. Changes are transactional.
+class SessionVariables {
+ public:
+  struct State {
+    std::shared_ptr<const VariableValues> current;
+    std::shared_ptr<const VariableValues> after_commit;  // Without the SET LOCAL changes.
+  };
+
+  // `initial_values` are those that RESET restores.
+  explicit SessionVariables(const std::shared_ptr<const VariableValues>& initial_values)
+      : initial_(initial_values), committed_(initial_), state_{initial_, initial_} {}
+
+  const VariableValues& GetValues() const { return *state_.current; }
+  const State& GetState() const { return state_; }
+  void RestoreState(State state) { state_ = std::move(state); }
+
+  // An empty `text` restores the initial value.
+  Status Set(std::string_view name, std::optional<std::string_view> text, bool is_local);
+  // Keeps the role, as PostgreSQL does.
+  void ResetAll();
+  void EndTransaction(bool is_committed);
+
+  // Writes a ParameterStatus for each reported variable that has changed since the last call.
+  void ReportChanges(std::string& output);
+
+ private:
+  std::shared_ptr<const VariableValues> initial_;
+  std::shared_ptr<const VariableValues> committed_;
+  std::shared_ptr<const VariableValues> reported_;
+  State state_;
+};
+
+}  // namespace snapshard
