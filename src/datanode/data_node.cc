@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "common/metrics.h"
 #include "datanode/group_state.h"
 #include "datanode/manager_probe.h"
 #include "datanode/primary.h"
@@ -10,6 +11,15 @@
 namespace snapshard {
 namespace datanode {
 namespace {
+
+// A standby reports 0 for each.
+Gauge prepared_gauge("data_prepared_transactions", "Prepared transactions without a decision.");
+Gauge prepared_age_gauge("data_oldest_prepared_age_seconds",
+                         "Time for which the oldest of them has been prepared on this primary.");
+Gauge lock_wait_gauge("data_lock_waits", "Transactions that wait for a row lock.");
+Gauge version_gauge("data_retained_versions",
+                    "Recent row versions in memory, plus an estimate of the rows with older "
+                    "versions that are stored for long-lived snapshots.");
 
 class Member final : public DataNode, private ReplicatedStateMachine {
  public:
@@ -38,6 +48,14 @@ class Member final : public DataNode, private ReplicatedStateMachine {
     }
   }
 
+  void SampleGauges() {
+    const auto statistics = primary_ ? primary_->CollectStatistics() : TransactionStatistics();
+    prepared_gauge.Set(static_cast<double>(statistics.prepared_count));
+    prepared_age_gauge.Set(statistics.oldest_prepared_age);
+    lock_wait_gauge.Set(static_cast<double>(statistics.lock_wait_count));
+    version_gauge.Set(static_cast<double>(statistics.retained_version_count));
+  }
+
   void Apply(LogIndex index, std::string_view payload) override { state_->Apply(index, payload); }
   void HandlePromotion(Term term) override {
     primary_.emplace(environment_, term, *state_, *log_, fragment_decoder_);
@@ -59,6 +77,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   std::unique_ptr<ReplicatedLog> log_;
   std::optional<Primary> primary_;
   std::array<std::optional<ManagerProbeResponder>, kMemberCount> probe_responders_;
+  GaugeSampler sampler_{[this] { SampleGauges(); }};
 };
 
 }  // namespace

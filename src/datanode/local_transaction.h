@@ -55,6 +55,7 @@ struct LocalTransaction {
 
   uint64_t link_id = 0;  // 0 if an earlier primary prepared it.
   TimePoint start_time;
+  TimePoint prepare_time = start_time;
   TransactionPhase phase = TransactionPhase::kActive;
   bool is_awaited = false;  // A request waits for its decision.
 

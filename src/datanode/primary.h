@@ -21,6 +21,7 @@ class Primary {
   ~Primary();
 
   void AcceptLink(std::unique_ptr<Link> link);
+  TransactionStatistics CollectStatistics() const { return transactions_.CollectStatistics(); }
 
  private:
   group_protocol::Heartbeat BuildHeartbeat() const;

@@ -150,6 +150,7 @@ void TransactionTable::HandleSpillStored(TransactionId transaction_id) {
 
 void TransactionTable::StartPrepare(LocalTransaction& transaction) {
   if (transaction.phase != TransactionPhase::kActive) return;
+  transaction.prepare_time = loop_.GetTime();
   if (transaction.owner.acquisitions.empty() && transaction.writes.GetWriteCount() == 0) {
     transaction.phase = TransactionPhase::kPrepared;
     return;
@@ -289,6 +290,20 @@ std::vector<TransactionId> TransactionTable::ListUnresolvedIds() const {
     }
   }
   return transaction_ids;
+}
+
+TransactionStatistics TransactionTable::CollectStatistics() const {
+  TransactionStatistics statistics{.retained_version_count =
+                                       overlay_.GetVersionCount() +
+                                       state_.GetRowStore().EstimateSupersededRowCount()};
+  for (const auto& [transaction_id, transaction] : transactions_) {
+    if (transaction->lock_request.is_linked()) ++statistics.lock_wait_count;
+    if (transaction->phase == TransactionPhase::kActive) continue;
+    ++statistics.prepared_count;
+    statistics.oldest_prepared_age =
+        std::max(statistics.oldest_prepared_age, loop_.GetTime() - transaction->prepare_time);
+  }
+  return statistics;
 }
 
 void TransactionTable::HandleRemoval(std::unique_ptr<LoggedTransaction> logged) {

@@ -14,6 +14,13 @@
 
 namespace snapshard::datanode {
 
+struct TransactionStatistics {
+  size_t prepared_count = 0;
+  Duration oldest_prepared_age{};
+  size_t lock_wait_count = 0;
+  size_t retained_version_count = 0;  // In the overlay, plus an estimate for pinned snapshots.
+};
+
 // The transactions of a primary with their locks, and the index over the write sets that are not in
 // the row store. It is the participant's side of two-phase commit.
 class TransactionTable final : private GroupStateListener {
@@ -64,7 +71,7 @@ class TransactionTable final : private GroupStateListener {
 
   // False until the rows that earlier primaries have spilled are in the row store.
   bool IsReady() const { return inherited_spill_count_ == 0; }
-  size_t GetTransactionCount() const { return transactions_.size(); }
+  TransactionStatistics CollectStatistics() const;
 
  private:
   void HandlePreparePart(LoggedTransaction& logged, std::string_view segment) override;

@@ -55,6 +55,8 @@ class KeyValueStore {
   // `visitor` must not call the store.
   virtual Status Scan(Keyspace keyspace, const KeyRange& range, ReadMode mode,
                       ScanVisitor visitor) = 0;
+  // Does not block. For monitoring only.
+  virtual uint64_t EstimateKeyCount(Keyspace keyspace) = 0;
 
   virtual std::unique_ptr<WriteBatch> CreateBatch() = 0;
   virtual Status Write(WriteBatch& batch) = 0;

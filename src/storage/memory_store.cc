@@ -108,6 +108,11 @@ class MemoryStore final : public KeyValueStore {
     return {};
   }
 
+  uint64_t EstimateKeyCount(Keyspace keyspace) override {
+    const std::lock_guard lock(mutex_);
+    return GetTable(tables_, keyspace).size();
+  }
+
   std::unique_ptr<WriteBatch> CreateBatch() override { return std::make_unique<MemoryBatch>(); }
 
   Status Write(WriteBatch& batch) override {

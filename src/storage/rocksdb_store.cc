@@ -157,6 +157,13 @@ class RocksDbStore final : public KeyValueStore {
     return ConvertStatus(iterator->status());
   }
 
+  uint64_t EstimateKeyCount(Keyspace keyspace) override {
+    uint64_t key_count = 0;
+    database_->GetIntProperty(GetFamily(families_, keyspace),
+                              rocksdb::DB::Properties::kEstimateNumKeys, &key_count);
+    return key_count;
+  }
+
   std::unique_ptr<WriteBatch> CreateBatch() override {
     return std::make_unique<RocksDbBatch>(families_);
   }

@@ -67,6 +67,10 @@ class RowStore {
   Status ScanSuperseded(KeyRange& range, const Snapshot& snapshot, SliceLimit limit, ReadMode mode,
                         RowRun& run) const;
 
+  uint64_t EstimateSupersededRowCount() const {
+    return store_.EstimateKeyCount(Keyspace::kHistory);
+  }
+
   // Adds the effect of `write_sets`, which are committed and in commit order, to `batch`.
   Status AddCommits(std::span<const WriteSet* const> write_sets,
                     std::span<const PinnedSnapshot> pinned_snapshots, WriteBatch& batch) const;

@@ -1,0 +1,1 @@
+snapshard_add_test(datanode_test datanode simulation)

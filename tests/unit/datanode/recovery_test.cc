@@ -1,0 +1,214 @@
+// Cleanup, bulk loads, failover and restarts, through the data protocol.
+
+#include <gtest/gtest.h>
+
+#include "unit/datanode/script_fragment.h"
+#include "unit/datanode/test_group.h"
+
+namespace snapshard::datanode {
+namespace {
+
+using namespace std::chrono_literals;
+namespace protocol = data_protocol;
+
+class GroupTest : public testing::Test, protected TestGroup {
+ protected:
+  GroupTest() { RunAlone("insert a 1; insert b 2; insert c 3"); }
+
+  using TestGroup::Run;
+  TestTransaction Begin() { return GetManager().Begin(); }
+
+  void RunCleanup(const std::vector<const TestTransaction*>& pinned_transactions = {}) {
+    GetSimulation().RunFor(300ms);
+    GetManager().AdvanceHorizon(pinned_transactions);
+    GetSimulation().RunFor(3s);
+  }
+
+  void ExpectStoredKeyCounts(size_t row_count, size_t history_count) {
+    for (int index = 0; index < kMemberCount; ++index) {
+      EXPECT_EQ(CountStoredKeys(index, Keyspace::kRows), row_count) << "member " << index;
+      EXPECT_EQ(CountStoredKeys(index, Keyspace::kHistory), history_count) << "member " << index;
+    }
+  }
+
+  void FailOver() {
+    simulation::SimulatedNode& primary = GetPrimary();
+    primary.Kill();
+    Connect();
+    CHECK_OK(primary.Start());
+    GetSimulation().RunFor(2s);
+  }
+
+  void CutPower() {
+    for (int index = 0; index < kMemberCount; ++index) GetMember(index).LosePower();
+    for (int index = 0; index < kMemberCount; ++index) CHECK_OK(GetMember(index).Start());
+    Connect();
+  }
+};
+
+TEST_F(GroupTest, KeepsOneOldVersionPerRowForAPinnedSnapshot) {
+  TestTransaction report = Begin();
+  for (int round = 0; round < 3; ++round) {
+    RunAlone(fmt::format("update a {0}0; delete b; insert d 4; update d {0}", round));
+    RunCleanup({&report});
+  }
+  ExpectStoredKeyCounts(3, 2);
+  CutPower();
+  EXPECT_EQ(Run(report, "scan a z; read b; read d"), "a=1,b=2,c=3 2 none");
+  RunCleanup();
+  ExpectStoredKeyCounts(3, 0);
+  EXPECT_EQ(RunAlone("scan a z"), "a=20,c=3,d=2");
+}
+
+TEST_F(GroupTest, LapsedSnapshotNeverReturns) {
+  TestTransaction report = Begin();
+  const Retention early_retention = GetManager().retention;
+  RunAlone("update a 5");
+  RunCleanup();
+  RunAlone("update b 5");
+  RunCleanup({&report});
+  EXPECT_EQ(Run(report, "read a"), "72000");
+  GetManager().retention = early_retention;
+  CutPower();
+  GetSimulation().RunFor(1s);
+  EXPECT_EQ(Run(report, "scan a z"), "72000");
+}
+
+TEST_F(GroupTest, SnapshotThatLapsesDuringARequestFails) {
+  TestTransaction transaction = Begin();
+  TestTransaction holder = Begin();
+  Run(holder, "lock a update");
+  const RequestId request_id = Send(transaction, "lock a update; read b");
+  RunAlone("update b 5");
+  RunCleanup();
+  Abort(holder);
+  EXPECT_EQ(Await(request_id), "72000");
+}
+
+TEST_F(GroupTest, RemovesDroppedStorage) {
+  RunCleanup();
+  ExpectStoredKeyCounts(3, 0);
+  RunAlone("insert d 4");
+  GetManager().dropped_storage_ids[GetManager().version] = kScriptStorageId;
+  RunCleanup();
+  ExpectStoredKeyCounts(0, 0);
+}
+
+TEST_F(GroupTest, IdleGroupWritesNothing) {
+  RunCleanup();
+  bool has_written = false;
+  GetPrimary().GetDisk().ScheduleCrash(0, [&] { has_written = true; });
+  for (int round = 0; round < 3; ++round) {
+    Abort(Begin());
+    RunCleanup();
+  }
+  EXPECT_FALSE(has_written);
+}
+
+TEST_F(GroupTest, PreparedTransactionSurvivesAFlushAndPowerLoss) {
+  TestTransaction transaction = Begin();
+  Run(transaction, "update a 5; lock b share", {.prepares = true});
+  RunAlone("load k 3000 value");
+  RunCleanup({&transaction});
+  CutPower();
+  EXPECT_EQ(RunAlone("lock a share skip; lock b nokey skip; lock b share skip; count k l"),
+            "skipped skipped 2 3000");
+  GetManager().Finish(transaction.id, true);
+  EXPECT_EQ(RunAlone("read a"), "5");
+}
+
+TEST_F(GroupTest, FailoverKeepsUnloggedDecisionAndDropsActiveTransaction) {
+  TestTransaction active = Begin();
+  Run(active, "update a 5");
+  RunAlone("update b 6");
+  EXPECT_EQ(RunAlone("read b"), "6");
+  FailOver();
+  EXPECT_EQ(Run(active, "read a"), "40001!");
+  EXPECT_EQ(RunAlone("scan a z"), "a=1,b=6,c=3");
+}
+
+TEST_F(GroupTest, HandsOverOnlyIfAStandbyReachesTheManager) {
+  const Term term = GetManager().registered_term;
+  GetSimulation().Isolate(GetManagerNode());
+  GetSimulation().RunFor(10s);
+  GetSimulation().HealNetwork();
+  GetSimulation().RunFor(5s);
+  EXPECT_EQ(GetManager().registered_term, term);
+
+  const uint16_t primary_index = GetManager().primary_index;
+  GetSimulation().Partition(GetPrimary(), GetManagerNode());
+  EXPECT_TRUE(
+      GetSimulation().RunUntil([&] { return GetManager().primary_index != primary_index; }, 5s));
+}
+
+TEST_F(GroupTest, HandsOverWhenCoordinatorsCannotReachIt) {
+  const uint16_t primary_index = GetManager().primary_index;
+  GetManager().is_primary_unreachable = true;
+  EXPECT_TRUE(
+      GetSimulation().RunUntil([&] { return GetManager().primary_index != primary_index; }, 5s));
+}
+
+TEST_F(GroupTest, SpilledRowsAreStoredButInvisibleUntilTheCommit) {
+  TestTransaction older = Begin();
+  TestTransaction load = Begin();
+  TestTransaction younger = Begin();
+  EXPECT_EQ(Run(load, "load k 20000 1; insert k19999 2; insert k05000 2; count k l"),
+            "20000 exists exists 0");
+  EXPECT_EQ(Run(load, "count k l; update k10000 3; delete k10001"), "20000 1 1");
+  EXPECT_GT(CountStoredKeys(GetManager().primary_index, Keyspace::kRows), 15000);
+  EXPECT_EQ(RunAlone("count k l; read k12000"), "0 none");
+  EXPECT_EQ(Run(younger, "insert k12000 2"), "40001! k12000");
+  const RequestId request_id = Send(older, "insert k13000 2");
+  EXPECT_EQ(Await(request_id), "waiting");
+
+  Commit(load);
+  EXPECT_EQ(Await(request_id), "exists");
+  EXPECT_EQ(Run(older, "count k l"), "0");
+  EXPECT_EQ(RunAlone("count k l; scan k09999 k10003"), "19999 k09999=1,k10000=3,k10002=1");
+}
+
+TEST_F(GroupTest, DiscardedSpilledRowsAreSwept) {
+  TestTransaction aborted = Begin();
+  Run(aborted, "load k 30000 1");
+  Abort(aborted);
+  TestTransaction rolled_back = Begin();
+  EXPECT_EQ(Run(rolled_back, "load k 9000 2"), "9000");
+  Run(rolled_back, "load l 9000 2");
+  SendMessage(protocol::RollBackToCommand{rolled_back.id, 2});
+  EXPECT_EQ(Run(rolled_back, "count l m; load l 6000 3"), "0 6000");
+  Commit(rolled_back);
+  EXPECT_EQ(RunAlone("count k m; read k08000; read l05000"), "15000 2 3");
+  RunCleanup();
+  ExpectStoredKeyCounts(15003, 0);
+}
+
+TEST_F(GroupTest, BulkLoadsAreResolvedAfterPowerLoss) {
+  TestTransaction unprepared = Begin();
+  TestTransaction prepared = Begin();
+  Run(unprepared, "load k 20000 1");
+  Run(prepared, "load l 20000 1", {.prepares = true});
+  GetSimulation().RunFor(3s);
+  CutPower();
+  EXPECT_EQ(RunAlone("count k m; lock k09000 update skip"), "0 skipped");
+  GetManager().Finish(unprepared.id, false);
+  GetManager().Finish(prepared.id, true);
+  EXPECT_EQ(RunAlone("count k l; count l m"), "0 20000");
+  RunCleanup();
+  ExpectStoredKeyCounts(20003, 0);
+}
+
+TEST_F(GroupTest, MemberWithDamagedStoreNeverServesIt) {
+  RunAlone("load k 3000 value");
+  RunCleanup();
+  RunAlone("load l 3000 value");
+  RunCleanup();
+  simulation::SimulatedNode& member = GetPrimary();
+  member.Kill();
+  member.GetDisk().DamageFile(simulation::kDataDirectory / "store" / "contents", 100);
+  EXPECT_TRUE(member.Start().HasCode(sql_state::kDataCorrupted));
+  Connect();
+  EXPECT_EQ(RunAlone("count k m"), "6000");
+}
+
+}  // namespace
+}  // namespace snapshard::datanode

@@ -1,0 +1,240 @@
+// Transactions on a healthy group, through the data protocol.
+
+#include <gtest/gtest.h>
+
+#include "datanode/request_access.h"
+#include "unit/datanode/test_group.h"
+
+namespace snapshard::datanode {
+namespace {
+
+using namespace std::chrono_literals;
+namespace protocol = data_protocol;
+
+class TransactionTest : public testing::Test, protected TestGroup {
+ protected:
+  TransactionTest() { RunAlone("insert a 1; insert b 2; insert c 3"); }
+
+  using TestGroup::Run;
+  TestTransaction Begin() { return GetManager().Begin(); }
+};
+
+TEST_F(TransactionTest, SeesOwnWritesOfEarlierCommandsOnly) {
+  TestTransaction transaction = Begin();
+  EXPECT_EQ(Run(transaction, "update a 5; delete b; insert d 4; scan a z"), "1 2 ok a=1,b=2,c=3");
+  EXPECT_EQ(Run(transaction, "rscan a z; read b; insert d 0; insert b 6"),
+            "d=4,c=3,a=5 none exists ok");
+  EXPECT_EQ(RunAlone("scan a z"), "a=1,b=2,c=3");
+  Commit(transaction);
+  EXPECT_EQ(RunAlone("scan a z"), "a=5,b=6,c=3,d=4");
+}
+
+TEST_F(TransactionTest, JudgesConflictsByTheSnapshot) {
+  const struct {
+    std::string_view concurrent_script, script, expected_result;
+  } kTestCases[] = {
+      {"update a 2", "update a 3", "40001 a"},
+      {"update a 2", "lock a share", "40001 a"},
+      {"update a 2", "lock a keyshare", "1"},
+      {"lock a update; update a 2", "lock a keyshare", "40001 a"},
+      {"lock a update", "update a 3", "1"},
+      {"delete a", "update a 3", "40001 a"},
+      {"delete a", "insert a 3", "40001 a"},
+      {"delete a", "lock a keyshare", "40001 a"},
+      {"insert d 1", "insert d 2", "exists"},
+      {"insert d 1", "lock d keyshare", "40001 d"},
+      {"erase d", "lock d update", "40001 d"},
+  };
+  for (const auto& test_case : kTestCases) {
+    for (const bool is_written_back : {false, true}) {
+      SCOPED_TRACE(fmt::format("{}, then {}, is_written_back={}", test_case.concurrent_script,
+                               test_case.script, is_written_back));
+      RunAlone("delete d; insert a 1; update a 1");
+      TestTransaction transaction = Begin();
+      RunAlone(test_case.concurrent_script);
+      if (is_written_back) GetManager().AdvanceHorizon({&transaction});
+      GetSimulation().RunFor(1s);
+      EXPECT_EQ(Run(transaction, test_case.script), test_case.expected_result);
+      Abort(transaction);
+    }
+  }
+}
+
+TEST_F(TransactionTest, SecondWriterWaitsForTheOutcome) {
+  for (const bool is_committed : {false, true}) {
+    TestTransaction older = Begin();
+    TestTransaction younger = Begin();
+    EXPECT_EQ(Run(younger, "update a 7"), "1");
+    const RequestId request_id = Send(older, "update a 8");
+    EXPECT_EQ(Await(request_id), "waiting");
+    is_committed ? Commit(younger) : Abort(younger);
+    EXPECT_EQ(Await(request_id), is_committed ? "40001 a" : "1");
+    Abort(older);
+  }
+}
+
+TEST_F(TransactionTest, DyingTransactionLosesEverything) {
+  TestTransaction older = Begin();
+  TestTransaction younger = Begin();
+  Run(older, "update a 7");
+  Run(younger, "update b 7");
+  const RequestId dying_id = Send(younger, "update a 8");
+  const RequestId queued_id = Send(younger, "update c 8", {.prepares = true});
+  EXPECT_EQ(Await(dying_id), "40001! a");
+  EXPECT_EQ(Await(queued_id), "40001!");
+  EXPECT_EQ(Run(older, "lock b update nowait"), "2");
+  EXPECT_EQ(Await(SendPrepare(younger)), "40001!");
+}
+
+TEST_F(TransactionTest, DeclaringOtherLocksEndsAWait) {
+  TestTransaction older = Begin();
+  TestTransaction younger = Begin();
+  Run(older, "update a 7");
+  const RequestId request_id = Send(younger, "update a 8", {.has_no_other_locks = true});
+  EXPECT_EQ(Await(request_id), "waiting");
+  SendMessage(protocol::DeclareOtherLocks{younger.id});
+  EXPECT_EQ(Await(request_id), "40001! a");
+}
+
+TEST_F(TransactionTest, AppliesWaitPoliciesAndTimeout) {
+  TestTransaction waiter = Begin();
+  TestTransaction holder = Begin();
+  Run(holder, "update a 7");
+  EXPECT_EQ(Run(waiter, "lock a share skip; lock a keyshare nowait"), "skipped 1");
+  EXPECT_EQ(Run(waiter, "lock a share nowait"), "55P03");
+  SendMessage(protocol::RollBackToCommand{waiter.id, 2});
+  const RequestId request_id = Send(waiter, "lock a share", {.lock_timeout_ms = 500});
+  EXPECT_EQ(Await(request_id, 400ms), "waiting");
+  EXPECT_EQ(Await(request_id, 400ms), "55P03");
+}
+
+TEST_F(TransactionTest, RollsBackWritesAndLocksOfLaterCommands) {
+  TestTransaction transaction = Begin();
+  Run(transaction, "update a 5");
+  EXPECT_EQ(Run(transaction, "update a 6; delete b; fail"), "22012");
+  EXPECT_EQ(Await(SendPrepare(transaction)), "22012");
+  SendMessage(protocol::RollBackToCommand{transaction.id, 2});
+  EXPECT_EQ(Run(transaction, "scan a z"), "a=5,b=2,c=3");
+  EXPECT_EQ(RunAlone("lock a share skip; update b 9"), "skipped 2");
+  Commit(transaction);
+  EXPECT_EQ(RunAlone("scan a z"), "a=5,b=9,c=3");
+}
+
+TEST_F(TransactionTest, RunsPipelinedRequestsInOrderAroundCancelledOnes) {
+  TestTransaction transaction = Begin();
+  TestTransaction holder = Begin();
+  Run(holder, "lock a update");
+  const RequestId first_id = Send(transaction, "update a 5");
+  SendMessage(protocol::Cancel{Send(transaction, "update b 5")});
+  const RequestId read_id = Send(transaction, "scan a z");
+  EXPECT_EQ(Await(read_id), "waiting");
+  Abort(holder);
+  EXPECT_EQ(Await(first_id), "1");
+  EXPECT_EQ(Await(read_id), "a=5,b=2,c=3");
+}
+
+TEST_F(TransactionTest, ReaderWaitsOnlyForPreparedWritesThatHaveLeftItsList) {
+  TestTransaction writer = Begin();
+  Run(writer, "update a 5; delete b; insert d 4", {.prepares = true});
+  EXPECT_EQ(RunAlone("scan a z"), "a=1,b=2,c=3");
+
+  GetSimulation().Isolate(GetManagerNode());
+  const SnapshotVersion version = GetManager().Finish(writer.id, true);
+  TestTransaction reader = Begin();
+  const std::map<RequestId, std::string_view> expected_results = {
+      {Send(reader, "read a"), "5"},
+      {Send(reader, "scan b c"), ""},
+      {Send(reader, "rscan c z", {.fragment_id = kLargeFragmentId}), "d=4,c=3"}};
+  EXPECT_EQ(Run(reader, "read c"), "3");
+  for (const auto& [request_id, result] : expected_results) {
+    EXPECT_EQ(Await(request_id, 100ms), "waiting");
+  }
+  SendMessage(protocol::Decide{writer.id, true, version});
+  for (const auto& [request_id, result] : expected_results) EXPECT_EQ(Await(request_id), result);
+}
+
+TEST_F(TransactionTest, SequentialClientMeetsNoConflictWhenTheDecisionIsLost) {
+  TestTransaction first = Begin();
+  Run(first, "update a 5", {.prepares = true});
+  GetManager().Finish(first.id, true);
+  TestTransaction second = Begin();
+  EXPECT_EQ(Await(Send(second, "update b 6; update a 6"), 150ms), "2 5");
+}
+
+TEST_F(TransactionTest, ReservationKeepsTheRowForTheRetry) {
+  TestTransaction holder = Begin();
+  TestTransaction first_attempt = Begin();
+  Run(holder, "update a 5");
+  Abort(first_attempt);
+  const RequestId reservation_id = SendWaitForRow(first_attempt.id, "a", /*reserves=*/true);
+  const RequestId watcher_id = SendWaitForRow(first_attempt.id + 100, "a", /*reserves=*/false);
+  EXPECT_EQ(Await(reservation_id), "waiting");
+  Commit(holder);
+  EXPECT_EQ(Await(reservation_id), "");
+  EXPECT_EQ(RunAlone("lock a update skip"), "skipped");
+
+  TestTransaction retry = Begin();
+  EXPECT_EQ(Run(retry, "update a 6", {.age_offset = retry.id - first_attempt.id}), "5");
+  EXPECT_EQ(Await(watcher_id), "waiting");
+  Commit(retry);
+  EXPECT_EQ(Await(watcher_id), "");
+}
+
+TEST_F(TransactionTest, ClosedLinkReleasesAllButPreparedTransactions) {
+  TestTransaction active = Begin();
+  TestTransaction prepared = Begin();
+  Run(active, "update a 5");
+  Run(prepared, "update b 5", {.prepares = true});
+  EXPECT_EQ(Await(SendWaitForRow(100, "c", /*reserves=*/true)), "");
+  Connect();
+  EXPECT_EQ(RunAlone("lock a update skip; lock b update skip; lock c update skip"), "1 skipped 3");
+  EXPECT_EQ(Run(active, "read a"), "40001!");
+}
+
+TEST_F(TransactionTest, ResolvesOrphansThroughTheManager) {
+  TestTransaction active = Begin();
+  TestTransaction aborted = Begin();
+  TestTransaction committed = Begin();
+  Run(active, "update a 5");
+  Run(aborted, "update b 5", {.prepares = true});
+  Run(committed, "update c 5", {.prepares = true});
+  GetManager().Finish(active.id, false);
+  GetManager().Finish(aborted.id, false);
+  GetManager().Finish(committed.id, true);
+  GetSimulation().RunFor(1s);
+  EXPECT_EQ(RunAlone("lock a update skip; lock b update skip; lock c update skip"), "1 2 5");
+}
+
+TEST_F(TransactionTest, LateRequestLeavesNothingBehind) {
+  TestTransaction unnoticed = Begin();
+  TestTransaction noticed = Begin();
+  Abort(unnoticed);
+  EXPECT_EQ(Run(unnoticed, "update a 5", {.prepares = true}), "1");
+  Abort(noticed);
+  RunAlone("read c");  // Brings a snapshot that shows it as finished.
+  EXPECT_EQ(Run(noticed, "update b 5"), "40001!");
+  GetSimulation().RunFor(1s);
+  EXPECT_EQ(RunAlone("lock a update skip; lock b update skip"), "1 2");
+}
+
+TEST_F(TransactionTest, RefusesOversizedRow) {
+  TestTransaction transaction = Begin();
+  EXPECT_EQ(Run(transaction, "insert d " + std::string(kMaxRowSize, 'x')), "54000");
+}
+
+TEST_F(TransactionTest, SurvivesBadMessages) {
+  TestTransaction transaction = Begin();
+  SendMessage(protocol::DefineFragment{5, "malformed"});
+  EXPECT_EQ(Run(transaction, "read a", {.fragment_id = 5}), "XX001");
+  for (const protocol::Request& message : std::vector<protocol::Request>{
+           protocol::Execute{.fragment_id = 99}, protocol::Open{GetManager().registered_term},
+           protocol::AddDeltas{{.first_version = 1000, .bytes = "\x01\x01"}}}) {
+    SendMessage(message);
+    EXPECT_EQ(Run(transaction, "read a"), "closed");
+    Connect();
+    EXPECT_EQ(Run(transaction, "read a"), "1");
+  }
+}
+
+}  // namespace
+}  // namespace snapshard::datanode
