@@ -100,7 +100,7 @@ def start_postgres_node(cleanup: contextlib.ExitStack, data_directory: Path, por
     """Returns the postmaster's process ID."""
     log_file = data_directory.with_suffix(".log")
     try:
-        run_postgres_tool("pg_ctl", "start", "-D", data_directory, "-l", log_file, "-o", f"-p {port}")
+        run_postgres_tool("pg_ctl", "start", "-D", data_directory, "-l", log_file, f"-o-p{port}")
     except BenchmarkError as error:
         raise BenchmarkError(f"{error}\n{log_file.read_text()}") from error
     cleanup.callback(run_postgres_tool, "pg_ctl", "stop", "-D", data_directory, "-m", "immediate")
@@ -118,7 +118,7 @@ def wait_for_standbys(url: str, standby_count: int) -> None:
 
 @contextlib.contextmanager
 def start_postgres(port: int, standby_count: int, settings: Mapping[str, str]) -> Iterator[Server]:
-    """Runs a primary on `port` and standbys on the next ports. A commit waits for any one standby."""
+    """Runs a primary on `port` and standbys on the next ports. A commit waits for one standby."""
     with contextlib.ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="postgres-")))
         if user := get_postgres_user():

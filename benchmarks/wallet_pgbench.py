@@ -109,8 +109,9 @@ def build_pgbench_command(url: str, workload: Workload, share: int, log_prefix: 
 def repeat_report(url: str, stop: threading.Event) -> list[tuple[str, float]]:
     """Returns the row and the milliseconds of each report, of which there is at least one."""
     reports: list[tuple[str, float]] = []
-    command = build_psql_command(url)
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as psql:
+    with subprocess.Popen(
+        build_psql_command(url), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as psql:
         assert psql.stdin is not None and psql.stdout is not None
         while not (reports and stop.is_set()):
             start_time = time.monotonic()

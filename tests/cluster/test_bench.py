@@ -11,12 +11,14 @@ import threading
 import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
-from intercepting_proxy import InterceptingProxy
 
-BENCHMARK_DIRECTORY = Path(__file__).resolve().parents[2] / "benchmarks"
+from support.cluster import BINARY, REPOSITORY, run_snapshard
+from support.intercepting_proxy import InterceptingProxy
+from support.ports import reserve_ports
+
+BENCHMARK_DIRECTORY = REPOSITORY / "benchmarks"
 sys.path.insert(0, str(BENCHMARK_DIRECTORY))
 from servers import Server, run_sql, start_postgres  # noqa: E402
 from wallet_pgbench import Workload, load_accounts, run_workload  # noqa: E402
@@ -27,52 +29,34 @@ SHORT_RUN = f"--accounts {ACCOUNT_COUNT} --duration 1 --warmup 0 --connections 4
 BIND_COMMIT = b"\0commit\0"
 
 
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
-
-
-@pytest.fixture(scope="module")
-def postgres_url():
-    with start_postgres(find_free_port(), standby_count=0, settings={"fsync": "off"}) as server:
-        yield server.urls[0]
-
-
 @pytest.fixture(params=["postgres", "snapshard"])
 def urls(request):
     if request.param == "postgres":
-        return [request.getfixturevalue("postgres_url")] * 2
-    return request.getfixturevalue("cluster").urls
+        return [request.getfixturevalue("postgresql_url")] * 2
+    return request.getfixturevalue("cluster").get_urls()
 
 
-class Bench:
-    def __init__(self, binary):
-        self.binary = binary
-
-    def run(self, *arguments):
-        command = [self.binary, "bench", *map(str, arguments)]
-        return subprocess.run(command, capture_output=True, text=True, timeout=180)
-
-    def run_json(self, *arguments):
-        process = self.run(*arguments, "--json")
-        assert process.stdout, process.stderr
-        result = json.loads(process.stdout)
-        assert process.returncode == (1 if result["verdict"] == "fail" else 0)
-        return result
-
-    def run_wallet(self, urls, options=""):
-        """Runs SHORT_RUN, in which `options` replace the options of the same name."""
-        pairs = re.findall(r"(--\S+)(?: +([^-\s]\S*))?", f"{SHORT_RUN} {options}")
-        arguments = filter(None, itertools.chain(*dict(pairs).items()))
-        return self.run_json("wallet", "--url", " ".join(urls), *arguments)
-
-    def merge(self, url, *files):
-        return self.run_json("merge", "--url", url, *files)
+def run_bench(*arguments):
+    return run_snapshard("bench", *arguments, check=False)
 
 
-@pytest.fixture
-def bench(snapshard_binary):
-    return Bench(snapshard_binary)
+def run_bench_json(*arguments):
+    process = run_bench(*arguments, "--json")
+    assert process.stdout, process.stderr
+    result = json.loads(process.stdout)
+    assert process.returncode == (1 if result["verdict"] == "fail" else 0)
+    return result
+
+
+def run_wallet(urls, options=""):
+    """Runs SHORT_RUN, in which `options` replace the options of the same name."""
+    pairs = re.findall(r"(--\S+)(?: +([^-\s]\S*))?", f"{SHORT_RUN} {options}")
+    arguments = filter(None, itertools.chain(*dict(pairs).items()))
+    return run_bench_json("wallet", "--url", " ".join(urls), *arguments)
+
+
+def merge_results(url, *files):
+    return run_bench_json("merge", "--url", url, *files)
 
 
 def get_failures(result):
@@ -101,8 +85,8 @@ def count_written_rows(url):
         "--key-type text --hot-set-drift 500 --rate 200",
     ],
 )
-def test_run_passes_and_accounts_for_every_row(bench, urls, options):
-    result = bench.run_wallet(urls, f"--load {options}")
+def test_run_passes_and_accounts_for_every_row(urls, options):
+    result = run_wallet(urls, f"--load {options}")
     assert_passed(result)
     assert result["checks"]["report_totals"]["checked"] > 0
     assert result["checks"]["ledger"]["checked"] == ACCOUNT_COUNT
@@ -110,17 +94,17 @@ def test_run_passes_and_accounts_for_every_row(bench, urls, options):
     assert result["commits"] == result["series"][0]["tps"]
 
 
-def test_load_b_subtracts_the_pause_and_measures_the_in_flight_list(bench, urls):
+def test_load_b_subtracts_the_pause_and_measures_the_in_flight_list(urls):
     options = "--load --profile B --pause-ms 1000 --connections 40 --duration 2"
-    result = bench.run_wallet(urls, options)
+    result = run_wallet(urls, options)
     assert_passed(result)
     # Half of the pauses exceed 693 ms.
     assert result["latency_ms"]["p50"] < 400
     assert 5 <= result["in_flight"]["max"] <= 50
 
 
-def test_merchant_is_reported_apart(bench, urls):
-    result = bench.run_wallet(urls, "--load --merchant-rate 40 --merchant-connections 2")
+def test_merchant_is_reported_apart(urls):
+    result = run_wallet(urls, "--load --merchant-rate 40 --merchant-connections 2")
     assert_passed(result)
     commit_counts = {name: row["commits"] for name, row in result["types"].items()}
     merchant_commit_count = commit_counts.pop("merchant")
@@ -129,16 +113,16 @@ def test_merchant_is_reported_apart(bench, urls):
     assert 0 < merchant_commit_count <= int(run_sql(urls[0], sql))
 
 
-def test_simultaneous_and_repeated_runs_merge(bench, urls, tmp_path):
-    assert_passed(bench.run_wallet(urls, "--load"))
+def test_simultaneous_and_repeated_runs_merge(urls, tmp_path):
+    assert_passed(run_wallet(urls, "--load"))
     earlier_row_count = count_written_rows(urls[0])
     files = [tmp_path / "first", tmp_path / "second"]
     options = f"--start-at {time.time() + 3} --output"
     with ThreadPoolExecutor() as pool:
-        parts = list(pool.map(lambda file: bench.run_wallet(urls, f"{options} {file}"), files))
+        parts = list(pool.map(lambda file: run_wallet(urls, f"{options} {file}"), files))
     assert [part["verdict"] for part in parts] == ["unverified"] * 2
 
-    merged = bench.merge(urls[0], *files)
+    merged = merge_results(urls[0], *files)
     assert_passed(merged)
     assert merged["commits"] == merged["series"][0]["tps"] == sum(p["commits"] for p in parts)
     assert merged["latency_ms"]["max"] == max(part["latency_ms"]["max"] for part in parts)
@@ -192,27 +176,27 @@ CORRUPTIONS = {
 
 
 @pytest.mark.parametrize("corruption", CORRUPTIONS)
-def test_corrupted_data_fails_exactly_its_checks(bench, urls, tmp_path, corruption):
+def test_corrupted_data_fails_exactly_its_checks(urls, tmp_path, corruption):
     build_sql, expected_failures = CORRUPTIONS[corruption]
-    bench.run_wallet(urls, f"--load --report none --output {tmp_path}/result")
-    assert_passed(bench.merge(urls[0], tmp_path / "result"))
+    run_wallet(urls, f"--load --report none --output {tmp_path}/result")
+    assert_passed(merge_results(urls[0], tmp_path / "result"))
     run_sql(urls[0], build_sql(urls[0]))
-    failures = get_failures(bench.merge(urls[0], tmp_path / "result"))
+    failures = get_failures(merge_results(urls[0], tmp_path / "result"))
     assert failures.keys() == expected_failures.keys()
     for name, expected_text in expected_failures.items():
         assert expected_text in failures[name]
 
 
-def test_wrong_report_total_and_missing_rows_fail_the_run(bench, urls):
-    bench.run_wallet(urls, "--load --duration 0")
+def test_wrong_report_total_and_missing_rows_fail_the_run(urls):
+    run_wallet(urls, "--load --duration 0")
     run_sql(urls[0], "DELETE FROM accounts WHERE id > 1000")
-    failures = get_failures(bench.run_wallet(urls))
+    failures = get_failures(run_wallet(urls))
     assert "1000 accounts hold 1000000000" in failures["report_totals"]
     assert "expected" in failures["responses"]
 
 
-def test_held_snapshot_that_moves_fails(bench, urls):
-    bench.run_wallet(urls, "--load --duration 0")
+def test_held_snapshot_that_moves_fails(urls):
+    run_wallet(urls, "--load --duration 0")
 
     def end_transaction_before_report(data):
         if b"GROUP BY region" not in data:
@@ -221,13 +205,13 @@ def test_held_snapshot_that_moves_fails(bench, urls):
         return b"Q" + (len(sql) + 4).to_bytes(4, "big") + sql
 
     with InterceptingProxy(urls[0], end_transaction_before_report) as proxy:
-        result = bench.run_wallet([proxy.url], "--report held")
+        result = run_wallet([proxy.url], "--report held")
     assert get_failures(result).keys() == {"held_snapshot"}
 
 
 @pytest.mark.parametrize("mode", ["", "--pipeline"])
-def test_unknown_outcomes_settle_exactly_once(bench, urls, mode):
-    bench.run_wallet(urls, "--load --duration 0")
+def test_unknown_outcomes_settle_exactly_once(urls, mode):
+    run_wallet(urls, "--load --duration 0")
     actions = itertools.cycle(
         [InterceptingProxy.DROP_RESPONSE, None, InterceptingProxy.DROP_REQUEST, None, None]
     )
@@ -236,39 +220,39 @@ def test_unknown_outcomes_settle_exactly_once(bench, urls, mode):
         return BIND_COMMIT in data and next(actions) or data
 
     with InterceptingProxy(urls[0], interrupt_commits) as proxy:
-        result = bench.run_wallet([proxy.url], mode)
+        result = run_wallet([proxy.url], mode)
     assert_passed(result)
     assert result["reconnects"] >= result["unknown_outcomes"] > 0
     assert result["failed"] == result["unsettled_outcomes"] == 0
     assert result["checks"]["acknowledged_writes"]["checked"] == count_written_rows(urls[0])
 
 
-def test_unsettled_outcomes_count_as_failed_and_not_as_wrong(bench, postgres_url):
-    bench.run_wallet([postgres_url], "--load --duration 0")
+def test_unsettled_outcomes_count_as_failed_and_not_as_wrong(postgresql_url):
+    run_wallet([postgresql_url], "--load --duration 0")
     actions = itertools.cycle([InterceptingProxy.DROP_RESPONSE, None])
 
     def interrupt_commits(data):
         return BIND_COMMIT in data and next(actions) or data
 
-    with InterceptingProxy(postgres_url, interrupt_commits) as proxy:
-        result = bench.run_wallet([proxy.url], "--transaction-timeout 0.001")
+    with InterceptingProxy(postgresql_url, interrupt_commits) as proxy:
+        result = run_wallet([proxy.url], "--transaction-timeout 0.001")
     assert_passed(result)
     assert result["failed"] >= result["unsettled_outcomes"] > 0
-    assert result["checks"]["acknowledged_writes"]["checked"] < count_written_rows(postgres_url)
+    assert result["checks"]["acknowledged_writes"]["checked"] < count_written_rows(postgresql_url)
 
 
-def test_clients_leave_a_silent_server(bench, postgres_url):
-    bench.run_wallet([postgres_url], "--load --duration 0")
-    with InterceptingProxy(postgres_url, lambda data: b"" if data[:1] == b"B" else data) as proxy:
-        result = bench.run_wallet([postgres_url, proxy.url], "--response-timeout 2")
+def test_clients_leave_a_silent_server(postgresql_url):
+    run_wallet([postgresql_url], "--load --duration 0")
+    with InterceptingProxy(postgresql_url, lambda data: b"" if data[:1] == b"B" else data) as proxy:
+        result = run_wallet([postgresql_url, proxy.url], "--response-timeout 2")
     assert_passed(result)
     assert result["reconnects"] >= 2
     assert result["failed"] == 0
     assert result["latency_ms"]["max"] >= 2000
 
 
-def test_open_loop_charges_an_outage_to_every_scheduled_transaction(bench, postgres_url):
-    bench.run_wallet([postgres_url], "--load --duration 0")
+def test_open_loop_charges_an_outage_to_every_scheduled_transaction(postgresql_url):
+    run_wallet([postgresql_url], "--load --duration 0")
     has_stalled = threading.Event()
 
     def stall_once(data):
@@ -277,8 +261,8 @@ def test_open_loop_charges_an_outage_to_every_scheduled_transaction(bench, postg
             time.sleep(2.5)
         return data
 
-    with InterceptingProxy(postgres_url, stall_once) as proxy:
-        result = bench.run_wallet([proxy.url], "--rate 1000 --connections 1")
+    with InterceptingProxy(postgresql_url, stall_once) as proxy:
+        result = run_wallet([proxy.url], "--rate 1000 --connections 1")
     assert result["verdict"] == "pass"
     assert result["commits"] == 0
     assert 800 < result["unsent"] < 1200
@@ -286,29 +270,31 @@ def test_open_loop_charges_an_outage_to_every_scheduled_transaction(bench, postg
     assert [sample["p99_ms"] for sample in result["series"][:2]] == [None, None]
 
 
-def test_tls_and_text_output(bench, postgres_url):
-    url = postgres_url.replace("sslmode=disable", "sslmode=require")
-    process = bench.run("wallet", "--url", url, "--load", *SHORT_RUN.split())
+def test_tls_and_text_output():
+    with reserve_ports(1) as port, start_postgres(port, standby_count=0, settings={}) as server:
+        url = server.urls[0].replace("sslmode=disable", "sslmode=require")
+        process = run_bench("wallet", "--url", url, "--load", *SHORT_RUN.split())
     assert process.returncode == 0, process.stderr
     assert f"loaded {ACCOUNT_COUNT} of {ACCOUNT_COUNT} accounts" in process.stderr
-    assert re.fullmatch(r"\d+ tps, \d+ write tps, .* verdict: pass", process.stdout.splitlines()[-1])
+    assert re.search(r"\n\d+ tps, \d+ write tps, .* verdict: pass\n\Z", process.stdout)
 
 
-def test_bad_input_gets_a_clear_error(bench, postgres_url, tmp_path):
+def test_bad_input_gets_a_clear_error(postgresql_url, tmp_path):
     first, second, damaged = tmp_path / "first", tmp_path / "second", tmp_path / "damaged"
-    bench.run_wallet([postgres_url], f"--load --output {first}")
-    bench.run_wallet([postgres_url], f"--output {second}")
+    run_wallet([postgresql_url], f"--load --output {first}")
+    run_wallet([postgresql_url], f"--output {second}")
     damaged.write_bytes(first.read_bytes()[:-1])
-    parts = urllib.parse.urlsplit(postgres_url)
-    wallet = ["wallet", "--url", postgres_url, "--connections", 2]
-    merge = ["merge", "--url", postgres_url]
+    parts = urllib.parse.urlsplit(postgresql_url)
+    wallet = ["wallet", "--url", postgresql_url, "--connections", 2]
+    merge = ["merge", "--url", postgresql_url]
     with socket.socket() as unused:
         unused.bind(("127.0.0.1", 0))
         refusing_url = f"postgresql://user@127.0.0.1:{unused.getsockname()[1]}"
         for arguments, expected_error in [
             (["wallet", "--url", refusing_url, "--accounts", 100], "cannot connect to 127.0.0.1"),
-            (["wallet", "--url", postgres_url.replace(parts.password, "x")], "authentication"),
-            (["wallet", "--url", postgres_url.replace("/postgres?", "/template1?")], "--load"),
+            (["wallet", "--url", postgresql_url.replace(parts.password, "x")], "authentication"),
+            (["wallet", "--url", parts._replace(path="/template1").geturl()], "--load"),
+            (["wallet", "--url", f"{postgresql_url}?sslmode=require"], "does not accept TLS"),
             (["wallet", "--url", "localhost"], "invalid connection URL"),
             ([*wallet, "--rate", "nan"], "--rate: nan is not a number from"),
             ([*wallet, "--start-at", 1], "--start-at had passed"),
@@ -317,29 +303,30 @@ def test_bad_input_gets_a_clear_error(bench, postgres_url, tmp_path):
             ([*merge, first, second], "the runs differ"),
             ([*merge, damaged], "is damaged"),
         ]:
-            process = bench.run(*arguments)
+            process = run_bench(*arguments)
             assert process.returncode > 1 and expected_error in process.stderr, process.stderr
 
 
-def test_pgbench_runner_reports_wrong_totals(postgres_url):
-    run_sql(postgres_url, "DROP TABLE IF EXISTS accounts, ledger_entries, holds")
-    load_accounts(postgres_url, ACCOUNT_COUNT)
-    run_sql(postgres_url, add_to_balance(7, 1))
+def test_pgbench_runner_reports_wrong_totals(postgresql_url):
+    run_sql(postgresql_url, "DROP TABLE IF EXISTS accounts, ledger_entries, holds")
+    load_accounts(postgresql_url, ACCOUNT_COUNT)
+    run_sql(postgresql_url, add_to_balance(7, 1))
     workload = Workload(ACCOUNT_COUNT, 2, 1, "prepared", warmup_s=1, duration_s=1)
-    result = run_workload(Server([postgres_url], {"test": [os.getpid()]}), workload)
+    result = run_workload(Server([postgresql_url], {"test": [os.getpid()]}), workload)
     assert result.wrong_total_count == result.report_count > 0
     assert not result.is_final_state_correct
 
 
 @pytest.mark.parametrize("system", ["postgres", "snapshard"])
-def test_comparison_script_prints_its_headline_last(snapshard_binary, first_port, system):
+def test_comparison_script_prints_its_headline_last(system):
     options = (
         f"--only {system} --accounts 10000 --duration 1 --warmup 1 --threads 2 --groups 2 "
-        f"--postgres-clients 4 --snapshard-clients 4 --shared-buffers 32MB --port {first_port}"
+        "--postgres-clients 4 --snapshard-clients 4 --shared-buffers 32MB"
     )
     script = BENCHMARK_DIRECTORY / "compare_with_postgres.py"
-    command = [sys.executable, script, "--binary", snapshard_binary, *options.split()]
-    process = subprocess.run(command, capture_output=True, text=True, timeout=180)
+    with reserve_ports(50) as port:
+        command = [sys.executable, script, "--binary", BINARY, f"--port={port}", *options.split()]
+        process = subprocess.run(command, capture_output=True, text=True, timeout=180)
     assert process.returncode == 0, process.stdout + process.stderr
     headline = rf"{system} [1-9]\d* tps at [1-9]\d* us/tx, 0 failed, 0 wrong totals"
     assert re.fullmatch(headline, process.stdout.splitlines()[-1])
