@@ -1,0 +1,1 @@
+snapshard_add_test(simulation_test simulation manager datanode coordinator_transaction)

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/transaction/distributed_transaction_service.h"
+#include "simulation/cluster/workload.h"
+#include "simulation/environment/deployment.h"
+
+namespace snapshard::simulation {
+
+struct ClusterOptions {
+  SimulationOptions simulation{.group_count = 2};
+  ReplicationOptions replication{.initial_segment_size = 4096};
+  uint16_t coordinator_count = 2;
+  uint16_t loop_count = 1;
+  // Of each loop, while a workload runs.
+  int client_count = 2;
+};
+
+inline NodeId GetManagerId(uint16_t index) { return {NodeRole::kManager, 0, index}; }
+inline NodeId GetDataNodeId(GroupId group, uint16_t index) {
+  return {NodeRole::kData, group, index};
+}
+inline NodeId GetCoordinatorId(uint16_t index) { return {NodeRole::kCoordinator, 0, index}; }
+
+// The result of a task, once it has finished. It stays empty if the coordinator crashes first.
+using Future = std::shared_ptr<std::optional<Status>>;
+
+// A coordinator process without its SQL layer, and the clients that die with it.
+class Coordinator final : public Application {
+ public:
+  Coordinator(NodeEnvironment& environment, uint16_t loop_count, History& history);
+
+  ReplicatedLog* GetLog() override { return nullptr; }
+  Client GetClient(uint16_t loop_index = 0) { return {loop_, services_[loop_index], history_}; }
+  // The result lives as long as the process.
+  RecordedTransaction& CreateTransaction() { return transactions_.emplace_back(GetClient()); }
+  // Aborts those of CreateTransaction() that are still open, and cancels the tasks of Start().
+  void DestroyTransactions();
+  Future Start(Task<Status> task);
+  void StartClient(Task<> client);
+  bool AreClientsDone() const;
+
+ private:
+  EventLoop& loop_;
+  History& history_;
+  std::deque<DistributedTransactionService> services_;
+  std::list<RecordedTransaction> transactions_;
+  std::list<Task<>> tasks_;
+  std::list<Task<>> clients_;
+};
+
+// The production manager, data nodes and transaction services, with loaded accounts.
+class SimulatedCluster {
+ public:
+  explicit SimulatedCluster(const ClusterOptions& options = {});
+  ~SimulatedCluster();
+
+  SimulatedNode& GetNode(NodeId node_id) const { return deployment.GetNode(node_id); }
+  // Requires: the coordinator is running.
+  Coordinator& GetCoordinator(uint16_t index) const;
+  GroupId GetGroupCount() const { return options_.simulation.group_count; }
+
+  // Runs the simulation until `future` has a result. Returns 57014 after `timeout`.
+  Status Await(const Future& future, Duration timeout = std::chrono::seconds(10));
+  Status Run(uint16_t coordinator_index, Task<Status> task) {
+    return Await(GetCoordinator(coordinator_index).Start(std::move(task)));
+  }
+  // Panics if the transaction cannot begin.
+  RecordedTransaction& Begin(uint16_t coordinator_index);
+
+  // Runs random clients on every coordinator, also after its restarts, until Finish().
+  void StartWorkload();
+  const Workload& GetWorkload() const { return workload_; }
+
+  // Requires that the faults have ended. Checks that the cluster makes progress, that every outcome
+  // settles, that cleanup resumes, and that the history keeps the promises. Returns the violations.
+  std::vector<std::string> Finish();
+
+  History history;
+  Simulation simulation;
+  Deployment deployment;
+
+ private:
+  Result<std::unique_ptr<Application>> OpenNode(NodeEnvironment& environment,
+                                                const ReplicationOptions& options);
+  void StartClients(Coordinator& coordinator);
+  // Like Simulation::RunUntil(), for a costly condition.
+  bool PollUntil(Function<bool()> condition, Duration timeout);
+
+  Status CheckWritesResume();
+  Status CheckClientsFinish();
+  Status CheckOutcomesSettle();
+  Status CheckCleanupResumes();
+  Status FindPendingCleanup() const;
+
+  const ClusterOptions options_;
+  Workload workload_;
+  bool is_workload_started_ = false;
+};
+
+}  // namespace snapshard::simulation

@@ -1,0 +1,75 @@
+#pragma once
+
+// A minimal query language, in place of SQL: point operations and a scan of one group.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/node_id.h"
+#include "txn/shard_access.h"
+
+namespace snapshard::simulation {
+
+struct RowKey {
+  GroupId group = 0;
+  uint8_t index = 0;
+
+  auto operator<=>(const RowKey&) const = default;
+  SNAPSHARD_FIELDS(group, index)
+};
+
+// No two writes produce equal rows, so a read tells which write it saw.
+struct Row {
+  int64_t balance = 0;
+  TransactionId writer_id = kInvalidTransactionId;
+  CommandId command_id = 0;
+
+  bool operator==(const Row&) const = default;
+  SNAPSHARD_FIELDS(balance, writer_id, command_id)
+};
+
+enum class OperationType : uint8_t { kRead, kLockShared, kLockExclusive, kAdd, kInsert, kDelete };
+
+struct Operation {
+  OperationType type = OperationType::kRead;
+  RowKey key;
+  int64_t amount = 0;  // Of kAdd, or the balance of kInsert.
+
+  SNAPSHARD_FIELDS(type, key, amount)
+};
+
+struct PointArguments {
+  TransactionId transaction_id = kInvalidTransactionId;
+  CommandId command_id = 0;
+  std::vector<Operation> operations;
+
+  SNAPSHARD_FIELDS(transaction_id, command_id, operations)
+};
+
+struct ScanArguments {
+  GroupId group = 0;
+  uint32_t chunk_row_count = 1;
+
+  SNAPSHARD_FIELDS(group, chunk_row_count)
+};
+
+// A chunk is a vector of these. An insert that meets a row yields none.
+struct Observation {
+  RowKey key;
+  std::optional<Row> row;
+  bool is_locked = false;
+  bool is_written = false;
+  std::optional<Row> written_row;
+
+  SNAPSHARD_FIELDS(key, row, is_locked, is_written, written_row)
+};
+
+// A fragment's code is one of these. A large scan runs on a worker.
+enum class FragmentType : uint8_t { kPoint, kSmallScan, kLargeScan };
+
+Result<std::shared_ptr<const Fragment>> DecodeTestFragment(std::string_view bytes);
+
+}  // namespace snapshard::simulation

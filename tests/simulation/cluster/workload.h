@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "simulation/cluster/recorded_transaction.h"
+#include "simulation/environment/random.h"
+
+namespace snapshard::simulation {
+
+// In each group, the keys below this index are accounts, which always exist and whose balances add
+// up to 0. The other keys are inserted and deleted, with a balance of 0.
+inline constexpr uint8_t kAccountCountPerGroup = 8;
+
+// Inserts the accounts, and defines the table.
+Task<Status> LoadAccounts(Client client, GroupId group_count);
+// Updates every account in one transaction, retrying conflicts. Succeeds only if no row is locked.
+Task<Status> UpdateAllRows(Client client, GroupId group_count);
+// Scans all groups in one transaction, and checks the total.
+Task<Status> RunReport(Client client, GroupId group_count, ScanOptions options);
+
+// Random transactions, independent of any faults. Each seed has its own mix and contention.
+class Workload {
+ public:
+  Workload(Random& random, GroupId group_count);
+
+  // Runs transactions one after the other until Stop().
+  Task<> RunClient(Client client);
+  // Runs reports that outlive the horizon until Stop().
+  Task<> RunLongReports(Client client);
+  void Stop() { is_stopped_ = true; }
+
+  // The number of transactions that ended with each SQLSTATE.
+  const std::map<std::string, uint64_t>& GetResultCounts() const { return result_counts_; }
+
+ private:
+  using Procedure = Task<Status> (Workload::*)(Client, RecordedTransaction&);
+
+  Task<Status> RunTransaction(Client client, Procedure procedure);
+  void RecordResult(Client client, const Status& status);
+
+  Task<Status> TransferInteractively(Client client, RecordedTransaction& transaction);
+  Task<Status> TransferInOneStatement(Client client, RecordedTransaction& transaction);
+  Task<Status> TransferWithSavepoints(Client client, RecordedTransaction& transaction);
+  Task<Status> InsertAndDelete(Client client, RecordedTransaction& transaction);
+  Task<Status> LockAndTransfer(Client client, RecordedTransaction& transaction);
+  Task<Status> ReadRows(Client client, RecordedTransaction& transaction);
+  Task<Status> ChangeDefinition(Client client, RecordedTransaction& transaction);
+  Task<Status> QueryManager(Client client, RecordedTransaction& transaction);
+
+  RowKey ChooseAccount();
+  // Returns additions to distinct accounts that sum to 0: often two, sometimes one in every group.
+  std::vector<Operation> GenerateTransfer();
+  ScanOptions GenerateScanOptions(Duration max_pause);
+  Task<> Pause(Client client);
+
+  Random& random_;
+  const GroupId group_count_;
+  // The accounts per group that transactions use.
+  const uint8_t active_account_count_;
+  const Duration max_think_time_;
+  std::vector<Procedure> procedures_;
+  bool is_stopped_ = false;
+  std::map<std::string, uint64_t> result_counts_;
+};
+
+}  // namespace snapshard::simulation
