@@ -16,7 +16,7 @@ DistributedTransactionService::DistributedTransactionService(NodeEnvironment& en
 }
 
 bool DistributedTransactionService::IsReady() const {
-  return proxy_.IsConnected() && std::ranges::all_of(groups_, &coordinator::GroupClient::IsOpen);
+  return IsManagerReachable() && std::ranges::all_of(groups_, &coordinator::GroupClient::IsOpen);
 }
 
 Task<Result<std::unique_ptr<Transaction>>> DistributedTransactionService::Begin() {

@@ -24,6 +24,7 @@ class DistributedTransactionService final : public TransactionService,
  public:
   DistributedTransactionService(NodeEnvironment& environment, ProcessIdentity identity);
 
+  bool IsManagerReachable() const { return proxy_.IsConnected(); }
   // Whether the manager answers, and the primary of every group does.
   bool IsReady() const;
 
