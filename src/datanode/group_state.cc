@@ -286,7 +286,11 @@ void GroupState::CreateCheckpoint(const Path& directory, Function<void(Result<Lo
     return progress.replay_index;
   };
   worker_->Submit([=] { *result = create_checkpoint(); },
-                  [result, done = std::move(done)]() mutable { done(std::move(*result)); });
+                  [this, result, done = std::move(done)]() mutable {
+                    if (result->GetStatus().HasCode(sql_state::kDataCorrupted))
+                      return environment_.stop_node(result->GetStatus());
+                    done(std::move(*result));
+                  });
 }
 
 void GroupState::InstallCheckpoint(const Path& directory, Function<void(Status)> done) {

@@ -61,14 +61,17 @@ class KeyValueStore {
   virtual std::unique_ptr<WriteBatch> CreateBatch() = 0;
   virtual Status Write(WriteBatch& batch) = 0;
   virtual Status Flush() = 0;
-  // Flushes, and writes a copy of the store as files in the new directory `directory`.
+  // Flushes, and writes a copy of the store as files in the new directory `directory`. Returns
+  // XX001 rather than copy damage.
   virtual Status CreateCheckpoint(const Path& directory) = 0;
   // Atomically and durably replaces the contents by the checkpoint in `directory`, and consumes the
   // directory. Requires: no concurrent call.
   virtual Status InstallCheckpoint(const Path& directory) = 0;
 };
 
-// Opens or creates the store in a directory: RocksDB in the binary, a model in the simulator.
+// Opens or creates the store in a directory: RocksDB in the binary, a model in the simulator. A
+// store that is damaged, or that has returned XX001 before, is opened empty, so that replication
+// restores it as after the loss of a disk.
 using KeyValueStoreFactory = Function<Result<std::unique_ptr<KeyValueStore>>(const Path&)>;
 
 }  // namespace snapshard

@@ -158,7 +158,10 @@ class MemoryStore final : public KeyValueStore {
 KeyValueStoreFactory CreateMemoryStoreFactory(FileSystem& file_system) {
   return [&file_system](const Path& directory) -> Result<std::unique_ptr<KeyValueStore>> {
     Result<Tables> tables = LoadTables(file_system, directory);
-    if (tables.GetStatus().HasCode(sql_state::kUndefinedFile)) tables = Tables();
+    if (tables.GetStatus().HasCode(sql_state::kUndefinedFile) ||
+        tables.GetStatus().HasCode(sql_state::kDataCorrupted)) {
+      tables = Tables();
+    }
     RETURN_IF_ERROR(tables.GetStatus());
     return std::make_unique<MemoryStore>(file_system, directory, *std::move(tables));
   };

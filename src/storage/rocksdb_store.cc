@@ -9,12 +9,18 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/logging.h"
+
 namespace snapshard {
 namespace {
 
 // The subdirectories of a store. Renaming a checkpoint to kIncomingName commits its installation.
 constexpr std::string_view kCurrentName = "current";
 constexpr std::string_view kIncomingName = "incoming";
+// The last damaged store. It is kept in case no peer has an intact copy.
+constexpr std::string_view kDamagedName = "damaged";
+// A file in kCurrentName that records the discovery of damage for the next start.
+constexpr std::string_view kDamageMarkerName = "DAMAGED";
 
 constexpr int kBloomBitsPerKey = 10;
 // A non-blocking scan gives up after this many deletion markers and overwritten values in a row.
@@ -24,15 +30,6 @@ using Families = std::vector<rocksdb::ColumnFamilyHandle*>;
 
 rocksdb::ColumnFamilyHandle* GetFamily(const Families& families, Keyspace keyspace) {
   return families[static_cast<size_t>(keyspace)];
-}
-
-Status ConvertStatus(const rocksdb::Status& status) {
-  if (status.ok()) return {};
-  if (status.IsIncomplete()) return GetWouldBlockStatus();
-  const SqlState code = status.IsCorruption() ? sql_state::kDataCorrupted
-                        : status.IsNoSpace()  ? sql_state::kDiskFull
-                                              : sql_state::kIoError;
-  return MakeError(code, "RocksDB: {}", status.ToString());
 }
 
 rocksdb::DBOptions BuildDatabaseOptions() {
@@ -114,20 +111,16 @@ class RocksDbStore final : public KeyValueStore {
   Status Open() {
     RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
     RETURN_IF_ERROR(FinishInstallation());
-    rocksdb::ColumnFamilyOptions family_options = BuildFamilyOptions(options_);
-    rocksdb::ColumnFamilyOptions row_options = family_options;
-    row_options.memtable_whole_key_filtering = true;
-    row_options.memtable_prefix_bloom_size_ratio = 0.02;
-    const std::vector<rocksdb::ColumnFamilyDescriptor> descriptors = {
-        {rocksdb::kDefaultColumnFamilyName, family_options},
-        {"rows", row_options},
-        {"history", family_options}};
-    rocksdb::DB* database = nullptr;
-    RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(
-        BuildDatabaseOptions(), directory_ / kCurrentName, descriptors, &families_, &database)));
-    database_.reset(database);
-    RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
-    return file_system_.SyncDirectory(directory_.parent_path());
+    if (!IsMarkedDamaged()) {
+      const Status status = OpenDatabase();
+      if (!status.HasCode(sql_state::kDataCorrupted)) return status;
+      LogError("{}", status.GetError().message);
+    }
+    LogWarning("moving the damaged store to {}; restoring it from the peers",
+               (directory_ / kDamagedName).string());
+    RETURN_IF_ERROR(file_system_.Remove(directory_ / kDamagedName));
+    RETURN_IF_ERROR(file_system_.Rename(directory_ / kCurrentName, directory_ / kDamagedName));
+    return OpenDatabase();
   }
 
   Result<bool> Read(Keyspace keyspace, std::string_view key, ReadMode mode,
@@ -184,6 +177,7 @@ class RocksDbStore final : public KeyValueStore {
     rocksdb::Checkpoint* pointer = nullptr;
     RETURN_IF_ERROR(ConvertStatus(rocksdb::Checkpoint::Create(database_.get(), &pointer)));
     const std::unique_ptr<rocksdb::Checkpoint> checkpoint(pointer);
+    RETURN_IF_ERROR(ConvertStatus(database_->VerifyChecksum()));
     return ConvertStatus(checkpoint->CreateCheckpoint(directory));
   }
 
@@ -196,10 +190,45 @@ class RocksDbStore final : public KeyValueStore {
     RETURN_IF_ERROR(file_system_.SyncDirectory(directory));
     Close();
     RETURN_IF_ERROR(file_system_.Rename(directory, directory_ / kIncomingName));
-    return Open();
+    RETURN_IF_ERROR(FinishInstallation());
+    return OpenDatabase();
   }
 
  private:
+  Status OpenDatabase() {
+    rocksdb::ColumnFamilyOptions family_options = BuildFamilyOptions(options_);
+    rocksdb::ColumnFamilyOptions row_options = family_options;
+    row_options.memtable_whole_key_filtering = true;
+    row_options.memtable_prefix_bloom_size_ratio = 0.02;
+    const std::vector<rocksdb::ColumnFamilyDescriptor> descriptors = {
+        {rocksdb::kDefaultColumnFamilyName, family_options},
+        {"rows", row_options},
+        {"history", family_options}};
+    rocksdb::DB* database = nullptr;
+    RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(
+        BuildDatabaseOptions(), directory_ / kCurrentName, descriptors, &families_, &database)));
+    database_.reset(database);
+    RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
+    return file_system_.SyncDirectory(directory_.parent_path());
+  }
+
+  Status ConvertStatus(const rocksdb::Status& status) {
+    if (status.ok()) return {};
+    if (status.IsIncomplete()) return GetWouldBlockStatus();
+    if (!status.IsCorruption()) {
+      return MakeError(status.IsNoSpace() ? sql_state::kDiskFull : sql_state::kIoError,
+                       "RocksDB: {}", status.ToString());
+    }
+    // If this fails, the next start finds the damage when it next reads the block.
+    std::ignore = file_system_.OpenFile(GetDamageMarkerPath(), OpenMode::kCreate);
+    return MakeError(sql_state::kDataCorrupted, "RocksDB: {}", status.ToString());
+  }
+
+  Path GetDamageMarkerPath() const { return directory_ / kCurrentName / kDamageMarkerName; }
+  bool IsMarkedDamaged() {
+    return file_system_.OpenFile(GetDamageMarkerPath(), OpenMode::kExisting).IsOk();
+  }
+
   Status FinishInstallation() {
     ASSIGN_OR_RETURN(const auto names, file_system_.ListDirectory(directory_));
     if (std::ranges::find(names, kIncomingName) == names.end()) return {};

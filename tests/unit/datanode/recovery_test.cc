@@ -197,7 +197,7 @@ TEST_F(GroupTest, BulkLoadsAreResolvedAfterPowerLoss) {
   ExpectStoredKeyCounts(20003, 0);
 }
 
-TEST_F(GroupTest, MemberWithDamagedStoreNeverServesIt) {
+TEST_F(GroupTest, MemberWithDamagedStoreIsSeededFromItsPeers) {
   RunAlone("load k 3000 value");
   RunCleanup();
   RunAlone("load l 3000 value");
@@ -205,9 +205,27 @@ TEST_F(GroupTest, MemberWithDamagedStoreNeverServesIt) {
   simulation::SimulatedNode& member = GetPrimary();
   member.Kill();
   member.GetDisk().DamageFile(simulation::kDataDirectory / "store" / "contents", 100);
-  EXPECT_TRUE(member.Start().HasCode(sql_state::kDataCorrupted));
+  CHECK_OK(member.Start());
+  EXPECT_EQ(CountStoredKeys(member.GetId().index, Keyspace::kRows), 0);
   Connect();
+  RunCleanup();
+  ExpectStoredKeyCounts(6003, 0);
   EXPECT_EQ(RunAlone("count k m"), "6000");
+}
+
+TEST_F(GroupTest, MemberWithFullDiskStops) {
+  simulation::SimulatedNode& member = GetMember((GetManager().primary_index + 1) % kMemberCount);
+  RunAlone("load k 3000 value");
+  member.GetDisk().SetFull(true);
+  RunCleanup();
+  RunAlone("load l 3000 value");
+  RunCleanup();
+  EXPECT_TRUE(member.GetStopReason().HasCode(sql_state::kDiskFull));
+
+  member.GetDisk().SetFull(false);
+  CHECK_OK(member.Start());
+  RunCleanup();
+  ExpectStoredKeyCounts(6003, 0);
 }
 
 }  // namespace

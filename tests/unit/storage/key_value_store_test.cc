@@ -134,7 +134,7 @@ class RocksDbStoreTest : public testing::Test {
   std::unique_ptr<KeyValueStore> store_ = *factory_(store_path_);
 };
 
-TEST_F(RocksDbStoreTest, ReportsDamagedTableFile) {
+TEST_F(RocksDbStoreTest, ReportsDamagedTableFileAndRestartsEmpty) {
   store_.reset();
   for (const auto& entry : std::filesystem::recursive_directory_iterator(store_path_)) {
     if (entry.path().extension() != ".sst") continue;
@@ -145,6 +145,22 @@ TEST_F(RocksDbStoreTest, ReportsDamagedTableFile) {
   EXPECT_TRUE(ScanEntries(*store_, Keyspace::kRows, GetFullRange())
                   .GetStatus()
                   .HasCode(sql_state::kDataCorrupted));
+  EXPECT_TRUE(store_->CreateCheckpoint(directory_.GetPath() / "checkpoint")
+                  .HasCode(sql_state::kDataCorrupted));
+
+  store_.reset();
+  store_ = *factory_(store_path_);
+  EXPECT_TRUE(ScanEntries(*store_, Keyspace::kRows, GetFullRange())->empty());
+  EXPECT_TRUE(std::filesystem::exists(store_path_ / "damaged" / "CURRENT"));
+}
+
+TEST_F(RocksDbStoreTest, RestartsEmptyWithoutATableFile) {
+  store_.reset();
+  for (const auto& entry : std::filesystem::directory_iterator(store_path_ / "current")) {
+    if (entry.path().extension() == ".sst") std::filesystem::remove(entry.path());
+  }
+  store_ = *factory_(store_path_);
+  EXPECT_TRUE(ScanEntries(*store_, Keyspace::kRows, GetFullRange())->empty());
 }
 
 TEST_F(RocksDbStoreTest, FinishesInterruptedInstallation) {
