@@ -1,0 +1,83 @@
+"""Runs the interleavings of isolation/*.txt."""
+
+import contextlib
+import re
+import select
+from pathlib import Path
+
+import pytest
+
+from support.cluster import wait_until
+from support.wire import WireConnection, decode_fields, decode_row, encode_query
+
+SETUP = """
+DROP TABLE IF EXISTS accounts;
+CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint);
+INSERT INTO accounts VALUES (1, 100), (2, 200);
+"""
+STEP = re.compile(r"(\w)(?:: (.*?)| resumes)(?: -> (.*))?")
+BLOCKED_CHECK_SECONDS = 0.2
+
+
+def read_scenarios(file_name):
+    scenarios = []
+    for line in (Path(__file__).parent / "isolation" / file_name).read_text().splitlines():
+        if line.startswith("["):
+            steps = []
+            scenarios.append(pytest.param(steps, id=line[1:-1]))
+        elif line and not line.startswith("#"):
+            steps.append(STEP.fullmatch(line).groups())
+    return scenarios
+
+
+def read_result(connection):
+    """Returns the result of the query's last statement, and whether that is an error."""
+    rows, result = [], None
+    for message_type, body in connection.read_messages():
+        if message_type == "E":
+            return decode_fields(body)["C"], True
+        if message_type == "D":
+            rows.append(b" ".join(decode_row(body)).decode())
+        elif message_type == "C":
+            rows, result = [], ", ".join(rows) or body[:-1].decode()
+    return result, False
+
+
+def wait_until_blocked(connection, observer):
+    """The statement has taken its snapshot, and then gives no result for a while."""
+    process_id = int.from_bytes(connection.cancel_key[:4], "big")
+    query = (f"SELECT 1 FROM pg_stat_activity WHERE pid = {process_id} AND state = 'active' "
+             "AND backend_xmin IS NOT NULL")
+    wait_until(lambda: "C SELECT 1" in observer.run_query(query))
+    assert not select.select([connection.socket], [], [], BLOCKED_CHECK_SECONDS)[0]
+
+
+def run_scenario(urls, steps):
+    with contextlib.ExitStack() as stack:
+        connections = {
+            name: stack.enter_context(WireConnection(urls[index % len(urls)])).log_in(
+                default_transaction_isolation="repeatable read"
+            )
+            for index, name in enumerate(["a", "b", "c", "observer"])
+        }
+        assert connections["a"].run_query(SETUP)[-2] == "C INSERT 0 2"
+        for name, statement, expected in steps:
+            if statement:
+                connections[name].send(encode_query(statement))
+            if expected == "blocks":
+                wait_until_blocked(connections[name], connections["observer"])
+                continue
+            result, is_error = read_result(connections[name])
+            assert result == expected if expected else not is_error, (name, statement, result)
+        for connection in connections.values():
+            connection.run_query("ROLLBACK")
+
+
+@pytest.mark.parametrize("steps", read_scenarios("anomalies.txt") + read_scenarios("conflicts.txt"))
+def test_scenario(cluster, steps):
+    run_scenario(cluster.get_urls(), steps)
+
+
+@pytest.mark.parametrize("steps", read_scenarios("anomalies.txt"))
+def test_postgresql_gives_the_expected_results(postgresql_url, steps):
+    run_scenario([postgresql_url], steps)
