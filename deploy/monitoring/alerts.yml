@@ -1,0 +1,67 @@
+# Prometheus alert rules for one cluster. They need the job name "snapshard" and the labels that
+# `snapshard cluster targets` writes.
+groups:
+  - name: snapshard
+    rules:
+      - alert: SnapshardGroupWithoutPrimary
+        expr: >-
+          count by (group) (up{job="snapshard", group!=""})
+          unless sum by (group) (snapshard_node_is_primary) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Group {{ $labels.group }} has no primary and serves nothing."}
+      - alert: SnapshardNoCoordinatorReady
+        expr: absent(snapshard_node_is_ready{role="coordinator"} == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "No coordinator can start a transaction."}
+      - alert: SnapshardUnknownOutcomes
+        expr: increase(snapshard_coordinator_unknown_outcomes_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} returned 08007: clients must call pg_xact_status()."
+      - alert: SnapshardPreparedTransactionUnresolved
+        expr: snapshard_data_oldest_prepared_age_seconds > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} holds a prepared transaction and its locks."}
+      - alert: SnapshardNodeDown
+        expr: up{job="snapshard"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} does not answer."}
+      - alert: SnapshardNodeNotReady
+        expr: snapshard_node_is_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} has not recovered."}
+      - alert: SnapshardReducedRedundancy
+        expr: snapshard_replication_synchronous_standbys < 2 and snapshard_node_is_primary == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} commits with two copies, not three."}
+      - alert: SnapshardFrequentElections
+        expr: max by (group) (delta(snapshard_replication_term[10m])) > 4
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} keeps changing its primary."}
+      - alert: SnapshardSlowLogFlush
+        expr: histogram_quantile(0.99, rate(snapshard_replication_flush_seconds_bucket[5m])) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.node }} needs over 20 ms for a flush."}
+      - alert: SnapshardSlowCommits
+        expr: >-
+          histogram_quantile(0.99, sum by (le) (rate(snapshard_coordinator_commit_seconds_bucket[5m])))
+          > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The 99th percentile of commits is above 50 ms."}
+      - alert: SnapshardOldSnapshot
+        expr: max(snapshard_manager_oldest_snapshot_age_seconds) > 4 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "A snapshot has retained row versions for over four hours."}
+      - alert: SnapshardAuthenticationFailures
+        expr: sum(rate(snapshard_coordinator_authentication_failures_total[5m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "More than one login per second fails."}
