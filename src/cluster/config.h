@@ -29,6 +29,7 @@ struct NodeConfig {
   Address GetLinkAddress() const { return {host, port}; }
   Address GetMetricsAddress() const { return {host, metrics_port}; }
   Address GetSqlAddress() const { return {host, sql_port}; }
+  Address GetMainAddress() const { return sql_port != 0 ? GetSqlAddress() : GetLinkAddress(); }
   std::vector<uint16_t> GetPorts() const;
 };
 

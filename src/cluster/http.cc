@@ -136,22 +136,23 @@ void HttpServer::AddConnection(std::unique_ptr<ByteStream> stream) {
   connections_.emplace_back(*this, std::move(stream));
 }
 
-std::vector<std::optional<std::string>> FetchAll(const std::vector<Address>& addresses,
-                                                 std::string_view path, Duration timeout) {
+Task<std::vector<std::optional<std::string>>> FetchAll(SystemEventLoop& loop,
+                                                       std::vector<Address> addresses,
+                                                       std::string path, Duration timeout) {
   std::vector<std::optional<std::string>> bodies(addresses.size());
   size_t pending_count = addresses.size();
-  const auto loop = SystemEventLoop::Create();
-  const auto timer = loop->CreateTimer([&] { loop->Stop(); });
-  timer->Start(addresses.empty() ? Duration::zero() : timeout);
+  Condition finished(loop);
+  const auto timer = loop.CreateTimer([&] { finished.NotifyAll(); });
+  timer->Start(timeout);
   std::list<Fetch> fetches;
   for (size_t index = 0; index < addresses.size(); ++index) {
-    fetches.emplace_back(*loop, addresses[index], path, [&, index](auto body) {
+    fetches.emplace_back(loop, addresses[index], path, [&, index](auto body) {
       bodies[index] = std::move(body);
-      if (--pending_count == 0) timer->Start(Duration::zero());
+      if (--pending_count == 0) finished.NotifyAll();
     });
   }
-  loop->Run();
-  return bodies;
+  if (pending_count > 0) co_await finished.Wait();
+  co_return bodies;
 }
 
 }  // namespace snapshard::cluster

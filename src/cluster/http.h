@@ -40,7 +40,8 @@ class HttpServer {
 
 // Requests `path` from all `addresses` in parallel, and returns the body of each response with
 // status 200 that arrives within `timeout`.
-std::vector<std::optional<std::string>> FetchAll(const std::vector<Address>& addresses,
-                                                 std::string_view path, Duration timeout);
+Task<std::vector<std::optional<std::string>>> FetchAll(SystemEventLoop& loop,
+                                                       std::vector<Address> addresses,
+                                                       std::string path, Duration timeout);
 
 }  // namespace snapshard::cluster

@@ -34,9 +34,9 @@ NodeStatus ParseNodeStatus(uint64_t cluster_id, NodeId node_id, std::string_view
           .reaches_all_groups = fields["reaches_all_groups"] == true};
 }
 
-// The address to which clients connect, or else the one for links.
-Address GetMainAddress(const NodeConfig& node) {
-  return node.sql_port != 0 ? node.GetSqlAddress() : node.GetLinkAddress();
+Task<> QueryAndStop(SystemEventLoop& loop, Task<ClusterStatus> query, ClusterStatus& status) {
+  status = co_await query;
+  loop.Stop();
 }
 
 }  // namespace
@@ -53,18 +53,30 @@ std::string FormatNodeStatus(uint64_t cluster_id, NodeId node_id, const NodeStat
          "\n";
 }
 
-ClusterStatus QueryStatus(const Config& config, const std::vector<NodeId>& node_ids) {
+Task<ClusterStatus> QueryStatus(SystemEventLoop& loop, const Config& config,
+                                std::vector<NodeId> node_ids) {
   std::vector<Address> addresses;
   addresses.reserve(node_ids.size());
   for (const NodeId node_id : node_ids) {
     addresses.push_back(config.nodes.at(node_id).GetMetricsAddress());
   }
-  const auto bodies = FetchAll(addresses, "/status", kStatusTimeout);
+  const auto bodies = co_await FetchAll(loop, addresses, "/status", kStatusTimeout);
   ClusterStatus cluster_status;
   for (size_t index = 0; index < node_ids.size(); ++index) {
-    NodeStatus& status = cluster_status[node_ids[index]];
-    status = ParseNodeStatus(config.cluster_id, node_ids[index], bodies[index].value_or(""));
-    if (!status.pid) status.pid = FindNodeProcess(config, node_ids[index]);
+    cluster_status[node_ids[index]] =
+        ParseNodeStatus(config.cluster_id, node_ids[index], bodies[index].value_or(""));
+  }
+  co_return cluster_status;
+}
+
+ClusterStatus QueryStatus(const Config& config, const std::vector<NodeId>& node_ids) {
+  const auto loop = SystemEventLoop::Create();
+  ClusterStatus cluster_status;
+  Task<> task = QueryAndStop(*loop, QueryStatus(*loop, config, node_ids), cluster_status);
+  task.Start();
+  loop->Run();
+  for (auto& [node_id, status] : cluster_status) {
+    if (!status.pid) status.pid = FindNodeProcess(config, node_id);
   }
   return cluster_status;
 }
@@ -87,7 +99,7 @@ std::string FormatStatusJson(const Config& config, const ClusterStatus& cluster_
         {"group", node_id.role == NodeRole::kData ? value(node_id.group) : value()},
         {"state", GetStateName(status.state)},
         {"pid", status.pid ? value(*status.pid) : value()},
-        {"address", GetMainAddress(node).ToString()},
+        {"address", node.GetMainAddress().ToString()},
         {"link_address", node.GetLinkAddress().ToString()},
         {"metrics_address", node.GetMetricsAddress().ToString()},
         {"data_dir", config.GetDataDirectory(node_id).string()},
@@ -103,7 +115,7 @@ std::string FormatStatusTable(const Config& config, const ClusterStatus& cluster
     table += fmt::format(kRowFormat, node_id.GetName(), GetRoleName(node_id.role),
                          node_id.role == NodeRole::kData ? std::to_string(node_id.group) : "-",
                          GetStateName(status.state), status.pid ? std::to_string(*status.pid) : "-",
-                         GetMainAddress(config.nodes.at(node_id)).ToString());
+                         config.nodes.at(node_id).GetMainAddress().ToString());
   }
   return table;
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/config.h"
+#include "rpc/system_event_loop.h"
 
 namespace snapshard::cluster {
 
@@ -20,7 +21,7 @@ std::string_view GetStateName(NodeState state);
 
 struct NodeStatus {
   NodeState state = NodeState::kDown;
-  std::optional<pid_t> pid;  // Also known for a process of this machine that does not answer.
+  std::optional<pid_t> pid;
   // A member has recovered, or a coordinator reaches the manager, and it is not shutting down. One
   // failed data group must not make a load balancer drop every coordinator.
   bool is_ready = false;
@@ -33,6 +34,10 @@ using ClusterStatus = std::map<NodeId, NodeStatus>;
 std::string FormatNodeStatus(uint64_t cluster_id, NodeId node_id, const NodeStatus& status);
 
 // Asks all the nodes in parallel, and waits 1.5 s at most.
+Task<ClusterStatus> QueryStatus(SystemEventLoop& loop, const Config& config,
+                                std::vector<NodeId> node_ids);
+// The same for a command, which blocks. It also finds the processes of this machine that do not
+// answer.
 ClusterStatus QueryStatus(const Config& config, const std::vector<NodeId>& node_ids);
 
 // Returns the primary of the group of `member`. Requires: `status` includes all its members.

@@ -36,6 +36,14 @@ class SessionServerGroup {
   std::vector<SessionHost*> hosts_;
 };
 
+// A row of the view snapshard_nodes.
+struct NodeDescription {
+  NodeId node_id;
+  std::string role;
+  std::string state;
+  std::string address;
+};
+
 struct SessionServerOptions {
   // A session's process ID holds the coordinator index, the loop index and a 16-bit counter.
   static constexpr uint16_t kMaxCoordinatorCount = 256;
@@ -43,6 +51,8 @@ struct SessionServerOptions {
 
   // Returns the indexes of the cluster's current coordinators, including this one.
   Function<std::vector<uint16_t>() const> get_coordinator_indexes;
+  // Asks every node for its state, within a few seconds. Without it, the view is empty.
+  Function<Task<std::vector<NodeDescription>>() const> describe_nodes;
   uint16_t loop_index = 0;
   // The role that exists in a new cluster, and its password. An empty password turns
   // authentication off for every role.

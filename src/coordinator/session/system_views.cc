@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/session/session_host.h"
 #include "coordinator/session/variable_access.h"
 #include "rpc/address.h"
 #include "sql/catalog/virtual_table.h"
@@ -56,6 +57,20 @@ Task<Result<Rows>> ReadSettings(SessionState& session) {
   co_return rows;
 }
 
+Task<Result<Rows>> ReadNodes(SessionState& session) {
+  Rows rows;
+  const auto& describe_nodes = session.host.GetOptions().describe_nodes;
+  if (!describe_nodes) co_return rows;
+  const std::vector<NodeDescription> nodes = co_await describe_nodes();
+  for (const NodeDescription& node : nodes) {
+    const bool has_group = node.node_id.role == NodeRole::kData;
+    rows.push_back({Value::FromString(node.node_id.GetName()), Value::FromString(node.role),
+                    has_group ? Value::FromInteger(node.node_id.group) : Value(),
+                    Value::FromString(node.state), Value::FromString(node.address)});
+  }
+  co_return rows;
+}
+
 struct SystemView {
   ObjectId id = 0;
   std::string name;
@@ -85,6 +100,14 @@ const std::vector<SystemView>& GetSystemViews() {
         {"coordinator", TypeId::kText}},
        ReadActivity},
       {12201, "pg_settings", {{"name", TypeId::kText}, {"setting", TypeId::kText}}, ReadSettings},
+      {12210,
+       "snapshard_nodes",
+       {{"name", TypeId::kText},
+        {"role", TypeId::kText},
+        {"group_id", TypeId::kInt4},
+        {"state", TypeId::kText},
+        {"address", TypeId::kText}},
+       ReadNodes},
   };
   return kViews;
 }
