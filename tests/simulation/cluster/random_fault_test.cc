@@ -42,7 +42,7 @@ bool IsCommitStep(const ObservedMessage& message) {
 // Interrupts the sender or the receiver of some commit steps, at once or while the step runs.
 void InterruptCommits(SimulatedCluster& cluster, FaultInjector& faults) {
   Random& random = cluster.simulation.GetRandom();
-  const uint64_t period = uint64_t{50} << random.GenerateBelow(7);
+  const uint64_t period = uint64_t{50} << random.GenerateBelow(10);
   cluster.simulation.GetNetwork().SetObserver([&, period](const ObservedMessage& message) {
     if (!random.IsOneIn(period) || !IsCommitStep(message)) return;
     SimulatedNode& node = cluster.GetNode(random.IsOneIn(2) ? message.sender : message.receiver);
@@ -65,7 +65,7 @@ RunSummary RunWithFaults(uint64_t seed, std::map<std::string, uint64_t>& totals)
   FaultInjector faults(cluster.deployment);
   InterruptCommits(cluster, faults);
   cluster.StartWorkload();
-  faults.Run(cluster.simulation.GetRandom().GenerateDuration(seconds(3), seconds(20)));
+  faults.Run(cluster.simulation.GetRandom().GenerateDuration(seconds(5), seconds(25)));
   RunSummary summary{cluster.Finish(), cluster.simulation.GetScheduler().GetTraceHash()};
 
   for (const auto& [name, count] : faults.GetFaultCounts()) totals[std::string(name)] += count;

@@ -56,7 +56,7 @@ FaultInjector::FaultInjector(Deployment& deployment)
 
 void FaultInjector::Run(Duration duration) {
   const Duration end_time = simulation_.GetTime() + duration;
-  const Duration max_gap = milliseconds(250 << random_.GenerateBelow(4));
+  const Duration max_gap = milliseconds(250 << random_.GenerateBelow(6));
   Duration fault_time = simulation_.GetTime();
   is_running_ = true;
   while (simulation_.GetTime() < end_time) {
