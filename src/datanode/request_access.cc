@@ -57,10 +57,8 @@ Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std
     co_await context_.transactions.WaitForDecision(undecided_id);
   }
   if (!IsBelowHorizon()) co_return std::nullopt;
-  Result<OptionalValue> value = co_await ReadStore(
+  co_return co_await ReadStore(
       [&](ReadMode mode) { return store.ReadSuperseded(key, snapshot, mode, buffer); });
-  CO_RETURN_IF_ERROR(request_.CheckSnapshotRetention());
-  co_return value;
 }
 
 Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::string& buffer) {
@@ -81,7 +79,6 @@ Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::st
   CO_ASSIGN_OR_RETURN(newest.writer_id, co_await ReadStore([&](ReadMode mode) {
                         return store.ReadDeleter(key, mode);
                       }));
-  CO_RETURN_IF_ERROR(request_.CheckSnapshotRetention());
   co_return newest;
 }
 

@@ -33,7 +33,7 @@ struct ModelTransaction {
 class RandomHistory {
  public:
   explicit RandomHistory(uint64_t seed)
-      : group_(seed), random_(group_.GetSimulation().GetRandom()) {}
+      : group_({.seed = seed}), random_(group_.GetSimulation().GetRandom()) {}
 
   void Run() {
     for (int step = 0; step < 400 && !testing::Test::HasFailure(); ++step) RunStep();

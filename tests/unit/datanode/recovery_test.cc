@@ -228,5 +228,17 @@ TEST_F(GroupTest, MemberWithFullDiskStops) {
   ExpectStoredKeyCounts(6003, 0);
 }
 
+TEST(SlowWorkerTest, NewPrimaryStoresInheritedSpillsBeforeItServes) {
+  TestGroup group({.worker_delay = {.typical = 3ms}});
+  group.GetSimulation().RunFor(1s);
+  TestTransaction load = group.GetManager().Begin();
+  group.Run(load, "load k 7000 " + std::string(8000, 'x'), {.prepares = true});
+  for (int index = 0; index < kMemberCount; ++index) group.GetMember(index).Kill();
+  group.GetManager().Finish(load.id, true);
+  for (int index = 0; index < kMemberCount; ++index) CHECK_OK(group.GetMember(index).Start());
+  group.Connect();
+  EXPECT_EQ(group.RunAlone("count k06990 l"), "10");
+}
+
 }  // namespace
 }  // namespace snapshard::datanode

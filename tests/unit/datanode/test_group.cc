@@ -88,7 +88,7 @@ group_protocol::HeartbeatReply ManagerModel::Answer(NodeId sender,
   return reply;
 }
 
-TestGroup::TestGroup(uint64_t seed) : simulation_({.seed = seed}) {
+TestGroup::TestGroup(const simulation::SimulationOptions& options) : simulation_(options) {
   for (uint16_t index = 0; index < kMemberCount; ++index) {
     simulation_.AddNode({NodeRole::kData, 0, index}, [=, this](NodeEnvironment& environment) {
       KeyValueStoreFactory factory = [&](const Path& directory) {

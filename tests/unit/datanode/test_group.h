@@ -47,7 +47,7 @@ class TestGroup : private LinkHandler {
   using RequestId = data_protocol::RequestId;
 
   // Returns once the coordinator is connected to a primary.
-  explicit TestGroup(uint64_t seed = 1);
+  explicit TestGroup(const simulation::SimulationOptions& options = {});
 
   simulation::Simulation& GetSimulation() { return simulation_; }
   ManagerModel& GetManager() { return manager_; }

@@ -1,0 +1,116 @@
+// The replicated state machine, driven by explicit log entries.
+
+#include "datanode/group_state.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/environment/simulation.h"
+#include "storage/memory_store.h"
+
+namespace snapshard::datanode {
+namespace {
+
+class GroupStateTest : public testing::Test {
+ protected:
+  GroupStateTest() { CHECK_OK(node_.Start()); }
+
+  GroupState& GetState() { return *node_.Get<GroupState>(); }
+
+  static std::string EncodePrepare(TransactionId transaction_id, std::string_view key) {
+    const std::string writes = Encode(RowWrite{key, std::to_string(transaction_id)});
+    return Encode(LogRecord(PrepareRecord{.transaction_id = transaction_id, .writes = writes}));
+  }
+  static std::string EncodeCommit(TransactionId transaction_id, SnapshotVersion version) {
+    return Encode(LogRecord(DecisionRecord{transaction_id, true, version}));
+  }
+  static std::string EncodeCleanup(Retention retention) {
+    return Encode(LogRecord(CleanupRecord{std::move(retention)}));
+  }
+
+  void Append(std::string payload) {
+    entries_.push_back(std::move(payload));
+    ApplyEntry(entries_.size());
+  }
+
+  void FlushAndReplay() {
+    GetState().RequestFlush();
+    simulation_.RunFor(std::chrono::seconds(1));
+    node_.LosePower();
+    CHECK_OK(node_.Start());
+    for (LogIndex index = GetState().GetDurableIndex() + 1; index <= entries_.size(); ++index) {
+      ApplyEntry(index);
+    }
+  }
+
+  TransactionId GetStoredWriter(std::string_view key) {
+    std::string buffer;
+    return GetState().GetRowStore().ReadNewest(key, ReadMode::kBlocking, buffer)->writer_id;
+  }
+
+ private:
+  void ApplyEntry(LogIndex index) {
+    GetState().Apply(index, entries_[index - 1]);
+    simulation_.RunFor(std::chrono::seconds(1));
+  }
+
+  simulation::Simulation simulation_{{}};
+  simulation::SimulatedNode& node_ =
+      simulation_.AddNode({NodeRole::kData}, [](NodeEnvironment& environment) {
+        KeyValueStoreFactory factory = CreateMemoryStoreFactory(environment.file_system);
+        return GroupState::Open(environment, factory);
+      });
+  std::vector<std::string> entries_;
+};
+
+TEST_F(GroupStateTest, DurableIndexStopsBeforeTheOldestUnstoredPrepare) {
+  Append(EncodePrepare(1, "a") + EncodeCommit(1, 1));
+  Append(EncodePrepare(2, "b"));
+  Append(EncodePrepare(3, "c") + EncodeCommit(3, 2));
+  Append(EncodeCleanup({.horizon = 2}));
+  FlushAndReplay();
+  EXPECT_EQ(GetState().GetDurableIndex(), 1);
+  Append(EncodeCommit(2, 3));
+  FlushAndReplay();
+  EXPECT_EQ(GetState().GetDurableIndex(), 1);
+  Append(EncodeCleanup({.horizon = 3}));
+  FlushAndReplay();
+  EXPECT_EQ(GetState().GetDurableIndex(), 6);
+  EXPECT_EQ(GetStoredWriter("b"), 2);
+}
+
+TEST_F(GroupStateTest, ReplayDoesNotRepeatAStoredCommit) {
+  Append(EncodePrepare(1, "other"));  // Holds the durable index back.
+  Append(EncodePrepare(2, "a") + EncodeCommit(2, 1));
+  Append(EncodePrepare(3, "a") + EncodeCommit(3, 3));
+  Append(EncodeCleanup({.horizon = 3, .pinned_snapshots = {{.version = 0, .xmax = 4}}}));
+  FlushAndReplay();
+  std::string buffer;
+  // A repeated write-back would record 2 as the successor of 3, and so keep 3 as superseded.
+  EXPECT_EQ(*GetState().GetRowStore().ReadSuperseded("a", Snapshot(0, 4, {1, 2}),
+                                                     ReadMode::kBlocking, buffer),
+            std::nullopt);
+  EXPECT_EQ(GetStoredWriter("a"), 3);
+}
+
+TEST_F(GroupStateTest, ReplayKeepsACommitThatSharesAnEntryWithAnOlderOne) {
+  Append(EncodePrepare(1, "a") + EncodePrepare(2, "b"));
+  Append(EncodeCommit(1, 1) + EncodeCommit(2, 5));
+  Append(EncodeCleanup({.horizon = 3}));
+  FlushAndReplay();
+  Append(EncodeCleanup({.horizon = 5}));
+  EXPECT_EQ(GetStoredWriter("a"), 1);
+  EXPECT_EQ(GetStoredWriter("b"), 2);
+}
+
+TEST_F(GroupStateTest, OlderCleanupRecordChangesNothing) {
+  const Retention retention{.horizon = 5, .pinned_snapshots = {{.version = 3, .xmax = 2}}};
+  Append(EncodePrepare(1, "a"));
+  Append(EncodeCleanup({.horizon = 2}));
+  Append(EncodeCleanup(retention));
+  FlushAndReplay();
+  Append(EncodeCleanup({.horizon = 1}));
+  EXPECT_EQ(GetState().GetRetention(), retention);
+}
+
+}  // namespace
+}  // namespace snapshard::datanode
