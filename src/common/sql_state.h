@@ -47,6 +47,7 @@ inline constexpr SqlState kInvalidArgumentForNthValue{"22016"};
 inline constexpr SqlState kInvalidRegularExpression{"2201B"};
 inline constexpr SqlState kInvalidArgumentForLogarithm{"2201E"};
 inline constexpr SqlState kInvalidArgumentForPowerFunction{"2201F"};
+inline constexpr SqlState kInvalidArgumentForWidthBucket{"2201G"};
 inline constexpr SqlState kInvalidRowCountInLimitClause{"2201W"};
 inline constexpr SqlState kInvalidRowCountInResultOffsetClause{"2201X"};
 inline constexpr SqlState kCharacterNotInRepertoire{"22021"};

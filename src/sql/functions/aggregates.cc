@@ -176,31 +176,23 @@ struct NumericAverage : ExactSum {
 
 template <bool kIsAverage>
 struct IntervalSum {
-  Status Add(const Value& value) {
-    const Interval interval = value.AsInterval();
-    return Merge({1, interval.microseconds, interval.days, interval.months});
-  }
+  Status Add(const Value& value) { return Merge({1, value.AsInterval()}); }
 
   Status Merge(const IntervalSum& other) {
-    ASSIGN_OR_RETURN(const Interval sum,
-                     MakeInterval(Int128{months} + other.months, Int128{days} + other.days,
-                                  Int128{microseconds} + other.microseconds));
-    *this = {count + other.count, sum.microseconds, sum.days, sum.months};
+    count += other.count;
+    ASSIGN_OR_RETURN(sum, CombineIntervals(sum, other.sum, 1));
     return {};
   }
 
   Result<Value> GetResult() const {
     if (count == 0) return Value();
-    const Interval sum{microseconds, days, months};
     return kIsAverage ? ToValue(ScaleInterval(sum, 1, static_cast<double>(count))) : ToValue(sum);
   }
 
   int64_t count = 0;
-  int64_t microseconds = 0;
-  int32_t days = 0;
-  int32_t months = 0;
+  Interval sum;
 
-  SNAPSHARD_FIELDS(count, microseconds, days, months)
+  SNAPSHARD_FIELDS(count, sum.microseconds, sum.days, sum.months)
 };
 
 // The count, the sum and the sum of squared deviations, by the Youngs-Cramer recurrence.

@@ -225,7 +225,23 @@ std::unique_ptr<RowGenerator> MakeListGenerator(std::vector<Value> values);
 // Each is defined in the file of the same name.
 void AddAggregates(FunctionSet& set);
 void AddArithmeticOperators(FunctionSet& set);
+void AddArrayFunctions(FunctionSet& set);
+void AddByteaFunctions(FunctionSet& set);
 void AddCasts(FunctionSet& set);
+void AddCollectingAggregates(FunctionSet& set);
+void AddDatetimeFields(FunctionSet& set);
+void AddDatetimeFormatting(FunctionSet& set);
+void AddDatetimeFunctions(FunctionSet& set);
+void AddDatetimeScanning(FunctionSet& set);
 void AddGeneralFunctions(FunctionSet& set);
+void AddJsonAccessors(FunctionSet& set);
+void AddJsonBuilders(FunctionSet& set);
+void AddJsonbOperators(FunctionSet& set);
+void AddMathFunctions(FunctionSet& set);
+void AddNumberFormatting(FunctionSet& set);
+void AddPatternFunctions(FunctionSet& set);
+void AddQuotingFunctions(FunctionSet& set);
+void AddSeriesFunctions(FunctionSet& set);
+void AddStringFunctions(FunctionSet& set);
 
 }  // namespace snapshard::sql

@@ -92,6 +92,11 @@ Result<int64_t> ConvertFromLocalTime(int64_t local_timestamp, TimeZone zone) {
                        zone.GetOffsetAtLocalTime(local_timestamp) * kMicrosecondsPerSecond);
 }
 
+Result<Interval> CombineIntervals(Interval left, Interval right, int sign) {
+  return MakeInterval(left.months + Int128{sign} * right.months, left.days + Int128{sign} * right.days,
+                      left.microseconds + Int128{sign} * right.microseconds);
+}
+
 Result<Interval> ScaleInterval(Interval interval, double multiplier, double divisor) {
   if (divisor == 0) return MakeDivisionByZeroError();
   const auto scale = [&](int64_t field) {

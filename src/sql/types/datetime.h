@@ -85,6 +85,8 @@ inline Int128 GetIntervalSpan(Interval interval) {
          interval.microseconds;
 }
 
+// Computes left + sign * right.
+Result<Interval> CombineIntervals(Interval left, Interval right, int sign);
 // Computes interval * multiplier / divisor. Fractions of months and days carry into the smaller
 // fields. Fails with 22008 or 22012.
 Result<Interval> ScaleInterval(Interval interval, double multiplier, double divisor);

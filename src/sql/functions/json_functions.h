@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "sql/functions/function.h"
+
+namespace snapshard::sql {
+
+// Reads a step of a path as an array index.
+std::optional<int64_t> ParseJsonIndex(std::string_view text);
+
+// The punctuation of json text, which differs between PostgreSQL's functions.
+struct JsonLayout {
+  std::string_view opening;
+  std::string_view separator;
+  std::string_view closing;
+  bool is_object = false;
+};
+
+// Builds a value of call.result_type, json or jsonb, from call.arguments. Their types repeat
+// call.argument_types. For an object they alternate keys and values.
+Result<Value> BuildJson(const FunctionCall& call, const JsonLayout& layout);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,230 @@
+// LIKE, SIMILAR TO and the functions of regular expressions.
+
+#include "sql/functions/function_set.h"
+#include "sql/functions/regular_expression.h"
+#include "sql/functions/string_functions.h"
+#include "sql/types/container_text.h"
+
+namespace snapshard::sql {
+namespace {
+
+using enum TypeId;
+using std::string_view;
+using Flags = std::optional<string_view>;
+using Matches = std::vector<RegularExpression::Match>;
+
+// Only the latest % needs backtracking, so the time is at most the product of the two sizes.
+Result<bool> MatchLike(string_view text, string_view pattern) {
+  std::optional<std::pair<string_view, string_view>> restart;
+  while (!text.empty()) {
+    if (ConsumeByte(pattern, '%')) {
+      if (pattern.empty()) return true;
+      restart.emplace(text, pattern);
+    } else if (ConsumeByte(pattern, '_')) {
+      ConsumeCharacter(text);
+    } else if (ConsumeByte(pattern, '\\') && pattern.empty()) {
+      return MakeError(sql_state::kInvalidEscapeSequence,
+                       "LIKE pattern must not end with escape character");
+    } else if (ConsumeByte(pattern, text[0])) {
+      text.remove_prefix(1);
+    } else if (restart) {
+      ConsumeCharacter(restart->first);
+      std::tie(text, pattern) = *restart;
+    } else {
+      return false;
+    }
+  }
+  return pattern.find_first_not_of('%') == string_view::npos;
+}
+
+Result<bool> MatchLikeIgnoringCase(string_view text, string_view pattern) {
+  return MatchLike(ConvertToLowercase(text), ConvertToLowercase(pattern));
+}
+
+template <bool kIgnoresCase>
+Result<bool> MatchRegularExpression(string_view text, string_view pattern) {
+  ASSIGN_OR_RETURN(const auto expression,
+                   RegularExpression::Compile(pattern, kIgnoresCase ? "i" : ""));
+  return expression->Matches(text);
+}
+
+template <auto kMatch>
+void AddMatchOperator(FunctionSet& set, const std::string& name) {
+  // The padding of char(n) is significant in a match.
+  for (const TypeId type : {kText, kBpchar}) {
+    set.Add<kMatch>(name, {type, kText}, kBool);
+    set.Add("!" + name, {type, kText}, kBool, [](string_view text, string_view pattern) -> Result<bool> {
+      ASSIGN_OR_RETURN(const bool is_match, kMatch(text, pattern));
+      return !is_match;
+    });
+  }
+}
+
+Status CheckEscape(string_view escape) {
+  if (CountCharacters(escape) <= 1) return {};
+  return MakeError(sql_state::kInvalidEscapeSequence, "invalid escape string");
+}
+
+// Rewrites `pattern` to use a backslash as its escape character.
+Result<std::string> ConvertLikeEscape(string_view pattern, string_view escape) {
+  RETURN_IF_ERROR(CheckEscape(escape));
+  if (escape == "\\") return std::string(pattern);
+  std::string result;
+  for (bool is_escaped = false; !pattern.empty(); ConsumeCharacter(pattern)) {
+    const string_view character = TakeCharacters(pattern, 1);
+    const bool is_escape = character == escape && !is_escaped;
+    if (is_escape || (character == "\\" && !is_escaped)) result.push_back('\\');
+    if (!is_escape) result += character;
+    is_escaped = is_escape;
+  }
+  return result;
+}
+
+// Converts the pattern of SIMILAR TO to a regular expression.
+Result<std::string> ConvertSimilarPattern(string_view pattern, std::optional<string_view> escape) {
+  RETURN_IF_ERROR(CheckEscape(escape.value_or("")));
+  std::string result = "^(?:";
+  bool is_escaped = false;
+  bool is_in_class = false;
+  for (; !pattern.empty(); ConsumeCharacter(pattern)) {
+    const string_view character = TakeCharacters(pattern, 1);
+    if (std::exchange(is_escaped, false)) {
+      if (character == "\"") {
+        return MakeError(sql_state::kFeatureNotSupported, "SUBSTRING ... SIMILAR is not supported");
+      }
+      result.append("\\").append(character);
+    } else if (character == escape.value_or("\\")) {
+      is_escaped = true;
+    } else if (is_in_class || character == "[") {
+      is_in_class = character != "]";
+      result += character == "\\" ? "\\\\" : character;
+    } else {
+      if (string_view("\\.^$").find(character) != string_view::npos) result.push_back('\\');
+      result += character == "%" ? ".*" : character == "_" ? "." : character == "(" ? "(?:" : character;
+    }
+  }
+  return result + ")$";
+}
+
+bool IsGlobal(Flags flags) { return flags.value_or("").find('g') != string_view::npos; }
+
+Status RefuseGlobal(Flags flags) {
+  if (!IsGlobal(flags)) return {};
+  return MakeError(sql_state::kInvalidParameterValue,
+                   "this function does not support the \"global\" option");
+}
+
+Result<Matches> FindMatches(string_view text, string_view pattern, Flags flags, bool finds_all) {
+  ASSIGN_OR_RETURN(const auto expression, RegularExpression::Compile(pattern, flags.value_or("")));
+  return expression->FindMatches(text, finds_all ? SIZE_MAX : 1);
+}
+
+// The groups, or the whole match if there are none.
+Row GetCaptures(const RegularExpression::Match& match) {
+  Row captures;
+  for (const string_view group : std::span(match).subspan(match.size() > 1 ? 1 : 0)) {
+    captures.push_back(group.data() == nullptr ? Value() : Value::FromString(group));
+  }
+  return captures;
+}
+
+Result<std::string> ReplaceMatches(string_view text, string_view pattern, string_view replacement,
+                                   Flags flags) {
+  ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, flags, IsGlobal(flags)));
+  std::string result;
+  const char* position = text.begin();
+  for (const RegularExpression::Match& match : matches) {
+    result.append(std::exchange(position, match[0].end()), match[0].begin());
+    for (size_t index = 0; index < replacement.size(); ++index) {
+      const bool is_escape = replacement[index] == '\\' && index + 1 < replacement.size();
+      const char next = is_escape ? replacement[index + 1] : '\0';
+      if (next == '&' || (next >= '1' && next <= '9')) {
+        const size_t group = next == '&' ? 0 : next - '0';
+        if (group < match.size()) result += match[group];
+        ++index;
+      } else {
+        result.push_back(replacement[index]);
+        if (next == '\\') ++index;
+      }
+      if (result.size() > Value::kMaxStringSize) return MakeStringSizeError();
+    }
+  }
+  return result.append(position, text.end());
+}
+
+// Ignores an empty match at either end, or directly after another match.
+Result<Row> SplitAtMatches(string_view text, string_view pattern, Flags flags) {
+  RETURN_IF_ERROR(RefuseGlobal(flags));
+  ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, flags, true));
+  Row parts;
+  const char* position = text.begin();
+  for (const RegularExpression::Match& match : matches) {
+    if (match[0].begin() == text.end() || match[0].end() == position) continue;
+    parts.push_back(Value::FromString({std::exchange(position, match[0].end()), match[0].begin()}));
+  }
+  parts.push_back(Value::FromString({position, text.end()}));
+  return parts;
+}
+
+Result<std::unique_ptr<RowGenerator>> ListParts(string_view text, string_view pattern, Flags flags) {
+  ASSIGN_OR_RETURN(Row parts, SplitAtMatches(text, pattern, flags));
+  return MakeListGenerator(std::move(parts));
+}
+
+Result<std::unique_ptr<RowGenerator>> ListMatches(string_view text, string_view pattern, Flags flags) {
+  ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, flags, IsGlobal(flags)));
+  Row rows;
+  for (const auto& match : matches) rows.push_back(Value::FromArray(GetCaptures(match)));
+  return MakeListGenerator(std::move(rows));
+}
+
+void AddRegularExpressionFunctions(FunctionSet& set) {
+  const FunctionSet::Signature with_flags = {kText, kText, kText};
+  const Type text_array = Type::ArrayOf(kText);
+  set.Add<ReplaceMatches>("regexp_replace", {kText, kText, kText, kText}, kText);
+  set.AddSetReturning<ListMatches>("regexp_matches", with_flags, text_array);
+  set.AddSetReturning<ListParts>("regexp_split_to_table", with_flags, kText);
+  set.Add("regexp_split_to_array", with_flags, text_array,
+          [](string_view text, string_view pattern, Flags flags) -> Result<Value> {
+            ASSIGN_OR_RETURN(Row parts, SplitAtMatches(text, pattern, flags));
+            return MakeArray(std::move(parts));
+          });
+  set.Add("regexp_match", with_flags, text_array,
+          [](string_view text, string_view pattern, Flags flags) -> Result<Value> {
+            RETURN_IF_ERROR(RefuseGlobal(flags));
+            ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, flags, false));
+            return matches.empty() ? Value() : Value::FromArray(GetCaptures(matches[0]));
+          });
+  set.Add("regexp_like", with_flags, kBool,
+          [](string_view text, string_view pattern, Flags flags) -> Result<bool> {
+            RETURN_IF_ERROR(RefuseGlobal(flags));
+            ASSIGN_OR_RETURN(const auto expression, RegularExpression::Compile(pattern, flags.value_or("")));
+            return expression->Matches(text);
+          });
+  set.Add("regexp_count", {kText, kText}, kInt4, [](string_view text, string_view pattern) -> Result<int64_t> {
+    ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, {}, true));
+    return std::ssize(matches);
+  });
+  set.Add("regexp_substr", {kText, kText}, kText, [](string_view text, string_view pattern) -> Result<Value> {
+    ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, {}, false));
+    return matches.empty() ? Value() : Value::FromString(matches[0][0]);
+  });
+  set.Add("substring", {kText, kText}, kText, [](string_view text, string_view pattern) -> Result<Value> {
+    ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, {}, false));
+    return matches.empty() ? Value() : GetCaptures(matches[0])[0];
+  });
+}
+
+}  // namespace
+
+void AddPatternFunctions(FunctionSet& set) {
+  AddMatchOperator<MatchLike>(set, "~~");
+  AddMatchOperator<MatchLikeIgnoringCase>(set, "~~*");
+  AddMatchOperator<MatchRegularExpression<false>>(set, "~");
+  AddMatchOperator<MatchRegularExpression<true>>(set, "~*");
+  set.Add<ConvertLikeEscape>("like_escape", {kText, kText}, kText);
+  set.Add<ConvertSimilarPattern>("similar_to_escape", {kText, kText}, kText);
+  AddRegularExpressionFunctions(set);
+}
+
+}  // namespace snapshard::sql

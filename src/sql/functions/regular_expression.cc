@@ -1,0 +1,185 @@
+#include "sql/functions/regular_expression.h"
+
+#include "common/hash_map.h"
+#include "sql/types/container_text.h"
+#include "sql/types/text.h"
+
+namespace snapshard::sql {
+namespace {
+
+using std::string_view;
+
+constexpr size_t kMaxCachedCount = 32;
+constexpr size_t kMaxPatternSize = 1 << 16;
+
+Error MakeUnsupportedError(string_view construct) {
+  return MakeError(sql_state::kFeatureNotSupported,
+                   "{} is not supported in a regular expression", construct);
+}
+
+Error MakeInvalidError(string_view reason) {
+  return MakeError(sql_state::kInvalidRegularExpression, "invalid regular expression: {}", reason);
+}
+
+// Rewrites a pattern in RE2's syntax.
+class PatternTranslator {
+ public:
+  PatternTranslator(string_view pattern, bool is_multiline)
+      : rest_(pattern), is_multiline_(is_multiline), output_(is_multiline ? "(?m)" : "") {}
+
+  bool HasGreedyOperator() const { return has_greedy_; }
+  bool HasLazyQuantifier() const { return has_lazy_; }
+
+  Result<std::string> Translate() {
+    if (rest_.starts_with("(?i)")) output_ += Take(4);
+    while (!rest_.empty()) {
+      if (ConsumeByte(rest_, '\\')) {
+        RETURN_IF_ERROR(TranslateEscape(/*is_in_class=*/false));
+      } else if (ConsumeByte(rest_, '[')) {
+        RETURN_IF_ERROR(TranslateClass());
+      } else if (rest_.starts_with("(?:")) {
+        output_ += Take(3);
+      } else if (rest_.starts_with("(?")) {
+        return MakeUnsupportedError("a lookaround constraint or an embedded option");
+      } else {
+        TranslateOperator();
+      }
+    }
+    return std::move(output_);
+  }
+
+ private:
+  string_view Take(size_t size) {
+    const string_view prefix = rest_.substr(0, size);
+    rest_.remove_prefix(prefix.size());
+    return prefix;
+  }
+
+  void TranslateOperator() {
+    const bool is_bound = rest_.size() > 1 && rest_[0] == '{' && IsDigit(rest_[1]);
+    const string_view token = Take(is_bound ? std::min(rest_.find('}'), rest_.size()) + 1 : 1);
+    output_ += token;
+    if (token == "|") has_greedy_ = true;
+    const bool is_range = is_bound && token.find(',') != string_view::npos;
+    if (token != "*" && token != "+" && token != "?" && !is_range) return;
+    const bool is_lazy = rest_.starts_with('?');
+    (is_lazy ? has_lazy_ : has_greedy_) = true;
+    if (is_lazy) output_ += Take(1);
+  }
+
+  Status TranslateEscape(bool is_in_class) {
+    static constexpr std::pair<string_view, string_view> kEscapes[] = {
+        {"y", "\\b"}, {"Y", "\\B"}, {"Z", "\\z"}, {"b", "\\x08"}, {"B", "\\\\"}, {"e", "\\x1b"}};
+    const string_view escape = Take(TakeCharacters(rest_, 1).size());
+    if (escape.empty()) return MakeInvalidError("invalid escape \\ sequence");
+    const auto* known = std::ranges::find(kEscapes, escape, &std::pair<string_view, string_view>::first);
+    if (known != std::end(kEscapes)) {
+      output_ += known->second;
+    } else if (escape == "w") {
+      output_ += is_in_class ? "\\pL\\d_" : "[\\pL\\d_]";
+    } else if (escape == "W" && !is_in_class) {
+      output_ += "[^\\pL\\d_]";
+    } else if (escape == "u" || escape == "x") {
+      const auto is_hex_digit = [](char byte) { return ParseHexDigit(byte) >= 0; };
+      output_ += fmt::format("\\x{{{}}}", escape == "u" ? Take(4) : ConsumeWhile(rest_, is_hex_digit));
+    } else if (IsDigit(escape[0]) || string_view("mMcUW").find(escape) != string_view::npos) {
+      return MakeUnsupportedError(fmt::format("\\{}", escape));
+    } else if (IsLetter(escape[0]) && string_view("AadDfnrsStv").find(escape) == string_view::npos) {
+      return MakeInvalidError("invalid escape \\ sequence");
+    } else {
+      output_.append(escape.size() == 1 ? "\\" : "").append(escape);
+    }
+    return {};
+  }
+
+  Status TranslateClass() {
+    static constexpr std::pair<string_view, string_view> kClasses[] = {
+        {"[:alpha:]", "\\pL"}, {"[:alnum:]", "\\pL\\d"}, {"[:upper:]", "\\p{Lu}"}, {"[:lower:]", "\\p{Ll}"}};
+    output_ += '[';
+    if (ConsumeByte(rest_, '^')) output_ += is_multiline_ ? "^\\n" : "^";
+    if (rest_.starts_with(']') || rest_.starts_with('-')) output_.append("\\").append(Take(1));
+    while (!rest_.starts_with(']')) {
+      if (rest_.empty()) return MakeInvalidError("brackets [] not balanced");
+      if (rest_.starts_with("[.") || rest_.starts_with("[=") || rest_.starts_with("[:<:]") ||
+          rest_.starts_with("[:>:]")) {
+        return MakeUnsupportedError("a collating element or a word constraint");
+      }
+      if (ConsumeByte(rest_, '\\')) {
+        RETURN_IF_ERROR(TranslateEscape(/*is_in_class=*/true));
+        continue;
+      }
+      string_view item = Take(rest_.starts_with("[:") ? rest_.find(":]") + 2 : 1);
+      for (const auto& [name, translation] : kClasses) item = item == name ? translation : item;
+      output_ += item;
+    }
+    output_ += Take(1);
+    return {};
+  }
+
+  string_view rest_;
+  bool is_multiline_;
+  std::string output_;
+  bool has_greedy_ = false;
+  bool has_lazy_ = false;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<const RegularExpression>> RegularExpression::Compile(string_view pattern,
+                                                                            string_view flags) {
+  RE2::Options options(RE2::Quiet);
+  options.set_dot_nl(true);
+  for (const char flag : flags) {
+    if (flag == 'i' || flag == 'c') {
+      options.set_case_sensitive(flag == 'c');
+    } else if (flag == 's' || flag == 'n' || flag == 'm') {
+      options.set_dot_nl(flag == 's');
+    } else if (string_view("bepqwx").find(flag) != string_view::npos) {
+      return MakeUnsupportedError(fmt::format("the flag \"{}\"", flag));
+    } else if (flag != 'g' && flag != 't') {
+      return MakeError(sql_state::kInvalidParameterValue,
+                       "invalid regular expression option in \"{}\"", flags);
+    }
+  }
+  if (pattern.size() > kMaxPatternSize) return MakeInvalidError("regular expression is too complex");
+
+  thread_local StringMap<std::shared_ptr<const RegularExpression>> caches[2][2];
+  auto& cache = caches[options.case_sensitive()][options.dot_nl()];
+  if (const auto found = cache.find(pattern); found != cache.end()) return found->second;
+
+  PatternTranslator translator(pattern, !options.dot_nl());
+  ASSIGN_OR_RETURN(const std::string translated, translator.Translate());
+  options.set_longest_match(!translator.HasLazyQuantifier());
+  auto expression = std::make_shared<const RegularExpression>(
+      translated, options, translator.HasLazyQuantifier() && translator.HasGreedyOperator());
+  if (!expression->program_.ok()) return MakeInvalidError(expression->program_.error());
+  if (cache.size() == kMaxCachedCount) cache.clear();
+  cache.emplace(pattern, expression);
+  return expression;
+}
+
+bool RegularExpression::Matches(string_view text) const { return RE2::PartialMatch(text, program_); }
+
+Result<std::vector<RegularExpression::Match>> RegularExpression::FindMatches(
+    string_view text, size_t max_count) const {
+  // PostgreSQL then gives the whole match the preference of its first quantifier.
+  if (has_mixed_greediness_) {
+    return MakeUnsupportedError("extracting a match that has both greedy and non-greedy parts");
+  }
+  std::vector<Match> matches;
+  std::vector<re2::StringPiece> groups(program_.NumberOfCapturingGroups() + 1);
+  for (size_t offset = 0; matches.size() < max_count &&
+                          program_.Match(text, offset, text.size(), RE2::UNANCHORED, groups.data(),
+                                         static_cast<int>(groups.size()));) {
+    if (matches.size() * groups.size() > kMaxArraySize) return MakeStringSizeError();
+    Match& match = matches.emplace_back();
+    for (const re2::StringPiece group : groups) match.emplace_back(group.data(), group.size());
+    offset = match[0].end() - text.begin();
+    if (!match[0].empty()) continue;
+    if (offset == text.size()) break;
+    offset += TakeCharacters(text.substr(offset), 1).size();
+  }
+  return matches;
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,38 @@
+#pragma once
+
+// PostgreSQL's regular expressions on RE2, which matches in linear time. The constructs that RE2
+// lacks or reads differently are refused with 0A000.
+
+#include <re2/re2.h>
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+
+namespace snapshard::sql {
+
+class RegularExpression {
+ public:
+  // The whole match, then each group. A group that did not take part has null data().
+  using Match = std::vector<std::string_view>;
+
+  // `flags` are those of regexp_match(); 'g' is ignored. Each thread caches recent results.
+  static Result<std::shared_ptr<const RegularExpression>> Compile(std::string_view pattern,
+                                                                  std::string_view flags);
+
+  RegularExpression(const std::string& translated_pattern, const RE2::Options& options,
+                    bool has_mixed_greediness)
+      : program_(translated_pattern, options), has_mixed_greediness_(has_mixed_greediness) {}
+
+  bool Matches(std::string_view text) const;
+  // Returns up to `max_count` matches that do not overlap.
+  Result<std::vector<Match>> FindMatches(std::string_view text, size_t max_count) const;
+
+ private:
+  RE2 program_;
+  bool has_mixed_greediness_;
+};
+
+}  // namespace snapshard::sql

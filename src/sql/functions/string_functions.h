@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "sql/functions/function.h"
+
+namespace snapshard::sql {
+
+// These map each character by itself, as the locale C.UTF-8 does.
+std::string ConvertToLowercase(std::string_view text);
+std::string ConvertToUppercase(std::string_view text);
+
+// Takes linear time. Returns std::string_view::npos if there is no match.
+size_t FindSubstring(std::string_view text, std::string_view pattern);
+
+// An empty `delimiter` does not split.
+std::vector<std::string_view> SplitText(std::string_view text, std::string_view delimiter);
+
+// Adds quotes unless the parser reads `name` unchanged without them.
+std::string QuoteIdentifier(std::string_view name);
+std::string QuoteLiteral(std::string_view text);
+
+}  // namespace snapshard::sql
