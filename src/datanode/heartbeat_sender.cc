@@ -1,10 +1,15 @@
 #include "datanode/heartbeat_sender.h"
 
+#include <algorithm>
+
 namespace snapshard::datanode {
 namespace {
 
-// After this time without a reply, the next manager member is tried.
-constexpr Duration kReplyTimeout = std::chrono::seconds(1);
+// After a timeout the next manager member is tried. Every second consecutive timeout doubles the
+// next one, so that a manager that is merely slow is still heard.
+Duration GetReplyTimeout(int timeout_count) {
+  return std::chrono::milliseconds(250) * (1 << std::min(timeout_count / 2, 2));
+}
 
 }  // namespace
 
@@ -22,7 +27,7 @@ void HeartbeatSender::RequestHeartbeat() {
   if (is_reply_pending_ || !link_.IsOpen()) return;
   link_.Send(build_heartbeat_());
   is_reply_pending_ = true;
-  timer_->Start(kReplyTimeout);
+  timer_->Start(GetReplyTimeout(timeout_count_));
 }
 
 void HeartbeatSender::HandleOpen() {
@@ -34,6 +39,7 @@ void HeartbeatSender::HandleMessage(std::string_view message) {
   Result<group_protocol::HeartbeatReply> reply = Decode<group_protocol::HeartbeatReply>(message);
   if (!reply.IsOk()) return;  // The reply timeout replaces the link.
   is_reply_pending_ = false;
+  timeout_count_ = 0;
   timer_->Start(kHeartbeatInterval);
   handle_reply_(*std::move(reply));
   if (is_heartbeat_requested_) RequestHeartbeat();
@@ -43,6 +49,7 @@ void HeartbeatSender::HandleClose(const Status&) { timer_->Cancel(); }
 
 void HeartbeatSender::HandleTimer() {
   if (is_reply_pending_) {
+    ++timeout_count_;
     link_.Reconnect();
   } else {
     RequestHeartbeat();

@@ -31,6 +31,7 @@ class HeartbeatSender final : private PrimaryLinkHandler {
   Function<void(group_protocol::HeartbeatReply)> handle_reply_;
   PrimaryLink link_;
   std::unique_ptr<Timer> timer_;
+  int timeout_count_ = 0;  // Since the last reply.
   bool is_reply_pending_ = false;
   bool is_heartbeat_requested_ = false;
 };

@@ -229,7 +229,7 @@ TEST_F(GroupTest, MemberWithFullDiskStops) {
 }
 
 TEST(SlowWorkerTest, NewPrimaryStoresInheritedSpillsBeforeItServes) {
-  TestGroup group({.worker_delay = {.typical = 3ms}});
+  TestGroup group({.worker_delay = {.typical = 20ms}});
   group.GetSimulation().RunFor(1s);
   TestTransaction load = group.GetManager().Begin();
   group.Run(load, "load k 7000 " + std::string(8000, 'x'), {.prepares = true});
