@@ -18,7 +18,9 @@ constexpr Type kCompatibleArray = Type::ArrayOf(kAnyCompatible);
 bool IsLess(const Value& left, const Value& right) { return CompareValues(left, right) < 0; }
 bool IsSame(const Value& left, const Value& right) { return CompareValues(left, right) == 0; }
 
-int64_t GetUpperBound(const Array& array) { return array.lower_bound + std::ssize(array.elements) - 1; }
+int64_t GetUpperBound(const Array& array) {
+  return array.lower_bound + std::ssize(array.elements) - 1;
+}
 
 Value GetElement(const Array& array, int64_t subscript) {
   if (subscript < array.lower_bound || subscript > GetUpperBound(array)) return {};
@@ -73,7 +75,8 @@ bool IsSubset(const Array& items, const Array& array) {
 Row FindSubscripts(const Array& array, const Value& element) {
   Row subscripts;
   for (int64_t index = 0; index < std::ssize(array.elements); ++index) {
-    if (IsSame(array.elements[index], element)) subscripts.push_back(Value::FromInteger(array.lower_bound + index));
+    if (IsSame(array.elements[index], element))
+      subscripts.push_back(Value::FromInteger(array.lower_bound + index));
   }
   return subscripts;
 }
@@ -109,7 +112,8 @@ Result<Value> JoinElements(const Value& array, const Value& delimiter,
     if (element.IsNull()) {
       text += *null_text;
     } else {
-      AppendText(GetContainerElementType(call.argument_types[0]), element, call.GetSettings(), text);
+      AppendText(GetContainerElementType(call.argument_types[0]), element, call.GetSettings(),
+                 text);
     }
     if (text.size() > Value::kMaxStringSize) return MakeStringSizeError();
   }
@@ -117,21 +121,25 @@ Result<Value> JoinElements(const Value& array, const Value& delimiter,
 }
 
 // A NULL delimiter splits into characters.
-Result<Value> SplitToArray(const Value& value, const Value& delimiter, std::optional<std::string_view> null_text) {
+Result<Value> SplitToArray(const Value& value, const Value& delimiter,
+                           std::optional<std::string_view> null_text) {
   if (value.IsNull()) return Value();
   std::string_view text = value.AsString();
   std::vector<std::string_view> parts;
   if (!delimiter.IsNull() && !text.empty()) parts = SplitText(text, delimiter.AsString());
-  for (; delimiter.IsNull() && !text.empty() && parts.size() <= kMaxArraySize; ConsumeCharacter(text)) {
+  for (; delimiter.IsNull() && !text.empty() && parts.size() <= kMaxArraySize;
+       ConsumeCharacter(text)) {
     parts.push_back(TakeCharacters(text, 1));
   }
   parts.resize(std::min(parts.size(), kMaxArraySize + 1));
   Row elements;
-  for (const std::string_view part : parts) elements.push_back(part == null_text ? Value() : Value::FromString(part));
+  for (const std::string_view part : parts)
+    elements.push_back(part == null_text ? Value() : Value::FromString(part));
   return MakeArray(std::move(elements));
 }
 
-Generator SplitToRows(const Value& value, const Value& delimiter, std::optional<std::string_view> null_text) {
+Generator SplitToRows(const Value& value, const Value& delimiter,
+                      std::optional<std::string_view> null_text) {
   ASSIGN_OR_RETURN(const Value array, SplitToArray(value, delimiter, null_text));
   return MakeListGenerator(CopyArray(array).elements);
 }
@@ -140,7 +148,8 @@ Generator ListElements(const Array& array) { return MakeListGenerator(array.elem
 
 Generator ListSubscripts(const Array& array, int64_t dimension, std::optional<bool> is_reverse) {
   Row subscripts;
-  for (int64_t subscript = array.lower_bound; dimension == 1 && subscript <= GetUpperBound(array); ++subscript) {
+  for (int64_t subscript = array.lower_bound; dimension == 1 && subscript <= GetUpperBound(array);
+       ++subscript) {
     subscripts.push_back(Value::FromInteger(subscript));
   }
   if (is_reverse.value_or(false)) std::ranges::reverse(subscripts);
@@ -185,25 +194,44 @@ void AddArrayFunctions(FunctionSet& set) {
   set.Add<GetElement>(kSubscriptFunctionName, {kAnyArray, kInt4}, kAnyElement);
   set.Add<GetSlice>(kSliceFunctionName, {kAnyArray, kInt4, kInt4}, kAnyArray);
   for (const bool is_operator : {false, true}) {
-    set.Add<Append>(is_operator ? "||" : "array_append", {kCompatibleArray, kAnyCompatible}, kCompatibleArray).AcceptNulls();
-    set.Add<Prepend>(is_operator ? "||" : "array_prepend", {kAnyCompatible, kCompatibleArray}, kCompatibleArray).AcceptNulls();
-    set.Add<Concatenate>(is_operator ? "||" : "array_cat", {kCompatibleArray, kCompatibleArray}, kCompatibleArray).AcceptNulls();
+    set.Add<Append>(is_operator ? "||" : "array_append", {kCompatibleArray, kAnyCompatible},
+                    kCompatibleArray)
+        .AcceptNulls();
+    set.Add<Prepend>(is_operator ? "||" : "array_prepend", {kAnyCompatible, kCompatibleArray},
+                     kCompatibleArray)
+        .AcceptNulls();
+    set.Add<Concatenate>(is_operator ? "||" : "array_cat", {kCompatibleArray, kCompatibleArray},
+                         kCompatibleArray)
+        .AcceptNulls();
   }
   set.Add<IsSubset>("<@", {kAnyArray, kAnyArray}, kBool);
-  set.Add("@>", {kAnyArray, kAnyArray}, kBool, [](const Array& array, const Array& items) { return IsSubset(items, array); });
-  set.Add("&&", {kAnyArray, kAnyArray}, kBool, [](const Array& left, const Array& right) { return CountMembers(left, right) > 0; });
-  set.Add<FindFirstSubscript>("array_position", {kCompatibleArray, kAnyCompatible, kInt4}, kInt4).AcceptNulls();
-  set.Add("array_positions", {kCompatibleArray, kAnyCompatible}, Type::ArrayOf(kInt4), [](const Value& array, const Value& element) {
-       return array.IsNull() ? Value() : Value::FromArray(FindSubscripts(array.AsArray(), element));
-     }).AcceptNulls();
-  set.Add<ReplaceElements>("array_remove", {kCompatibleArray, kAnyCompatible}, kCompatibleArray).AcceptNulls();
-  set.Add<ReplaceElements>("array_replace", {kCompatibleArray, kAnyCompatible, kAnyCompatible}, kCompatibleArray).AcceptNulls();
-  set.Add<JoinElements>("array_to_string", {kAnyArray, kText, kText}, kText).AcceptNulls().MarkStable();
-  set.Add<SplitToArray>("string_to_array", {kText, kText, kText}, Type::ArrayOf(kText)).AcceptNulls();
+  set.Add("@>", {kAnyArray, kAnyArray}, kBool,
+          [](const Array& array, const Array& items) { return IsSubset(items, array); });
+  set.Add("&&", {kAnyArray, kAnyArray}, kBool,
+          [](const Array& left, const Array& right) { return CountMembers(left, right) > 0; });
+  set.Add<FindFirstSubscript>("array_position", {kCompatibleArray, kAnyCompatible, kInt4}, kInt4)
+      .AcceptNulls();
+  set.Add("array_positions", {kCompatibleArray, kAnyCompatible}, Type::ArrayOf(kInt4),
+          [](const Value& array, const Value& element) {
+            return array.IsNull() ? Value()
+                                  : Value::FromArray(FindSubscripts(array.AsArray(), element));
+          })
+      .AcceptNulls();
+  set.Add<ReplaceElements>("array_remove", {kCompatibleArray, kAnyCompatible}, kCompatibleArray)
+      .AcceptNulls();
+  set.Add<ReplaceElements>("array_replace", {kCompatibleArray, kAnyCompatible, kAnyCompatible},
+                           kCompatibleArray)
+      .AcceptNulls();
+  set.Add<JoinElements>("array_to_string", {kAnyArray, kText, kText}, kText)
+      .AcceptNulls()
+      .MarkStable();
+  set.Add<SplitToArray>("string_to_array", {kText, kText, kText}, Type::ArrayOf(kText))
+      .AcceptNulls();
   set.AddSetReturning<SplitToRows>("string_to_table", {kText, kText, kText}, kText).AcceptNulls();
   set.AddSetReturning<ListElements>("unnest", {kAnyArray}, kAnyElement);
   set.AddSetReturning<ListSubscripts>("generate_subscripts", {kAnyArray, kInt4, kBool}, kInt4);
-  set.AddSetReturning<ListNumberedElements>("_pg_expandarray", {kAnyArray}, kRecord).SetColumns({{"x", kAnyElement}, {"n", kInt4}});
+  set.AddSetReturning<ListNumberedElements>("_pg_expandarray", {kAnyArray}, kRecord)
+      .SetColumns({{"x", kAnyElement}, {"n", kInt4}});
 }
 
 }  // namespace snapshard::sql

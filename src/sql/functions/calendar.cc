@@ -30,8 +30,8 @@ Result<int64_t> AddInterval(int64_t timestamp, Interval interval, TimeZone zone)
                      }));
   }
   if (interval.days != 0) {
-    ASSIGN_OR_RETURN(timestamp,
-                     ChangeDate(timestamp, zone, [&](int64_t date) { return date + interval.days; }));
+    ASSIGN_OR_RETURN(
+        timestamp, ChangeDate(timestamp, zone, [&](int64_t date) { return date + interval.days; }));
   }
   return MakeTimestamp(Int128{timestamp} + interval.microseconds);
 }

@@ -6,8 +6,8 @@
 
 namespace snapshard::sql {
 
-// Adds months, then days, in the local time of `zone`, and then the microseconds. A day past the end
-// of the resulting month becomes its last day.
+// Adds months, then days, in the local time of `zone`, and then the microseconds. A day past the
+// end of the resulting month becomes its last day.
 Result<int64_t> AddInterval(int64_t timestamp, Interval interval, TimeZone zone);
 
 // The zone in which the calendar fields of `type` are read: UTC unless it is timestamptz.

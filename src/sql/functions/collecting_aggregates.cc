@@ -27,13 +27,16 @@ class CollectingAccumulator final : public Accumulator {
   Status Add(RowView arguments) override {
     for (const Value& value : arguments) memory_size_ += value.GetMemorySize();
     if (memory_size_ > kMaxStateSize) {
-      return MakeError(sql_state::kProgramLimitExceeded, "aggregate state exceeds the limit of {} bytes", kMaxStateSize);
+      return MakeError(sql_state::kProgramLimitExceeded,
+                       "aggregate state exceeds the limit of {} bytes", kMaxStateSize);
     }
     values_.insert(values_.end(), arguments.begin(), arguments.end());
     return {};
   }
   Value GetPartialState() const override { return Value::FromArray(values_); }
-  Status Merge(const Value& partial_state) override { return Add(partial_state.AsArray().elements); }
+  Status Merge(const Value& partial_state) override {
+    return Add(partial_state.AsArray().elements);
+  }
   Result<Value> GetResult() const override {
     if (values_.empty()) return Value();
     return kFinish({values_, argument_types_, result_type_, context_});
@@ -68,7 +71,8 @@ Result<Value> FinishString(const FunctionCall& call) {
 }
 
 Result<Value> FinishJsonArray(const FunctionCall& call) {
-  const bool is_structured = call.argument_types[0].is_array || call.argument_types[0].id == kRecord;
+  const bool is_structured =
+      call.argument_types[0].is_array || call.argument_types[0].id == kRecord;
   return BuildJson(call, {"[", is_structured ? ", \n " : ", ", "]"});
 }
 
@@ -113,10 +117,12 @@ Result<Value> FindPercentile(const Row& values, const Value& fraction_value, boo
   if (fraction_value.IsNull()) return Value();
   const double fraction = fraction_value.AsFloat();
   if (!(fraction >= 0 && fraction <= 1)) {
-    return MakeError(sql_state::kNumericValueOutOfRange, "percentile value {} is not between 0 and 1", fraction);
+    return MakeError(sql_state::kNumericValueOutOfRange,
+                     "percentile value {} is not between 0 and 1", fraction);
   }
   const auto count = static_cast<double>(values.size());
-  if (!is_continuous) return values[static_cast<size_t>(std::max(std::ceil(fraction * count), 1.0)) - 1];
+  if (!is_continuous)
+    return values[static_cast<size_t>(std::max(std::ceil(fraction * count), 1.0)) - 1];
   const double position = fraction * (count - 1);
   const auto index = static_cast<size_t>(position);
   if (position == std::floor(position)) return values[index];
@@ -139,22 +145,28 @@ template <bool kIsContinuous>
 void AddPercentile(FunctionSet& set, std::string_view name, TypeId type) {
   using State = CollectingAccumulator<FinishPercentile<kIsContinuous>>;
   set.AddAggregate<State>(name, {kFloat8, type}, type).MarkOrderedSet();
-  set.AddAggregate<State>(name, {Type::ArrayOf(kFloat8), type}, Type::ArrayOf(type)).MarkOrderedSet();
+  set.AddAggregate<State>(name, {Type::ArrayOf(kFloat8), type}, Type::ArrayOf(type))
+      .MarkOrderedSet();
 }
 
 }  // namespace
 
 void AddCollectingAggregates(FunctionSet& set) {
-  set.AddAggregate<CollectingAccumulator<FinishArray>>("array_agg", {kAnyElement}, Type::ArrayOf(kAnyElement));
+  set.AddAggregate<CollectingAccumulator<FinishArray>>("array_agg", {kAnyElement},
+                                                       Type::ArrayOf(kAnyElement));
   for (const TypeId type : {kText, kBytea}) {
     set.AddAggregate<CollectingAccumulator<FinishString>>("string_agg", {type, type}, type);
   }
   for (const TypeId type : {kJson, kJsonb}) {
     const std::string prefix = Type(type).ToString();
-    set.AddAggregate<CollectingAccumulator<FinishJsonArray>>(prefix + "_agg", {kAnyElement}, type).MarkStable();
-    set.AddAggregate<CollectingAccumulator<FinishJsonObject>>(prefix + "_object_agg", {kAny, kAny}, type).MarkStable();
+    set.AddAggregate<CollectingAccumulator<FinishJsonArray>>(prefix + "_agg", {kAnyElement}, type)
+        .MarkStable();
+    set.AddAggregate<CollectingAccumulator<FinishJsonObject>>(prefix + "_object_agg", {kAny, kAny},
+                                                              type)
+        .MarkStable();
   }
-  set.AddAggregate<CollectingAccumulator<FinishMode>>("mode", {kAnyElement}, kAnyElement).MarkOrderedSet();
+  set.AddAggregate<CollectingAccumulator<FinishMode>>("mode", {kAnyElement}, kAnyElement)
+      .MarkOrderedSet();
   AddPercentile<false>(set, "percentile_disc", kAnyElement);
   AddPercentile<true>(set, "percentile_cont", kFloat8);
   AddPercentile<true>(set, "percentile_cont", kInterval);

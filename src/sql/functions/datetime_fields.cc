@@ -17,8 +17,8 @@ constexpr int64_t kSecondsPerDay = kMicrosecondsPerDay / kMicrosecondsPerSecond;
 
 Result<TimeUnit> ParseUnit(std::string_view name, TypeId type) {
   if (const auto unit = ParseTimeUnit(name)) return *unit;
-  return MakeError(sql_state::kInvalidParameterValue, "unit \"{}\" not recognized for type {}", name,
-                   Type(type).ToString());
+  return MakeError(sql_state::kInvalidParameterValue, "unit \"{}\" not recognized for type {}",
+                   name, Type(type).ToString());
 }
 
 Error MakeUnitError(std::string_view name, TypeId type) {
@@ -29,13 +29,20 @@ Error MakeUnitError(std::string_view name, TypeId type) {
 Field ExtractFromTime(TimeUnit unit, int64_t microseconds) {
   const int64_t within_minute = microseconds % kMicrosecondsPerMinute;
   switch (unit) {
-    case kMicrosecond: return Numeric(within_minute);
-    case kMillisecond: return Numeric(within_minute, 3);
-    case kSecond: return Numeric(within_minute, 6);
-    case kMinute: return Numeric(ClockTime(microseconds).minute);
-    case kHour: return Numeric(ClockTime(microseconds).hour);
-    case kEpoch: return Numeric(microseconds, 6);
-    default: return std::nullopt;
+    case kMicrosecond:
+      return Numeric(within_minute);
+    case kMillisecond:
+      return Numeric(within_minute, 3);
+    case kSecond:
+      return Numeric(within_minute, 6);
+    case kMinute:
+      return Numeric(ClockTime(microseconds).minute);
+    case kHour:
+      return Numeric(ClockTime(microseconds).hour);
+    case kEpoch:
+      return Numeric(microseconds, 6);
+    default:
+      return std::nullopt;
   }
 }
 
@@ -44,21 +51,36 @@ Field ExtractFromDate(TimeUnit unit, int64_t date) {
   // There is no year 0.
   const auto number_year = [](int64_t year) { return Numeric(year > 0 ? year : year - 1); };
   switch (unit) {
-    case kDay: return Numeric(civil.day);
-    case kWeek: return Numeric(GetIsoWeek(date).week);
-    case kMonth: return Numeric(civil.month);
-    case kQuarter: return Numeric((civil.month + 2) / 3);
-    case kYear: return number_year(civil.year);
-    case kIsoYear: return number_year(GetIsoWeek(date).year);
-    case kDecade: return Numeric(DivideFloor(civil.year, 10));
-    case kCentury: return Numeric(GetEra(civil.year, 100));
-    case kMillennium: return Numeric(GetEra(civil.year, 1000));
-    case kDayOfWeek: return Numeric(GetWeekday(date));
-    case kIsoDayOfWeek: return Numeric(GetIsoWeekday(date));
-    case kDayOfYear: return Numeric(GetDayOfYear(date));
-    case kJulianDay: return Numeric(date + kJulianDayOfOrigin);
-    case kEpoch: return Numeric(date * kSecondsPerDay + kUnixToTimestampMicroseconds / kMicrosecondsPerSecond);
-    default: return std::nullopt;
+    case kDay:
+      return Numeric(civil.day);
+    case kWeek:
+      return Numeric(GetIsoWeek(date).week);
+    case kMonth:
+      return Numeric(civil.month);
+    case kQuarter:
+      return Numeric((civil.month + 2) / 3);
+    case kYear:
+      return number_year(civil.year);
+    case kIsoYear:
+      return number_year(GetIsoWeek(date).year);
+    case kDecade:
+      return Numeric(DivideFloor(civil.year, 10));
+    case kCentury:
+      return Numeric(GetEra(civil.year, 100));
+    case kMillennium:
+      return Numeric(GetEra(civil.year, 1000));
+    case kDayOfWeek:
+      return Numeric(GetWeekday(date));
+    case kIsoDayOfWeek:
+      return Numeric(GetIsoWeekday(date));
+    case kDayOfYear:
+      return Numeric(GetDayOfYear(date));
+    case kJulianDay:
+      return Numeric(date + kJulianDayOfOrigin);
+    case kEpoch:
+      return Numeric(date * kSecondsPerDay + kUnixToTimestampMicroseconds / kMicrosecondsPerSecond);
+    default:
+      return std::nullopt;
   }
 }
 
@@ -67,7 +89,9 @@ Field ExtractFromTimestamp(TimeUnit unit, int64_t timestamp, std::optional<int32
   if (unit == kEpoch) return Numeric(Int128{timestamp} + kUnixToTimestampMicroseconds, 6);
   if (unit >= kTimeZone) {
     if (!offset) return std::nullopt;
-    return Numeric(unit == kTimeZone ? *offset : unit == kTimeZoneHour ? *offset / 3600 : *offset / 60 % 60);
+    return Numeric(unit == kTimeZone       ? *offset
+                   : unit == kTimeZoneHour ? *offset / 3600
+                                           : *offset / 60 % 60);
   }
   const int64_t local_time = timestamp + offset.value_or(0) * kMicrosecondsPerSecond;
   const int64_t time = GetModulo(local_time, kMicrosecondsPerDay);
@@ -80,7 +104,9 @@ Field ExtractFromTimestamp(TimeUnit unit, int64_t timestamp, std::optional<int32
 Field ExtractFromInterval(TimeUnit unit, Interval interval) {
   if (unit == kEpoch) {
     // A year has 365.25 days, which is 5.25 more than 12 months.
-    return Numeric(GetIntervalSpan(interval) + Int128{interval.months / 12} * (kMicrosecondsPerDay * 21 / 4), 6);
+    return Numeric(
+        GetIntervalSpan(interval) + Int128{interval.months / 12} * (kMicrosecondsPerDay * 21 / 4),
+        6);
   }
   if (unit < kDay) return ExtractFromTime(unit, interval.microseconds);
   if (unit == kDay) return Numeric(interval.days);
@@ -109,14 +135,16 @@ Result<Value> Extract(std::string_view unit_name, TypeId type, const Value& valu
   } else if (!IsFiniteTimestamp(integer)) {
     return ExtractFromInfinity(unit, integer);
   } else {
-    field = ExtractFromTimestamp(unit, integer,
+    field = ExtractFromTimestamp(
+        unit, integer,
         type == kTimestampTz ? std::optional(zone.GetOffsetAtInstant(integer)) : std::nullopt);
   }
   if (!field) return MakeUnitError(unit_name, type);
   return Value::FromNumeric(*field);
 }
 
-Result<Value> ExtractAsNumeric(std::string_view unit_name, const Value& value, const FunctionCall& call) {
+Result<Value> ExtractAsNumeric(std::string_view unit_name, const Value& value,
+                               const FunctionCall& call) {
   return Extract(unit_name, call.argument_types[1].id, value, call.GetSettings().time_zone);
 }
 
@@ -147,20 +175,24 @@ Result<int64_t> TruncateTimestamp(std::string_view unit_name, TypeId type, int64
   if (!IsFiniteTimestamp(timestamp)) return timestamp;
   ASSIGN_OR_RETURN(const TimeUnit unit, ParseUnit(unit_name, type));
   if (unit > kMillennium) {
-    return MakeError(unit >= kTimeZone ? sql_state::kFeatureNotSupported : sql_state::kInvalidParameterValue,
-                     "unit \"{}\" not recognized for type {}", unit_name, Type(type).ToString());
+    return MakeError(
+        unit >= kTimeZone ? sql_state::kFeatureNotSupported : sql_state::kInvalidParameterValue,
+        "unit \"{}\" not recognized for type {}", unit_name, Type(type).ToString());
   }
   ASSIGN_OR_RETURN(int64_t local_time, ConvertToLocalTime(timestamp, zone));
   if (unit < kDay) return timestamp - GetModulo(local_time, GetUnitMicroseconds(unit));
-  ASSIGN_OR_RETURN(local_time, ConvertDateToTimestamp(TruncateDate(unit, ConvertTimestampToDate(local_time))));
+  ASSIGN_OR_RETURN(local_time,
+                   ConvertDateToTimestamp(TruncateDate(unit, ConvertTimestampToDate(local_time))));
   return ConvertFromLocalTime(local_time, zone);
 }
 
 Result<Interval> TruncateInterval(std::string_view unit_name, Interval interval) {
   ASSIGN_OR_RETURN(const TimeUnit unit, ParseUnit(unit_name, kInterval));
   if (unit == kWeek || unit > kMillennium) return MakeUnitError(unit_name, kInterval);
-  if (unit > kDay) return MakeInterval(interval.months - interval.months % GetUnitMonths(unit), 0, 0);
-  interval.microseconds -= unit == kDay ? interval.microseconds : interval.microseconds % GetUnitMicroseconds(unit);
+  if (unit > kDay)
+    return MakeInterval(interval.months - interval.months % GetUnitMonths(unit), 0, 0);
+  interval.microseconds -=
+      unit == kDay ? interval.microseconds : interval.microseconds % GetUnitMicroseconds(unit);
   return interval;
 }
 
@@ -174,18 +206,20 @@ void AddDatetimeFields(FunctionSet& set) {
     }
   }
   set.Add<TruncateInterval>("date_trunc", {kText, kInterval}, kInterval);
-  set.Add("date_trunc", {kText, kTimestamp}, kTimestamp, [](std::string_view unit, int64_t timestamp) {
-    return TruncateTimestamp(unit, kTimestamp, timestamp, {});
-  });
+  set.Add("date_trunc", {kText, kTimestamp}, kTimestamp,
+          [](std::string_view unit, int64_t timestamp) {
+            return TruncateTimestamp(unit, kTimestamp, timestamp, {});
+          });
   set.Add("date_trunc", {kText, kTimestampTz}, kTimestampTz,
           [](std::string_view unit, int64_t timestamp, const SessionSettings& settings) {
             return TruncateTimestamp(unit, kTimestampTz, timestamp, settings.time_zone);
           });
-  set.Add("date_trunc", {kText, kTimestampTz, kText}, kTimestampTz,
-          [](std::string_view unit, int64_t timestamp, std::string_view zone_name) -> Result<int64_t> {
-            ASSIGN_OR_RETURN(const TimeZone zone, TimeZone::LoadWithAbbreviations(zone_name));
-            return TruncateTimestamp(unit, kTimestampTz, timestamp, zone);
-          });
+  set.Add(
+      "date_trunc", {kText, kTimestampTz, kText}, kTimestampTz,
+      [](std::string_view unit, int64_t timestamp, std::string_view zone_name) -> Result<int64_t> {
+        ASSIGN_OR_RETURN(const TimeZone zone, TimeZone::LoadWithAbbreviations(zone_name));
+        return TruncateTimestamp(unit, kTimestampTz, timestamp, zone);
+      });
 }
 
 }  // namespace snapshard::sql

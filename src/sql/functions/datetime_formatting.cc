@@ -24,34 +24,57 @@ std::optional<int64_t> GetCommonNumber(const TemplateItem& item, const Fields& f
   const ClockTime time(fields.time);
   const CivilDate& civil = fields.civil;
   switch (item.field) {
-    case kHour24: return time.hour;
-    case kHour12: return time.hour % 12 == 0 ? 12 : time.hour % 12;
-    case kMinute: return time.minute;
-    case kSecond: return time.second;
-    case kFraction: return time.microsecond / static_cast<int64_t>(GetPowerOfTen(6 - item.width));
-    case kSecondOfDay: return fields.time / kMicrosecondsPerSecond;
-    case kYear: case kYearWithComma: return fields.date ? civil.GetYearOfEra() : civil.year;
-    case kCentury: return fields.date ? GetEra(civil.year, 100) : civil.year / 100;
-    case kQuarter: return (civil.month - 1) / 3 + 1;
-    case kMonth: return civil.month;
-    case kDayOfMonth: return civil.day;
-    case kWeekOfMonth: return (civil.day - 1) / 7 + 1;
+    case kHour24:
+      return time.hour;
+    case kHour12:
+      return time.hour % 12 == 0 ? 12 : time.hour % 12;
+    case kMinute:
+      return time.minute;
+    case kSecond:
+      return time.second;
+    case kFraction:
+      return time.microsecond / static_cast<int64_t>(GetPowerOfTen(6 - item.width));
+    case kSecondOfDay:
+      return fields.time / kMicrosecondsPerSecond;
+    case kYear:
+    case kYearWithComma:
+      return fields.date ? civil.GetYearOfEra() : civil.year;
+    case kCentury:
+      return fields.date ? GetEra(civil.year, 100) : civil.year / 100;
+    case kQuarter:
+      return (civil.month - 1) / 3 + 1;
+    case kMonth:
+      return civil.month;
+    case kDayOfMonth:
+      return civil.day;
+    case kWeekOfMonth:
+      return (civil.day - 1) / 7 + 1;
     case kDayOfYear:
-      return fields.date ? GetDayOfYear(*fields.date) : (civil.year * 12 + civil.month) * kDaysPerMonth + civil.day;
-    default: return std::nullopt;
+      return fields.date ? GetDayOfYear(*fields.date)
+                         : (civil.year * 12 + civil.month) * kDaysPerMonth + civil.day;
+    default:
+      return std::nullopt;
   }
 }
 
 std::optional<int64_t> GetCalendarNumber(TemplateField field, int64_t date) {
   switch (field) {
-    case kIsoYear: return CivilDate{GetIsoWeek(date).year}.GetYearOfEra();
-    case kIsoWeek: return GetIsoWeek(date).week;
-    case kIsoDayOfYear: return (GetIsoWeek(date).week - 1) * 7 + GetIsoWeekday(date);
-    case kIsoWeekday: return GetIsoWeekday(date);
-    case kWeekday: return GetWeekday(date) + 1;
-    case kWeekOfYear: return (GetDayOfYear(date) + 6) / 7;
-    case kJulianDay: return date + kJulianDayOfOrigin;
-    default: return std::nullopt;
+    case kIsoYear:
+      return CivilDate{GetIsoWeek(date).year}.GetYearOfEra();
+    case kIsoWeek:
+      return GetIsoWeek(date).week;
+    case kIsoDayOfYear:
+      return (GetIsoWeek(date).week - 1) * 7 + GetIsoWeekday(date);
+    case kIsoWeekday:
+      return GetIsoWeekday(date);
+    case kWeekday:
+      return GetWeekday(date) + 1;
+    case kWeekOfYear:
+      return (GetDayOfYear(date) + 6) / 7;
+    case kJulianDay:
+      return date + kJulianDayOfOrigin;
+    default:
+      return std::nullopt;
   }
 }
 
@@ -66,12 +89,19 @@ std::string FormatNumber(const TemplateItem& item, int64_t number) {
     number %= static_cast<int64_t>(GetPowerOfTen(item.width));
   }
   const bool is_padded = !item.is_unpadded || item.field == kFraction;
-  std::string text = item.field == kYearWithComma
-                         ? fmt::format("{},{:03}", number / 1000, number % 1000)
-                         : fmt::format("{:0{}}", number, is_padded ? item.width + (number < 0 && item.field != kDayOfMonth ? 1 : 0) : 0);
+  std::string text =
+      item.field == kYearWithComma
+          ? fmt::format("{},{:03}", number / 1000, number % 1000)
+          : fmt::format(
+                "{:0{}}", number,
+                is_padded ? item.width + (number < 0 && item.field != kDayOfMonth ? 1 : 0) : 0);
   if (item.ordinal_suffix.empty()) return text;
   const int64_t last_digit = std::abs(number) / 10 % 10 == 1 ? 0 : std::abs(number) % 10;
-  return text + MatchCase(last_digit == 1 ? "st" : last_digit == 2 ? "nd" : last_digit == 3 ? "rd" : "th", item.ordinal_suffix);
+  return text + MatchCase(last_digit == 1   ? "st"
+                          : last_digit == 2 ? "nd"
+                          : last_digit == 3 ? "rd"
+                                            : "th",
+                          item.ordinal_suffix);
 }
 
 std::string FormatName(const TemplateItem& item, std::string_view name) {
@@ -81,22 +111,34 @@ std::string FormatName(const TemplateItem& item, std::string_view name) {
 
 // Inserts periods if the pattern has them.
 std::string FormatIndicator(const TemplateItem& item, std::string_view letters) {
-  return MatchCase(item.text.size() == 2 ? std::string(letters) : fmt::format("{}.{}.", letters[0], letters[1]), item.text);
+  return MatchCase(
+      item.text.size() == 2 ? std::string(letters) : fmt::format("{}.{}.", letters[0], letters[1]),
+      item.text);
 }
 
 // Requires: fields.date.
 std::string FormatCalendarText(const TemplateItem& item, const Fields& fields) {
-  static constexpr std::string_view kRomanMonths[] = {"I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII"};
+  static constexpr std::string_view kRomanMonths[] = {"I",   "II",   "III", "IV", "V",  "VI",
+                                                      "VII", "VIII", "IX",  "X",  "XI", "XII"};
   switch (item.field) {
-    case kEra: return FormatIndicator(item, fields.civil.year > 0 ? "AD" : "BC");
-    case kMonthName: return FormatName(item, kMonthNames[fields.civil.month - 1]);
-    case kWeekdayName: return FormatName(item, kWeekdayNames[GetWeekday(*fields.date)]);
-    case kRomanMonth: return FormatName(item, kRomanMonths[fields.civil.month - 1]);
-    case kZoneName: return MatchCase(fields.zone_name, item.text);
-    case kZoneHour: return FormatUtcOffset(fields.utc_offset).substr(0, 3);
-    case kZoneMinute: return fmt::format("{:02}", std::abs(fields.utc_offset) / 60 % 60);
-    case kZoneOffset: return FormatUtcOffset(fields.utc_offset / 60 * 60);
-    default: return FormatNumber(item, *GetCalendarNumber(item.field, *fields.date));
+    case kEra:
+      return FormatIndicator(item, fields.civil.year > 0 ? "AD" : "BC");
+    case kMonthName:
+      return FormatName(item, kMonthNames[fields.civil.month - 1]);
+    case kWeekdayName:
+      return FormatName(item, kWeekdayNames[GetWeekday(*fields.date)]);
+    case kRomanMonth:
+      return FormatName(item, kRomanMonths[fields.civil.month - 1]);
+    case kZoneName:
+      return MatchCase(fields.zone_name, item.text);
+    case kZoneHour:
+      return FormatUtcOffset(fields.utc_offset).substr(0, 3);
+    case kZoneMinute:
+      return fmt::format("{:02}", std::abs(fields.utc_offset) / 60 % 60);
+    case kZoneOffset:
+      return FormatUtcOffset(fields.utc_offset / 60 * 60);
+    default:
+      return FormatNumber(item, *GetCalendarNumber(item.field, *fields.date));
   }
 }
 
@@ -137,7 +179,8 @@ Result<Value> FormatTimestamp(int64_t timestamp, std::string_view template_text,
 
 Result<Value> FormatInterval(Interval interval, std::string_view template_text) {
   return FormatFields({.civil = {interval.months / 12, interval.months % 12, interval.days},
-                       .time = interval.microseconds}, template_text);
+                       .time = interval.microseconds},
+                      template_text);
 }
 
 }  // namespace

@@ -95,7 +95,8 @@ template <TypeId kType>
 Result<Interval> ComputeAgeInZone(const FunctionCall& call) {
   const SessionSettings& settings = call.GetSettings();
   const TimeZone zone = GetCalendarZone(kType, settings);
-  ASSIGN_OR_RETURN(const int64_t start, ConvertToLocalTime(call.arguments.back().AsInteger(), zone));
+  ASSIGN_OR_RETURN(const int64_t start,
+                   ConvertToLocalTime(call.arguments.back().AsInteger(), zone));
   if (call.arguments.size() == 2) {
     ASSIGN_OR_RETURN(const int64_t end, ConvertToLocalTime(call[0].AsInteger(), zone));
     return ComputeAge(end, start);
@@ -109,18 +110,20 @@ Result<Interval> ComputeAgeInZone(const FunctionCall& call) {
 Result<int64_t> BuildDate(int64_t year, int64_t month, int64_t day) {
   const CivilDate civil{year < 0 ? year + 1 : year, month, day};
   if (year == 0 || !IsValidDate(civil)) {
-    return MakeRangeError(fmt::format("date field value out of range: {}-{:02}-{:02}", year, month, day));
+    return MakeRangeError(
+        fmt::format("date field value out of range: {}-{:02}-{:02}", year, month, day));
   }
   return MakeDate(FromCivilDate(civil));
 }
 
 Result<int64_t> BuildTime(int64_t hour, int64_t minute, double second) {
   if (hour >= 0 && minute >= 0 && minute < 60 && second >= 0 && second <= 60) {
-    const int64_t time = hour * kMicrosecondsPerHour + minute * kMicrosecondsPerMinute +
-                         std::llrint(second * 1e6);
+    const int64_t time =
+        hour * kMicrosecondsPerHour + minute * kMicrosecondsPerMinute + std::llrint(second * 1e6);
     if (time <= kMicrosecondsPerDay) return time;
   }
-  return MakeRangeError(fmt::format("time field value out of range: {}:{:02}:{:02}", hour, minute, second));
+  return MakeRangeError(
+      fmt::format("time field value out of range: {}:{:02}:{:02}", hour, minute, second));
 }
 
 Result<int64_t> BuildTimestamp(int64_t year, int64_t month, int64_t day, int64_t hour,
@@ -134,7 +137,8 @@ Result<int64_t> BuildTimestampInZone(int64_t year, int64_t month, int64_t day, i
                                      int64_t minute, double second,
                                      std::optional<std::string_view> zone_name,
                                      const SessionSettings& settings) {
-  ASSIGN_OR_RETURN(const int64_t local_time, BuildTimestamp(year, month, day, hour, minute, second));
+  ASSIGN_OR_RETURN(const int64_t local_time,
+                   BuildTimestamp(year, month, day, hour, minute, second));
   if (!zone_name) return ConvertFromLocalTime(local_time, settings.time_zone);
   // As in timestamp input, a numeric offset is east of UTC.
   std::string text = FormatValue(kTimestamp, Value::FromInteger(local_time));
@@ -151,10 +155,10 @@ Result<Interval> BuildInterval(std::optional<int64_t> years, std::optional<int64
                                std::optional<double> seconds) {
   ASSIGN_OR_RETURN(const Interval fraction,
                    ScaleInterval({kMicrosecondsPerSecond}, seconds.value_or(0), 1));
-  return MakeInterval(years.value_or(0) * 12 + months.value_or(0),
-                      weeks.value_or(0) * 7 + days.value_or(0),
-                      Int128{hours.value_or(0) * 60 + minutes.value_or(0)} * kMicrosecondsPerMinute +
-                          fraction.microseconds);
+  return MakeInterval(
+      years.value_or(0) * 12 + months.value_or(0), weeks.value_or(0) * 7 + days.value_or(0),
+      Int128{hours.value_or(0) * 60 + minutes.value_or(0)} * kMicrosecondsPerMinute +
+          fraction.microseconds);
 }
 
 Result<int64_t> ConvertUnixTime(double seconds) {
@@ -179,18 +183,20 @@ Result<int64_t> FindTimeBin(Interval stride, int64_t timestamp, int64_t origin) 
 
 template <auto kConvert>
 void AddZoneConversion(FunctionSet& set, TypeId source, TypeId target) {
-  set.Add("timezone", {kText, source}, target, [](std::string_view name, int64_t time) -> Result<int64_t> {
-    ASSIGN_OR_RETURN(const TimeZone zone, TimeZone::LoadWithAbbreviations(name));
-    return kConvert(time, zone);
-  });
-  set.Add("timezone", {kInterval, source}, target, [](Interval offset, int64_t time) -> Result<int64_t> {
-    const int64_t seconds = offset.microseconds / kMicrosecondsPerSecond;
-    if (offset.months != 0 || offset.days != 0 || std::abs(seconds) >= 168 * 3600) {
-      return MakeError(sql_state::kInvalidParameterValue,
-                       "interval time zone must not include months or days");
-    }
-    return kConvert(time, TimeZone::FromOffset(seconds));
-  });
+  set.Add("timezone", {kText, source}, target,
+          [](std::string_view name, int64_t time) -> Result<int64_t> {
+            ASSIGN_OR_RETURN(const TimeZone zone, TimeZone::LoadWithAbbreviations(name));
+            return kConvert(time, zone);
+          });
+  set.Add("timezone", {kInterval, source}, target,
+          [](Interval offset, int64_t time) -> Result<int64_t> {
+            const int64_t seconds = offset.microseconds / kMicrosecondsPerSecond;
+            if (offset.months != 0 || offset.days != 0 || std::abs(seconds) >= 168 * 3600) {
+              return MakeError(sql_state::kInvalidParameterValue,
+                               "interval time zone must not include months or days");
+            }
+            return kConvert(time, TimeZone::FromOffset(seconds));
+          });
 }
 
 template <TypeId kType>
@@ -198,7 +204,8 @@ void AddIntervalOperators(FunctionSet& set, TypeId result) {
   for (Overloads overloads :
        {set.Add<ShiftByInterval<kType, 1>>("+", {kType, kInterval}, result),
         set.Add<ShiftByInterval<kType, -1>>("-", {kType, kInterval}, result),
-        set.Add("+", {kInterval, kType}, result, [](Interval interval, int64_t value, const FunctionCall& call) {
+        set.Add("+", {kInterval, kType}, result,
+                [](Interval interval, int64_t value, const FunctionCall& call) {
                   return ShiftByInterval<kType, 1>(value, interval, call);
                 })}) {
     if (kType == kTimestampTz) overloads.MarkStable();
@@ -212,20 +219,26 @@ void AddOperators(FunctionSet& set) {
   AddIntervalOperators<kTimestampTz>(set, kTimestampTz);
   set.Add<AddDays<1>>("+", {kDate, kInt4}, kDate);
   set.Add<AddDays<-1>>("-", {kDate, kInt4}, kDate);
-  set.Add("+", {kInt4, kDate}, kDate, [](int64_t day_count, int64_t date) { return AddDays<1>(date, day_count); });
+  set.Add("+", {kInt4, kDate}, kDate,
+          [](int64_t day_count, int64_t date) { return AddDays<1>(date, day_count); });
   set.Add<CombineDateAndTime>("+", {kDate, kTime}, kTimestamp);
-  set.Add("+", {kTime, kDate}, kTimestamp, [](int64_t time, int64_t date) { return CombineDateAndTime(date, time); });
+  set.Add("+", {kTime, kDate}, kTimestamp,
+          [](int64_t time, int64_t date) { return CombineDateAndTime(date, time); });
   set.Add("-", {kDate, kDate}, kInt4, [](int64_t left, int64_t right) -> Result<int64_t> {
     if (IsFiniteDate(left) && IsFiniteDate(right)) return left - right;
     return MakeRangeError("cannot subtract infinite dates");
   });
-  set.Add("-", {kTime, kTime}, kInterval, [](int64_t left, int64_t right) { return Interval{left - right}; });
+  set.Add("-", {kTime, kTime}, kInterval,
+          [](int64_t left, int64_t right) { return Interval{left - right}; });
   set.Add<AddIntervals<1>>("+", {kInterval, kInterval}, kInterval);
   set.Add<AddIntervals<-1>>("-", {kInterval, kInterval}, kInterval);
   set.Add<NegateInterval>("-", {kInterval}, kInterval);
-  set.Add("*", {kInterval, kFloat8}, kInterval, [](Interval interval, double factor) { return ScaleInterval(interval, factor, 1); });
-  set.Add("*", {kFloat8, kInterval}, kInterval, [](double factor, Interval interval) { return ScaleInterval(interval, factor, 1); });
-  set.Add("/", {kInterval, kFloat8}, kInterval, [](Interval interval, double divisor) { return ScaleInterval(interval, 1, divisor); });
+  set.Add("*", {kInterval, kFloat8}, kInterval,
+          [](Interval interval, double factor) { return ScaleInterval(interval, factor, 1); });
+  set.Add("*", {kFloat8, kInterval}, kInterval,
+          [](double factor, Interval interval) { return ScaleInterval(interval, factor, 1); });
+  set.Add("/", {kInterval, kFloat8}, kInterval,
+          [](Interval interval, double divisor) { return ScaleInterval(interval, 1, divisor); });
 }
 
 }  // namespace
@@ -241,15 +254,19 @@ void AddDatetimeFunctions(FunctionSet& set) {
   set.Add<ComputeAge>("age", {kTimestamp, kTimestamp}, kInterval);
   set.Add<ComputeAgeInZone<kTimestamp>>("age", {kTimestamp}, kInterval).MarkStable();
   set.Add<ComputeAgeInZone<kTimestampTz>>("age", {kTimestampTz}, kInterval).MarkStable();
-  set.Add<ComputeAgeInZone<kTimestampTz>>("age", {kTimestampTz, kTimestampTz}, kInterval).MarkStable();
+  set.Add<ComputeAgeInZone<kTimestampTz>>("age", {kTimestampTz, kTimestampTz}, kInterval)
+      .MarkStable();
   set.Add<JustifyHours>("justify_hours", {kInterval}, kInterval);
   set.Add<JustifyDays>("justify_days", {kInterval}, kInterval);
   set.Add<JustifyInterval>("justify_interval", {kInterval}, kInterval);
   set.Add<BuildDate>("make_date", {kInt4, kInt4, kInt4}, kDate);
   set.Add<BuildTime>("make_time", {kInt4, kInt4, kFloat8}, kTime);
-  set.Add<BuildTimestamp>("make_timestamp", {kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8}, kTimestamp);
-  set.Add<BuildTimestampInZone>("make_timestamptz", {kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8, kText}, kTimestampTz);
-  set.Add<BuildInterval>("make_interval", {kInt4, kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8}, kInterval);
+  set.Add<BuildTimestamp>("make_timestamp", {kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8},
+                          kTimestamp);
+  set.Add<BuildTimestampInZone>("make_timestamptz",
+                                {kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8, kText}, kTimestampTz);
+  set.Add<BuildInterval>("make_interval", {kInt4, kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8},
+                         kInterval);
   set.Add<ConvertUnixTime>("to_timestamp", {kFloat8}, kTimestampTz);
   AddZoneConversion<ConvertToLocalTime>(set, kTimestampTz, kTimestamp);
   AddZoneConversion<ConvertFromLocalTime>(set, kTimestamp, kTimestampTz);

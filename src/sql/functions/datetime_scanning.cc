@@ -15,7 +15,9 @@ namespace {
 using enum TypeId;
 using enum TemplateField;
 
-bool IsSeparator(char byte) { return byte >= ' ' && byte < 0x7f && !IsLetter(byte) && !IsDigit(byte); }
+bool IsSeparator(char byte) {
+  return byte >= ' ' && byte < 0x7f && !IsLetter(byte) && !IsDigit(byte);
+}
 
 // Chooses the year nearest to 2020 that ends in `digits`.
 int64_t CompleteYear(int64_t digits) {
@@ -39,9 +41,12 @@ class DatetimeScanner {
       }
       // A number has a fixed width only if digits follow it directly.
       const TemplateItem* next = index + 1 < items.size() ? &items[index + 1] : nullptr;
-      const bool is_before_digits = next != nullptr && (next->field == kLiteral ? IsDigit(next->text[0]) : next->field < kMeridiem);
+      const bool is_before_digits =
+          next != nullptr &&
+          (next->field == kLiteral ? IsDigit(next->text[0]) : next->field < kMeridiem);
       ConsumeWhile(rest_, IsSpace);
-      RETURN_IF_ERROR(ScanField(item, is_before_digits && !item.is_unpadded && item.ordinal_suffix.empty()));
+      RETURN_IF_ERROR(
+          ScanField(item, is_before_digits && !item.is_unpadded && item.ordinal_suffix.empty()));
       rest_.remove_prefix(TakeCharacters(rest_, item.ordinal_suffix.size()).size());
       ConsumeWhile(rest_, IsSpace);
     }
@@ -60,7 +65,8 @@ class DatetimeScanner {
       const int64_t date = FromCivilDate({year, 1, Get(kDayOfYear)});
       return ToCivilDate(date).year == year ? MakeDate(date) : MakeRangeError();
     }
-    const CivilDate civil{year, Get(kMonth) == 0 ? 1 : Get(kMonth), Get(kDayOfMonth) == 0 ? 1 : Get(kDayOfMonth)};
+    const CivilDate civil{year, Get(kMonth) == 0 ? 1 : Get(kMonth),
+                          Get(kDayOfMonth) == 0 ? 1 : Get(kDayOfMonth)};
     return IsValidDate(civil) ? MakeDate(FromCivilDate(civil)) : MakeRangeError();
   }
 
@@ -69,14 +75,15 @@ class DatetimeScanner {
     int64_t hour = Get(kHour24, Get(kHour12, second_of_day / 3600));
     if (fields_.contains(kHour12) || fields_.contains(kMeridiem)) {
       if (hour < 1 || hour > 12) {
-        return MakeError(sql_state::kInvalidDatetimeFormat, "hour \"{}\" is invalid for the 12-hour clock", hour);
+        return MakeError(sql_state::kInvalidDatetimeFormat,
+                         "hour \"{}\" is invalid for the 12-hour clock", hour);
       }
       hour = hour % 12 + 12 * Get(kMeridiem);
     }
     const int64_t minute = Get(kMinute, second_of_day / 60 % 60);
     const int64_t second = Get(kSecond, second_of_day % 60);
-    if (std::min({hour, minute, second, Get(kFraction)}) < 0 || hour > 23 || minute > 59 || second > 59 ||
-        Get(kFraction) >= kMicrosecondsPerSecond) {
+    if (std::min({hour, minute, second, Get(kFraction)}) < 0 || hour > 23 || minute > 59 ||
+        second > 59 || Get(kFraction) >= kMicrosecondsPerSecond) {
       return MakeRangeError();
     }
     return ((hour * 60 + minute) * 60 + second) * kMicrosecondsPerSecond + Get(kFraction);
@@ -84,8 +91,10 @@ class DatetimeScanner {
 
   Result<TimeZone> GetZone(TimeZone default_zone) const {
     if (!fields_.contains(kZoneHour) && !fields_.contains(kZoneMinute)) return default_zone;
-    if (Get(kZoneHour) < 0 || Get(kZoneHour) > 15 || Get(kZoneMinute) < 0 || Get(kZoneMinute) > 59) {
-      return MakeError(sql_state::kInvalidTimeZoneDisplacementValue, "time zone displacement out of range: \"{}\"", text_);
+    if (Get(kZoneHour) < 0 || Get(kZoneHour) > 15 || Get(kZoneMinute) < 0 ||
+        Get(kZoneMinute) > 59) {
+      return MakeError(sql_state::kInvalidTimeZoneDisplacementValue,
+                       "time zone displacement out of range: \"{}\"", text_);
     }
     return TimeZone::FromOffset(zone_sign_ * (Get(kZoneHour) * 3600 + Get(kZoneMinute) * 60));
   }
@@ -97,7 +106,8 @@ class DatetimeScanner {
   }
 
   Error MakeRangeError() const {
-    return MakeError(sql_state::kDatetimeFieldOverflow, "date/time field value out of range: \"{}\"", text_);
+    return MakeError(sql_state::kDatetimeFieldOverflow,
+                     "date/time field value out of range: \"{}\"", text_);
   }
 
   Error MakeValueError(const TemplateItem& item) const {
@@ -114,7 +124,8 @@ class DatetimeScanner {
 
   Status Store(TemplateField field, int64_t value) {
     if (fields_.try_emplace(field, value).first->second == value) return {};
-    return MakeError(sql_state::kInvalidDatetimeFormat, "conflicting values for a field in \"{}\"", text_);
+    return MakeError(sql_state::kInvalidDatetimeFormat, "conflicting values for a field in \"{}\"",
+                     text_);
   }
 
   // Stores the index of the name that follows, plus `first_value`.
@@ -130,7 +141,8 @@ class DatetimeScanner {
   }
 
   Status ScanNumber(const TemplateItem& item, bool has_fixed_width) {
-    const std::string_view digits = has_fixed_width && item.width > 0 ? rest_.substr(0, item.width) : rest_;
+    const std::string_view digits =
+        has_fixed_width && item.width > 0 ? rest_.substr(0, item.width) : rest_;
     int32_t number = 0;
     const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
     if (error == std::errc::result_out_of_range) return MakeRangeError();
@@ -138,9 +150,11 @@ class DatetimeScanner {
     if (error != std::errc() || (has_fixed_width && size < item.width)) return MakeValueError(item);
     rest_.remove_prefix(size);
     if (item.field == kFraction) {
-      return Store(kFraction, number * static_cast<int64_t>(GetPowerOfTen(6 - std::min(size, item.width))));
+      return Store(kFraction,
+                   number * static_cast<int64_t>(GetPowerOfTen(6 - std::min(size, item.width))));
     }
-    const bool is_partial_year = (item.field == kYear || item.field == kIsoYear) && item.width < 4 && size < 4;
+    const bool is_partial_year =
+        (item.field == kYear || item.field == kIsoYear) && item.width < 4 && size < 4;
     return Store(item.field, is_partial_year ? CompleteYear(number) : number);
   }
 
@@ -149,7 +163,8 @@ class DatetimeScanner {
     const bool has_periods = item.text.size() == 4;
     switch (item.field) {
       case kMeridiem:
-        return ScanName(item, kMeridiem, has_periods ? Names{"a.m.", "p.m."} : Names{"am", "pm"}, 0);
+        return ScanName(item, kMeridiem, has_periods ? Names{"a.m.", "p.m."} : Names{"am", "pm"},
+                        0);
       case kEra:
         return ScanName(item, kEra, has_periods ? Names{"a.d.", "b.c."} : Names{"ad", "bc"}, 0);
       case kMonthName:
@@ -158,9 +173,16 @@ class DatetimeScanner {
         return ScanName(item, kWeekday, kWeekdayNames, 1);
       case kZoneHour:
         // A separator in the template may have consumed the sign.
-        if (ConsumeSign(rest_) || (rest_.begin() != text_.begin() && rest_.begin()[-1] == '-')) zone_sign_ = -1;
+        if (ConsumeSign(rest_) || (rest_.begin() != text_.begin() && rest_.begin()[-1] == '-'))
+          zone_sign_ = -1;
         return ScanNumber(item, false);
-      case kYearWithComma: case kCentury: case kWeekOfMonth: case kWeekOfYear: case kRomanMonth: case kZoneName: case kZoneOffset:
+      case kYearWithComma:
+      case kCentury:
+      case kWeekOfMonth:
+      case kWeekOfYear:
+      case kRomanMonth:
+      case kZoneName:
+      case kZoneOffset:
         return MakeError(sql_state::kFeatureNotSupported,
                          "formatting field \"{}\" is only supported in to_char", item.text);
       default:

@@ -10,22 +10,44 @@ namespace snapshard::sql {
 
 enum class TemplateField : uint8_t {
   kLiteral,
-  kHour24, kHour12, kMinute, kSecond,
+  kHour24,
+  kHour12,
+  kMinute,
+  kSecond,
   kFraction,  // Of a second, with `width` digits.
   kSecondOfDay,
   kYear,  // Its last `width` digits, if that is below 4.
-  kYearWithComma, kIsoYear, kCentury, kQuarter, kMonth, kDayOfYear, kIsoDayOfYear, kDayOfMonth, kWeekday, kIsoWeekday, kWeekOfMonth, kWeekOfYear, kIsoWeek, kJulianDay,
+  kYearWithComma,
+  kIsoYear,
+  kCentury,
+  kQuarter,
+  kMonth,
+  kDayOfYear,
+  kIsoDayOfYear,
+  kDayOfMonth,
+  kWeekday,
+  kIsoWeekday,
+  kWeekOfMonth,
+  kWeekOfYear,
+  kIsoWeek,
+  kJulianDay,
   // The remaining fields are not plain numbers.
-  kMeridiem, kEra,
+  kMeridiem,
+  kEra,
   kMonthName,  // Abbreviated if `width` is 3, as is kWeekdayName.
-  kWeekdayName, kRomanMonth, kZoneName, kZoneHour, kZoneMinute, kZoneOffset,
+  kWeekdayName,
+  kRomanMonth,
+  kZoneName,
+  kZoneHour,
+  kZoneMinute,
+  kZoneOffset,
 };
 
 struct TemplateItem {
   TemplateField field = TemplateField::kLiteral;
   int width = 0;
-  std::string_view text;  // The literal character, or the pattern as it was spelled.
-  bool is_unpadded = false;          // FM
+  std::string_view text;            // The literal character, or the pattern as it was spelled.
+  bool is_unpadded = false;         // FM
   std::string_view ordinal_suffix;  // TH or th
 };
 

@@ -47,14 +47,16 @@ class JsonNode {
   // A negative index counts from the end.
   std::optional<std::string_view> FindElement(std::optional<int64_t> index) const {
     const auto size = static_cast<int64_t>(GetSize());
-    if (GetKind() != JsonKind::kArray || !index || *index < -size || *index >= size) return std::nullopt;
+    if (GetKind() != JsonKind::kArray || !index || *index < -size || *index >= size)
+      return std::nullopt;
     return GetChild(*index < 0 ? *index + size : *index);
   }
 
   // As text, a string loses its quotes and null is NULL.
   Result<Value> ConvertChild(std::optional<std::string_view> child, bool is_text) const {
     if (!child) return Value();
-    if (!is_text) return Value::FromString(*child, outline_ ? ValueKind::kString : ValueKind::kJsonb);
+    if (!is_text)
+      return Value::FromString(*child, outline_ ? ValueKind::kString : ValueKind::kJsonb);
     ASSIGN_OR_RETURN(const JsonNode node, Open(*child, !outline_));
     if (node.GetKind() == JsonKind::kNull) return Value();
     if (node.GetKind() == JsonKind::kString) {
@@ -92,7 +94,8 @@ template <bool kIsText>
 Result<Value> GetElement(const Value& json, int64_t index) {
   ASSIGN_OR_RETURN(const JsonNode node, JsonNode::Open(json));
   // A jsonb scalar acts as an array of itself.
-  if (json.GetKind() == ValueKind::kJsonb && node.GetKind() < JsonKind::kArray && (index == 0 || index == -1)) {
+  if (json.GetKind() == ValueKind::kJsonb && node.GetKind() < JsonKind::kArray &&
+      (index == 0 || index == -1)) {
     return node.ConvertChild(json.AsString(), kIsText);
   }
   return node.ConvertChild(node.FindElement(index), kIsText);
@@ -103,7 +106,8 @@ Result<Value> FollowPath(const Value& json, RowView path, bool is_text) {
   std::optional<std::string_view> bytes = json.AsString();
   for (const Value& step : path) {
     if (step.IsNull() || !bytes) return Value();
-    ASSIGN_OR_RETURN(const JsonNode node, JsonNode::Open(*bytes, json.GetKind() == ValueKind::kJsonb));
+    ASSIGN_OR_RETURN(const JsonNode node,
+                     JsonNode::Open(*bytes, json.GetKind() == ValueKind::kJsonb));
     bytes = node.GetKind() == JsonKind::kObject ? node.FindMember(step.AsString())
                                                 : node.FindElement(ParseJsonIndex(step.AsString()));
   }
@@ -142,10 +146,14 @@ void AddVariants(FunctionSet& set, TypeId type, const std::string& prefix) {
   set.Add<GetMember<kIsText>>(kIsText ? "->>" : "->", {type, kText}, result);
   set.Add<GetElement<kIsText>>(kIsText ? "->>" : "->", {type, kInt4}, result);
   set.Add(kIsText ? "#>>" : "#>", {type, Type::ArrayOf(kText)}, result,
-          [](const Value& json, const Array& path) { return FollowPath(json, path.elements, kIsText); });
-  set.Add(prefix + "_extract_path" + suffix, {type, kText}, result, [](const FunctionCall& call) {
-       return FollowPath(call[0], call.arguments.subspan(1), kIsText);
-     }).MarkVariadic();
+          [](const Value& json, const Array& path) {
+            return FollowPath(json, path.elements, kIsText);
+          });
+  set.Add(prefix + "_extract_path" + suffix, {type, kText}, result,
+          [](const FunctionCall& call) {
+            return FollowPath(call[0], call.arguments.subspan(1), kIsText);
+          })
+      .MarkVariadic();
   set.AddSetReturning<ListElements<kIsText>>(prefix + "_array_elements" + suffix, {type}, result)
       .SetColumns({{"value", result}});
   set.AddSetReturning<ListMembers<true, kIsText>>(prefix + "_each" + suffix, {type}, kRecord)

@@ -18,7 +18,8 @@ std::string FormatScalar(Type type, const Value& value, const SessionSettings& s
   return text;
 }
 
-void AppendJson(Type type, const Value& value, const SessionSettings& settings, std::string& output) {
+void AppendJson(Type type, const Value& value, const SessionSettings& settings,
+                std::string& output) {
   if (value.IsNull()) {
     output += "null";
   } else if (value.GetKind() == ValueKind::kArray) {
@@ -33,7 +34,8 @@ void AppendJson(Type type, const Value& value, const SessionSettings& settings, 
     output.push_back('{');
     for (size_t index = 0; index < record.fields.size(); ++index) {
       if (index > 0) output.push_back(',');
-      AppendJsonString(record.names.empty() ? fmt::format("f{}", index + 1) : record.names[index], output);
+      AppendJsonString(record.names.empty() ? fmt::format("f{}", index + 1) : record.names[index],
+                       output);
       AppendJson(record.types[index], record.fields[index], settings, output.append(":"));
     }
     output.push_back('}');
@@ -51,7 +53,8 @@ void AppendJson(Type type, const Value& value, const SessionSettings& settings, 
 
 Status AppendKey(Type type, const Value& key, const FunctionCall& call, std::string& output) {
   if (key.IsNull()) {
-    return MakeError(call.result_type.id == kJson ? sql_state::kNullValueNotAllowed : sql_state::kInvalidParameterValue,
+    return MakeError(call.result_type.id == kJson ? sql_state::kNullValueNotAllowed
+                                                  : sql_state::kInvalidParameterValue,
                      "object key must not be null");
   }
   if (type.is_array || type.id == kRecord || type.id == kJson || type.id == kJsonb) {
@@ -69,7 +72,8 @@ Result<Value> BuildArray(const FunctionCall& call) { return BuildJson(call, {"["
 
 Result<Value> BuildObject(const FunctionCall& call) {
   if (call.arguments.size() % 2 != 0) {
-    return MakeError(sql_state::kInvalidParameterValue, "argument list must have even number of elements");
+    return MakeError(sql_state::kInvalidParameterValue,
+                     "argument list must have even number of elements");
   }
   return BuildJson(call, {"{", ", ", "}", /*is_object=*/true});
 }

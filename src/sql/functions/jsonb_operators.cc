@@ -25,7 +25,8 @@ struct Children {
   void Append(JsonbView json) {
     if (json.GetKind() != kind) return members.push_back({"", json});
     for (uint32_t index = 0; index < json.GetSize(); ++index) {
-      members.push_back({std::string(json.IsObject() ? json.GetKey(index) : ""), json.GetElement(index)});
+      members.push_back(
+          {std::string(json.IsObject() ? json.GetKey(index) : ""), json.GetElement(index)});
     }
   }
 
@@ -56,13 +57,17 @@ bool HasElement(JsonbView json, Predicate predicate) {
 
 bool ContainsNested(JsonbView outer, JsonbView inner) {
   if (outer.GetKind() != inner.GetKind()) return false;
-  if (inner.GetKind() == JsonKind::kNumber) return outer.GetNumber().Compare(inner.GetNumber()) == 0;
+  if (inner.GetKind() == JsonKind::kNumber)
+    return outer.GetNumber().Compare(inner.GetNumber()) == 0;
   if (!inner.IsContainer()) return outer.GetBytes() == inner.GetBytes();
   for (uint32_t index = 0; index < inner.GetSize(); ++index) {
-    const auto contains = [&](JsonbView candidate) { return ContainsNested(candidate, inner.GetElement(index)); };
+    const auto contains = [&](JsonbView candidate) {
+      return ContainsNested(candidate, inner.GetElement(index));
+    };
     if (inner.IsArray()) {
       if (!HasElement(outer, contains)) return false;
-    } else if (const auto member = outer.FindMember(inner.GetKey(index)); !member || !contains(*member)) {
+    } else if (const auto member = outer.FindMember(inner.GetKey(index));
+               !member || !contains(*member)) {
       return false;
     }
   }
@@ -81,18 +86,20 @@ bool IsString(JsonbView json, string_view text) {
 
 bool HasKey(JsonbView json, string_view key) {
   if (json.IsObject()) return json.FindMember(key).has_value();
-  return IsString(json, key) || HasElement(json, [&](JsonbView element) { return IsString(element, key); });
+  return IsString(json, key) ||
+         HasElement(json, [&](JsonbView element) { return IsString(element, key); });
 }
 
 template <bool kRequiresAll>
 bool HasKeys(JsonbView json, const Array& keys) {
   return kRequiresAll != std::ranges::any_of(keys.elements, [&](const Value& key) {
-    return !key.IsNull() && HasKey(json, key.AsString()) != kRequiresAll;
-  });
+           return !key.IsNull() && HasKey(json, key.AsString()) != kRequiresAll;
+         });
 }
 
 Result<Jsonb> Concatenate(JsonbView left, JsonbView right) {
-  Children children(left, left.IsObject() && right.IsObject() ? JsonKind::kObject : JsonKind::kArray);
+  Children children(left,
+                    left.IsObject() && right.IsObject() ? JsonKind::kObject : JsonKind::kArray);
   children.Append(right);
   return CheckDepth(std::move(children).Build());
 }
@@ -103,7 +110,8 @@ Result<Jsonb> DeleteKeys(JsonbView json, RowView keys) {
   std::erase_if(children.members, [&](const Jsonb::Member& member) {
     return std::ranges::any_of(keys, [&](const Value& key) {
       if (key.IsNull()) return false;
-      return json.IsObject() ? member.key == key.AsString() : IsString(member.value.GetView(), key.AsString());
+      return json.IsObject() ? member.key == key.AsString()
+                             : IsString(member.value.GetView(), key.AsString());
     });
   });
   return std::move(children).Build();
@@ -116,11 +124,13 @@ Result<int64_t> FindChild(const Children& children, const Value& step) {
   if (step.IsNull()) return MakeError(sql_state::kNullValueNotAllowed, "path element is null");
   const int64_t size = std::ssize(children.members);
   if (children.kind == JsonKind::kObject) {
-    return std::ranges::find(children.members, step.AsString(), &Jsonb::Member::key) - children.members.begin();
+    return std::ranges::find(children.members, step.AsString(), &Jsonb::Member::key) -
+           children.members.begin();
   }
   const std::optional<int64_t> index = ParseJsonIndex(step.AsString());
   if (!index) {
-    return MakeError(sql_state::kInvalidTextRepresentation, "path element is not an integer: \"{}\"", step.AsString());
+    return MakeError(sql_state::kInvalidTextRepresentation,
+                     "path element is not an integer: \"{}\"", step.AsString());
   }
   return std::clamp<int64_t>(*index < 0 ? *index + size : *index, -1, size);
 }
@@ -133,7 +143,8 @@ Result<Jsonb> EditNested(JsonbView json, RowView path, Edit edit, const Jsonb& n
   const bool exists = index >= 0 && index < std::ssize(members);
   if (path.size() > 1) {
     if (!exists) return Jsonb(json);
-    ASSIGN_OR_RETURN(members[index].value, EditNested(json.GetElement(index), path.subspan(1), edit, new_value));
+    ASSIGN_OR_RETURN(members[index].value,
+                     EditNested(json.GetElement(index), path.subspan(1), edit, new_value));
   } else if (exists && edit == Edit::kDelete) {
     members.erase(members.begin() + index);
   } else if (exists && edit <= Edit::kReplaceOrCreate) {
@@ -141,7 +152,8 @@ Result<Jsonb> EditNested(JsonbView json, RowView path, Edit edit, const Jsonb& n
   } else if (exists && json.IsObject()) {
     return MakeArgumentError("cannot replace existing key");
   } else if (edit >= Edit::kReplaceOrCreate) {
-    const int64_t position = std::max<int64_t>(index, 0) + (exists && edit == Edit::kInsertAfter ? 1 : 0);
+    const int64_t position =
+        std::max<int64_t>(index, 0) + (exists && edit == Edit::kInsertAfter ? 1 : 0);
     members.insert(members.begin() + position, {std::string(path[0].AsString()), new_value});
   }
   return std::move(children).Build();
@@ -174,7 +186,8 @@ void AppendIndented(JsonbView json, size_t indentation, std::string& output) {
   constexpr size_t kIndentationStep = 4;
   if (!json.IsContainer()) return json.AppendText(output);
   output.push_back(json.IsObject() ? '{' : '[');
-  for (uint32_t index = 0; index < json.GetSize() && output.size() <= Value::kMaxStringSize; ++index) {
+  for (uint32_t index = 0; index < json.GetSize() && output.size() <= Value::kMaxStringSize;
+       ++index) {
     output.append(index > 0 ? ",\n" : "\n").append(indentation + kIndentationStep, ' ');
     if (json.IsObject()) {
       AppendJsonString(json.GetKey(index), output);
@@ -190,24 +203,31 @@ void AppendIndented(JsonbView json, size_t indentation, std::string& output) {
 void AddJsonbOperators(FunctionSet& set) {
   const Type text_array = Type::ArrayOf(kText);
   set.Add<Contains>("@>", {kJsonb, kJsonb}, kBool);
-  set.Add("<@", {kJsonb, kJsonb}, kBool, [](JsonbView inner, JsonbView outer) { return Contains(outer, inner); });
+  set.Add("<@", {kJsonb, kJsonb}, kBool,
+          [](JsonbView inner, JsonbView outer) { return Contains(outer, inner); });
   for (const char* name : {"?", "jsonb_exists"}) set.Add<HasKey>(name, {kJsonb, kText}, kBool);
   set.Add<HasKeys<false>>("?|", {kJsonb, text_array}, kBool);
   set.Add<HasKeys<true>>("?&", {kJsonb, text_array}, kBool);
   set.Add<Concatenate>("||", {kJsonb, kJsonb}, kJsonb);
-  set.Add("-", {kJsonb, kText}, kJsonb, [](JsonbView json, const Value& key) { return DeleteKeys(json, {&key, 1}); });
-  set.Add("-", {kJsonb, text_array}, kJsonb, [](JsonbView json, const Array& keys) { return DeleteKeys(json, keys.elements); });
+  set.Add("-", {kJsonb, kText}, kJsonb,
+          [](JsonbView json, const Value& key) { return DeleteKeys(json, {&key, 1}); });
+  set.Add("-", {kJsonb, text_array}, kJsonb,
+          [](JsonbView json, const Array& keys) { return DeleteKeys(json, keys.elements); });
   set.Add<DeleteElement>("-", {kJsonb, kInt4}, kJsonb);
   set.Add("#-", {kJsonb, text_array}, kJsonb, [](JsonbView json, const Array& path) {
     return EditPath(json, path.elements, Edit::kDelete);
   });
   set.Add("jsonb_set", {kJsonb, text_array, kJsonb, kBool}, kJsonb,
           [](JsonbView json, const Array& path, JsonbView value, std::optional<bool> creates) {
-            return EditPath(json, path.elements, creates.value_or(true) ? Edit::kReplaceOrCreate : Edit::kReplace, value);
+            return EditPath(json, path.elements,
+                            creates.value_or(true) ? Edit::kReplaceOrCreate : Edit::kReplace,
+                            value);
           });
   set.Add("jsonb_insert", {kJsonb, text_array, kJsonb, kBool}, kJsonb,
           [](JsonbView json, const Array& path, JsonbView value, std::optional<bool> is_after) {
-            return EditPath(json, path.elements, is_after.value_or(false) ? Edit::kInsertAfter : Edit::kInsertBefore, value);
+            return EditPath(json, path.elements,
+                            is_after.value_or(false) ? Edit::kInsertAfter : Edit::kInsertBefore,
+                            value);
           });
   set.Add<StripNulls>("jsonb_strip_nulls", {kJsonb}, kJsonb);
   set.Add("jsonb_pretty", {kJsonb}, kText, [](JsonbView json) {

@@ -104,8 +104,10 @@ void AddFloatFunctions(FunctionSet& set) {
   const FunctionSet::Signature unary = {kFloat8};
   for (const char* name : {"sqrt", "|/"}) set.Add<ComputeFloatSquareRoot>(name, unary, kFloat8);
   for (const char* name : {"cbrt", "||/"}) set.Add<ApplyInDomain<std::cbrt>>(name, unary, kFloat8);
-  for (const char* name : {"ceil", "ceiling"}) set.Add<ApplyInDomain<std::ceil>>(name, unary, kFloat8);
-  for (const char* name : {"log", "log10"}) set.Add<ApplyLogarithm<std::log10>>(name, unary, kFloat8);
+  for (const char* name : {"ceil", "ceiling"})
+    set.Add<ApplyInDomain<std::ceil>>(name, unary, kFloat8);
+  for (const char* name : {"log", "log10"})
+    set.Add<ApplyLogarithm<std::log10>>(name, unary, kFloat8);
   for (const char* name : {"^", "pow", "power"}) {
     set.Add<ComputeFloatPower>(name, {kFloat8, kFloat8}, kFloat8);
   }
@@ -122,7 +124,8 @@ void AddFloatFunctions(FunctionSet& set) {
   set.Add<ApplyInDomain<std::sinh>>("sinh", unary, kFloat8);
   set.Add<ApplyInDomain<std::cosh>>("cosh", unary, kFloat8);
   set.Add<ApplyInDomain<std::tanh>>("tanh", unary, kFloat8);
-  set.Add("atan2", {kFloat8, kFloat8}, kFloat8, [](double y, double x) { return std::atan2(y, x); });
+  set.Add("atan2", {kFloat8, kFloat8}, kFloat8,
+          [](double y, double x) { return std::atan2(y, x); });
   set.Add("exp", unary, kFloat8, [](double exponent) {
     return CheckFloatRange(std::exp(exponent), std::isinf(exponent), std::isinf(exponent));
   });
@@ -155,8 +158,9 @@ void AddNumericFunctions(FunctionSet& set) {
   set.Add("div", binary, kNumeric, [](const Numeric& dividend, const Numeric& divisor) {
     return dividend.DivideToScale(divisor, 0, Rounding::kTowardZero);
   });
-  set.Add("sign", unary, kNumeric,
-          [](const Numeric& number) { return number.IsNaN() ? number : Numeric(number.GetSign()); });
+  set.Add("sign", unary, kNumeric, [](const Numeric& number) {
+    return number.IsNaN() ? number : Numeric(number.GetSign());
+  });
   set.Add("scale", unary, kInt4, [](const Numeric& number) {
     return number.IsFinite() ? std::optional(number.GetScale()) : std::nullopt;
   });

@@ -25,12 +25,13 @@ enum class Symbol : uint8_t {
 };
 
 constexpr std::pair<const char*, Symbol> kSymbols[] = {
-    {"9", Symbol::kDigit}, {"0", Symbol::kDigit}, {".", Symbol::kPoint}, {"D", Symbol::kPoint},
-    {",", Symbol::kGroupSeparator}, {"G", Symbol::kGroupSeparator}, {"L", Symbol::kCurrency},
-    {"SG", Symbol::kSign}, {"S", Symbol::kAnchoredSign}, {"PR", Symbol::kBrackets}, {"MI", Symbol::kMinus},
-    {"PL", Symbol::kPlus}, {"FM", Symbol::kFillMode}, {"EEEE", Symbol::kUnsupported},
-    {"RN", Symbol::kUnsupported}, {"TH", Symbol::kUnsupported}, {"V", Symbol::kUnsupported},
-    {"B", Symbol::kUnsupported}, {"C", Symbol::kUnsupported}};
+    {"9", Symbol::kDigit},        {"0", Symbol::kDigit},          {".", Symbol::kPoint},
+    {"D", Symbol::kPoint},        {",", Symbol::kGroupSeparator}, {"G", Symbol::kGroupSeparator},
+    {"L", Symbol::kCurrency},     {"SG", Symbol::kSign},          {"S", Symbol::kAnchoredSign},
+    {"PR", Symbol::kBrackets},    {"MI", Symbol::kMinus},         {"PL", Symbol::kPlus},
+    {"FM", Symbol::kFillMode},    {"EEEE", Symbol::kUnsupported}, {"RN", Symbol::kUnsupported},
+    {"TH", Symbol::kUnsupported}, {"V", Symbol::kUnsupported},    {"B", Symbol::kUnsupported},
+    {"C", Symbol::kUnsupported}};
 
 struct NumberTemplate {
   struct Item {
@@ -67,9 +68,11 @@ Result<NumberTemplate> ParseTemplate(std::string_view text) {
     }
     const NumberTemplate::Item item = ConsumeItem(text, is_quoted);
     if (item.symbol == Symbol::kUnsupported) {
-      return MakeError(sql_state::kFeatureNotSupported, "number format \"{}\" is not supported", item.text);
+      return MakeError(sql_state::kFeatureNotSupported, "number format \"{}\" is not supported",
+                       item.text);
     }
-    if ((item.symbol == Symbol::kPoint || item.symbol == Symbol::kAnchoredSign) && result.Has(item.symbol)) {
+    if ((item.symbol == Symbol::kPoint || item.symbol == Symbol::kAnchoredSign) &&
+        result.Has(item.symbol)) {
       return MakeError(sql_state::kSyntaxError, "cannot use \"{}\" twice", item.text);
     }
     if (item.symbol == Symbol::kDigit) {
@@ -87,7 +90,9 @@ Result<NumberTemplate> ParseTemplate(std::string_view text) {
 class NumberFormatter {
  public:
   NumberFormatter(const NumberTemplate& format, const Numeric& rounded)
-      : format_(format), is_negative_(rounded.GetSign() < 0), space_(format.Has(Symbol::kFillMode) ? "" : " ") {
+      : format_(format),
+        is_negative_(rounded.GetSign() < 0),
+        space_(format.Has(Symbol::kFillMode) ? "" : " ") {
     const size_t integer_size = format.integer_digits.size();
     std::string text = rounded.GetAbsolute().ToString();
     if (format.Has(Symbol::kPoint) && format.fraction_digits.empty()) text.push_back('.');
@@ -106,7 +111,8 @@ class NumberFormatter {
       --end_;
     }
     // A zero before the point is omitted if a fraction follows.
-    if (text[0] == '0' && integer_size > 0 && first_zero == std::string::npos && end_ > integer_size + 1) {
+    if (text[0] == '0' && integer_size > 0 && first_zero == std::string::npos &&
+        end_ > integer_size + 1) {
       begin_ = integer_size;
     }
   }
@@ -114,14 +120,30 @@ class NumberFormatter {
   std::string Format() {
     for (const auto& [symbol, text] : format_.items) {
       switch (symbol) {
-        case Symbol::kDigit: case Symbol::kPoint: AppendPosition(); break;
-        case Symbol::kGroupSeparator: output_ += position_ > begin_ ? "," : space_; break;
-        case Symbol::kCurrency: output_ += ' '; break;
-        case Symbol::kMinus: output_ += is_negative_ ? "-" : space_; break;
-        case Symbol::kPlus: output_ += is_negative_ ? space_ : "+"; break;
-        case Symbol::kSign: output_ += is_negative_ ? "-" : "+"; break;
-        case Symbol::kLiteral: output_ += text; break;
-        default: break;
+        case Symbol::kDigit:
+        case Symbol::kPoint:
+          AppendPosition();
+          break;
+        case Symbol::kGroupSeparator:
+          output_ += position_ > begin_ ? "," : space_;
+          break;
+        case Symbol::kCurrency:
+          output_ += ' ';
+          break;
+        case Symbol::kMinus:
+          output_ += is_negative_ ? "-" : space_;
+          break;
+        case Symbol::kPlus:
+          output_ += is_negative_ ? space_ : "+";
+          break;
+        case Symbol::kSign:
+          output_ += is_negative_ ? "-" : "+";
+          break;
+        case Symbol::kLiteral:
+          output_ += text;
+          break;
+        default:
+          break;
       }
     }
     return std::move(output_);
@@ -172,7 +194,8 @@ Result<std::string> FormatFloat(double value, std::string_view template_text) {
   const int integer_size = static_cast<int>(fmt::format("{:.0f}", std::abs(value)).size());
   const size_t max_scale = std::max(kDigitCount - integer_size, 0);
   format.fraction_digits.resize(std::min(format.fraction_digits.size(), max_scale));
-  ASSIGN_OR_RETURN(const Numeric rounded, Numeric::Parse(fmt::format("{:.{}f}", value, format.fraction_digits.size())));
+  ASSIGN_OR_RETURN(const Numeric rounded,
+                   Numeric::Parse(fmt::format("{:.{}f}", value, format.fraction_digits.size())));
   return NumberFormatter(format, rounded).Format();
 }
 
@@ -181,15 +204,19 @@ Result<Value> ScanNumber(std::string_view text, std::string_view template_text) 
   if (template_text.empty()) return Value();
   ASSIGN_OR_RETURN(const NumberTemplate format, ParseTemplate(template_text));
   std::string digits;
-  const bool is_negative = text.find_first_of(format.Has(Symbol::kBrackets) ? "-<" : "-") != std::string_view::npos;
+  const bool is_negative =
+      text.find_first_of(format.Has(Symbol::kBrackets) ? "-<" : "-") != std::string_view::npos;
   for (const auto& [symbol, item_text] : format.items) {
     if (symbol == Symbol::kDigit || symbol == Symbol::kPoint) {
       ConsumeByte(text, ' ');
       if (digits.empty() && !ConsumeByte(text, '<')) ConsumeSign(text);
       if (text.empty()) break;
       const size_t point = digits.find('.');
-      const bool has_room = point == std::string::npos || digits.size() - point <= format.fraction_digits.size();
-      if (IsDigit(text[0]) ? has_room : text[0] == '.' && point == std::string::npos && format.Has(Symbol::kPoint)) {
+      const bool has_room =
+          point == std::string::npos || digits.size() - point <= format.fraction_digits.size();
+      if (IsDigit(text[0])
+              ? has_room
+              : text[0] == '.' && point == std::string::npos && format.Has(Symbol::kPoint)) {
         digits.push_back(text[0]);
       }
       ConsumeCharacter(text);

@@ -53,10 +53,11 @@ void AddMatchOperator(FunctionSet& set, const std::string& name) {
   // The padding of char(n) is significant in a match.
   for (const TypeId type : {kText, kBpchar}) {
     set.Add<kMatch>(name, {type, kText}, kBool);
-    set.Add("!" + name, {type, kText}, kBool, [](string_view text, string_view pattern) -> Result<bool> {
-      ASSIGN_OR_RETURN(const bool is_match, kMatch(text, pattern));
-      return !is_match;
-    });
+    set.Add("!" + name, {type, kText}, kBool,
+            [](string_view text, string_view pattern) -> Result<bool> {
+              ASSIGN_OR_RETURN(const bool is_match, kMatch(text, pattern));
+              return !is_match;
+            });
   }
 }
 
@@ -100,7 +101,10 @@ Result<std::string> ConvertSimilarPattern(string_view pattern, std::optional<str
       result += character == "\\" ? "\\\\" : character;
     } else {
       if (string_view("\\.^$").find(character) != string_view::npos) result.push_back('\\');
-      result += character == "%" ? ".*" : character == "_" ? "." : character == "(" ? "(?:" : character;
+      result += character == "%"   ? ".*"
+                : character == "_" ? "."
+                : character == "(" ? "(?:"
+                                   : character;
     }
   }
   return result + ")$";
@@ -166,12 +170,14 @@ Result<Row> SplitAtMatches(string_view text, string_view pattern, Flags flags) {
   return parts;
 }
 
-Result<std::unique_ptr<RowGenerator>> ListParts(string_view text, string_view pattern, Flags flags) {
+Result<std::unique_ptr<RowGenerator>> ListParts(string_view text, string_view pattern,
+                                                Flags flags) {
   ASSIGN_OR_RETURN(Row parts, SplitAtMatches(text, pattern, flags));
   return MakeListGenerator(std::move(parts));
 }
 
-Result<std::unique_ptr<RowGenerator>> ListMatches(string_view text, string_view pattern, Flags flags) {
+Result<std::unique_ptr<RowGenerator>> ListMatches(string_view text, string_view pattern,
+                                                  Flags flags) {
   ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, flags, IsGlobal(flags)));
   Row rows;
   for (const auto& match : matches) rows.push_back(Value::FromArray(GetCaptures(match)));
@@ -198,21 +204,25 @@ void AddRegularExpressionFunctions(FunctionSet& set) {
   set.Add("regexp_like", with_flags, kBool,
           [](string_view text, string_view pattern, Flags flags) -> Result<bool> {
             RETURN_IF_ERROR(RefuseGlobal(flags));
-            ASSIGN_OR_RETURN(const auto expression, RegularExpression::Compile(pattern, flags.value_or("")));
+            ASSIGN_OR_RETURN(const auto expression,
+                             RegularExpression::Compile(pattern, flags.value_or("")));
             return expression->Matches(text);
           });
-  set.Add("regexp_count", {kText, kText}, kInt4, [](string_view text, string_view pattern) -> Result<int64_t> {
-    ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, {}, true));
-    return std::ssize(matches);
-  });
-  set.Add("regexp_substr", {kText, kText}, kText, [](string_view text, string_view pattern) -> Result<Value> {
-    ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, {}, false));
-    return matches.empty() ? Value() : Value::FromString(matches[0][0]);
-  });
-  set.Add("substring", {kText, kText}, kText, [](string_view text, string_view pattern) -> Result<Value> {
-    ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, {}, false));
-    return matches.empty() ? Value() : GetCaptures(matches[0])[0];
-  });
+  set.Add("regexp_count", {kText, kText}, kInt4,
+          [](string_view text, string_view pattern) -> Result<int64_t> {
+            ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, {}, true));
+            return std::ssize(matches);
+          });
+  set.Add("regexp_substr", {kText, kText}, kText,
+          [](string_view text, string_view pattern) -> Result<Value> {
+            ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, {}, false));
+            return matches.empty() ? Value() : Value::FromString(matches[0][0]);
+          });
+  set.Add("substring", {kText, kText}, kText,
+          [](string_view text, string_view pattern) -> Result<Value> {
+            ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, {}, false));
+            return matches.empty() ? Value() : GetCaptures(matches[0])[0];
+          });
 }
 
 }  // namespace

@@ -1,31 +1,17 @@
 // quote_ident, quote_literal, quote_nullable and format.
 
-#include <pg_query.h>
-#include <pg_query/pg_query.pb-c.h>
-
 #include <algorithm>
 #include <charconv>
 
 #include "sql/functions/casts.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/string_functions.h"
+#include "sql/parser/parser.h"
 
 namespace snapshard::sql {
 namespace {
 
 using enum TypeId;
-
-// Requires: `word` is one identifier token.
-bool IsReservedWord(const std::string& word) {
-  const PgQueryScanResult result = pg_query_scan(word.c_str());
-  PgQuery__ScanResult* scan = pg_query__scan_result__unpack(
-      nullptr, result.pbuf.len, reinterpret_cast<const uint8_t*>(result.pbuf.data));
-  const bool is_reserved =
-      scan->tokens[0]->keyword_kind > PG_QUERY__KEYWORD_KIND__UNRESERVED_KEYWORD;
-  pg_query__scan_result__free_unpacked(scan, nullptr);
-  pg_query_free_scan_result(result);
-  return is_reserved;
-}
 
 // Expands %[position$][-][width]type, where width is a number or *[position$].
 class StringFormatter {
@@ -120,15 +106,6 @@ std::string QuoteValue(const FunctionCall& call) {
 }
 
 }  // namespace
-
-std::string QuoteIdentifier(std::string_view name) {
-  const bool is_plain = !name.empty() && !IsDigit(name[0]) && std::ranges::all_of(name, [](char byte) {
-    return (byte >= 'a' && byte <= 'z') || byte == '_' || IsDigit(byte);
-  });
-  constexpr size_t kMaxKeywordSize = 32;
-  std::string text(name);
-  return is_plain && (name.size() > kMaxKeywordSize || !IsReservedWord(text)) ? text : QuoteText(name, '"');
-}
 
 std::string QuoteLiteral(std::string_view text) {
   const std::string quoted = QuoteText(text, '\'');

@@ -83,7 +83,26 @@ class Registry {
 
   Registry() {
     FunctionSet set;
-    for (const auto add_family : {AddAggregates, AddArithmeticOperators, AddArrayFunctions, AddByteaFunctions, AddCasts, AddCollectingAggregates, AddDatetimeFields, AddDatetimeFormatting, AddDatetimeFunctions, AddDatetimeScanning, AddGeneralFunctions, AddJsonAccessors, AddJsonBuilders, AddJsonbOperators, AddMathFunctions, AddNumberFormatting, AddPatternFunctions, AddQuotingFunctions, AddSeriesFunctions, AddStringFunctions}) {
+    for (const auto add_family : {AddAggregates,
+                                  AddArithmeticOperators,
+                                  AddArrayFunctions,
+                                  AddByteaFunctions,
+                                  AddCasts,
+                                  AddCollectingAggregates,
+                                  AddDatetimeFields,
+                                  AddDatetimeFormatting,
+                                  AddDatetimeFunctions,
+                                  AddDatetimeScanning,
+                                  AddGeneralFunctions,
+                                  AddJsonAccessors,
+                                  AddJsonBuilders,
+                                  AddJsonbOperators,
+                                  AddMathFunctions,
+                                  AddNumberFormatting,
+                                  AddPatternFunctions,
+                                  AddQuotingFunctions,
+                                  AddSeriesFunctions,
+                                  AddStringFunctions}) {
       add_family(set);
     }
     for (const FunctionDefinition& definition : set.GetFunctions()) AddFunction(definition);

@@ -13,8 +13,8 @@ constexpr size_t kMaxCachedCount = 32;
 constexpr size_t kMaxPatternSize = 1 << 16;
 
 Error MakeUnsupportedError(string_view construct) {
-  return MakeError(sql_state::kFeatureNotSupported,
-                   "{} is not supported in a regular expression", construct);
+  return MakeError(sql_state::kFeatureNotSupported, "{} is not supported in a regular expression",
+                   construct);
 }
 
 Error MakeInvalidError(string_view reason) {
@@ -72,7 +72,8 @@ class PatternTranslator {
         {"y", "\\b"}, {"Y", "\\B"}, {"Z", "\\z"}, {"b", "\\x08"}, {"B", "\\\\"}, {"e", "\\x1b"}};
     const string_view escape = Take(TakeCharacters(rest_, 1).size());
     if (escape.empty()) return MakeInvalidError("invalid escape \\ sequence");
-    const auto* known = std::ranges::find(kEscapes, escape, &std::pair<string_view, string_view>::first);
+    const auto* known =
+        std::ranges::find(kEscapes, escape, &std::pair<string_view, string_view>::first);
     if (known != std::end(kEscapes)) {
       output_ += known->second;
     } else if (escape == "w") {
@@ -81,10 +82,12 @@ class PatternTranslator {
       output_ += "[^\\pL\\d_]";
     } else if (escape == "u" || escape == "x") {
       const auto is_hex_digit = [](char byte) { return ParseHexDigit(byte) >= 0; };
-      output_ += fmt::format("\\x{{{}}}", escape == "u" ? Take(4) : ConsumeWhile(rest_, is_hex_digit));
+      output_ +=
+          fmt::format("\\x{{{}}}", escape == "u" ? Take(4) : ConsumeWhile(rest_, is_hex_digit));
     } else if (IsDigit(escape[0]) || string_view("mMcUW").find(escape) != string_view::npos) {
       return MakeUnsupportedError(fmt::format("\\{}", escape));
-    } else if (IsLetter(escape[0]) && string_view("AadDfnrsStv").find(escape) == string_view::npos) {
+    } else if (IsLetter(escape[0]) &&
+               string_view("AadDfnrsStv").find(escape) == string_view::npos) {
       return MakeInvalidError("invalid escape \\ sequence");
     } else {
       output_.append(escape.size() == 1 ? "\\" : "").append(escape);
@@ -93,8 +96,10 @@ class PatternTranslator {
   }
 
   Status TranslateClass() {
-    static constexpr std::pair<string_view, string_view> kClasses[] = {
-        {"[:alpha:]", "\\pL"}, {"[:alnum:]", "\\pL\\d"}, {"[:upper:]", "\\p{Lu}"}, {"[:lower:]", "\\p{Ll}"}};
+    static constexpr std::pair<string_view, string_view> kClasses[] = {{"[:alpha:]", "\\pL"},
+                                                                       {"[:alnum:]", "\\pL\\d"},
+                                                                       {"[:upper:]", "\\p{Lu}"},
+                                                                       {"[:lower:]", "\\p{Ll}"}};
     output_ += '[';
     if (ConsumeByte(rest_, '^')) output_ += is_multiline_ ? "^\\n" : "^";
     if (rest_.starts_with(']') || rest_.starts_with('-')) output_.append("\\").append(Take(1));
@@ -141,7 +146,8 @@ Result<std::shared_ptr<const RegularExpression>> RegularExpression::Compile(stri
                        "invalid regular expression option in \"{}\"", flags);
     }
   }
-  if (pattern.size() > kMaxPatternSize) return MakeInvalidError("regular expression is too complex");
+  if (pattern.size() > kMaxPatternSize)
+    return MakeInvalidError("regular expression is too complex");
 
   thread_local StringMap<std::shared_ptr<const RegularExpression>> caches[2][2];
   auto& cache = caches[options.case_sensitive()][options.dot_nl()];
@@ -158,7 +164,9 @@ Result<std::shared_ptr<const RegularExpression>> RegularExpression::Compile(stri
   return expression;
 }
 
-bool RegularExpression::Matches(string_view text) const { return RE2::PartialMatch(text, program_); }
+bool RegularExpression::Matches(string_view text) const {
+  return RE2::PartialMatch(text, program_);
+}
 
 Result<std::vector<RegularExpression::Match>> RegularExpression::FindMatches(
     string_view text, size_t max_count) const {

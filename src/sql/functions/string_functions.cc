@@ -129,7 +129,8 @@ Result<std::string> Repeat(string_view text, int64_t count) {
 }
 
 template <bool kPadsStart>
-Result<std::string> Pad(string_view text, int64_t length, std::optional<string_view> fill_argument) {
+Result<std::string> Pad(string_view text, int64_t length,
+                        std::optional<string_view> fill_argument) {
   const string_view fill = fill_argument.value_or(" ");
   text = TakeCharacters(text, std::max<int64_t>(length, 0));
   const int64_t missing_count = length - static_cast<int64_t>(CountCharacters(text));
@@ -216,11 +217,18 @@ void AddSequenceFunctions(FunctionSet& set) {
 void AddConcatenations(FunctionSet& set) {
   set.Add<ConcatenateAsText>("||", {kText, kAnyNonArray}, kText).MarkStable();
   set.Add<ConcatenateAsText>("||", {kAnyNonArray, kText}, kText).MarkStable();
-  set.Add("concat", {kAny}, kText, [](const FunctionCall& call) { return JoinArguments(call, 0, ""); })
-      .MarkVariadic().AcceptNulls().MarkStable();
-  set.Add("concat_ws", {kText, kAny}, kText, [](const FunctionCall& call) {
-       return call[0].IsNull() ? Value() : ToValue(JoinArguments(call, 1, call[0].AsString()));
-     }).MarkVariadic().AcceptNulls().MarkStable();
+  set.Add("concat", {kAny}, kText,
+          [](const FunctionCall& call) { return JoinArguments(call, 0, ""); })
+      .MarkVariadic()
+      .AcceptNulls()
+      .MarkStable();
+  set.Add("concat_ws", {kText, kAny}, kText,
+          [](const FunctionCall& call) {
+            return call[0].IsNull() ? Value() : ToValue(JoinArguments(call, 1, call[0].AsString()));
+          })
+      .MarkVariadic()
+      .AcceptNulls()
+      .MarkStable();
 }
 
 }  // namespace
@@ -274,7 +282,8 @@ void AddStringFunctions(FunctionSet& set) {
     return TakeCharacters(text, std::max<int64_t>(count, 0));
   });
   set.Add("right", {kText, kInt4}, kText, [](string_view text, int64_t count) {
-    return Skip<Characters>(text, (count < 0 ? 0 : static_cast<int64_t>(CountCharacters(text))) - count);
+    return Skip<Characters>(text,
+                            (count < 0 ? 0 : static_cast<int64_t>(CountCharacters(text))) - count);
   });
   for (const char* name : {"starts_with", "^@"}) {
     set.Add(name, {kText, kText}, kBool,

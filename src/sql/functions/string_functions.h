@@ -17,8 +17,6 @@ size_t FindSubstring(std::string_view text, std::string_view pattern);
 // An empty `delimiter` does not split.
 std::vector<std::string_view> SplitText(std::string_view text, std::string_view delimiter);
 
-// Adds quotes unless the parser reads `name` unchanged without them.
-std::string QuoteIdentifier(std::string_view name);
 std::string QuoteLiteral(std::string_view text);
 
 }  // namespace snapshard::sql

@@ -93,7 +93,8 @@ Result<int64_t> ConvertFromLocalTime(int64_t local_timestamp, TimeZone zone) {
 }
 
 Result<Interval> CombineIntervals(Interval left, Interval right, int sign) {
-  return MakeInterval(left.months + Int128{sign} * right.months, left.days + Int128{sign} * right.days,
+  return MakeInterval(left.months + Int128{sign} * right.months,
+                      left.days + Int128{sign} * right.days,
                       left.microseconds + Int128{sign} * right.microseconds);
 }
 
