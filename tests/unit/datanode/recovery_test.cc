@@ -232,12 +232,13 @@ TEST(SlowWorkerTest, NewPrimaryStoresInheritedSpillsBeforeItServes) {
   TestGroup group({.worker_delay = {.typical = 20ms}});
   group.GetSimulation().RunFor(1s);
   TestTransaction load = group.GetManager().Begin();
-  group.Run(load, "load k 7000 " + std::string(8000, 'x'), {.prepares = true});
+  const std::string script = "load k 4200 x; load l 24 " + std::string(size_t{1} << 20, 'x');
+  ASSERT_EQ(group.Await(group.Send(load, script, {.prepares = true}), 1h), "4200 24");
   for (int index = 0; index < kMemberCount; ++index) group.GetMember(index).Kill();
   group.GetManager().Finish(load.id, true);
   for (int index = 0; index < kMemberCount; ++index) CHECK_OK(group.GetMember(index).Start());
   group.Connect();
-  EXPECT_EQ(group.RunAlone("count k06990 l"), "10");
+  EXPECT_EQ(group.RunAlone("count l00023 m"), "1");
 }
 
 }  // namespace
