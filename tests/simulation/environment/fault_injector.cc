@@ -131,9 +131,7 @@ void FaultInjector::StartNode(SimulatedNode& node) {
   if (node.IsRunning() || &deployment_.GetNode(node.GetId()) != &node) return;
   const Status status = node.Start();
   LogInfo("started {}: {}", node.GetId().GetName(), status.ToString());
-  if (status.HasCode(sql_state::kDataCorrupted) && members_missing_data_.contains(node.GetId())) {
-    node.GetDisk().Erase();
-  } else if (!status.IsOk() && !status.HasCode(sql_state::kIoError) &&
+  if (!status.IsOk() && !status.HasCode(sql_state::kIoError) &&
              !status.HasCode(sql_state::kDiskFull)) {
     Panic(fmt::format("{} cannot start: {}", node.GetId().GetName(), status.ToString()));
   }
