@@ -1,0 +1,2 @@
+add_executable(replication_benchmark replication_benchmark.cc)
+target_link_libraries(replication_benchmark PRIVATE replication)
