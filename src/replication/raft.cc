@@ -7,13 +7,6 @@
 #include "common/functional.h"
 
 namespace snapshard::replication {
-namespace {
-
-// A deeper pipeline only divides the same entries among more messages and flushes.
-constexpr size_t kMaxUncommittedBatchCount = 2;
-
-}  // namespace
-
 Raft::Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered, size_t max_batch_size)
     : host_(host),
       member_index_(member_index),
@@ -192,14 +185,19 @@ void Raft::BecomeStandby() {
   if (IsPrimary()) ScheduleElection(kElectionTimeout);
   role_ = Role::kStandby;
   primary_index_.reset();
-  uncommitted_batch_ends_.clear();
+  unwritten_size_ = 0;
   pending_commit_.reset();
   transfer_.reset();
 }
 
+// Only full batches are pipelined. Pipelining smaller ones divides the same entries among more
+// messages and flushes, for no gain in latency (journal/replication-hot-path.md).
 bool Raft::CanStartFlush() const {
-  return !flush_start_time_ && (needs_reset_write_ || written_index_ < log_.GetLast().index) &&
-         uncommitted_batch_ends_.size() < kMaxUncommittedBatchCount;
+  if (flush_start_time_) return false;
+  if (IsPrimary() && written_index_ >= first_index_of_term_ && written_index_ > commit_index_) {
+    return unwritten_size_ >= max_batch_size_;
+  }
+  return needs_reset_write_ || written_index_ < log_.GetLast().index;
 }
 
 void Raft::StartFlush() {
@@ -210,10 +208,7 @@ void Raft::StartFlush() {
   written_index_ = write.GetLastIndex();
   write.commit_index = std::min(commit_index_, written_index_);
   flush_start_time_ = now_;
-  // Entries of earlier terms cannot commit by themselves, so they must not fill the pipeline.
-  if (IsPrimary() && written_index_ >= first_index_of_term_) {
-    uncommitted_batch_ends_.push_back(written_index_);
-  }
+  unwritten_size_ -= std::min(unwritten_size_, GetTotalSize(write.entries));
   host_.WriteLog(write);
 }
 

@@ -237,7 +237,7 @@ class Raft {
   // Of a primary.
   LogIndex first_index_of_term_ = 0;
   uint64_t probe_count_ = 0;
-  std::deque<LogIndex> uncommitted_batch_ends_;
+  size_t unwritten_size_ = 0;
   std::optional<PendingCommit> pending_commit_;
   std::optional<Transfer> transfer_;
 };

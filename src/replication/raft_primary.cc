@@ -14,6 +14,7 @@ constexpr size_t kWindowBatchCount = 4;
 
 LogIndex Raft::Propose(std::string payload) {
   CHECK(IsPrimary());
+  unwritten_size_ += GetEntrySize({state_.term, payload});
   log_.Append(state_.term, std::move(payload));
   return log_.GetLast().index;
 }
@@ -159,9 +160,6 @@ void Raft::AdvanceCommitIndex() {
     if (peer.progress.is_synchronous) index = std::min(index, peer.progress.flushed_index);
   }
   commit_index_ = std::max(commit_index_, index);
-  while (!uncommitted_batch_ends_.empty() && uncommitted_batch_ends_.front() <= commit_index_) {
-    uncommitted_batch_ends_.pop_front();
-  }
   if (pending_commit_ && pending_commit_->index <= commit_index_) pending_commit_.reset();
   if (!pending_commit_ && majority_index > commit_index_) {
     pending_commit_ = {majority_index, now_ + kSynchronousTimeout};
