@@ -54,6 +54,4 @@ Result<std::vector<ExpressionPtr>> BindExecuteArguments(const ast::Execute& exec
                                                         std::span<const Type> types,
                                                         const BindContext& context);
 
-Result<Type> ResolveTypeName(const ast::TypeName& name);
-
 }  // namespace snapshard::sql

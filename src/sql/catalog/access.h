@@ -44,6 +44,11 @@ Result<Relation> LookUpRelation(const Catalog& catalog, const AccessContext& acc
 Result<Relation> ResolveRelation(const Catalog& catalog, const AccessContext& access,
                                  const ast::QualifiedName& name);
 
+Result<Type> ResolveTypeName(const ast::TypeName& name);
+
+// Returns `status` with `position`, unless it is OK or has a position already.
+Status AddPosition(const Status& status, ast::Position position);
+
 // The quoted name, with its schema unless the search path finds the relation.
 std::string FormatRelationName(const Catalog& catalog, const AccessContext& access,
                                const Relation& relation);

@@ -40,6 +40,7 @@ struct Relation {
   // These require Exists().
   ObjectId GetId() const;
   const std::string& GetName() const;
+  const char* GetKindName() const;  // "table", "index", "view" or "sequence".
   // The object that has the schema, the owner and the grants: for an index, its table.
   const OwnedObject& GetOwnedObject() const;
 };

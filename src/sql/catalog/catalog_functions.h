@@ -18,6 +18,11 @@ class CatalogHost {
   ~CatalogHost() = default;
 };
 
+// Evaluates `expression` if it converts a constant to regclass or a similar type, so that the
+// object is looked up once, and stays the same if it is renamed. Returns any other one unchanged.
+Result<ExpressionPtr> FoldObjectName(const Catalog& catalog, const AccessContext& access,
+                                     ExpressionPtr expression);
+
 // Registers nextval, currval, lastval, setval, current_schema, current_schemas, to_regclass,
 // pg_get_serial_sequence, and the casts to regclass, regtype, regnamespace and regrole. Idempotent
 // and thread-safe. Catalog::Decode() calls it.

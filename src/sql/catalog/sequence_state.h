@@ -34,6 +34,7 @@ class SequenceState {
   struct Block {
     uint64_t next = 0;
     uint64_t end = 0;
+    uint64_t step = 0;
     uint64_t statement_value_count = 0;
     bool is_cache = false;  // The sequence has a CACHE above 1, so the block outlives a statement.
   };

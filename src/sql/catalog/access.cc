@@ -1,0 +1,128 @@
+#include "sql/catalog/access.h"
+
+#include <algorithm>
+
+#include "sql/parser/parser.h"
+
+namespace snapshard::sql {
+namespace {
+
+// The role itself, and every role from which it inherits.
+std::vector<std::string_view> ListEffectiveRoles(const Catalog& catalog, std::string_view role) {
+  std::vector<std::string_view> roles = {role};
+  for (size_t index = 0; index < roles.size(); ++index) {
+    const RoleDefinition* definition = catalog.FindRole(roles[index]);
+    if (definition == nullptr) continue;
+    for (const std::string& parent : definition->parent_roles) {
+      if (std::ranges::count(roles, parent) == 0) roles.emplace_back(parent);
+    }
+  }
+  return roles;
+}
+
+const SchemaDefinition* FindSearchSchema(const Catalog& catalog, const AccessContext& access,
+                                         const std::string& entry) {
+  const SchemaDefinition* schema = catalog.FindSchema(entry == "$user" ? access.role : entry);
+  if (schema == nullptr || !HasPrivilege(catalog, access, *schema, kUsagePrivilege)) return nullptr;
+  return schema;
+}
+
+Relation SearchRelation(const Catalog& catalog, const AccessContext& access,
+                        std::string_view name) {
+  if (std::ranges::count(access.search_path, "pg_catalog") == 0) {
+    const Relation relation = catalog.FindRelation(kSystemSchemaId, name);
+    if (relation.Exists()) return relation;
+  }
+  for (const std::string& entry : access.search_path) {
+    const SchemaDefinition* schema = FindSearchSchema(catalog, access, entry);
+    if (schema == nullptr) continue;
+    const Relation relation = catalog.FindRelation(schema->id, name);
+    if (relation.Exists()) return relation;
+  }
+  return {};
+}
+
+}  // namespace
+
+bool IsSuperuser(const Catalog& catalog, const AccessContext& access) {
+  if (access.is_administrator) return true;
+  const RoleDefinition* role = catalog.FindRole(access.role);
+  return role != nullptr && role->is_superuser;
+}
+
+bool HasRole(const Catalog& catalog, const AccessContext& access, std::string_view role) {
+  return IsSuperuser(catalog, access) ||
+         std::ranges::count(ListEffectiveRoles(catalog, access.role), role) > 0;
+}
+
+bool HasPrivilege(const Catalog& catalog, const AccessContext& access, const OwnedObject& object,
+                  PrivilegeMask privileges) {
+  if (HasRole(catalog, access, object.owner)) return true;
+  return std::ranges::any_of(object.grants, [&](const auto& grant) {
+    return (grant.second & privileges) != 0 &&
+           (grant.first == kPublicRole || HasRole(catalog, access, grant.first));
+  });
+}
+
+Status CheckPrivilege(const Catalog& catalog, const AccessContext& access,
+                      const OwnedObject& object, PrivilegeMask privileges, std::string_view kind) {
+  if (HasPrivilege(catalog, access, object, privileges)) return {};
+  return MakeError(sql_state::kInsufficientPrivilege, "permission denied for {} {}", kind,
+                   object.name);
+}
+
+std::vector<const SchemaDefinition*> GetSearchSchemas(const Catalog& catalog,
+                                                      const AccessContext& access) {
+  std::vector<const SchemaDefinition*> schemas;
+  for (const std::string& entry : access.search_path) {
+    const SchemaDefinition* schema = FindSearchSchema(catalog, access, entry);
+    if (schema != nullptr && std::ranges::count(schemas, schema) == 0) schemas.push_back(schema);
+  }
+  return schemas;
+}
+
+Result<Relation> LookUpRelation(const Catalog& catalog, const AccessContext& access,
+                                const ast::QualifiedName& name) {
+  if (name.schema.empty()) return SearchRelation(catalog, access, name.name);
+  const SchemaDefinition* schema = catalog.FindSchema(name.schema);
+  if (schema == nullptr) return Relation();
+  RETURN_IF_ERROR(AddPosition(CheckPrivilege(catalog, access, *schema, kUsagePrivilege, "schema"),
+                              name.position));
+  return catalog.FindRelation(schema->id, name.name);
+}
+
+Result<Relation> ResolveRelation(const Catalog& catalog, const AccessContext& access,
+                                 const ast::QualifiedName& name) {
+  ASSIGN_OR_RETURN(const Relation relation, LookUpRelation(catalog, access, name));
+  if (relation.Exists()) return relation;
+  return AddPosition(
+      MakeError(sql_state::kUndefinedTable, "relation \"{}\" does not exist", name.ToString()),
+      name.position);
+}
+
+Result<Type> ResolveTypeName(const ast::TypeName& name) {
+  const ast::QualifiedName& qualified = name.name;
+  const bool is_built_in = qualified.schema.empty() || qualified.schema == "pg_catalog";
+  Result<Type> type = Type::FromName(is_built_in ? qualified.name : qualified.ToString(),
+                                     name.modifiers, name.is_array);
+  if (type.IsOk()) return type;
+  return AddPosition(type.GetStatus(), qualified.position);
+}
+
+Status AddPosition(const Status& status, ast::Position position) {
+  if (status.IsOk() || status.GetError().position != 0) return status;
+  Error error = status.GetError();
+  error.position = position;
+  return error;
+}
+
+std::string FormatRelationName(const Catalog& catalog, const AccessContext& access,
+                               const Relation& relation) {
+  std::string name = QuoteIdentifier(relation.GetName());
+  const Relation visible = SearchRelation(catalog, access, relation.GetName());
+  if (visible.Exists() && visible.GetId() == relation.GetId()) return name;
+  const auto* schema = catalog.Find<SchemaDefinition>(relation.GetOwnedObject().schema_id);
+  return QuoteIdentifier(schema->name) + "." + name;
+}
+
+}  // namespace snapshard::sql

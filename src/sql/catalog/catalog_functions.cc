@@ -1,0 +1,288 @@
+#include "sql/catalog/catalog_functions.h"
+
+#include <algorithm>
+#include <charconv>
+#include <mutex>
+
+#include "sql/expression/evaluator.h"
+#include "sql/functions/registry.h"
+#include "sql/parser/parser.h"
+
+namespace snapshard::sql {
+namespace {
+
+// Reads `text` as the single expression of "SELECT <prefix><text>". The result keeps its statement.
+template <typename Node>
+std::shared_ptr<const Node> ParseExpression(std::string_view prefix, std::string_view text) {
+  const auto statements = ParseStatements(fmt::format("SELECT {}{}", prefix, text));
+  if (!statements.IsOk() || statements->size() != 1) return nullptr;
+  const auto* query = statements->front()->GetIf<ast::Query>();
+  const auto* select = query == nullptr ? nullptr : std::get_if<ast::Select>(&query->body);
+  if (select == nullptr || select->items.size() != 1 || !select->items[0].alias.empty()) {
+    return nullptr;
+  }
+  return {statements->front(), select->items[0].expression->GetIf<Node>()};
+}
+
+Result<ast::QualifiedName> ParseQualifiedName(std::string_view text) {
+  // After a dot, a reserved word is an ordinary name.
+  const auto reference = ParseExpression<ast::ColumnReference>("x.", text);
+  if (reference.get() == nullptr || reference->is_star) {
+    return MakeError(sql_state::kInvalidName, "invalid name syntax");
+  }
+  const ast::NameList& names = reference->names;
+  return ast::QualifiedName{.schema = names.size() == 3 ? names[1] : "", .name = names.back()};
+}
+
+Result<Relation> ResolveRelationText(CatalogHost& host, std::string_view text) {
+  ASSIGN_OR_RETURN(const ast::QualifiedName name, ParseQualifiedName(text));
+  return ResolveRelation(host.GetCatalog(), host.GetAccessContext(), name);
+}
+
+// Returns an empty string if there is no such object.
+std::string GetObjectName(CatalogHost& host, TypeId type, uint32_t oid) {
+  const Catalog& catalog = host.GetCatalog();
+  if (type == TypeId::kRegclass) {
+    const Relation relation = catalog.FindRelation(oid);
+    return relation.Exists() ? FormatRelationName(catalog, host.GetAccessContext(), relation) : "";
+  }
+  if (type == TypeId::kRegtype) {
+    const std::optional<Type> found = Type::FromOid(oid);
+    return found ? found->ToString() : "";
+  }
+  if (const auto* schema = catalog.Find<SchemaDefinition>(oid); schema && type == TypeId::kRegnamespace) {
+    return QuoteIdentifier(schema->name);
+  }
+  const auto* role = catalog.Find<RoleDefinition>(oid);
+  return role != nullptr && type == TypeId::kRegrole ? QuoteIdentifier(role->name) : "";
+}
+
+Result<uint32_t> FindObjectId(CatalogHost& host, TypeId type, std::string_view text) {
+  uint32_t oid = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), oid);
+  if (text == "-" || (error == std::errc() && end == text.data() + text.size())) return oid;
+  if (type == TypeId::kRegclass) {
+    ASSIGN_OR_RETURN(const Relation relation, ResolveRelationText(host, text));
+    return relation.GetId();
+  }
+  if (type == TypeId::kRegtype) {
+    const auto cast = ParseExpression<ast::Cast>("NULL::", text);
+    if (cast.get() == nullptr) {
+      return MakeError(sql_state::kSyntaxError, "invalid type name \"{}\"", text);
+    }
+    ast::TypeName name = cast->type;
+    name.name.position = 0;
+    ASSIGN_OR_RETURN(const Type found, ResolveTypeName(name));
+    return found.GetOid();
+  }
+  ASSIGN_OR_RETURN(const ast::QualifiedName name, ParseQualifiedName(text));
+  if (type == TypeId::kRegnamespace) {
+    if (const auto* schema = host.GetCatalog().FindSchema(name.ToString())) return schema->id;
+    return MakeError(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", name.name);
+  }
+  if (const auto* role = host.GetCatalog().FindRole(name.ToString())) return role->id;
+  return MakeError(sql_state::kUndefinedObject, "role \"{}\" does not exist", name.name);
+}
+
+Value MakeObjectValue(CatalogHost& host, TypeId type, uint32_t oid) {
+  const std::string name = oid == 0 ? "-" : GetObjectName(host, type, oid);
+  return Value::FromNamedOid(oid, name.empty() ? std::to_string(oid) : name);
+}
+
+Result<Value> ConvertOidToObject(const FunctionCall& call) {
+  return MakeObjectValue(call.GetHost<CatalogHost>(), call.result_type.id,
+                         static_cast<uint32_t>(call[0].AsInteger()));
+}
+
+Result<Value> ConvertTextToObject(const FunctionCall& call) {
+  auto& host = call.GetHost<CatalogHost>();
+  ASSIGN_OR_RETURN(const uint32_t oid, FindObjectId(host, call.result_type.id, call[0].AsString()));
+  return MakeObjectValue(host, call.result_type.id, oid);
+}
+
+Result<Value> ConvertTextToObjectOrNull(const FunctionCall& call) {
+  Result<Value> value = ConvertTextToObject(call);
+  for (const SqlState code :
+       {sql_state::kUndefinedTable, sql_state::kUndefinedObject, sql_state::kInvalidSchemaName}) {
+    if (value.GetStatus().HasCode(code)) return Value();
+  }
+  return value;
+}
+
+// `writer_name` is the name of a function that changes the sequence, or empty.
+Result<const SequenceDefinition*> OpenSequence(const FunctionCall& call, PrivilegeMask privileges,
+                                               std::string_view writer_name) {
+  auto& host = call.GetHost<CatalogHost>();
+  const auto id = static_cast<ObjectId>(call[0].AsInteger());
+  const Relation relation = host.GetCatalog().FindRelation(id);
+  if (!relation.Exists()) {
+    return MakeError(sql_state::kUndefinedTable, "relation with OID {} does not exist", id);
+  }
+  if (relation.sequence == nullptr) {
+    return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a sequence", relation.GetName());
+  }
+  if (privileges != 0) {
+    RETURN_IF_ERROR(CheckPrivilege(host.GetCatalog(), host.GetAccessContext(), *relation.sequence,
+                                   privileges, "sequence"));
+  }
+  if (!writer_name.empty() && host.IsReadOnly()) {
+    return MakeError(sql_state::kReadOnlySqlTransaction,
+                     "cannot execute {}() in a read-only transaction", writer_name);
+  }
+  return relation.sequence;
+}
+
+// The sequence of an identity column needs no privilege of its own for a role that may write to the
+// table.
+bool IsIdentityWriter(CatalogHost& host, const Value& sequence_id) {
+  const Catalog& catalog = host.GetCatalog();
+  const auto* sequence = catalog.Find<SequenceDefinition>(sequence_id.AsInteger());
+  const auto* table = sequence ? catalog.Find<TableDefinition>(sequence->owning_table_id) : nullptr;
+  return table != nullptr &&
+         table->columns[sequence->owning_column].identity != IdentityKind::kNone &&
+         HasPrivilege(catalog, host.GetAccessContext(), *table, kInsertPrivilege | kUpdatePrivilege);
+}
+
+Task<Result<Value>> GetNextValue(const FunctionCall& call) {
+  auto& host = call.GetHost<CatalogHost>();
+  const PrivilegeMask privileges =
+      IsIdentityWriter(host, call[0]) ? 0 : kUsagePrivilege | kUpdatePrivilege;
+  CO_ASSIGN_OR_RETURN(const auto* sequence, OpenSequence(call, privileges, "nextval"));
+  CO_ASSIGN_OR_RETURN(const int64_t value, co_await host.GetSequenceState().GetNextValue(*sequence));
+  co_return Value::FromInteger(value);
+}
+
+Task<Result<Value>> SetSequenceValue(const FunctionCall& call) {
+  CO_ASSIGN_OR_RETURN(const auto* sequence, OpenSequence(call, kUpdatePrivilege, "setval"));
+  CO_RETURN_IF_ERROR(co_await call.GetHost<CatalogHost>().GetSequenceState().SetValue(
+      *sequence, call[1].AsInteger(), call.arguments.size() == 2 || call[2].AsBool()));
+  co_return call[1];
+}
+
+Result<Value> GetCurrentValue(const FunctionCall& call) {
+  ASSIGN_OR_RETURN(const auto* sequence,
+                   OpenSequence(call, kUsagePrivilege | kSelectPrivilege, ""));
+  const auto value = call.GetHost<CatalogHost>().GetSequenceState().GetCurrentValue(sequence->id);
+  if (value) return Value::FromInteger(*value);
+  return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                   "currval of sequence \"{}\" is not yet defined in this session", sequence->name);
+}
+
+Result<Value> GetLastValue(const FunctionCall& call) {
+  const auto value = call.GetHost<CatalogHost>().GetSequenceState().GetLastValue();
+  if (value) return Value::FromInteger(*value);
+  return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                   "lastval is not yet defined in this session");
+}
+
+Result<Value> GetSerialSequence(const FunctionCall& call) {
+  auto& host = call.GetHost<CatalogHost>();
+  ASSIGN_OR_RETURN(const Relation relation, ResolveRelationText(host, call[0].AsString()));
+  const auto position =
+      relation.IsTable() ? relation.table->FindColumn(call[1].AsString()) : std::nullopt;
+  if (!position) {
+    return MakeError(sql_state::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
+                     call[1].AsString(), relation.GetName());
+  }
+  for (const auto* sequence : host.GetCatalog().List<SequenceDefinition>()) {
+    if (sequence->owning_table_id == relation.GetId() && sequence->owning_column == *position) {
+      return Value::FromString(
+          FormatRelationName(host.GetCatalog(), {.search_path = {}}, {.sequence = sequence}));
+    }
+  }
+  return Value();
+}
+
+Result<Value> GetCurrentSchema(const FunctionCall& call) {
+  auto& host = call.GetHost<CatalogHost>();
+  const auto schemas = GetSearchSchemas(host.GetCatalog(), host.GetAccessContext());
+  return schemas.empty() ? Value() : Value::FromString(schemas.front()->name);
+}
+
+Result<Value> GetCurrentSchemas(const FunctionCall& call) {
+  auto& host = call.GetHost<CatalogHost>();
+  const auto schemas = GetSearchSchemas(host.GetCatalog(), host.GetAccessContext());
+  std::vector<Value> names;
+  if (call[0].AsBool() && std::ranges::count(schemas, kSystemSchemaId, &OwnedObject::id) == 0) {
+    names.push_back(Value::FromString("pg_catalog"));
+  }
+  for (const SchemaDefinition* schema : schemas) names.push_back(Value::FromString(schema->name));
+  return Value::FromArray(std::move(names));
+}
+
+FunctionDefinition DefineFunction(std::string name, std::vector<Type> argument_types,
+                                  Type result_type,
+                                  decltype(FunctionDefinition::implementation) implementation,
+                                  Volatility volatility = Volatility::kStable) {
+  return {.name = std::move(name),
+          .argument_types = std::move(argument_types),
+          .result_type = result_type,
+          .implementation = implementation,
+          .volatility = volatility,
+          .is_coordinator_only = true};
+}
+
+constexpr TypeId kObjectTypes[] = {TypeId::kRegclass, TypeId::kRegtype, TypeId::kRegnamespace,
+                                   TypeId::kRegrole};
+
+void RegisterDefinitions() {
+  using enum TypeId;
+  constexpr Volatility kVolatile = Volatility::kVolatile;
+  std::vector<FunctionDefinition> functions = {
+      DefineFunction("nextval", {kRegclass}, kInt8, &GetNextValue, kVolatile),
+      DefineFunction("currval", {kRegclass}, kInt8, &GetCurrentValue, kVolatile),
+      DefineFunction("lastval", {}, kInt8, &GetLastValue, kVolatile),
+      DefineFunction("setval", {kRegclass, kInt8}, kInt8, &SetSequenceValue, kVolatile),
+      DefineFunction("setval", {kRegclass, kInt8, kBool}, kInt8, &SetSequenceValue, kVolatile),
+      DefineFunction("pg_get_serial_sequence", {kText, kText}, kText, &GetSerialSequence),
+      DefineFunction("current_schema", {}, kName, &GetCurrentSchema),
+      DefineFunction("current_schemas", {kBool}, Type::ArrayOf(kName), &GetCurrentSchemas)};
+  for (const TypeId type : kObjectTypes) {
+    const std::string name(Type(type).GetDefinition().name);
+    functions.push_back(DefineFunction("to_" + name, {kText}, type, &ConvertTextToObjectOrNull));
+    RegisterCast(type == kRegclass ? CoercionContext::kImplicit : CoercionContext::kExplicit,
+                 DefineFunction(name, {kText}, type, &ConvertTextToObject));
+    RegisterCast(CoercionContext::kImplicit,
+                 DefineFunction(name, {kOid}, type, &ConvertOidToObject));
+  }
+  RegisterFunctions(std::move(functions));
+}
+
+// Serves the casts, which read only the catalog and the search path.
+class LookupHost final : public FunctionHost, public CatalogHost {
+ public:
+  LookupHost(const Catalog& catalog, const AccessContext& access)
+      : catalog_(catalog), access_(access) {}
+
+  const Catalog& GetCatalog() override { return catalog_; }
+  const AccessContext& GetAccessContext() override { return access_; }
+  SequenceState& GetSequenceState() override { Panic("a cast used a sequence"); }
+  bool IsReadOnly() override { return true; }
+
+ private:
+  const Catalog& catalog_;
+  const AccessContext& access_;
+};
+
+}  // namespace
+
+Result<ExpressionPtr> FoldObjectName(const Catalog& catalog, const AccessContext& access,
+                                     ExpressionPtr expression) {
+  if (expression->kind != ExpressionKind::kCast || expression->type.is_array ||
+      std::ranges::count(kObjectTypes, expression->type.id) == 0) {
+    return expression;
+  }
+  const Expression* operand = expression.get();
+  while (operand->kind == ExpressionKind::kCast) operand = operand->arguments[0].get();
+  if (operand->kind != ExpressionKind::kConstant) return expression;
+  LookupHost host(catalog, access);
+  ASSIGN_OR_RETURN(Value value, Evaluate(*expression, {}, {.host = &host}));
+  return MakeConstant(std::move(value), expression->type);
+}
+
+void RegisterCatalogFunctions() {
+  static std::once_flag flag;
+  std::call_once(flag, RegisterDefinitions);
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,37 @@
+#include "sql/catalog/definitions.h"
+
+#include <algorithm>
+
+namespace snapshard::sql {
+namespace {
+
+template <typename Predicate>
+const IndexDefinition* FindIndexIf(const TableDefinition& table, Predicate predicate) {
+  const auto index = std::ranges::find_if(table.indexes, predicate);
+  return index == table.indexes.end() ? nullptr : &*index;
+}
+
+}  // namespace
+
+std::optional<ColumnPosition> TableDefinition::FindColumn(std::string_view column_name) const {
+  for (ColumnPosition position = 0; position < columns.size(); ++position) {
+    if (!columns[position].is_dropped && columns[position].name == column_name) return position;
+  }
+  return std::nullopt;
+}
+
+const IndexDefinition* TableDefinition::FindIndex(ObjectId index_id) const {
+  return FindIndexIf(*this, [&](const IndexDefinition& index) { return index.id == index_id; });
+}
+
+const IndexDefinition* TableDefinition::FindPrimaryKey() const {
+  return FindIndexIf(*this, [](const IndexDefinition& index) {
+    return index.constraint == IndexConstraint::kPrimaryKey;
+  });
+}
+
+const IndexDefinition* TableDefinition::FindClusteredIndex() const {
+  return FindIndexIf(*this, &IndexDefinition::is_clustered);
+}
+
+}  // namespace snapshard::sql
