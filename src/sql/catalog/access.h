@@ -46,6 +46,14 @@ Result<Relation> ResolveRelation(const Catalog& catalog, const AccessContext& ac
 
 Result<Type> ResolveTypeName(const ast::TypeName& name);
 
+template <typename... Arguments>
+Error MakeErrorAt(ast::Position position, SqlState code, fmt::format_string<Arguments...> format,
+                  Arguments&&... arguments) {
+  Error error = MakeError(code, format, std::forward<Arguments>(arguments)...);
+  error.position = position;
+  return error;
+}
+
 // Returns `status` with `position`, unless it is OK or has a position already.
 Status AddPosition(const Status& status, ast::Position position);
 

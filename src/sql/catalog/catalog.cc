@@ -11,8 +11,10 @@ namespace snapshard::sql {
 namespace {
 
 std::string EncodeBuiltInSchema(ObjectId id, std::string name) {
-  return Encode(CatalogObject(SchemaDefinition{
-      {.id = id, .name = std::move(name), .grants = {{std::string(kPublicRole), kUsagePrivilege}}}}));
+  return Encode(
+      CatalogObject(SchemaDefinition{{.id = id,
+                                      .name = std::move(name),
+                                      .grants = {{std::string(kPublicRole), kUsagePrivilege}}}}));
 }
 
 // These exist unless the image has another definition for their ID.
@@ -133,17 +135,18 @@ void Catalog::IndexEntries() {
     relations_by_name_[{relation.GetOwnedObject().schema_id, relation.GetName()}] = relation;
   };
   for (const auto& [id, entry] : entries_) {
-    std::visit(
-        Overloaded{[](std::monostate) {},
-                   [&](const SchemaDefinition& schema) { schemas_[schema.name] = &schema; },
-                   [&](const RoleDefinition& role) { roles_[role.name] = &role; },
-                   [&](const ViewDefinition& view) { add_relation({.view = &view}); },
-                   [&](const SequenceDefinition& sequence) { add_relation({.sequence = &sequence}); },
-                   [&](const TableDefinition& table) {
-                     add_relation({.table = &table});
-                     for (const auto& index : table.indexes) add_relation({&table, &index});
-                   }},
-        entry->object);
+    std::visit(Overloaded{[](std::monostate) {},
+                          [&](const SchemaDefinition& schema) { schemas_[schema.name] = &schema; },
+                          [&](const RoleDefinition& role) { roles_[role.name] = &role; },
+                          [&](const ViewDefinition& view) { add_relation({.view = &view}); },
+                          [&](const SequenceDefinition& sequence) {
+                            add_relation({.sequence = &sequence});
+                          },
+                          [&](const TableDefinition& table) {
+                            add_relation({.table = &table});
+                            for (const auto& index : table.indexes) add_relation({&table, &index});
+                          }},
+               entry->object);
   }
 }
 

@@ -50,7 +50,8 @@ std::string GetObjectName(CatalogHost& host, TypeId type, uint32_t oid) {
     const std::optional<Type> found = Type::FromOid(oid);
     return found ? found->ToString() : "";
   }
-  if (const auto* schema = catalog.Find<SchemaDefinition>(oid); schema && type == TypeId::kRegnamespace) {
+  if (const auto* schema = catalog.Find<SchemaDefinition>(oid);
+      schema && type == TypeId::kRegnamespace) {
     return QuoteIdentifier(schema->name);
   }
   const auto* role = catalog.Find<RoleDefinition>(oid);
@@ -140,7 +141,8 @@ bool IsIdentityWriter(CatalogHost& host, const Value& sequence_id) {
   const auto* table = sequence ? catalog.Find<TableDefinition>(sequence->owning_table_id) : nullptr;
   return table != nullptr &&
          table->columns[sequence->owning_column].identity != IdentityKind::kNone &&
-         HasPrivilege(catalog, host.GetAccessContext(), *table, kInsertPrivilege | kUpdatePrivilege);
+         HasPrivilege(catalog, host.GetAccessContext(), *table,
+                      kInsertPrivilege | kUpdatePrivilege);
 }
 
 Task<Result<Value>> GetNextValue(const FunctionCall& call) {
@@ -148,7 +150,8 @@ Task<Result<Value>> GetNextValue(const FunctionCall& call) {
   const PrivilegeMask privileges =
       IsIdentityWriter(host, call[0]) ? 0 : kUsagePrivilege | kUpdatePrivilege;
   CO_ASSIGN_OR_RETURN(const auto* sequence, OpenSequence(call, privileges, "nextval"));
-  CO_ASSIGN_OR_RETURN(const int64_t value, co_await host.GetSequenceState().GetNextValue(*sequence));
+  CO_ASSIGN_OR_RETURN(const int64_t value,
+                      co_await host.GetSequenceState().GetNextValue(*sequence));
   co_return Value::FromInteger(value);
 }
 
@@ -210,6 +213,15 @@ Result<Value> GetCurrentSchemas(const FunctionCall& call) {
   return Value::FromArray(std::move(names));
 }
 
+Result<Value> GetRecordField(const FunctionCall& call) {
+  const auto& fields = call[0].AsRecord().fields;
+  const auto index = static_cast<size_t>(call[1].AsInteger());
+  return index < fields.size() ? fields[index] : Value();
+}
+
+// The name has a space, so that no query calls it by accident.
+constexpr std::string_view kRecordFieldFunction = "record field";
+
 FunctionDefinition DefineFunction(std::string name, std::vector<Type> argument_types,
                                   Type result_type,
                                   decltype(FunctionDefinition::implementation) implementation,
@@ -235,6 +247,7 @@ void RegisterDefinitions() {
       DefineFunction("setval", {kRegclass, kInt8}, kInt8, &SetSequenceValue, kVolatile),
       DefineFunction("setval", {kRegclass, kInt8, kBool}, kInt8, &SetSequenceValue, kVolatile),
       DefineFunction("pg_get_serial_sequence", {kText, kText}, kText, &GetSerialSequence),
+      DefineFunction(std::string(kRecordFieldFunction), {kRecord, kInt4}, kAnyElement, &GetRecordField),
       DefineFunction("current_schema", {}, kName, &GetCurrentSchema),
       DefineFunction("current_schemas", {kBool}, Type::ArrayOf(kName), &GetCurrentSchemas)};
   for (const TypeId type : kObjectTypes) {
@@ -278,6 +291,11 @@ Result<ExpressionPtr> FoldObjectName(const Catalog& catalog, const AccessContext
   LookupHost host(catalog, access);
   ASSIGN_OR_RETURN(Value value, Evaluate(*expression, {}, {.host = &host}));
   return MakeConstant(std::move(value), expression->type);
+}
+
+ExpressionPtr MakeRecordField(ExpressionPtr record, size_t index, Type type) {
+  return MakeCall({FindOverloads(kRecordFieldFunction).front(), {TypeId::kRecord, TypeId::kInt4}, type},
+                  {std::move(record), MakeConstant(Value::FromInteger(index), TypeId::kInt4)});
 }
 
 void RegisterCatalogFunctions() {

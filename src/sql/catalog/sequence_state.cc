@@ -48,7 +48,8 @@ Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequ
     block.is_cache = sequence.cache_size > 1;
     const uint64_t desired_size = std::max<uint64_t>(
         sequence.cache_size, std::min(block.statement_value_count, kMaxBlockSize));
-    const uint64_t amount = step * std::max<uint64_t>(1, std::min(desired_size, kMaxBlockDistance / step));
+    const uint64_t amount =
+        step * std::max<uint64_t>(1, std::min(desired_size, kMaxBlockDistance / step));
     CO_ASSIGN_OR_RETURN(block.next, co_await service_.AdvanceCounter(sequence.counter_id, amount));
     block.end = block.next + amount;
   }

@@ -15,8 +15,9 @@ namespace snapshard::sql {
 // `grants` decides who besides a superuser may read it.
 struct VirtualTable : OwnedObject {
   std::vector<NamedColumn> columns;
-  // If it is empty, a query reads VirtualTableSource::ReadVirtualTable(name). Otherwise the relation is
-  // a view with this query, whose names resolve in pg_catalog, and `columns` may be empty.
+  // If it is empty, a query reads VirtualTableSource::ReadVirtualTable(name). Otherwise the
+  // relation is a view with this query, whose names resolve in pg_catalog, and `columns` may be
+  // empty.
   std::string query_text;
 };
 
