@@ -1,0 +1,2 @@
+add_executable(storage_benchmark EXCLUDE_FROM_ALL storage_benchmark.cc)
+target_link_libraries(storage_benchmark PRIVATE storage external::jemalloc)
