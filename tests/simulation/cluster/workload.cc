@@ -162,12 +162,18 @@ Task<Status> Workload::TransferWithSavepoints(Client client, RecordedTransaction
 
 Task<Status> Workload::InsertAndDelete(Client client, RecordedTransaction& transaction) {
   for (uint64_t count = random_.GenerateBetween(1, 3); count > 0; --count) {
-    const RowKey key{ChooseAccount().group, static_cast<uint8_t>(random_.GenerateBetween(
-                                                kAccountCountPerGroup, kKeyCountPerGroup - 1))};
     const OperationType type = random_.IsOneIn(2) ? OperationType::kInsert : OperationType::kDelete;
+    const GroupId group = ChooseAccount().group;
+    std::vector<Operation> operations;
+    for (uint8_t index = kAccountCountPerGroup; index < kKeyCountPerGroup; ++index) {
+      if (random_.IsOneIn(2)) operations.push_back({type, {group, index}});
+    }
+    const RecordedTransaction::Savepoint savepoint = transaction.CreateSavepoint();
     co_await Pause(client);
-    CO_RETURN_IF_ERROR(co_await transaction.Execute({{type, key}}));
+    CO_RETURN_IF_ERROR(co_await transaction.Execute(std::move(operations)));
+    if (random_.IsOneIn(5)) CO_RETURN_IF_ERROR(transaction.RollBackTo(savepoint));
   }
+  if (random_.IsOneIn(2)) co_return co_await ReadRows(client, transaction);
   co_return Status();
 }
 
