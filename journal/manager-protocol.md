@@ -53,3 +53,15 @@ The manager keeps two versions per table: its last definition and its last commi
 is aborted if the definition is newer than its snapshot. DDL that validated rows is aborted if a write
 is. Any two concurrent DDL transactions conflict, which is coarse, but makes name uniqueness and
 dependencies correct without the manager decoding a definition.
+
+## A cut-off manager primary expired everybody
+
+Found by the simulated outage test. A primary that reached its standbys but no coordinator expired
+every session after 2 s, before it handed over: all transactions in flight aborted, a young report
+got 72000, and writes stopped for 6.8 s. Proxies were slow to look elsewhere, since they waited for
+the link's silence timeout, which never fires when only their own direction is blocked.
+
+A request now has a reply timeout (250 ms, doubling) after which the proxy tries the other members.
+A standby reports who came to it. The primary gives those coordinators 4 s more, and hands over when
+they outnumber the ones it hears. The simulated outage fell to 1.6 s with no abort. The extension is
+bounded because a coordinator that alone is cut off must still lose its locks.

@@ -25,13 +25,11 @@ class HeartbeatSender final : private PrimaryLinkHandler {
   void HandleOpen() override;
   void HandleMessage(std::string_view message) override;
   void HandleClose(const Status& reason) override;
-  void HandleTimer();
 
   Function<group_protocol::Heartbeat()> build_heartbeat_;
   Function<void(group_protocol::HeartbeatReply)> handle_reply_;
   PrimaryLink link_;
   std::unique_ptr<Timer> timer_;
-  int timeout_count_ = 0;  // Since the last reply.
   bool is_reply_pending_ = false;
   bool is_heartbeat_requested_ = false;
 };

@@ -11,11 +11,14 @@ constexpr int64_t kSilentSessionTicks = 2s / kTickInterval;
 constexpr int64_t kDisconnectedSessionTicks = 500ms / kTickInterval;
 // After a silent failure of the old primary, a proxy needs its link timeout to find the new one.
 constexpr int64_t kInheritedSessionTicks = 5s / kTickInterval;
+// A coordinator that reaches a standby is alive, and this primary may be the one that is cut off.
+// Its sessions last long enough for a handover.
+constexpr int64_t kRedirectedSessionExtraTicks = 4s / kTickInterval;
 constexpr int64_t kPinGraceTicks = 60s / kTickInterval;
-constexpr int64_t kRecentContactTicks = 2s / kTickInterval;
-// A node that rotates through the members spends its link timeout on an unreachable primary.
-constexpr int64_t kRecentRedirectTicks = 4s / kTickInterval;
-constexpr int64_t kHandoverTicks = 1s / kTickInterval;
+constexpr int64_t kRecentContactTicks = 1s / kTickInterval;
+// A node that rotates through the members spends up to 2 s on an unreachable primary.
+constexpr int64_t kRecentRedirectTicks = 2500ms / kTickInterval;
+constexpr int64_t kHandoverTicks = 500ms / kTickInterval;
 
 }  // namespace
 
@@ -58,7 +61,12 @@ std::vector<Command> FailureDetector::Tick(const ManagerState& state) {
   std::vector<Command> commands;
   for (const auto& [session_id, session] : state.GetSessions()) {
     const TickCount overdue_tick_count = tick_ - GetSessionHealth(session_id).expiry_tick;
-    if (!session.is_expired && overdue_tick_count > 0) {
+    const NodeId node{.role = NodeRole::kCoordinator, .index = session.proxy.coordinator_index};
+    const bool is_redirected = std::ranges::any_of(standbys_, [&](const StandbyHealth& standby) {
+      return standby.redirected_nodes.contains(node);
+    });
+    if (!session.is_expired &&
+        overdue_tick_count > (is_redirected ? kRedirectedSessionExtraTicks : 0)) {
       commands.emplace_back(ExpireSession{session_id});
     } else if (overdue_tick_count > kPinGraceTicks) {
       commands.emplace_back(ForgetSession{session_id});

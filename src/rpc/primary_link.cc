@@ -11,6 +11,7 @@ using std::chrono_literals::operator""ms;
 // after the election.
 constexpr Duration kRotationDelayStep = 10ms;
 constexpr Duration kMaxRotationDelay = 150ms;
+constexpr Duration kInitialReplyTimeout = 250ms;
 
 }  // namespace
 
@@ -20,13 +21,18 @@ PrimaryLink::PrimaryLink(EventLoop& loop, Network& network, NodeId first_member,
       peer_(first_member),
       service_(service),
       handler_(handler),
-      connect_timer_(loop.CreateTimer([this] { Connect(); })) {
+      connect_timer_(loop.CreateTimer([this] { Connect(); })),
+      reply_timer_(loop.CreateTimer([this] {
+        ++timeout_count_;
+        Reconnect();
+      })) {
   connect_timer_->Start(Duration::zero());
 }
 
 void PrimaryLink::Reconnect() {
   if (!link_) return;
   link_.reset();
+  reply_timer_->Cancel();
   peer_.index = (peer_.index + 1) % kMemberCount;
   ++failure_count_;
   const auto rotation_count = static_cast<int64_t>(failure_count_ / kMemberCount);
@@ -40,8 +46,15 @@ void PrimaryLink::Connect() {
   handler_.HandleOpen();
 }
 
+// Every second consecutive timeout doubles the next one, so that a slow primary is still heard.
+void PrimaryLink::StartReplyTimer() {
+  reply_timer_->Start(kInitialReplyTimeout * (1 << std::min(timeout_count_ / 2, 3)));
+}
+
 void PrimaryLink::HandleMessage(std::string_view message) {
   failure_count_ = 0;
+  timeout_count_ = 0;
+  reply_timer_->Cancel();
   handler_.HandleMessage(message);
 }
 

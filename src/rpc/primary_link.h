@@ -42,11 +42,20 @@ class PrimaryLink final : private LinkHandler {
     if (link_) link_->Send(message);
   }
 
-  // Abandons the current member, for example after a reply timeout, without HandleClose().
+  // Sends a message, and tries the next member unless some message arrives soon. A member that has
+  // lost its role, or cannot hear us, can keep the connection itself alive.
+  template <typename Message>
+  void SendRequest(const Message& message) {
+    Send(message);
+    if (link_) StartReplyTimer();
+  }
+
+  // Abandons the current member without HandleClose().
   void Reconnect();
 
  private:
   void Connect();
+  void StartReplyTimer();
   void HandleMessage(std::string_view message) override;
   void HandleClose(const Status& reason) override;
 
@@ -55,7 +64,9 @@ class PrimaryLink final : private LinkHandler {
   Service service_;
   PrimaryLinkHandler& handler_;
   std::unique_ptr<Timer> connect_timer_;
+  std::unique_ptr<Timer> reply_timer_;
   std::unique_ptr<Link> link_;
+  int timeout_count_ = 0;       // Since the last message.
   uint64_t failure_count_ = 0;  // Connections that have ended since the last message.
 };
 

@@ -214,11 +214,11 @@ void ManagerProxy::SendNextBatch() {
 
 void ManagerProxy::SendOutstandingRequest() {
   if (session_id_ == 0) {
-    link_.Send(session_protocol::Request(session_protocol::OpenSession{identity_}));
+    link_.SendRequest(session_protocol::Request(session_protocol::OpenSession{identity_}));
   } else if (outstanding_batch_ != nullptr) {
     outstanding_batch_->request.batch.session_id = session_id_;
     outstanding_batch_->request.batch.sequence = sequence_;
-    link_.Send(outstanding_batch_->message);
+    link_.SendRequest(outstanding_batch_->message);
   }
 }
 
