@@ -247,7 +247,8 @@ void RegisterDefinitions() {
       DefineFunction("setval", {kRegclass, kInt8}, kInt8, &SetSequenceValue, kVolatile),
       DefineFunction("setval", {kRegclass, kInt8, kBool}, kInt8, &SetSequenceValue, kVolatile),
       DefineFunction("pg_get_serial_sequence", {kText, kText}, kText, &GetSerialSequence),
-      DefineFunction(std::string(kRecordFieldFunction), {kRecord, kInt4}, kAnyElement, &GetRecordField),
+      DefineFunction(std::string(kRecordFieldFunction), {kRecord, kInt4}, kAnyElement,
+                     &GetRecordField),
       DefineFunction("current_schema", {}, kName, &GetCurrentSchema),
       DefineFunction("current_schemas", {kBool}, Type::ArrayOf(kName), &GetCurrentSchemas)};
   for (const TypeId type : kObjectTypes) {
@@ -294,8 +295,9 @@ Result<ExpressionPtr> FoldObjectName(const Catalog& catalog, const AccessContext
 }
 
 ExpressionPtr MakeRecordField(ExpressionPtr record, size_t index, Type type) {
-  return MakeCall({FindOverloads(kRecordFieldFunction).front(), {TypeId::kRecord, TypeId::kInt4}, type},
-                  {std::move(record), MakeConstant(Value::FromInteger(index), TypeId::kInt4)});
+  return MakeCall(
+      {FindOverloads(kRecordFieldFunction).front(), {TypeId::kRecord, TypeId::kInt4}, type},
+      {std::move(record), MakeConstant(Value::FromInteger(index), TypeId::kInt4)});
 }
 
 void RegisterCatalogFunctions() {

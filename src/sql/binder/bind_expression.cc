@@ -1,0 +1,380 @@
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/catalog/catalog_functions.h"
+
+namespace snapshard::sql {
+namespace {
+
+constexpr uint32_t kMaxParameterCount = 65535;  // The protocol's limit.
+// BETWEEN repeats its operands, which would make nested uses grow exponentially.
+constexpr uint32_t kMaxRepeatedOperandDepth = 4;
+constexpr uint32_t kMaxSymmetricBoundDepth = 24;
+
+ExpressionPtr NegateIf(bool is_negated, ExpressionPtr operand) {
+  return is_negated ? MakeNot(std::move(operand)) : operand;
+}
+
+bool IsNullLiteral(const ExpressionPtr& expression) {
+  return expression->kind == ExpressionKind::kConstant && expression->type.Is(TypeId::kUnknown) &&
+         expression->value.IsNull();
+}
+
+}  // namespace
+
+using ExpressionResult = Result<ExpressionPtr>;
+
+ExpressionResult StatementBinder::BindExpression(Scope& scope, const ast::Expression& expression) {
+  const ScopedValue depth(depth_, depth_ + 1);
+  const ScopedValue position(position_, expression.position);
+  RETURN_IF_ERROR(CheckDepth());
+  ExpressionResult result =
+      std::visit([&](const auto& node) { return Bind(scope, node); }, expression.node);
+  if (result.IsOk()) return result;
+  return AddPosition(result.GetStatus(), expression.position);
+}
+
+ExpressionResult StatementBinder::BindOptional(Scope& scope,
+                                               const ast::ExpressionPointer& expression) {
+  if (expression == nullptr) return nullptr;
+  return BindExpression(scope, *expression);
+}
+
+ExpressionResult StatementBinder::BindIn(Scope& scope, Clause clause,
+                                         const ast::Expression& expression) {
+  const ScopedValue current(scope.clause, clause);
+  return BindExpression(scope, expression);
+}
+
+ExpressionResult StatementBinder::BindCondition(Scope& scope, Clause clause,
+                                                const ast::ExpressionPointer& expression) {
+  if (expression == nullptr) return nullptr;
+  const ScopedValue current(scope.clause, clause);
+  return BindBoolean(scope, *expression,
+                     clause.name == "JOIN conditions" ? "JOIN/ON" : clause.name);
+}
+
+ExpressionResult StatementBinder::BindBoolean(Scope& scope, const ast::Expression& expression,
+                                              std::string_view construct) {
+  ASSIGN_OR_RETURN(ExpressionPtr operand, BindExpression(scope, expression));
+  ExpressionResult result = resolver_.CoerceToBoolean(std::move(operand), construct);
+  if (result.IsOk()) return result;
+  return AddPosition(result.GetStatus(), expression.position);
+}
+
+Result<StatementBinder::Expressions> StatementBinder::BindList(Scope& scope,
+                                                               const ast::ExpressionList& list) {
+  Expressions expressions;
+  expressions.reserve(list.size());
+  for (const ast::ExpressionPointer& element : list) {
+    ASSIGN_OR_RETURN(expressions.emplace_back(), BindExpression(scope, *element));
+  }
+  return expressions;
+}
+
+ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::Literal& node) {
+  using enum ast::Literal::Kind;
+  if (node.kind == kBoolean) return MakeBoolConstant(node.text == "true");
+  if (node.kind == kInteger || node.kind == kNumber) return MakeNumberLiteral(node.text);
+  return MakeConstant(node.kind == kNull ? Value() : Value::FromString(node.text), Type());
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ColumnReference& node) {
+  const std::span<const std::string> names = node.names;
+  if (node.is_star) {
+    if (names.empty()) return MakeError(sql_state::kSyntaxError, "\"*\" is not allowed here");
+    ASSIGN_OR_RETURN(const Range* range, FindRange(scope, catalog_, names));
+    return BindWholeRow(*range);
+  }
+  const NamedExpression* column = nullptr;
+  if (names.size() == 1) {
+    ASSIGN_OR_RETURN(column, FindColumn(scope, names[0]));
+    if (column == nullptr) {
+      if (const auto range = FindRange(scope, catalog_, names); range.IsOk()) {
+        return BindWholeRow(**range);
+      }
+      return MakeError(sql_state::kUndefinedColumn, "column \"{}\" does not exist", names[0]);
+    }
+  } else {
+    ASSIGN_OR_RETURN(const Range* range, FindRange(scope, catalog_, names.first(names.size() - 1)));
+    ASSIGN_OR_RETURN(column, FindRangeColumn(*range, names.back()));
+    if (column == nullptr) {
+      return MakeError(sql_state::kUndefinedColumn, "column {}.{} does not exist", range->name,
+                       names.back());
+    }
+  }
+  RecordUse(column->expression, position_);
+  return column->expression;
+}
+
+ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
+  Expressions fields;
+  std::vector<std::string> names;
+  for (const NamedExpression& column : range.columns) {
+    RecordUse(column.expression, position_);
+    fields.push_back(column.expression);
+    names.push_back(column.name);
+  }
+  if (range.is_scalar) return fields.front();
+  ExpressionPtr row = MakeRow(std::move(fields), names);
+  if (!range.is_nullable) return row;
+  // The padding of an outer join is a NULL, not a row of NULLs.
+  return resolver_.ResolveCase(nullptr, {MakeNot(MakeIsNull(row)), row}, nullptr);
+}
+
+ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::Parameter& node) {
+  if (!allows_parameters_ || node.number == 0 || node.number > kMaxParameterCount) {
+    return MakeError(sql_state::kUndefinedParameter, "there is no parameter ${}", node.number);
+  }
+  std::vector<Type>& types = statement_.parameter_types;
+  if (types.size() < node.number) types.resize(node.number);
+  return MakeParameter(node.number - 1, types[node.number - 1]);
+}
+
+ExpressionPtr StatementBinder::RefreshParameter(const ExpressionPtr& expression) const {
+  if (expression->kind != ExpressionKind::kParameter || !expression->type.Is(TypeId::kUnknown)) {
+    return expression;
+  }
+  return MakeParameter(expression->index, statement_.parameter_types[expression->index]);
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Operator& node) {
+  ASSIGN_OR_RETURN(ExpressionPtr left, BindOptional(scope, node.left));
+  const auto* subquery = node.right->GetIf<ast::Subquery>();
+  if (left != nullptr && node.left->GetIf<ast::RowConstructor>() != nullptr &&
+      subquery != nullptr && subquery->kind == ast::Subquery::Kind::kScalar) {
+    ASSIGN_OR_RETURN(Expressions fields,
+                     BindRowSubquery(scope, *subquery->query, left->arguments.size()));
+    return resolver_.ResolveOperator(node.name, std::move(left), MakeRow(std::move(fields)));
+  }
+  ASSIGN_OR_RETURN(ExpressionPtr right, BindExpression(scope, *node.right));
+  if (left != nullptr) left = RefreshParameter(left);
+  return resolver_.ResolveOperator(node.name, std::move(left), std::move(right));
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Logical& node) {
+  using enum ast::Logical::Kind;
+  const std::string_view name = node.kind == kAnd ? "AND" : node.kind == kOr ? "OR" : "NOT";
+  Expressions operands;
+  for (const ast::ExpressionPointer& operand : node.operands) {
+    ASSIGN_OR_RETURN(operands.emplace_back(), BindBoolean(scope, *operand, name));
+  }
+  if (node.kind == kNot) return MakeNot(std::move(operands.front()));
+  return node.kind == kAnd ? MakeAnd(std::move(operands)) : MakeOr(std::move(operands));
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::IsTest& node) {
+  using enum ast::IsTest::Kind;
+  const char* name = node.kind == kTrue ? "TRUE" : node.kind == kFalse ? "FALSE" : "UNKNOWN";
+  ASSIGN_OR_RETURN(ExpressionPtr operand,
+                   node.kind == kNull
+                       ? BindExpression(scope, *node.operand)
+                       : BindBoolean(scope, *node.operand,
+                                     fmt::format("IS {}{}", node.is_negated ? "NOT " : "", name)));
+  if (node.kind == kNull || node.kind == kUnknown) {
+    return node.is_negated ? MakeIsNotNull(std::move(operand)) : MakeIsNull(std::move(operand));
+  }
+  return NegateIf(node.is_negated, MakeBooleanTest(std::move(operand), node.kind == kTrue));
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::IsDistinct& node) {
+  ASSIGN_OR_RETURN(ExpressionPtr left, BindExpression(scope, *node.left));
+  ASSIGN_OR_RETURN(ExpressionPtr right, BindExpression(scope, *node.right));
+  if (IsNullLiteral(left)) std::swap(left, right);
+  // This form works for types without equality too.
+  if (IsNullLiteral(right) && !left->type.Is(TypeId::kRecord)) {
+    return node.is_negated ? MakeIsNull(std::move(left)) : MakeIsNotNull(std::move(left));
+  }
+  ASSIGN_OR_RETURN(ExpressionPtr result,
+                   resolver_.ResolveIsDistinct(std::move(left), std::move(right)));
+  return NegateIf(node.is_negated, std::move(result));
+}
+
+ExpressionResult StatementBinder::MakeRangeTest(const ExpressionPtr& operand,
+                                                const ExpressionPtr& lower,
+                                                const ExpressionPtr& upper, bool is_negated) {
+  Expressions tests(2);
+  ASSIGN_OR_RETURN(tests[0],
+                   resolver_.ResolveOperator(is_negated ? "<" : ">=", RefreshParameter(operand),
+                                             RefreshParameter(lower)));
+  ASSIGN_OR_RETURN(tests[1],
+                   resolver_.ResolveOperator(is_negated ? ">" : "<=", RefreshParameter(operand),
+                                             RefreshParameter(upper)));
+  return is_negated ? MakeOr(std::move(tests)) : MakeAnd(std::move(tests));
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Between& node) {
+  ASSIGN_OR_RETURN(const ExpressionPtr value, BindExpression(scope, *node.operand));
+  ASSIGN_OR_RETURN(const ExpressionPtr lower, BindExpression(scope, *node.lower));
+  ASSIGN_OR_RETURN(const ExpressionPtr upper, BindExpression(scope, *node.upper));
+  const bool is_shared = value->depth > kMaxRepeatedOperandDepth;
+  const ExpressionPtr operand =
+      is_shared ? MakeExpression({.kind = ExpressionKind::kLetValue, .type = value->type}) : value;
+  ASSIGN_OR_RETURN(ExpressionPtr test, MakeRangeTest(operand, lower, upper, node.is_negated));
+  if (node.is_symmetric) {
+    if (std::max(lower->depth, upper->depth) > kMaxSymmetricBoundDepth) {
+      return MakeError(sql_state::kStatementTooComplex,
+                       "a bound of BETWEEN SYMMETRIC is nested more than {} levels deep",
+                       kMaxSymmetricBoundDepth);
+    }
+    ASSIGN_OR_RETURN(ExpressionPtr reverse, MakeRangeTest(operand, upper, lower, node.is_negated));
+    test = node.is_negated ? MakeAnd({test, reverse}) : MakeOr({test, reverse});
+  }
+  if (!is_shared) return test;
+  return MakeExpression(
+      {.kind = ExpressionKind::kLet, .type = TypeId::kBool, .arguments = {value, test}});
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::InList& node) {
+  ASSIGN_OR_RETURN(ExpressionPtr operand, BindExpression(scope, *node.operand));
+  ASSIGN_OR_RETURN(Expressions elements, BindList(scope, node.elements));
+  return resolver_.ResolveIn(std::move(operand), std::move(elements), node.is_negated);
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ArrayComparison& node) {
+  ASSIGN_OR_RETURN(ExpressionPtr operand, BindExpression(scope, *node.operand));
+  ASSIGN_OR_RETURN(ExpressionPtr array, BindExpression(scope, *node.array));
+  return resolver_.ResolveQuantified(node.operator_name, node.is_all, std::move(operand),
+                                     std::move(array));
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
+  ASSIGN_OR_RETURN(const Type type, ResolveTypeName(node.type));
+  ExpressionPtr operand;
+  if (const auto* array = node.operand->GetIf<ast::ArrayConstructor>(); array && type.is_array) {
+    ASSIGN_OR_RETURN(Expressions elements, BindList(scope, array->elements));
+    ASSIGN_OR_RETURN(operand, resolver_.ResolveArray(std::move(elements), type.GetElementType()));
+  } else {
+    ASSIGN_OR_RETURN(operand, BindExpression(scope, *node.operand));
+  }
+  const bool is_literal = operand->type.Is(TypeId::kUnknown);
+  ExpressionResult result = resolver_.Coerce(std::move(operand), type, CoercionContext::kExplicit);
+  if (result.IsOk()) result = FoldObjectName(catalog_, *access_, *std::move(result));
+  if (result.IsOk() || !is_literal) return result;
+  return AddPosition(result.GetStatus(), node.operand->position);
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Collate& node) {
+  ASSIGN_OR_RETURN(ExpressionPtr operand, BindExpression(scope, *node.operand));
+  const TypeCategory category = operand->type.GetElementType().GetCategory();
+  if (category == TypeCategory::kString || category == TypeCategory::kUnknown) return operand;
+  return MakeError(sql_state::kDatatypeMismatch, "collations are not supported by type {}",
+                   operand->type.ToString());
+}
+
+ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::ValueFunction& node) {
+  static constexpr std::pair<std::string_view, std::string_view> kSessionFunctions[] = {
+      {"current_role", "current_user"},
+      {"current_user", "current_user"},
+      {"user", "current_user"},
+      {"session_user", "session_user"},
+      {"current_catalog", "current_database"},
+      {"current_schema", "current_schema"}};
+  static constexpr std::pair<std::string_view, TypeId> kClockFunctions[] = {
+      {"current_date", TypeId::kDate},
+      {"current_timestamp", TypeId::kTimestampTz},
+      {"localtime", TypeId::kTime},
+      {"localtimestamp", TypeId::kTimestamp}};
+  for (const auto& [name, function] : kSessionFunctions) {
+    if (name == node.name) return CallFunction(function);
+  }
+  for (const auto& [name, type] : kClockFunctions) {
+    if (name != node.name) continue;
+    ASSIGN_OR_RETURN(ExpressionPtr now, CallFunction("now"));
+    const int32_t modifier = node.precision ? std::min(*node.precision, 6) : Type::kNoModifier;
+    return resolver_.Coerce(std::move(now), Type(type, modifier), CoercionContext::kExplicit);
+  }
+  return MakeError(sql_state::kFeatureNotSupported, "CURRENT_TIME is not supported");
+}
+
+Status StatementBinder::RejectSetCalls(const Scope& scope, const ExpressionPtr& expression,
+                                       std::string_view construct) const {
+  if (scope.set_calls.empty() || !ContainsKind(expression, ColumnKind::kSetCall, scope.level)) {
+    return {};
+  }
+  return MakeError(sql_state::kFeatureNotSupported, "set-returning functions are not allowed in {}",
+                   construct);
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Conditional& node) {
+  using enum ast::Conditional::Kind;
+  ASSIGN_OR_RETURN(Expressions operands, BindList(scope, node.operands));
+  if (node.kind == kNullIf) return resolver_.ResolveNullIf(operands[0], operands[1]);
+  if (node.kind != kCoalesce) {
+    return CallFunction(node.kind == kGreatest ? "greatest" : "least", std::move(operands));
+  }
+  ASSIGN_OR_RETURN(ExpressionPtr result, resolver_.ResolveCoalesce(std::move(operands)));
+  RETURN_IF_ERROR(RejectSetCalls(scope, result, "COALESCE"));
+  return result;
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Case& node) {
+  ASSIGN_OR_RETURN(ExpressionPtr operand, BindOptional(scope, node.operand));
+  Expressions branches;
+  for (const ast::Case::Branch& branch : node.branches) {
+    ASSIGN_OR_RETURN(branches.emplace_back(), BindExpression(scope, *branch.condition));
+    ASSIGN_OR_RETURN(branches.emplace_back(), BindExpression(scope, *branch.result));
+  }
+  ASSIGN_OR_RETURN(ExpressionPtr else_result, BindOptional(scope, node.else_result));
+  ASSIGN_OR_RETURN(
+      ExpressionPtr result,
+      resolver_.ResolveCase(std::move(operand), std::move(branches), std::move(else_result)));
+  RETURN_IF_ERROR(RejectSetCalls(scope, result, "CASE"));
+  return result;
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ArrayConstructor& node) {
+  ASSIGN_OR_RETURN(Expressions elements, BindList(scope, node.elements));
+  return resolver_.ResolveArray(std::move(elements));
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::RowConstructor& node) {
+  Expressions fields;
+  for (const ast::ExpressionPointer& field : node.fields) {
+    const auto* reference = field->GetIf<ast::ColumnReference>();
+    if (reference == nullptr || !reference->is_star) {
+      ASSIGN_OR_RETURN(fields.emplace_back(), BindExpression(scope, *field));
+      continue;
+    }
+    NamedExpressions columns;
+    RETURN_IF_ERROR(ExpandStar(scope, *reference, field->position, columns));
+    for (NamedExpression& column : columns) fields.push_back(std::move(column.expression));
+  }
+  return MakeRow(std::move(fields));
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Subscript& node) {
+  ASSIGN_OR_RETURN(ExpressionPtr operand, BindExpression(scope, *node.operand));
+  ASSIGN_OR_RETURN(ExpressionPtr lower, BindOptional(scope, node.lower));
+  if (!node.is_slice) return resolver_.ResolveSubscript(std::move(operand), std::move(lower));
+  ASSIGN_OR_RETURN(ExpressionPtr upper, BindOptional(scope, node.upper));
+  return resolver_.ResolveSlice(std::move(operand), std::move(lower), std::move(upper));
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FieldSelection& node) {
+  ASSIGN_OR_RETURN(ExpressionPtr record, BindExpression(scope, *node.operand));
+  if (!record->type.Is(TypeId::kRecord)) {
+    return MakeError(sql_state::kWrongObjectType,
+                     "column notation .{} applied to type {}, which is not a composite type",
+                     node.field, record->type.ToString());
+  }
+  const ExpressionPtr row =
+      record->kind == ExpressionKind::kColumn ? columns_[record->index].row : record;
+  const size_t field_count = row && row->kind == ExpressionKind::kRow ? row->arguments.size() : 0;
+  for (size_t index = 0; index < field_count; ++index) {
+    const std::string name = row->value.IsNull()
+                                 ? fmt::format("f{}", index + 1)
+                                 : std::string(row->value.AsArray().elements[index].AsString());
+    if (name != node.field) continue;
+    if (row == record) return row->arguments[index];
+    return MakeRecordField(std::move(record), index, row->arguments[index]->type);
+  }
+  return MakeError(sql_state::kUndefinedColumn,
+                   "could not identify column \"{}\" in record data type", node.field);
+}
+
+ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::DefaultValue& /*node*/) {
+  return MakeError(sql_state::kSyntaxError, "DEFAULT is not allowed in this context");
+}
+
+}  // namespace snapshard::sql

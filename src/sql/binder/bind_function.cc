@@ -1,0 +1,263 @@
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/catalog/catalog_functions.h"
+#include "sql/functions/registry.h"
+
+namespace snapshard::sql {
+namespace {
+
+// The registry has no parameter names. This is the one function that is commonly called with them.
+Status ArrangeIntervalArguments(const ast::FunctionCall& node,
+                                std::vector<ExpressionPtr>& arguments) {
+  static constexpr std::string_view kNames[] = {"years", "months", "weeks", "days",
+                                                "hours", "mins",   "secs"};
+  const size_t positional_count = arguments.size() - node.argument_names.size();
+  std::vector<ExpressionPtr> arranged(arguments.begin(), arguments.begin() + positional_count);
+  arranged.resize(std::max(positional_count, std::size(kNames)));
+  for (size_t index = 0; index < node.argument_names.size(); ++index) {
+    const size_t slot = std::ranges::find(kNames, node.argument_names[index]) - kNames;
+    if (slot == std::size(kNames) || arranged[slot] != nullptr) {
+      return MakeError(sql_state::kUndefinedFunction,
+                       "function make_interval has no unassigned parameter \"{}\"",
+                       node.argument_names[index]);
+    }
+    arranged[slot] = arguments[positional_count + index];
+  }
+  std::ranges::replace(arranged, nullptr, MakeConstant(Value::FromInteger(0), TypeId::kInt4));
+  arguments = std::move(arranged);
+  return {};
+}
+
+// Checks the clauses of a call against the kind of its function.
+Status CheckCallSyntax(const ast::FunctionCall& node, const FunctionDefinition& function) {
+  const std::string& name = node.name.name;
+  const auto fail = [&](fmt::format_string<const std::string&> format) -> Status {
+    return MakeError(sql_state::kWrongObjectType, format, name);
+  };
+  if (function.IsWindow() && node.window == nullptr) {
+    return fail("window function {} requires an OVER clause");
+  }
+  if (function.IsAggregate()) {
+    if (function.is_ordered_set && !node.is_within_group) {
+      return fail("WITHIN GROUP is required for ordered-set aggregate {}");
+    }
+    if (!function.is_ordered_set && node.is_within_group) {
+      return fail("{} is not an ordered-set aggregate, so it cannot have WITHIN GROUP");
+    }
+    if (function.argument_types.empty() && !node.is_star) {
+      return fail("{}(*) must be used to call a parameterless aggregate function");
+    }
+  }
+  if (function.IsAggregate() || function.IsWindow()) return {};
+  if (node.window != nullptr) {
+    return fail("OVER specified, but {} is not a window function nor an aggregate function");
+  }
+  const char* clause = node.is_star             ? "(*)"
+                       : node.is_distinct       ? "DISTINCT"
+                       : !node.order_by.empty() ? "ORDER BY"
+                       : node.filter != nullptr ? "FILTER"
+                                                : nullptr;
+  if (clause == nullptr) return {};
+  return MakeError(sql_state::kWrongObjectType,
+                   "{}{} specified, but {} is not an aggregate function", node.is_star ? name : "",
+                   clause, name);
+}
+
+// `date(x)` and the like are casts unless a function has that name.
+std::optional<Type> FindCastFunctionType(const ast::FunctionCall& node) {
+  if (node.arguments.size() != 1 || !FindOverloads(node.name.name).empty()) return std::nullopt;
+  const Result<Type> type = ResolveTypeName({.name = node.name});
+  return type.IsOk() ? std::optional(*type) : std::nullopt;
+}
+
+}  // namespace
+
+using ExpressionResult = Result<ExpressionPtr>;
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FunctionCall& node) {
+  const size_t first_reference = references_.size();
+  ASSIGN_OR_RETURN(const Expressions arguments, BindArguments(scope, node));
+  if (const auto type = FindCastFunctionType(node);
+      type &&
+      ExpressionResolver::CanCoerce(arguments[0]->type, *type, CoercionContext::kExplicit)) {
+    return resolver_.Coerce(arguments[0], *type, CoercionContext::kExplicit);
+  }
+  ASSIGN_OR_RETURN(ResolvedCall call, ResolveCall(node, arguments));
+  const FunctionDefinition& function = *call.function.definition;
+  if (node.window != nullptr) return BindWindowCall(scope, node, std::move(call));
+  if (function.IsAggregate()) {
+    return BindAggregate(scope, node, std::move(call), arguments, first_reference);
+  }
+  if (function.IsSetReturning()) return AddSetCall(scope, std::move(call));
+  return MakeCall(std::move(call.function), std::move(call.arguments));
+}
+
+Result<StatementBinder::Expressions> StatementBinder::BindArguments(Scope& scope,
+                                                                    const ast::FunctionCall& node) {
+  ASSIGN_OR_RETURN(Expressions arguments, BindList(scope, node.arguments));
+  if (node.is_within_group) {
+    for (const ast::SortItem& item : node.order_by) {
+      ASSIGN_OR_RETURN(arguments.emplace_back(), BindExpression(scope, *item.expression));
+    }
+  }
+  if (node.name.name == "make_interval") {
+    RETURN_IF_ERROR(ArrangeIntervalArguments(node, arguments));
+  } else if (!node.argument_names.empty()) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "named arguments of function {} are not supported", node.name.name);
+  }
+  return arguments;
+}
+
+Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
+                                                  Expressions arguments) {
+  const std::string& schema = node.name.schema;
+  if (!schema.empty() && catalog_.FindSchema(schema) == nullptr) {
+    return MakeError(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", schema);
+  }
+  const bool is_built_in =
+      schema.empty() || schema == "pg_catalog" || schema == "information_schema";
+  for (ExpressionPtr& argument : arguments) argument = RefreshParameter(argument);
+  ASSIGN_OR_RETURN(ResolvedCall call,
+                   resolver_.ResolveFunction(is_built_in ? node.name.name : node.name.ToString(),
+                                             std::move(arguments)));
+  RETURN_IF_ERROR(CheckCallSyntax(node, *call.function.definition));
+  for (ExpressionPtr& argument : call.arguments) {
+    ASSIGN_OR_RETURN(argument, FoldObjectName(catalog_, *access_, argument));
+  }
+  return call;
+}
+
+ExpressionResult StatementBinder::CallFunction(std::string_view name, Expressions arguments) {
+  ASSIGN_OR_RETURN(ResolvedCall call, resolver_.ResolveFunction(name, std::move(arguments)));
+  return MakeCall(std::move(call.function), std::move(call.arguments));
+}
+
+ExpressionResult StatementBinder::PrepareKey(ExpressionPtr key, bool is_for_ordering,
+                                             ast::Position position) {
+  ASSIGN_OR_RETURN(key, resolver_.CoerceUnknownToText(RefreshParameter(key)));
+  if (key->type.IsComparable()) return key;
+  return MakeErrorAt(position, sql_state::kUndefinedFunction,
+                     "could not identify an {} operator for type {}",
+                     is_for_ordering ? "ordering" : "equality", key->type.ToString());
+}
+
+Status StatementBinder::BindSortKeys(Scope& scope, const std::vector<ast::SortItem>& items,
+                                     std::vector<SortKey>& keys) {
+  for (const ast::SortItem& item : items) {
+    ASSIGN_OR_RETURN(ExpressionPtr key, BindExpression(scope, *item.expression));
+    ASSIGN_OR_RETURN(key, PrepareKey(std::move(key), true, item.expression->position));
+    keys.push_back({std::move(key), {item.is_descending, item.is_nulls_first}});
+  }
+  return {};
+}
+
+ExpressionResult StatementBinder::BindAggregate(Scope& scope, const ast::FunctionCall& node,
+                                                ResolvedCall call, const Expressions& arguments,
+                                                size_t first_reference) {
+  AggregateCall aggregate{.function = std::move(call.function),
+                          .arguments = std::move(call.arguments),
+                          .is_distinct = node.is_distinct};
+  RETURN_IF_ERROR(BindSortKeys(scope, node.order_by, aggregate.order));
+  ASSIGN_OR_RETURN(aggregate.filter, BindCondition(scope, {"FILTER"}, node.filter));
+  Expressions inputs = aggregate.arguments;
+  if (node.is_distinct) {
+    for (const ExpressionPtr& input : inputs) {
+      RETURN_IF_ERROR(PrepareKey(input, false, position_).GetStatus());
+    }
+  }
+  for (const SortKey& key : aggregate.order) {
+    const auto is_key = [&](const ExpressionPtr& value) { return AreEqual(value, key.expression); };
+    if (node.is_distinct && std::ranges::none_of(arguments, is_key)) {
+      return MakeError(sql_state::kInvalidColumnReference,
+                       "in an aggregate with DISTINCT, ORDER BY expressions must appear in "
+                       "argument list");
+    }
+    inputs.push_back(key.expression);
+  }
+  if (aggregate.filter != nullptr) inputs.push_back(aggregate.filter);
+  ASSIGN_OR_RETURN(Scope * owner, FindAggregateScope(scope, inputs));
+  // For the owner's grouping check, these uses are within an aggregate, not within a subquery.
+  for (size_t index = first_reference; index < references_.size(); ++index) {
+    references_[index].is_aggregated |= columns_[references_[index].column].level == owner->level;
+  }
+
+  for (const AggregateCall& other : owner->aggregates) {
+    if (other.function == aggregate.function && other.is_distinct == aggregate.is_distinct &&
+        AreEqual(other.arguments, aggregate.arguments) &&
+        AreEqual(other.filter, aggregate.filter) && AreEqual(other.order, aggregate.order)) {
+      return MakeColumn(other.column, other.function.result_type);
+    }
+  }
+  ExpressionPtr result =
+      AddColumn(*owner, node.name.name, aggregate.function.result_type, ColumnKind::kAggregate);
+  aggregate.column = result->index;
+  owner->aggregates.push_back(std::move(aggregate));
+  return result;
+}
+
+Result<Scope*> StatementBinder::FindAggregateScope(Scope& scope, const Expressions& inputs) const {
+  int level = -1;
+  for (const ExpressionPtr& input : inputs) {
+    VisitExpression(*input, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::kColumn) level = std::max(level, columns_[node.index].level);
+    });
+  }
+  Scope* owner = &scope;
+  while (level >= 0 && owner->level > level) owner = owner->parent;
+  for (const ExpressionPtr& input : inputs) {
+    if (ContainsKind(input, ColumnKind::kAggregate, owner->level)) {
+      return MakeError(sql_state::kGroupingError, "aggregate function calls cannot be nested");
+    }
+    if (ContainsKind(input, ColumnKind::kWindow, owner->level)) {
+      return MakeError(sql_state::kGroupingError,
+                       "aggregate function calls cannot contain window function calls");
+    }
+    RETURN_IF_ERROR(RejectSetCalls(*owner, input, "aggregate function calls"));
+  }
+  if (owner->clause.Allows(Clause::kAggregates)) return owner;
+  return MakeError(sql_state::kGroupingError, "aggregate functions are not allowed in {}",
+                   owner->clause.name);
+}
+
+ExpressionResult StatementBinder::AddSetCall(Scope& scope, ResolvedCall call) {
+  if (!scope.clause.Allows(Clause::kSetReturningFunctions)) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "set-returning functions are not allowed in {}", scope.clause.name);
+  }
+  const std::vector<OutputColumn> outputs = call.function.GetOutputColumns();
+  auto pending = std::ranges::find_if(scope.set_calls, [&](const PendingSetCall& other) {
+    return other.call.function == call.function && AreEqual(other.call.arguments, call.arguments) &&
+           std::ranges::none_of(call.arguments, [](const ExpressionPtr& argument) {
+             return argument->Has(Expression::kVolatile);
+           });
+  });
+  if (pending == scope.set_calls.end()) {
+    size_t nesting_level = 0;
+    for (const ExpressionPtr& argument : call.arguments) {
+      VisitExpression(*argument, [&](const Expression& node) {
+        if (node.kind != ExpressionKind::kColumn) return;
+        const ColumnInfo& info = columns_[node.index];
+        if (info.kind == ColumnKind::kSetCall)
+          nesting_level = std::max(nesting_level, info.index + 1);
+      });
+    }
+    FunctionScan::Call scan{.function = call.function, .arguments = std::move(call.arguments)};
+    for (const OutputColumn& output : outputs) {
+      scan.columns.push_back(
+          AddColumn(scope, call.function.definition->name, output.type, ColumnKind::kSetCall)
+              ->index);
+      columns_.back().index = nesting_level;
+    }
+    pending = scope.set_calls.insert(pending, {std::move(scan), static_cast<int>(nesting_level)});
+  }
+  Expressions fields = GetColumnValues(pending->call.columns);
+  if (fields.size() == 1) return fields.front();
+  std::vector<std::string> names;
+  names.reserve(outputs.size());
+  for (const OutputColumn& output : outputs) names.push_back(output.name);
+  return MakeRow(std::move(fields), names);
+}
+
+}  // namespace snapshard::sql

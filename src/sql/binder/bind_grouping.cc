@@ -1,0 +1,187 @@
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+
+namespace snapshard::sql {
+namespace {
+
+// Whether `column` belongs to a table whose primary key is among `keys`.
+bool IsFunctionallyDependent(const Scope& scope, const HashSet<ColumnId>& keys, ColumnId column) {
+  return std::ranges::any_of(scope.tables, [&](const TableReference& table) {
+    const IndexDefinition* primary_key = table.table->FindPrimaryKey();
+    return primary_key != nullptr && primary_key->state == BuildState::kValid &&
+           std::ranges::count(table.columns, column) > 0 &&
+           std::ranges::all_of(primary_key->keys, [&](const IndexKey& key) {
+             return keys.contains(table.columns[*key.GetColumn()]);
+           });
+  });
+}
+
+std::string FormatQualifiedColumn(const Scope& scope, ColumnId id, const std::string& fallback) {
+  for (const Range& range : scope.ranges) {
+    for (const NamedExpression& column : range.columns) {
+      const Expression& expression = *column.expression;
+      if (!range.name.empty() && expression.kind == ExpressionKind::kColumn &&
+          expression.index == id) {
+        return range.name + "." + column.name;
+      }
+    }
+  }
+  return fallback;
+}
+
+void CollectColumns(const ExpressionPtr& expression, HashSet<ColumnId>& columns) {
+  VisitExpression(*expression, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::kColumn) columns.insert(node.index);
+  });
+}
+
+}  // namespace
+
+Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
+                                    NamedExpressions& outputs, SelectClauses& clauses) {
+  std::vector<const ast::Expression*> nodes;
+  for (const ast::ExpressionPointer& node : select.group_by) {
+    if (const auto* row = node->GetIf<ast::RowConstructor>()) {
+      for (const ast::ExpressionPointer& field : row->fields) nodes.push_back(field.get());
+    } else {
+      nodes.push_back(node.get());
+    }
+  }
+  RETURN_IF_ERROR(CheckOutputCount(nodes.size()));
+  const ScopedValue clause(scope.clause,
+                           {"GROUP BY", Clause::kSubqueries | Clause::kSetReturningFunctions});
+  for (const ast::Expression* node : nodes) {
+    ASSIGN_OR_RETURN(ExpressionPtr key, BindKey(scope, *node, outputs));
+    if (ContainsKind(key, ColumnKind::kAggregate, scope.level)) {
+      return MakeErrorAt(node->position, sql_state::kGroupingError,
+                         "aggregate functions are not allowed in GROUP BY");
+    }
+    if (ContainsKind(key, ColumnKind::kWindow, scope.level)) {
+      return MakeErrorAt(node->position, sql_state::kWindowingError,
+                         "window functions are not allowed in GROUP BY");
+    }
+    const auto is_same = [&](const ExpressionPtr& other) { return AreEqual(other, key); };
+    if (std::ranges::none_of(clauses.group_keys, is_same)) clauses.group_keys.push_back(key);
+  }
+  return {};
+}
+
+// The set-returning calls that the keys read run before the aggregation, the others after it.
+void StatementBinder::AddSetCallsOfKeys(Scope& scope, const Expressions& keys, PlanNode& plan) {
+  HashSet<ColumnId> needed_columns;
+  for (const ExpressionPtr& key : keys) CollectColumns(key, needed_columns);
+  std::vector<PendingSetCall> calls;
+  // A call follows those in its arguments.
+  for (size_t index = scope.set_calls.size(); index-- > 0;) {
+    const FunctionScan::Call& call = scope.set_calls[index].call;
+    if (std::ranges::none_of(call.columns,
+                             [&](ColumnId id) { return needed_columns.contains(id); })) {
+      continue;
+    }
+    for (const ExpressionPtr& argument : call.arguments) CollectColumns(argument, needed_columns);
+    for (const ColumnId id : call.columns) columns_[id].kind = ColumnKind::kPlain;
+    calls.push_back(std::move(scope.set_calls[index]));
+    scope.set_calls.erase(scope.set_calls.begin() + index);
+  }
+  AddSetCallNodes(std::move(calls), plan);
+}
+
+Status StatementBinder::AddGrouping(Scope& scope, SelectClauses& clauses, BoundQuery& output) {
+  AddSetCallsOfKeys(scope, clauses.group_keys, output.plan);
+  Grouping grouping{.explicit_key_count = clauses.group_keys.size()};
+  for (const ExpressionPtr& key : clauses.group_keys) {
+    const bool is_plain =
+        key->kind == ExpressionKind::kColumn && ContainsKind(key, ColumnKind::kPlain, scope.level);
+    const ColumnId id = is_plain ? key->index : AddColumn(scope, "?column?", key->type)->index;
+    grouping.aggregate.keys.push_back({id, key});
+    grouping.key_columns.insert(id);
+  }
+
+  std::vector<ExpressionPtr*> expressions = {&clauses.having};
+  const auto add_all = [&](Expressions& list) {
+    for (ExpressionPtr& expression : list) expressions.push_back(&expression);
+  };
+  for (NamedExpression& column : output.columns) expressions.push_back(&column.expression);
+  for (SortKey& key : clauses.order) expressions.push_back(&key.expression);
+  if (clauses.distinct_keys) add_all(*clauses.distinct_keys);
+  for (PendingSetCall& pending : scope.set_calls) add_all(pending.call.arguments);
+  for (PendingWindowCall& pending : scope.window_calls) {
+    WindowCall& call = pending.call;
+    add_all(pending.partition);
+    add_all(call.arguments);
+    for (SortKey& key : pending.order) expressions.push_back(&key.expression);
+    expressions.insert(expressions.end(),
+                       {&call.filter, &call.frame.start.offset, &call.frame.end.offset});
+  }
+  for (ExpressionPtr* expression : expressions) {
+    RETURN_IF_ERROR(ApplyGrouping(scope, grouping, *expression));
+  }
+
+  grouping.aggregate.calls = std::move(scope.aggregates);
+  AddParent(output.plan, std::move(grouping.aggregate));
+  if (clauses.having != nullptr) AddParent(output.plan, Filter{std::move(clauses.having)});
+  return {};
+}
+
+Status StatementBinder::ApplyGrouping(const Scope& scope, Grouping& grouping,
+                                      ExpressionPtr& expression) {
+  if (expression == nullptr) return {};
+  Status status;
+  expression = RewriteExpression(expression, [&](const ExpressionPtr& node) -> ExpressionPtr {
+    // A constant is the same in every group, and other nodes may need it to stay one.
+    if (!status.IsOk() || !node->Has(Expression::kUsesColumns | Expression::kVolatile)) return node;
+    for (size_t index = 0; index < grouping.explicit_key_count; ++index) {
+      const ComputedColumn& key = grouping.aggregate.keys[index];
+      if (AreEqual(key.expression, node)) return MakeColumn(key.column, node->type);
+    }
+    if (node->kind != ExpressionKind::kColumn) return nullptr;
+    const ColumnInfo& info = columns_[node->index];
+    status = info.kind == ColumnKind::kSubquery && info.level == scope.level
+                 ? CheckGroupedSubquery(scope, grouping, node->index)
+                 : CheckGroupedColumn(scope, grouping, node->index, false);
+    return node;
+  });
+  return status;
+}
+
+Status StatementBinder::CheckGroupedSubquery(const Scope& scope, Grouping& grouping,
+                                             ColumnId result) {
+  if (!grouping.visited_subqueries.insert(result).second) return {};
+  const ColumnInfo& info = columns_[result];
+  for (size_t index = info.first_reference; index < info.end_reference; ++index) {
+    if (references_[index].is_aggregated) continue;
+    RETURN_IF_ERROR(CheckGroupedColumn(scope, grouping, references_[index].column, true));
+  }
+  // It holds the left operand of IN.
+  return ApplyGrouping(scope, grouping, statement_.subqueries[info.index].value);
+}
+
+Status StatementBinder::CheckGroupedColumn(const Scope& scope, Grouping& grouping, ColumnId column,
+                                           bool is_in_subquery) {
+  const ColumnInfo& info = columns_[column];
+  if (info.level != scope.level || info.kind != ColumnKind::kPlain ||
+      grouping.key_columns.contains(column)) {
+    return {};
+  }
+  if (IsFunctionallyDependent(scope, grouping.key_columns, column)) {
+    grouping.aggregate.keys.push_back(
+        {column, MakeColumn(column, statement_.columns[column].type)});
+    grouping.key_columns.insert(column);
+    return {};
+  }
+  const auto use = std::ranges::find_if(references_, [&](const ColumnUse& other) {
+    return other.column == column && !other.is_aggregated;
+  });
+  const ast::Position position = use == references_.end() ? 0 : use->position;
+  const std::string name = FormatQualifiedColumn(scope, column, statement_.columns[column].name);
+  if (is_in_subquery) {
+    return MakeErrorAt(position, sql_state::kGroupingError,
+                       "subquery uses ungrouped column \"{}\" from outer query", name);
+  }
+  return MakeErrorAt(
+      position, sql_state::kGroupingError,
+      "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function", name);
+}
+
+}  // namespace snapshard::sql

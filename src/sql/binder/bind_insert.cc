@@ -1,0 +1,304 @@
+// INSERT and COPY FROM.
+
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+
+namespace snapshard::sql {
+namespace {
+
+using Overriding = ast::Insert::Overriding;
+
+// Returns the source if it is a bare VALUES list, which may contain DEFAULT.
+const ast::Values* GetPlainValues(const ast::Query& source) {
+  if (!source.with.empty() || !source.order_by.empty() || source.limit || source.offset ||
+      !source.locking.empty()) {
+    return nullptr;
+  }
+  return std::get_if<ast::Values>(&source.body);
+}
+
+Status CheckValueCount(const ast::Insert& node, size_t value_count, size_t column_count) {
+  if (value_count > column_count) {
+    return MakeError(sql_state::kSyntaxError, "INSERT has more expressions than target columns");
+  }
+  if (value_count == column_count || node.columns.empty()) return {};
+  return MakeErrorAt(node.columns[value_count].position, sql_state::kSyntaxError,
+                     "INSERT has more target columns than expressions");
+}
+
+// Returns whether a value that the statement supplies for `column` is stored.
+Result<bool> CheckSuppliedValue(const ColumnDefinition& column, Overriding overriding) {
+  if (column.is_generated ||
+      (column.identity == IdentityKind::kAlways && overriding == Overriding::kNone)) {
+    return Error{
+        .code = sql_state::kGeneratedAlways,
+        .message = fmt::format("cannot insert a non-DEFAULT value into column \"{}\"", column.name),
+        .hint = column.is_generated ? "" : "Use OVERRIDING SYSTEM VALUE to override."};
+  }
+  return column.identity == IdentityKind::kNone || overriding != Overriding::kUserValue;
+}
+
+Status AddDistinctPosition(const TableDefinition& table, ColumnPosition position,
+                           std::vector<ColumnPosition>& positions) {
+  if (std::ranges::count(positions, position) > 0) {
+    return MakeError(sql_state::kDuplicateColumn, "column \"{}\" specified more than once",
+                     table.columns[position].name);
+  }
+  positions.push_back(position);
+  return {};
+}
+
+// Whether every element of `subset` equals one of `superset`.
+bool IsSubset(std::span<const ExpressionPtr> subset, std::span<const ExpressionPtr> superset) {
+  return std::ranges::all_of(subset, [&](const ExpressionPtr& element) {
+    return std::ranges::any_of(
+        superset, [&](const ExpressionPtr& other) { return AreEqual(element, other); });
+  });
+}
+
+}  // namespace
+
+Status StatementBinder::BindInsert(Scope& scope, const ast::Insert& node, BoundQuery& output) {
+  const auto insert = std::make_unique<Insert>();
+  ASSIGN_OR_RETURN(insert->target, BindTarget(scope, node, kInsertPrivilege));
+  const TableDefinition& table = *insert->target.table;
+  std::vector<ColumnPosition> positions;
+  for (const ast::Identifier& name : node.columns) {
+    ASSIGN_OR_RETURN(const ColumnPosition position, ResolveTargetColumn(table, name));
+    RETURN_IF_ERROR(AddPosition(AddDistinctPosition(table, position, positions), name.position));
+  }
+  for (ColumnPosition index = 0; index < table.columns.size() && node.columns.empty(); ++index) {
+    if (!table.columns[index].is_dropped) positions.push_back(index);
+  }
+
+  insert->values.resize(table.columns.size());
+  if (node.source == nullptr) {
+    output.plan = MakeSingleRow();
+  } else if (GetPlainValues(*node.source) != nullptr) {
+    RETURN_IF_ERROR(BindInsertRows(scope, node, table, positions, insert->values, output.plan));
+  } else {
+    RETURN_IF_ERROR(BindInsertQuery(scope, node, table, positions, insert->values, output.plan));
+  }
+  RETURN_IF_ERROR(CompleteRow(scope, table, insert->values, output.plan));
+  if (node.on_conflict != nullptr) {
+    ASSIGN_OR_RETURN(insert->on_conflict, BindOnConflict(scope, *node.on_conflict, insert->target));
+  }
+  AddTargetRange(scope, insert->target);
+  RETURN_IF_ERROR(BindReturning(scope, node, output));
+  RETURN_IF_ERROR(CheckTargetReads(table, insert->target.columns));
+  AddParent(output.plan, std::move(*insert));
+  return {};
+}
+
+Status StatementBinder::BindInsertRows(Scope& scope, const ast::Insert& node,
+                                       const TableDefinition& table,
+                                       std::span<const ColumnPosition> positions,
+                                       Expressions& values, PlanNode& plan) {
+  const std::vector<ast::ExpressionList>& rows = GetPlainValues(*node.source)->rows;
+  const size_t value_count = rows.front().size();
+  RETURN_IF_ERROR(AddPosition(CheckValueCount(node, value_count, positions.size()),
+                              rows.front().back()->position));
+  scope.clause = {"VALUES"};
+  Values source;
+  source.rows.reserve(rows.size());
+  for (const ast::ExpressionList& row : rows) {
+    if (row.size() != value_count) {
+      return MakeErrorAt(row.front()->position, sql_state::kSyntaxError,
+                         "VALUES lists must all be the same length");
+    }
+    Expressions& cells = source.rows.emplace_back(value_count);
+    for (size_t index = 0; index < value_count; ++index) {
+      if (row[index]->GetIf<ast::DefaultValue>() != nullptr) continue;
+      ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(scope, *row[index]));
+      ASSIGN_OR_RETURN(const bool is_stored,
+                       CheckSuppliedValue(table.columns[positions[index]], node.overriding));
+      if (is_stored) cells[index] = std::move(value);
+    }
+    // An explicit cast anywhere in the row decides the type of a parameter first.
+    for (size_t index = 0; index < value_count; ++index) {
+      ASSIGN_OR_RETURN(
+          cells[index],
+          PrepareStoredValue(cells[index], table.columns[positions[index]], row[index]->position));
+    }
+  }
+  for (const ColumnPosition position : positions.first(value_count)) {
+    const ColumnDefinition& column = table.columns[position];
+    values[position] = AddColumn(scope, column.name, column.type);
+    source.columns.push_back(values[position]->index);
+  }
+  plan.operation = std::move(source);
+  return {};
+}
+
+Status StatementBinder::BindInsertQuery(Scope& scope, const ast::Insert& node,
+                                        const TableDefinition& table,
+                                        std::span<const ColumnPosition> positions,
+                                        Expressions& values, PlanNode& plan) {
+  const auto source = std::make_unique<BoundQuery>();
+  RETURN_IF_ERROR(BindQuery(&scope, *node.source, *source));
+  RETURN_IF_ERROR(CheckValueCount(node, source->columns.size(), positions.size()));
+  for (size_t index = 0; index < source->columns.size(); ++index) {
+    NamedExpression& value = source->columns[index];
+    ASSIGN_OR_RETURN(
+        value.expression,
+        PrepareStoredValue(value.expression, table.columns[positions[index]], value.position));
+  }
+  RETURN_IF_ERROR(Materialize(scope, *source));
+  for (size_t index = 0; index < source->columns.size(); ++index) {
+    ASSIGN_OR_RETURN(const bool is_stored,
+                     CheckSuppliedValue(table.columns[positions[index]], node.overriding));
+    if (is_stored) values[positions[index]] = source->columns[index].expression;
+  }
+  plan = std::move(source->plan);
+  return {};
+}
+
+Status StatementBinder::CompleteRow(const Scope& scope, const TableDefinition& table,
+                                    Expressions& values, PlanNode& plan) {
+  const bool has_generated = std::ranges::any_of(table.columns, &ColumnDefinition::is_generated);
+  Project project;
+  for (ColumnPosition position = 0; position < values.size(); ++position) {
+    ExpressionPtr& value = values[position];
+    if (value != nullptr) continue;
+    ASSIGN_OR_RETURN(value, PrepareStoredValue(nullptr, table.columns[position], 0));
+    // A generated column must see the value that is stored, not a second evaluation.
+    if (has_generated && value->Has(Expression::kVolatile)) {
+      value = AddProjection(scope, table.columns[position].name, value, project);
+    }
+  }
+  if (!project.columns.empty()) AddParent(plan, std::move(project));
+  for (ColumnPosition position = 0; position < values.size(); ++position) {
+    const ColumnDefinition& column = table.columns[position];
+    if (column.is_generated) values[position] = SubstituteColumns(column.default_value, values);
+  }
+  return {};
+}
+
+Result<OnConflict> StatementBinder::BindOnConflict(Scope& scope, const ast::OnConflict& node,
+                                                   const TableReference& target) {
+  const TableDefinition& table = *target.table;
+  const TableReference existing = MakeTableReference(scope, table.id, target.alias);
+  const TableReference excluded = MakeTableReference(scope, table.id, "excluded");
+  OnConflict result{.existing_columns = existing.columns, .excluded_columns = excluded.columns};
+  AddTargetRange(scope, existing);
+  ASSIGN_OR_RETURN(result.arbiter_indexes, InferArbiters(scope, node, existing));
+  if (!node.assignments.empty()) {
+    RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, table, kUpdatePrivilege, "table"));
+    AddTargetRange(scope, excluded);
+    ASSIGN_OR_RETURN(result.assignments, BindAssignments(scope, existing, node.assignments));
+    ASSIGN_OR_RETURN(result.condition, BindCondition(scope, {"WHERE"}, node.where));
+  }
+  scope.ranges.clear();
+  scope.tables.clear();
+  RETURN_IF_ERROR(CheckTargetReads(table, existing.columns));
+  return result;
+}
+
+Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
+                                                             const ast::OnConflict& node,
+                                                             const TableReference& existing) {
+  const TableDefinition& table = *existing.table;
+  std::vector<ObjectId> arbiters;
+  if (!node.constraint_name.empty()) {
+    const auto index =
+        std::ranges::find(table.indexes, node.constraint_name, &IndexDefinition::name);
+    if (index != table.indexes.end() && index->constraint != IndexConstraint::kNone &&
+        index->state == BuildState::kValid) {
+      return std::vector{index->id};
+    }
+    return MakeError(sql_state::kUndefinedObject,
+                     "constraint \"{}\" for table \"{}\" does not exist", node.constraint_name,
+                     table.name);
+  }
+  if (node.target.empty()) {
+    if (!node.assignments.empty()) {
+      return MakeErrorAt(
+          node.position, sql_state::kSyntaxError,
+          "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+    }
+    for (const IndexDefinition& index : table.indexes) {
+      if (index.is_unique) arbiters.push_back(index.id);
+    }
+    return arbiters;
+  }
+
+  const ScopedValue clause(scope.clause, {"index expressions", 0});
+  Expressions keys;
+  for (const ast::IndexElement& element : node.target) {
+    ASSIGN_OR_RETURN(keys.emplace_back(),
+                     element.expression != nullptr
+                         ? BindExpression(scope, *element.expression)
+                         : Bind(scope, ast::ColumnReference{.names = {element.column}}));
+  }
+  ASSIGN_OR_RETURN(const ExpressionPtr predicate,
+                   BindCondition(scope, {"index predicates", 0}, node.target_predicate));
+  const Expressions columns = GetColumnValues(existing.columns);
+  for (const IndexDefinition& index : table.indexes) {
+    if (!index.is_unique || index.state != BuildState::kValid) continue;
+    Expressions index_keys;
+    for (const IndexKey& key : index.keys) {
+      index_keys.push_back(SubstituteColumns(key.expression, columns));
+    }
+    const bool is_predicate_implied =
+        index.predicate == nullptr ||
+        IsSubset(SplitConjuncts(SubstituteColumns(index.predicate, columns)),
+                 SplitConjuncts(predicate));
+    if (is_predicate_implied && IsSubset(keys, index_keys) && IsSubset(index_keys, keys)) {
+      arbiters.push_back(index.id);
+    }
+  }
+  if (!arbiters.empty()) return arbiters;
+  return MakeError(sql_state::kInvalidColumnReference,
+                   "there is no unique or exclusion constraint matching the ON CONFLICT "
+                   "specification");
+}
+
+Result<std::vector<ColumnPosition>> StatementBinder::ResolveCopyColumns(
+    const TableDefinition& table, const ast::NameList& names) {
+  std::vector<ColumnPosition> positions;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(const ColumnPosition position, ResolveTargetColumn(table, {name}));
+    if (table.columns[position].is_generated) {
+      return MakeError(sql_state::kInvalidColumnReference, "column \"{}\" is a generated column",
+                       name);
+    }
+    RETURN_IF_ERROR(AddDistinctPosition(table, position, positions));
+  }
+  for (ColumnPosition position = 0; position < table.columns.size() && names.empty(); ++position) {
+    const ColumnDefinition& column = table.columns[position];
+    if (!column.is_dropped && !column.is_generated) positions.push_back(position);
+  }
+  return positions;
+}
+
+Result<BindResult> StatementBinder::BindCopyFrom(const ast::Copy& copy) {
+  Scope scope(nullptr);
+  Insert insert;
+  ASSIGN_OR_RETURN(insert.target, BindTarget(scope, {.table = copy.table}, kInsertPrivilege));
+  const TableDefinition& table = *insert.target.table;
+  ASSIGN_OR_RETURN(const auto positions, ResolveCopyColumns(table, copy.columns));
+  insert.values.resize(table.columns.size());
+  SourceScan source;
+  std::vector<ResultColumn> input_columns;
+  Range& range = scope.ranges.emplace_back(Range{table.name});
+  for (const ColumnPosition position : positions) {
+    const ColumnDefinition& column = table.columns[position];
+    insert.values[position] = AddColumn(scope, column.name, column.type);
+    source.columns.push_back(insert.values[position]->index);
+    range.columns.push_back({column.name, insert.values[position]});
+    input_columns.push_back(
+        {column.name, column.type, table.id, static_cast<int16_t>(position + 1)});
+  }
+  BoundQuery query{.plan = {std::move(source)}};
+  ASSIGN_OR_RETURN(ExpressionPtr condition,
+                   BindCondition(scope, {"COPY FROM WHERE conditions", 0}, copy.where));
+  if (condition != nullptr) AddParent(query.plan, Filter{std::move(condition)});
+  RETURN_IF_ERROR(CompleteRow(scope, table, insert.values, query.plan));
+  AddParent(query.plan, std::move(insert));
+  ASSIGN_OR_RETURN(BindResult result, Finish(query, CommandKind::kInsert, false));
+  result.columns = std::move(input_columns);
+  return result;
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,116 @@
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+
+namespace snapshard::sql {
+namespace {
+
+ast::NameList GetCommonColumnNames(const Range& left, const Range& right) {
+  ast::NameList names;
+  for (const NamedExpression& column : left.columns) {
+    if (std::ranges::count(right.columns, column.name, &NamedExpression::name) > 0) {
+      names.push_back(column.name);
+    }
+  }
+  return names;
+}
+
+Result<ExpressionPtr> FindUsingColumn(const Range& range, const std::string& name,
+                                      std::string_view side) {
+  const Result<const NamedExpression*> column = FindRangeColumn(range, name);
+  if (!column.IsOk()) {
+    return MakeError(sql_state::kAmbiguousColumn,
+                     "common column name \"{}\" appears more than once in {} table", name, side);
+  }
+  if (*column != nullptr) return (*column)->expression;
+  return MakeError(sql_state::kUndefinedColumn,
+                   "column \"{}\" specified in USING clause does not exist in {} table", name,
+                   side);
+}
+
+void MarkNullable(std::span<Range> ranges) {
+  for (Range& range : ranges) {
+    range.is_nullable = true;
+    for (LockableTable& table : range.lock_info.tables) table.is_nullable = true;
+  }
+}
+
+}  // namespace
+
+Status StatementBinder::BindJoin(Scope& scope, const ast::Join& join, PlanNode& plan) {
+  using enum ast::Join::Kind;
+  const bool is_left_nullable = join.kind == kRight || join.kind == kFull;
+  const bool is_right_nullable = join.kind == kLeft || join.kind == kFull;
+  const auto bind_side = [&](const ast::FromItem& item, bool is_nullable, PlanNode& side) {
+    const ScopedValue obstacle(recursion_obstacle_,
+                               is_nullable ? "an outer join" : recursion_obstacle_);
+    return BindFromItem(scope, item, side);
+  };
+  const size_t left_index = scope.ranges.size();
+  RETURN_IF_ERROR(bind_side(*join.left, is_left_nullable, plan));
+  const size_t right_index = scope.ranges.size();
+  for (size_t index = left_index; index < right_index; ++index) {
+    scope.ranges[index].is_lateral_forbidden = is_left_nullable;
+  }
+  const auto right_plan = std::make_unique<PlanNode>();
+  RETURN_IF_ERROR(bind_side(*join.right, is_right_nullable, *right_plan));
+  const std::span<Range> inputs = std::span(scope.ranges).subspan(left_index);
+  const size_t left_count = right_index - left_index;
+  for (Range& range : inputs) range.is_lateral_forbidden = false;
+  RETURN_IF_ERROR(CheckRangeNames(inputs, left_count));
+
+  // The last range of each side has all of that side's columns.
+  Range joined;
+  ASSIGN_OR_RETURN(ExpressionPtr condition,
+                   MergeJoinColumns(join, inputs[left_count - 1], inputs.back(), joined));
+  if (join.condition != nullptr) {
+    const ScopedValue visibility(scope.first_visible_range, left_index);
+    ASSIGN_OR_RETURN(condition, BindCondition(scope, {"JOIN conditions"}, join.condition));
+  }
+  if (is_left_nullable) MarkNullable(inputs.first(left_count));
+  if (is_right_nullable) MarkNullable(inputs.subspan(left_count));
+  for (Range& range : inputs) {
+    range.are_columns_visible = false;
+    if (range.name.empty()) range.columns = {};  // Nothing can reach them any more.
+  }
+  scope.ranges.push_back(std::move(joined));
+  AddParent(plan, std::move(*right_plan),
+            Join{static_cast<JoinKind>(join.kind), std::move(condition)});
+  return {};
+}
+
+// Returns the condition of USING or NATURAL, or null.
+Result<ExpressionPtr> StatementBinder::MergeJoinColumns(const ast::Join& join, const Range& left,
+                                                        const Range& right, Range& output) {
+  const ast::NameList names =
+      join.is_natural ? GetCommonColumnNames(left, right) : join.using_columns;
+  Expressions conditions;
+  for (const std::string& name : names) {
+    Expressions pair(2);
+    ASSIGN_OR_RETURN(pair[0], FindUsingColumn(left, name, "left"));
+    ASSIGN_OR_RETURN(pair[1], FindUsingColumn(right, name, "right"));
+    if (std::ranges::count(output.columns, name, &NamedExpression::name) > 0) {
+      return MakeError(sql_state::kDuplicateColumn,
+                       "column name \"{}\" appears more than once in USING clause", name);
+    }
+    const Expressions unconverted = pair;
+    for (const ExpressionPtr& column : pair) RecordUse(column, 0);
+    RETURN_IF_ERROR(resolver_.CoerceToCommonType(pair, "JOIN/USING").GetStatus());
+    ASSIGN_OR_RETURN(conditions.emplace_back(),
+                     resolver_.ResolveOperator("=", unconverted[0], unconverted[1]));
+    ExpressionPtr merged = pair[join.kind == ast::Join::Kind::kRight ? 1 : 0];
+    if (join.kind == ast::Join::Kind::kFull) {
+      ASSIGN_OR_RETURN(merged, resolver_.ResolveCoalesce(std::move(pair)));
+    }
+    output.columns.push_back({name, std::move(merged)});
+  }
+  for (const Range* side : {&left, &right}) {
+    std::ranges::copy_if(
+        side->columns, std::back_inserter(output.columns),
+        [&](const NamedExpression& column) { return std::ranges::count(names, column.name) == 0; });
+  }
+  if (conditions.empty()) return nullptr;
+  return MakeAnd(std::move(conditions));
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,291 @@
+// ORDER BY, DISTINCT, LIMIT and the locking clauses.
+
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+
+namespace snapshard::sql {
+namespace {
+
+// Returns the output that `key` denotes by its name or its number, or null.
+Result<NamedExpression*> FindOutput(const Scope& scope, const ast::Expression& key,
+                                    NamedExpressions& outputs) {
+  const std::string_view clause = scope.clause.name;
+  if (const auto* literal = key.GetIf<ast::Literal>()) {
+    if (literal->kind != ast::Literal::Kind::kInteger) {
+      return MakeError(sql_state::kSyntaxError, "non-integer constant in {}", clause);
+    }
+    const auto number = static_cast<size_t>(std::stoi(literal->text));
+    if (number >= 1 && number <= outputs.size()) return &outputs[number - 1];
+    return MakeError(sql_state::kInvalidColumnReference, "{} position {} is not in select list",
+                     clause, literal->text);
+  }
+  const auto* reference = key.GetIf<ast::ColumnReference>();
+  if (reference == nullptr || reference->is_star || reference->names.size() != 1) return nullptr;
+  const std::string& name = reference->names[0];
+  if (clause == "GROUP BY") {
+    ASSIGN_OR_RETURN(const NamedExpression* input, FindLocalColumn(scope, name));
+    if (input != nullptr) return nullptr;
+  }
+  NamedExpression* match = nullptr;
+  for (NamedExpression& output : outputs) {
+    if (output.name != name) continue;
+    if (match != nullptr && !AreEqual(match->expression, output.expression)) {
+      return MakeError(sql_state::kAmbiguousColumn, "{} \"{}\" is ambiguous", clause, name);
+    }
+    match = &output;
+  }
+  return match;
+}
+
+bool Contains(std::span<const ExpressionPtr> expressions, const ExpressionPtr& expression) {
+  return std::ranges::any_of(
+      expressions, [&](const ExpressionPtr& element) { return AreEqual(element, expression); });
+}
+
+// The leading sort keys must be the DISTINCT ON keys, in any order. Those that ORDER BY omits are
+// appended to it.
+Status AlignOrderWithDistinctOn(std::span<const ExpressionPtr> keys, std::vector<SortKey>& order) {
+  std::vector<ExpressionPtr> sorted_keys;
+  size_t prefix_size = 0;
+  for (; prefix_size < order.size() && Contains(keys, order[prefix_size].expression);
+       ++prefix_size) {
+    sorted_keys.push_back(order[prefix_size].expression);
+  }
+  const bool has_other_keys = prefix_size < order.size();
+  for (const ExpressionPtr& key : keys) {
+    if (Contains(sorted_keys, key)) continue;
+    if (has_other_keys) {
+      return MakeError(sql_state::kInvalidColumnReference,
+                       "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+    order.push_back({key});
+  }
+  return {};
+}
+
+std::string_view GetLockName(const ast::LockingClause& clause) {
+  static constexpr std::string_view kNames[] = {"FOR KEY SHARE", "FOR SHARE", "FOR NO KEY UPDATE",
+                                                "FOR UPDATE"};
+  return kNames[static_cast<size_t>(clause.strength)];
+}
+
+Error MakeLockObstacleError(const ast::LockingClause& clause, std::string_view obstacle) {
+  return MakeError(sql_state::kFeatureNotSupported, "{} is not allowed with {}",
+                   GetLockName(clause), obstacle);
+}
+
+// A table that several clauses name gets the strongest mode, and NOWAIT before SKIP LOCKED.
+Status AddLockTargets(const ast::LockingClause& clause, const LockInfo& info, LockRows& locks) {
+  using enum ast::LockingClause::WaitPolicy;
+  if (!info.obstacle.empty()) return MakeLockObstacleError(clause, info.obstacle);
+  for (const LockableTable& table : info.tables) {
+    if (table.is_nullable) {
+      return MakeError(sql_state::kFeatureNotSupported,
+                       "{} cannot be applied to the nullable side of an outer join",
+                       GetLockName(clause));
+    }
+    if (!table.is_permitted) {
+      return MakeError(sql_state::kInsufficientPrivilege, "permission denied for table {}",
+                       table.reference.table->name);
+    }
+    auto target = std::ranges::find_if(locks.targets, [&](const LockRows::Target& other) {
+      return other.table.columns == table.reference.columns;
+    });
+    if (target == locks.targets.end()) {
+      target = locks.targets.insert(target, {table.reference, LockMode::kKeyShare});
+    }
+    target->mode = std::max(target->mode, static_cast<LockMode>(clause.strength));
+    if (clause.wait_policy == kNoWait) target->policy = LockWaitPolicy::kFail;
+    if (clause.wait_policy == kSkipLocked && target->policy == LockWaitPolicy::kWait) {
+      target->policy = LockWaitPolicy::kSkip;
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+using ExpressionResult = Result<ExpressionPtr>;
+
+ExpressionResult StatementBinder::BindKey(Scope& scope, const ast::Expression& key,
+                                          NamedExpressions& outputs) {
+  const bool is_for_ordering = scope.clause.name == "ORDER BY";
+  const Result<NamedExpression*> output = FindOutput(scope, key, outputs);
+  if (!output.IsOk()) return AddPosition(output.GetStatus(), key.position);
+  if (*output == nullptr) {
+    ASSIGN_OR_RETURN(ExpressionPtr expression, BindExpression(scope, key));
+    return PrepareKey(std::move(expression), is_for_ordering, key.position);
+  }
+  ExpressionPtr& expression = (*output)->expression;
+  ASSIGN_OR_RETURN(expression, PrepareKey(expression, is_for_ordering, key.position));
+  return expression;
+}
+
+Status StatementBinder::BindOrderBy(Scope& scope, const ast::Query& query,
+                                    NamedExpressions& outputs, std::vector<SortKey>& order) {
+  RETURN_IF_ERROR(CheckOutputCount(query.order_by.size()));
+  const ScopedValue clause(scope.clause, {"ORDER BY", scope.clause.allowances});
+  for (const ast::SortItem& item : query.order_by) {
+    ASSIGN_OR_RETURN(ExpressionPtr key, BindKey(scope, *item.expression, outputs));
+    order.push_back({std::move(key), {item.is_descending, item.is_nulls_first}});
+  }
+  return {};
+}
+
+Status StatementBinder::BindDistinct(Scope& scope, const ast::Select& select,
+                                     NamedExpressions& outputs, SelectClauses& clauses) {
+  if (!select.is_distinct) return {};
+  std::vector<ExpressionPtr>& keys = clauses.distinct_keys.emplace();
+  if (!select.distinct_on.empty()) {
+    RETURN_IF_ERROR(CheckOutputCount(select.distinct_on.size()));
+    const ScopedValue clause(scope.clause, {"DISTINCT ON", Clause::kEverything});
+    for (const ast::ExpressionPointer& key : select.distinct_on) {
+      ASSIGN_OR_RETURN(keys.emplace_back(), BindKey(scope, *key, outputs));
+    }
+    return AddPosition(AlignOrderWithDistinctOn(keys, clauses.order),
+                       select.distinct_on.front()->position);
+  }
+  for (NamedExpression& output : outputs) {
+    ASSIGN_OR_RETURN(output.expression, PrepareKey(output.expression, false, output.position));
+    keys.push_back(output.expression);
+  }
+  for (const SortKey& key : clauses.order) {
+    if (Contains(keys, key.expression)) continue;
+    return MakeError(sql_state::kInvalidColumnReference,
+                     "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+  }
+  return {};
+}
+
+// Applies the trailing clauses of VALUES or of a set operation.
+Status StatementBinder::SortResult(Scope& scope, const ast::Query& query, BoundQuery& output) {
+  const bool is_values = std::holds_alternative<ast::Values>(query.body);
+  if (!query.locking.empty()) {
+    return MakeLockObstacleError(query.locking[0],
+                                 is_values ? "VALUES" : output.lock_info.obstacle);
+  }
+  scope.ranges.push_back({.columns = output.columns});
+  scope.clause = {};
+  SelectClauses clauses;
+  RETURN_IF_ERROR(BindOrderBy(scope, query, output.columns, clauses.order));
+  for (size_t index = 0; index < clauses.order.size() && !is_values; ++index) {
+    if (clauses.order[index].expression->kind == ExpressionKind::kColumn) continue;
+    return Error{.code = sql_state::kFeatureNotSupported,
+                 .message = "invalid UNION/INTERSECT/EXCEPT ORDER BY clause",
+                 .detail = "Only result column names can be used, not expressions or functions.",
+                 .position = query.order_by[index].expression->position};
+  }
+  AddSortAndDistinct(scope, clauses, false, output);
+  return AddLimit(scope, query, std::move(clauses.order), output.plan);
+}
+
+void StatementBinder::AddSortAndDistinct(const Scope& scope, SelectClauses& clauses,
+                                         bool is_distinct_on, BoundQuery& output) {
+  // Each key is computed once, below the sort. The other outputs are computed after the LIMIT.
+  Project project;
+  const auto replace_if_computed = [&](ExpressionPtr& expression) {
+    const auto computed = std::ranges::find_if(project.columns, [&](const ComputedColumn& column) {
+      return AreEqual(column.expression, expression);
+    });
+    if (computed == project.columns.end()) return false;
+    expression = MakeColumn(computed->column, expression->type);
+    return true;
+  };
+  const auto compute_key = [&](ExpressionPtr& key) {
+    const bool is_available =
+        key->kind == ExpressionKind::kColumn && columns_[key->index].kind != ColumnKind::kSubquery;
+    if (is_available || replace_if_computed(key)) return;
+    const auto named = std::ranges::find_if(output.columns, [&](const NamedExpression& column) {
+      return AreEqual(column.expression, key);
+    });
+    key = AddProjection(scope, named == output.columns.end() ? "?column?" : named->name, key,
+                        project);
+  };
+  for (SortKey& key : clauses.order) compute_key(key.expression);
+  if (clauses.distinct_keys) std::ranges::for_each(*clauses.distinct_keys, compute_key);
+  for (NamedExpression& column : output.columns) replace_if_computed(column.expression);
+
+  if (!project.columns.empty()) AddParent(output.plan, std::move(project));
+  if (clauses.distinct_keys && !is_distinct_on)
+    AddParent(output.plan, Distinct{*clauses.distinct_keys});
+  if (!clauses.order.empty()) AddParent(output.plan, Sort{clauses.order});
+  if (is_distinct_on) AddParent(output.plan, Distinct{*clauses.distinct_keys});
+}
+
+Status StatementBinder::AddLocking(const Scope& scope, const ast::Query& query,
+                                   BoundQuery& output) {
+  LockRows locks;
+  LockInfo& info = output.lock_info;
+  for (const ast::LockingClause& clause : query.locking) {
+    if (!info.obstacle.empty()) return MakeLockObstacleError(clause, info.obstacle);
+    for (const ast::QualifiedName& name : clause.tables) {
+      const auto range = std::ranges::find(scope.ranges, name.name, &Range::name);
+      if (!name.schema.empty()) {
+        return MakeErrorAt(name.position, sql_state::kSyntaxError,
+                           "{} must specify unqualified relation names", GetLockName(clause));
+      }
+      if (range == scope.ranges.end()) {
+        return MakeErrorAt(name.position, sql_state::kUndefinedTable,
+                           "relation \"{}\" in {} clause not found in FROM clause", name.name,
+                           GetLockName(clause));
+      }
+      if (range->lock_info.tables.empty() && range->lock_info.obstacle.empty()) {
+        return MakeErrorAt(name.position, sql_state::kFeatureNotSupported,
+                           "{} cannot be applied to \"{}\", which reads no table directly",
+                           GetLockName(clause), name.name);
+      }
+      RETURN_IF_ERROR(AddLockTargets(clause, range->lock_info, locks));
+    }
+    if (!clause.tables.empty()) continue;
+    for (const Range& range : scope.ranges) {
+      RETURN_IF_ERROR(AddLockTargets(clause, range.lock_info, locks));
+    }
+  }
+  if (!locks.targets.empty()) AddParent(output.plan, std::move(locks));
+  for (const Range& range : scope.ranges) {
+    std::ranges::copy(range.lock_info.tables, std::back_inserter(info.tables));
+    if (info.obstacle.empty()) info.obstacle = range.lock_info.obstacle;
+  }
+  return {};
+}
+
+ExpressionResult StatementBinder::BindInvariant(Scope& scope, std::string_view construct,
+                                                const ast::Expression& node) {
+  const size_t first_reference = references_.size();
+  ASSIGN_OR_RETURN(ExpressionPtr value, BindIn(scope, {construct}, node));
+  for (const ColumnUse& use : std::span(references_).subspan(first_reference)) {
+    if (columns_[use.column].level != scope.level) continue;
+    return MakeErrorAt(use.position, sql_state::kInvalidColumnReference,
+                       "argument of {} must not contain variables", construct);
+  }
+  return value;
+}
+
+ExpressionResult StatementBinder::BindRowCount(Scope& scope, std::string_view construct,
+                                               const ast::Expression& node) {
+  ASSIGN_OR_RETURN(ExpressionPtr value, BindInvariant(scope, construct, node));
+  if (!ExpressionResolver::CanCoerce(value->type, TypeId::kInt8, CoercionContext::kAssignment)) {
+    return MakeErrorAt(node.position, sql_state::kDatatypeMismatch,
+                       "argument of {} must be type bigint, not type {}", construct,
+                       value->type.ToString());
+  }
+  return resolver_.Coerce(std::move(value), TypeId::kInt8, CoercionContext::kAssignment);
+}
+
+Status StatementBinder::AddLimit(Scope& scope, const ast::Query& query, std::vector<SortKey> order,
+                                 PlanNode& plan) {
+  if (query.limit == nullptr && query.offset == nullptr) return {};
+  Limit limit;
+  if (query.offset != nullptr) {
+    ASSIGN_OR_RETURN(limit.offset, BindRowCount(scope, "OFFSET", *query.offset));
+  }
+  if (query.limit != nullptr) {
+    ASSIGN_OR_RETURN(limit.count, BindRowCount(scope, "LIMIT", *query.limit));
+  }
+  if (query.is_with_ties) limit.tie_keys = std::move(order);
+  AddParent(plan, std::move(limit));
+  return {};
+}
+
+}  // namespace snapshard::sql

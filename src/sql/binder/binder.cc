@@ -1,0 +1,269 @@
+#include "sql/binder/binder.h"
+
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/parser/parser.h"
+
+namespace snapshard::sql {
+namespace {
+
+CommandKind GetCommandKind(const ast::Query& query) {
+  if (std::holds_alternative<ast::Insert>(query.body)) return CommandKind::kInsert;
+  if (std::holds_alternative<ast::Update>(query.body)) return CommandKind::kUpdate;
+  if (std::holds_alternative<ast::Delete>(query.body)) return CommandKind::kDelete;
+  return CommandKind::kSelect;
+}
+
+Clause GetClause(StoredExpressionKind kind) {
+  // In the order of StoredExpressionKind.
+  static constexpr std::string_view kNames[] = {
+      "check constraints", "DEFAULT expressions", "column generation expressions",
+      "index expressions", "index predicates",    "transform expressions"};
+  return {kNames[static_cast<size_t>(kind)], 0};
+}
+
+}  // namespace
+
+StatementBinder::StatementBinder(const BindContext& context)
+    : catalog_(context.catalog),
+      access_(&context.access),
+      allows_parameters_(context.allows_parameters),
+      resolver_(&statement_.parameter_types) {
+  statement_.parameter_types.assign(context.parameter_types.begin(), context.parameter_types.end());
+}
+
+Result<BindResult> StatementBinder::BindStatement(const ast::Query& query) {
+  BoundQuery bound;
+  RETURN_IF_ERROR(BindQuery(nullptr, query, bound));
+  const ast::Modification* modification = query.GetModification();
+  return Finish(bound, GetCommandKind(query),
+                modification == nullptr || !modification->returning.empty());
+}
+
+Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind command,
+                                           bool returns_rows) {
+  RETURN_IF_ERROR(Materialize(Scope(nullptr), query));
+  for (size_t index = 0; index < statement_.parameter_types.size(); ++index) {
+    if (!statement_.parameter_types[index].Is(TypeId::kUnknown)) continue;
+    return MakeError(sql_state::kIndeterminateDatatype,
+                     "could not determine data type of parameter ${}", index + 1);
+  }
+  BindResult result{.command = command, .returns_rows = returns_rows};
+  for (NamedExpression& column : query.columns) {
+    const ColumnId id = column.expression->index;
+    statement_.output_columns.push_back(id);
+    result.columns.push_back({std::move(column.name), column.expression->type,
+                              columns_[id].table_id, columns_[id].column_number});
+  }
+  statement_.root = std::move(query.plan);
+  result.statement = std::move(statement_);
+  return result;
+}
+
+Result<BindResult> StatementBinder::BindCopy(const ast::Copy& copy) {
+  if (copy.is_from) return BindCopyFrom(copy);
+  if (copy.query != nullptr) {
+    ASSIGN_OR_RETURN(BindResult result, BindStatement(*copy.query));
+    if (result.returns_rows) return result;
+    return MakeError(sql_state::kFeatureNotSupported, "COPY query must have a RETURNING clause");
+  }
+  ASSIGN_OR_RETURN(const Relation relation, ResolveRelation(catalog_, *access_, copy.table));
+  if (!relation.IsTable()) {
+    return Error{.code = sql_state::kWrongObjectType,
+                 .message = fmt::format("cannot copy from {} \"{}\"", relation.GetKindName(),
+                                        relation.GetName()),
+                 .hint = "Try the COPY (SELECT ...) TO variant."};
+  }
+  ASSIGN_OR_RETURN(const auto positions, ResolveCopyColumns(*relation.table, copy.columns));
+  Scope scope(nullptr);
+  BoundQuery scan;
+  RETURN_IF_ERROR(ScanRelation(scope, relation, copy.table.name, scan));
+  const NamedExpressions all_columns = std::exchange(scan.columns, {});
+  for (const ColumnPosition position : positions) scan.columns.push_back(all_columns[position]);
+  return Finish(scan, CommandKind::kSelect, true);
+}
+
+Result<BoundView> StatementBinder::BindViewDefinition(const ast::CreateView& view) {
+  for (const ast::CommonTableExpression& table : view.query->with) {
+    if (table.query->GetModification() == nullptr) continue;
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "views must not contain data-modifying statements in WITH");
+  }
+  std::vector<std::pair<ViewReference, NamedExpressions>> references;
+  const ScopedValue recording(recorded_references_, &references);
+  ASSIGN_OR_RETURN(const BindResult bound, BindStatement(*view.query));
+
+  HashSet<ColumnId> used_columns;
+  for (const ColumnUse& use : references_) used_columns.insert(use.column);
+  BoundView result;
+  for (const ResultColumn& column : bound.columns) {
+    result.columns.push_back({column.name, column.type});
+  }
+  for (auto& [reference, columns] : references) {
+    reference.text_offset -= view.query_position;
+    for (ColumnPosition position = 0; position < columns.size(); ++position) {
+      reference.column_names.push_back(columns[position].name);
+      if (used_columns.contains(columns[position].expression->index)) {
+        reference.used_columns.push_back(position);
+      }
+    }
+    result.references.push_back(std::move(reference));
+  }
+  return result;
+}
+
+Result<ExpressionPtr> StatementBinder::BindStandalone(const ast::Expression& expression,
+                                                      Clause clause, const TableDefinition* table) {
+  Scope scope(nullptr);
+  if (table != nullptr) {
+    Range& range = scope.ranges.emplace_back(Range{table->name, table->schema_id});
+    for (const ColumnDefinition& column : table->columns) {
+      ExpressionPtr reference = AddColumn(scope, column.name, column.type);
+      if (!column.is_dropped) range.columns.push_back({column.name, std::move(reference)});
+    }
+  }
+  return BindIn(scope, clause, expression);
+}
+
+ExpressionPtr StatementBinder::AddColumn(const Scope& scope, std::string name, Type type,
+                                         ColumnKind kind) {
+  columns_.push_back({.kind = kind, .level = scope.level});
+  return MakeColumn(statement_.AddColumn(std::move(name), type), type);
+}
+
+ExpressionPtr StatementBinder::AddProjection(const Scope& scope, std::string name,
+                                             ExpressionPtr expression, Project& project) {
+  ExpressionPtr column = AddColumn(scope, std::move(name), expression->type);
+  ColumnInfo& info = columns_.back();
+  if (expression->kind == ExpressionKind::kColumn) CopyOrigin(expression->index, info);
+  if (expression->kind == ExpressionKind::kRow) info.row = expression;
+  project.columns.push_back({column->index, std::move(expression)});
+  return column;
+}
+
+void StatementBinder::CopyOrigin(ColumnId source, ColumnInfo& target) const {
+  target.table_id = columns_[source].table_id;
+  target.column_number = columns_[source].column_number;
+  target.row = columns_[source].row;
+}
+
+Status StatementBinder::Materialize(const Scope& scope, BoundQuery& query) {
+  Project project;
+  HashSet<ColumnId> reused_columns;
+  for (NamedExpression& column : query.columns) {
+    ASSIGN_OR_RETURN(column.expression,
+                     resolver_.CoerceUnknownToText(RefreshParameter(column.expression)));
+    const Expression& expression = *column.expression;
+    // An outer column or a subquery result is not yielded by the query's own plan.
+    if (expression.kind == ExpressionKind::kColumn &&
+        columns_[expression.index].kind != ColumnKind::kSubquery &&
+        columns_[expression.index].level >= query.level &&
+        reused_columns.insert(expression.index).second) {
+      columns_[expression.index].kind = ColumnKind::kPlain;
+      columns_[expression.index].level = scope.level;
+    } else {
+      column.expression = AddProjection(scope, column.name, column.expression, project);
+    }
+  }
+  query.level = scope.level;
+  if (!project.columns.empty()) AddParent(query.plan, std::move(project));
+  return {};
+}
+
+void StatementBinder::RecordUse(const ExpressionPtr& expression, ast::Position position) {
+  VisitExpression(*expression, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::kColumn) references_.push_back({node.index, position});
+  });
+}
+
+bool StatementBinder::IsAnyUsed(std::span<const ColumnId> columns) const {
+  // The columns of one relation have consecutive IDs.
+  return !columns.empty() && std::ranges::any_of(references_, [&](const ColumnUse& use) {
+    return use.column >= columns.front() && use.column <= columns.back();
+  });
+}
+
+bool StatementBinder::ContainsKind(const ExpressionPtr& expression, ColumnKind kind,
+                                   int level) const {
+  bool is_found = false;
+  if (expression == nullptr || !expression->Has(Expression::kUsesColumns)) return false;
+  VisitExpression(*expression, [&](const Expression& node) {
+    is_found |= node.kind == ExpressionKind::kColumn && columns_[node.index].kind == kind &&
+                columns_[node.index].level == level;
+  });
+  return is_found;
+}
+
+Status StatementBinder::CheckDepth(size_t extra_depth) {
+  if (depth_ + extra_depth > kMaxNestingDepth) {
+    return MakeError(sql_state::kStatementTooComplex,
+                     "statement is nested more than {} levels deep", kMaxNestingDepth);
+  }
+  max_depth_ = std::max(max_depth_, depth_ + static_cast<int>(extra_depth));
+  return {};
+}
+
+Result<BindResult> BindQuery(const ast::Query& query, const BindContext& context) {
+  return StatementBinder(context).BindStatement(query);
+}
+
+Result<BindResult> BindCopy(const ast::Copy& copy, const BindContext& context) {
+  return StatementBinder(context).BindCopy(copy);
+}
+
+Result<BoundView> BindView(const ast::CreateView& view, const BindContext& context) {
+  return StatementBinder(context).BindViewDefinition(view);
+}
+
+Result<std::vector<ExpressionPtr>> BindExecuteArguments(const ast::Execute& execute,
+                                                        std::span<const Type> types,
+                                                        const BindContext& context) {
+  if (execute.arguments.size() != types.size()) {
+    return Error{.code = sql_state::kSyntaxError,
+                 .message = fmt::format("wrong number of parameters for prepared statement \"{}\"",
+                                        execute.name),
+                 .detail = fmt::format("Expected {} parameters but got {}.", types.size(),
+                                       execute.arguments.size())};
+  }
+  StatementBinder binder(context);
+  std::vector<ExpressionPtr> arguments;
+  for (size_t index = 0; index < types.size(); ++index) {
+    const ast::Expression& node = *execute.arguments[index];
+    ASSIGN_OR_RETURN(ExpressionPtr value,
+                     binder.BindStandalone(node, {"EXECUTE parameters", 0}, nullptr));
+    if (!ExpressionResolver::CanCoerce(value->type, types[index], CoercionContext::kAssignment)) {
+      return MakeErrorAt(node.position, sql_state::kDatatypeMismatch,
+                         "parameter ${} of type {} cannot be coerced to the expected type {}",
+                         index + 1, value->type.ToString(), types[index].ToString());
+    }
+    ASSIGN_OR_RETURN(
+        arguments.emplace_back(),
+        binder.GetResolver().Coerce(std::move(value), types[index], CoercionContext::kAssignment));
+  }
+  return arguments;
+}
+
+Result<ExpressionPtr> BindStoredExpression(const ast::Expression& expression,
+                                           StoredExpressionKind kind, const TableDefinition& table,
+                                           const BindContext& context) {
+  using enum StoredExpressionKind;
+  StatementBinder binder(context);
+  Result<ExpressionPtr> result =
+      binder.BindStandalone(expression, GetClause(kind), kind == kDefault ? nullptr : &table);
+  if (kind == kDefault && result.GetStatus().HasCode(sql_state::kUndefinedColumn)) {
+    return MakeErrorAt(result.GetStatus().GetError().position, sql_state::kFeatureNotSupported,
+                       "cannot use column reference in DEFAULT expression");
+  }
+  if (!result.IsOk() || (kind != kCheck && kind != kIndexPredicate)) return result;
+  return binder.GetResolver().CoerceToBoolean(*result, kind == kCheck ? "CHECK" : "WHERE");
+}
+
+ExpressionPtr SubstituteColumns(const ExpressionPtr& expression,
+                                std::span<const ExpressionPtr> values) {
+  return RewriteExpression(expression, [&](const ExpressionPtr& node) {
+    return node->kind == ExpressionKind::kColumn ? values[node->index] : nullptr;
+  });
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,43 @@
+#pragma once
+
+// Binds the expressions and queries that DDL stores in the catalog or runs.
+
+#include <vector>
+
+#include "sql/binder/binder.h"
+#include "sql/expression/resolver.h"
+
+namespace snapshard::sql {
+
+enum class StoredExpressionKind : uint8_t {
+  kCheck,
+  kDefault,
+  kGeneration,
+  kIndexKey,
+  kIndexPredicate,
+  kConversion,  // ALTER COLUMN TYPE USING.
+};
+
+// The column references of the result hold positions in `table`. A check or a predicate is boolean;
+// any other literal keeps TypeId::kUnknown.
+Result<ExpressionPtr> BindStoredExpression(const ast::Expression& expression,
+                                           StoredExpressionKind kind, const TableDefinition& table,
+                                           const BindContext& context);
+
+// Converts `value` as an assignment to `column` does. `description` names `value` in an error.
+Result<ExpressionPtr> CoerceToColumn(ExpressionResolver& resolver, ExpressionPtr value,
+                                     const ColumnDefinition& column,
+                                     std::string_view description = "expression");
+
+// Replaces each column position in a stored expression by values[position].
+ExpressionPtr SubstituteColumns(const ExpressionPtr& expression,
+                                std::span<const ExpressionPtr> values);
+
+struct BoundView {
+  std::vector<NamedColumn> columns;
+  std::vector<ViewReference> references;
+};
+
+Result<BoundView> BindView(const ast::CreateView& view, const BindContext& context);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,120 @@
+#include "sql/binder/scope.h"
+
+#include <algorithm>
+
+namespace snapshard::sql {
+namespace {
+
+std::span<const Range> GetVisibleRanges(const Scope& scope) {
+  return std::span(scope.ranges).subspan(scope.first_visible_range);
+}
+
+Error MakeAmbiguityError(std::string_view name) {
+  return MakeError(sql_state::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
+}
+
+Error MakeInvalidReferenceError(SqlState code, std::string_view name) {
+  return MakeError(code, "invalid reference to FROM-clause entry for table \"{}\"", name);
+}
+
+// Explains why FindRange() found nothing.
+Error MakeMissingRangeError(const Scope& innermost, const std::string& name) {
+  for (const Scope* scope = &innermost; scope != nullptr; scope = scope->parent) {
+    for (const TableReference& table : scope->tables) {
+      if (table.table->name != name || table.alias == name) continue;
+      Error error = MakeInvalidReferenceError(sql_state::kUndefinedTable, name);
+      error.hint =
+          fmt::format("Perhaps you meant to reference the table alias \"{}\".", table.alias);
+      return error;
+    }
+    if (std::ranges::count(scope->ranges, name, &Range::name) > 0) {
+      return MakeInvalidReferenceError(sql_state::kUndefinedTable, name);
+    }
+  }
+  return MakeError(sql_state::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name);
+}
+
+}  // namespace
+
+Result<const NamedExpression*> FindRangeColumn(const Range& range, std::string_view name) {
+  const NamedExpression* match = nullptr;
+  for (const NamedExpression& column : range.columns) {
+    if (column.name != name) continue;
+    if (match != nullptr) return MakeAmbiguityError(name);
+    match = &column;
+  }
+  if (match != nullptr && range.is_lateral_forbidden) {
+    return MakeInvalidReferenceError(sql_state::kInvalidColumnReference, range.name);
+  }
+  return match;
+}
+
+Result<const NamedExpression*> FindLocalColumn(const Scope& scope, std::string_view name) {
+  const NamedExpression* match = nullptr;
+  for (const Range& range : GetVisibleRanges(scope)) {
+    if (!range.are_columns_visible) continue;
+    ASSIGN_OR_RETURN(const NamedExpression* column, FindRangeColumn(range, name));
+    if (column == nullptr) continue;
+    if (match != nullptr) return MakeAmbiguityError(name);
+    match = column;
+  }
+  return match;
+}
+
+Result<const NamedExpression*> FindColumn(const Scope& scope, std::string_view name) {
+  for (const Scope* current = &scope; current != nullptr; current = current->parent) {
+    ASSIGN_OR_RETURN(const NamedExpression* column, FindLocalColumn(*current, name));
+    if (column != nullptr) return column;
+  }
+  return nullptr;
+}
+
+Result<const Range*> FindRange(const Scope& scope, const Catalog& catalog,
+                               std::span<const std::string> names) {
+  const std::string& name = names.back();
+  const SchemaDefinition* schema = names.size() > 1 ? catalog.FindSchema(names[0]) : nullptr;
+  for (const Scope* current = &scope; current != nullptr; current = current->parent) {
+    const Range* match = nullptr;
+    for (const Range& range : GetVisibleRanges(*current)) {
+      if (range.name != name) continue;
+      const bool is_in_schema = schema != nullptr && schema->id == range.schema_id;
+      if (names.size() > 1 && !is_in_schema && names[0] != range.written_schema) continue;
+      if (match != nullptr) {
+        return MakeError(sql_state::kAmbiguousAlias, "table reference \"{}\" is ambiguous", name);
+      }
+      match = &range;
+    }
+    if (match == nullptr) continue;
+    if (!match->is_lateral_forbidden) return match;
+    return MakeInvalidReferenceError(sql_state::kInvalidColumnReference, name);
+  }
+  return MakeMissingRangeError(scope, name);
+}
+
+Status CheckRangeNames(std::span<const Range> ranges, size_t first_new_index) {
+  for (const Range& range : ranges.subspan(first_new_index)) {
+    for (const Range& earlier : ranges.first(first_new_index)) {
+      const bool are_in_different_schemas =
+          range.schema_id != 0 && earlier.schema_id != 0 && range.schema_id != earlier.schema_id;
+      if (range.name.empty() || range.name != earlier.name || are_in_different_schemas) continue;
+      return MakeError(sql_state::kDuplicateAlias, "table name \"{}\" specified more than once",
+                       range.name);
+    }
+  }
+  return {};
+}
+
+bool AreEqual(std::span<const ExpressionPtr> left, std::span<const ExpressionPtr> right) {
+  return std::ranges::equal(left, right,
+                            [](const ExpressionPtr& first, const ExpressionPtr& second) {
+                              return AreEqual(first, second);
+                            });
+}
+
+bool AreEqual(std::span<const SortKey> left, std::span<const SortKey> right) {
+  return std::ranges::equal(left, right, [](const SortKey& first, const SortKey& second) {
+    return first.order == second.order && AreEqual(first.expression, second.expression);
+  });
+}
+
+}  // namespace snapshard::sql

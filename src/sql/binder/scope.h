@@ -1,0 +1,169 @@
+#pragma once
+
+// The state of the binder within one query level. Internal to the binder.
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/access.h"
+#include "sql/parser/ast.h"
+#include "sql/plan/plan.h"
+
+namespace snapshard::sql {
+
+// The part of a statement in which an expression appears, and what it may contain there.
+struct Clause {
+  enum Allowance : uint8_t {
+    kSubqueries = 1,
+    kAggregates = 2,
+    kWindowFunctions = 4,
+    kSetReturningFunctions = 8,
+    kEverything = 15,
+  };
+
+  std::string_view name;  // As in "aggregate functions are not allowed in <name>".
+  unsigned allowances = kSubqueries;
+
+  bool Allows(Allowance allowance) const { return (allowances & allowance) != 0; }
+};
+
+// A column of a FROM item, or of a query's result.
+struct NamedExpression {
+  std::string name;
+  ExpressionPtr expression;
+  ast::Position position = 0;
+};
+using NamedExpressions = std::vector<NamedExpression>;
+
+// A table that FOR UPDATE can reach, possibly through subqueries and views.
+struct LockableTable {
+  TableReference reference;
+  bool is_nullable = false;
+  bool is_permitted = false;
+};
+
+struct LockInfo {
+  std::vector<LockableTable> tables;
+  std::string_view obstacle;  // What prevents locking: "DISTINCT clause".
+};
+
+// A bound query. Its columns are expressions that have yet to be computed over `plan`, so that a
+// consumer can still choose the type of an untyped literal.
+struct BoundQuery {
+  PlanNode plan;
+  NamedExpressions columns;
+  int level = 0;  // Columns of lower levels are outer references.
+  bool has_aggregates = false;
+  LockInfo lock_info;
+};
+
+// A FROM item, as names see it.
+struct Range {
+  std::string name;            // Empty if only its columns are visible: a join without an alias.
+  ObjectId schema_id = 0;      // Set if the name may be qualified.
+  std::string written_schema;  // Within a view: the qualifier, which may have been renamed since.
+  NamedExpressions columns;
+  bool are_columns_visible = true;  // False for the inputs of a join, which need their name.
+  bool is_scalar = false;           // A function of one column, which its bare name denotes.
+  bool is_nullable = false;         // It is on the nullable side of an outer join.
+  bool is_lateral_forbidden = false;
+  LockInfo lock_info;
+};
+
+struct CommonTableEntry {
+  enum class State : uint8_t { kUnbound, kInBody, kInNonRecursiveTerm, kInRecursiveTerm, kBound };
+
+  const ast::CommonTableExpression* definition = nullptr;
+  State state = State::kUnbound;
+  uint32_t index = 0;  // In BoundStatement::common_tables.
+  NamedExpressions columns;
+  int height = 0;  // The nesting depth of its query.
+  int self_reference_count = 0;
+  int subquery_depth = 0;  // Where it is defined.
+};
+
+struct PendingWindowCall {
+  std::vector<ExpressionPtr> partition;
+  std::vector<SortKey> order;
+  WindowCall call;
+};
+
+struct PendingSetCall {
+  FunctionScan::Call call;
+  int nesting_level = 0;  // Above that of every set-returning call in its arguments.
+};
+
+struct Scope {
+  explicit Scope(Scope* parent)
+      : parent(parent), level(parent == nullptr ? 0 : parent->level + 1) {}
+
+  Scope* parent;
+  int level;
+  Clause clause;
+  std::vector<Range> ranges;
+  size_t first_visible_range = 0;      // The ranges before it are out of reach for the moment.
+  std::vector<TableReference> tables;  // Those that this level scans directly.
+  std::deque<CommonTableEntry> common_tables;
+  const std::vector<ast::WindowDefinition>* window_definitions = nullptr;
+
+  // The calls that this level's expressions have replaced by columns.
+  std::vector<AggregateCall> aggregates;
+  std::vector<PendingWindowCall> window_calls;
+  std::vector<PendingSetCall> set_calls;
+};
+
+// Assigns a value to a variable until the end of the enclosing block.
+template <typename T>
+class ScopedValue {
+ public:
+  ScopedValue(T& variable, std::type_identity_t<T> value)
+      : variable_(variable), previous_(std::exchange(variable, std::move(value))) {}
+  ScopedValue(const ScopedValue&) = delete;
+  ~ScopedValue() { variable_ = std::move(previous_); }
+
+ private:
+  T& variable_;
+  T previous_;
+};
+
+// Searches `scope` and its ancestors. Returns null for an unqualified name that none has.
+Result<const NamedExpression*> FindColumn(const Scope& scope, std::string_view name);
+// Searches only the ranges of `scope`.
+Result<const NamedExpression*> FindLocalColumn(const Scope& scope, std::string_view name);
+Result<const NamedExpression*> FindRangeColumn(const Range& range, std::string_view name);
+// `names` is [schema,] name. Fails with 42P01.
+Result<const Range*> FindRange(const Scope& scope, const Catalog& catalog,
+                               std::span<const std::string> names);
+// Fails with 42712 if a range from `first_new_index` on repeats the name of one before it.
+Status CheckRangeNames(std::span<const Range> ranges, size_t first_new_index);
+
+// Makes `node` the only child of a new node.
+template <typename Operation>
+void AddParent(PlanNode& node, Operation operation) {
+  std::vector<PlanNode> children;
+  children.push_back(std::move(node));
+  node.operation = std::move(operation);
+  node.children = std::move(children);
+}
+
+// Makes `left` and `right` the children of a new node, which replaces `left`.
+template <typename Operation>
+void AddParent(PlanNode& left, PlanNode&& right, Operation operation) {
+  AddParent(left, std::move(operation));
+  left.children.push_back(std::move(right));
+}
+
+// One row of no columns.
+inline PlanNode MakeSingleRow() { return {Values{.rows = {{}}}}; }
+
+// Compares structurally. Null pointers are equal.
+inline bool AreEqual(const ExpressionPtr& left, const ExpressionPtr& right) {
+  return left == right || (left != nullptr && right != nullptr && *left == *right);
+}
+bool AreEqual(std::span<const ExpressionPtr> left, std::span<const ExpressionPtr> right);
+bool AreEqual(std::span<const SortKey> left, std::span<const SortKey> right);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,304 @@
+#pragma once
+
+// Internal to the binder.
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "sql/binder/definition_binder.h"
+#include "sql/binder/scope.h"
+#include "sql/expression/resolver.h"
+
+namespace snapshard::sql {
+
+// Binds one statement. It is discarded after an error, so methods do not undo their effects.
+class StatementBinder {
+ public:
+  explicit StatementBinder(const BindContext& context);
+
+  Result<BindResult> BindStatement(const ast::Query& query);
+  Result<BindResult> BindCopy(const ast::Copy& copy);
+  Result<BoundView> BindViewDefinition(const ast::CreateView& view);
+  // Column IDs are positions in `table`, which may be null.
+  Result<ExpressionPtr> BindStandalone(const ast::Expression& expression, Clause clause,
+                                       const TableDefinition* table);
+  ExpressionResolver& GetResolver() { return resolver_; }
+
+ private:
+  enum class ColumnKind : uint8_t { kPlain, kAggregate, kWindow, kSetCall, kSubquery };
+
+  // What the binder knows about a ColumnId.
+  struct ColumnInfo {
+    ColumnKind kind = ColumnKind::kPlain;
+    int level = 0;     // Of the scope in which it is visible.
+    size_t index = 0;  // For kSubquery, in BoundStatement::subqueries; for kSetCall, its level.
+    // For kSubquery, the part of `references_` that its query made.
+    size_t first_reference = 0;
+    size_t end_reference = 0;
+    ObjectId table_id = 0;
+    int16_t column_number = 0;
+    ExpressionPtr row;  // For a record: a kRow that has the names and types of its fields.
+  };
+
+  struct ColumnUse {
+    ColumnId column = 0;
+    ast::Position position = 0;
+    bool is_aggregated = false;
+  };
+
+  struct Grouping {
+    Aggregate aggregate;
+    size_t explicit_key_count = 0;
+    HashSet<ColumnId> key_columns;
+    HashSet<ColumnId> visited_subqueries;
+  };
+
+  // The clauses of a SELECT, between binding and the construction of its plan.
+  struct SelectClauses {
+    std::vector<ExpressionPtr> group_keys;
+    ExpressionPtr having;
+    std::optional<std::vector<ExpressionPtr>> distinct_keys;
+    std::vector<SortKey> order;
+  };
+
+  using ExpressionResult = Result<ExpressionPtr>;
+  using Expressions = std::vector<ExpressionPtr>;
+
+  // binder.cc
+  Result<BindResult> Finish(BoundQuery& query, CommandKind command, bool returns_rows);
+  ExpressionPtr AddColumn(const Scope& scope, std::string name, Type type,
+                          ColumnKind kind = ColumnKind::kPlain);
+  // Returns a column that `project` computes as `expression`.
+  ExpressionPtr AddProjection(const Scope& scope, std::string name, ExpressionPtr expression,
+                              Project& project);
+  void CopyOrigin(ColumnId source, ColumnInfo& target) const;
+  // Turns the columns of `query` into distinct column references that its plan yields.
+  Status Materialize(const Scope& scope, BoundQuery& query);
+  void RecordUse(const ExpressionPtr& expression, ast::Position position);
+  bool IsAnyUsed(std::span<const ColumnId> columns) const;
+  bool ContainsKind(const ExpressionPtr& expression, ColumnKind kind, int level) const;
+  // Fails with 54001 if `extra_depth` more levels would exceed the nesting limit.
+  Status CheckDepth(size_t extra_depth = 0);
+
+  // bind_expression.cc
+  ExpressionResult BindExpression(Scope& scope, const ast::Expression& expression);
+  ExpressionResult BindOptional(Scope& scope, const ast::ExpressionPointer& expression);
+  ExpressionResult BindIn(Scope& scope, Clause clause, const ast::Expression& expression);
+  // Returns null for a null `expression`.
+  ExpressionResult BindCondition(Scope& scope, Clause clause,
+                                 const ast::ExpressionPointer& expression);
+  ExpressionResult BindBoolean(Scope& scope, const ast::Expression& expression,
+                               std::string_view construct);
+  Result<Expressions> BindList(Scope& scope, const ast::ExpressionList& list);
+  ExpressionResult Bind(Scope& scope, const ast::Literal& node);
+  ExpressionResult Bind(Scope& scope, const ast::ColumnReference& node);
+  ExpressionResult Bind(Scope& scope, const ast::Parameter& node);
+  ExpressionResult Bind(Scope& scope, const ast::Operator& node);
+  ExpressionResult Bind(Scope& scope, const ast::Logical& node);
+  ExpressionResult Bind(Scope& scope, const ast::IsTest& node);
+  ExpressionResult Bind(Scope& scope, const ast::IsDistinct& node);
+  ExpressionResult Bind(Scope& scope, const ast::Between& node);
+  ExpressionResult Bind(Scope& scope, const ast::InList& node);
+  ExpressionResult Bind(Scope& scope, const ast::ArrayComparison& node);
+  ExpressionResult Bind(Scope& scope, const ast::Cast& node);
+  ExpressionResult Bind(Scope& scope, const ast::Collate& node);
+  ExpressionResult Bind(Scope& scope, const ast::ValueFunction& node);
+  ExpressionResult Bind(Scope& scope, const ast::Conditional& node);
+  ExpressionResult Bind(Scope& scope, const ast::Case& node);
+  ExpressionResult Bind(Scope& scope, const ast::ArrayConstructor& node);
+  ExpressionResult Bind(Scope& scope, const ast::RowConstructor& node);
+  ExpressionResult Bind(Scope& scope, const ast::Subscript& node);
+  ExpressionResult Bind(Scope& scope, const ast::FieldSelection& node);
+  ExpressionResult Bind(Scope& scope, const ast::DefaultValue& node);
+  ExpressionResult BindWholeRow(const Range& range);
+  ExpressionResult MakeRangeTest(const ExpressionPtr& operand, const ExpressionPtr& lower,
+                                 const ExpressionPtr& upper, bool is_negated);
+  // Gives an untyped parameter the type that was inferred since it was bound.
+  ExpressionPtr RefreshParameter(const ExpressionPtr& expression) const;
+  Status RejectSetCalls(const Scope& scope, const ExpressionPtr& expression,
+                        std::string_view construct) const;
+
+  // bind_subquery.cc
+  ExpressionResult Bind(Scope& scope, const ast::Subquery& node);
+  // Binds `query` as a subquery whose `value` is computed from its columns by `make_value`.
+  ExpressionResult AddSubquery(Scope& scope, const ast::Query& query, SubqueryKind kind,
+                               absl::FunctionRef<ExpressionResult(Expressions)> make_value);
+  ExpressionResult BindQuantifiedSubquery(Scope& scope, const ast::Subquery& node);
+  // Returns the `column_count` values of the only row of `query`.
+  Result<Expressions> BindRowSubquery(Scope& scope, const ast::Query& query, size_t column_count);
+
+  // bind_function.cc
+  ExpressionResult Bind(Scope& scope, const ast::FunctionCall& node);
+  Result<Expressions> BindArguments(Scope& scope, const ast::FunctionCall& node);
+  Result<ResolvedCall> ResolveCall(const ast::FunctionCall& node, Expressions arguments);
+  ExpressionResult CallFunction(std::string_view name, Expressions arguments = {});
+  ExpressionResult BindAggregate(Scope& scope, const ast::FunctionCall& node, ResolvedCall call,
+                                 const Expressions& arguments, size_t first_reference);
+  // An aggregate belongs to the innermost level whose columns it reads.
+  Result<Scope*> FindAggregateScope(Scope& scope, const Expressions& inputs) const;
+  ExpressionResult AddSetCall(Scope& scope, ResolvedCall call);
+  Status BindSortKeys(Scope& scope, const std::vector<ast::SortItem>& items,
+                      std::vector<SortKey>& keys);
+  // Types an untyped `key` as text, and fails unless its values can be compared.
+  ExpressionResult PrepareKey(ExpressionPtr key, bool is_for_ordering, ast::Position position);
+
+  // bind_window.cc
+  ExpressionResult BindWindowCall(Scope& scope, const ast::FunctionCall& node, ResolvedCall call);
+  Status BindWindow(Scope& scope, const ast::WindowDefinition& definition, size_t visible_count,
+                    PendingWindowCall& output);
+  Status BindFrame(Scope& scope, const ast::WindowDefinition& definition,
+                   PendingWindowCall& output);
+  ExpressionResult BindRangeBound(ExpressionPtr offset, SortKey& key, bool is_preceding);
+  Status AddWindowNodes(Scope& scope, PlanNode& plan);
+
+  // bind_from.cc
+  // Joins the items to `plan`, or replaces `plan` with their join if `scope` has no range yet.
+  Status BindFromList(Scope& scope, const ast::FromList& items, PlanNode& plan);
+  // These append the item's ranges to `scope`.
+  Status BindFromItem(Scope& scope, const ast::FromItem& item, PlanNode& plan);
+  Status BindRelation(Scope& scope, const ast::QualifiedName& name, const ast::Alias& alias,
+                      PlanNode& plan);
+  Status BindDerivedTable(Scope& scope, const ast::DerivedTable& table, PlanNode& plan);
+  Status BindTableFunction(Scope& scope, const ast::TableFunction& function,
+                           const ast::Alias& alias, PlanNode& plan);
+  Status BindFromCall(Scope& scope, const ast::Expression& expression, FunctionScan& scan,
+                      Project& project, NamedExpressions& columns);
+  Status ScanRelation(Scope& scope, const Relation& relation, const std::string& alias,
+                      BoundQuery& output);
+  Status ExpandView(Scope& scope, const Relation& relation, BoundQuery& output);
+  TableReference MakeTableReference(const Scope& scope, ObjectId table_id, std::string alias);
+  static NamedExpressions GetTableColumns(const TableDefinition& table,
+                                          std::span<const ColumnId> ids);
+  Expressions GetColumnValues(std::span<const ColumnId> ids) const;
+
+  // bind_join.cc
+  Status BindJoin(Scope& scope, const ast::Join& join, PlanNode& plan);
+  ExpressionResult MergeJoinColumns(const ast::Join& join, const Range& left, const Range& right,
+                                    Range& output);
+
+  // bind_select.cc
+  Status BindQuery(Scope* parent, const ast::Query& query, BoundQuery& output);
+  Status BindSelect(Scope& scope, const ast::Query& query, const ast::Select& select,
+                    BoundQuery& output);
+  Status BindValues(Scope& scope, const ast::Values& values, BoundQuery& output);
+  Status BindSelectItems(Scope& scope, const std::vector<ast::SelectItem>& items,
+                         NamedExpressions& output);
+  Status ExpandStar(Scope& scope, const ast::ColumnReference& star, ast::Position position,
+                    NamedExpressions& output);
+  static void AddSetCallNodes(std::vector<PendingSetCall> calls, PlanNode& plan);
+  std::string GetColumnName(const ast::Expression& expression) const;
+  static Status CheckOutputCount(size_t column_count);
+
+  // bind_ordering.cc
+  // Resolves an item of ORDER BY, GROUP BY or DISTINCT ON, which may name or number an output.
+  ExpressionResult BindKey(Scope& scope, const ast::Expression& key, NamedExpressions& outputs);
+  Status BindOrderBy(Scope& scope, const ast::Query& query, NamedExpressions& outputs,
+                     std::vector<SortKey>& order);
+  Status BindDistinct(Scope& scope, const ast::Select& select, NamedExpressions& outputs,
+                      SelectClauses& clauses);
+  Status SortResult(Scope& scope, const ast::Query& query, BoundQuery& output);
+  void AddSortAndDistinct(const Scope& scope, SelectClauses& clauses, bool is_distinct_on,
+                          BoundQuery& output);
+  static Status AddLocking(const Scope& scope, const ast::Query& query, BoundQuery& output);
+  Status AddLimit(Scope& scope, const ast::Query& query, std::vector<SortKey> order,
+                  PlanNode& plan);
+  // These bind an argument of `construct` that may not reference the columns of `scope`.
+  ExpressionResult BindInvariant(Scope& scope, std::string_view construct,
+                                 const ast::Expression& node);
+  ExpressionResult BindRowCount(Scope& scope, std::string_view construct,
+                                const ast::Expression& node);
+
+  // bind_grouping.cc
+  Status BindGroupBy(Scope& scope, const ast::Select& select, NamedExpressions& outputs,
+                     SelectClauses& clauses);
+  Status AddGrouping(Scope& scope, SelectClauses& clauses, BoundQuery& output);
+  void AddSetCallsOfKeys(Scope& scope, const Expressions& keys, PlanNode& plan);
+  // Rewrites `expression`, which may be null, to read the output of the aggregation.
+  Status ApplyGrouping(const Scope& scope, Grouping& grouping, ExpressionPtr& expression);
+  Status CheckGroupedSubquery(const Scope& scope, Grouping& grouping, ColumnId result);
+  Status CheckGroupedColumn(const Scope& scope, Grouping& grouping, ColumnId column,
+                            bool is_in_subquery);
+
+  // bind_common_table.cc
+  Status BindWith(Scope& scope, const ast::Query& query);
+  Status BindCommonTable(Scope& scope, CommonTableEntry& entry, bool may_be_recursive);
+  Status BindRecursiveUnion(Scope& parent, CommonTableEntry& entry, BoundQuery& output);
+  // Returns false if no WITH query has that name.
+  Result<bool> ScanCommonTable(Scope& scope, const ast::QualifiedName& name, PlanNode& plan);
+  Status CheckSelfReference(CommonTableEntry& entry) const;
+  Status BindSetOperands(Scope& scope, const ast::SetOperation& operation, size_t operand_count,
+                         BoundQuery& output);
+  Status CombineOperands(Scope& scope, const ast::SetOperation& operation,
+                         std::span<BoundQuery> operands, BoundQuery& output);
+  void BuildSetOperationTree(const Scope& scope, const ast::SetOperation& operation,
+                             std::span<BoundQuery> operands);
+
+  // bind_modification.cc
+  Result<TableReference> BindTarget(Scope& scope, const ast::Modification& node,
+                                    Privilege privilege);
+  static void AddTargetRange(Scope& scope, const TableReference& target);
+  Status BindUpdate(Scope& scope, const ast::Update& node, BoundQuery& output);
+  Status BindDelete(Scope& scope, const ast::Delete& node, BoundQuery& output);
+  Status BindTargetRows(Scope& scope, const TableReference& target, const ast::FromList& from,
+                        const ast::ExpressionPointer& where, PlanNode& plan);
+  Result<std::vector<Assignment>> BindAssignments(Scope& scope, const TableReference& target,
+                                                  const std::vector<ast::Assignment>& nodes);
+  // An element is null for DEFAULT.
+  Result<Expressions> BindAssignedValues(Scope& scope, const ast::Assignment& node);
+  Status AddGeneratedAssignments(const TableReference& target,
+                                 std::vector<Assignment>& assignments);
+  Status BindReturning(Scope& scope, const ast::Modification& node, BoundQuery& output);
+  // Reading a column of the target requires SELECT.
+  Status CheckTargetReads(const TableDefinition& table, std::span<const ColumnId> columns) const;
+  // `value` is null for DEFAULT.
+  ExpressionResult PrepareStoredValue(ExpressionPtr value, const ColumnDefinition& column,
+                                      ast::Position position);
+  static Result<ColumnPosition> ResolveTargetColumn(const TableDefinition& table,
+                                                    const ast::Identifier& name);
+
+  // bind_insert.cc
+  Status BindInsert(Scope& scope, const ast::Insert& node, BoundQuery& output);
+  // These set the elements of `values` for `positions`.
+  Status BindInsertRows(Scope& scope, const ast::Insert& node, const TableDefinition& table,
+                        std::span<const ColumnPosition> positions, Expressions& values,
+                        PlanNode& plan);
+  Status BindInsertQuery(Scope& scope, const ast::Insert& node, const TableDefinition& table,
+                         std::span<const ColumnPosition> positions, Expressions& values,
+                         PlanNode& plan);
+  // Fills the null elements of `values` with defaults and generated values.
+  Status CompleteRow(const Scope& scope, const TableDefinition& table, Expressions& values,
+                     PlanNode& plan);
+  Result<OnConflict> BindOnConflict(Scope& scope, const ast::OnConflict& node,
+                                    const TableReference& target);
+  Result<std::vector<ObjectId>> InferArbiters(Scope& scope, const ast::OnConflict& node,
+                                              const TableReference& existing);
+  // `names` is empty for all columns that COPY transfers.
+  static Result<std::vector<ColumnPosition>> ResolveCopyColumns(const TableDefinition& table,
+                                                                const ast::NameList& names);
+  Result<BindResult> BindCopyFrom(const ast::Copy& copy);
+
+  const Catalog& catalog_;
+  const AccessContext* access_;  // Within a view, that of its owner.
+  bool allows_parameters_;
+  BoundStatement statement_;
+  ExpressionResolver resolver_;
+  std::vector<ColumnInfo> columns_;
+  std::vector<ColumnUse> references_;  // Every use of a column by name, in order.
+  ast::Position position_ = 0;         // Of the innermost expression.
+  std::map<const ast::Subquery*, std::string> subquery_names_;
+
+  int depth_ = 0;
+  int max_depth_ = 0;
+  int subquery_depth_ = 0;
+  const CommonTableEntry* current_common_table_ = nullptr;
+  std::string_view recursion_obstacle_;  // "an outer join", if a self-reference is in one.
+
+  const ViewDefinition* current_view_ = nullptr;
+  int view_expansion_count_ = 0;
+  // For CREATE VIEW: its references, each with the IDs of the relation's columns.
+  std::vector<std::pair<ViewReference, NamedExpressions>>* recorded_references_ = nullptr;
+};
+
+}  // namespace snapshard::sql
