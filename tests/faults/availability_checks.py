@@ -1,0 +1,70 @@
+"""Checks and measures outages. A probe is a client that writes to one group via one coordinator."""
+
+import collections
+import typing
+
+OUTAGE_LIMIT = 10
+UNAFFECTED_GROUP_LIMIT = 2
+# Conflicts, unknown outcomes, and a coordinator that is stopping or starting.
+DOCUMENTED_ERRORS = {"40001", "08007", "57P01", "57P03", "disconnected", "timeout"}
+
+
+class Gap(typing.NamedTuple):
+    """The time between two acknowledged writes of a probe."""
+
+    start: float
+    end: float
+    group: int
+    coordinator: int
+
+
+def find_gaps(history):
+    """Includes each probe's time before its first commit and after its last."""
+    probes = history.get_transactions("probe")
+    times = collections.defaultdict(lambda: [probes[0]["start"]])
+    for probe in probes:
+        commit_times = times[probe["group"], probe["coordinator"]]
+        if probe["outcome"] == "committed":
+            commit_times.append(probe["end"])
+    return [Gap(start, end, *key) for key, commit_times in times.items()
+            for start, end in zip(commit_times, [*commit_times[1:], probes[-1]["start"]])]
+
+
+def is_affected(fault, group, coordinator):
+    return fault.affects_manager or group in fault.groups or coordinator in fault.coordinators
+
+
+def check_outages(history):
+    for gap in find_gaps(history):
+        if gap.end - gap.start <= UNAFFECTED_GROUP_LIMIT:
+            continue
+        faults = [fault for fault in history.faults if fault.overlaps(gap.start, gap.end)]
+        names = [fault.name for fault in faults]
+        if not any(is_affected(fault, gap.group, gap.coordinator) for fault in faults):
+            yield f"a group that no fault affected stalled {gap.end - gap.start:.1f} s: {gap}, {names}"
+        elif (delay := history.measure_delay(*gap)) > OUTAGE_LIMIT:
+            yield f"writes resumed after {delay:.1f} s: {gap}, {names}"
+
+
+def check_timeouts(history):
+    """Finds requests that hang, as on a lock that a failed coordinator's transaction still has."""
+    for transaction in history.transactions:
+        if "timeout" in transaction and OUTAGE_LIMIT < history.measure_delay(
+                transaction["end"] - transaction["timeout"], transaction["end"],
+                transaction.get("group"), transaction["coordinator"]):
+            yield f"a request got no response: {transaction}"
+
+
+def check_errors(history):
+    for transaction in history.transactions:
+        if "error" not in transaction:
+            continue
+        if transaction["error"] not in DOCUMENTED_ERRORS:
+            yield f"an undocumented error: {transaction}"
+        elif "group" in transaction and not any(
+                fault.overlaps(transaction["start"], transaction["end"])
+                and (transaction["group"] in fault.groups
+                     or fault.suspends(transaction["group"], transaction["coordinator"]))
+                for fault in history.faults):
+            # Also during a manager failover, which transactions in flight must survive.
+            yield f"a write failed with no conflict, and no fault on its path: {transaction}"

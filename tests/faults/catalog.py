@@ -1,0 +1,113 @@
+"""Every fault, as an action on a target. Its name is ACTION:TARGET."""
+
+import functools
+import signal
+import typing
+
+import disk_faults
+import network_faults
+import process_faults
+import transaction_faults
+from testbed import MANAGER
+
+
+def select_standby(testbed, generator, group):
+    return generator.choice(testbed.get_peers(testbed.get_primary(group)))
+
+
+# Each returns the nodes, given the testbed, a random generator and a random data group.
+TARGETS = {
+    "manager_primary": lambda testbed, *_: [testbed.get_primary(MANAGER)],
+    "manager_standby": lambda testbed, generator, _: [select_standby(testbed, generator, MANAGER)],
+    "manager_majority": lambda testbed, generator, _: generator.sample(
+        testbed.get_members(MANAGER), 2),
+    "data_primary": lambda testbed, _, group: [testbed.get_primary(group)],
+    "data_standby": lambda *arguments: [select_standby(*arguments)],
+    "data_majority": lambda testbed, generator, group: generator.sample(
+        testbed.get_members(group), 2),
+    "coordinator": lambda testbed, generator, _: [generator.choice(testbed.coordinators)],
+    "every_primary": lambda testbed, *_: [testbed.get_primary(group)
+                                          for group in [MANAGER, *testbed.groups]],
+    "one_per_group": lambda testbed, generator, _: [generator.choice(testbed.get_members(group))
+                                                    for group in [None, MANAGER, *testbed.groups]],
+    "all": lambda testbed, *_: list(testbed.nodes),
+    "none": lambda *_: [],
+}
+
+PRIMARIES = ["manager_primary", "data_primary"]
+MEMBERS = [*PRIMARIES, "manager_standby", "data_standby"]
+EVERY_ROLE = [*PRIMARIES, "coordinator"]
+EVERY_TARGET = [*MEMBERS, "coordinator", "every_primary", "one_per_group"]
+MAJORITIES = ["manager_majority", "data_majority", "all"]
+
+ACTIONS = [
+    (process_faults.kill, EVERY_TARGET),
+    (process_faults.pause, EVERY_TARGET),
+    (process_faults.restart, EVERY_ROLE),
+    (process_faults.terminate, EVERY_ROLE),
+    (process_faults.kill_beyond_limit, MAJORITIES),
+    (process_faults.pause_beyond_limit, MAJORITIES),
+    (process_faults.restart_second_member, PRIMARIES),
+    (process_faults.jump_clock, EVERY_ROLE),
+    (process_faults.replace_with_foreign_node, EVERY_ROLE),
+    (process_faults.saturate, ["none"]),
+    (disk_faults.erase_disk, [*PRIMARIES, "every_primary"]),
+    (disk_faults.restore_old_disk, PRIMARIES),
+    (disk_faults.tear_log_tail, PRIMARIES),
+    (disk_faults.damage_log_record, PRIMARIES),
+    (disk_faults.damage_table_files, PRIMARIES),
+    (transaction_faults.idle_in_transaction, ["none"]),
+    (transaction_faults.stop_reading, ["none"]),
+]
+
+# These need a network namespace or a file system for each node.
+ISOLATED_ACTIONS = [
+    (network_faults.isolate, EVERY_TARGET),
+    (network_faults.drop_inbound, EVERY_ROLE),
+    (network_faults.drop_outbound, EVERY_ROLE),
+    (network_faults.cut_from_managers, ["data_primary", "coordinator"]),
+    (network_faults.cut_from_manager_primary, ["data_primary", "coordinator"]),
+    (network_faults.cut_from_data_primary, ["coordinator"]),
+    (network_faults.cut_from_coordinators, PRIMARIES),
+    (network_faults.cut_from_data_nodes, ["manager_primary"]),
+    (network_faults.cut_from_peers, PRIMARIES),
+    (network_faults.cut_from_one_peer, PRIMARIES),
+    (network_faults.isolate_with_coordinator, PRIMARIES),
+    (network_faults.keep_coordinator_on_old_primary, ["data_primary"]),
+    (network_faults.lose_packets, [*EVERY_ROLE, "all"]),
+    (network_faults.delay_packets, [*EVERY_ROLE, "data_standby"]),
+    (disk_faults.restore_old_disk_beside_lagging_peer, PRIMARIES),
+    (disk_faults.fill_disk, ["data_primary", "data_standby"]),
+    (disk_faults.hang_disk, MEMBERS),
+    (disk_faults.fail_disk, PRIMARIES),
+    (disk_faults.cut_power, ["every_primary", "all"]),
+    (transaction_faults.vanish, ["none"]),
+    (transaction_faults.vanish_before_response, ["none"]),
+]
+
+# The arguments of interrupt_commit().
+COMMIT_STEPS = {
+    "2_prepares": {"prepare_count": 2},
+    "5_prepares": {"prepare_count": 5},
+    "commit_point": {"prepare_count": 5, "decision_count": 0},
+    "2_decisions": {"prepare_count": 5, "decision_count": 2},
+}
+
+
+class FaultKind(typing.NamedTuple):
+    name: str
+    action: typing.Callable
+    select_nodes: typing.Callable
+
+
+def list_faults(is_isolated):
+    actions = [(action.__name__, action, targets)
+               for action, targets in ACTIONS + (ISOLATED_ACTIONS if is_isolated else [])]
+    if is_isolated:
+        actions += [(f"{verb}_after_{step}",
+                     functools.partial(transaction_faults.interrupt_commit,
+                                       signal_number=signal_number, **counts), ["coordinator"])
+                    for verb, signal_number in [("kill", signal.SIGKILL), ("pause", signal.SIGSTOP)]
+                    for step, counts in COMMIT_STEPS.items()]
+    return [FaultKind(f"{name}:{target}", action, TARGETS[target])
+            for name, action, targets in actions for target in targets]

@@ -1,0 +1,106 @@
+"""A connection to one coordinator that records each transaction and its outcome."""
+
+import asyncio
+
+import asyncpg
+
+from history import get_time
+
+# Longer than the promised outage, so that the server's own recovery is what gets measured.
+RESPONSE_TIMEOUT = 15
+CONNECT_TIMEOUT = 3
+REQUEST_ERRORS = (asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError,
+                  OSError)
+
+
+def describe_error(error):
+    """Returns the server's SQLSTATE, "timeout" or "disconnected"."""
+    if isinstance(error, TimeoutError):
+        return "timeout"
+    # asyncpg also raises PostgresError by itself, but without a severity.
+    return error.sqlstate if getattr(error, "severity", None) else "disconnected"
+
+
+def is_definite_failure(error):
+    """Whether an error in response to a commit says that the transaction has aborted."""
+    return getattr(error, "severity", None) == "ERROR" and error.sqlstate != "08007"
+
+
+class Client:
+    def __init__(self, recorder, coordinator, timeout=RESPONSE_TIMEOUT):
+        self.recorder = recorder
+        self.coordinator = coordinator
+        self.timeout = timeout
+        self.connection = None
+        self.record = {}
+        self.may_have_committed = False
+
+    async def connect(self):
+        """Returns whether the client is connected, after one attempt at most."""
+        if self.connection is None or self.connection.is_closed():
+            try:
+                self.connection = await asyncpg.connect(self.recorder.urls[self.coordinator],
+                                                        timeout=CONNECT_TIMEOUT)
+            except REQUEST_ERRORS:
+                self.connection = None
+                await asyncio.sleep(0.05)
+        return self.connection is not None
+
+    async def wait_for_response(self, request):
+        """Closes the connection after a timeout, without sending a cancel request."""
+        task = asyncio.ensure_future(request)
+        await asyncio.wait([task], timeout=self.timeout)
+        if task.done():
+            return task.result()
+        self.connection.terminate()
+        await asyncio.gather(task, return_exceptions=True)
+        raise TimeoutError
+
+    async def fetch(self, statement, *parameters):
+        return await self.wait_for_response(self.connection.fetch(statement, *parameters))
+
+    async def execute(self, statements):
+        return await self.wait_for_response(self.connection.execute(statements))
+
+    async def begin(self):
+        await self.execute(f"BEGIN ISOLATION LEVEL {self.recorder.isolation_level}")
+        (row,) = await self.fetch("SELECT pg_current_xact_id()::text, pg_current_snapshot()::text")
+        self.record.update(id=int(row[0]), snapshot=row[1], snapshot_time=get_time())
+
+    async def commit(self):
+        self.may_have_committed = True
+        command_tag = await self.execute("COMMIT")
+        assert command_tag == "COMMIT", f"{self.record} got the command tag {command_tag}"
+
+    async def run_transaction(self, workload, is_interactive, send_statements, **fields):
+        """Returns the record, which the coroutine function send_statements(record) adds to.
+
+        Unless is_interactive, send_statements sends a single request, which also commits.
+        """
+        record = self.record = {"workload": workload, "coordinator": self.coordinator,
+                                "start": get_time(), **fields}
+        self.may_have_committed = not is_interactive
+        try:
+            if is_interactive:
+                await self.begin()
+            await send_statements(record)
+            if is_interactive:
+                await self.commit()
+            record.update(end=get_time(), outcome="committed")
+        except REQUEST_ERRORS as error:
+            await self.record_failure(error)
+        self.recorder.add_transaction(record)
+        return record
+
+    async def record_failure(self, error):
+        is_unknown = self.may_have_committed and not is_definite_failure(error)
+        self.record.update(end=get_time(), outcome="unknown" if is_unknown else "aborted",
+                           error=describe_error(error))
+        if self.record["error"] != "40001" or self.record["workload"] not in ("transfer", "list"):
+            self.record["message"] = str(error)
+        if self.record["error"] == "timeout":
+            self.record["timeout"] = self.timeout
+        try:
+            await self.execute("ROLLBACK")
+        except REQUEST_ERRORS:
+            self.connection.terminate()

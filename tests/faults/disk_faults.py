@@ -1,0 +1,175 @@
+"""Members that return with wrong files, and disks that fail under a running member."""
+
+import shutil
+import signal
+import time
+
+import psycopg
+
+from hosts import run_command
+
+
+def empty_directory(directory):
+    run_command("find", directory, "-mindepth", 1, "-delete")
+
+
+def return_as_primary(injection):
+    """Starts the member and makes it the primary, so that clients read what it has."""
+    injection.testbed.start(injection.nodes)
+    injection.testbed.wait_until_recovered()
+    for node in injection.nodes:
+        injection.testbed.run("switchover", node.name)
+    injection.wait_for_failover()
+
+
+def erase_disk(injection):
+    injection.testbed.stop(injection.nodes)
+    for node in injection.nodes:
+        empty_directory(node.data_directory)
+    return_as_primary(injection)
+
+
+def copy_disk(injection):
+    """Returns a copy of the running member's directory, as a crash would have left it."""
+    copy_directory = injection.testbed.directory / "old-disk"
+    injection.testbed.send_signal(injection.nodes, signal.SIGSTOP)
+    time.sleep(0.05)
+    run_command("cp", "-a", injection.node.data_directory, copy_directory)
+    injection.testbed.send_signal(injection.nodes, signal.SIGCONT)
+    injection.testbed.wait_until_recovered()
+    return copy_directory
+
+
+def restore_disk(node, copy_directory):
+    empty_directory(node.data_directory)
+    run_command("cp", "-a", f"{copy_directory}/.", node.data_directory)
+    shutil.rmtree(copy_directory)
+
+
+def restore_old_disk(injection):
+    copy_directory = copy_disk(injection)
+    injection.wait_for_failover()
+    injection.testbed.stop(injection.nodes)
+    restore_disk(injection.node, copy_directory)
+    return_as_primary(injection)
+
+
+def restore_old_disk_beside_lagging_peer(injection):
+    """The only member with the latest commits is down. The other two must not form a majority."""
+    testbed = injection.testbed
+    injection.fault.loses_majority = True
+    current_peer, lagging_peer = injection.generator.sample(testbed.get_peers(injection.node), 2)
+    copy_directory = copy_disk(injection)
+    testbed.partition([lagging_peer], [injection.node, current_peer])
+    injection.expect(testbed.wait_for_writes(testbed.coordinators[0], 12), "writes did not resume")
+    time.sleep(1)
+    testbed.stop([injection.node, current_peer])
+    restore_disk(injection.node, copy_directory)
+    testbed.heal_network()
+    testbed.start(injection.nodes)
+    time.sleep(3 + injection.duration)
+    testbed.start([current_peer])
+
+
+def kill_and_find_last_writes(injection):
+    """Returns (file, offsets) of the log bytes that changed just before the member was killed."""
+    testbed, log_directory = injection.testbed, injection.node.data_directory / "log"
+    earlier_contents = {}
+    for path in sorted(log_directory.iterdir(), key=lambda path: path.stat().st_mtime)[-3:]:
+        earlier_contents[path] = path.read_bytes()
+    testbed.wait_for_writes(testbed.coordinators[0], 10)
+    time.sleep(0.2)
+    testbed.stop(injection.nodes)
+    path = max(log_directory.iterdir(), key=lambda path: path.stat().st_mtime)
+    contents = path.read_bytes()
+    earlier = earlier_contents.get(path, b"").ljust(len(contents), b"\0")
+    pages = [start for start in range(0, len(contents), 4096)
+             if contents[start:start + 4096] != earlier[start:start + 4096]]
+    return path, [offset for start in pages[:2] + pages[2:][-2:]
+                  for offset in range(start, min(start + 4096, len(contents)))
+                  if contents[offset] != earlier[offset]]
+
+
+def overwrite_bytes(path, offset, contents):
+    with open(path, "r+b") as file:
+        file.seek(offset)
+        file.write(contents)
+
+
+def tear_log_tail(injection):
+    """Zeroes the last log bytes, although the member may have acknowledged them."""
+    path, offsets = kill_and_find_last_writes(injection)
+    first_offset = injection.generator.choice(offsets[-300:])
+    overwrite_bytes(path, first_offset, bytes(offsets[-1] + 1 - first_offset))
+    return_as_primary(injection)
+
+
+def damage_log_record(injection):
+    """Overwrites a record that valid records follow."""
+    injection.may_exit = True
+    path, offsets = kill_and_find_last_writes(injection)
+    overwrite_bytes(path, offsets[0], injection.generator.randbytes(16))
+    return_as_primary(injection)
+
+
+def damage_table_files(injection):
+    injection.may_exit = True
+    testbed = injection.testbed
+    testbed.stop(injection.nodes, signal.SIGTERM)
+    paths = list(injection.node.data_directory.glob("store/**/*.sst"))
+    injection.expect(paths, "the member has no table file to damage")
+    for path in paths:
+        # The last part holds the index, which is checked when the file is opened.
+        for offset in range(0, path.stat().st_size * 3 // 4, 20_000):
+            overwrite_bytes(path, offset, injection.generator.randbytes(4))
+    return_as_primary(injection)
+    time.sleep(2)
+
+
+def fill_disk(injection):
+    """Writes large rows until the member has used up its preallocated files and exits."""
+    injection.may_exit = True
+    testbed, node = injection.testbed, injection.node
+    process = node.process
+    with node.disk.fill(), testbed.connect(testbed.coordinators[0]) as connection:
+        for _ in range(2000):
+            if process.poll() is not None:
+                break
+            try:
+                connection.execute("UPDATE fault_markers SET padding = %s WHERE id = %s", [
+                    injection.generator.randbytes(100_000).hex(), testbed.marker_keys[node.group]])
+            except psycopg.errors.SerializationFailure:
+                pass
+        injection.expect(process.poll() is not None, "the member never ran out of space")
+        injection.wait_for_failover()
+        connection.execute("UPDATE fault_markers SET padding = NULL")
+
+
+def hang_disk(injection):
+    with injection.node.disk.block_writes():
+        injection.wait_for_failover()
+
+
+def fail_disk(injection):
+    injection.may_exit = True
+    injection.node.disk.shut_down()
+    injection.wait_for_failover()
+    injection.testbed.stop(injection.nodes)
+    injection.node.disk.remount()
+    return_as_primary(injection)
+
+
+def cut_power(injection):
+    """Stops the nodes at once, and discards their unflushed writes."""
+    testbed = injection.testbed
+    injection.fault.loses_majority = not injection.get_other_nodes()
+    disks = [node.disk for node in injection.nodes if node.disk]
+    testbed.send_signal(injection.nodes, signal.SIGSTOP)
+    time.sleep(0.05)
+    for disk in disks:
+        disk.shut_down()
+    testbed.stop(injection.nodes)
+    for disk in disks:
+        disk.remount()
+    injection.wait_for_failover()
+    testbed.start(injection.nodes)

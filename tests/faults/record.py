@@ -1,0 +1,144 @@
+#!/usr/bin/python3
+"""Runs PostgreSQL clients, and records what they send and receive.
+
+Replaces the tables fault_*. Prints "recording" when the clients start. SIGTERM ends the recording
+early. Afterwards it records the tables' contents, so the first URL must then be reachable.
+"""
+
+import argparse
+import asyncio
+import functools
+import itertools
+import multiprocessing
+import random
+import signal
+import sys
+from pathlib import Path
+
+import schema
+import workloads
+from client import RESPONSE_TIMEOUT, Client
+from history import HistoryWriter, get_time
+
+SHORT_TIMEOUT = 1  # Clients that give up early, which yields unknown outcomes.
+STATUS_SAMPLE_RATE = 0.02  # Of the known outcomes, which pg_xact_status() must confirm.
+STATUS_DRAIN_TIMEOUT = 40
+HELD_WRITER_COUNT = 5  # Per coordinator, to have one on each of its event loops.
+
+
+class Recorder:
+    """The clients of one process."""
+
+    def __init__(self, options, keys_by_group, process_index, stop_flag):
+        self.options = options
+        self.urls = options.urls
+        self.isolation_level = options.isolation_level
+        self.keys_by_group = keys_by_group
+        self.process_index = process_index
+        self.stop_flag = stop_flag
+        self.deadline = get_time() + options.duration
+        self.values = itertools.count(process_index, options.processes)
+        self.writer = HistoryWriter(options.output / f"clients-{process_index}.jsonl")
+        self.pending_ids = [set() for _ in self.urls]
+
+    def allocate_value(self):
+        """Returns an integer that is unique across all processes."""
+        return next(self.values)
+
+    def is_stopping(self):
+        return self.stop_flag.value or get_time() > self.deadline
+
+    def add_transaction(self, record):
+        self.writer.write("transaction", **record)
+        if "id" in record and record["workload"] in ("transfer", "list", "held_write"):
+            if record["outcome"] == "unknown" or random.random() < STATUS_SAMPLE_RATE:
+                for pending_ids in self.pending_ids:
+                    pending_ids.add(record["id"])
+
+    async def repeat_step(self, step, client, *arguments, pause=0):
+        while not self.is_stopping():
+            if await client.connect():
+                await step(client, *arguments)
+                await asyncio.sleep(random.uniform(0, 2 * pause))
+
+    def list_clients(self, coordinator):
+        """Yields a coroutine function for each client of a coordinator, in all processes."""
+
+        def bind(step, *arguments, timeout=RESPONSE_TIMEOUT, pause=0):
+            return functools.partial(self.repeat_step, step, Client(self, coordinator, timeout),
+                                     *arguments, pause=pause)
+
+        pause = self.options.pause
+        for index in range(self.options.clients):
+            timeout = SHORT_TIMEOUT if index % 2 else RESPONSE_TIMEOUT
+            other_client = Client(self, (coordinator + 1) % len(self.urls), SHORT_TIMEOUT)
+            yield bind(workloads.run_transfer, timeout=timeout, pause=pause)
+            yield bind(workloads.run_list_transaction, other_client, timeout=timeout, pause=pause)
+        yield bind(workloads.run_total, pause=pause)
+        yield bind(workloads.run_report)
+        slots = itertools.count(coordinator * (1 + HELD_WRITER_COUNT))
+        probe_slot = next(slots)
+        for group in self.keys_by_group:
+            yield bind(workloads.run_counter_write, "probe", group, probe_slot)
+        for group, _ in zip(itertools.cycle(self.keys_by_group), range(HELD_WRITER_COUNT)):
+            yield bind(workloads.run_counter_write, "held_write", group, next(slots))
+
+    async def query_statuses(self, coordinator, clients):
+        client = Client(self, coordinator, SHORT_TIMEOUT)
+        pending_ids = self.pending_ids[coordinator]
+        deadline = get_time()
+        while not clients.done() or (pending_ids and get_time() < deadline):
+            if not clients.done():
+                deadline = get_time() + STATUS_DRAIN_TIMEOUT
+            if await client.connect():
+                await workloads.run_status_queries(client, pending_ids)
+
+    async def run_clients(self):
+        coordinators = range(len(self.urls))
+        all_clients = [run for index in coordinators for run in self.list_clients(index)]
+        own_clients = all_clients[self.process_index::self.options.processes]
+        clients = asyncio.gather(*(run() for run in own_clients))
+        await asyncio.gather(clients,
+                             *(self.query_statuses(index, clients) for index in coordinators))
+
+
+def run_process(*arguments):
+    asyncio.run(Recorder(*arguments).run_clients())
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("urls", nargs="+", help="one per coordinator, in the order of the indexes")
+    parser.add_argument("--output", type=Path, required=True, help="a new directory")
+    parser.add_argument("--duration", type=float, default=60, help="seconds")
+    parser.add_argument("--processes", type=int, default=3)
+    parser.add_argument("--clients", type=int, default=4,
+                        help="transfer clients, and list clients, per coordinator")
+    parser.add_argument("--pause", type=float, default=0.02,
+                        help="mean seconds between a client's transactions")
+    parser.add_argument("--isolation-level", default="REPEATABLE READ")
+    return parser.parse_args()
+
+
+def main():
+    options = parse_options()
+    options.output.mkdir(parents=True)
+    keys_by_group = schema.create_tables(options.urls[0])
+    stop_flag = multiprocessing.RawValue("b", False)
+    signal.signal(signal.SIGTERM, lambda *_: setattr(stop_flag, "value", True))
+    processes = [multiprocessing.Process(target=run_process,
+                                         args=(options, keys_by_group, index, stop_flag))
+                 for index in range(options.processes)]
+    for process in processes:
+        process.start()
+    print("recording", flush=True)
+    for process in processes:
+        process.join()
+    if any(process.exitcode != 0 for process in processes):
+        sys.exit("a client process failed, so the history is incomplete")
+    HistoryWriter(options.output / "stored.jsonl").write(
+        "stored", **schema.read_tables(options.urls[0]))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,159 @@
+"""Each run_* function runs one step of a client. The recorder repeats it."""
+
+import asyncio
+import random
+
+from client import REQUEST_ERRORS
+from history import ACCOUNT_COUNT, HOT_ACCOUNT_COUNT, get_time
+from schema import LIST_KEY_COUNT
+
+# The contended list keys are a window that moves with the time, which keeps the lists short.
+LIST_WINDOW_SIZE = 24
+LIST_KEYS_PER_SECOND = 20
+PROBE_INTERVAL = 0.02
+HELD_WRITE_DURATION = 0.5
+
+
+def choose_amounts(keys_by_group):
+    """Returns [account_id, amount] pairs that sum to 0; a third of them span up to five groups."""
+    choice = random.random()
+    if choice < 0.33:
+        groups = random.sample(list(keys_by_group), min(5, len(keys_by_group)))
+        accounts = [random.choice(keys_by_group[group]) for group in groups]
+    elif choice < 0.8:
+        accounts = random.sample(range(HOT_ACCOUNT_COUNT), 2)
+    else:
+        accounts = random.sample(range(HOT_ACCOUNT_COUNT, ACCOUNT_COUNT), 2)
+    amounts = [random.randint(1, 100) for _ in accounts[1:]]
+    return list(zip(accounts, [-sum(amounts), *amounts]))
+
+
+async def run_transfer(client):
+    transfer_id = client.recorder.allocate_value()
+    amounts = choose_amounts(client.recorder.keys_by_group)
+    update = "UPDATE fault_accounts SET balance = balance + {} WHERE id = {}"
+    insert = "INSERT INTO fault_entries VALUES ({}, {}, {})"
+
+    async def send_separately(record):
+        for account_id, amount in amounts:
+            await client.fetch(update.format("$1", "$2"), amount, account_id)
+            await client.fetch(insert.format("$1", "$2", "$3"), account_id, transfer_id, amount)
+
+    async def send_together(record):
+        statements = [f"BEGIN ISOLATION LEVEL {client.recorder.isolation_level}"]
+        for account_id, amount in amounts:
+            statements += [update.format(amount, account_id),
+                           insert.format(account_id, transfer_id, amount)]
+        await client.execute("; ".join([*statements, "COMMIT"]))
+
+    is_interactive = random.random() < 0.6
+    await client.run_transaction("transfer", is_interactive,
+                                 send_separately if is_interactive else send_together,
+                                 transfer_id=transfer_id, amounts=amounts)
+
+
+async def run_total(client):
+    async def read_total(record):
+        (row,) = await client.fetch("SELECT count(*), sum(balance) FROM fault_accounts "
+                                    f"WHERE id < {HOT_ACCOUNT_COUNT}")
+        record["total"] = [row[0], int(row[1] or 0)]
+
+    await client.run_transaction("total", random.random() < 0.5, read_total)
+
+
+async def read_lists(client, record, keys):
+    placeholders = ", ".join(f"${index + 1}" for index in range(len(keys)))
+    rows = dict(await client.fetch(
+        f"SELECT id, elements FROM fault_lists WHERE id IN ({placeholders})", *keys))
+    record["operations"] += [["read", key, rows.get(key)] for key in keys]
+
+
+async def append_to_lists(client, record, keys):
+    element = client.recorder.allocate_value()
+    record["operations"] += [["append", key, element] for key in keys]
+    placeholders = ", ".join(f"${index + 2}" for index in range(len(keys)))
+    rows = dict(await client.fetch("UPDATE fault_lists SET elements = elements || $1 WHERE id IN "
+                                   f"({placeholders}) RETURNING id, elements",
+                                   f"{element},", *keys))
+    record["operations"] += [["read", key, rows.get(key)] for key in keys]
+
+
+async def run_list_transaction(client, other_client):
+    """Reads and appends, then reads the written keys through another coordinator at once."""
+    first_key = int(get_time() * LIST_KEYS_PER_SECOND)
+    window = [(first_key + offset) % LIST_KEY_COUNT for offset in range(LIST_WINDOW_SIZE)]
+    keys = random.sample(window, 4)
+    is_interactive = random.random() < 0.7
+
+    async def send_operations(record):
+        for _ in range(random.randint(1, 4) if is_interactive else 1):
+            operation = append_to_lists if random.random() < 0.4 else read_lists
+            await operation(client, record, random.sample(keys, random.choice([1, 1, 2, 3])))
+
+    record = await client.run_transaction("list", is_interactive, send_operations, operations=[])
+    written_keys = list({key for kind, key, _ in record["operations"] if kind == "append"})
+    if written_keys and record["outcome"] == "committed" and await other_client.connect():
+        await other_client.run_transaction(
+            "list", False, lambda record: read_lists(other_client, record, written_keys),
+            operations=[])
+
+
+async def run_counter_write(client, workload, group, slot):
+    """Increments a row that no other client writes, so any failure is the cluster's.
+
+    A "probe" is one autocommit statement. A "held_write" is nearly always in flight.
+    """
+    key = client.recorder.keys_by_group[group][0]
+    is_held = workload == "held_write"
+
+    async def increment(record):
+        (row,) = await client.fetch("UPDATE fault_counters SET value = value + 1 "
+                                    "WHERE id = $1 AND slot = $2 RETURNING value", key, slot)
+        record["value"] = row[0]
+        if is_held:
+            await asyncio.sleep(HELD_WRITE_DURATION)
+
+    await client.run_transaction(workload, is_held, increment, group=group, key=key, slot=slot)
+    await asyncio.sleep(PROBE_INTERVAL)
+
+
+async def stream_accounts(client):
+    await client.execute("DECLARE accounts CURSOR FOR SELECT * FROM fault_accounts")
+    rows = []
+    while batch := await client.fetch("FETCH 500 FROM accounts"):
+        rows += batch
+        await asyncio.sleep(0.05)
+    await client.execute("CLOSE accounts")
+    return len(rows), sum(row[1] for row in rows), sum(row[0] * row[1] for row in rows)
+
+
+async def aggregate_accounts(client):
+    (row,) = await client.fetch(
+        "SELECT count(*), sum(balance), sum(id * balance) FROM fault_accounts")
+    return [int(value or 0) for value in row]
+
+
+async def run_report(client):
+    """Reads all accounts repeatedly under one snapshot, until the recording or a statement ends."""
+
+    async def read_repeatedly(record):
+        while not client.recorder.is_stopping():
+            for read_accounts in (aggregate_accounts, stream_accounts):
+                record["results"].append(await read_accounts(client))
+
+    await client.run_transaction("report", True, read_repeatedly, results=[])
+
+
+async def run_status_queries(client, pending_ids):
+    """Asks for each ID in the set until its status is final."""
+    try:
+        for transaction_id in sorted(pending_ids):
+            (row,) = await client.fetch("SELECT pg_xact_status($1::text::xid8)",
+                                        str(transaction_id))
+            if row[0] != "in progress":
+                pending_ids.remove(transaction_id)
+                client.recorder.writer.write("status", id=transaction_id, status=row[0],
+                                             coordinator=client.coordinator, time=get_time())
+    except REQUEST_ERRORS:
+        client.connection.terminate()
+    await asyncio.sleep(0.02)
