@@ -41,7 +41,7 @@ def check_outages(history):
         faults = [fault for fault in history.faults if fault.overlaps(gap.start, gap.end)]
         names = [fault.name for fault in faults]
         if not any(is_affected(fault, gap.group, gap.coordinator) for fault in faults):
-            yield f"a group that no fault affected stalled {gap.end - gap.start:.1f} s: {gap}, {names}"
+            yield f"an unaffected group stalled for {gap.end - gap.start:.1f} s: {gap}, {names}"
         elif (delay := history.measure_delay(*gap)) > OUTAGE_LIMIT:
             yield f"writes resumed after {delay:.1f} s: {gap}, {names}"
 

@@ -43,7 +43,7 @@ MAJORITIES = ["manager_majority", "data_majority", "all"]
 ACTIONS = [
     (process_faults.kill, EVERY_TARGET),
     (process_faults.pause, EVERY_TARGET),
-    (process_faults.restart, EVERY_ROLE),
+    (process_faults.restart, [*EVERY_ROLE, "every_primary"]),
     (process_faults.terminate, EVERY_ROLE),
     (process_faults.kill_beyond_limit, MAJORITIES),
     (process_faults.pause_beyond_limit, MAJORITIES),

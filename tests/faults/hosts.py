@@ -46,9 +46,9 @@ class NetworkHost:
     def drop_input(self, *conditions):
         """Replaces the nftables conditions under which arriving packets are silently dropped."""
         rules = "".join(f"{condition} drop; " for condition in conditions)
-        run_command(*self.command_prefix, "nft", "-f", "-", input=(
-            "flush ruleset\n"
-            f"table ip faults {{ chain input {{ type filter hook input priority 0; {rules}}}; }}\n"))
+        chain = f"chain input {{ type filter hook input priority 0; {rules}}}"
+        run_command(*self.command_prefix, "nft", "-f", "-",
+                    input=f"flush ruleset\ntable ip faults {{ {chain}; }}\n")
 
     @contextlib.contextmanager
     def delay_packets(self, delay_ms, jitter_ms, socket_directory):

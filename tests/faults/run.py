@@ -147,7 +147,7 @@ def parse_options():
     add("--binary", type=Path, default=DIRECTORY.parents[1] / "build/release/snapshard")
     add("--faults", default="", help="a regular expression that selects faults by name")
     add("--fault-duration", type=float, default=2, help="the least seconds that a fault lasts")
-    add("--random-minutes", type=float, help="apply faults in random order and for random durations")
+    add("--random-minutes", type=float, help="apply faults in random order, for random durations")
     add("--seed", type=int, default=1, help="determines the order, targets and durations")
     add("--isolate", action=argparse.BooleanOptionalAction, default=True,
         help="give each node a network namespace and a file system")

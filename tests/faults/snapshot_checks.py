@@ -46,7 +46,7 @@ def check_snapshot_order(history):
             yield f"xmin is not the oldest ID in flight: {transactions[index]}"
         if earlier and (any(map(earlier.has_finished, later.in_flight))
                         or not earlier.in_flight.issuperset(range(later.xmax, earlier.xmax))):
-            yield f"neither snapshot includes the other: {earlier_transaction}, {transactions[index]}"
+            yield f"neither snapshot has the other: {earlier_transaction}, {transactions[index]}"
         earlier, earlier_transaction = later, transactions[index]
     observed = RunningMaximum((transaction["snapshot_time"], count)
                               for transaction, count in zip(transactions, counts))

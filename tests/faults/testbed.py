@@ -73,9 +73,9 @@ class Testbed:
 
     def run(self, command, *arguments, directory=None):
         """Returns the output of `snapshard cluster COMMAND`."""
-        return subprocess.run([self.binary, "cluster", command, "--dir", directory or self.directory,
-                               *map(str, arguments)],
-                              check=True, stdout=subprocess.PIPE, text=True).stdout
+        return subprocess.check_output([self.binary, "cluster", command, "--dir",
+                                        directory or self.directory, *map(str, arguments)],
+                                       text=True)
 
     def connect(self, coordinator, **parameters):
         return psycopg.connect(self.urls[coordinator.index], autocommit=True, connect_timeout=5,

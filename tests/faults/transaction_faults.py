@@ -19,8 +19,9 @@ VANISHED_CLIENT_LIMIT = 75  # TCP keepalive gives up after 60 s.
 def lock_markers(connection):
     """Starts a transaction that writes all marker rows, and returns its ID and their new value."""
     connection.execute("BEGIN")
-    value = connection.execute("UPDATE fault_markers SET value = value + 1 RETURNING value")
-    return connection.execute("SELECT pg_current_xact_id()::text").fetchone()[0], value.fetchone()[0]
+    (transaction_id,) = connection.execute("SELECT pg_current_xact_id()::text").fetchone()
+    rows = connection.execute("UPDATE fault_markers SET value = value + 1 RETURNING value")
+    return transaction_id, rows.fetchone()[0]
 
 
 def send_query(connection, query):
@@ -93,7 +94,8 @@ def abandon_transaction(injection, release_limit, settings=""):
 
 
 def idle_in_transaction(injection):
-    with abandon_transaction(injection, OUTAGE_LIMIT, "-c idle_in_transaction_session_timeout=1000"):
+    settings = "-c idle_in_transaction_session_timeout=1000"
+    with abandon_transaction(injection, OUTAGE_LIMIT, settings):
         pass
 
 

@@ -1,0 +1,65 @@
+"""The short version of the fault run, and the recorder against PostgreSQL as a reference."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support.cluster import BINARY
+from support.ports import reserve_ports
+
+DIRECTORY = Path(__file__).parent
+PROCESS_FAULTS = [
+    "kill:one_per_group", "pause:manager_primary", "pause:coordinator", "restart:every_primary",
+    "kill_beyond_limit:all", "saturate:none", "erase_disk:data_primary",
+    "restore_old_disk:manager_primary", "tear_log_tail:data_primary",
+]
+ISOLATED_FAULTS = [
+    "isolate_with_coordinator:manager_primary", "keep_coordinator_on_old_primary:data_primary",
+    "drop_inbound:data_primary", "cut_from_managers:data_primary", "cut_power:all",
+    "hang_disk:data_primary", "kill_after_2_prepares:coordinator",
+    "pause_after_2_decisions:coordinator",
+]
+
+
+def run_script(name, *arguments):
+    result = subprocess.run([DIRECTORY / name, *map(str, arguments)], text=True, timeout=900,
+                            stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    return result.returncode, result.stdout
+
+
+def can_isolate_nodes():
+    command = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "true"]
+    return (os.access("/dev/loop-control", os.W_OK)
+            and subprocess.run(command, stderr=subprocess.DEVNULL).returncode == 0)
+
+
+@pytest.mark.parametrize("isolation_option, faults", [
+    pytest.param("--no-isolate", PROCESS_FAULTS, id="processes"),
+    pytest.param("--isolate", ISOLATED_FAULTS, id="networks-and-disks", marks=pytest.mark.skipif(
+        not can_isolate_nodes(), reason="namespaces or loop devices are not permitted")),
+])
+def test_the_promises_hold_under_faults(tmp_path, isolation_option, faults):
+    with reserve_ports(3) as port:
+        status, output = run_script(
+            "run.py", "--output", tmp_path / "run", "--binary", BINARY, "--port", port,
+            isolation_option, "--faults", f"^({'|'.join(faults)})$", "--fault-duration", 1,
+            "--coordinators", 2, "--accounts", 20_000, "--rate", 300, "--connections", 60,
+            "--load-duration", 60, "--pause", 0.05)
+    assert status == 0, output
+    assert all(f"| {name} " in output for name in faults), output
+
+
+@pytest.mark.parametrize("isolation_level, expected_lines", [
+    ("REPEATABLE READ", ["check_snapshot_isolation: ok", "check_snapshot_order: ok",
+                         "check_reads_match_snapshots: ok", "check_reports: ok"]),
+    ("READ COMMITTED", ["check_reads_match_snapshots: FAILED", "check_reports: FAILED"]),
+])
+def test_postgresql_is_judged_by_its_isolation_level(tmp_path, postgresql_url, isolation_level,
+                                                     expected_lines):
+    status, output = run_script("record.py", postgresql_url, "--output", tmp_path / "history",
+                                "--duration", 4, "--pause", 0, "--isolation-level", isolation_level)
+    assert status == 0, output
+    _, output = run_script("check.py", *(tmp_path / "history").iterdir())
+    assert all(line in output for line in expected_lines), output
