@@ -60,11 +60,8 @@ const sql::AccessContext& SessionState::GetAccessContext() {
   return access_;
 }
 
-Result<std::vector<sql::Row>> SessionState::ReadVirtualTable(std::string_view name) {
-  Task<Result<std::vector<sql::Row>>> task = ReadSystemView(*this, name);
-  task.Start();
-  if (task.IsDone()) return task.TakeResult();
-  return MakeError(sql_state::kFeatureNotSupported, "{} is not supported", name);
+Task<Result<std::vector<sql::Row>>> SessionState::ReadVirtualTable(std::string_view name) {
+  return ReadSystemView(*this, name);
 }
 
 void SessionState::BeginStatement() {

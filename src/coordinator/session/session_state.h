@@ -35,7 +35,7 @@ class SessionState final : public sql::FunctionHost,
   const sql::AccessContext& GetAccessContext() override;
   sql::SequenceState& GetSequenceState() override { return sequences_; }
   bool IsReadOnly() override { return block.GetModes().is_read_only; }
-  Result<std::vector<sql::Row>> ReadVirtualTable(std::string_view name) override;
+  Task<Result<std::vector<sql::Row>>> ReadVirtualTable(std::string_view name) override;
 
   sql::SessionSettings GetSettings() const {
     return {variables.GetValues().time_zone, block.GetStartTimestamp(), statement_timestamp_};

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,7 +27,7 @@ bool AcquiresLocks(const ExecutablePlan& plan);
 class VirtualTableSource {
  public:
   // Returns all rows of a system table, with all of its columns.
-  virtual Result<std::vector<Row>> ReadVirtualTable(std::string_view name) = 0;
+  virtual Task<Result<std::vector<Row>>> ReadVirtualTable(std::string_view name) = 0;
 
  protected:
   ~VirtualTableSource() = default;
@@ -67,15 +68,19 @@ class Execution {
 
   virtual ~Execution() = default;
 
-  // Replaces `batch` with the next rows, whose columns are BoundStatement::output_columns. Leaves it
-  // empty only if IsFinished() afterwards. Data nodes produce rows only as fast as they are read. A
-  // plan that acquires locks does all of its work in the first call, so it can be abandoned later.
-  // Requires: !IsFinished(), and no earlier error.
+  // Replaces `batch` with the next rows, whose columns are BoundStatement::output_columns. Leaves
+  // it empty only if IsFinished() afterwards. Data nodes produce rows only as fast as they are
+  // read. A plan that acquires locks does all of its work in the first call, so it can be abandoned
+  // later. Requires: !IsFinished(), and no earlier error.
   virtual Task<Status> ReadBatch(RowBatch& batch) = 0;
   // Whether all rows have been returned. It can become true with the last rows.
   virtual bool IsFinished() const = 0;
   // The count for the command tag of INSERT, UPDATE, DELETE and COPY FROM. Requires: IsFinished().
   virtual uint64_t GetAffectedRowCount() const = 0;
+
+  // After an error of COPY FROM without WHERE: the 0-based index of the source row that violated a
+  // constraint, if the error belongs to one row.
+  virtual std::optional<uint64_t> GetFailedRowIndex() const = 0;
 
   // Returns the lines of EXPLAIN. Call it without reading for plain EXPLAIN, and once IsFinished()
   // for EXPLAIN ANALYZE.

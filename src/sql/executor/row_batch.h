@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <span>
 #include <vector>
@@ -35,8 +36,21 @@ class RowBatch {
     return GetRow(row_count_++);
   }
 
-  // Requires: row_count <= GetRowCount().
-  void Truncate(size_t row_count) {
+  // These append a row that starts with as many of the given values as fit, and ends with NULLs.
+  // The values must not be in this batch.
+  std::span<Value> CopyRow(std::span<const Value> source) {
+    const std::span<Value> row = AddRow();
+    std::copy_n(source.begin(), std::min(source.size(), row.size()), row.begin());
+    return row;
+  }
+  std::span<Value> MoveRow(std::span<Value> source) {
+    const std::span<Value> row = AddRow();
+    std::move(source.begin(), source.begin() + std::min(source.size(), row.size()), row.begin());
+    return row;
+  }
+
+  // Removes the last rows, or appends rows of NULLs.
+  void Resize(size_t row_count) {
     values_.resize(row_count * column_count_);
     row_count_ = row_count;
   }

@@ -10,6 +10,9 @@
 // A node passes its children's columns through unless its comment says otherwise. The order of
 // columns has no meaning, and the planner removes the unused ones. An optional expression
 // is a null pointer when it is absent.
+//
+// The plan is never encoded: SNAPSHARD_FIELDS lists the members through which VisitFields() reaches
+// expressions and functions.
 
 #include <cstdint>
 #include <memory>
@@ -33,6 +36,7 @@ using ColumnId = uint32_t;
 struct ComputedColumn {
   ColumnId column = 0;
   ExpressionPtr expression;
+  SNAPSHARD_FIELDS(expression)
 };
 
 struct SortKey {
@@ -65,6 +69,7 @@ struct VirtualTableScan {
 struct Values {
   std::vector<ColumnId> columns;
   std::vector<std::vector<ExpressionPtr>> rows;
+  SNAPSHARD_FIELDS(rows)
 };
 
 // The rows of the RowSource that the execution was started with (COPY FROM).
@@ -88,18 +93,22 @@ struct FunctionScan {
     BoundFunction function;
     std::vector<ExpressionPtr> arguments;
     std::vector<ColumnId> columns;  // One per output column of the function.
+    SNAPSHARD_FIELDS(function, arguments)
   };
   std::vector<Call> calls;
   std::optional<ColumnId> ordinality;
+  SNAPSHARD_FIELDS(calls)
 };
 
 struct Filter {
   ExpressionPtr condition;
+  SNAPSHARD_FIELDS(condition)
 };
 
 // Adds columns, which do not reference each other.
 struct Project {
   std::vector<ComputedColumn> columns;
+  SNAPSHARD_FIELDS(columns)
 };
 
 struct AggregateCall {
@@ -109,6 +118,7 @@ struct AggregateCall {
   bool is_distinct = false;
   ExpressionPtr filter;
   std::vector<SortKey> order;
+  SNAPSHARD_FIELDS(function, arguments, filter, order)
 };
 
 // Yields only its keys and calls. A key that is a plain column reference keeps that column's ID, so
@@ -116,6 +126,7 @@ struct AggregateCall {
 struct Aggregate {
   std::vector<ComputedColumn> keys;
   std::vector<AggregateCall> calls;
+  SNAPSHARD_FIELDS(keys, calls)
 };
 
 enum class FrameMode : uint8_t { kRange, kRows, kGroups };
@@ -152,6 +163,7 @@ struct WindowCall {
   std::vector<ExpressionPtr> arguments;
   ExpressionPtr filter;
   WindowFrame frame;
+  SNAPSHARD_FIELDS(function, arguments, filter, frame)
 };
 
 // One node per distinct pair of `partition` and `order`.
@@ -159,16 +171,19 @@ struct Window {
   std::vector<ExpressionPtr> partition;
   std::vector<SortKey> order;
   std::vector<WindowCall> calls;
+  SNAPSHARD_FIELDS(partition, order, calls)
 };
 
 // Project, Filter, Distinct, LockRows, Limit and FunctionScan preserve the order of their input.
 struct Sort {
   std::vector<SortKey> keys;
+  SNAPSHARD_FIELDS(keys)
 };
 
 // Keeps the first row for each value of `keys`: DISTINCT (below Sort) and DISTINCT ON (above it).
 struct Distinct {
   std::vector<ExpressionPtr> keys;
+  SNAPSHARD_FIELDS(keys)
 };
 
 // The expressions are bigint, and reference no column of the child. NULL means absent.
@@ -176,6 +191,7 @@ struct Limit {
   ExpressionPtr count;
   ExpressionPtr offset;
   std::vector<SortKey> tie_keys;  // WITH TIES.
+  SNAPSHARD_FIELDS(count, offset, tie_keys)
 };
 
 // FOR UPDATE and its relatives. It belongs above Sort and below Limit.
@@ -194,6 +210,7 @@ struct LockRows {
 struct Assignment {
   uint32_t position = 0;  // In the table's columns.
   ExpressionPtr value;
+  SNAPSHARD_FIELDS(value)
 };
 
 // Its expressions reference `existing_columns` and `excluded_columns`, each one per table column.
@@ -204,6 +221,7 @@ struct OnConflict {
   std::vector<ColumnId> excluded_columns;
   std::vector<Assignment> assignments;  // Empty for DO NOTHING.
   ExpressionPtr condition;
+  SNAPSHARD_FIELDS(assignments, condition)
 };
 
 // Yields only target.columns, which are new IDs for the stored row.
@@ -211,6 +229,7 @@ struct Insert {
   TableReference target;
   std::vector<ExpressionPtr> values;  // One per table column.
   std::optional<OnConflict> on_conflict;
+  SNAPSHARD_FIELDS(values, on_conflict)
 };
 
 // `target` is a copy from a TableScan below. Yields the child's columns and `new_columns`.
@@ -218,6 +237,7 @@ struct Update {
   TableReference target;
   std::vector<Assignment> assignments;
   std::vector<ColumnId> new_columns;  // The stored row, one per table column.
+  SNAPSHARD_FIELDS(assignments)
 };
 
 // `target` is a copy from a TableScan below.
@@ -241,6 +261,7 @@ enum class JoinKind : uint8_t { kInner, kLeft, kRight, kFull, kSemi, kAnti };
 struct Join {
   JoinKind kind = JoinKind::kInner;
   ExpressionPtr condition;
+  SNAPSHARD_FIELDS(condition)
 };
 
 enum class SetOperationKind : uint8_t { kUnion, kIntersect, kExcept };

@@ -1,0 +1,138 @@
+// The operators that run a subplan once per row.
+
+#include "sql/executor/operator_factories.h"
+#include "sql/expression/evaluator.h"
+
+namespace snapshard::sql {
+namespace {
+
+using physical::ApplyKind;
+
+class ApplyOperator final : public ReadingOperator<physical::Apply> {
+ public:
+  using ReadingOperator::ReadingOperator;
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    batch.Reset(GetColumnCount());
+    if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count_hint));
+    const ApplyKind kind = operation_.kind;
+    const bool is_existence_test = kind == ApplyKind::kSemi || kind == ApplyKind::kAnti;
+    while (input_.HasRow() && batch.GetRowCount() < row_count_hint) {
+      if (!right_) {
+        CO_ASSIGN_OR_RETURN(const bool passes_guard,
+                            BindParameters(operation_, input_.GetRow(), state_));
+        if (!passes_guard) {
+          batch.MoveRow(input_.TakeRow());
+          continue;
+        }
+        right_ = CreateOperator(node_.children[1], state_);
+        is_matched_ = false;
+      }
+      const size_t right_hint = is_existence_test ? 1 : row_count_hint - batch.GetRowCount();
+      CO_RETURN_IF_ERROR(co_await right_->Produce(right_rows_, right_hint));
+      state_.AddWork(kWorkPerRun + right_rows_.GetRowCount());
+      is_matched_ |= !right_rows_.IsEmpty();
+      if (kind == ApplyKind::kInner || kind == ApplyKind::kLeft) EmitJoinedRows(batch);
+      if (right_->IsFinished() || (is_matched_ && is_existence_test)) FinishLeftRow(batch);
+      if (state_.ShouldPause()) break;
+    }
+    is_finished_ = input_.IsAtEnd();
+    co_return {};
+  }
+
+ private:
+  static constexpr size_t kWorkPerRun = 16;
+
+  void EmitJoinedRows(RowBatch& batch) {
+    const RowView left_row = input_.GetRow();
+    for (size_t index = 0; index < right_rows_.GetRowCount(); ++index) {
+      const std::span<Value> columns = batch.CopyRow(left_row).subspan(left_row.size());
+      std::ranges::move(right_rows_.GetRow(index).first(columns.size()), columns.begin());
+    }
+  }
+
+  void FinishLeftRow(RowBatch& batch) {
+    if (physical::YieldsLeftRowAlone(operation_.kind, is_matched_)) batch.MoveRow(input_.GetRow());
+    input_.Advance();
+    right_.reset();
+  }
+
+  OperatorPtr right_;
+  RowBatch right_rows_;
+  bool is_matched_ = false;
+};
+
+class SubqueryResultOperator final : public ReadingOperator<physical::SubqueryResult> {
+ public:
+  SubqueryResultOperator(const physical::SubqueryResult& operation, OperatorSetup& setup)
+      : ReadingOperator(operation, setup) {
+    if (operation.kind == SubqueryKind::kExists || operation.kind == SubqueryKind::kAny) {
+      result_ = Value::FromBool(false);
+    }
+  }
+
+  Task<Status> Produce(RowBatch& batch, size_t /*row_count_hint*/) override {
+    batch.Reset(1);
+    do {
+      CO_RETURN_IF_ERROR(co_await input_.Fetch(GetInputHint()));
+      while (input_.HasRow() && !is_finished_) CO_RETURN_IF_ERROR(AddRow(input_.TakeRow()));
+      is_finished_ |= input_.IsAtEnd();
+    } while (!is_finished_ && !state_.ShouldPause());
+    if (!is_finished_) co_return {};
+    const bool is_array = operation_.kind == SubqueryKind::kArray;
+    batch.AddRow()[0] = is_array ? Value::FromArray(std::move(elements_)) : std::move(result_);
+    co_return {};
+  }
+
+ private:
+  size_t GetInputHint() const {
+    if (operation_.kind == SubqueryKind::kExists) return 1;
+    return operation_.kind == SubqueryKind::kScalar ? 2 : kBatchRowCount;
+  }
+
+  Status AddRow(RowView row) {
+    ASSIGN_OR_RETURN(Value value, Evaluate(*operation_.value, row, state_.context));
+    switch (operation_.kind) {
+      case SubqueryKind::kScalar:
+        if (std::exchange(has_row_, true)) {
+          return MakeError(sql_state::kCardinalityViolation,
+                           "more than one row returned by a subquery used as an expression");
+        }
+        result_ = std::move(value);
+        break;
+      case SubqueryKind::kExists:
+      case SubqueryKind::kAny:
+        is_finished_ = value.IsTrue();
+        if (is_finished_ || value.IsNull()) result_ = std::move(value);
+        break;
+      case SubqueryKind::kArray:
+        array_size_bytes_ += value.GetMemorySize();
+        if (array_size_bytes_ > kMaxArraySizeBytes) {
+          return MakeError(sql_state::kProgramLimitExceeded,
+                           "array size exceeds the maximum allowed ({})", kMaxArraySizeBytes);
+        }
+        elements_.push_back(std::move(value));
+        break;
+    }
+    return {};
+  }
+
+  static constexpr size_t kMaxArraySizeBytes = size_t{1} << 30;
+
+  Value result_;
+  bool has_row_ = false;
+  Row elements_;
+  size_t array_size_bytes_ = 0;
+};
+
+}  // namespace
+
+OperatorPtr MakeOperator(const physical::Apply& operation, OperatorSetup& setup) {
+  return std::make_unique<ApplyOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::SubqueryResult& operation, OperatorSetup& setup) {
+  return std::make_unique<SubqueryResultOperator>(operation, setup);
+}
+
+}  // namespace snapshard::sql

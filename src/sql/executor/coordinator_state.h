@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "common/hash_map.h"
+#include "sql/executor/executable_plan.h"
+#include "sql/executor/execution.h"
+#include "sql/executor/operator.h"
+
+namespace snapshard::sql {
+
+// What EXPLAIN ANALYZE reports for a node that runs on the coordinator.
+struct NodeStatistics {
+  uint64_t run_count = 0;
+  uint64_t row_count = 0;
+  uint64_t request_count = 0;
+  std::set<GroupId> groups;
+};
+
+// A request that returns no rows, and whose outcome has not been read.
+struct PendingWrite {
+  std::unique_ptr<ResultStream> stream;
+  bool is_counted = false;
+  uint64_t first_row_index = 0;  // Of its batch, in the input of the operator that sent it.
+};
+
+// The part of an execution's state that exists only on a coordinator.
+struct CoordinatorState {
+  const ExecutablePlan& plan;
+  Transaction& transaction;
+  VirtualTableSource& virtual_tables;
+  RowSource* row_source = nullptr;
+  bool is_last_statement = false;
+
+  CommandId command_id = 0;
+  bool uses_latest_snapshot = false;
+  uint64_t row_id_count = 0;
+  std::list<PendingWrite> pending_writes;  // Oldest first.
+  std::optional<uint64_t> failed_row_index;
+  std::unique_ptr<HashMap<const PhysicalNode*, NodeStatistics>> statistics;
+};
+
+// Reads the outcomes of the oldest pending writes, until at most `max_pending_count` remain.
+Task<Status> AwaitPendingWrites(ExecutionState& state, size_t max_pending_count);
+
+}  // namespace snapshard::sql

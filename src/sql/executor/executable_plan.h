@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/executor/physical_plan.h"
+
+namespace snapshard::sql {
+
+// Work that precedes the root of a statement.
+struct InitialStep {
+  PhysicalNode node;
+  // Receives the only value of an uncorrelated subquery.
+  std::optional<uint32_t> parameter;
+  // Otherwise, receives the rows of a WITH query that modifies a table.
+  uint32_t buffer = 0;
+};
+
+// Work that follows the root, for foreign keys. It runs as a command of its own whenever its queue
+// has rows and the queues of all earlier steps are empty.
+struct DeferredStep {
+  PhysicalNode node;
+  uint32_t queue_buffer = 0;  // Enqueue nodes append to it.
+  uint32_t input_buffer = 0;  // The queue's rows move here, where `node` reads them.
+  // It scans tables, so the writes that were sent earlier must have finished.
+  bool reads_rows = false;
+  bool uses_latest_snapshot = false;
+};
+
+struct BufferPlan {
+  std::string name;
+  std::optional<PhysicalNode> producer;  // Fills the buffer as far as it is read.
+};
+
+struct ExecutablePlan {
+  std::vector<InitialStep> initial_steps;
+  PhysicalNode root;
+  std::vector<DeferredStep> deferred_steps;
+  std::vector<BufferPlan> buffers;
+  // The statement's parameters, followed by those that the plan sets.
+  std::vector<std::string> parameter_names;
+  size_t statement_parameter_count = 0;
+  std::vector<ObjectId> written_table_ids;
+  bool acquires_locks = false;
+  bool returns_rows = true;
+  std::vector<PlanColumn> columns;  // By ColumnId, for EXPLAIN.
+};
+
+enum class FragmentResult : uint8_t { kAllRows, kFirstRow, kNoRows };
+
+// What FragmentCode::bytes encodes.
+//
+// The arguments of a request are: the memory budget in KiB and the row count of the first chunk (0:
+// any), as varints; SessionSettings if `uses_settings`; the values of `shared_parameters`; and if
+// `is_batched`, for each run of `root` an ordinal and the values of `row_parameters`. Each row of a
+// batched result follows the ordinal of its run, and an error has ordinal + 1 as its position.
+struct FragmentPlan {
+  PhysicalNode root;
+  FragmentResult result = FragmentResult::kAllRows;  // Of each run.
+  std::vector<uint32_t> shared_parameters;
+  std::vector<uint32_t> row_parameters;
+  uint32_t parameter_count = 0;
+  bool is_batched = false;
+  bool uses_settings = false;
+  bool is_large_scan = false;
+
+  SNAPSHARD_FIELDS(root, result, shared_parameters, row_parameters, parameter_count, is_batched,
+                   uses_settings, is_large_scan)
+};
+
+}  // namespace snapshard::sql

@@ -1,0 +1,160 @@
+#include "sql/executor/execution.h"
+
+#include "sql/executor/coordinator_state.h"
+#include "sql/executor/explain.h"
+
+namespace snapshard::sql {
+namespace {
+
+class StatementExecution final : public Execution {
+ public:
+  StatementExecution(std::shared_ptr<const ExecutablePlan> plan,
+                     const ExecutionArguments& arguments)
+      : plan_(std::move(plan)),
+        coordinator_{.plan = *plan_,
+                     .transaction = arguments.transaction,
+                     .virtual_tables = arguments.virtual_tables,
+                     .row_source = arguments.row_source,
+                     .is_last_statement = arguments.is_last_statement,
+                     .command_id = arguments.transaction.StartCommand()} {
+    const RowView parameters = arguments.context.parameters;
+    state_.parameters.resize(plan_->parameter_names.size());
+    std::copy_n(parameters.begin(), std::min(parameters.size(), state_.parameters.size()),
+                state_.parameters.begin());
+    state_.context = arguments.context;
+    state_.context.parameters = state_.parameters;
+    state_.memory_budget_bytes = arguments.memory_budget_bytes;
+    state_.coordinator = &coordinator_;
+    if (arguments.collects_statistics) {
+      coordinator_.statistics = std::make_unique<HashMap<const PhysicalNode*, NodeStatistics>>();
+    }
+  }
+
+  Task<Status> ReadBatch(RowBatch& batch) override {
+    if (!std::exchange(is_started_, true)) {
+      for (const ObjectId id : plan_->written_table_ids)
+        coordinator_.transaction.RecordTableWrite(id);
+      if (!plan_->initial_steps.empty()) CO_RETURN_IF_ERROR(co_await RunInitialSteps());
+      root_ = CreateOperator(plan_->root, state_);
+    }
+    if (stored_rows_) co_return ReadStoredRows(batch);
+    do {
+      if (state_.ShouldPause()) CO_RETURN_IF_ERROR(co_await Pause());
+      CO_RETURN_IF_ERROR(co_await root_->Produce(batch, kBatchRowCount));
+      state_.AddWork(batch.GetRowCount() + 1);
+      if (!plan_->returns_rows) batch.Reset(0);
+      if (plan_->acquires_locks) CO_RETURN_IF_ERROR(StoreRows(batch));
+    } while (batch.IsEmpty() && !root_->IsFinished());
+    if (!root_->IsFinished()) co_return {};
+
+    root_.reset();
+    if (!plan_->deferred_steps.empty()) CO_RETURN_IF_ERROR(co_await RunDeferredSteps());
+    if (!coordinator_.pending_writes.empty())
+      CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state_, 0));
+    state_.ClearBuffers();
+    if (stored_rows_) co_return ReadStoredRows(batch);
+    is_finished_ = true;
+    co_return {};
+  }
+
+  bool IsFinished() const override { return is_finished_; }
+  uint64_t GetAffectedRowCount() const override { return state_.affected_row_count; }
+  std::optional<uint64_t> GetFailedRowIndex() const override {
+    return coordinator_.failed_row_index;
+  }
+  std::vector<std::string> Explain() override { return ExplainPlan(state_); }
+
+ private:
+  Task<Status> Pause() {
+    state_.StartSlice();
+    return coordinator_.transaction.Yield();
+  }
+
+  // Passes each row of `node` to `consume`, which returns a Status.
+  template <typename Consumer>
+  Task<Status> RunToEnd(const PhysicalNode& node, Consumer consume) {
+    RowReader reader(CreateOperator(node, state_), state_);
+    while (true) {
+      CO_RETURN_IF_ERROR(co_await reader.ConsumeRows(consume));
+      if (reader.IsAtEnd()) co_return {};
+      CO_RETURN_IF_ERROR(co_await Pause());
+    }
+  }
+
+  Task<Status> RunInitialSteps() {
+    for (const InitialStep& step : plan_->initial_steps) {
+      RowBuffer rows(step.node.columns.size(), state_.memory_budget_bytes);
+      CO_RETURN_IF_ERROR(
+          co_await RunToEnd(step.node, [&](RowView row) { return rows.AddRow(row); }));
+      if (step.parameter) {
+        CO_ASSIGN_OR_RETURN(const RowView row, rows.GetRow(0));
+        state_.parameters[*step.parameter] = row[0];
+      } else {
+        state_.GetBuffer(step.buffer).rows = std::move(rows);
+      }
+    }
+    co_return {};
+  }
+
+  Task<Status> RunDeferredSteps() {
+    const auto has_rows = [this](const DeferredStep& step) {
+      return state_.GetBuffer(step.queue_buffer).rows.GetRowCount() > 0;
+    };
+    const std::vector<DeferredStep>& steps = plan_->deferred_steps;
+    for (auto step = std::ranges::find_if(steps, has_rows); step != steps.end();
+         step = std::ranges::find_if(steps, has_rows)) {
+      if (step->reads_rows) CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state_, 0));
+      // Steps that use it come after all others that write, so one snapshot serves them all.
+      if (step->uses_latest_snapshot && !coordinator_.uses_latest_snapshot) {
+        CO_RETURN_IF_ERROR(co_await coordinator_.transaction.TakeLatestSnapshot());
+      }
+      coordinator_.uses_latest_snapshot = step->uses_latest_snapshot;
+      coordinator_.command_id = coordinator_.transaction.StartCommand();
+      state_.GetBuffer(step->input_buffer).rows =
+          std::exchange(state_.GetBuffer(step->queue_buffer).rows, {});
+      CO_RETURN_IF_ERROR(co_await RunToEnd(step->node, [](RowView) { return Status(); }));
+    }
+    co_return {};
+  }
+
+  // Withholds the rows of `batch` until all locks are held, unless they are the whole result.
+  Status StoreRows(RowBatch& batch) {
+    if (batch.IsEmpty() || (root_->IsFinished() && !stored_rows_)) return {};
+    if (!stored_rows_) stored_rows_.emplace(batch.GetColumnCount(), state_.memory_budget_bytes);
+    for (size_t index = 0; index < batch.GetRowCount(); ++index) {
+      RETURN_IF_ERROR(stored_rows_->AddRow(batch.GetRow(index)));
+    }
+    batch.Resize(0);
+    return {};
+  }
+
+  Status ReadStoredRows(RowBatch& batch) {
+    batch.Reset(plan_->root.columns.size());
+    while (next_stored_row_ < stored_rows_->GetRowCount() && batch.GetRowCount() < kBatchRowCount) {
+      ASSIGN_OR_RETURN(const RowView row, stored_rows_->GetRow(next_stored_row_++));
+      batch.CopyRow(row);
+    }
+    is_finished_ = next_stored_row_ == stored_rows_->GetRowCount();
+    return {};
+  }
+
+  std::shared_ptr<const ExecutablePlan> plan_;
+  CoordinatorState coordinator_;
+  ExecutionState state_;
+  OperatorPtr root_;
+  bool is_started_ = false;
+  bool is_finished_ = false;
+  std::optional<RowBuffer> stored_rows_;
+  size_t next_stored_row_ = 0;
+};
+
+}  // namespace
+
+bool AcquiresLocks(const ExecutablePlan& plan) { return plan.acquires_locks; }
+
+std::unique_ptr<Execution> Execution::Start(std::shared_ptr<const ExecutablePlan> plan,
+                                            const ExecutionArguments& arguments) {
+  return std::make_unique<StatementExecution>(std::move(plan), arguments);
+}
+
+}  // namespace snapshard::sql

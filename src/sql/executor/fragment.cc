@@ -1,0 +1,155 @@
+#include "sql/executor/fragment.h"
+
+#include "sql/executor/executable_plan.h"
+#include "sql/executor/fragment_validation.h"
+#include "sql/executor/operator.h"
+#include "sql/types/row_encoding.h"
+
+namespace snapshard::sql {
+namespace {
+
+constexpr size_t kChunkSizeBytes = 64 << 10;
+// A chunk ends after this many slices of work even without rows, so that the request can be
+// cancelled and does not hold its thread.
+constexpr size_t kSliceCountPerChunk = 2;
+constexpr size_t kSliceCountPerScanChunk = 64;
+
+Error MakeArgumentsError() {
+  return MakeError(sql_state::kDataCorrupted, "malformed arguments of a plan fragment");
+}
+
+class PlanExecution final : public FragmentExecution {
+ public:
+  PlanExecution(const FragmentPlan& plan, uint64_t skipped_row_count, ShardAccess& access)
+      : plan_(plan), skipped_row_count_(skipped_row_count) {
+    state_.shard = &access;
+    state_.parameters.resize(plan.parameter_count);
+    state_.context.parameters = state_.parameters;
+  }
+
+  Status DecodeArguments(std::string_view arguments) {
+    Decoder decoder(arguments);
+    state_.memory_budget_bytes = decoder.ReadVarint() << 10;
+    chunk_row_count_ = decoder.ReadVarint();
+    if (plan_.uses_settings) decoder.Read(state_.context.settings);
+    for (const uint32_t index : plan_.shared_parameters) decoder.Read(state_.parameters[index]);
+    if (decoder.HasFailed() || plan_.is_batched == decoder.IsAtEnd()) return MakeArgumentsError();
+    batch_arguments_ = decoder.GetRemainingBytes();
+    remaining_arguments_ = batch_arguments_;
+    return StartRun();
+  }
+
+  Task<Result<ResultChunk>> ProduceChunk() override {
+    ResultChunk chunk;
+    size_t slice_count = plan_.is_large_scan ? kSliceCountPerScanChunk : kSliceCountPerChunk;
+    // The coordinator does not read these results until later requests have been answered.
+    if (plan_.is_batched && plan_.result == FragmentResult::kNoRows) slice_count = SIZE_MAX;
+    while (root_ && !IsFull(chunk) && slice_count > 0) {
+      if (Status status = co_await root_->Produce(rows_, GetRowCountHint(chunk)); !status.IsOk()) {
+        co_return AddOrdinal(status);
+      }
+      state_.AddWork(rows_.GetRowCount() + 1);
+      AppendRows(chunk);
+      if (root_->IsFinished() || (plan_.result == FragmentResult::kFirstRow && !rows_.IsEmpty())) {
+        root_.reset();
+        if (!remaining_arguments_.empty()) CO_RETURN_IF_ERROR(StartRun());
+      }
+      if (state_.ShouldPause()) {
+        state_.StartSlice();
+        --slice_count;
+      }
+    }
+    if (IsFull(chunk))
+      chunk_row_count_ = chunk_row_count_ < kBatchRowCount ? 4 * chunk_row_count_ : 0;
+    chunk.affected_row_count = std::exchange(state_.affected_row_count, 0);
+    chunk.is_last = !root_;
+    co_return chunk;
+  }
+
+ private:
+  Status StartRun() {
+    if (plan_.is_batched) {
+      Decoder decoder(remaining_arguments_);
+      ordinal_ = decoder.ReadVarint();
+      for (const uint32_t index : plan_.row_parameters) {
+        state_.parameters[index] = decoder.Read<Value>();
+      }
+      if (decoder.HasFailed()) return MakeArgumentsError();
+      remaining_arguments_ = decoder.GetRemainingBytes();
+    }
+    root_ = CreateOperator(plan_.root, state_);
+    return {};
+  }
+
+  bool IsFull(const ResultChunk& chunk) const {
+    // One row more than the hint, so that a result that ends there needs no second round trip.
+    return chunk.bytes.size() >= kChunkSizeBytes ||
+           (chunk_row_count_ > 0 && chunk.row_count > chunk_row_count_);
+  }
+
+  size_t GetRowCountHint(const ResultChunk& chunk) const {
+    if (plan_.result == FragmentResult::kFirstRow) return 1;
+    if (chunk_row_count_ == 0) return kBatchRowCount;
+    return std::min<uint64_t>(kBatchRowCount - 1, chunk_row_count_ - chunk.row_count) + 1;
+  }
+
+  void AppendRows(ResultChunk& chunk) {
+    if (plan_.result == FragmentResult::kNoRows) return;
+    const size_t row_count = std::min<size_t>(
+        rows_.GetRowCount(), plan_.result == FragmentResult::kFirstRow ? 1 : SIZE_MAX);
+    const size_t first_index = std::min<uint64_t>(skipped_row_count_, row_count);
+    skipped_row_count_ -= first_index;
+    for (size_t index = first_index; index < row_count; ++index) {
+      if (plan_.is_batched) Encoder(chunk.bytes).WriteVarint(ordinal_);
+      AppendRow(rows_.GetRow(index), chunk.bytes);
+      ++chunk.row_count;
+    }
+  }
+
+  Status AddOrdinal(const Status& status) const {
+    if (!plan_.is_batched) return status;
+    Error error = status.GetError();
+    error.position = ordinal_ + 1;
+    return error;
+  }
+
+  const FragmentPlan& plan_;
+  uint64_t skipped_row_count_;
+  uint64_t chunk_row_count_ = 0;  // 0 if there is no limit.
+  std::string batch_arguments_;
+  std::string_view remaining_arguments_;
+  uint64_t ordinal_ = 0;
+  ExecutionState state_;
+  OperatorPtr root_;  // Null after the last run.
+  RowBatch rows_;
+};
+
+class PlanFragment final : public Fragment {
+ public:
+  explicit PlanFragment(FragmentPlan plan) : plan_(std::move(plan)) {}
+
+  bool IsLargeScan() const override { return plan_.is_large_scan; }
+
+  Result<std::unique_ptr<FragmentExecution>> Start(std::string_view arguments,
+                                                   uint64_t skipped_row_count,
+                                                   ShardAccess& access) const override {
+    auto execution = std::make_unique<PlanExecution>(plan_, skipped_row_count, access);
+    RETURN_IF_ERROR(execution->DecodeArguments(arguments));
+    return execution;
+  }
+
+ private:
+  FragmentPlan plan_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<const Fragment>> DecodeFragment(std::string_view bytes) {
+  ASSIGN_OR_RETURN(FragmentPlan plan, Decode<FragmentPlan>(bytes));
+  if (!IsValidFragment(plan)) {
+    return MakeError(sql_state::kDataCorrupted, "invalid plan fragment of {} bytes", bytes.size());
+  }
+  return std::make_shared<const PlanFragment>(std::move(plan));
+}
+
+}  // namespace snapshard::sql

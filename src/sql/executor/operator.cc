@@ -1,0 +1,93 @@
+#include "sql/executor/operator.h"
+
+#include "sql/executor/coordinator_state.h"
+#include "sql/executor/operator_factories.h"
+#include "sql/expression/evaluator.h"
+
+namespace snapshard::sql {
+namespace {
+
+class CountingOperator final : public Operator {
+ public:
+  CountingOperator(OperatorPtr input, const PhysicalNode& node, CoordinatorState& coordinator)
+      : input_(std::move(input)), node_(node), coordinator_(coordinator) {
+    ++(*coordinator_.statistics)[&node_].run_count;
+  }
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    CO_RETURN_IF_ERROR(co_await input_->Produce(batch, row_count_hint));
+    (*coordinator_.statistics)[&node_].row_count += batch.GetRowCount();
+    is_finished_ = input_->IsFinished();
+    co_return {};
+  }
+
+ private:
+  OperatorPtr input_;
+  const PhysicalNode& node_;
+  CoordinatorState& coordinator_;
+};
+
+class ReaderOperator final : public Operator {
+ public:
+  ReaderOperator(RowReader& reader, size_t column_count, uint64_t max_row_count)
+      : reader_(reader), column_count_(column_count), remaining_row_count_(max_row_count) {}
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    batch.Reset(column_count_);
+    if (reader_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await reader_.Fetch(row_count_hint));
+    for (; reader_.HasRow() && remaining_row_count_ > 0; --remaining_row_count_) {
+      batch.MoveRow(reader_.TakeRow());
+    }
+    is_finished_ = reader_.IsAtEnd() || remaining_row_count_ == 0;
+    co_return {};
+  }
+
+ private:
+  RowReader& reader_;
+  size_t column_count_;
+  uint64_t remaining_row_count_;
+};
+
+}  // namespace
+
+OperatorPtr CreateOperator(const PhysicalNode& node, ExecutionState& state, OperatorPtr input,
+                           OperatorPtr right_input) {
+  OperatorSetup setup{node, state, std::move(input), std::move(right_input)};
+  OperatorPtr result = std::visit(
+      [&](const auto& operation) { return MakeOperator(operation, setup); }, node.operation);
+  if (state.coordinator == nullptr || !state.coordinator->statistics) return result;
+  return std::make_unique<CountingOperator>(std::move(result), node, *state.coordinator);
+}
+
+OperatorPtr CreateReaderOperator(RowReader& reader, size_t column_count, uint64_t max_row_count) {
+  return std::make_unique<ReaderOperator>(reader, column_count, max_row_count);
+}
+
+Result<EvaluatedLimit> EvaluateLimit(const RowLimit& limit, const EvaluationContext& context) {
+  EvaluatedLimit result;
+  ASSIGN_OR_RETURN(const Value offset, Evaluate(*limit.offset, {}, context));
+  if (!offset.IsNull()) {
+    if (offset.AsInteger() < 0) {
+      return MakeError(sql_state::kInvalidRowCountInResultOffsetClause,
+                       "OFFSET must not be negative");
+    }
+    result.offset = offset.AsInteger();
+  }
+  ASSIGN_OR_RETURN(const Value count, Evaluate(*limit.count, {}, context));
+  if (!count.IsNull()) {
+    if (count.AsInteger() < 0) {
+      return MakeError(sql_state::kInvalidRowCountInLimitClause, "LIMIT must not be negative");
+    }
+    result.count = count.AsInteger();
+  }
+  return result;
+}
+
+Result<bool> BindParameters(const physical::Apply& apply, RowView row, ExecutionState& state) {
+  for (const ParameterBinding& binding : apply.bindings) {
+    state.parameters[binding.parameter] = row[binding.source];
+  }
+  return apply.guard ? EvaluatePredicate(**apply.guard, row, state.context) : true;
+}
+
+}  // namespace snapshard::sql

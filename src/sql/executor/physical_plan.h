@@ -1,0 +1,412 @@
+#pragma once
+
+// The plan that operators execute, on a coordinator or as a fragment on a data node.
+//
+// A Position, and a column reference in an expression, is an index into the node's input row: the
+// row of its first child, or for a Join the left row followed by the right row. An outer column is
+// a parameter, which an enclosing Apply sets. A node yields its input columns followed by those
+// that its comment names, unless the comment says otherwise.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "common/codec.h"
+#include "sql/executor/stored_table.h"
+#include "sql/plan/plan.h"
+#include "sql/plan/visit_fields.h"
+#include "txn/transaction.h"
+
+namespace snapshard::sql {
+
+// A type of its own, so that VisitFields() finds it.
+struct Position {
+  uint32_t index = 0;
+
+  Position() = default;
+  Position(uint32_t index) : index(index) {}
+  operator uint32_t() const { return index; }
+
+  SNAPSHARD_FIELDS(index)
+};
+
+struct OrderedPosition {
+  Position position;
+  SortOrder order;
+
+  SNAPSHARD_FIELDS(position, order)
+};
+
+// The value of one column of a table.
+struct ColumnSource {
+  ColumnPosition table_column = 0;
+  Position source;
+
+  SNAPSHARD_FIELDS(table_column, source)
+};
+
+// Both are bigint, and NULL if absent.
+struct RowLimit {
+  ExpressionPtr count;
+  ExpressionPtr offset;
+
+  SNAPSHARD_FIELDS(count, offset)
+};
+
+struct ParameterBinding {
+  uint32_t parameter = 0;
+  Position source;
+
+  SNAPSHARD_FIELDS(parameter, source)
+};
+
+enum class RouteKind : uint8_t {
+  kAllGroups,
+  kKey,       // The group to which `key` hashes.
+  kKeyArray,  // The groups to which the elements of `key` hash.
+  // These are for replicated tables.
+  kAnyReplica,
+  kFirstReplica,
+  kEveryReplica,  // All groups yield the same result, of which one copy is used.
+};
+
+struct Route {
+  RouteKind kind = RouteKind::kAllGroups;
+  std::optional<ExpressionPtr> key;  // References no column.
+
+  SNAPSHARD_FIELDS(kind, key)
+};
+
+namespace physical {
+
+struct Values {
+  std::vector<std::vector<ExpressionPtr>> rows;
+  SNAPSHARD_FIELDS(rows)
+};
+
+// Reads a range of a table or an index, and yields `columns`, then the row key if `yields_key`.
+struct Scan {
+  // Values for the key columns that follow the prefix, in the order of the values and not of keys.
+  struct Bound {
+    std::vector<ExpressionPtr> values;
+    bool is_inclusive = true;
+    SNAPSHARD_FIELDS(values, is_inclusive)
+  };
+
+  StorageId storage_id = 0;
+  std::vector<SortOrder> key_orders;
+  std::vector<ExpressionPtr> prefix;    // The values of the leading key columns.
+  std::optional<uint32_t> array_index;  // That element of `prefix` is an array of alternatives.
+  Bound lower;
+  Bound upper;
+  std::optional<ExpressionPtr> row_key;  // An encoded key, in place of all the above.
+  bool is_point = false;                 // `prefix` is a whole key.
+  bool is_reverse = false;
+  bool fetches_rows = false;  // The keys belong to a local index, whose entries name the rows.
+  ColumnReader columns;
+  bool yields_key = false;
+
+  // For EXPLAIN, and not encoded.
+  std::shared_ptr<const TableDefinition> table;
+  const IndexDefinition* index = nullptr;
+
+  SNAPSHARD_FIELDS(storage_id, key_orders, prefix, array_index, lower, upper, row_key, is_point,
+                   is_reverse, fetches_rows, columns, yields_key)
+};
+
+// Filter, Project and Values are the only nodes that accept Expression::kAsync.
+struct Filter {
+  ExpressionPtr condition;
+  SNAPSHARD_FIELDS(condition)
+};
+
+// Yields only `expressions`.
+struct Project {
+  std::vector<ExpressionPtr> expressions;
+  SNAPSHARD_FIELDS(expressions)
+};
+
+// Adds the columns of each call, then the ordinality.
+struct FunctionScan {
+  struct Call {
+    BoundFunction function;
+    std::vector<Position> arguments;
+    uint32_t column_count = 0;
+    SNAPSHARD_FIELDS(function, arguments, column_count)
+  };
+  std::vector<Call> calls;
+  SNAPSHARD_FIELDS(calls)
+};
+
+enum class AggregateStep : uint8_t {
+  kComplete,
+  kPartial,  // Yields partial states.
+  kFinal,    // The only argument of each call is a partial state.
+};
+
+// Yields only the keys, then one column per call.
+struct Aggregate {
+  struct Call {
+    BoundFunction function;
+    std::vector<Position> arguments;
+    std::optional<Position> filter;
+    // If not empty, the rows of a group are added in this order. Requires `is_input_sorted`.
+    std::vector<OrderedPosition> order;
+    bool is_distinct = false;  // Skips the rows that are equal in `order`.
+    SNAPSHARD_FIELDS(function, arguments, filter, order, is_distinct)
+  };
+  AggregateStep step = AggregateStep::kComplete;
+  std::vector<Position> keys;
+  std::vector<Call> calls;
+  bool is_input_sorted = false;  // The rows of a group are adjacent.
+  SNAPSHARD_FIELDS(step, keys, calls, is_input_sorted)
+};
+
+// Adds one column per call. The input is sorted by `partition`, then by `order`.
+struct Window {
+  struct Bound {
+    FrameBoundKind kind = FrameBoundKind::kCurrentRow;
+    std::optional<Position> offset;  // As FrameBound::offset.
+    SNAPSHARD_FIELDS(kind, offset)
+  };
+  struct Call {
+    BoundFunction function;
+    std::vector<Position> arguments;
+    std::optional<Position> filter;
+    FrameMode mode = FrameMode::kRange;
+    Bound start;
+    Bound end;
+    FrameExclusion exclusion = FrameExclusion::kNone;
+    SNAPSHARD_FIELDS(function, arguments, filter, mode, start, end, exclusion)
+  };
+  std::vector<Position> partition;
+  std::vector<OrderedPosition> order;
+  std::vector<Call> calls;
+  SNAPSHARD_FIELDS(partition, order, calls)
+};
+
+// Stable. It may omit the rows after the first count + offset.
+struct Sort {
+  std::vector<OrderedPosition> keys;
+  std::optional<RowLimit> limit;
+  SNAPSHARD_FIELDS(keys, limit)
+};
+
+// Keeps the first row for each value of `keys`, in the order of the input.
+struct Distinct {
+  std::vector<Position> keys;
+  SNAPSHARD_FIELDS(keys)
+};
+
+struct Limit {
+  RowLimit limit;
+  std::vector<Position> tie_keys;
+  bool is_partial = false;  // Keeps the first `offset` rows too, for a Limit above.
+  SNAPSHARD_FIELDS(limit, tie_keys, is_partial)
+};
+
+// The rows of each child in turn.
+struct Append {};
+
+// Yields a prefix of its input row. Its kind is never kRight.
+struct Join {
+  JoinKind kind = JoinKind::kInner;
+  std::vector<Position> left_keys;
+  std::vector<Position> right_keys;
+  std::optional<ExpressionPtr> condition;
+  bool is_input_sorted = false;  // Both children are in ascending order of their keys.
+  SNAPSHARD_FIELDS(kind, left_keys, right_keys, condition, is_input_sorted)
+};
+
+enum class ApplyKind : uint8_t {
+  kInner,
+  kLeft,
+  kSemi,
+  kAnti,
+  kEffect,  // Yields each left row once. The right child runs only for its writes and locks.
+};
+
+// Whether a left row is yielded without a right row, once its run has ended.
+inline bool YieldsLeftRowAlone(ApplyKind kind, bool is_matched) {
+  if (kind == ApplyKind::kEffect) return true;
+  return is_matched ? kind == ApplyKind::kSemi
+                    : kind == ApplyKind::kLeft || kind == ApplyKind::kAnti;
+}
+
+// Runs its right child once per left row, and yields the left row followed by a prefix of the right
+// row, in the order of the left rows. A row that fails `guard` is yielded once without a run.
+struct Apply {
+  ApplyKind kind = ApplyKind::kInner;
+  std::vector<ParameterBinding> bindings;
+  std::optional<ExpressionPtr> guard;
+  SNAPSHARD_FIELDS(kind, bindings, guard)
+};
+
+// Feeds the rows of child 0 to child 1, an Apply, until child 2, an equivalent Join, has proved to
+// be cheaper. Those two have a placeholder as their first child. It keeps the order of child 0.
+struct AdaptiveJoin {};
+
+// Yields one row of one column, as Subquery describes.
+struct SubqueryResult {
+  SubqueryKind kind = SubqueryKind::kScalar;
+  ExpressionPtr value;
+  SNAPSHARD_FIELDS(kind, value)
+};
+
+// Keeps the rows of its child between the runs of an Apply, until one of `parameters` changes. With
+// keys, it yields a superset of the rows whose keys equal `probes`.
+struct Cache {
+  uint32_t buffer = 0;
+  std::vector<uint32_t> parameters;
+  std::vector<Position> keys;
+  std::vector<ExpressionPtr> probes;
+  // Also yields rows for which the comparison is NULL, as IN needs: with one key, at most one.
+  bool yields_null_comparisons = false;
+  SNAPSHARD_FIELDS(buffer, parameters, keys, probes, yields_null_comparisons)
+};
+
+// Adds the encoded key of `parts`. Without parts it adds a new row ID, on a coordinator only.
+struct ComputeKey {
+  StorageId storage_id = 0;
+  std::vector<OrderedPosition> parts;
+  SNAPSHARD_FIELDS(storage_id, parts)
+};
+
+// Locks an encoded key, and adds `columns` of its row. It drops a row that is missing or skipped.
+struct LockKey {
+  Position key;
+  LockMode mode = LockMode::kUpdate;
+  LockWaitPolicy policy = LockWaitPolicy::kWait;
+  ColumnReader columns;
+  std::string table_name;
+  bool yields_missing_rows = false;  // Yields only the rows that are missing instead.
+  bool is_conflict_target = false;   // Fails with 21000 if the current command wrote the row.
+  SNAPSHARD_FIELDS(key, mode, policy, columns, table_name, yields_missing_rows, is_conflict_target)
+};
+
+// Locks the key that a new row has in a unique index. Adds the row key and the distribution value
+// of the row that has the key already, or two NULLs.
+struct FindConflict {
+  StoredTable table;
+  ObjectId index_id = 0;
+  std::vector<ColumnSource> values;
+  LockMode existing_row_mode = LockMode::kKeyShare;
+  SNAPSHARD_FIELDS(table, index_id, values, existing_row_mode)
+};
+
+enum class WriteKind : uint8_t { kInsert, kUpdate, kDelete };
+
+// Writes a row and its local index entries, and enforces NOT NULL, CHECK and local uniqueness. It
+// drops a row that the current command has already updated or deleted. An update that changes the
+// distribution value only deletes the row: the plan inserts it on its new group.
+struct WriteRow {
+  WriteKind kind = WriteKind::kInsert;
+  StoredTable table;
+  std::optional<Position> key;  // Absent for an insertion into a table with a clustered index.
+  std::vector<ColumnSource> values;
+  bool is_counted = false;  // It adds to the statement's affected row count.
+  SNAPSHARD_FIELDS(kind, table, key, values, is_counted)
+};
+
+// Writes one entry of a global index, or of an index that is being built.
+struct WriteEntry {
+  EntryAction action = EntryAction::kInsert;
+  StoredTable table;
+  ObjectId index_id = 0;
+  Position key;
+  std::vector<ColumnSource> values;
+  SNAPSHARD_FIELDS(action, table, index_id, key, values)
+};
+
+// Fails on its first input row. The detail is error.detail, the `values`, then `detail_suffix`.
+struct RaiseError {
+  Error error;
+  std::vector<Position> values;
+  std::vector<Type> types;
+  std::string detail_suffix;
+  SNAPSHARD_FIELDS(error, values, types, detail_suffix)
+};
+
+// The base of the nodes that are never part of a fragment.
+struct CoordinatorOnly {
+  void EncodeTo(Encoder&) const { Panic("a fragment contains a coordinator-only node"); }
+  void DecodeFrom(Decoder& decoder) { decoder.Fail(); }
+};
+
+// How to run the last child of a Remote or RemoteApply on data nodes.
+struct RemoteCall {
+  Route route;
+  std::shared_ptr<const FragmentCode> code;
+  std::vector<uint32_t> shared_parameters;
+  bool uses_settings = false;
+  bool acquires_locks = false;
+  bool is_last = false;  // No other node of the statement sends a request after this one.
+
+  SNAPSHARD_FIELDS(route)
+};
+
+// Yields the rows of its child from all groups of the route.
+struct Remote : CoordinatorOnly {
+  RemoteCall call;
+  std::vector<OrderedPosition> merge_keys;  // If not empty, the order of each group's rows.
+  // The key of a kKeyArray route is a parameter, of which a group needs only its own elements.
+  bool partitions_key_array = false;
+  SNAPSHARD_FIELDS(call)
+};
+
+// An Apply whose right child runs on data nodes, with one request per group and batch of rows.
+struct RemoteApply : CoordinatorOnly {
+  Apply apply;
+  RemoteCall call;
+  SNAPSHARD_FIELDS(apply, call)
+};
+
+// Reads a buffer of the execution: a WITH query, a working table or a queue.
+struct BufferScan : CoordinatorOnly {
+  uint32_t buffer = 0;
+};
+
+// Appends `values` to a buffer for each row that satisfies `condition`.
+struct Enqueue : CoordinatorOnly {
+  uint32_t buffer = 0;
+  ExpressionPtr condition;
+  std::vector<Position> values;
+  SNAPSHARD_FIELDS(condition, values)
+};
+
+// Yields child 0, then child 1 repeatedly, with the previous iteration's rows in `working_buffer`.
+struct RecursiveUnion : CoordinatorOnly {
+  uint32_t working_buffer = 0;
+  bool keeps_duplicates = false;
+};
+
+struct SourceScan : CoordinatorOnly {};
+
+struct VirtualTableScan : CoordinatorOnly {
+  std::string name;
+};
+
+}  // namespace physical
+
+struct PhysicalNode {
+  using Operation =
+      std::variant<physical::Values, physical::Scan, physical::Filter, physical::Project,
+                   physical::FunctionScan, physical::Aggregate, physical::Window, physical::Sort,
+                   physical::Distinct, physical::Limit, physical::Append, physical::Join,
+                   physical::Apply, physical::AdaptiveJoin, physical::SubqueryResult,
+                   physical::Cache, physical::ComputeKey, physical::LockKey, physical::FindConflict,
+                   physical::WriteRow, physical::WriteEntry, physical::RaiseError, physical::Remote,
+                   physical::RemoteApply, physical::BufferScan, physical::Enqueue,
+                   physical::RecursiveUnion, physical::SourceScan, physical::VirtualTableScan>;
+
+  Operation operation;
+  std::vector<PhysicalNode> children;
+  std::vector<ColumnId> columns;  // Of the output. Operators use only their number.
+
+  SNAPSHARD_FIELDS(operation, children, columns)
+};
+
+}  // namespace snapshard::sql

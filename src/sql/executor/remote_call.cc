@@ -1,0 +1,159 @@
+#include "sql/executor/remote_call.h"
+
+#include "sql/expression/evaluator.h"
+#include "sql/types/row_encoding.h"
+
+namespace snapshard::sql {
+namespace {
+
+// A data node reports the failed row of a batch as the position of the error.
+Status RemovePosition(const Status& status) {
+  if (status.GetError().position == 0) return status;
+  Error error = status.GetError();
+  error.position = 0;
+  return error;
+}
+
+}  // namespace
+
+GroupId GetGroupOfKey(const Value& key, const Transaction& transaction) {
+  return transaction.GetGroupOfBucket(GetBucket(key));
+}
+
+Result<GroupRange> EvaluateRoute(const Route& route, const ExecutionState& state) {
+  const Transaction& transaction = state.coordinator->transaction;
+  GroupId group = 0;
+  switch (route.kind) {
+    case RouteKind::kAllGroups:
+    case RouteKind::kKeyArray:
+    case RouteKind::kEveryReplica:
+      return GroupRange{0, transaction.GetGroupCount()};
+    case RouteKind::kKey: {
+      Value key;
+      RETURN_IF_ERROR(EvaluateInto(**route.key, {}, state.context, key));
+      group = GetGroupOfKey(key, transaction);
+      break;
+    }
+    case RouteKind::kAnyReplica:
+      group = transaction.GetId() % transaction.GetGroupCount();
+      break;
+    case RouteKind::kFirstReplica:
+      break;
+  }
+  return GroupRange{group, static_cast<GroupId>(group + 1)};
+}
+
+Result<std::vector<Row>> PartitionKeyArray(const Route& route, const ExecutionState& state) {
+  const Transaction& transaction = state.coordinator->transaction;
+  std::vector<Row> keys_by_group(transaction.GetGroupCount());
+  ASSIGN_OR_RETURN(const Value array, Evaluate(**route.key, {}, state.context));
+  if (array.IsNull()) return keys_by_group;
+  for (const Value& key : array.AsArray().elements) {
+    if (!key.IsNull()) keys_by_group[GetGroupOfKey(key, transaction)].push_back(key);
+  }
+  return keys_by_group;
+}
+
+std::string EncodeSharedArguments(const physical::RemoteCall& call, size_t first_chunk_row_count,
+                                  const ExecutionState& state) {
+  std::string arguments;
+  Encoder encoder(arguments);
+  encoder.WriteVarint(state.memory_budget_bytes >> 10);
+  encoder.WriteVarint(first_chunk_row_count);
+  if (call.uses_settings) encoder.Write(state.context.settings);
+  for (const uint32_t index : call.shared_parameters) encoder.Write(state.parameters[index]);
+  return arguments;
+}
+
+std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
+                                          const physical::RemoteCall& call, GroupId group,
+                                          std::string arguments, bool is_last_request,
+                                          ExecutionState& state) {
+  CoordinatorState& coordinator = *state.coordinator;
+  if (coordinator.statistics) {
+    NodeStatistics& statistics = (*coordinator.statistics)[&node];
+    ++statistics.request_count;
+    statistics.groups.insert(group);
+  }
+  return coordinator.transaction.Execute(
+      {.group = group,
+       .code = call.code,
+       .arguments = std::move(arguments),
+       .command_id = coordinator.command_id,
+       .acquires_locks = call.acquires_locks,
+       .is_final = coordinator.is_last_statement && call.is_last && is_last_request,
+       .uses_latest_snapshot = coordinator.uses_latest_snapshot});
+}
+
+Result<ResultChunk> GroupStream::AcceptChunk(Result<ResultChunk> chunk, ExecutionState& state) {
+  if (!chunk.IsOk()) return RemovePosition(chunk.GetStatus());
+  if (chunk->is_last) stream_.reset();
+  if (!is_used_) return ResultChunk();
+  state.affected_row_count += chunk->affected_row_count;
+  return chunk;
+}
+
+Task<Status> GroupStream::ReadChunk(ExecutionState& state) {
+  offset_ = 0;
+  if (spilled_chunks_.empty()) {
+    CO_ASSIGN_OR_RETURN(chunk_, AcceptChunk(co_await stream_->ReadChunk(), state));
+    co_return {};
+  }
+  const SpilledChunk spilled = spilled_chunks_.front();
+  spilled_chunks_.pop_front();
+  chunk_.row_count = spilled.row_count;
+  co_return spilled.file->Read(spilled.extent, chunk_.bytes);
+}
+
+void GroupStream::SkipOrdinal() {
+  Decoder decoder(GetRemainingBytes());
+  decoder.ReadVarint();
+  offset_ = chunk_.bytes.size() - decoder.GetRemainingBytes().size();
+}
+
+Status GroupStream::ReadRow(std::span<Value> row) {
+  std::string_view bytes = GetRemainingBytes();
+  RETURN_IF_ERROR(sql::ReadRow(bytes, row));
+  offset_ = chunk_.bytes.size() - bytes.size();
+  --chunk_.row_count;
+  return {};
+}
+
+Task<Status> GroupStream::ReceiveAll(std::span<GroupStream> streams,
+                                     std::unique_ptr<SpillFile>& file, ExecutionState& state) {
+  // In turn, so that all groups keep working.
+  for (bool is_receiving = true; std::exchange(is_receiving, false);) {
+    for (GroupStream& stream : streams) {
+      if (!stream.stream_) continue;
+      CO_ASSIGN_OR_RETURN(ResultChunk chunk,
+                          stream.AcceptChunk(co_await stream.stream_->ReadChunk(), state));
+      is_receiving |= stream.stream_ != nullptr;
+      if (!stream.HasRow()) {
+        stream.chunk_ = std::move(chunk);
+      } else if (chunk.row_count > 0) {
+        if (!file) file = std::make_unique<SpillFile>();
+        CO_ASSIGN_OR_RETURN(const SpillFile::Extent extent, file->Append(chunk.bytes));
+        stream.spilled_chunks_.push_back({file.get(), extent, chunk.row_count});
+      }
+    }
+  }
+  co_return {};
+}
+
+Task<Status> AwaitPendingWrites(ExecutionState& state, size_t max_pending_count) {
+  CoordinatorState& coordinator = *state.coordinator;
+  while (coordinator.pending_writes.size() > max_pending_count) {
+    const PendingWrite& write = coordinator.pending_writes.front();
+    const Result<ResultChunk> chunk = co_await write.stream->ReadChunk();
+    if (!chunk.IsOk()) {
+      const uint32_t position = chunk.GetStatus().GetError().position;
+      if (position > 0) coordinator.failed_row_index = write.first_row_index + position - 1;
+      co_return RemovePosition(chunk.GetStatus());
+    }
+    if (write.is_counted) state.affected_row_count += chunk->affected_row_count;
+    if (chunk->is_last) coordinator.pending_writes.pop_front();
+  }
+  co_return {};
+}
+
+}  // namespace snapshard::sql

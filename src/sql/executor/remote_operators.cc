@@ -1,0 +1,317 @@
+// The operators that run a fragment on data nodes.
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "sql/executor/operator_factories.h"
+#include "sql/executor/remote_call.h"
+
+namespace snapshard::sql {
+namespace {
+
+using physical::ApplyKind;
+
+class RemoteOperator : public NodeOperator<physical::Remote> {
+ public:
+  using NodeOperator::NodeOperator;
+
+  // Takes one chunk from each group in turn, so that all of them keep working.
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    batch.Reset(GetColumnCount());
+    if (streams_.empty()) {
+      CO_RETURN_IF_ERROR(SendRequests(row_count_hint));
+      if (operation_.call.acquires_locks) CO_RETURN_IF_ERROR(co_await ReceiveAll());
+    }
+    if (!streams_.empty()) {
+      GroupStream& stream = streams_[next_stream_];
+      if (stream.NeedsChunk()) CO_RETURN_IF_ERROR(co_await stream.ReadChunk(state_));
+      while (stream.HasRow() && batch.GetRowCount() < kBatchRowCount) {
+        CO_RETURN_IF_ERROR(stream.ReadRow(batch.AddRow()));
+      }
+      if (stream.IsAtEnd()) {
+        streams_.erase(streams_.begin() + next_stream_);
+      } else if (!stream.HasRow()) {
+        ++next_stream_;
+      }
+      if (next_stream_ == streams_.size()) next_stream_ = 0;
+    }
+    is_finished_ = streams_.empty();
+    co_return {};
+  }
+
+ protected:
+  Status SendRequests(size_t row_count_hint) {
+    const physical::RemoteCall& call = operation_.call;
+    // A caller that needs few rows should not wait for a full chunk of each group.
+    first_chunk_row_count_ = row_count_hint < kBatchRowCount ? row_count_hint : 0;
+    if (call.route.kind == RouteKind::kKeyArray) return SendKeyArrayRequests();
+    ASSIGN_OR_RETURN(const GroupRange groups, EvaluateRoute(call.route, state_));
+    for (GroupId group = groups.begin; group < groups.end; ++group) Send(group);
+    return {};
+  }
+
+  Task<Status> ReceiveAll() { return GroupStream::ReceiveAll(streams_, file_, state_); }
+
+  std::vector<GroupStream> streams_;
+
+ private:
+  Status SendKeyArrayRequests() {
+    const Route& route = operation_.call.route;
+    ASSIGN_OR_RETURN(std::vector<Row> keys_by_group, PartitionKeyArray(route, state_));
+    Value unused_parameter;
+    Value& parameter =
+        operation_.partitions_key_array ? state_.parameters[(*route.key)->index] : unused_parameter;
+    Value whole_array = std::move(parameter);
+    for (GroupId group = 0; group < keys_by_group.size(); ++group) {
+      if (keys_by_group[group].empty()) continue;
+      parameter = Value::FromArray(std::move(keys_by_group[group]));
+      Send(group);
+    }
+    parameter = std::move(whole_array);
+    return {};
+  }
+
+  void Send(GroupId group) {
+    const physical::RemoteCall& call = operation_.call;
+    std::string arguments = EncodeSharedArguments(call, first_chunk_row_count_, state_);
+    streams_.emplace_back(SendRequest(node_, call, group, std::move(arguments), true, state_),
+                          IsResultUsed(call.route, group));
+  }
+
+  std::unique_ptr<SpillFile> file_;
+  size_t first_chunk_row_count_ = 0;
+  size_t next_stream_ = 0;
+};
+
+// Merges the sorted results of the groups.
+class MergingRemoteOperator final : public RemoteOperator {
+ public:
+  using RemoteOperator::RemoteOperator;
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    batch.Reset(GetColumnCount());
+    if (streams_.empty()) {
+      CO_RETURN_IF_ERROR(SendRequests(row_count_hint));
+      if (operation_.call.acquires_locks) CO_RETURN_IF_ERROR(co_await ReceiveAll());
+      heads_.Reset(GetColumnCount());
+      heads_.Resize(streams_.size());
+      for (size_t index = streams_.size(); index > 0; --index) headless_.push_back(index - 1);
+    }
+    const auto is_after = [this](size_t left, size_t right) {
+      const int order =
+          CompareRows(heads_.GetRow(left), heads_.GetRow(right), operation_.merge_keys);
+      return order != 0 ? order > 0 : left > right;
+    };
+    while (batch.GetRowCount() < row_count_hint && !(heap_.empty() && headless_.empty())) {
+      if (headless_.empty()) {
+        std::ranges::pop_heap(heap_, is_after);
+        batch.MoveRow(heads_.GetRow(heap_.back()));
+        headless_.push_back(heap_.back());
+        heap_.pop_back();
+        continue;
+      }
+      const size_t index = headless_.back();
+      GroupStream& stream = streams_[index];
+      if (stream.NeedsChunk()) {
+        CO_RETURN_IF_ERROR(co_await stream.ReadChunk(state_));
+        // While a group has no row yet, the others must not wait for it to finish.
+        if (stream.NeedsChunk()) std::ranges::rotate(headless_, headless_.end() - 1);
+        continue;
+      }
+      headless_.pop_back();
+      if (stream.IsAtEnd()) continue;
+      CO_RETURN_IF_ERROR(stream.ReadRow(heads_.GetRow(index)));
+      heap_.push_back(index);
+      std::ranges::push_heap(heap_, is_after);
+    }
+    is_finished_ = heap_.empty() && headless_.empty();
+    co_return {};
+  }
+
+ private:
+  RowBatch heads_;                // The first row of each stream.
+  std::vector<size_t> heap_;      // The streams that have a head.
+  std::vector<size_t> headless_;  // The streams whose head must be read.
+};
+
+// Works in rounds: it sends the parameters of a batch of left rows, and joins the results.
+class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> {
+ public:
+  using ReadingOperator::ReadingOperator;
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    batch.Reset(GetColumnCount());
+    if (operation_.apply.kind == ApplyKind::kEffect) return ProduceEffects(batch);
+    return ProduceJoinedRows(batch, row_count_hint);
+  }
+
+ private:
+  static constexpr size_t kMaxRequestSizeBytes = 256 << 10;
+  static constexpr size_t kEffectRowCountPerGroup = 512;
+  static constexpr size_t kMaxEffectRowCount = 16384;
+  static constexpr size_t kPendingWriteCountPerGroup = 4;
+
+  struct Request {
+    GroupId group = 0;
+    std::string arguments;
+  };
+
+  // The outcomes are read later, so that the next rounds and the operators above overlap them.
+  Task<Status> ProduceEffects(RowBatch& batch) {
+    CoordinatorState& coordinator = *state_.coordinator;
+    const size_t group_count = coordinator.transaction.GetGroupCount();
+    const size_t row_count = std::min(kMaxEffectRowCount, kEffectRowCountPerGroup * group_count);
+    if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count));
+    if (coordinator.pending_writes.size() > kPendingWriteCountPerGroup * group_count) {
+      CO_RETURN_IF_ERROR(
+          co_await AwaitPendingWrites(state_, kPendingWriteCountPerGroup * group_count));
+    }
+    CO_RETURN_IF_ERROR(EncodeRequests(row_count, batch));
+    for (Request& request : requests_) {
+      coordinator.pending_writes.push_back(
+          {.stream = Send(request),
+           .is_counted = IsResultUsed(operation_.call.route, request.group),
+           .first_row_index = sent_row_count_});
+    }
+    sent_row_count_ += batch.GetRowCount();
+    is_finished_ = input_.IsAtEnd();
+    co_return {};
+  }
+
+  Task<Status> ProduceJoinedRows(RowBatch& batch, size_t row_count_hint) {
+    if (next_left_row_ == left_rows_.GetRowCount()) {
+      // Without locks, a caller that returns for more rows gets larger rounds.
+      round_row_count_ =
+          operation_.call.acquires_locks
+              ? row_count_hint
+              : std::max(row_count_hint, std::min(2 * round_row_count_, kBatchRowCount));
+      if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(round_row_count_));
+      CO_RETURN_IF_ERROR(StartRound());
+      if (operation_.call.acquires_locks) {
+        CO_RETURN_IF_ERROR(co_await GroupStream::ReceiveAll(streams_, file_, state_));
+      }
+    }
+    while (next_left_row_ < left_rows_.GetRowCount() && batch.GetRowCount() < kBatchRowCount) {
+      const GroupRange groups = row_groups_[next_left_row_];
+      next_group_ = std::max(next_group_, groups.begin);
+      if (next_group_ >= groups.end) {
+        FinishLeftRow(groups.begin == groups.end, batch);
+        continue;
+      }
+      GroupStream& stream = streams_[request_indexes_[next_group_]];
+      if (stream.NeedsChunk()) {
+        CO_RETURN_IF_ERROR(co_await stream.ReadChunk(state_));
+      } else if (stream.HasRow() && stream.PeekOrdinal() == next_left_row_) {
+        CO_RETURN_IF_ERROR(JoinRightRow(stream, batch));
+      } else {
+        ++next_group_;
+      }
+    }
+    is_finished_ = next_left_row_ == left_rows_.GetRowCount() && input_.IsAtEnd();
+    co_return {};
+  }
+
+  Status StartRound() {
+    left_rows_.Reset(GetInputColumnCount());
+    next_left_row_ = 0;
+    streams_.clear();
+    file_.reset();
+    RETURN_IF_ERROR(EncodeRequests(round_row_count_, left_rows_));
+    for (Request& request : requests_) {
+      streams_.emplace_back(Send(request), IsResultUsed(operation_.call.route, request.group));
+    }
+    return {};
+  }
+
+  // Moves the rows of a round from the input to `rows`, and fills `requests_`.
+  Status EncodeRequests(size_t max_row_count, RowBatch& rows) {
+    requests_.clear();
+    row_groups_.clear();
+    for (bool is_full = false; input_.HasRow() && rows.GetRowCount() < max_row_count && !is_full;) {
+      const uint64_t ordinal = rows.GetRowCount();
+      const RowView row = rows.MoveRow(input_.TakeRow());
+      ASSIGN_OR_RETURN(const bool passes_guard, BindParameters(operation_.apply, row, state_));
+      GroupRange groups;
+      if (passes_guard) {
+        ASSIGN_OR_RETURN(groups, EvaluateRoute(operation_.call.route, state_));
+      }
+      if (operation_.apply.kind != ApplyKind::kEffect) row_groups_.push_back(groups);
+      for (GroupId group = groups.begin; group < groups.end; ++group) {
+        std::string& arguments = GetRequest(group).arguments;
+        Encoder encoder(arguments);
+        encoder.WriteVarint(ordinal);
+        for (const ParameterBinding& binding : operation_.apply.bindings) {
+          encoder.Write(row[binding.source]);
+        }
+        is_full |= arguments.size() >= kMaxRequestSizeBytes;
+      }
+    }
+    return {};
+  }
+
+  Request& GetRequest(GroupId group) {
+    if (group >= request_indexes_.size()) request_indexes_.resize(group + 1);
+    uint32_t& index = request_indexes_[group];
+    if (index >= requests_.size() || requests_[index].group != group) {
+      index = requests_.size();
+      requests_.push_back({group, EncodeSharedArguments(operation_.call, 0, state_)});
+    }
+    return requests_[index];
+  }
+
+  std::unique_ptr<ResultStream> Send(Request& request) {
+    return SendRequest(node_, operation_.call, request.group, std::move(request.arguments),
+                       input_.IsAtEnd(), state_);
+  }
+
+  Status JoinRightRow(GroupStream& stream, RowBatch& batch) {
+    is_matched_ = true;
+    stream.SkipOrdinal();
+    right_row_.resize(node_.children[1].columns.size());
+    RETURN_IF_ERROR(stream.ReadRow(right_row_));
+    const ApplyKind kind = operation_.apply.kind;
+    if (kind == ApplyKind::kInner || kind == ApplyKind::kLeft) {
+      const std::span<Value> columns =
+          batch.CopyRow(left_rows_.GetRow(next_left_row_)).subspan(GetInputColumnCount());
+      std::ranges::move(std::span(right_row_).first(columns.size()), columns.begin());
+    }
+    return {};
+  }
+
+  void FinishLeftRow(bool has_failed_guard, RowBatch& batch) {
+    if (has_failed_guard || physical::YieldsLeftRowAlone(operation_.apply.kind, is_matched_)) {
+      batch.MoveRow(left_rows_.GetRow(next_left_row_));
+    }
+    ++next_left_row_;
+    next_group_ = 0;
+    is_matched_ = false;
+  }
+
+  absl::InlinedVector<Request, 2> requests_;
+  absl::InlinedVector<uint32_t, 16> request_indexes_;  // By group. Stale unless it matches.
+  uint64_t sent_row_count_ = 0;
+
+  size_t round_row_count_ = 0;
+  RowBatch left_rows_;
+  std::vector<GroupRange> row_groups_;  // By left row. Empty if the row has failed the guard.
+  std::vector<GroupStream> streams_;    // By request.
+  std::unique_ptr<SpillFile> file_;
+  size_t next_left_row_ = 0;
+  GroupId next_group_ = 0;
+  bool is_matched_ = false;
+  Row right_row_;
+};
+
+}  // namespace
+
+OperatorPtr MakeOperator(const physical::Remote& operation, OperatorSetup& setup) {
+  if (operation.merge_keys.empty()) return std::make_unique<RemoteOperator>(operation, setup);
+  return std::make_unique<MergingRemoteOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::RemoteApply& operation, OperatorSetup& setup) {
+  return std::make_unique<RemoteApplyOperator>(operation, setup);
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,337 @@
+// The operators that need no memory beyond one batch.
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "sql/executor/coordinator_state.h"
+#include "sql/executor/operator_factories.h"
+#include "sql/expression/evaluator.h"
+
+namespace snapshard::sql {
+namespace {
+
+bool HasAsyncExpression(std::span<const ExpressionPtr> expressions) {
+  return std::ranges::any_of(
+      expressions, [](const ExpressionPtr& entry) { return entry->Has(Expression::kAsync); });
+}
+
+Status EvaluateRow(std::span<const ExpressionPtr> expressions, RowView input,
+                   const EvaluationContext& context, std::span<Value> output) {
+  for (size_t index = 0; index < expressions.size(); ++index) {
+    RETURN_IF_ERROR(EvaluateInto(*expressions[index], input, context, output[index]));
+  }
+  return {};
+}
+
+Task<Status> EvaluateRowAsync(std::span<const ExpressionPtr> expressions, RowView input,
+                              const EvaluationContext& context, std::span<Value> output) {
+  for (size_t index = 0; index < expressions.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(output[index], co_await EvaluateAsync(*expressions[index], input, context));
+  }
+  co_return {};
+}
+
+class ValuesOperator final : public NodeOperator<physical::Values> {
+ public:
+  using NodeOperator::NodeOperator;
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    batch.Reset(GetColumnCount());
+    while (next_row_ < operation_.rows.size() && batch.GetRowCount() < row_count_hint) {
+      const std::vector<ExpressionPtr>& row = operation_.rows[next_row_++];
+      if (HasAsyncExpression(row)) {
+        CO_RETURN_IF_ERROR(co_await EvaluateRowAsync(row, {}, state_.context, batch.AddRow()));
+      } else {
+        CO_RETURN_IF_ERROR(EvaluateRow(row, {}, state_.context, batch.AddRow()));
+      }
+    }
+    is_finished_ = next_row_ == operation_.rows.size();
+    co_return {};
+  }
+
+ private:
+  size_t next_row_ = 0;
+};
+
+class FilterOperator final : public NodeOperator<physical::Filter> {
+ public:
+  FilterOperator(const physical::Filter& operation, OperatorSetup& setup)
+      : NodeOperator(operation, setup), input_(setup.TakeInput()) {}
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    CO_RETURN_IF_ERROR(co_await input_->Produce(batch, row_count_hint));
+    is_finished_ = input_->IsFinished();
+    state_.AddWork(batch.GetRowCount());
+    if (!folded_condition_ && batch.GetRowCount() >= kMinRowCountToFold) {
+      folded_condition_ = FoldConstants(operation_.condition, state_.context);
+    }
+    const Expression& condition = folded_condition_ ? *folded_condition_ : *operation_.condition;
+    size_t kept_row_count = 0;
+    Value result;
+    for (size_t index = 0; index < batch.GetRowCount(); ++index) {
+      const std::span<Value> row = batch.GetRow(index);
+      if (condition.Has(Expression::kAsync)) {
+        CO_ASSIGN_OR_RETURN(result, co_await EvaluateAsync(condition, row, state_.context));
+      } else {
+        CO_RETURN_IF_ERROR(EvaluateInto(condition, row, state_.context, result));
+      }
+      if (!result.IsTrue()) continue;
+      if (kept_row_count != index) std::ranges::move(row, batch.GetRow(kept_row_count).begin());
+      ++kept_row_count;
+    }
+    batch.Resize(kept_row_count);
+    co_return {};
+  }
+
+ private:
+  static constexpr size_t kMinRowCountToFold = 64;
+
+  OperatorPtr input_;
+  ExpressionPtr folded_condition_;
+};
+
+class ProjectOperator final : public ReadingOperator<physical::Project> {
+ public:
+  using ReadingOperator::ReadingOperator;
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    const std::vector<ExpressionPtr>& expressions = operation_.expressions;
+    batch.Reset(expressions.size());
+    if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count_hint));
+    const bool is_async = HasAsyncExpression(expressions);
+    // The hint is honored exactly, so that a LIMIT above prevents errors and side effects.
+    while (input_.HasRow() && batch.GetRowCount() < row_count_hint) {
+      const RowView row = input_.TakeRow();
+      if (is_async) {
+        CO_RETURN_IF_ERROR(
+            co_await EvaluateRowAsync(expressions, row, state_.context, batch.AddRow()));
+      } else {
+        CO_RETURN_IF_ERROR(EvaluateRow(expressions, row, state_.context, batch.AddRow()));
+      }
+    }
+    is_finished_ = input_.IsAtEnd();
+    co_return {};
+  }
+};
+
+class FunctionScanOperator final : public ReadingOperator<physical::FunctionScan> {
+ public:
+  using ReadingOperator::ReadingOperator;
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    batch.Reset(GetColumnCount());
+    if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count_hint));
+    while (input_.HasRow() && batch.GetRowCount() < row_count_hint) {
+      if (generators_.empty()) CO_RETURN_IF_ERROR(StartGenerators());
+      CO_ASSIGN_OR_RETURN(const bool has_row, GenerateRow(batch.CopyRow(input_.GetRow())));
+      if (has_row) continue;
+      batch.Resize(batch.GetRowCount() - 1);
+      generators_.clear();
+      input_.Advance();
+    }
+    is_finished_ = input_.IsAtEnd();
+    co_return {};
+  }
+
+ private:
+  Status StartGenerators() {
+    ordinality_ = 0;
+    for (const physical::FunctionScan::Call& call : operation_.calls) {
+      const RowView arguments = GatherValues(input_.GetRow(), call.arguments, arguments_);
+      ASSIGN_OR_RETURN(generators_.emplace_back(),
+                       call.function.CreateGenerator(arguments, state_.context));
+    }
+    return {};
+  }
+
+  Result<bool> GenerateRow(std::span<Value> row) {
+    bool has_row = false;
+    size_t offset = GetInputColumnCount();
+    for (size_t index = 0; index < generators_.size(); ++index) {
+      const std::span<Value> columns = row.subspan(offset, operation_.calls[index].column_count);
+      offset += columns.size();
+      if (!generators_[index]) continue;
+      ASSIGN_OR_RETURN(const bool is_generated, generators_[index]->GenerateRow(columns));
+      if (!is_generated) generators_[index].reset();
+      has_row |= is_generated;
+    }
+    if (offset < row.size()) row[offset] = Value::FromInteger(++ordinality_);
+    return has_row;
+  }
+
+  std::vector<std::unique_ptr<RowGenerator>> generators_;  // Null once exhausted.
+  int64_t ordinality_ = 0;
+  Row arguments_;
+};
+
+class LimitOperator final : public NodeOperator<physical::Limit> {
+ public:
+  LimitOperator(const physical::Limit& operation, OperatorSetup& setup)
+      : NodeOperator(operation, setup), input_(setup.TakeInput()) {}
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    if (!limit_) {
+      CO_ASSIGN_OR_RETURN(limit_, EvaluateLimit(operation_.limit, state_.context));
+      if (limit_->count == 0) {
+        batch.Reset(GetColumnCount());
+        is_finished_ = true;
+        co_return {};
+      }
+    }
+    const uint64_t end = limit_->GetEnd();
+    const uint64_t start = operation_.is_partial ? 0 : limit_->offset;
+    if (next_index_ < start) row_count_hint = kBatchRowCount;
+    if (next_index_ < end) row_count_hint = std::min<uint64_t>(row_count_hint, end - next_index_);
+    CO_RETURN_IF_ERROR(co_await input_->Produce(batch, row_count_hint));
+    state_.AddWork(batch.GetRowCount());
+    KeepRows(batch, start, end);
+    is_finished_ |= input_->IsFinished() || (next_index_ >= end && operation_.tie_keys.empty());
+    // Cancels the reads that are still running on data nodes.
+    if (is_finished_) input_.reset();
+    co_return {};
+  }
+
+ private:
+  void KeepRows(RowBatch& batch, uint64_t start, uint64_t end) {
+    const Positions ties = operation_.tie_keys;
+    size_t kept_row_count = 0;
+    for (size_t index = 0; index < batch.GetRowCount(); ++index, ++next_index_) {
+      const std::span<Value> row = batch.GetRow(index);
+      if (next_index_ < start) continue;
+      if (next_index_ >= end && (ties.empty() || CompareKeys(row, ties, last_row_, ties) != 0)) {
+        is_finished_ = true;
+        break;
+      }
+      if (next_index_ + 1 == end && !ties.empty()) last_row_.assign(row.begin(), row.end());
+      if (kept_row_count != index) std::ranges::move(row, batch.GetRow(kept_row_count).begin());
+      ++kept_row_count;
+    }
+    batch.Resize(kept_row_count);
+  }
+
+  OperatorPtr input_;
+  std::optional<EvaluatedLimit> limit_;
+  uint64_t next_index_ = 0;
+  Row last_row_;
+};
+
+class AppendOperator final : public NodeOperator<physical::Append> {
+ public:
+  using NodeOperator::NodeOperator;
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    if (!input_) input_ = CreateOperator(node_.children[child_index_], state_);
+    CO_RETURN_IF_ERROR(co_await input_->Produce(batch, row_count_hint));
+    if (input_->IsFinished()) {
+      input_.reset();
+      is_finished_ = ++child_index_ == node_.children.size();
+    }
+    co_return {};
+  }
+
+ private:
+  size_t child_index_ = 0;
+  OperatorPtr input_;
+};
+
+class RaiseErrorOperator final : public ReadingOperator<physical::RaiseError> {
+ public:
+  using ReadingOperator::ReadingOperator;
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    batch.Reset(GetColumnCount());
+    CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count_hint));
+    is_finished_ = input_.IsAtEnd();
+    if (!input_.HasRow()) co_return {};
+    std::vector<std::string> texts;
+    for (size_t index = 0; index < operation_.values.size(); ++index) {
+      texts.push_back(FormatValue(operation_.types[index],
+                                  input_.GetRow()[operation_.values[index]],
+                                  state_.context.settings));
+    }
+    Error error = operation_.error;
+    error.detail += fmt::format("{}{}", fmt::join(texts, ", "), operation_.detail_suffix);
+    co_return error;
+  }
+};
+
+class SourceScanOperator final : public NodeOperator<physical::SourceScan> {
+ public:
+  using NodeOperator::NodeOperator;
+
+  // Combines the source's batches, so that each group receives a request of useful size.
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    batch.Reset(GetColumnCount());
+    size_t size_bytes = 0;
+    while (!is_finished_ && batch.GetRowCount() < row_count_hint && size_bytes < kMaxSizeBytes) {
+      rows_.Reset(GetColumnCount());
+      CO_RETURN_IF_ERROR(co_await state_.coordinator->row_source->ReadRows(rows_));
+      is_finished_ = rows_.IsEmpty();
+      for (size_t index = 0; index < rows_.GetRowCount(); ++index) {
+        size_bytes += GetMemorySize(batch.MoveRow(rows_.GetRow(index)));
+      }
+    }
+    co_return {};
+  }
+
+ private:
+  static constexpr size_t kMaxSizeBytes = 4 << 20;
+
+  RowBatch rows_;
+};
+
+class VirtualTableScanOperator final : public NodeOperator<physical::VirtualTableScan> {
+ public:
+  using NodeOperator::NodeOperator;
+
+  Task<Status> Produce(RowBatch& batch, size_t /*row_count_hint*/) override {
+    CO_ASSIGN_OR_RETURN(
+        std::vector<Row> rows,
+        co_await state_.coordinator->virtual_tables.ReadVirtualTable(operation_.name));
+    batch.Reset(GetColumnCount());
+    for (Row& row : rows) batch.MoveRow(row);
+    is_finished_ = true;
+    co_return {};
+  }
+};
+
+}  // namespace
+
+OperatorPtr MakeOperator(const physical::Values& operation, OperatorSetup& setup) {
+  return std::make_unique<ValuesOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::Filter& operation, OperatorSetup& setup) {
+  return std::make_unique<FilterOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::Project& operation, OperatorSetup& setup) {
+  return std::make_unique<ProjectOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::FunctionScan& operation, OperatorSetup& setup) {
+  return std::make_unique<FunctionScanOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::Limit& operation, OperatorSetup& setup) {
+  return std::make_unique<LimitOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::Append& operation, OperatorSetup& setup) {
+  return std::make_unique<AppendOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::RaiseError& operation, OperatorSetup& setup) {
+  return std::make_unique<RaiseErrorOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::SourceScan& operation, OperatorSetup& setup) {
+  return std::make_unique<SourceScanOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::VirtualTableScan& operation, OperatorSetup& setup) {
+  return std::make_unique<VirtualTableScanOperator>(operation, setup);
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,186 @@
+#include <algorithm>
+
+#include "sql/executor/operator_factories.h"
+#include "sql/expression/evaluator.h"
+#include "sql/types/key_encoding.h"
+
+namespace snapshard::sql {
+namespace {
+
+// Keys of values other than NULL start with a byte in [kFirstValueByte, kNullLastByte).
+constexpr char kFirstValueByte = '\x01';
+constexpr char kNullLastByte = '\xfe';
+
+class ScanOperator final : public NodeOperator<physical::Scan> {
+ public:
+  using NodeOperator::NodeOperator;
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    batch.Reset(GetColumnCount());
+    // A caller that returns for more has dropped rows, so its hint is too small.
+    const size_t max_row_count =
+        std::min(kBatchRowCount, std::max(row_count_hint, 2 * previous_max_row_count_));
+    if (std::exchange(previous_max_row_count_, max_row_count) == 0) {
+      CO_RETURN_IF_ERROR(EvaluateKeys());
+    }
+    for (size_t step = 0; step < kBatchRowCount && next_prefix_ < prefix_count_; ++step) {
+      if (operation_.is_point) {
+        const std::string& key = MakePrefix(next_prefix_++);
+        CO_ASSIGN_OR_RETURN(const auto value, co_await state_.shard->Read(key));
+        const KeyValue entry{key, value.value_or("")};
+        if (value && !operation_.fetches_rows) CO_RETURN_IF_ERROR(AddRows({&entry, 1}, batch));
+        if (value && operation_.fetches_rows) {
+          CO_RETURN_IF_ERROR(co_await FetchRows({&entry, 1}, batch));
+        }
+      } else {
+        CO_RETURN_IF_ERROR(co_await ReadRange(max_row_count - batch.GetRowCount(), batch));
+      }
+      if (batch.GetRowCount() >= max_row_count) break;
+    }
+    is_finished_ = next_prefix_ == prefix_count_;
+    co_return {};
+  }
+
+ private:
+  // Leaves `prefix_count_` at 0 if a key is compared with NULL.
+  Status EvaluateKeys() {
+    if (operation_.row_key) {
+      ASSIGN_OR_RETURN(const Value key, Evaluate(**operation_.row_key, {}, state_.context));
+      if (key.GetKind() != ValueKind::kString) return {};
+      head_ = key.AsString();
+      prefix_count_ = 1;
+      return {};
+    }
+    StartKey(operation_.storage_id, head_);
+    Value value;
+    for (size_t index = 0; index < operation_.prefix.size(); ++index) {
+      RETURN_IF_ERROR(EvaluateInto(*operation_.prefix[index], {}, state_.context, value));
+      if (value.IsNull()) return {};
+      const SortOrder order = operation_.key_orders[index];
+      if (index == operation_.array_index) {
+        EncodeAlternatives(value, order);
+      } else {
+        AppendKey(value, order,
+                  index < operation_.array_index.value_or(UINT32_MAX) ? head_ : tail_);
+      }
+    }
+    if (!operation_.is_point) {
+      ASSIGN_OR_RETURN(const bool has_range, EncodeBounds());
+      if (!has_range) return {};
+    }
+    prefix_count_ = operation_.array_index ? alternatives_.size() : 1;
+    return {};
+  }
+
+  void EncodeAlternatives(const Value& array, SortOrder order) {
+    if (array.GetKind() != ValueKind::kArray) return;
+    for (const Value& element : array.AsArray().elements) {
+      if (!element.IsNull()) AppendKey(element, order, alternatives_.emplace_back());
+    }
+    std::ranges::sort(alternatives_);
+    alternatives_.erase(std::ranges::unique(alternatives_).begin(), alternatives_.end());
+    if (operation_.is_reverse) std::ranges::reverse(alternatives_);
+  }
+
+  // Returns false if the range is empty.
+  Result<bool> EncodeBounds() {
+    if (operation_.lower.values.empty() && operation_.upper.values.empty()) {
+      end_suffix_ = kKeyUpperBound;
+      return true;
+    }
+    const bool is_descending = operation_.key_orders[operation_.prefix.size()].is_descending;
+    ASSIGN_OR_RETURN(
+        const bool has_begin,
+        EncodeBound(is_descending ? operation_.upper : operation_.lower, false, begin_suffix_));
+    ASSIGN_OR_RETURN(
+        const bool has_end,
+        EncodeBound(is_descending ? operation_.lower : operation_.upper, true, end_suffix_));
+    return has_begin && has_end && begin_suffix_ < end_suffix_;
+  }
+
+  // Returns false if no row can satisfy `bound`.
+  Result<bool> EncodeBound(const physical::Scan::Bound& bound, bool is_end, std::string& suffix) {
+    if (bound.values.empty()) {
+      suffix = is_end ? kNullLastByte : kFirstValueByte;
+      return true;
+    }
+    for (size_t index = 0; index < bound.values.size(); ++index) {
+      ASSIGN_OR_RETURN(const Value value, Evaluate(*bound.values[index], {}, state_.context));
+      // A bound of several columns is inclusive, so any prefix of it is a bound too.
+      if (value.IsNull() && index > 0) break;
+      if (value.IsNull()) return false;
+      AppendKey(value, operation_.key_orders[operation_.prefix.size() + index], suffix);
+    }
+    if (bound.is_inclusive == is_end) suffix += kKeyUpperBound;
+    return true;
+  }
+
+  const std::string& MakePrefix(size_t index) {
+    if (!operation_.array_index) return head_;
+    return prefix_.assign(head_).append(alternatives_[index]).append(tail_);
+  }
+
+  Task<Status> ReadRange(size_t max_row_count, RowBatch& batch) {
+    if (!cursor_) {
+      const std::string& prefix = MakePrefix(next_prefix_);
+      cursor_ = state_.shard->OpenCursor({.begin = prefix + begin_suffix_,
+                                          .end = prefix + end_suffix_,
+                                          .is_reverse = operation_.is_reverse});
+    }
+    CO_ASSIGN_OR_RETURN(const std::span<const KeyValue> entries,
+                        co_await cursor_->ReadRows(max_row_count));
+    if (entries.empty()) {
+      cursor_.reset();
+      ++next_prefix_;
+    }
+    if (operation_.fetches_rows) co_return co_await FetchRows(entries, batch);
+    co_return AddRows(entries, batch);
+  }
+
+  Task<Status> FetchRows(std::span<const KeyValue> index_entries, RowBatch& batch) {
+    for (const KeyValue& index_entry : index_entries) {
+      std::string_view bytes = index_entry.value;
+      Value key;
+      CO_RETURN_IF_ERROR(ReadRow(bytes, {&key, 1}));
+      CO_ASSIGN_OR_RETURN(const auto value, co_await state_.shard->Read(key.AsString()));
+      if (!value) {
+        co_return MakeError(sql_state::kDataCorrupted, "an entry of index storage {} has no row",
+                            operation_.storage_id);
+      }
+      const KeyValue row{key.AsString(), *value};
+      CO_RETURN_IF_ERROR(AddRows({&row, 1}, batch));
+    }
+    co_return {};
+  }
+
+  Status AddRows(std::span<const KeyValue> entries, RowBatch& batch) const {
+    size_t index = batch.GetRowCount();
+    batch.Resize(index + entries.size());
+    for (const KeyValue& entry : entries) {
+      const std::span<Value> row = batch.GetRow(index++);
+      RETURN_IF_ERROR(operation_.columns.Decode(entry.value, row));
+      if (operation_.yields_key) row.back() = Value::FromString(entry.key);
+    }
+    return {};
+  }
+
+  size_t previous_max_row_count_ = 0;
+  // A prefix is `head_`, or with an array `head_`, one of `alternatives_` and `tail_`.
+  std::string head_;
+  std::vector<std::string> alternatives_;
+  std::string tail_;
+  std::string prefix_;
+  size_t prefix_count_ = 0;
+  size_t next_prefix_ = 0;
+  std::string begin_suffix_;
+  std::string end_suffix_;
+  std::unique_ptr<RowCursor> cursor_;
+};
+
+}  // namespace
+
+OperatorPtr MakeOperator(const physical::Scan& operation, OperatorSetup& setup) {
+  return std::make_unique<ScanOperator>(operation, setup);
+}
+
+}  // namespace snapshard::sql

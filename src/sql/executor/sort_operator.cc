@@ -1,0 +1,130 @@
+#include "sql/executor/sort_operator.h"
+
+#include "sql/executor/operator_factories.h"
+
+namespace snapshard::sql {
+namespace {
+
+class SortOperator final : public Operator {
+ public:
+  SortOperator(Sorter sorter, OperatorPtr input, size_t column_count, ExecutionState& state)
+      : sorter_(std::move(sorter)), column_count_(column_count) {
+    if (input) input_.emplace(std::move(input), state);
+  }
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    batch.Reset(column_count_);
+    if (input_) {
+      CO_RETURN_IF_ERROR(
+          co_await input_->ConsumeRows([this](RowView row) { return sorter_.AddRow(row); }));
+      if (!input_->IsAtEnd()) co_return {};
+      input_.reset();
+    }
+    if (!std::exchange(is_sorted_, true)) CO_RETURN_IF_ERROR(sorter_.Sort());
+    while (!sorter_.IsAtEnd() && batch.GetRowCount() < row_count_hint) {
+      CO_RETURN_IF_ERROR(sorter_.ReadRow(batch.AddRow()));
+    }
+    is_finished_ = sorter_.IsAtEnd();
+    co_return {};
+  }
+
+ private:
+  Sorter sorter_;
+  size_t column_count_;
+  std::optional<RowReader> input_;
+  bool is_sorted_ = false;
+};
+
+// Streams through a hash table. Once that is full, the rows with other keys are numbered, sorted by
+// key to drop duplicates, and sorted back by number.
+class DistinctOperator final : public ReadingOperator<physical::Distinct> {
+ public:
+  DistinctOperator(const physical::Distinct& operation, OperatorSetup& setup)
+      : ReadingOperator(operation, setup), seen_keys_(operation.keys) {}
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    batch.Reset(GetColumnCount());
+    if (!input_.IsAtEnd()) {
+      if (input_.NeedsFetch())
+        CO_RETURN_IF_ERROR(co_await input_.Fetch(GetInputHint(row_count_hint)));
+      while (input_.HasRow()) CO_RETURN_IF_ERROR(AddRow(input_.TakeRow(), batch));
+      is_finished_ = input_.IsAtEnd() && !by_key_;
+      if (input_.IsAtEnd() && by_key_) CO_RETURN_IF_ERROR(by_key_->Sort());
+      co_return {};
+    }
+    if (!by_key_->IsAtEnd()) co_return RemoveDuplicates();
+    while (!by_number_->IsAtEnd() && batch.GetRowCount() < row_count_hint) {
+      CO_RETURN_IF_ERROR(by_number_->ReadRow(row_));
+      batch.MoveRow(row_);
+    }
+    is_finished_ = by_number_->IsAtEnd();
+    co_return {};
+  }
+
+ private:
+  size_t GetInputHint(size_t row_count_hint) {
+    input_hint_ = std::min(kBatchRowCount, std::max(row_count_hint, 2 * input_hint_));
+    return input_hint_;
+  }
+
+  Status AddRow(std::span<Value> row, RowBatch& batch) {
+    if (seen_keys_.Find(row) != HashIndex::kNoRow) return {};
+    if (seen_keys_.GetMemorySize() <= state_.memory_budget_bytes) {
+      seen_keys_.Add(row);
+      batch.MoveRow(row);
+      return {};
+    }
+    if (!by_key_) {
+      by_key_.emplace(MakeAscendingOrder(operation_.keys), state_.memory_budget_bytes);
+      by_number_.emplace(std::vector<OrderedPosition>{{.position = Position(row.size())}},
+                         state_.memory_budget_bytes);
+    }
+    row_.assign(row.begin(), row.end());
+    row_.push_back(Value::FromInteger(spilled_row_count_++));
+    return by_key_->AddRow(row_);
+  }
+
+  Status RemoveDuplicates() {
+    const Positions keys = operation_.keys;
+    for (size_t count = 0; count < kBatchRowCount && !by_key_->IsAtEnd(); ++count) {
+      RETURN_IF_ERROR(by_key_->ReadRow(row_));
+      if (!previous_row_.empty() && CompareKeys(row_, keys, previous_row_, keys) == 0) continue;
+      RETURN_IF_ERROR(by_number_->AddRow(row_));
+      previous_row_ = row_;
+    }
+    state_.AddWork(kBatchRowCount);
+    return by_key_->IsAtEnd() ? by_number_->Sort() : Status();
+  }
+
+  KeySet seen_keys_;
+  size_t input_hint_ = 0;
+  std::optional<Sorter> by_key_;
+  std::optional<Sorter> by_number_;
+  int64_t spilled_row_count_ = 0;
+  Row row_;  // With its number.
+  Row previous_row_;
+};
+
+}  // namespace
+
+OperatorPtr CreateSortOperator(Sorter sorter, OperatorPtr input, size_t column_count,
+                               ExecutionState& state) {
+  return std::make_unique<SortOperator>(std::move(sorter), std::move(input), column_count, state);
+}
+
+OperatorPtr MakeOperator(const physical::Sort& operation, OperatorSetup& setup) {
+  uint64_t max_row_count = UINT64_MAX;
+  if (operation.limit) {
+    // The Limit node reports an error.
+    const Result<EvaluatedLimit> limit = EvaluateLimit(*operation.limit, setup.state.context);
+    if (limit.IsOk()) max_row_count = limit->GetEnd();
+  }
+  return CreateSortOperator(Sorter(operation.keys, setup.state.memory_budget_bytes, max_row_count),
+                            setup.TakeInput(), setup.GetColumnCount(), setup.state);
+}
+
+OperatorPtr MakeOperator(const physical::Distinct& operation, OperatorSetup& setup) {
+  return std::make_unique<DistinctOperator>(operation, setup);
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,172 @@
+#include "sql/executor/stored_table.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "sql/expression/evaluator.h"
+#include "sql/types/key_encoding.h"
+
+namespace snapshard::sql {
+namespace {
+
+bool IsWellFormed(const TableDefinition& table) {
+  const size_t column_count = table.columns.size();
+  const auto is_valid_index = [&](const IndexDefinition& index) {
+    return std::ranges::all_of(index.keys, [&](const IndexKey& key) {
+      return key.expression != nullptr &&
+             (!index.is_clustered || key.GetColumn().value_or(column_count) < column_count);
+    });
+  };
+  return (table.IsReplicated() || *table.distribution_column < column_count) &&
+         std::ranges::all_of(table.indexes, is_valid_index) &&
+         std::ranges::all_of(table.checks, [](const auto& check) { return !!check.condition; });
+}
+
+}  // namespace
+
+void StartKey(StorageId storage_id, std::string& key) {
+  const char bytes[] = {static_cast<char>(storage_id >> 24), static_cast<char>(storage_id >> 16),
+                        static_cast<char>(storage_id >> 8), static_cast<char>(storage_id)};
+  key.assign(bytes, sizeof(bytes));
+}
+
+ColumnReader ColumnReader::ForTable(const TableDefinition& table,
+                                    std::span<const ColumnPosition> positions) {
+  std::vector<StoredColumn> columns;
+  for (const ColumnPosition position : positions) {
+    columns.push_back({position, table.columns[position].missing_value});
+  }
+  return ColumnReader(std::move(columns));
+}
+
+StoredTable::StoredTable(TableDefinition definition) {
+  // Defaults can call functions that a data node does not have.
+  for (ColumnDefinition& column : definition.columns) column.default_value = nullptr;
+  definition.grants.clear();
+  definition.foreign_keys.clear();
+  definition.incoming_foreign_keys.clear();
+
+  std::vector<ColumnPosition> positions(definition.columns.size());
+  std::iota(positions.begin(), positions.end(), 0);
+  auto state = std::make_shared<State>();
+  state->reader = ColumnReader::ForTable(definition, positions);
+  state->definition = std::move(definition);
+  state->clustered_index = state->definition.FindClusteredIndex();
+  state_ = std::move(state);
+}
+
+void StoredTable::DecodeFrom(Decoder& decoder) {
+  auto definition = decoder.Read<TableDefinition>();
+  if (!IsWellFormed(definition)) decoder.Fail();
+  if (!decoder.HasFailed()) *this = StoredTable(std::move(definition));
+}
+
+bool StoredTable::UsesSettings() const {
+  return std::ranges::any_of(GetDefinition().checks, [](const CheckDefinition& check) {
+    return check.condition->Has(Expression::kUsesSettings);
+  });
+}
+
+Status StoredTable::DecodeRow(std::string_view bytes, Row& row) const {
+  row.resize(state_->reader.GetColumnCount());
+  return state_->reader.Decode(bytes, row);
+}
+
+std::string StoredTable::DescribeFailingRow(RowView row, const EvaluationContext& context) const {
+  std::vector<std::string> texts;
+  for (size_t position = 0; position < row.size(); ++position) {
+    const ColumnDefinition& column = GetDefinition().columns[position];
+    if (column.is_dropped) continue;
+    texts.push_back(FormatValue(column.type, row[position], context.settings));
+  }
+  return fmt::format("Failing row contains ({}).", fmt::join(texts, ", "));
+}
+
+Status StoredTable::CheckRow(RowView row, const EvaluationContext& context) const {
+  const TableDefinition& table = GetDefinition();
+  for (size_t position = 0; position < row.size(); ++position) {
+    const ColumnDefinition& column = table.columns[position];
+    if (!row[position].IsNull() || !column.is_not_null || column.is_dropped) continue;
+    Error error = MakeError(sql_state::kNotNullViolation,
+                            R"(null value in column "{}" of relation "{}" violates not-null )"
+                            "constraint",
+                            column.name, table.name);
+    error.detail = DescribeFailingRow(row, context);
+    error.table_name = table.name;
+    error.column_name = column.name;
+    return error;
+  }
+  for (const CheckDefinition& check : table.checks) {
+    Value result;
+    RETURN_IF_ERROR(EvaluateInto(*check.condition, row, context, result));
+    if (result.IsNull() || result.IsTrue()) continue;
+    Error error = MakeError(sql_state::kCheckViolation,
+                            R"(new row for relation "{}" violates check constraint "{}")",
+                            table.name, check.name);
+    error.detail = DescribeFailingRow(row, context);
+    error.table_name = table.name;
+    error.constraint_name = check.name;
+    return error;
+  }
+  return {};
+}
+
+void StoredTable::ComputeRowKey(RowView row, std::string& key) const {
+  if (state_->clustered_index == nullptr) return;
+  StartKey(GetDefinition().storage_id, key);
+  for (const IndexKey& part : state_->clustered_index->keys) {
+    AppendKey(row[part.expression->index], part.order, key);
+  }
+}
+
+Result<std::optional<IndexEntry>> StoredTable::ComputeEntry(
+    const IndexDefinition& index, RowView row, std::string_view row_key,
+    const EvaluationContext& context) const {
+  if (index.predicate) {
+    ASSIGN_OR_RETURN(const bool is_included, EvaluatePredicate(*index.predicate, row, context));
+    if (!is_included) return std::optional<IndexEntry>();
+  }
+  IndexEntry entry{.is_unique = index.is_unique};
+  StartKey(index.storage_id, entry.key);
+  for (const IndexKey& part : index.keys) {
+    ASSIGN_OR_RETURN(const Value value, Evaluate(*part.expression, row, context));
+    if (value.IsNull() && !index.is_nulls_not_distinct) entry.is_unique = false;
+    AppendKey(value, part.order, entry.key);
+  }
+  // Without its StorageId, the row key starts with a byte below kKeyUpperBound.
+  if (!entry.is_unique) entry.key += row_key.substr(std::min(sizeof(StorageId), row_key.size()));
+  Encoder encoder(entry.value);
+  encoder.Write(Value::FromString(row_key));
+  const std::optional<ColumnPosition> distribution_column = GetDefinition().distribution_column;
+  if (index.is_global && distribution_column) encoder.Write(row[*distribution_column]);
+  return std::optional(std::move(entry));
+}
+
+Error StoredTable::MakeDuplicateError(const IndexDefinition& index, RowView row, bool is_backfill,
+                                      const EvaluationContext& context) const {
+  const TableDefinition& table = GetDefinition();
+  std::vector<std::string> names;
+  std::vector<std::string> texts;
+  for (const IndexKey& part : index.keys) {
+    const Result<Value> value = Evaluate(*part.expression, row, context);
+    if (!value.IsOk()) return value.GetStatus().GetError();
+    names.push_back(FormatExpression(*part.expression, [&](uint32_t position) {
+      return position < table.columns.size() ? table.columns[position].name : "";
+    }));
+    texts.push_back(FormatValue(part.expression->type, *value, context.settings));
+  }
+  Error error =
+      is_backfill ? MakeError(sql_state::kUniqueViolation, R"(could not create unique index "{}")",
+                              index.name)
+                  : MakeError(sql_state::kUniqueViolation,
+                              R"(duplicate key value violates unique constraint "{}")", index.name);
+  error.detail = fmt::format("Key ({})=({}) {}.", fmt::join(names, ", "), fmt::join(texts, ", "),
+                             is_backfill ? "is duplicated" : "already exists");
+  error.table_name = table.name;
+  error.constraint_name = index.name;
+  return error;
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,104 @@
+#pragma once
+
+// How rows and index entries map to the keys and values of a data node; part of the stored format.
+//
+//                        key, after the StorageId             value
+//   row                  the clustered key, or a row ID       all columns
+//   local index entry    the index key [, the row key]        the row key
+//   global index entry   the index key [, the row key]        the row key, the distribution value
+//
+// An entry's key ends with the row key unless the index key is unique by itself.
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/definitions.h"
+#include "sql/types/row_encoding.h"
+
+namespace snapshard::sql {
+
+// Replaces `key` with the prefix of all keys of `storage_id`.
+void StartKey(StorageId storage_id, std::string& key);
+
+// An encodable RowDecoder.
+class ColumnReader {
+ public:
+  ColumnReader() : ColumnReader(std::vector<StoredColumn>()) {}
+  explicit ColumnReader(std::vector<StoredColumn> columns)
+      : columns_(std::move(columns)), decoder_(columns_) {}
+  static ColumnReader ForTable(const TableDefinition& table,
+                               std::span<const ColumnPosition> positions);
+
+  size_t GetColumnCount() const { return columns_.size(); }
+  Status Decode(std::string_view bytes, std::span<Value> output) const {
+    return decoder_.Decode(bytes, output);
+  }
+
+  void EncodeTo(Encoder& encoder) const { encoder.Write(columns_); }
+  void DecodeFrom(Decoder& decoder) {
+    *this = ColumnReader(decoder.Read<std::vector<StoredColumn>>());
+  }
+
+ private:
+  std::vector<StoredColumn> columns_;
+  RowDecoder decoder_;
+};
+
+struct IndexEntry {
+  std::string key;
+  std::string value;
+  bool is_unique = false;  // `key` does not include the row key.
+
+  bool operator==(const IndexEntry&) const = default;
+};
+
+enum class EntryAction : uint8_t {
+  kInsert,
+  kDelete,
+  kBackfill,  // Inserts the entry unless a concurrent writer has already dealt with it.
+};
+
+// The part of a table's definition that a data node needs to write its rows. Cheap to copy.
+class StoredTable {
+ public:
+  StoredTable() = default;
+  explicit StoredTable(TableDefinition definition);
+
+  const TableDefinition& GetDefinition() const { return state_->definition; }
+  // Whether a CHECK constraint depends on SessionSettings.
+  bool UsesSettings() const;
+
+  Status DecodeRow(std::string_view bytes, Row& row) const;
+  // Enforces NOT NULL and CHECK.
+  Status CheckRow(RowView row, const EvaluationContext& context) const;
+  // Leaves `key` unchanged if the table has no clustered index.
+  void ComputeRowKey(RowView row, std::string& key) const;
+  // Returns nothing if a partial index excludes the row.
+  Result<std::optional<IndexEntry>> ComputeEntry(const IndexDefinition& index, RowView row,
+                                                 std::string_view row_key,
+                                                 const EvaluationContext& context) const;
+  // Returns the 23505 for `row`, whose key in `index` is taken.
+  Error MakeDuplicateError(const IndexDefinition& index, RowView row, bool is_backfill,
+                           const EvaluationContext& context) const;
+  const IndexDefinition* GetClusteredIndex() const { return state_->clustered_index; }
+
+  void EncodeTo(Encoder& encoder) const { encoder.Write(state_->definition); }
+  void DecodeFrom(Decoder& decoder);
+
+ private:
+  struct State {
+    TableDefinition definition;
+    ColumnReader reader;
+    const IndexDefinition* clustered_index = nullptr;
+  };
+
+  std::string DescribeFailingRow(RowView row, const EvaluationContext& context) const;
+
+  std::shared_ptr<const State> state_;
+};
+
+}  // namespace snapshard::sql

@@ -1,0 +1,342 @@
+// The operators that lock and write rows on a data node.
+
+#include "sql/executor/coordinator_state.h"
+#include "sql/executor/operator_factories.h"
+#include "sql/types/key_encoding.h"
+
+namespace snapshard::sql {
+namespace {
+
+using physical::WriteKind;
+
+void AssignColumns(std::span<const ColumnSource> values, RowView input, Row& row) {
+  for (const ColumnSource& value : values) row[value.table_column] = input[value.source];
+}
+
+// Writes the entries of secondary indexes.
+class EntryWriter {
+ public:
+  EntryWriter(const StoredTable& table, const IndexDefinition& index, ExecutionState& state)
+      : table_(table), index_(index), state_(state), shard_(*state.shard) {}
+
+  Task<Status> Insert(const IndexEntry& entry, RowView row) const {
+    CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await shard_.Insert(entry.key, entry.value));
+    if (is_inserted || !entry.is_unique) co_return {};
+    co_return table_.MakeDuplicateError(index_, row, false, state_.context);
+  }
+
+  Task<Status> Delete(const IndexEntry& entry) const {
+    // A backfill does not lock rows, and the lock of a global entry's row is on another group.
+    if (entry.is_unique || index_.is_global || index_.state != BuildState::kValid) {
+      CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(entry, LockWaitPolicy::kWait));
+      // During a build, the key can belong to a duplicate of a row that has no entry yet.
+      if (locked.value && !NameSameRow(*locked.value, entry.value)) co_return {};
+    }
+    co_return shard_.Write(entry.key, std::nullopt);
+  }
+
+  Task<Status> Backfill(const IndexEntry& entry, RowView row) const {
+    const Result<bool> is_inserted = co_await shard_.Insert(entry.key, entry.value);
+    if (is_inserted.IsOk() && (*is_inserted || !entry.is_unique)) co_return {};
+    if (!is_inserted.IsOk()) {
+      if (entry.is_unique) co_return is_inserted.GetStatus();
+      // A lock that never waits fails only because the entry changed since the snapshot. As the key
+      // includes the row key, a writer of this row has then removed the entry.
+      const Result<LockedRow> locked = co_await LockEntry(entry, LockWaitPolicy::kSkip);
+      const bool is_removed = locked.GetStatus().HasCode(sql_state::kSerializationFailure);
+      co_return is_removed ? Status() : is_inserted.GetStatus();
+    }
+    CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(entry, LockWaitPolicy::kWait));
+    if (locked.value && NameSameRow(*locked.value, entry.value)) co_return {};
+    co_return table_.MakeDuplicateError(index_, row, true, state_.context);
+  }
+
+ private:
+  static bool NameSameRow(std::string_view left_value, std::string_view right_value) {
+    return Decoder(left_value).Read<Value>() == Decoder(right_value).Read<Value>();
+  }
+
+  Task<Result<LockedRow>> LockEntry(const IndexEntry& entry, LockWaitPolicy policy) const {
+    return shard_.Lock(entry.key, LockMode::kUpdate, policy);
+  }
+
+  const StoredTable& table_;
+  const IndexDefinition& index_;
+  ExecutionState& state_;
+  ShardAccess& shard_;
+};
+
+// The base of the operators that handle one input row at a time, and may drop it.
+template <typename Operation>
+class PerRowOperator : public ReadingOperator<Operation> {
+ public:
+  using ReadingOperator<Operation>::ReadingOperator;
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) final {
+    RowReader& input = this->input_;
+    batch.Reset(this->GetColumnCount());
+    if (input.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input.Fetch(row_count_hint));
+    while (input.HasRow() && batch.GetRowCount() < row_count_hint) {
+      this->state_.AddWork(kWorkPerRow);
+      CO_ASSIGN_OR_RETURN(const bool is_kept, co_await HandleRow(batch.MoveRow(input.TakeRow())));
+      if (!is_kept) batch.Resize(batch.GetRowCount() - 1);
+    }
+    this->is_finished_ = input.IsAtEnd();
+    co_return {};
+  }
+
+ private:
+  static constexpr size_t kWorkPerRow = 8;
+
+  // `row` is the output row, which starts with the input row. Returns whether to keep it.
+  virtual Task<Result<bool>> HandleRow(std::span<Value> row) = 0;
+};
+
+class ComputeKeyOperator final : public PerRowOperator<physical::ComputeKey> {
+ public:
+  using PerRowOperator::PerRowOperator;
+
+ private:
+  Task<Result<bool>> HandleRow(std::span<Value> row) override {
+    StartKey(operation_.storage_id, key_);
+    for (const OrderedPosition& part : operation_.parts) {
+      AppendKey(row[part.position], part.order, key_);
+    }
+    if (operation_.parts.empty()) {
+      CoordinatorState& coordinator = *state_.coordinator;
+      for (const uint64_t part : {coordinator.transaction.GetId(), uint64_t{coordinator.command_id},
+                                  coordinator.row_id_count++}) {
+        AppendKey(Value::FromInteger(part), key_);
+      }
+    }
+    row.back() = Value::FromString(key_);
+    co_return true;
+  }
+
+  std::string key_;
+};
+
+class LockKeyOperator final : public PerRowOperator<physical::LockKey> {
+ public:
+  using PerRowOperator::PerRowOperator;
+
+ private:
+  Task<Result<bool>> HandleRow(std::span<Value> row) override {
+    const Result<LockedRow> locked = co_await state_.shard->Lock(
+        row[operation_.key].AsString(), operation_.mode, operation_.policy);
+    if (operation_.policy == LockWaitPolicy::kFail &&
+        locked.GetStatus().HasCode(sql_state::kLockNotAvailable)) {
+      co_return MakeError(sql_state::kLockNotAvailable,
+                          R"(could not obtain lock on row in relation "{}")",
+                          operation_.table_name);
+    }
+    if (!locked.IsOk()) co_return locked.GetStatus();
+    if (locked->is_skipped) co_return false;
+    if (operation_.is_conflict_target && locked->is_written_by_current_command) {
+      Error error = MakeError(sql_state::kCardinalityViolation,
+                              "ON CONFLICT DO UPDATE command cannot affect row a second time");
+      error.hint =
+          "Ensure that no rows proposed for insertion within the same command have duplicate "
+          "constrained values.";
+      co_return error;
+    }
+    if (!locked->value) co_return operation_.yields_missing_rows;
+    CO_RETURN_IF_ERROR(
+        operation_.columns.Decode(*locked->value, row.subspan(GetInputColumnCount())));
+    co_return !operation_.yields_missing_rows;
+  }
+};
+
+class FindConflictOperator final : public PerRowOperator<physical::FindConflict> {
+ public:
+  using PerRowOperator::PerRowOperator;
+
+ private:
+  Task<Result<bool>> HandleRow(std::span<Value> row) override {
+    const TableDefinition& table = operation_.table.GetDefinition();
+    const IndexDefinition& index = *table.FindIndex(operation_.index_id);
+    Row new_row(table.columns.size());
+    AssignColumns(operation_.values, row, new_row);
+    // As in PostgreSQL, the proposed row must be valid even if it is not inserted.
+    CO_RETURN_IF_ERROR(operation_.table.CheckRow(new_row, state_.context));
+    CO_ASSIGN_OR_RETURN(const std::optional<IndexEntry> entry,
+                        operation_.table.ComputeEntry(index, new_row, "", state_.context));
+    if (!entry || !entry->is_unique) co_return true;
+
+    CO_ASSIGN_OR_RETURN(const auto visible_value, co_await state_.shard->Read(entry->key));
+    LockMode mode = LockMode::kUpdate;
+    if (visible_value)
+      mode = index.is_clustered ? operation_.existing_row_mode : LockMode::kKeyShare;
+    CO_ASSIGN_OR_RETURN(const LockedRow locked,
+                        co_await state_.shard->Lock(entry->key, mode, LockWaitPolicy::kWait));
+    if (!locked.value) co_return true;
+
+    const std::span<Value> owner = row.last(2);
+    if (!table.IsReplicated()) owner[1] = new_row[*table.distribution_column];
+    if (index.is_clustered) {
+      owner[0] = Value::FromString(entry->key);
+    } else {
+      std::string_view bytes = *locked.value;
+      CO_RETURN_IF_ERROR(ReadRow(bytes, owner.first(index.is_global ? 2 : 1)));
+    }
+    co_return true;
+  }
+};
+
+class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
+ public:
+  using PerRowOperator::PerRowOperator;
+
+ private:
+  Task<Result<bool>> HandleRow(std::span<Value> row) override {
+    const StoredTable& table = operation_.table;
+    const TableDefinition& definition = table.GetDefinition();
+    ShardAccess& shard = *state_.shard;
+    const bool has_entries = definition.indexes.size() > (table.GetClusteredIndex() ? 1 : 0);
+    const std::string_view old_key = operation_.key ? row[*operation_.key].AsString() : "";
+    const bool has_old_row = operation_.kind != WriteKind::kInsert;
+    bool has_new_row = operation_.kind != WriteKind::kDelete;
+
+    if (has_old_row) {
+      const LockMode mode = has_new_row ? LockMode::kNoKeyUpdate : LockMode::kUpdate;
+      CO_ASSIGN_OR_RETURN(const LockedRow locked,
+                          co_await shard.Lock(old_key, mode, LockWaitPolicy::kWait));
+      if (!locked.value || locked.is_written_by_current_command) co_return false;
+      if (has_new_row || has_entries) CO_RETURN_IF_ERROR(table.DecodeRow(*locked.value, row_));
+      if (has_entries) old_row_ = row_;
+    }
+    if (has_new_row) {
+      has_new_row = !has_old_row || !ChangesDistributionValue(row);
+      CO_RETURN_IF_ERROR(PrepareNewRow(row, old_key));
+    }
+
+    if (has_old_row && has_new_row && key_ == old_key) {
+      CO_RETURN_IF_ERROR(shard.Write(key_, value_));
+    } else {
+      if (operation_.kind == WriteKind::kUpdate) {
+        CO_ASSIGN_OR_RETURN(std::ignore,
+                            co_await shard.Lock(old_key, LockMode::kUpdate, LockWaitPolicy::kWait));
+      }
+      if (has_old_row) CO_RETURN_IF_ERROR(shard.Write(old_key, std::nullopt));
+      if (has_new_row) {
+        CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await shard.Insert(key_, value_));
+        if (!is_inserted) co_return MakeDuplicateRowError();
+      }
+    }
+    if (has_entries) CO_RETURN_IF_ERROR(co_await UpdateEntries(has_old_row, old_key, has_new_row));
+    if (operation_.is_counted) ++state_.affected_row_count;
+    co_return true;
+  }
+
+  // Requires: `row_` is the old row.
+  bool ChangesDistributionValue(RowView input) const {
+    const auto column = operation_.table.GetDefinition().distribution_column;
+    return std::ranges::any_of(operation_.values, [&](const ColumnSource& value) {
+      return value.table_column == column && CompareValues(input[value.source], row_[*column]) != 0;
+    });
+  }
+
+  Status PrepareNewRow(RowView input, std::string_view old_key) {
+    const StoredTable& table = operation_.table;
+    const std::vector<ColumnDefinition>& columns = table.GetDefinition().columns;
+    row_.resize(columns.size());
+    AssignColumns(operation_.values, input, row_);
+    for (size_t position = 0; position < columns.size(); ++position) {
+      if (columns[position].is_dropped) row_[position] = {};
+    }
+    RETURN_IF_ERROR(table.CheckRow(row_, state_.context));
+    key_ = old_key;
+    table.ComputeRowKey(row_, key_);
+    value_.clear();
+    AppendRow(row_, value_);
+    return {};
+  }
+
+  Error MakeDuplicateRowError() const {
+    const IndexDefinition* index = operation_.table.GetClusteredIndex();
+    if (index == nullptr) return MakeError(sql_state::kInternalError, "duplicate row ID");
+    return operation_.table.MakeDuplicateError(*index, row_, false, state_.context);
+  }
+
+  Task<Status> UpdateEntries(bool has_old_row, std::string_view old_key, bool has_new_row) {
+    const StoredTable& table = operation_.table;
+    for (const IndexDefinition& index : table.GetDefinition().indexes) {
+      if (index.is_clustered || index.is_global) continue;
+      std::optional<IndexEntry> old_entry;
+      std::optional<IndexEntry> new_entry;
+      if (has_old_row) {
+        CO_ASSIGN_OR_RETURN(old_entry,
+                            table.ComputeEntry(index, old_row_, old_key, state_.context));
+      }
+      if (has_new_row) {
+        CO_ASSIGN_OR_RETURN(new_entry, table.ComputeEntry(index, row_, key_, state_.context));
+      }
+      if (old_entry == new_entry) continue;
+      const EntryWriter writer(table, index, state_);
+      if (old_entry) CO_RETURN_IF_ERROR(co_await writer.Delete(*old_entry));
+      if (new_entry) CO_RETURN_IF_ERROR(co_await writer.Insert(*new_entry, row_));
+    }
+    co_return {};
+  }
+
+  Row old_row_;
+  Row row_;
+  std::string key_;
+  std::string value_;
+};
+
+class WriteEntryOperator final : public PerRowOperator<physical::WriteEntry> {
+ public:
+  using PerRowOperator::PerRowOperator;
+
+ private:
+  Task<Result<bool>> HandleRow(std::span<Value> row) override {
+    const StoredTable& table = operation_.table;
+    const IndexDefinition& index = *table.GetDefinition().FindIndex(operation_.index_id);
+    row_.resize(table.GetDefinition().columns.size());
+    AssignColumns(operation_.values, row, row_);
+    CO_ASSIGN_OR_RETURN(
+        const std::optional<IndexEntry> entry,
+        table.ComputeEntry(index, row_, row[operation_.key].AsString(), state_.context));
+    if (!entry) co_return true;
+    const EntryWriter writer(table, index, state_);
+    switch (operation_.action) {
+      case EntryAction::kInsert:
+        CO_RETURN_IF_ERROR(co_await writer.Insert(*entry, row_));
+        break;
+      case EntryAction::kDelete:
+        CO_RETURN_IF_ERROR(co_await writer.Delete(*entry));
+        break;
+      case EntryAction::kBackfill:
+        CO_RETURN_IF_ERROR(co_await writer.Backfill(*entry, row_));
+        break;
+    }
+    co_return true;
+  }
+
+  Row row_;
+};
+
+}  // namespace
+
+OperatorPtr MakeOperator(const physical::ComputeKey& operation, OperatorSetup& setup) {
+  return std::make_unique<ComputeKeyOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::LockKey& operation, OperatorSetup& setup) {
+  return std::make_unique<LockKeyOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::FindConflict& operation, OperatorSetup& setup) {
+  return std::make_unique<FindConflictOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::WriteRow& operation, OperatorSetup& setup) {
+  return std::make_unique<WriteRowOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::WriteEntry& operation, OperatorSetup& setup) {
+  return std::make_unique<WriteEntryOperator>(operation, setup);
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,1 @@
+snapshard_add_library(sql_plan sql_catalog sql_expression)

@@ -1,0 +1,227 @@
+#include "sql/planner/access_path.h"
+
+#include "sql/expression/evaluator.h"
+#include "sql/planner/key_conditions.h"
+
+namespace snapshard::sql {
+namespace {
+
+constexpr double kHashedTableRowCount = 1e6;
+constexpr double kReplicatedTableRowCount = 1e3;
+constexpr double kFirstKeyRowCount = 100;
+constexpr double kArrayElementCount = 10;
+constexpr double kBoundSelectivity = 0.1;
+constexpr double kPartialIndexSelectivity = 0.01;
+constexpr double kLimitFraction = 0.001;
+// Only a unique key proves that there are fewer rows.
+constexpr double kMinGuessedRowCount = 10;
+constexpr double kRowFetchCost = 4;
+constexpr double kBroadcastCost = 50;
+
+class PathBuilder {
+ public:
+  PathBuilder(const TableReference& source, const Conjuncts& conjuncts,
+              const OrderPreference& preference, StatementAnalysis& analysis)
+      : source_(source),
+        table_(*source.table),
+        conjuncts_(conjuncts),
+        preference_(preference),
+        conditions_(FindKeyConditions(conjuncts, {source.columns.begin(), source.columns.end()},
+                                      analysis)) {}
+
+  // `index` is null for a table without a clustered index.
+  std::optional<AccessPath> BuildPath(const IndexDefinition* index) {
+    AccessPath path{
+        .scan = {.storage_id = table_.storage_id, .table = source_.table, .index = index}};
+    double row_count = table_.IsReplicated() ? kReplicatedTableRowCount : kHashedTableRowCount;
+    is_consumed_.assign(conjuncts_.size(), false);
+    keys_.clear();
+    if (index != nullptr) {
+      if (index->predicate) {
+        const ExpressionPtr predicate =
+            FoldConstants(BindToColumns(index->predicate, source_.columns));
+        if (!ImpliesPredicate(conjuncts_, predicate)) return std::nullopt;
+        row_count *= kPartialIndexSelectivity;
+      }
+      row_count = ApplyIndex(*index, row_count, path);
+    }
+    for (size_t position = 0; position < conjuncts_.size(); ++position) {
+      if (!is_consumed_[position]) path.remaining_conjuncts.push_back(conjuncts_[position]);
+    }
+    for (const KeyCondition& condition : conditions_) {
+      const std::optional<ColumnId> column = GetColumn(condition.keys[0]);
+      if (column && IsEquality(condition, false)) path.constant_columns.insert(*column);
+    }
+    const bool is_global = index != nullptr && index->is_global;
+    path.route = ChooseRoute(is_global ? keys_[0] : GetDistributionKey());
+    const bool is_ordered = index != nullptr && !is_global && ChooseDirection(*index, path);
+
+    path.estimate.row_count = ApplySelectivity(row_count, path.remaining_conjuncts);
+    double scanned_count = row_count;
+    if (is_ordered && preference_.has_limit) {
+      scanned_count =
+          std::max(row_count * kLimitFraction, std::min(row_count, kMinGuessedRowCount));
+    }
+    path.estimate.cost =
+        scanned_count * (index == nullptr || index->is_clustered ? 1 : kRowFetchCost) +
+        (path.route.kind == RouteKind::kAllGroups ? kBroadcastCost : 0);
+    return path;
+  }
+
+ private:
+  static bool IsEquality(const KeyCondition& condition, bool is_array) {
+    return condition.comparison == Comparison::kEqual && condition.is_array == is_array;
+  }
+
+  const KeyCondition* FindEquality(const ExpressionPtr& key, bool allows_array) const {
+    for (const bool is_array : {false, true}) {
+      for (const KeyCondition& condition : conditions_) {
+        if (IsEquality(condition, is_array) && IsSameKey(condition.keys[0], key)) return &condition;
+      }
+      if (!allows_array) break;
+    }
+    return nullptr;
+  }
+
+  ExpressionPtr GetDistributionKey() const {
+    if (table_.IsReplicated()) return nullptr;
+    const ColumnPosition position = *table_.distribution_column;
+    return MakeColumn(source_.columns[position], table_.columns[position].type);
+  }
+
+  Route ChooseRoute(const ExpressionPtr& key) const {
+    if (!key) return {.kind = RouteKind::kAnyReplica};
+    const KeyCondition* condition = FindEquality(key, true);
+    if (condition == nullptr) return {.kind = RouteKind::kAllGroups};
+    return {condition->is_array ? RouteKind::kKeyArray : RouteKind::kKey, condition->values[0]};
+  }
+
+  // Returns the number of rows in the range.
+  double ApplyIndex(const IndexDefinition& index, double row_count, AccessPath& path) {
+    physical::Scan& scan = path.scan;
+    scan.storage_id = index.storage_id;
+    scan.fetches_rows = !index.is_clustered && !index.is_global;
+    for (const IndexKey& key : index.keys) {
+      keys_.push_back(FoldConstants(BindToColumns(key.expression, source_.columns)));
+      scan.key_orders.push_back(key.order);
+    }
+    for (const ExpressionPtr& key : keys_) {
+      const KeyCondition* condition = FindEquality(key, !scan.array_index);
+      if (condition == nullptr) break;
+      if (condition->is_array) scan.array_index = scan.prefix.size();
+      scan.prefix.push_back(condition->values[0]);
+      if (condition->is_exact) is_consumed_[condition->conjunct_index] = true;
+      row_count = std::clamp(row_count / kFirstKeyRowCount, kMinGuessedRowCount, kFirstKeyRowCount);
+    }
+    scan.is_point = index.is_unique && scan.prefix.size() == keys_.size();
+    if (scan.is_point) row_count = 1;
+    if (scan.array_index) row_count *= kArrayElementCount;
+    if (scan.prefix.size() < keys_.size()) {
+      for (const bool is_lower : {true, false}) {
+        if (ApplyBound(is_lower, scan)) row_count = std::max(row_count * kBoundSelectivity, 5.0);
+      }
+    }
+    return row_count;
+  }
+
+  // Uses the bound that covers the most key columns. Returns false if there is none.
+  bool ApplyBound(bool is_lower, physical::Scan& scan) {
+    const Comparison exclusive = is_lower ? Comparison::kGreater : Comparison::kLess;
+    const Comparison inclusive = is_lower ? Comparison::kGreaterOrEqual : Comparison::kLessOrEqual;
+    const size_t first = scan.prefix.size();
+    physical::Scan::Bound& bound = is_lower ? scan.lower : scan.upper;
+    const KeyCondition* best = nullptr;
+    for (const KeyCondition& condition : conditions_) {
+      if (condition.comparison != exclusive && condition.comparison != inclusive) continue;
+      size_t count = 0;
+      while (count < condition.keys.size() && first + count < keys_.size() &&
+             IsSameKey(condition.keys[count], keys_[first + count]) &&
+             scan.key_orders[first + count].is_descending == scan.key_orders[first].is_descending) {
+        ++count;
+      }
+      if (count <= bound.values.size()) continue;
+      bound.values.assign(condition.values.begin(), condition.values.begin() + count);
+      bound.is_inclusive = condition.comparison == inclusive;
+      best = &condition;
+    }
+    if (best != nullptr && best->is_exact) is_consumed_[best->conjunct_index] = true;
+    return best != nullptr;
+  }
+
+  // Sets the order of `path`, and returns whether it is the preferred one.
+  bool ChooseDirection(const IndexDefinition& index, AccessPath& path) const {
+    if (preference_.order.empty()) {
+      path.order = GetIndexOrder(index, path.scan, false);
+      return false;
+    }
+    for (const bool is_reverse : {false, true}) {
+      path.order = GetIndexOrder(index, path.scan, is_reverse);
+      path.scan.is_reverse = is_reverse;
+      if (SatisfiesOrder(path.order, path.constant_columns, preference_.order)) return true;
+    }
+    path.order = GetIndexOrder(index, path.scan, false);
+    path.scan.is_reverse = false;
+    return false;
+  }
+
+  Ordering GetIndexOrder(const IndexDefinition& index, const physical::Scan& scan,
+                         bool is_reverse) const {
+    std::vector<IndexKey> keys = index.keys;
+    const IndexDefinition* clustered_index = table_.FindClusteredIndex();
+    if (!index.is_unique && clustered_index != nullptr) {
+      keys.insert(keys.end(), clustered_index->keys.begin(), clustered_index->keys.end());
+    }
+    Ordering order;
+    for (size_t position = 0; position < keys.size(); ++position) {
+      const std::optional<ColumnPosition> column = keys[position].GetColumn();
+      if (!column && position < scan.prefix.size() && position != scan.array_index) continue;
+      if (!column) break;
+      OrderedColumn& key = order.emplace_back(
+          source_.columns[*column], SortOrder{keys[position].order.is_descending != is_reverse,
+                                              keys[position].order.is_nulls_first != is_reverse});
+      // Without NULLs, the rows satisfy either placement of them.
+      const auto preferred =
+          std::ranges::find(preference_.order, key.column, &OrderedColumn::column);
+      if (table_.columns[*column].is_not_null && preferred != preference_.order.end()) {
+        key.order.is_nulls_first = preferred->order.is_nulls_first;
+      }
+    }
+    return order;
+  }
+
+  const TableReference& source_;
+  const TableDefinition& table_;
+  const Conjuncts& conjuncts_;
+  const OrderPreference& preference_;
+  std::vector<KeyCondition> conditions_;
+  // These belong to the path that is being built.
+  std::vector<ExpressionPtr> keys_;
+  std::vector<bool> is_consumed_;
+};
+
+}  // namespace
+
+AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conjuncts,
+                            const OrderPreference& preference, StatementAnalysis& analysis) {
+  PathBuilder builder(source, conjuncts, preference, analysis);
+  AccessPath best = *builder.BuildPath(source.table->FindClusteredIndex());
+  for (const IndexDefinition& index : source.table->indexes) {
+    if (index.is_clustered || index.state != BuildState::kValid) continue;
+    std::optional<AccessPath> path = builder.BuildPath(&index);
+    if (path && path->estimate.cost < best.estimate.cost) best = *std::move(path);
+  }
+  return best;
+}
+
+double ApplySelectivity(double row_count, const Conjuncts& conjuncts) {
+  double result = row_count;
+  for (const ExpressionPtr& conjunct : conjuncts) {
+    const bool is_equality =
+        (conjunct->kind == ExpressionKind::kComparison || conjunct->kind == ExpressionKind::kAny) &&
+        conjunct->comparison == Comparison::kEqual;
+    result *= is_equality ? 0.02 : 0.3;
+  }
+  return std::max(result, std::min(row_count, kMinGuessedRowCount));
+}
+
+}  // namespace snapshard::sql

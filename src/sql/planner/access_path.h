@@ -1,0 +1,35 @@
+#pragma once
+
+#include "sql/executor/physical_plan.h"
+#include "sql/planner/analysis.h"
+
+namespace snapshard::sql {
+
+// There are no statistics: estimates follow from keys and from the form of conditions.
+struct Estimate {
+  double row_count = 0;
+  double cost = 0;  // In scanned rows.
+};
+
+// How to read a table. Its expressions reference ColumnIds.
+struct AccessPath {
+  physical::Scan scan;  // Without its columns.
+  Route route;          // To the entries, for a global index.
+  Conjuncts remaining_conjuncts;
+  Ordering order;  // Within each group.
+  ColumnSet constant_columns;
+  Estimate estimate;  // After `remaining_conjuncts`.
+};
+
+struct OrderPreference {
+  Ordering order;
+  bool has_limit = false;  // Only the first few rows in that order are read.
+};
+
+AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conjuncts,
+                            const OrderPreference& preference, StatementAnalysis& analysis);
+
+// Returns the number of `row_count` rows that are expected to satisfy `conjuncts`.
+double ApplySelectivity(double row_count, const Conjuncts& conjuncts);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,138 @@
+#include "sql/planner/estimation.h"
+
+namespace snapshard::sql {
+namespace {
+
+constexpr double kUnknownRowCount = 100;
+constexpr double kMaxRowCount = 1e15;
+
+class Estimator {
+ public:
+  Estimator(const PlanNode& node, const Conjuncts& conjuncts, StatementAnalysis& analysis)
+      : node_(node), conjuncts_(conjuncts), analysis_(analysis) {}
+
+  Estimate operator()(const TableScan& scan) const {
+    return ChooseAccessPath(scan.source, conjuncts_, {}, analysis_).estimate;
+  }
+
+  Estimate operator()(const Values& values) const {
+    const auto row_count = static_cast<double>(values.rows.size());
+    return {ApplySelectivity(row_count, conjuncts_), row_count};
+  }
+
+  Estimate operator()(const Filter& filter) const {
+    Conjuncts conjuncts = SplitConjuncts(filter.condition);
+    conjuncts.insert(conjuncts.end(), conjuncts_.begin(), conjuncts_.end());
+    return EstimatePlan(node_.children[0], conjuncts, analysis_);
+  }
+
+  Estimate operator()(const FunctionScan&) const {
+    const Estimate input = EstimateChild(0);
+    const double row_count = std::min(input.row_count * kUnknownRowCount, kMaxRowCount);
+    return {row_count, input.cost + row_count};
+  }
+
+  Estimate operator()(const Aggregate& aggregate) const {
+    const Estimate input = EstimateChild(0);
+    if (aggregate.keys.empty()) return {1, input.cost};
+    return {std::max(input.row_count / 10, std::min(input.row_count, 10.0)), input.cost};
+  }
+
+  Estimate operator()(const Limit& limit) const {
+    Estimate result = EstimatePlan(node_.children[0], {}, analysis_);
+    if (!limit.count || !limit.tie_keys.empty()) return result;
+    if (limit.count->kind != ExpressionKind::kConstant) {
+      result.row_count = std::min(result.row_count, kUnknownRowCount);
+    } else if (!limit.count->value.IsNull()) {
+      result.row_count =
+          std::min<double>(result.row_count, std::max<int64_t>(1, limit.count->value.AsInteger()));
+    }
+    return result;
+  }
+
+  Estimate operator()(const Window&) const {
+    return EstimatePlan(node_.children[0], {}, analysis_);
+  }
+
+  Estimate operator()(const Join& join) const {
+    if (join.kind == JoinKind::kFull) return EstimateBothChildren({}, {});
+    const Estimate left = EstimateChild(0);
+    Conjuncts conjuncts = SplitConjuncts(join.condition);
+    const bool has_condition = !conjuncts.empty();
+    const Estimate lookup = EstimatePlan(node_.children[1], conjuncts, analysis_);
+    // The right side is estimated only once, which keeps nested joins from taking exponential time.
+    const Estimate whole{std::max(lookup.row_count, left.row_count), std::max(lookup.cost, 1e6)};
+    Estimate result = EstimateJoin(left, whole, lookup, has_condition);
+    if (join.kind == JoinKind::kSemi || join.kind == JoinKind::kAnti)
+      result.row_count = left.row_count;
+    return result;
+  }
+
+  Estimate operator()(const SetOperation& operation) const {
+    const auto rename = [&](const std::vector<ColumnId>& targets) {
+      Conjuncts conjuncts;
+      for (const ExpressionPtr& conjunct : conjuncts_) {
+        conjuncts.push_back(RenameColumns(conjunct, operation.columns, targets));
+      }
+      return conjuncts;
+    };
+    return EstimateBothChildren(rename(operation.left_columns), rename(operation.right_columns));
+  }
+
+  Estimate operator()(const auto&) const {
+    if (node_.children.empty())
+      return {ApplySelectivity(kUnknownRowCount, conjuncts_), kUnknownRowCount};
+    return EstimateChild(0);
+  }
+
+ private:
+  // Uses the conjuncts that reference only the child and outer columns.
+  Estimate EstimateChild(size_t index) const {
+    const PlanNode& child = node_.children[index];
+    if (conjuncts_.empty()) return EstimatePlan(child, {}, analysis_);
+    ColumnSet other_columns = GetDefinedColumns(node_);
+    for (const ColumnId column : GetDefinedColumns(child)) other_columns.erase(column);
+    Conjuncts usable;
+    Conjuncts others;
+    for (const ExpressionPtr& conjunct : conjuncts_) {
+      (Intersects(analysis_.GetReferences(conjunct), other_columns) ? others : usable)
+          .push_back(conjunct);
+    }
+    const Estimate result = EstimatePlan(child, usable, analysis_);
+    return {ApplySelectivity(result.row_count, others), result.cost};
+  }
+
+  Estimate EstimateBothChildren(const Conjuncts& left_conjuncts,
+                                const Conjuncts& right_conjuncts) const {
+    const Estimate left = EstimatePlan(node_.children[0], left_conjuncts, analysis_);
+    const Estimate right = EstimatePlan(node_.children[1], right_conjuncts, analysis_);
+    return {left.row_count + right.row_count, left.cost + right.cost};
+  }
+
+  const PlanNode& node_;
+  const Conjuncts& conjuncts_;
+  StatementAnalysis& analysis_;
+};
+
+}  // namespace
+
+Estimate EstimatePlan(const PlanNode& node, const Conjuncts& conjuncts,
+                      StatementAnalysis& analysis) {
+  return std::visit(Estimator(node, conjuncts, analysis), node.operation);
+}
+
+Estimate EstimateJoin(Estimate left, Estimate whole, Estimate lookup, bool has_condition) {
+  double row_count = std::min(left.row_count * lookup.row_count, kMaxRowCount);
+  if (has_condition) row_count = std::min(row_count, std::max(left.row_count, whole.row_count));
+  double cost = std::min(left.row_count * lookup.cost, whole.cost + left.row_count);
+  // With an index, the cost stays low if the left side turns out to be small.
+  if (IsIndexLookup(whole, lookup)) cost /= 2;
+  return {row_count, left.cost + cost + row_count};
+}
+
+bool IsIndexLookup(Estimate whole, Estimate lookup) {
+  constexpr double kMaxLookupCost = 2000;
+  return lookup.cost < whole.cost && lookup.cost <= kMaxLookupCost;
+}
+
+}  // namespace snapshard::sql

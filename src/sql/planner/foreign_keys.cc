@@ -1,0 +1,312 @@
+#include "sql/planner/foreign_keys.h"
+
+#include <fmt/ranges.h>
+
+#include "sql/expression/resolver.h"
+
+namespace snapshard::sql {
+namespace {
+
+std::vector<ColumnId> SelectColumns(const RowImage& row,
+                                    const std::vector<ColumnPosition>& positions) {
+  std::vector<ColumnId> columns;
+  for (const ColumnPosition position : positions) columns.push_back(row.columns[position]);
+  return columns;
+}
+
+// Returns a node whose detail is "Key (<columns>)=(<values>) <suffix>".
+physical::RaiseError MakeKeyError(Error error, const TableDefinition& table,
+                                  const std::vector<ColumnPosition>& positions,
+                                  std::span<const ColumnId> values, std::string_view suffix) {
+  physical::RaiseError raise{.error = std::move(error),
+                             .values = MakePositions(values.first(positions.size())),
+                             .detail_suffix = fmt::format(") {}", suffix)};
+  std::vector<std::string_view> names;
+  for (const ColumnPosition position : positions) {
+    names.push_back(table.columns[position].name);
+    raise.types.push_back(table.columns[position].type);
+  }
+  raise.error.detail = fmt::format("Key ({})=(", fmt::join(names, ", "));
+  return raise;
+}
+
+Error MakeViolation(std::string message, const TableDefinition& child,
+                    const ForeignKeyDefinition& key) {
+  return {.code = sql_state::kForeignKeyViolation,
+          .message = std::move(message),
+          .table_name = child.name,
+          .constraint_name = key.name};
+}
+
+Error MakeReferenceViolation(const TableDefinition& child, const ForeignKeyDefinition& key) {
+  return MakeViolation(
+      fmt::format(R"(insert or update on table "{}" violates foreign key constraint "{}")",
+                  child.name, key.name),
+      child, key);
+}
+
+bool ChangesReferences(ReferentialAction action) {
+  return action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict;
+}
+
+}  // namespace
+
+void ForeignKeyPlanner::AddEnqueueNodes(Subplan& plan, const RowChange& change) {
+  for (const ForeignKeyDefinition& key : change.table->foreign_keys) {
+    if (change.new_row && AffectsColumns(change, key.columns)) AddOutgoingKey(plan, change, key);
+  }
+  for (const ForeignKeyDefinition& key : change.table->incoming_foreign_keys) {
+    const bool is_assigned =
+        std::ranges::find_first_of(key.referenced_columns, change.assigned_positions) !=
+        key.referenced_columns.end();
+    if (change.old_row && (!change.new_row || is_assigned)) AddIncomingKey(plan, change, key);
+  }
+}
+
+std::shared_ptr<const TableDefinition> ForeignKeyPlanner::GetTable(ObjectId id,
+                                                                   const RowChange& change) const {
+  return id == change.table->id ? change.table : catalog_.GetTable(id);
+}
+
+std::vector<ExpressionPtr> ForeignKeyPlanner::MakeNullTests(std::span<const ColumnId> columns,
+                                                            bool is_null) const {
+  std::vector<ExpressionPtr> tests;
+  for (const ColumnId column : columns) {
+    ExpressionPtr value = builder_.GetAnalysis().MakeReference(column);
+    tests.push_back(is_null ? MakeIsNull(std::move(value)) : MakeIsNotNull(std::move(value)));
+  }
+  return tests;
+}
+
+void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
+                                       const ForeignKeyDefinition& key) {
+  Step step{.key = key, .child = change.table, .parent = GetTable(key.referenced_table_id, change)};
+  std::vector<ColumnId> values = SelectColumns(*change.new_row, key.columns);
+  const ExpressionPtr is_changed = MakeChangeCondition(builder_, change, key.columns);
+  const std::vector<ExpressionPtr> not_null_tests = MakeNullTests(values, false);
+  if (key.is_match_full && values.size() > 1) {
+    step.kind = StepKind::kNullCheck;
+    Enqueue(plan, step, values,
+            {is_changed, MakeOr(not_null_tests), MakeOr(MakeNullTests(values, true))});
+  }
+  if (step.parent->IsReplicated() && !step.child->IsReplicated()) {
+    values.push_back(change.new_row->columns[*step.child->distribution_column]);
+  }
+  step.kind = StepKind::kReferenceCheck;
+  Enqueue(plan, std::move(step), values, {is_changed, MakeAnd(not_null_tests)});
+}
+
+void ForeignKeyPlanner::AddIncomingKey(Subplan& plan, const RowChange& change,
+                                       const ForeignKeyDefinition& key) {
+  Step step{.kind = StepKind::kRemovalCheck,
+            .is_update = change.new_row.has_value(),
+            .key = key,
+            .child = GetTable(key.table_id, change),
+            .parent = change.table};
+  std::vector<ColumnId> values = SelectColumns(*change.old_row, key.referenced_columns);
+  // Without a conflict, the old values of ON CONFLICT DO UPDATE are NULL.
+  Conjuncts conditions = MakeNullTests(values, false);
+  conditions.push_back(MakeChangeCondition(builder_, change, key.referenced_columns));
+  Enqueue(plan, step, values, conditions);
+  if (!ChangesReferences(step.GetAction())) return;
+  if (step.is_update) {
+    std::ranges::copy(SelectColumns(*change.new_row, key.referenced_columns),
+                      std::back_inserter(values));
+  }
+  step.kind = StepKind::kAction;
+  Enqueue(plan, std::move(step), values, std::move(conditions));
+}
+
+void ForeignKeyPlanner::Enqueue(Subplan& plan, Step step, const std::vector<ColumnId>& values,
+                                Conjuncts conditions) {
+  auto existing = std::ranges::find_if(steps_, [&](const Step& other) {
+    return other.key.id == step.key.id && other.kind == step.kind &&
+           other.is_update == step.is_update;
+  });
+  if (existing == steps_.end()) {
+    for (const ColumnId value : values) {
+      const PlanColumn column = builder_.GetAnalysis().GetStatement().columns[value];
+      step.columns.push_back(builder_.AddColumn(column.name, column.type));
+    }
+    step.result.queue_buffer = builder_.AddBuffer(step.key.name);
+    step.result.input_buffer = builder_.AddBuffer(step.key.name);
+    existing = steps_.insert(steps_.end(), std::move(step));
+  }
+  physical::Enqueue enqueue;
+  enqueue.buffer = existing->result.queue_buffer;
+  enqueue.condition = MakeAnd(std::move(conditions));
+  enqueue.values = MakePositions(values);
+  builder_.AddNode(plan, std::move(enqueue));
+}
+
+void ForeignKeyPlanner::BuildSteps() {
+  // Building an action can add steps.
+  for (size_t index = 0; index < steps_.size(); ++index) {
+    Step& step = steps_[index];
+    step.result.reads_rows = step.kind == StepKind::kAction || step.kind == StepKind::kRemovalCheck;
+    step.result.uses_latest_snapshot = step.kind == StepKind::kRemovalCheck;
+    switch (step.kind) {
+      case StepKind::kAction:
+        step.result.node = BuildAction(step);
+        break;
+      case StepKind::kNullCheck:
+        step.result.node = BuildNullCheck(step);
+        break;
+      case StepKind::kReferenceCheck:
+        step.result.node = BuildReferenceCheck(step);
+        break;
+      case StepKind::kRemovalCheck:
+        step.result.node = BuildRemovalCheck(step);
+        break;
+    }
+  }
+  std::ranges::sort(
+      steps_, {}, [](const Step& step) { return std::pair(step.kind, step.result.queue_buffer); });
+  for (Step& step : steps_) builder_.GetPlan().deferred_steps.push_back(std::move(step.result));
+}
+
+PlanNode ForeignKeyPlanner::MakeQueueScan(const Step& step) {
+  return MakeNode(CommonTableScan{builder_.RegisterBuffer(step.result.input_buffer), step.columns});
+}
+
+TableReference ForeignKeyPlanner::MakeTableReference(
+    const std::shared_ptr<const TableDefinition>& table) {
+  TableReference reference{.table = table};
+  for (const ColumnDefinition& column : table->columns) {
+    reference.columns.push_back(builder_.AddColumn(table->name + "." + column.name, column.type));
+  }
+  return reference;
+}
+
+PlanNode ForeignKeyPlanner::MakeKeyJoin(const Step& step, JoinKind kind, PlanNode keys,
+                                        const TableReference& table,
+                                        const std::vector<ColumnPosition>& positions) {
+  const StatementAnalysis& analysis = builder_.GetAnalysis();
+  Conjuncts conjuncts;
+  for (size_t index = 0; index < positions.size(); ++index) {
+    conjuncts.push_back(MakeComparison(Comparison::kEqual,
+                                       analysis.MakeReference(table.columns[positions[index]]),
+                                       analysis.MakeReference(step.columns[index])));
+  }
+  return MakeNode(Join{kind, MakeAnd(std::move(conjuncts))}, std::move(keys),
+                  MakeNode(TableScan{table}));
+}
+
+PhysicalNode ForeignKeyPlanner::BuildNullCheck(const Step& step) {
+  Subplan plan = builder_.Build(MakeQueueScan(step), {});
+  physical::RaiseError raise{.error = MakeReferenceViolation(*step.child, step.key)};
+  raise.error.detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
+  builder_.AddNode(plan, std::move(raise));
+  return std::move(plan.node);
+}
+
+PhysicalNode ForeignKeyPlanner::BuildReferenceCheck(const Step& step) {
+  const TableDefinition& parent = *step.parent;
+  const IndexDefinition& index = *parent.FindIndex(step.key.referenced_index_id);
+  RowImage referenced_row{.columns = std::vector<ColumnId>(parent.columns.size())};
+  for (size_t part = 0; part < step.key.columns.size(); ++part) {
+    referenced_row.columns[step.key.referenced_columns[part]] = step.columns[part];
+  }
+  physical::ComputeKey key{.storage_id = index.storage_id};
+  for (const IndexKey& part : index.keys)
+    key.parts.push_back({referenced_row.columns[*part.GetColumn()], part.order});
+  Route route = GetRowRoute(builder_, parent, referenced_row, &index);
+  // Writers of a replicated row lock every replica, so the one beside the new row suffices.
+  if (parent.IsReplicated()) {
+    route = step.child->IsReplicated()
+                ? Route{.kind = RouteKind::kFirstReplica}
+                : Route{RouteKind::kKey, builder_.GetAnalysis().MakeReference(step.columns.back())};
+  }
+
+  Subplan plan = builder_.Build(MakeQueueScan(step), {});
+  builder_.AddNode(plan, physical::Distinct{MakePositions(step.columns)});
+  RunOnGroups(builder_, plan, route, nullptr, physical::ApplyKind::kEffect, [&](Subplan& row) {
+    const ColumnId key_column = builder_.AddColumn("referenced_key", TypeId::kBytea);
+    builder_.AddNode(row, std::move(key), {key_column});
+    builder_.AddNode(row, physical::LockKey{.key = key_column,
+                                            .mode = LockMode::kKeyShare,
+                                            .table_name = parent.name,
+                                            .yields_missing_rows = true});
+    builder_.AddNode(
+        row,
+        MakeKeyError(MakeReferenceViolation(*step.child, step.key), *step.child, step.key.columns,
+                     step.columns, fmt::format(R"(is not present in table "{}".)", parent.name)));
+  });
+  return std::move(plan.node);
+}
+
+std::vector<Assignment> ForeignKeyPlanner::MakeAssignments(const Step& step,
+                                                           const TableReference& child) {
+  const std::vector<ColumnDefinition>& columns = step.child->columns;
+  const size_t key_size = step.key.columns.size();
+  std::vector<Assignment> assignments;
+  for (size_t index = 0; index < key_size; ++index) {
+    const ColumnDefinition& column = columns[step.key.columns[index]];
+    ExpressionPtr value = MakeConstant({}, column.type);
+    if (step.GetAction() == ReferentialAction::kSetDefault && column.default_value)
+      value = column.default_value;
+    if (step.GetAction() == ReferentialAction::kCascade) {
+      const Result<ExpressionPtr> converted = ExpressionResolver().Coerce(
+          builder_.GetAnalysis().MakeReference(step.columns[key_size + index]), column.type,
+          CoercionContext::kAssignment);
+      if (converted.IsOk()) value = *converted;
+      if (!converted.IsOk()) builder_.Fail(converted.GetStatus().GetError());
+    }
+    assignments.push_back({step.key.columns[index], std::move(value)});
+  }
+  const auto get_new_value = [&](const Expression& column) {
+    const auto assigned = std::ranges::find(assignments, column.index, &Assignment::position);
+    return assigned == assignments.end() ? MakeColumn(child.columns[column.index], column.type)
+                                         : assigned->value;
+  };
+  for (ColumnPosition position = 0; position < columns.size(); ++position) {
+    if (!columns[position].is_generated || columns[position].is_dropped) continue;
+    assignments.push_back(
+        {position, ReplaceColumns(columns[position].default_value, get_new_value)});
+  }
+  return assignments;
+}
+
+PhysicalNode ForeignKeyPlanner::BuildAction(const Step& step) {
+  const TableReference child = MakeTableReference(step.child);
+  PlanNode rows = MakeKeyJoin(step, JoinKind::kInner, MakeQueueScan(step), child, step.key.columns);
+  if (!step.is_update && step.GetAction() == ReferentialAction::kCascade) {
+    return builder_.BuildEffects(MakeNode(Delete{child}, std::move(rows)));
+  }
+  return builder_.BuildEffects(
+      MakeNode(Update{child, MakeAssignments(step, child)}, std::move(rows)));
+}
+
+PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
+  const ReferentialAction action = step.GetAction();
+  PlanNode keys = MakeQueueScan(step);
+  // The statement can have given the key to another row.
+  if (action != ReferentialAction::kRestrict) {
+    keys = MakeKeyJoin(step, JoinKind::kAnti, std::move(keys), MakeTableReference(step.parent),
+                       step.key.referenced_columns);
+  }
+  Subplan plan = builder_.Build(MakeKeyJoin(step, JoinKind::kInner, std::move(keys),
+                                            MakeTableReference(step.child), step.key.columns),
+                                {.columns = {step.columns.begin(), step.columns.end()}});
+  if (action == ReferentialAction::kCascade || action == ReferentialAction::kSetNull) {
+    // The action has changed every reference that the transaction's snapshot shows.
+    Error error = MakeError(sql_state::kSerializationFailure,
+                            "could not serialize access due to concurrent update");
+    error.constraint_name = step.key.name;
+    builder_.AddNode(plan, physical::RaiseError{.error = std::move(error)});
+  } else {
+    Error error = MakeViolation(
+        fmt::format(
+            R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
+            step.parent->name, step.key.name, step.child->name),
+        *step.child, step.key);
+    builder_.AddNode(
+        plan,
+        MakeKeyError(std::move(error), *step.parent, step.key.referenced_columns, step.columns,
+                     fmt::format(R"(is still referenced from table "{}".)", step.child->name)));
+  }
+  builder_.Gather(plan);
+  return std::move(plan.node);
+}
+
+}  // namespace snapshard::sql

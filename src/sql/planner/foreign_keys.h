@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "sql/planner/row_changes.h"
+
+namespace snapshard::sql {
+
+// Plans the DeferredSteps that enforce foreign keys.
+//
+// A new reference locks the referenced key in kKeyShare mode, which excludes a concurrent removal
+// of that key, and fails if one was committed after the snapshot. A removal holds kUpdate on the
+// key, and then searches for references under the latest snapshot: a transaction that added one has
+// released its lock by then, so it has committed and is visible, or has aborted.
+class ForeignKeyPlanner {
+ public:
+  ForeignKeyPlanner(PlanBuilder& builder, const Catalog& catalog)
+      : builder_(builder), catalog_(catalog) {}
+
+  // Queues the keys that `change` affects.
+  void AddEnqueueNodes(Subplan& plan, const RowChange& change);
+  // Plans a step for each queue, including the queues that referential actions fill.
+  void BuildSteps();
+
+ private:
+  // In the order in which they run.
+  enum class StepKind : uint8_t { kAction, kNullCheck, kReferenceCheck, kRemovalCheck };
+
+  // A queued row has the key's values, followed for an action on update by its new values, and for
+  // a reference to a replicated table by the distribution value of the referencing row.
+  struct Step {
+    StepKind kind = StepKind::kAction;
+    bool is_update = false;  // Of the referenced row.
+    ForeignKeyDefinition key;
+    std::shared_ptr<const TableDefinition> child;
+    std::shared_ptr<const TableDefinition> parent;
+    std::vector<ColumnId> columns;
+    DeferredStep result;
+
+    ReferentialAction GetAction() const { return is_update ? key.on_update : key.on_delete; }
+  };
+
+  void AddOutgoingKey(Subplan& plan, const RowChange& change, const ForeignKeyDefinition& key);
+  void AddIncomingKey(Subplan& plan, const RowChange& change, const ForeignKeyDefinition& key);
+  void Enqueue(Subplan& plan, Step step, const std::vector<ColumnId>& values, Conjuncts conditions);
+  std::shared_ptr<const TableDefinition> GetTable(ObjectId id, const RowChange& change) const;
+  std::vector<ExpressionPtr> MakeNullTests(std::span<const ColumnId> columns, bool is_null) const;
+
+  PhysicalNode BuildNullCheck(const Step& step);
+  PhysicalNode BuildReferenceCheck(const Step& step);
+  PhysicalNode BuildAction(const Step& step);
+  PhysicalNode BuildRemovalCheck(const Step& step);
+  std::vector<Assignment> MakeAssignments(const Step& step, const TableReference& child);
+  PlanNode MakeQueueScan(const Step& step);
+  TableReference MakeTableReference(const std::shared_ptr<const TableDefinition>& table);
+  // Joins `keys` with the rows of `table` that have the queued values at `positions`.
+  PlanNode MakeKeyJoin(const Step& step, JoinKind kind, PlanNode keys, const TableReference& table,
+                       const std::vector<ColumnPosition>& positions);
+
+  PlanBuilder& builder_;
+  const Catalog& catalog_;
+  std::deque<Step> steps_;
+};
+
+}  // namespace snapshard::sql

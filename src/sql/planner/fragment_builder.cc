@@ -1,0 +1,74 @@
+#include "sql/planner/fragment_builder.h"
+
+#include "sql/planner/analysis.h"
+
+namespace snapshard::sql {
+namespace {
+
+// Calls `visit` on each member of type Target in the operations of a tree.
+template <typename Target>
+void VisitTreeFields(const PhysicalNode& root, const auto& visit) {
+  VisitNodes(root, [&](const PhysicalNode& node) { VisitFields<Target>(node.operation, visit); });
+}
+
+bool UsesSettings(const PhysicalNode& root) {
+  bool is_found = false;
+  VisitTreeFields<ExpressionPtr>(
+      root, [&](const ExpressionPtr& entry) { is_found |= entry->Has(Expression::kUsesSettings); });
+  VisitTreeFields<BoundFunction>(root, [&](const BoundFunction& function) {
+    is_found |= function.definition->volatility != Volatility::kImmutable;
+  });
+  VisitTreeFields<StoredTable>(root,
+                               [&](const StoredTable& table) { is_found |= table.UsesSettings(); });
+  return is_found;
+}
+
+}  // namespace
+
+std::vector<uint32_t> ListParameterUses(const PhysicalNode& node) {
+  std::vector<uint32_t> parameters;
+  VisitTreeFields<ExpressionPtr>(node, [&](const ExpressionPtr& expression) {
+    if (!expression->Has(Expression::kUsesParameters)) return;
+    VisitExpression(*expression, [&](const Expression& part) {
+      if (part.kind == ExpressionKind::kParameter) parameters.push_back(part.index);
+    });
+  });
+  VisitTreeFields<ParameterBinding>(
+      node, [&](const ParameterBinding& binding) { std::erase(parameters, binding.parameter); });
+  return parameters;
+}
+
+physical::RemoteCall EncodeFragment(FragmentPlan& fragment, Route route, bool acquires_locks) {
+  std::vector<uint32_t>& shared = fragment.shared_parameters = ListParameterUses(fragment.root);
+  std::ranges::sort(shared);
+  shared.erase(std::ranges::unique(shared).begin(), shared.end());
+  const auto count_parameter = [&](uint32_t index) {
+    fragment.parameter_count = std::max(fragment.parameter_count, index + 1);
+  };
+  std::ranges::for_each(shared, count_parameter);
+  for (const uint32_t parameter : fragment.row_parameters) {
+    std::erase(shared, parameter);
+    count_parameter(parameter);
+  }
+  VisitTreeFields<ParameterBinding>(
+      fragment.root, [&](const ParameterBinding& binding) { count_parameter(binding.parameter); });
+  fragment.uses_settings = UsesSettings(fragment.root);
+  fragment.is_large_scan &= !acquires_locks;
+  return {.route = std::move(route),
+          .code = FragmentCode::Create(Encode(fragment)),
+          .shared_parameters = shared,
+          .uses_settings = fragment.uses_settings,
+          .acquires_locks = acquires_locks};
+}
+
+void MarkLastRequests(PhysicalNode& root) {
+  for (PhysicalNode* node = &root; !node->children.empty(); node = &node->children[0]) {
+    if (auto* remote = std::get_if<physical::Remote>(&node->operation)) remote->call.is_last = true;
+    if (auto* apply = std::get_if<physical::RemoteApply>(&node->operation))
+      apply->call.is_last = true;
+    if (node->children.size() > 1 || std::holds_alternative<physical::Remote>(node->operation))
+      return;
+  }
+}
+
+}  // namespace snapshard::sql

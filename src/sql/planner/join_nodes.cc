@@ -1,0 +1,281 @@
+// Chooses the method and the site of each join.
+
+#include "sql/planner/estimation.h"
+#include "sql/planner/plan_builder.h"
+#include "sql/planner/predicate_pushdown.h"
+
+namespace snapshard::sql {
+namespace {
+
+using physical::ApplyKind;
+
+// With this few left rows, filtered scans of the right side beat sending all of it.
+constexpr double kMaxRowCountForRepeatedScans = 2;
+constexpr double kMaxRowCountForPlainLookups = 20;
+// An adaptive join plans its right side twice.
+constexpr size_t kMaxAdaptiveNodeCount = 6;
+
+ApplyKind GetApplyKind(JoinKind kind) {
+  if (kind == JoinKind::kInner) return ApplyKind::kInner;
+  if (kind == JoinKind::kLeft) return ApplyKind::kLeft;
+  return kind == JoinKind::kSemi ? ApplyKind::kSemi : ApplyKind::kAnti;
+}
+
+// Returns a copy of `plan` whose tree is only a placeholder.
+Subplan MakePlaceholder(Subplan& plan) {
+  PhysicalNode node = std::exchange(plan.node, {});
+  Subplan placeholder = plan;
+  placeholder.node.columns = node.columns;
+  plan.node = std::move(node);
+  return placeholder;
+}
+
+class JoinBuilder {
+ public:
+  JoinBuilder(const Join& join, const BuildArguments& arguments)
+      : builder_(arguments.builder),
+        analysis_(builder_.GetAnalysis()),
+        request_(arguments.request),
+        kind_(join.kind),
+        left_node_(arguments.node.children[0]),
+        right_node_(arguments.node.children[1]),
+        conjuncts_(SplitConjuncts(join.condition)),
+        columns_(builder_.AddReferences(arguments.node, request_.columns)),
+        left_columns_(GetDefinedColumns(left_node_)) {
+    const ColumnSet right_columns = GetDefinedColumns(right_node_);
+    for (const ExpressionPtr& conjunct : conjuncts_) {
+      const std::optional<EqualityKey> key = analysis_.SplitEquality(conjunct, right_columns);
+      if (key && Intersects(analysis_.GetReferences(key->outside), left_columns_)) {
+        left_keys_.push_back(key->outside);
+        right_keys_.push_back(key->inside);
+      } else {
+        other_conjuncts_.push_back(conjunct);
+      }
+    }
+  }
+
+  Subplan Build() {
+    const ColumnSet right_outer_columns = analysis_.GetOuterColumns(right_node_);
+    AddColumns(right_outer_columns, columns_);
+    const bool is_lateral = Intersects(right_outer_columns, left_columns_);
+    const Estimate whole = EstimatePlan(right_node_, {}, analysis_);
+    const Estimate lookup = EstimatePlan(right_node_, conjuncts_, analysis_);
+    const bool is_indexed =
+        kind_ != JoinKind::kFull && !HasSideEffects(right_node_) &&
+        (left_keys_.empty() ? lookup.cost * 5 < whole.cost : IsIndexLookup(whole, lookup));
+    Subplan left = BuildLeft(is_indexed || is_lateral);
+    if (kind_ == JoinKind::kFull) return BuildHashJoin(std::move(left));
+
+    const bool needs_apply =
+        is_lateral || std::ranges::any_of(conjuncts_, [&](const ExpressionPtr& entry) {
+          return entry->Has(Expression::kAsync) || analysis_.HasCorrelatedSubquery(entry);
+        });
+    const bool is_single_row =
+        left.row_count <= kMaxRowCountForRepeatedScans && !HasSideEffects(right_node_);
+    if (!needs_apply && !is_indexed && !is_single_row && !builder_.IsLoopInvariant(right_node_)) {
+      return BuildHashJoin(std::move(left));
+    }
+    size_t right_node_count = 0;
+    VisitNodes(right_node_, [&](const PlanNode&) { ++right_node_count; });
+    if (is_indexed && !needs_apply && !left_keys_.empty() &&
+        right_node_count <= kMaxAdaptiveNodeCount && left.row_count > kMaxRowCountForPlainLookups &&
+        !builder_.IsLoopInvariant(right_node_)) {
+      return BuildAdaptiveJoin(std::move(left));
+    }
+    AddLookups(left);
+    return left;
+  }
+
+ private:
+  bool YieldsRightColumns() const { return kind_ != JoinKind::kSemi && kind_ != JoinKind::kAnti; }
+
+  // Look-ups keep the order of the left rows, so under a LIMIT only the first ones are joined.
+  Subplan BuildLeft(bool uses_lookups) {
+    const Ordering& order = request_.preference.order;
+    const bool keeps_order =
+        uses_lookups && std::ranges::all_of(order, [&](const OrderedColumn& key) {
+          return left_columns_.contains(key.column);
+        });
+    Subplan left = builder_.Build(
+        left_node_,
+        {.columns = columns_, .preference = keeps_order ? request_.preference : OrderPreference()});
+    if (keeps_order && !order.empty() &&
+        (request_.preference.has_limit ||
+         SatisfiesOrder(left.order, left.constant_columns, order))) {
+      builder_.KeepColumns(left, columns_);
+      AddSort(builder_, left, order);
+    }
+    if (left.site == Site::kDataNodes) builder_.KeepColumns(left, columns_);
+    return left;
+  }
+
+  // The requested columns of `right`, in an order that does not depend on its plan.
+  std::vector<ColumnId> GetRightOutput(const Subplan& right) const {
+    std::vector<ColumnId> columns;
+    for (const ColumnId column : request_.columns) {
+      if (YieldsRightColumns() && right.HasColumn(column) && !left_columns_.contains(column))
+        columns.push_back(column);
+    }
+    return columns;
+  }
+
+  void AddLookups(Subplan& left) {
+    builder_.AddApply(left, GetApplyKind(kind_), nullptr, [&] {
+      Request request{.preference = {.has_limit = !YieldsRightColumns()}};
+      if (YieldsRightColumns()) request.columns = request_.columns;
+      Subplan right =
+          builder_.Build(PushDownPredicates(right_node_, conjuncts_, analysis_), request);
+      builder_.ArrangeColumns(right, GetRightOutput(right));
+      return right;
+    });
+  }
+
+  // Returns the right side with its requested columns first, and sets the right keys of `join`.
+  Subplan BuildRight(physical::Join& join, size_t& output_count) {
+    Request request{.columns = columns_};
+    Subplan right = builder_.Build(right_node_, request);
+    right.is_order_required = false;
+    std::vector<ColumnId> columns = GetRightOutput(right);
+    output_count = columns.size();
+    ColumnSet other_columns;
+    for (const ExpressionPtr& conjunct : other_conjuncts_)
+      analysis_.AddReferences(conjunct, other_columns);
+    const std::vector<ColumnId> keys = builder_.ComputeColumns(right, right_keys_);
+    AddColumns(keys, other_columns);
+    for (const ColumnId column : other_columns) {
+      if (right.HasColumn(column) && std::ranges::count(columns, column) == 0)
+        columns.push_back(column);
+    }
+    builder_.ArrangeColumns(right, columns);
+    join.right_keys = MakePositions(keys);
+    return right;
+  }
+
+  physical::Join MakeJoin(Subplan& left) {
+    physical::Join join{.kind = kind_,
+                        .left_keys = MakePositions(builder_.ComputeColumns(left, left_keys_))};
+    if (!other_conjuncts_.empty()) join.condition = MakeAnd(other_conjuncts_);
+    return join;
+  }
+
+  // Returns the side whose site serves both, or null if rows would have to move.
+  const Subplan* FindCommonSite(const Subplan& left, const Subplan& right,
+                                const physical::Join& join) const {
+    if (join.condition && !CanRunOnDataNode(**join.condition)) return nullptr;
+    if (left.site == Site::kCoordinator || right.site == Site::kCoordinator) return nullptr;
+    // Each group would yield the unmatched rows of a replicated side again.
+    if (right.site == Site::kAnywhere && left.IsOnOneNode()) return &left;
+    if (left.site == Site::kAnywhere && right.IsOnOneNode()) return &right;
+    if (right.IsAvailableEverywhere())
+      return kind_ != JoinKind::kFull || left.IsOnOneNode() ? &left : nullptr;
+    if (left.IsAvailableEverywhere())
+      return kind_ == JoinKind::kInner || right.IsOnOneNode() ? &right : nullptr;
+    if (left.route.kind == RouteKind::kKey && right.route.kind == RouteKind::kKey) {
+      return *SkipRelabeling(*left.route.key) == *SkipRelabeling(*right.route.key) ? &left
+                                                                                   : nullptr;
+    }
+    bool is_colocated = false;
+    for (size_t index = 0; index < join.left_keys.size(); ++index) {
+      is_colocated |= left.distribution_columns.contains(join.left_keys[index]) &&
+                      right.distribution_columns.contains(join.right_keys[index]);
+    }
+    // A side that locks rows must run exactly where it was planned.
+    if (!is_colocated || left.acquires_locks || right.acquires_locks) return nullptr;
+    const bool is_left_everywhere = left.route.kind == RouteKind::kAllGroups;
+    if (kind_ == JoinKind::kFull)
+      return is_left_everywhere && right.route.kind == RouteKind::kAllGroups ? &left : nullptr;
+    return kind_ == JoinKind::kInner && is_left_everywhere ? &right : &left;
+  }
+
+  // Adds the join to `left`. Requires: both sides are on the same nodes.
+  void AddJoin(Subplan& left, Subplan right, physical::Join join, size_t right_column_count) {
+    const auto is_sorted = [](const Subplan& side, const std::vector<Position>& keys) {
+      return SatisfiesOrder(side.order, {},
+                            MakeAscendingOrdering(std::vector<ColumnId>(keys.begin(), keys.end())));
+    };
+    join.is_input_sorted = !join.left_keys.empty() && is_sorted(left, join.left_keys) &&
+                           is_sorted(right, join.right_keys);
+    if (kind_ == JoinKind::kFull) {
+      left.distribution_columns.clear();
+      left.constant_columns.clear();
+    }
+    if (kind_ == JoinKind::kInner)
+      AddColumns(right.distribution_columns, left.distribution_columns);
+    builder_.AddJoin(left, std::move(right), std::move(join), right_column_count);
+  }
+
+  Subplan BuildHashJoin(Subplan left) {
+    left.is_order_required = false;
+    physical::Join join = MakeJoin(left);
+    size_t right_column_count = 0;
+    Subplan right = BuildRight(join, right_column_count);
+    if (const Subplan* common = FindCommonSite(left, right, join)) {
+      left.site = common->site;
+      left.route = Route(common->route);
+    } else {
+      builder_.Gather(left);
+      builder_.Gather(right);
+    }
+    // The right side is the one that is held in memory.
+    if (kind_ == JoinKind::kInner && left.row_count < right.row_count) {
+      right.site = left.site;
+      right.route = left.route;
+      std::swap(left, right);
+      std::swap(join.left_keys, join.right_keys);
+      right_column_count = right.node.columns.size();
+    }
+    AddJoin(left, std::move(right), std::move(join), right_column_count);
+    if (kind_ == JoinKind::kFull || !std::get<physical::Join>(left.node.operation).is_input_sorted)
+      left.ForgetOrder();
+    return left;
+  }
+
+  Subplan BuildAdaptiveJoin(Subplan left) {
+    physical::Join join = MakeJoin(left);
+    Subplan lookups = MakePlaceholder(left);
+    AddLookups(lookups);
+    size_t right_column_count = 0;
+    Subplan right = BuildRight(join, right_column_count);
+    const Subplan* common = FindCommonSite(left, right, join);
+    const bool is_local = lookups.site != Site::kCoordinator;
+    if (is_local && common == nullptr) {
+      lookups.node.children[0] = std::move(left.node);
+      return lookups;
+    }
+    if (!is_local) {
+      builder_.Gather(left);
+      builder_.Gather(right);
+    }
+    lookups.node.children[0] = MakePlaceholder(left).node;
+    lookups.is_large_scan = left.is_large_scan;
+    Subplan scanning = MakePlaceholder(left);
+    AddJoin(scanning, std::move(right), std::move(join), right_column_count);
+
+    PhysicalNode adaptive{.operation = physical::AdaptiveJoin{}, .columns = lookups.node.columns};
+    for (Subplan* part : {&left, &lookups, &scanning})
+      adaptive.children.push_back(std::move(part->node));
+    lookups.node = std::move(adaptive);
+    return lookups;
+  }
+
+  PlanBuilder& builder_;
+  StatementAnalysis& analysis_;
+  const Request& request_;
+  JoinKind kind_;
+  const PlanNode& left_node_;
+  const PlanNode& right_node_;
+  Conjuncts conjuncts_;
+  ColumnSet columns_;  // What the join and its parent need from either side.
+  ColumnSet left_columns_;
+  std::vector<ExpressionPtr> left_keys_;
+  std::vector<ExpressionPtr> right_keys_;
+  Conjuncts other_conjuncts_;
+};
+
+}  // namespace
+
+Subplan BuildNode(const Join& operation, const BuildArguments& arguments) {
+  return JoinBuilder(operation, arguments).Build();
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,285 @@
+#include "sql/planner/join_ordering.h"
+
+#include "sql/planner/estimation.h"
+#include "sql/planner/predicate_pushdown.h"
+
+namespace snapshard::sql {
+namespace {
+
+// With more relations, only the smallest one is tried as the first.
+constexpr size_t kMaxRelationCountToTryAll = 8;
+
+// An IN, EXISTS or NOT EXISTS condition as a join.
+struct SubqueryJoin {
+  JoinKind kind = JoinKind::kSemi;
+  PlanNode right;
+  Conjuncts conjuncts;
+  bool is_in_condition = false;
+};
+
+bool AffectsExistence(const PlanNode& node) {
+  if (const auto* limit = std::get_if<Limit>(&node.operation)) {
+    return limit->offset || !limit->count || limit->count->kind != ExpressionKind::kConstant ||
+           limit->count->value.IsNull() || limit->count->value.AsInteger() < 1;
+  }
+  return !std::holds_alternative<Project>(node.operation) &&
+         !std::holds_alternative<Sort>(node.operation) &&
+         !std::holds_alternative<Distinct>(node.operation);
+}
+
+std::optional<SubqueryJoin> ConvertToJoin(const ExpressionPtr& conjunct,
+                                          StatementAnalysis& analysis) {
+  const bool is_negated = conjunct->kind == ExpressionKind::kNot;
+  const Expression& operand = is_negated ? *conjunct->arguments[0] : *conjunct;
+  const Subquery* subquery =
+      operand.kind == ExpressionKind::kColumn ? analysis.FindSubquery(operand.index) : nullptr;
+  if (subquery == nullptr) return std::nullopt;
+  const bool is_exists = subquery->kind == SubqueryKind::kExists;
+  if (!is_exists && (subquery->kind != SubqueryKind::kAny || is_negated)) return std::nullopt;
+
+  SubqueryJoin join{is_negated ? JoinKind::kAnti : JoinKind::kSemi, subquery->plan,
+                    SplitConjuncts(subquery->value), !is_exists};
+  while (is_exists && !AffectsExistence(join.right)) {
+    join.right = PlanNode(std::move(join.right.children[0]));
+  }
+  if (const auto* filter = std::get_if<Filter>(&join.right.operation)) {
+    const ColumnSet own_columns = GetDefinedColumns(join.right);
+    Conjuncts uncorrelated;
+    for (ExpressionPtr& part : SplitConjuncts(filter->condition)) {
+      const bool is_own = IsSubset(analysis.GetReferences(part), own_columns);
+      (is_own ? uncorrelated : join.conjuncts).push_back(std::move(part));
+    }
+    join.right = MakeFilter(std::move(uncorrelated), PlanNode(std::move(join.right.children[0])));
+  }
+  join.right = PushDownPredicates(std::move(join.right), {}, analysis);
+  return join;
+}
+
+class JoinOrderer {
+ public:
+  explicit JoinOrderer(StatementAnalysis& analysis) : analysis_(analysis) {}
+
+  PlanNode Run(PlanNode node, Conjuncts conjuncts) {
+    columns_ = GetDefinedColumns(node);
+    Flatten(std::move(node), conjuncts);
+    Conjuncts derived;
+    DeriveConstantConditions(conjuncts, conjuncts, columns_, analysis_, derived);
+    for (ExpressionPtr& conjunct : derived) {
+      const auto is_same = [&](const ExpressionPtr& other) { return *other == *conjunct; };
+      if (std::ranges::none_of(conjuncts, is_same)) conjuncts.push_back(std::move(conjunct));
+    }
+    DistributeConjuncts(std::move(conjuncts));
+    for (Condition& condition : std::exchange(conditions_, {})) {
+      if (IsSubqueryCondition(condition.conjunct, analysis_)) {
+        condition.join = ConvertToJoin(condition.conjunct, analysis_);
+      }
+      if (!condition.join || !AddAsRelation(*condition.join))
+        conditions_.push_back(std::move(condition));
+    }
+    return BuildTree(ChooseOrder());
+  }
+
+ private:
+  struct Relation {
+    PlanNode node;
+    ColumnSet columns;
+    ColumnSet lateral_columns;  // Of other relations.
+    Estimate estimate;
+  };
+  struct Condition {
+    ExpressionPtr conjunct;
+    ColumnSet columns;  // Of the relations.
+    std::optional<SubqueryJoin> join;
+  };
+
+  ColumnSet KeepOwnColumns(const ColumnSet& columns) const {
+    ColumnSet result;
+    std::ranges::set_intersection(columns, columns_, std::inserter(result, result.end()));
+    return result;
+  }
+
+  void Flatten(PlanNode node, Conjuncts& conjuncts) {
+    const auto* join = std::get_if<Join>(&node.operation);
+    const auto* filter = std::get_if<Filter>(&node.operation);
+    if ((join != nullptr && join->kind == JoinKind::kInner) ||
+        (filter != nullptr && !filter->condition->Has(Expression::kVolatile))) {
+      for (PlanNode& child : node.children) Flatten(std::move(child), conjuncts);
+      std::ranges::move(SplitConjuncts(join != nullptr ? join->condition : filter->condition),
+                        std::back_inserter(conjuncts));
+      return;
+    }
+    relations_.push_back({.columns = GetDefinedColumns(node),
+                          .lateral_columns = KeepOwnColumns(analysis_.GetOuterColumns(node))});
+    relations_.back().node = std::move(node);
+  }
+
+  void AddCondition(ExpressionPtr conjunct) {
+    ColumnSet columns = KeepOwnColumns(analysis_.GetReferences(conjunct));
+    conditions_.push_back({std::move(conjunct), std::move(columns)});
+  }
+
+  // Pushes down the conjuncts that concern one relation.
+  void DistributeConjuncts(Conjuncts conjuncts) {
+    std::vector<Conjuncts> pushed(relations_.size());
+    for (ExpressionPtr& conjunct : conjuncts) {
+      const ColumnSet columns = KeepOwnColumns(analysis_.GetReferences(conjunct));
+      const auto relation = std::ranges::find_if(
+          relations_, [&](const Relation& entry) { return IsSubset(columns, entry.columns); });
+      if (conjunct->Has(Expression::kVolatile)) {
+        final_conjuncts_.push_back(std::move(conjunct));
+      } else if (relation == relations_.end() || IsSubqueryCondition(conjunct, analysis_)) {
+        AddCondition(std::move(conjunct));
+      } else {
+        pushed[relation - relations_.begin()].push_back(std::move(conjunct));
+      }
+    }
+    for (size_t index = 0; index < relations_.size(); ++index) {
+      Relation& relation = relations_[index];
+      relation.node =
+          PushDownPredicates(std::move(relation.node), std::move(pushed[index]), analysis_);
+      relation.estimate = EstimatePlan(relation.node, {}, analysis_);
+    }
+  }
+
+  // Turns a semi join into an inner join with the distinct keys of its right side, if those keys
+  // can be looked up in a larger relation.
+  bool AddAsRelation(SubqueryJoin& join) {
+    if (join.kind != JoinKind::kSemi ||
+        Intersects(analysis_.GetOuterColumns(join.right), columns_)) {
+      return false;
+    }
+    const ColumnSet right_columns = GetDefinedColumns(join.right);
+    Distinct distinct;
+    ColumnSet left_columns;
+    for (const ExpressionPtr& conjunct : join.conjuncts) {
+      const std::optional<EqualityKey> key = analysis_.SplitEquality(conjunct, right_columns);
+      if (!key) return false;
+      distinct.keys.push_back(key->inside);
+      analysis_.AddReferences(key->outside, left_columns);
+    }
+    const Estimate right = EstimatePlan(join.right, {}, analysis_);
+    const auto benefits = [&](const Relation& left) {
+      return IsSubset(left_columns, left.columns) &&
+             right.row_count < left.estimate.row_count * (join.is_in_condition ? 2 : 1) &&
+             IsIndexLookup(left.estimate, EstimatePlan(left.node, join.conjuncts, analysis_));
+    };
+    if (Intersects(right_columns, columns_) || std::ranges::none_of(relations_, benefits))
+      return false;
+    AddColumns(right_columns, columns_);
+    relations_.push_back({.node = MakeNode(std::move(distinct), std::move(join.right)),
+                          .columns = right_columns,
+                          .estimate = right});
+    for (ExpressionPtr& conjunct : join.conjuncts) AddCondition(std::move(conjunct));
+    return true;
+  }
+
+  Estimate EstimateStep(Estimate left, const ColumnSet& left_columns, const Relation& right) {
+    ColumnSet columns = left_columns;
+    AddColumns(right.columns, columns);
+    Conjuncts conjuncts;
+    for (const Condition& condition : conditions_) {
+      if (Intersects(condition.columns, right.columns) && IsSubset(condition.columns, columns)) {
+        conjuncts.push_back(condition.conjunct);
+      }
+    }
+    const Estimate lookup =
+        conjuncts.empty() ? right.estimate : EstimatePlan(right.node, conjuncts, analysis_);
+    return EstimateJoin(left, right.estimate, lookup, !conjuncts.empty());
+  }
+
+  // Extends `order`, which has its first relation, by the cheapest step each time.
+  Estimate CompleteOrder(std::vector<size_t>& order) {
+    Estimate total = relations_[order[0]].estimate;
+    ColumnSet columns = relations_[order[0]].columns;
+    std::vector<bool> is_used(relations_.size());
+    for (is_used[order[0]] = true; order.size() < relations_.size(); is_used[order.back()] = true) {
+      std::optional<Estimate> best;
+      order.emplace_back();
+      for (size_t index = 0; index < relations_.size(); ++index) {
+        if (is_used[index] || !IsSubset(relations_[index].lateral_columns, columns)) continue;
+        const Estimate step = EstimateStep(total, columns, relations_[index]);
+        if (best && step.cost >= best->cost) continue;
+        best = step;
+        order.back() = index;
+      }
+      // Lateral references point left, so the leftmost unused relation is always available.
+      CHECK(best.has_value());
+      total = *best;
+      AddColumns(relations_[order.back()].columns, columns);
+    }
+    return total;
+  }
+
+  std::vector<size_t> ChooseOrder() {
+    std::vector<size_t> starts;
+    for (size_t index = 0; index < relations_.size(); ++index) {
+      if (relations_[index].lateral_columns.empty()) starts.push_back(index);
+    }
+    if (relations_.size() > kMaxRelationCountToTryAll) {
+      starts = {std::ranges::min(
+          starts, {}, [&](size_t index) { return relations_[index].estimate.row_count; })};
+    }
+    std::vector<size_t> best_order;
+    double best_cost = 0;
+    for (const size_t start : starts) {
+      std::vector<size_t> order = {start};
+      const double cost = CompleteOrder(order).cost;
+      if (!best_order.empty() && cost >= best_cost) continue;
+      best_order = std::move(order);
+      best_cost = cost;
+    }
+    return best_order;
+  }
+
+  PlanNode BuildTree(const std::vector<size_t>& order) {
+    PlanNode tree;
+    ColumnSet columns;
+    for (const size_t index : order) {
+      AddColumns(relations_[index].columns, columns);
+      Conjuncts join_conjuncts;
+      Conjuncts subquery_conjuncts;
+      std::vector<SubqueryJoin> joins;
+      std::erase_if(conditions_, [&](Condition& condition) {
+        if (!IsSubset(condition.columns, columns)) return false;
+        if (condition.join) {
+          joins.push_back(*std::move(condition.join));
+        } else {
+          const bool has_subquery = analysis_.HasCorrelatedSubquery(condition.conjunct);
+          (has_subquery ? subquery_conjuncts : join_conjuncts).push_back(condition.conjunct);
+        }
+        return true;
+      });
+      PlanNode& node = relations_[index].node;
+      tree = index == order[0] ? MakeFilter(std::move(join_conjuncts), std::move(node))
+                               : MakeNode(Join{.condition = MakeAnd(std::move(join_conjuncts))},
+                                          std::move(tree), std::move(node));
+      for (SubqueryJoin& join : joins) {
+        tree = MakeNode(Join{join.kind, MakeAnd(std::move(join.conjuncts))}, std::move(tree),
+                        std::move(join.right));
+      }
+      tree = MakeFilter(std::move(subquery_conjuncts), std::move(tree));
+    }
+    return MakeFilter(std::move(final_conjuncts_), std::move(tree));
+  }
+
+  StatementAnalysis& analysis_;
+  ColumnSet columns_;
+  std::vector<Relation> relations_;
+  std::vector<Condition> conditions_;
+  Conjuncts final_conjuncts_;
+};
+
+}  // namespace
+
+bool IsSubqueryCondition(const ExpressionPtr& conjunct, StatementAnalysis& analysis) {
+  const Subquery* subquery =
+      conjunct->kind == ExpressionKind::kColumn ? analysis.FindSubquery(conjunct->index) : nullptr;
+  return (subquery != nullptr && subquery->kind == SubqueryKind::kAny) ||
+         analysis.HasCorrelatedSubquery(conjunct);
+}
+
+PlanNode OrderJoins(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis) {
+  return JoinOrderer(analysis).Run(std::move(node), std::move(conjuncts));
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,198 @@
+#include "sql/planner/key_conditions.h"
+
+#include "sql/expression/evaluator.h"
+#include "sql/expression/resolver.h"
+
+namespace snapshard::sql {
+namespace {
+
+using enum ExpressionKind;
+
+Comparison MakeInclusive(Comparison comparison) {
+  if (comparison == Comparison::kLess) return Comparison::kLessOrEqual;
+  return comparison == Comparison::kGreater ? Comparison::kGreaterOrEqual : comparison;
+}
+
+ExpressionPtr MakeArray(std::vector<ExpressionPtr> elements) {
+  const Type type = Type::ArrayOf(elements[0]->type.WithoutModifier());
+  return FoldConstants(
+      MakeExpression({.kind = kArray, .type = type, .arguments = std::move(elements)}));
+}
+
+// Whether `key` converts an integer to another number type, without changing any comparison.
+bool IsWidenedInteger(const Expression& key) {
+  if (key.kind != kCast || key.type.modifier != Type::kNoModifier) return false;
+  const Type source = key.arguments[0]->type;
+  const bool is_small = source.Is(TypeId::kInt2) || source.Is(TypeId::kInt4);
+  return (key.type.Is(TypeId::kNumeric) && (is_small || source.Is(TypeId::kInt8))) ||
+         (key.type.Is(TypeId::kFloat8) && is_small);
+}
+
+// Returns the bigint that is nearest to a numeric or a float.
+ExpressionPtr RoundToBigint(const ExpressionPtr& value) {
+  const int64_t bound = value->type.Is(TypeId::kNumeric) ? INT64_MAX : int64_t{1} << 32;
+  const ExpressionPtr clamped = MakeBuiltinCall(
+      "least", {MakeBuiltinCall("greatest", {value, MakeBigint(-bound - 1)}), MakeBigint(bound)});
+  return FoldConstants(
+      *ExpressionResolver().Coerce(clamped, TypeId::kInt8, CoercionContext::kExplicit));
+}
+
+// Returns the elements of an array that is written out, or nothing.
+std::vector<ExpressionPtr> GetElements(const Expression& array) {
+  if (array.kind == kArray) return array.arguments;
+  std::vector<ExpressionPtr> elements;
+  if (array.kind != kConstant || array.value.IsNull()) return elements;
+  for (const Value& element : array.value.AsArray().elements) {
+    elements.push_back(MakeConstant(element, array.type.GetElementType()));
+  }
+  return elements;
+}
+
+class ConditionFinder {
+ public:
+  ConditionFinder(const ColumnSet& table_columns, StatementAnalysis& analysis)
+      : table_columns_(table_columns), analysis_(analysis) {}
+
+  void AddConditions(const Expression& conjunct, std::vector<KeyCondition>& conditions) {
+    if (conjunct.kind == kOr) return AddDisjunction(conjunct, conditions);
+    const bool is_array = conjunct.kind == kAny && conjunct.function.definition == nullptr &&
+                          conjunct.comparison == Comparison::kEqual;
+    const bool is_comparison = (conjunct.kind == kComparison || conjunct.kind == kRowComparison) &&
+                               conjunct.comparison != Comparison::kNotEqual;
+    if (!is_array && !is_comparison) return;
+    for (size_t side = 0; side < (is_array ? 1 : 2); ++side) {
+      KeyCondition condition{
+          .comparison = side == 0 ? conjunct.comparison : CommuteComparison(conjunct.comparison),
+          .is_array = is_array};
+      for (size_t index = 0; index < conjunct.arguments.size(); index += 2) {
+        const ExpressionPtr& key = conjunct.arguments[index + side];
+        const ExpressionPtr& value = conjunct.arguments[index + 1 - side];
+        if (!UsesTable(key) || !IsKnownValue(value)) break;
+        condition.keys.push_back(SkipRelabeling(key));
+        condition.values.push_back(SkipRelabeling(value));
+      }
+      if (condition.keys.empty()) continue;
+      if (conjunct.kind == kRowComparison) {
+        condition.comparison = MakeInclusive(condition.comparison);
+        condition.is_exact = false;
+      } else if (IsWidenedInteger(*condition.keys[0])) {
+        AddIntegerCondition(condition, conditions);
+      }
+      conditions.push_back(std::move(condition));
+    }
+  }
+
+ private:
+  bool UsesTable(const ExpressionPtr& expression) {
+    return Intersects(analysis_.GetReferences(expression), table_columns_);
+  }
+
+  bool IsKnownValue(const ExpressionPtr& value) {
+    return CanRunOnDataNode(*value) && !UsesTable(value) && !analysis_.HasCorrelatedSubquery(value);
+  }
+
+  static void AddIntegerCondition(KeyCondition condition, std::vector<KeyCondition>& conditions) {
+    condition.keys[0] = SkipRelabeling(condition.keys[0]->arguments[0]);
+    condition.comparison = MakeInclusive(condition.comparison);
+    condition.is_exact = false;
+    ExpressionPtr& value = condition.values[0];
+    if (condition.is_array) {
+      std::vector<ExpressionPtr> elements = GetElements(*value);
+      if (elements.empty()) return;
+      for (ExpressionPtr& element : elements) element = RoundToBigint(element);
+      value = MakeArray(std::move(elements));
+    } else {
+      value = RoundToBigint(value);
+    }
+    conditions.push_back(std::move(condition));
+  }
+
+  // Every branch must restrict the same key: to one value, or on the same side of the same value.
+  void AddDisjunction(const Expression& disjunction, std::vector<KeyCondition>& conditions) {
+    std::vector<std::vector<KeyCondition>> branches;
+    for (const ExpressionPtr& branch : disjunction.arguments) {
+      std::vector<KeyCondition>& found = branches.emplace_back();
+      for (const ExpressionPtr& conjunct : SplitConjuncts(branch)) AddConditions(*conjunct, found);
+      std::erase_if(found, [](const KeyCondition& entry) {
+        return entry.is_array || entry.keys.size() > 1 || entry.keys[0]->type.is_array;
+      });
+      if (found.empty()) return;
+    }
+    for (KeyCondition combined : branches[0]) {
+      combined.comparison = MakeInclusive(combined.comparison);
+      combined.is_array = combined.comparison == Comparison::kEqual;
+      combined.is_exact = false;
+      std::vector<ExpressionPtr> values;
+      for (const std::vector<KeyCondition>& branch : branches) {
+        const auto match = std::ranges::find_if(branch, [&](const KeyCondition& entry) {
+          if (!IsSameKey(entry.keys[0], combined.keys[0])) return false;
+          if (combined.is_array) return entry.comparison == Comparison::kEqual;
+          return *entry.values[0] == *combined.values[0] &&
+                 (entry.comparison == Comparison::kEqual ||
+                  MakeInclusive(entry.comparison) == combined.comparison);
+        });
+        if (match == branch.end()) break;
+        values.push_back(match->values[0]);
+      }
+      if (values.size() < branches.size()) continue;
+      if (combined.is_array) combined.values[0] = MakeArray(std::move(values));
+      conditions.push_back(std::move(combined));
+    }
+  }
+
+  const ColumnSet& table_columns_;
+  StatementAnalysis& analysis_;
+};
+
+bool Implies(const ExpressionPtr& conjunct, const ExpressionPtr& predicate) {
+  if (*conjunct == *predicate) return true;
+  if (conjunct->kind != kComparison) return false;
+  for (const size_t side : {0, 1}) {
+    const ExpressionPtr& key = conjunct->arguments[side];
+    const ExpressionPtr& value = conjunct->arguments[1 - side];
+    if (predicate->kind == kIsNotNull && !key->type.Is(TypeId::kRecord) &&
+        IsSameKey(key, predicate->arguments[0])) {
+      return true;
+    }
+    // Equal numbers or intervals can differ in a function's result, so only comparisons are tried.
+    if (conjunct->comparison != Comparison::kEqual || value->kind != kConstant ||
+        (predicate->kind != kComparison && predicate->kind != kAny && predicate->kind != kAll) ||
+        predicate->function.definition != nullptr || !IsSameKey(key, predicate->arguments[0])) {
+      continue;
+    }
+    const ExpressionPtr result =
+        FoldConstants(ReplaceArguments(predicate, {value, predicate->arguments[1]}));
+    if (result->kind == kConstant && result->value.IsTrue()) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::vector<KeyCondition> FindKeyConditions(const Conjuncts& conjuncts,
+                                            const ColumnSet& table_columns,
+                                            StatementAnalysis& analysis) {
+  std::vector<KeyCondition> conditions;
+  ConditionFinder finder(table_columns, analysis);
+  for (size_t index = 0; index < conjuncts.size(); ++index) {
+    const size_t first_added = conditions.size();
+    finder.AddConditions(*conjuncts[index], conditions);
+    for (KeyCondition& added : std::span(conditions).subspan(first_added))
+      added.conjunct_index = index;
+  }
+  return conditions;
+}
+
+bool ImpliesPredicate(const Conjuncts& conjuncts, const ExpressionPtr& predicate) {
+  return std::ranges::all_of(SplitConjuncts(predicate), [&](const ExpressionPtr& part) {
+    return std::ranges::any_of(conjuncts,
+                               [&](const auto& conjunct) { return Implies(conjunct, part); });
+  });
+}
+
+bool IsSameKey(const ExpressionPtr& left, const ExpressionPtr& right) {
+  const std::optional<ColumnId> column = GetColumn(left);
+  return column ? column == GetColumn(right) : *SkipRelabeling(left) == *SkipRelabeling(right);
+}
+
+}  // namespace snapshard::sql

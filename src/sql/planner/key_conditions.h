@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "sql/planner/analysis.h"
+
+namespace snapshard::sql {
+
+// A comparison of expressions on one table with values that are known before its scan starts.
+struct KeyCondition {
+  size_t conjunct_index = 0;
+  Comparison comparison = Comparison::kEqual;
+  // Several for a row comparison.
+  std::vector<ExpressionPtr> keys;
+  std::vector<ExpressionPtr> values;
+  bool is_array = false;  // The key equals an element of the value.
+  bool is_exact = true;   // Otherwise the conjunct implies it, and must still be evaluated.
+};
+
+std::vector<KeyCondition> FindKeyConditions(const Conjuncts& conjuncts,
+                                            const ColumnSet& table_columns,
+                                            StatementAnalysis& analysis);
+
+// Whether `conjuncts` are known to imply `predicate`.
+bool ImpliesPredicate(const Conjuncts& conjuncts, const ExpressionPtr& predicate);
+
+// Structural equality, ignoring casts at the root that keep the key.
+bool IsSameKey(const ExpressionPtr& left, const ExpressionPtr& right);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,352 @@
+// Builds the nodes that lock and write rows.
+
+#include "sql/planner/row_changes.h"
+
+namespace snapshard::sql {
+namespace {
+
+using physical::ApplyKind;
+
+void RecordWrite(PlanBuilder& builder, const TableDefinition& table) {
+  builder.GetPlan().written_table_ids.push_back(table.id);
+}
+
+// Returns the scanned row of `target`, and adds the columns that locate it to `columns`.
+RowImage RequestTargetRow(PlanBuilder& builder, const TableReference& target, ColumnSet& columns) {
+  const RowImage row{target.columns, builder.GetRowKeyColumn(target)};
+  columns.insert(*row.key);
+  if (!target.table->IsReplicated())
+    columns.insert(row.columns[*target.table->distribution_column]);
+  return row;
+}
+
+// Defines the requested ones of `targets` as copies of `sources`.
+void YieldColumns(PlanBuilder& builder, Subplan& plan, const std::vector<ColumnId>& targets,
+                  const std::vector<ColumnId>& sources, const Request& request) {
+  std::vector<ComputedColumn> copies;
+  for (size_t index = 0; index < targets.size(); ++index) {
+    if (!request.columns.contains(targets[index])) continue;
+    copies.push_back({targets[index], builder.GetAnalysis().MakeReference(sources[index])});
+  }
+  if (!request.discards_rows) builder.AddProjection(plan, copies, &request.columns);
+}
+
+// Applies `change` to the rows of the node's child. `new_values` computes the assigned columns.
+Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference& target,
+                          RowChange& change, const std::vector<ComputedColumn>& new_values,
+                          ColumnSet columns) {
+  const auto& [builder, node, request] = arguments;
+  RecordWrite(builder, *target.table);
+  const std::optional<ColumnSet> follow_up_columns = GetFollowUpColumns(change);
+  if (follow_up_columns) AddColumns(*follow_up_columns, columns);
+  ColumnSet write_columns = columns;
+  RequestTargetRow(builder, target, write_columns);
+  Subplan plan =
+      builder.Build(node.children[0], {.columns = builder.AddReferences(node, write_columns)});
+  plan.ForgetOrder();
+  builder.AddProjection(plan, new_values, &write_columns);
+  // Every replica finds the same rows, so each can change its own.
+  if (target.table->IsReplicated() && plan.IsAvailableEverywhere()) {
+    builder.SetRoute(plan, {.kind = RouteKind::kEveryReplica});
+  }
+  AddOldRowWrite(
+      builder, plan, change,
+      request.discards_rows && !follow_up_columns ? ApplyKind::kEffect : ApplyKind::kSemi);
+  if (follow_up_columns) {
+    builder.KeepColumns(plan, columns);
+    AddFollowUps(builder, plan, change);
+  }
+  return plan;
+}
+
+// Plans ON CONFLICT for one proposed row, whose values are outer columns.
+class ConflictHandler {
+ public:
+  ConflictHandler(PlanBuilder& builder, const Insert& insert, RowImage proposed_row)
+      : builder_(builder),
+        analysis_(builder.GetAnalysis()),
+        table_(*insert.target.table),
+        conflict_(*insert.on_conflict),
+        proposed_row_(std::move(proposed_row)),
+        change_{.table = insert.target.table, .new_row = proposed_row_} {
+    if (conflict_.assignments.empty()) return;
+    const ColumnId key = builder.AddColumn("conflict_key", TypeId::kBytea);
+    change_.old_row = RowImage{conflict_.existing_columns, key};
+    change_.is_update = MakeIsNotNull(analysis_.MakeReference(key));
+    for (ColumnPosition position = 0; position < table_.columns.size(); ++position) {
+      const ColumnDefinition& column = table_.columns[position];
+      change_.new_row->columns[position] = builder.AddColumn(column.name, column.type);
+    }
+    if (proposed_row_.key) change_.new_row->key = builder.AddColumn("row_key", TypeId::kBytea);
+    for (const Assignment& assignment : conflict_.assignments)
+      change_.assigned_positions.push_back(assignment.position);
+  }
+
+  const RowChange& GetChange() const { return change_; }
+
+  bool HasGlobalArbiter() const {
+    return std::ranges::any_of(conflict_.arbiter_indexes,
+                               [&](ObjectId id) { return table_.FindIndex(id)->is_global; });
+  }
+
+  // Leaves the row in `plan` if it was inserted or updated.
+  void AddWrites(Subplan& plan) {
+    std::vector<ExpressionPtr> keys;
+    std::vector<ExpressionPtr> distribution_values;
+    for (const ObjectId id : conflict_.arbiter_indexes) {
+      const std::vector<ColumnId> owner = AddConflictSearch(plan, *table_.FindIndex(id));
+      keys.push_back(analysis_.MakeReference(owner[0]));
+      distribution_values.push_back(analysis_.MakeReference(owner[1]));
+      if (!change_.is_update) builder_.AddFilter(plan, {MakeIsNull(keys.back())});
+    }
+    const ExpressionPtr is_insertion = change_.is_update ? MakeNot(change_.is_update) : nullptr;
+    if (change_.is_update)
+      AddUpdate(plan, MakeCoalesce(std::move(keys)), MakeCoalesce(std::move(distribution_values)));
+    AddInsertion(builder_, plan, table_, proposed_row_, is_insertion, builder_.IsCountingRows());
+  }
+
+ private:
+  static ExpressionPtr MakeCoalesce(std::vector<ExpressionPtr> operands) {
+    if (operands.size() == 1) return operands[0];
+    const Type type = operands[0]->type;
+    return MakeExpression(
+        {.kind = ExpressionKind::kCoalesce, .type = type, .arguments = std::move(operands)});
+  }
+
+  Type GetDistributionType() const {
+    return table_.IsReplicated() ? TypeId::kBool : table_.columns[*table_.distribution_column].type;
+  }
+
+  // Returns the columns of the conflicting row's key and distribution value.
+  std::vector<ColumnId> AddConflictSearch(Subplan& plan, const IndexDefinition& index) {
+    const std::vector<ColumnId> owner = {
+        builder_.AddColumn("conflict_key", TypeId::kBytea),
+        builder_.AddColumn("conflict_shard_key", GetDistributionType())};
+    physical::FindConflict find{StoredTable(table_), index.id,
+                                MakeColumnSources(proposed_row_, ListAllPositions(table_)),
+                                change_.is_update ? LockMode::kNoKeyUpdate : LockMode::kKeyShare};
+    RunOnGroups(
+        builder_, plan, GetRowRoute(builder_, table_, proposed_row_, &index), nullptr,
+        ApplyKind::kInner, [&](Subplan& row) { builder_.AddNode(row, std::move(find), owner); },
+        owner);
+    return owner;
+  }
+
+  void AddUpdate(Subplan& plan, ExpressionPtr key, ExpressionPtr distribution_value) {
+    const RowImage& old_row = *change_.old_row;
+    const ColumnId shard_key = builder_.AddColumn("conflict_shard_key", GetDistributionType());
+    builder_.AddProjection(
+        plan, {{*old_row.key, std::move(key)}, {shard_key, std::move(distribution_value)}},
+        nullptr);
+    Route route = GetRowRoute(builder_, table_, proposed_row_);
+    if (HasGlobalArbiter()) route.key = analysis_.MakeReference(shard_key);
+    physical::LockKey lock{.key = *old_row.key,
+                           .mode = LockMode::kNoKeyUpdate,
+                           .columns = ColumnReader::ForTable(table_, ListAllPositions(table_)),
+                           .table_name = table_.name,
+                           .is_conflict_target = true};
+    RunOnGroups(
+        builder_, plan, route, change_.is_update, ApplyKind::kLeft,
+        [&](Subplan& row) { builder_.AddNode(row, std::move(lock), old_row.columns); },
+        old_row.columns);
+    if (plan.route.kind == RouteKind::kKey && !HasGlobalArbiter()) {
+      plan.distribution_columns.insert(old_row.columns[*table_.distribution_column]);
+    }
+    if (conflict_.condition) {
+      builder_.AddFilter(
+          plan, {MakeConditional(change_.is_update, conflict_.condition, MakeBoolConstant(true))});
+    }
+    builder_.AddProjection(plan, MakeNewValues(), nullptr);
+    AddOldRowWrite(builder_, plan, change_, ApplyKind::kSemi);
+  }
+
+  std::vector<ComputedColumn> MakeNewValues() const {
+    std::vector<ComputedColumn> values;
+    const auto add = [&](ColumnId column, ExpressionPtr updated, ColumnId proposed) {
+      values.push_back({column, MakeConditional(change_.is_update, std::move(updated),
+                                                analysis_.MakeReference(proposed))});
+    };
+    for (ColumnPosition position = 0; position < table_.columns.size(); ++position) {
+      const auto assignment =
+          std::ranges::find(conflict_.assignments, position, &Assignment::position);
+      add(change_.new_row->columns[position],
+          assignment == conflict_.assignments.end()
+              ? analysis_.MakeReference(change_.old_row->columns[position])
+              : assignment->value,
+          proposed_row_.columns[position]);
+    }
+    if (proposed_row_.key)
+      add(*change_.new_row->key, analysis_.MakeReference(*change_.old_row->key),
+          *proposed_row_.key);
+    return values;
+  }
+
+  PlanBuilder& builder_;
+  StatementAnalysis& analysis_;
+  const TableDefinition& table_;
+  const OnConflict& conflict_;
+  RowImage proposed_row_;
+  RowChange change_;
+};
+
+// Returns the stored row.
+RowImage AddUpsert(const Insert& insert, const BuildArguments& arguments, Subplan& plan,
+                   const RowImage& proposed_row) {
+  const auto& [builder, node, request] = arguments;
+  ConflictHandler handler(builder, insert, proposed_row);
+  const RowChange& change = handler.GetChange();
+  // The next row must see the entries of this one, so those of a global arbiter cannot wait.
+  const bool is_sequential = handler.HasGlobalArbiter();
+  const std::optional<ColumnSet> follow_up_columns = GetFollowUpColumns(change);
+  ColumnSet needed_columns = is_sequential ? ColumnSet() : follow_up_columns.value_or(ColumnSet());
+  for (size_t position = 0; position < insert.target.columns.size(); ++position) {
+    if (request.columns.contains(insert.target.columns[position]))
+      needed_columns.insert(change.new_row->columns[position]);
+  }
+  std::vector<ColumnId> added_columns;
+  std::ranges::copy_if(needed_columns, std::back_inserter(added_columns),
+                       [&](ColumnId id) { return !plan.HasColumn(id); });
+
+  const bool needs_rows = !request.discards_rows || (follow_up_columns && !is_sequential);
+  builder.Gather(plan);
+  builder.AddApply(plan, needs_rows ? ApplyKind::kInner : ApplyKind::kEffect, nullptr, [&] {
+    Subplan row = builder.MakeSingleRow();
+    const TableDefinition& table = *insert.target.table;
+    if (is_sequential) {
+      builder.Gather(row);
+    } else {
+      builder.SetRoute(row, GetRowRoute(builder, table, proposed_row));
+      if (table.distribution_column)
+        row.distribution_columns = {proposed_row.columns[*table.distribution_column]};
+    }
+    handler.AddWrites(row);
+    if (is_sequential) AddFollowUps(builder, row, change);
+    if (needs_rows) builder.ArrangeColumns(row, added_columns);
+    return row;
+  });
+  if (follow_up_columns && !is_sequential) AddFollowUps(builder, plan, change);
+  return *change.new_row;
+}
+
+}  // namespace
+
+Subplan BuildNode(const Insert& operation, const BuildArguments& arguments) {
+  const auto& [builder, node, request] = arguments;
+  const TableDefinition& table = *operation.target.table;
+  RecordWrite(builder, table);
+  Subplan plan = builder.Build(node.children[0], {.columns = builder.AddReferences(node, {})});
+  RowImage row;
+  std::vector<ComputedColumn> values;
+  for (ColumnPosition position = 0; position < table.columns.size(); ++position) {
+    const ColumnDefinition& column = table.columns[position];
+    const bool has_excluded_row =
+        operation.on_conflict && !operation.on_conflict->excluded_columns.empty();
+    row.columns.push_back(has_excluded_row ? operation.on_conflict->excluded_columns[position]
+                                           : builder.AddColumn(column.name, column.type));
+    values.push_back({row.columns.back(), operation.values[position]});
+  }
+  // The order decides which row takes which sequence value, row ID or contested key.
+  if (plan.is_order_required) builder.Gather(plan);
+  const ColumnSet no_columns;
+  builder.AddProjection(plan, values, &no_columns);
+  if (table.FindClusteredIndex() == nullptr) AddRowKey(builder, plan, table, row);
+
+  if (operation.on_conflict) {
+    row = AddUpsert(operation, arguments, plan, row);
+  } else {
+    AddInsertion(builder, plan, table, row, nullptr, builder.IsCountingRows());
+    AddFollowUps(builder, plan, {.table = operation.target.table, .new_row = row});
+  }
+  YieldColumns(builder, plan, operation.target.columns, row.columns, request);
+  return plan;
+}
+
+Subplan BuildNode(const Update& operation, const BuildArguments& arguments) {
+  const auto& [builder, node, request] = arguments;
+  const TableDefinition& table = *operation.target.table;
+  const RowImage old_row{operation.target.columns, builder.GetRowKeyColumn(operation.target)};
+  RowChange change{.table = operation.target.table, .old_row = old_row, .new_row = old_row};
+  if (table.FindClusteredIndex() != nullptr) change.new_row->key.reset();
+  std::vector<ComputedColumn> new_values;
+  for (const Assignment& assignment : operation.assignments) {
+    const ColumnDefinition& column = table.columns[assignment.position];
+    new_values.push_back({builder.AddColumn(column.name, column.type), assignment.value});
+    change.new_row->columns[assignment.position] = new_values.back().column;
+    change.assigned_positions.push_back(assignment.position);
+  }
+  ColumnSet columns = request.columns;
+  for (size_t position = 0; position < operation.new_columns.size(); ++position) {
+    if (request.columns.contains(operation.new_columns[position]))
+      columns.insert(change.new_row->columns[position]);
+  }
+  Subplan plan =
+      BuildOldRowChange(arguments, operation.target, change, new_values, std::move(columns));
+  YieldColumns(builder, plan, operation.new_columns, change.new_row->columns, request);
+  return plan;
+}
+
+Subplan BuildNode(const Delete& operation, const BuildArguments& arguments) {
+  RowChange change{.table = operation.target.table,
+                   .old_row = RowImage{operation.target.columns,
+                                       arguments.builder.GetRowKeyColumn(operation.target)}};
+  return BuildOldRowChange(arguments, operation.target, change, {}, arguments.request.columns);
+}
+
+Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
+  const auto& [builder, node, request] = arguments;
+  Request child_request = request;
+  std::vector<RowImage> rows;
+  for (const LockRows::Target& target : operation.targets) {
+    rows.push_back(RequestTargetRow(builder, target.table, child_request.columns));
+    if (target.policy == LockWaitPolicy::kSkip) child_request.limit.reset();
+  }
+  Subplan plan = builder.Build(node.children[0], child_request);
+  // Under a LIMIT, only the coordinator knows which rows are needed.
+  if (request.preference.has_limit && !plan.IsOnOneNode()) {
+    builder.KeepColumns(plan, child_request.columns);
+    if (child_request.limit)
+      builder.AddNode(plan, physical::Limit{.limit = *child_request.limit, .is_partial = true});
+    builder.Gather(plan);
+  }
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const LockRows::Target& target = operation.targets[index];
+    const TableDefinition& table = *target.table.table;
+    const auto add_lock = [&](const Route& route, LockWaitPolicy policy) {
+      RunOnGroups(builder, plan, route, nullptr, ApplyKind::kSemi, [&](Subplan& input) {
+        builder.AddNode(input, physical::LockKey{.key = *rows[index].key,
+                                                 .mode = target.mode,
+                                                 .policy = policy,
+                                                 .table_name = table.name});
+      });
+    };
+    // One replica decides between competing lockers, and the others exclude foreign key checks.
+    if (table.IsReplicated()) add_lock({.kind = RouteKind::kFirstReplica}, target.policy);
+    const bool has_decided = table.IsReplicated() && target.policy == LockWaitPolicy::kSkip;
+    add_lock(GetRowRoute(builder, table, rows[index]),
+             has_decided ? LockWaitPolicy::kWait : target.policy);
+  }
+  return plan;
+}
+
+Subplan BuildNode(const BuildIndex& operation, const BuildArguments& arguments) {
+  const auto& [builder, node, request] = arguments;
+  const TableDefinition& table = *operation.target.table;
+  const IndexDefinition& index = *table.FindIndex(operation.index_id);
+  const std::vector<ColumnPosition> positions = ListEntryPositions(table, index);
+  ColumnSet columns;
+  const RowImage row = RequestTargetRow(builder, operation.target, columns);
+  for (const ColumnPosition position : positions) columns.insert(row.columns[position]);
+  Subplan plan = builder.Build(node.children[0], {.columns = columns});
+  if (index.predicate) builder.AddFilter(plan, {BindToColumns(index.predicate, row.columns)});
+  if (table.IsReplicated() && plan.IsAvailableEverywhere())
+    builder.SetRoute(plan, {.kind = RouteKind::kEveryReplica});
+  RunOnGroups(builder, plan, GetRowRoute(builder, table, row, &index), nullptr, ApplyKind::kEffect,
+              [&](Subplan& rows) {
+                builder.AddNode(
+                    rows, physical::WriteEntry{EntryAction::kBackfill, StoredTable(table), index.id,
+                                               *row.key, MakeColumnSources(row, positions)});
+              });
+  return plan;
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,226 @@
+#include "sql/planner/normalization.h"
+
+#include "sql/expression/evaluator.h"
+#include "sql/expression/resolver.h"
+#include "sql/planner/analysis.h"
+
+namespace snapshard::sql {
+namespace {
+
+constexpr size_t kMaxPlanDepth = 1000;
+
+// Calls `visit` on the root of each tree of `statement`.
+void VisitTrees(BoundStatement& statement, absl::FunctionRef<void(PlanNode&)> visit) {
+  for (CommonTable& table : statement.common_tables) visit(table.plan);
+  for (Subquery& subquery : statement.subqueries) visit(subquery.plan);
+  visit(statement.root);
+}
+
+void VisitAllNodes(BoundStatement& statement, absl::FunctionRef<void(PlanNode&)> visit) {
+  VisitTrees(statement, [&](PlanNode& root) { VisitNodes(root, visit); });
+}
+
+bool IsDeeperThan(const PlanNode& node, size_t depth) {
+  return depth == 0 || std::ranges::any_of(node.children, [&](const PlanNode& child) {
+           return IsDeeperThan(child, depth - 1);
+         });
+}
+
+Status CheckPlanDepth(BoundStatement& statement) {
+  bool is_too_deep = statement.common_tables.size() > kMaxPlanDepth;
+  VisitTrees(statement,
+             [&](const PlanNode& root) { is_too_deep |= IsDeeperThan(root, kMaxPlanDepth); });
+  if (!is_too_deep) return {};
+  return MakeError(sql_state::kStatementTooComplex, "query plan is nested more than {} levels deep",
+                   kMaxPlanDepth);
+}
+
+Project MakeRenaming(const BoundStatement& statement, std::span<const ColumnId> targets,
+                     std::span<const ColumnId> sources) {
+  Project project;
+  for (size_t index = 0; index < targets.size(); ++index) {
+    project.columns.push_back(
+        {targets[index], MakeColumn(sources[index], statement.columns[sources[index]].type)});
+  }
+  return project;
+}
+
+void InlineCommonTables(BoundStatement& statement) {
+  if (statement.common_tables.empty()) return;
+  std::vector<size_t> scan_counts(statement.common_tables.size());
+  VisitAllNodes(statement, [&](const PlanNode& node) {
+    if (const auto* scan = std::get_if<CommonTableScan>(&node.operation))
+      ++scan_counts[scan->index];
+  });
+  const auto inline_scans = [&](const auto& self, PlanNode& node, size_t depth) -> void {
+    const auto* scan = std::get_if<CommonTableScan>(&node.operation);
+    if (scan != nullptr && scan_counts[scan->index] == 1 && depth < kMaxPlanDepth / 2) {
+      CommonTable& table = statement.common_tables[scan->index];
+      if (!table.is_recursive && !table.is_materialized && !HasSideEffects(table.plan)) {
+        node = MakeNode(MakeRenaming(statement, scan->columns, table.columns),
+                        std::exchange(table.plan, {}));
+      }
+    }
+    for (PlanNode& child : node.children) self(self, child, depth + 1);
+  };
+  VisitTrees(statement, [&](PlanNode& root) { inline_scans(inline_scans, root, 0); });
+}
+
+// Counts the copies of each row on both sides, and repeats the row as often as the counts say.
+PlanNode RewriteAsAggregate(const SetOperation& operation, PlanNode node,
+                            BoundStatement& statement) {
+  SetOperation all_rows = operation;
+  all_rows.kind = SetOperationKind::kUnion;
+  all_rows.keeps_duplicates = true;
+  const auto add_marker = [&](std::vector<ColumnId>& columns) {
+    return columns.emplace_back(statement.AddColumn("is_left", TypeId::kBool));
+  };
+  const ExpressionPtr is_left = MakeColumn(add_marker(all_rows.columns), TypeId::kBool);
+  PlanNode left = MakeNode(Project{{{add_marker(all_rows.left_columns), MakeBoolConstant(true)}}},
+                           std::move(node.children[0]));
+  PlanNode right =
+      MakeNode(Project{{{add_marker(all_rows.right_columns), MakeBoolConstant(false)}}},
+               std::move(node.children[1]));
+
+  Aggregate aggregate{.keys =
+                          MakeRenaming(statement, operation.columns, operation.columns).columns};
+  const BoundFunction count = ExpressionResolver().ResolveFunction("count", {})->function;
+  const auto add_count = [&](std::string name, ExpressionPtr filter) {
+    const ColumnId column = statement.AddColumn(std::move(name), TypeId::kInt8);
+    aggregate.calls.push_back({.column = column, .function = count, .filter = std::move(filter)});
+    return MakeColumn(column, TypeId::kInt8);
+  };
+  const ExpressionPtr left_count = add_count("left_count", is_left);
+  const ExpressionPtr right_count = add_count("right_count", MakeNot(is_left));
+  PlanNode counted = MakeNode(std::move(aggregate),
+                              MakeNode(std::move(all_rows), std::move(left), std::move(right)));
+
+  const bool is_intersection = operation.kind == SetOperationKind::kIntersect;
+  if (!operation.keeps_duplicates) {
+    const Comparison right_test = is_intersection ? Comparison::kGreater : Comparison::kEqual;
+    return MakeFilter({MakeComparison(Comparison::kGreater, left_count, MakeBigint(0)),
+                       MakeComparison(right_test, right_count, MakeBigint(0))},
+                      std::move(counted));
+  }
+  ResolvedCall series = *ExpressionResolver().ResolveFunction(
+      "generate_series",
+      {MakeBigint(1), MakeBuiltinCall(is_intersection ? "least" : "-", {left_count, right_count})});
+  return MakeNode(FunctionScan{.calls = {{std::move(series.function),
+                                          std::move(series.arguments),
+                                          {statement.AddColumn("copy", TypeId::kInt8)}}}},
+                  std::move(counted));
+}
+
+void SimplifyNode(PlanNode& node, BoundStatement& statement) {
+  VisitExpressions(node, [](ExpressionPtr& expression) { expression = FoldConstants(expression); });
+  if (auto* join = std::get_if<Join>(&node.operation); join && join->kind == JoinKind::kRight) {
+    join->kind = JoinKind::kLeft;
+    std::swap(node.children[0], node.children[1]);
+  }
+  const auto* operation = std::get_if<SetOperation>(&node.operation);
+  if (operation != nullptr && operation->kind != SetOperationKind::kUnion) {
+    node = RewriteAsAggregate(SetOperation(*operation), std::move(node), statement);
+  }
+}
+
+// Turns the stable session functions of filters and new values, such as current_setting(), into
+// subqueries, so that their results reach data nodes as parameters.
+void ExtractSessionValues(BoundStatement& statement) {
+  std::vector<Subquery> subqueries;
+  const auto extract = [&](const ExpressionPtr& part) -> ExpressionPtr {
+    // A conditional expression can protect a call from an argument for which it fails.
+    if (!part->Has(Expression::kCoordinatorOnly) ||
+        (part->kind == ExpressionKind::kCase && part->Has(Expression::kUsesColumns))) {
+      return part;
+    }
+    if (part->Has(Expression::kVolatile | Expression::kUsesColumns | Expression::kUsesLetValue)) {
+      return nullptr;
+    }
+    subqueries.push_back({.result = statement.AddColumn("session_value", part->type),
+                          .plan = MakeNode(Values{.rows = {{}}}),
+                          .value = part});
+    return MakeColumn(subqueries.back().result, part->type);
+  };
+  VisitAllNodes(statement, [&](PlanNode& node) {
+    if (!std::holds_alternative<Filter>(node.operation) &&
+        !std::holds_alternative<Update>(node.operation))
+      return;
+    VisitExpressions(node,
+                     [&](ExpressionPtr& entry) { entry = RewriteExpression(entry, extract); });
+  });
+  std::ranges::move(subqueries, std::back_inserter(statement.subqueries));
+}
+
+// Removes the projected columns that copy a column of the child, and uses that column instead.
+class RenamingRemover {
+ public:
+  void Run(BoundStatement& statement) {
+    VisitAllNodes(statement, [&](PlanNode& node) { CollectRenamings(node); });
+    if (sources_.empty()) return;
+    VisitAllNodes(statement, [&](PlanNode& node) { RenameInNode(node); });
+    for (CommonTable& table : statement.common_tables) RenameAll(table.columns);
+    for (Subquery& subquery : statement.subqueries) {
+      if (subquery.value) RenameInExpression(subquery.value);
+    }
+    RenameAll(statement.output_columns);
+  }
+
+ private:
+  void CollectRenamings(PlanNode& node) {
+    auto* project = std::get_if<Project>(&node.operation);
+    if (project == nullptr) return;
+    // A copy of an outer column must stay: an outer join above can turn it into NULL.
+    const ColumnSet child_columns = GetDefinedColumns(node.children[0]);
+    std::erase_if(project->columns, [&](const ComputedColumn& column) {
+      const Expression& source = *column.expression;
+      if (source.kind != ExpressionKind::kColumn || !child_columns.contains(Rename(source.index))) {
+        return false;
+      }
+      if (Rename(source.index) != column.column) sources_[column.column] = Rename(source.index);
+      return true;
+    });
+    if (project->columns.empty()) node = PlanNode(std::move(node.children[0]));
+  }
+
+  ColumnId Rename(ColumnId column) const {
+    const auto entry = sources_.find(column);
+    return entry == sources_.end() ? column : entry->second;
+  }
+
+  void RenameAll(std::vector<ColumnId>& columns) const {
+    for (ColumnId& column : columns) column = Rename(column);
+  }
+
+  void RenameInExpression(ExpressionPtr& expression) const {
+    expression = ReplaceColumns(expression, [&](const Expression& column) {
+      return sources_.contains(column.index) ? MakeColumn(Rename(column.index), column.type)
+                                             : nullptr;
+    });
+  }
+
+  void RenameInNode(PlanNode& node) const {
+    VisitExpressions(node, [&](ExpressionPtr& expression) { RenameInExpression(expression); });
+    if (auto* aggregate = std::get_if<Aggregate>(&node.operation)) {
+      for (ComputedColumn& key : aggregate->keys) key.column = Rename(key.column);
+    } else if (auto* operation = std::get_if<SetOperation>(&node.operation)) {
+      RenameAll(operation->left_columns);
+      RenameAll(operation->right_columns);
+    }
+  }
+
+  HashMap<ColumnId, ColumnId> sources_;
+};
+
+}  // namespace
+
+Status NormalizeStatement(BoundStatement& statement) {
+  RETURN_IF_ERROR(CheckPlanDepth(statement));
+  InlineCommonTables(statement);
+  VisitAllNodes(statement, [&](PlanNode& node) { SimplifyNode(node, statement); });
+  RETURN_IF_ERROR(CheckPlanDepth(statement));
+  ExtractSessionValues(statement);
+  RenamingRemover().Run(statement);
+  return {};
+}
+
+}  // namespace snapshard::sql

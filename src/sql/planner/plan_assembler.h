@@ -1,0 +1,149 @@
+#pragma once
+
+// Assembles physical nodes, and decides where they run.
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/executor/executable_plan.h"
+#include "sql/planner/analysis.h"
+
+namespace snapshard::sql {
+
+enum class Site : uint8_t {
+  kCoordinator,
+  kAnywhere,  // It reads no table, and gives the same rows on every node.
+  kDataNodes,
+};
+
+// A physical tree under construction. On data nodes, its result is the union of the results of the
+// groups of `route`.
+struct Subplan {
+  bool IsOnOneNode() const {
+    return site != Site::kDataNodes ||
+           (route.kind != RouteKind::kAllGroups && route.kind != RouteKind::kKeyArray);
+  }
+  // Whether any data node can compute all of it.
+  bool IsAvailableEverywhere() const {
+    return site == Site::kAnywhere ||
+           (site == Site::kDataNodes && route.kind == RouteKind::kAnyReplica);
+  }
+  bool HasColumn(ColumnId column) const { return std::ranges::count(node.columns, column) > 0; }
+  // Whether the rows that are equal in `columns` are on one node.
+  bool IsPartitionedBy(std::span<const ColumnId> columns) const {
+    return IsOnOneNode() || std::ranges::any_of(columns, [&](ColumnId column) {
+             return distribution_columns.contains(column);
+           });
+  }
+  void ForgetOrder() {
+    order.clear();
+    is_order_required = false;
+  }
+
+  PhysicalNode node;
+  Site site = Site::kCoordinator;
+  Route route;
+  // Each of these hashes to the group that yields the row. They need not be in `node.columns`.
+  ColumnSet distribution_columns;
+  Ordering order;                  // On each node.
+  bool is_order_required = false;  // The groups' results must be merged in `order`.
+  ColumnSet constant_columns;
+  double row_count = 1;
+  bool is_large_scan = false;
+  bool acquires_locks = false;  // On the data nodes of `route`.
+};
+
+// The nodes that are passed in hold ColumnIds in their Positions and column references.
+class PlanAssembler {
+ public:
+  explicit PlanAssembler(StatementAnalysis& analysis);
+  virtual ~PlanAssembler() = default;
+
+  StatementAnalysis& GetAnalysis() const { return analysis_; }
+  ExecutablePlan& GetPlan() { return plan_; }
+  // After the first error the methods keep working, and their results are discarded.
+  const Status& GetStatus() const { return status_; }
+  void Fail(Error error);
+
+  ColumnId AddColumn(std::string name, Type type);
+  uint32_t AddBuffer(std::string name);
+  uint32_t AddParameter(std::string name);
+
+  // Returns a subplan that runs `operation`, a node without children, at `site`.
+  Subplan MakeLeaf(PhysicalNode::Operation operation, std::vector<ColumnId> columns, Site site);
+  // Returns one row of no columns.
+  Subplan MakeSingleRow();
+  // Moves a subplan that is available everywhere to the groups of `route`.
+  void SetRoute(Subplan& plan, Route route);
+
+  // These add a node above `plan`, on the coordinator if a data node cannot run it. The first
+  // yields the input columns and `added_columns`; the second yields only `columns`.
+  void AddNode(Subplan& plan, PhysicalNode::Operation operation,
+               const std::vector<ColumnId>& added_columns = {});
+  void AddReplacingNode(Subplan& plan, PhysicalNode::Operation operation,
+                        std::vector<ColumnId> columns);
+  void AddFilter(Subplan& plan, const Conjuncts& conjuncts);
+  // Adds `computed`, and keeps the other columns that are in `kept_columns`, or all if it is null.
+  void AddProjection(Subplan& plan, const std::vector<ComputedColumn>& computed,
+                     const ColumnSet* kept_columns);
+  // Returns a column for each of `expressions`, and adds a projection if one is needed.
+  std::vector<ColumnId> ComputeColumns(Subplan& plan, std::span<const ExpressionPtr> expressions);
+  void KeepColumns(Subplan& plan, const ColumnSet& columns) { AddProjection(plan, {}, &columns); }
+  // Makes `plan` yield exactly `columns`, in that order.
+  void ArrangeColumns(Subplan& plan, const std::vector<ColumnId>& columns);
+  void AddCache(Subplan& plan, physical::Cache cache);
+
+  // Moves `plan` to the coordinator.
+  void Gather(Subplan& plan, FragmentResult result = FragmentResult::kAllRows);
+
+  // Joins `left` with the result of `build_right`, which can reference its columns. The right side
+  // runs beside the left rows if it can, or else in batches on data nodes, or else row by row.
+  void AddApply(Subplan& left, physical::ApplyKind kind, const ExpressionPtr& guard,
+                absl::FunctionRef<Subplan()> build_right);
+  // Adds a Join whose keys and condition hold ColumnIds. It yields the left columns and the first
+  // `right_column_count` right columns. Requires: both sides are on the same nodes.
+  void AddJoin(Subplan& left, Subplan right, physical::Join join, size_t right_column_count);
+
+  // Converts an expression that references only outer columns.
+  ExpressionPtr ResolveOuterExpression(const ExpressionPtr& expression) {
+    return ResolveExpression(expression, {});
+  }
+
+ protected:
+  // The left side of an Apply, as its right side sees it.
+  struct Scope {
+    const Subplan* left = nullptr;  // Null if the scope only changes `is_loop`.
+    std::vector<ParameterBinding> bindings;
+    bool is_loop = false;       // What is built in this scope is expected to run many times.
+    ColumnSet varying_columns;  // The outer columns that differ between those runs.
+  };
+
+  // These describe the left side of the innermost Apply.
+  bool IsLoopOnDataNodes() const;
+  bool IsLoopDistributionKey(const ExpressionPtr& expression) const;
+
+  // Returns the parameter that holds the result of an uncorrelated subquery.
+  virtual uint32_t PlanInitialSubquery(const Subquery& subquery) = 0;
+  // Adds the results of the subqueries that `expression` evaluates for each row.
+  virtual void AddSubqueries(Subplan& plan, const ExpressionPtr& expression) = 0;
+
+  std::vector<Scope> scopes_;
+
+ private:
+  void PrepareInput(Subplan& plan, const PhysicalNode::Operation& operation);
+  void ResolveOperation(PhysicalNode::Operation& operation, std::span<const ColumnId> input);
+  ExpressionPtr ResolveExpression(const ExpressionPtr& expression, std::span<const ColumnId> input);
+  uint32_t ResolveOuterColumn(ColumnId column);
+  void Wrap(Subplan& plan, PhysicalNode::Operation operation, std::vector<ColumnId> columns);
+  void RefuseAsync(const Expression& expression);
+
+  StatementAnalysis& analysis_;
+  ExecutablePlan plan_;
+  Status status_;
+};
+
+}  // namespace snapshard::sql

@@ -1,0 +1,346 @@
+#include "sql/planner/plan_builder.h"
+
+#include "sql/planner/estimation.h"
+#include "sql/planner/foreign_keys.h"
+#include "sql/planner/fragment_builder.h"
+
+namespace snapshard::sql {
+namespace {
+
+// Subqueries and WITH queries nest inside the trees that use them, and can be built repeatedly.
+constexpr size_t kMaxDepth = 1100;
+constexpr size_t kMaxNodeCount = 100'000;
+
+ColumnId GetReferenceId(const TableReference& reference) {
+  return reference.columns.empty() ? UINT32_MAX : reference.columns[0];
+}
+
+// Whether reading the node again is as cheap as reading a cache of it.
+bool IsStored(const PlanNode& node) {
+  return std::holds_alternative<Values>(node.operation) ||
+         std::holds_alternative<CommonTableScan>(node.operation);
+}
+
+}  // namespace
+
+PlanBuilder::PlanBuilder(StatementAnalysis& analysis, const Catalog& catalog)
+    : PlanAssembler(analysis), catalog_(catalog) {
+  const BoundStatement& statement = analysis.GetStatement();
+  if (statement.subqueries.empty()) return;
+  const auto count_uses = [&](const ExpressionPtr& expression) {
+    VisitExpression(*expression, [&](const Expression& part) {
+      if (part.kind == ExpressionKind::kColumn && analysis.FindSubquery(part.index)) {
+        ++subquery_use_counts_[part.index];
+      }
+    });
+  };
+  const auto count_in_node = [&](const PlanNode& node) { VisitExpressions(node, count_uses); };
+  VisitNodes(statement.root, count_in_node);
+  for (const CommonTable& table : statement.common_tables) VisitNodes(table.plan, count_in_node);
+  for (const Subquery& subquery : statement.subqueries) {
+    VisitNodes(subquery.plan, count_in_node);
+    if (subquery.value) count_uses(subquery.value);
+  }
+}
+
+PlanBuilder::~PlanBuilder() = default;
+
+Result<ExecutablePlan> PlanBuilder::BuildStatement() {
+  BoundStatement& statement = GetAnalysis().GetStatement();
+  ExecutablePlan& plan = GetPlan();
+  for (uint32_t index = 0; index < statement.common_tables.size(); ++index) {
+    if (ModifiesTable(statement.common_tables[index].plan)) PlanSharedTable(index);
+  }
+  is_counting_rows_ = true;
+  plan.returns_rows = !statement.output_columns.empty() || !ModifiesTable(statement.root);
+  plan.returns_rows &= !std::holds_alternative<BuildIndex>(statement.root.operation);
+  if (plan.returns_rows) {
+    const std::vector<ColumnId>& columns = statement.output_columns;
+    Subplan root = Build(statement.root, {.columns = {columns.begin(), columns.end()}});
+    ArrangeColumns(root, columns);
+    Gather(root);
+    plan.root = std::move(root.node);
+  } else {
+    plan.root = BuildEffects(statement.root);
+  }
+  is_counting_rows_ = false;
+  if (foreign_key_planner_) foreign_key_planner_->BuildSteps();
+  RETURN_IF_ERROR(GetStatus());
+
+  if (plan.deferred_steps.empty()) {
+    MarkLastRequests(plan.root);
+  } else {
+    MarkLastRequests(plan.deferred_steps.back().node);
+  }
+  plan.columns = std::move(statement.columns);
+  return std::move(plan);
+}
+
+PhysicalNode PlanBuilder::BuildEffects(const PlanNode& node) {
+  Subplan plan = Build(node, {.discards_rows = true});
+  Gather(plan, FragmentResult::kNoRows);
+  return std::move(plan.node);
+}
+
+Subplan PlanBuilder::Build(const PlanNode& node, const Request& request) {
+  if (depth_ >= kMaxDepth || ++node_count_ > kMaxNodeCount) {
+    Fail(MakeError(sql_state::kStatementTooComplex,
+                   "query plan has more than {} nodes or {} levels", kMaxNodeCount, kMaxDepth));
+    physical::Values nulls{.rows = {std::vector(request.columns.size(), MakeBigint(std::nullopt))}};
+    return MakeLeaf(std::move(nulls), {request.columns.begin(), request.columns.end()},
+                    Site::kCoordinator);
+  }
+  if (!IsStored(node) && IsLoopInvariant(node)) return BuildCached(node, request, {});
+  ++depth_;
+  const BuildArguments arguments{*this, node, request};
+  Subplan plan = std::visit([&](const auto& operation) { return BuildNode(operation, arguments); },
+                            node.operation);
+  --depth_;
+  // The scans and their filters have set it already.
+  if (!std::holds_alternative<TableScan>(node.operation) &&
+      !std::holds_alternative<Filter>(node.operation) &&
+      !std::holds_alternative<Project>(node.operation)) {
+    plan.row_count = EstimatePlan(node, {}, GetAnalysis()).row_count;
+  }
+  return plan;
+}
+
+ColumnSet PlanBuilder::AddReferences(const PlanNode& node, ColumnSet columns) {
+  VisitExpressions(
+      node, [&](const ExpressionPtr& entry) { GetAnalysis().AddReferences(entry, columns); });
+  return columns;
+}
+
+ColumnId PlanBuilder::GetRowKeyColumn(const TableReference& reference) {
+  const auto [entry, is_new] = row_key_columns_.try_emplace(GetReferenceId(reference));
+  if (is_new) entry->second = AddColumn("row_key", TypeId::kBytea);
+  return entry->second;
+}
+
+std::optional<ColumnId> PlanBuilder::FindRowKeyColumn(const TableReference& reference) const {
+  const auto entry = row_key_columns_.find(GetReferenceId(reference));
+  return entry == row_key_columns_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+ForeignKeyPlanner& PlanBuilder::GetForeignKeyPlanner() {
+  if (!foreign_key_planner_)
+    foreign_key_planner_ = std::make_unique<ForeignKeyPlanner>(*this, catalog_);
+  return *foreign_key_planner_;
+}
+
+bool PlanBuilder::IsLoopInvariant(const PlanNode& node) {
+  if (scopes_.empty() || !scopes_.back().is_loop) return false;
+  bool varies = Intersects(GetAnalysis().GetOuterColumns(node), scopes_.back().varying_columns);
+  VisitNodes(node, [&](const PlanNode& part) {
+    const auto* scan = std::get_if<CommonTableScan>(&part.operation);
+    varies |= scan != nullptr && working_buffers_.contains(scan->index);
+  });
+  return !varies;
+}
+
+bool PlanBuilder::IsLoopInvariant(const ExpressionPtr& expression) {
+  return !expression->Has(Expression::kVolatile) &&
+         !Intersects(GetAnalysis().GetReferences(expression), scopes_.back().varying_columns);
+}
+
+Subplan PlanBuilder::BuildCached(const PlanNode& node, Request request, const Conjuncts& conjuncts,
+                                 bool yields_null_comparisons) {
+  physical::Cache cache{.yields_null_comparisons = yields_null_comparisons};
+  std::vector<ExpressionPtr> keys;
+  const ColumnSet own_columns = GetDefinedColumns(node);
+  for (const ExpressionPtr& conjunct : conjuncts) {
+    GetAnalysis().AddReferences(conjunct, request.columns);
+    const std::optional<EqualityKey> key = GetAnalysis().SplitEquality(conjunct, own_columns);
+    if (!key) continue;
+    keys.push_back(key->inside);
+    cache.probes.push_back(key->outside);
+  }
+  // With one key, the cache yields one row for all NULL comparisons, which must then decide alone.
+  if (yields_null_comparisons && keys.size() < conjuncts.size()) {
+    keys.clear();
+    cache.probes.clear();
+  }
+  scopes_.emplace_back();
+  Subplan plan = Build(node, request);
+  const std::vector<ColumnId> key_columns = ComputeColumns(plan, keys);
+  scopes_.pop_back();
+  AddColumns(key_columns, request.columns);
+  KeepColumns(plan, request.columns);
+
+  // A cache on a data node lasts for one request, so it stays there only beside the probing rows.
+  const auto routing_key = std::ranges::find_if(
+      key_columns, [&](ColumnId column) { return plan.distribution_columns.contains(column); });
+  const ExpressionPtr probe =
+      routing_key == key_columns.end() ? nullptr : cache.probes[routing_key - key_columns.begin()];
+  if (probe && CanRunOnDataNode(*probe) && !yields_null_comparisons && !plan.acquires_locks &&
+      plan.route.kind == RouteKind::kAllGroups && IsLoopDistributionKey(probe)) {
+    SetRoute(plan, {RouteKind::kKey, probe});
+  } else if (!plan.IsAvailableEverywhere() || !IsLoopOnDataNodes()) {
+    Gather(plan);
+  }
+  cache.keys = MakePositions(key_columns);
+  AddCache(plan, std::move(cache));
+  return plan;
+}
+
+Subplan PlanBuilder::BuildAtTopLevel(absl::FunctionRef<Subplan()> build) {
+  std::vector<Scope> scopes = std::exchange(scopes_, {});
+  const bool is_counting_rows = std::exchange(is_counting_rows_, false);
+  Subplan plan = build();
+  Gather(plan);
+  is_counting_rows_ = is_counting_rows;
+  scopes_ = std::move(scopes);
+  return plan;
+}
+
+Subplan PlanBuilder::BuildSubquery(const Subquery& subquery) {
+  const bool is_exists = subquery.kind == SubqueryKind::kExists;
+  Request request{.columns = GetAnalysis().GetReferences(subquery.value),
+                  .preference = {.has_limit = is_exists}};
+  Subplan plan = subquery.kind == SubqueryKind::kAny && IsLoopInvariant(subquery.plan)
+                     ? BuildCached(subquery.plan, request, SplitConjuncts(subquery.value), true)
+                     : Build(subquery.plan, request);
+  if (!plan.IsOnOneNode()) {
+    KeepColumns(plan, request.columns);
+    if (is_exists) {
+      AddNode(plan, physical::Limit{.limit = {MakeBigint(1), MakeBigint(std::nullopt)},
+                                    .is_partial = true});
+    }
+    Gather(plan);
+  }
+  AddReplacingNode(
+      plan,
+      physical::SubqueryResult{subquery.kind, is_exists ? MakeBoolConstant(true) : subquery.value},
+      {subquery.result});
+  plan.ForgetOrder();
+  plan.distribution_columns.clear();
+  return plan;
+}
+
+uint32_t PlanBuilder::PlanInitialSubquery(const Subquery& subquery) {
+  const auto entry = subquery_parameters_.find(subquery.result);
+  if (entry != subquery_parameters_.end()) return entry->second;
+  Subplan plan = BuildAtTopLevel([&] { return BuildSubquery(subquery); });
+  const uint32_t parameter =
+      AddParameter(fmt::format("subquery_{}", subquery_parameters_.size() + 1));
+  GetPlan().initial_steps.push_back({.node = std::move(plan.node), .parameter = parameter});
+  return subquery_parameters_[subquery.result] = parameter;
+}
+
+void PlanBuilder::AddSubqueries(Subplan& plan, const ExpressionPtr& expression) {
+  if (!subquery_use_counts_.empty()) AddGuardedSubqueries(plan, expression, nullptr);
+}
+
+void PlanBuilder::AddGuardedSubqueries(Subplan& plan, const ExpressionPtr& expression,
+                                       const ExpressionPtr& guard) {
+  if (!expression->Has(Expression::kUsesColumns)) return;
+  if (expression->kind == ExpressionKind::kColumn) {
+    const Subquery* subquery = GetAnalysis().FindSubquery(expression->index);
+    if (subquery == nullptr || plan.HasColumn(subquery->result)) return;
+    const bool is_guarded = guard && subquery_use_counts_[subquery->result] == 1;
+    // An uncorrelated subquery runs before the statement, unless that could be needless.
+    if (GetAnalysis().GetOuterColumns(*subquery).empty() &&
+        (!is_guarded || plan.site == Site::kDataNodes))
+      return;
+    AddApply(plan, physical::ApplyKind::kLeft, is_guarded ? guard : nullptr,
+             [&] { return BuildSubquery(*subquery); });
+    return;
+  }
+  const bool is_case = expression->kind == ExpressionKind::kCase;
+  const bool is_coalesce = expression->kind == ExpressionKind::kCoalesce;
+  Conjuncts reached = SplitConjuncts(guard);
+  const auto make_guard = [&] { return reached.empty() ? nullptr : MakeAnd(reached); };
+  const std::vector<ExpressionPtr>& arguments = expression->arguments;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    const ExpressionPtr& argument = arguments[index];
+    AddGuardedSubqueries(plan, argument, is_case || is_coalesce ? make_guard() : guard);
+    // A guard evaluates the condition a second time.
+    if (argument->Has(Expression::kVolatile | Expression::kAsync | Expression::kUsesLetValue))
+      continue;
+    if (is_coalesce && !argument->type.Is(TypeId::kRecord)) reached.push_back(MakeIsNull(argument));
+    if (is_case && index % 2 == 0 && index + 1 < arguments.size()) {
+      reached.push_back(MakeBooleanTest(argument, true));
+      AddGuardedSubqueries(plan, arguments[++index], make_guard());
+      reached.back() = MakeNot(reached.back());
+    }
+  }
+}
+
+uint32_t PlanBuilder::RegisterBuffer(uint32_t buffer) {
+  const uint32_t index = GetAnalysis().GetStatement().common_tables.size() + buffer;
+  table_buffers_[index] = buffer;
+  return index;
+}
+
+Subplan PlanBuilder::BuildCommonTableScan(const CommonTableScan& scan) {
+  physical::BufferScan buffer_scan;
+  if (working_buffers_.contains(scan.index)) {
+    buffer_scan.buffer = working_buffers_[scan.index];
+  } else if (GetAnalysis().GetCommonTableOuterColumns(scan.index).empty()) {
+    buffer_scan.buffer = PlanSharedTable(scan.index);
+  } else {
+    // Its rows depend on outer columns, so each reader computes its own.
+    Subplan plan = BuildCommonTable(scan.index);
+    plan.node.columns = scan.columns;
+    plan.ForgetOrder();
+    plan.distribution_columns.clear();
+    return plan;
+  }
+  return MakeLeaf(buffer_scan, scan.columns, Site::kCoordinator);
+}
+
+uint32_t PlanBuilder::PlanSharedTable(uint32_t index) {
+  if (table_buffers_.contains(index)) return table_buffers_[index];
+  const CommonTable& table = GetAnalysis().GetStatement().common_tables[index];
+  const uint32_t buffer = table_buffers_[index] = AddBuffer(table.name);
+  VisitNodes(table.plan, [&](const PlanNode& node) {
+    const auto* scan = std::get_if<CommonTableScan>(&node.operation);
+    if (scan == nullptr || !working_buffers_.contains(scan->index)) return;
+    Fail(MakeError(sql_state::kFeatureNotSupported,
+                   "a recursive reference within a materialized WITH query is not supported"));
+  });
+  const bool is_modification = ModifiesTable(table.plan);
+  Subplan plan = BuildAtTopLevel([&] {
+    if (is_modification && table.columns.empty()) return Subplan{.node = BuildEffects(table.plan)};
+    return BuildCommonTable(index);
+  });
+  if (is_modification) {
+    GetPlan().initial_steps.push_back({.node = std::move(plan.node), .buffer = buffer});
+  } else {
+    GetPlan().buffers[buffer].producer = std::move(plan.node);
+  }
+  return buffer;
+}
+
+Subplan PlanBuilder::BuildCommonTable(uint32_t index) {
+  const CommonTable& table = GetAnalysis().GetStatement().common_tables[index];
+  Subplan plan = table.is_recursive
+                     ? BuildRecursiveUnion(index)
+                     : Build(table.plan, {.columns = {table.columns.begin(), table.columns.end()}});
+  ArrangeColumns(plan, table.columns);
+  return plan;
+}
+
+Subplan PlanBuilder::BuildRecursiveUnion(uint32_t index) {
+  const CommonTable& table = GetAnalysis().GetStatement().common_tables[index];
+  const auto& operation = std::get<SetOperation>(table.plan.operation);
+  const auto build_term = [&](const PlanNode& term, const std::vector<ColumnId>& columns) {
+    Subplan plan = Build(term, {.columns = {columns.begin(), columns.end()}});
+    ArrangeColumns(plan, columns);
+    Gather(plan);
+    return std::move(plan.node);
+  };
+  physical::RecursiveUnion recursion;
+  recursion.working_buffer = AddBuffer(table.name);
+  recursion.keeps_duplicates = operation.keeps_duplicates;
+  Subplan plan = MakeLeaf(recursion, operation.columns, Site::kCoordinator);
+  plan.node.children.push_back(build_term(table.plan.children[0], operation.left_columns));
+  working_buffers_[index] = recursion.working_buffer;
+  scopes_.push_back({.is_loop = true});
+  plan.node.children.push_back(build_term(table.plan.children[1], operation.right_columns));
+  scopes_.pop_back();
+  working_buffers_.erase(index);
+  return plan;
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,125 @@
+#pragma once
+
+// Translates an optimized logical tree into a physical one.
+
+#include <map>
+#include <optional>
+
+#include "sql/planner/access_path.h"
+#include "sql/planner/plan_assembler.h"
+
+namespace snapshard::sql {
+
+// What the parent of a node needs from it.
+struct Request {
+  ColumnSet columns;  // The node ignores those that it does not define.
+  OrderPreference preference;
+  // If it is set, the parent reads no more rows than this.
+  std::optional<RowLimit> limit;
+  bool discards_rows = false;  // Only the node's effects are needed.
+};
+
+class ForeignKeyPlanner;
+
+class PlanBuilder final : public PlanAssembler {
+ public:
+  PlanBuilder(StatementAnalysis& analysis, const Catalog& catalog);
+  ~PlanBuilder() override;
+
+  Result<ExecutablePlan> BuildStatement();
+  // The result has at least the requested columns.
+  Subplan Build(const PlanNode& node, const Request& request);
+  // Returns a complete tree for the coordinator, which runs `node` for its effects.
+  PhysicalNode BuildEffects(const PlanNode& node);
+
+  // Returns `columns` and the columns that the expressions of `node` reference.
+  ColumnSet AddReferences(const PlanNode& node, ColumnSet columns);
+  // The hidden column that holds the encoded key of a row of `reference`.
+  ColumnId GetRowKeyColumn(const TableReference& reference);
+  std::optional<ColumnId> FindRowKeyColumn(const TableReference& reference) const;
+  ForeignKeyPlanner& GetForeignKeyPlanner();
+  // Only the modification at the root counts toward the command tag.
+  bool IsCountingRows() const { return is_counting_rows_; }
+
+  // Whether what is being built is expected to run many times with the same result for `node`.
+  bool IsLoopInvariant(const PlanNode& node);
+  bool IsLoopInvariant(const ExpressionPtr& expression);
+  // Builds `node`, which is loop invariant, to run once. It yields a superset of the rows that
+  // satisfy the equalities among `conjuncts`.
+  Subplan BuildCached(const PlanNode& node, Request request, const Conjuncts& conjuncts,
+                      bool yields_null_comparisons = false);
+
+  Subplan BuildCommonTableScan(const CommonTableScan& scan);
+  // Returns an index for CommonTableScan under which `buffer` is read.
+  uint32_t RegisterBuffer(uint32_t buffer);
+
+ private:
+  uint32_t PlanInitialSubquery(const Subquery& subquery) override;
+  void AddSubqueries(Subplan& plan, const ExpressionPtr& expression) override;
+  // `guard` is true for the rows that evaluate `expression`, or is null.
+  void AddGuardedSubqueries(Subplan& plan, const ExpressionPtr& expression,
+                            const ExpressionPtr& guard);
+  Subplan BuildSubquery(const Subquery& subquery);
+
+  uint32_t PlanSharedTable(uint32_t index);
+  // Yields exactly the table's columns.
+  Subplan BuildCommonTable(uint32_t index);
+  Subplan BuildRecursiveUnion(uint32_t index);
+  // Calls `build` outside of all enclosing Apply nodes and recursive queries.
+  Subplan BuildAtTopLevel(absl::FunctionRef<Subplan()> build);
+
+  const Catalog& catalog_;
+  std::unique_ptr<ForeignKeyPlanner> foreign_key_planner_;
+  bool is_counting_rows_ = false;
+  size_t depth_ = 0;
+  size_t node_count_ = 0;
+  std::map<ColumnId, ColumnId> row_key_columns_;  // By the first column of the reference.
+  std::map<ColumnId, uint32_t> subquery_parameters_;
+  std::map<ColumnId, size_t> subquery_use_counts_;
+  // By the index in a CommonTableScan.
+  std::map<uint32_t, uint32_t> table_buffers_;
+  std::map<uint32_t, uint32_t> working_buffers_;
+};
+
+// One overload per logical node. `node` holds `operation`.
+struct BuildArguments {
+  PlanBuilder& builder;
+  const PlanNode& node;
+  const Request& request;
+};
+
+Subplan BuildNode(const Values& operation, const BuildArguments& arguments);
+Subplan BuildNode(const TableScan& operation, const BuildArguments& arguments);
+Subplan BuildNode(const VirtualTableScan& operation, const BuildArguments& arguments);
+Subplan BuildNode(const SourceScan& operation, const BuildArguments& arguments);
+Subplan BuildNode(const CommonTableScan& operation, const BuildArguments& arguments);
+Subplan BuildNode(const FunctionScan& operation, const BuildArguments& arguments);
+Subplan BuildNode(const Filter& operation, const BuildArguments& arguments);
+Subplan BuildNode(const Project& operation, const BuildArguments& arguments);
+Subplan BuildNode(const Aggregate& operation, const BuildArguments& arguments);
+Subplan BuildNode(const Window& operation, const BuildArguments& arguments);
+Subplan BuildNode(const Sort& operation, const BuildArguments& arguments);
+Subplan BuildNode(const Distinct& operation, const BuildArguments& arguments);
+Subplan BuildNode(const Limit& operation, const BuildArguments& arguments);
+Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments);
+Subplan BuildNode(const Insert& operation, const BuildArguments& arguments);
+Subplan BuildNode(const Update& operation, const BuildArguments& arguments);
+Subplan BuildNode(const Delete& operation, const BuildArguments& arguments);
+Subplan BuildNode(const BuildIndex& operation, const BuildArguments& arguments);
+Subplan BuildNode(const Join& operation, const BuildArguments& arguments);
+Subplan BuildNode(const SetOperation& operation, const BuildArguments& arguments);
+
+// Sorts `plan` on each of its nodes unless it is already in `order`, and requires that order.
+void AddSort(PlanBuilder& builder, Subplan& plan, const Ordering& order,
+             const std::optional<RowLimit>& limit = std::nullopt);
+
+// Returns the columns of `keys`, and adds a projection for those that are not plain columns.
+Ordering ComputeOrdering(PlanBuilder& builder, Subplan& plan, const std::vector<SortKey>& keys);
+
+inline std::vector<Position> MakePositions(std::span<const ColumnId> columns) {
+  return {columns.begin(), columns.end()};
+}
+std::vector<OrderedPosition> MakePositions(const Ordering& order);
+Ordering MakeAscendingOrdering(std::span<const ColumnId> columns);
+
+}  // namespace snapshard::sql

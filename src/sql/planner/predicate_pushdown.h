@@ -1,0 +1,17 @@
+#pragma once
+
+#include "sql/planner/analysis.h"
+
+namespace snapshard::sql {
+
+// Returns the equivalent of a Filter of `conjuncts` above `node`, in which every condition is as
+// close to its scan as possible, inner joins are ordered, and IN and EXISTS conditions are joins.
+PlanNode PushDownPredicates(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis);
+
+// Adds `b = value` for each `a = b` and `a = value`, where `value` references none of `columns`.
+// The equalities between columns are in `equalities`, and the results go to `derived`.
+void DeriveConstantConditions(const Conjuncts& conjuncts, const Conjuncts& equalities,
+                              const ColumnSet& columns, StatementAnalysis& analysis,
+                              Conjuncts& derived);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,347 @@
+// Builds the nodes that read, filter, project, sort and combine rows.
+
+#include <cmath>
+
+#include "sql/planner/plan_builder.h"
+
+namespace snapshard::sql {
+namespace {
+
+constexpr double kMinLargeScanCost = 5000;
+
+// Reads the requested columns of `source` with `scan`.
+Subplan MakeRowScan(PlanBuilder& builder, const TableReference& source, physical::Scan scan,
+                    const Route& route, const ColumnSet& requested_columns) {
+  std::vector<ColumnId> columns;
+  std::vector<ColumnPosition> positions;
+  for (ColumnPosition position = 0; position < source.columns.size(); ++position) {
+    if (!requested_columns.contains(source.columns[position])) continue;
+    columns.push_back(source.columns[position]);
+    positions.push_back(position);
+  }
+  scan.columns = ColumnReader::ForTable(*source.table, positions);
+  const std::optional<ColumnId> key = builder.FindRowKeyColumn(source);
+  scan.yields_key = key && requested_columns.contains(*key);
+  if (scan.yields_key) columns.push_back(*key);
+  Subplan plan = builder.MakeLeaf(std::move(scan), std::move(columns), Site::kDataNodes);
+  builder.SetRoute(plan, route);
+  if (!source.table->IsReplicated()) {
+    plan.distribution_columns = {source.columns[*source.table->distribution_column]};
+  }
+  return plan;
+}
+
+// Reads the entries on their groups, and then the rows on theirs.
+Subplan BuildGlobalIndexScan(PlanBuilder& builder, const TableReference& source, AccessPath& path,
+                             const ColumnSet& requested_columns) {
+  const ColumnDefinition& distribution = source.table->columns[*source.table->distribution_column];
+  const ColumnId key = builder.AddColumn("row_key", TypeId::kBytea);
+  const ColumnId distribution_value = builder.AddColumn(distribution.name, distribution.type);
+  path.scan.columns = ColumnReader({{.position = 0}, {.position = 1}});
+  Subplan plan =
+      builder.MakeLeaf(std::move(path.scan), {key, distribution_value}, Site::kDataNodes);
+  builder.SetRoute(plan, path.route);
+  const StatementAnalysis& analysis = builder.GetAnalysis();
+  builder.AddApply(plan, physical::ApplyKind::kInner, nullptr, [&] {
+    Subplan rows = MakeRowScan(
+        builder, source,
+        {.row_key = analysis.MakeReference(key), .is_point = true, .table = source.table},
+        {RouteKind::kKey, analysis.MakeReference(distribution_value)}, requested_columns);
+    builder.AddFilter(rows, path.remaining_conjuncts);
+    return rows;
+  });
+  return plan;
+}
+
+Subplan BuildTableAccess(PlanBuilder& builder, const TableReference& source,
+                         const Conjuncts& conjuncts, const Request& request) {
+  AccessPath path = ChooseAccessPath(source, conjuncts, request.preference, builder.GetAnalysis());
+  ColumnSet columns = request.columns;
+  for (const ExpressionPtr& conjunct : path.remaining_conjuncts) {
+    builder.GetAnalysis().AddReferences(conjunct, columns);
+  }
+  Subplan plan;
+  if (path.scan.index != nullptr && path.scan.index->is_global) {
+    plan = BuildGlobalIndexScan(builder, source, path, columns);
+  } else {
+    plan = MakeRowScan(builder, source, std::move(path.scan), path.route, columns);
+    plan.order = std::move(path.order);
+    plan.is_large_scan = path.estimate.cost >= kMinLargeScanCost;
+    plan.row_count = path.estimate.row_count;
+    builder.AddFilter(plan, path.remaining_conjuncts);
+  }
+  plan.constant_columns = std::move(path.constant_columns);
+  plan.row_count = path.estimate.row_count;
+  return plan;
+}
+
+void FlattenAppend(PhysicalNode node, std::vector<PhysicalNode>& children) {
+  if (std::holds_alternative<physical::Append>(node.operation)) {
+    std::ranges::move(node.children, std::back_inserter(children));
+  } else {
+    children.push_back(std::move(node));
+  }
+}
+
+// Returns one subplan of the rows of `inputs`, which have the same number of columns.
+Subplan BuildAppend(PlanBuilder& builder, std::vector<Subplan> inputs,
+                    std::vector<ColumnId> columns) {
+  const bool is_distributed = std::ranges::all_of(inputs, [](const Subplan& input) {
+    return input.site == Site::kDataNodes && input.route.kind == RouteKind::kAllGroups;
+  });
+  const bool is_anywhere = std::ranges::all_of(
+      inputs, [](const Subplan& input) { return input.site == Site::kAnywhere; });
+  const Site site = is_distributed ? Site::kDataNodes
+                    : is_anywhere  ? Site::kAnywhere
+                                   : Site::kCoordinator;
+  Subplan plan = builder.MakeLeaf(physical::Append{}, std::move(columns), site);
+  for (size_t index = 0; index < plan.node.columns.size() && is_distributed; ++index) {
+    const auto is_distribution_column = [&](const Subplan& input) {
+      return input.distribution_columns.contains(input.node.columns[index]);
+    };
+    if (std::ranges::all_of(inputs, is_distribution_column))
+      plan.distribution_columns.insert(plan.node.columns[index]);
+  }
+  for (Subplan& input : inputs) {
+    if (site == Site::kCoordinator) builder.Gather(input);
+    plan.is_large_scan |= input.is_large_scan;
+    plan.acquires_locks |= input.acquires_locks;
+    FlattenAppend(std::move(input.node), plan.node.children);
+  }
+  return plan;
+}
+
+// Requires: `plan` has `keys` and `kept_columns`, as far as it defines them.
+void AddDistinct(PlanBuilder& builder, Subplan& plan, const std::vector<ColumnId>& keys,
+                 ColumnSet kept_columns) {
+  AddColumns(keys, kept_columns);
+  builder.KeepColumns(plan, kept_columns);
+  builder.AddNode(plan, physical::Distinct{MakePositions(keys)});
+  if (plan.IsPartitionedBy(keys)) return;
+  builder.Gather(plan);
+  builder.AddNode(plan, physical::Distinct{MakePositions(keys)});
+}
+
+}  // namespace
+
+std::vector<OrderedPosition> MakePositions(const Ordering& order) {
+  std::vector<OrderedPosition> positions;
+  for (const OrderedColumn& key : order) positions.push_back({key.column, key.order});
+  return positions;
+}
+
+Ordering MakeAscendingOrdering(std::span<const ColumnId> columns) {
+  Ordering order;
+  for (const ColumnId column : columns) order.push_back({.column = column});
+  return order;
+}
+
+Ordering ComputeOrdering(PlanBuilder& builder, Subplan& plan, const std::vector<SortKey>& keys) {
+  std::vector<ExpressionPtr> expressions;
+  for (const SortKey& key : keys) expressions.push_back(key.expression);
+  Ordering order = MakeAscendingOrdering(builder.ComputeColumns(plan, expressions));
+  for (size_t index = 0; index < keys.size(); ++index) order[index].order = keys[index].order;
+  return order;
+}
+
+void AddSort(PlanBuilder& builder, Subplan& plan, const Ordering& order,
+             const std::optional<RowLimit>& limit) {
+  if (!SatisfiesOrder(plan.order, plan.constant_columns, order)) {
+    builder.AddNode(plan, physical::Sort{MakePositions(order), limit});
+  }
+  plan.order = order;
+  plan.is_order_required = true;
+}
+
+Subplan BuildNode(const Values& operation, const BuildArguments& arguments) {
+  PlanBuilder& builder = arguments.builder;
+  bool has_subquery = false;
+  VisitExpressions(arguments.node, [&](const ExpressionPtr& expression) {
+    has_subquery |= builder.GetAnalysis().HasCorrelatedSubquery(expression);
+  });
+  if (!has_subquery)
+    return builder.MakeLeaf(physical::Values{operation.rows}, operation.columns, Site::kAnywhere);
+  std::vector<Subplan> rows;
+  for (const std::vector<ExpressionPtr>& row : operation.rows) {
+    builder.AddReplacingNode(rows.emplace_back(builder.MakeSingleRow()), physical::Project{row},
+                             operation.columns);
+  }
+  return BuildAppend(builder, std::move(rows), operation.columns);
+}
+
+Subplan BuildNode(const TableScan& operation, const BuildArguments& arguments) {
+  return BuildTableAccess(arguments.builder, operation.source, {}, arguments.request);
+}
+
+Subplan BuildNode(const VirtualTableScan& operation, const BuildArguments& arguments) {
+  physical::VirtualTableScan scan;
+  scan.name = operation.name;
+  return arguments.builder.MakeLeaf(std::move(scan), operation.columns, Site::kCoordinator);
+}
+
+Subplan BuildNode(const SourceScan& operation, const BuildArguments& arguments) {
+  return arguments.builder.MakeLeaf(physical::SourceScan{}, operation.columns, Site::kCoordinator);
+}
+
+Subplan BuildNode(const CommonTableScan& operation, const BuildArguments& arguments) {
+  return arguments.builder.BuildCommonTableScan(operation);
+}
+
+Subplan BuildNode(const FunctionScan& operation, const BuildArguments& arguments) {
+  const auto& [builder, node, request] = arguments;
+  Subplan plan =
+      builder.Build(node.children[0], {.columns = builder.AddReferences(node, request.columns)});
+  physical::FunctionScan scan;
+  std::vector<ColumnId> added_columns;
+  for (const FunctionScan::Call& call : operation.calls) {
+    scan.calls.push_back({call.function,
+                          MakePositions(builder.ComputeColumns(plan, call.arguments)),
+                          static_cast<uint32_t>(call.columns.size())});
+    added_columns.insert(added_columns.end(), call.columns.begin(), call.columns.end());
+  }
+  if (operation.ordinality) added_columns.push_back(*operation.ordinality);
+  builder.AddNode(plan, std::move(scan), added_columns);
+  return plan;
+}
+
+Subplan BuildNode(const Filter& operation, const BuildArguments& arguments) {
+  const auto& [builder, node, request] = arguments;
+  const PlanNode& child = node.children[0];
+  const Conjuncts conjuncts = SplitConjuncts(operation.condition);
+  const auto* scan = std::get_if<TableScan>(&child.operation);
+  Request child_request{.columns = builder.AddReferences(node, request.columns),
+                        .preference = request.preference};
+  if (builder.IsLoopInvariant(child)) {
+    Conjuncts invariant;
+    Conjuncts varying;
+    for (const ExpressionPtr& conjunct : conjuncts) {
+      (builder.IsLoopInvariant(conjunct) ? invariant : varying).push_back(conjunct);
+    }
+    const auto get_cost = [&](const Conjuncts& used) {
+      const AccessPath path =
+          ChooseAccessPath(scan->source, used, request.preference, builder.GetAnalysis());
+      return path.scan.prefix.size() + path.scan.lower.values.size() +
+                         path.scan.upper.values.size() ==
+                     0
+                 ? HUGE_VAL
+                 : path.estimate.cost;
+    };
+    // Without an index on the outer columns, a hash table takes the place of one.
+    if (scan == nullptr || get_cost(conjuncts) >= get_cost(invariant)) {
+      Subplan plan = builder.BuildCached(MakeFilter(std::move(invariant), child),
+                                         {.columns = request.columns}, varying);
+      plan.row_count = ApplySelectivity(plan.row_count, varying);
+      builder.AddFilter(plan, varying);
+      return plan;
+    }
+  }
+  if (scan != nullptr) return BuildTableAccess(builder, scan->source, conjuncts, request);
+  Subplan plan = builder.Build(child, child_request);
+  builder.AddFilter(plan, conjuncts);
+  plan.row_count = ApplySelectivity(plan.row_count, conjuncts);
+  return plan;
+}
+
+Subplan BuildNode(const Project& operation, const BuildArguments& arguments) {
+  const auto& [builder, node, request] = arguments;
+  Request child_request = request;
+  std::vector<ComputedColumn> computed;
+  for (const ComputedColumn& column : operation.columns) {
+    if (!request.columns.contains(column.column) && !column.expression->Has(Expression::kVolatile))
+      continue;
+    computed.push_back(column);
+    builder.GetAnalysis().AddReferences(column.expression, child_request.columns);
+  }
+  Subplan plan = builder.Build(node.children[0], child_request);
+  if (computed.empty()) return plan;
+  // Sending only the needed columns matters if the projection runs on the coordinator.
+  if (!std::ranges::all_of(computed,
+                           [](const auto& entry) { return CanRunOnDataNode(*entry.expression); })) {
+    builder.KeepColumns(plan, child_request.columns);
+  }
+  builder.AddProjection(plan, computed, &request.columns);
+  return plan;
+}
+
+Subplan BuildNode(const Sort& operation, const BuildArguments& arguments) {
+  const auto& [builder, node, request] = arguments;
+  Request child_request{.columns = builder.AddReferences(node, request.columns)};
+  if (std::ranges::all_of(operation.keys,
+                          [](const SortKey& key) { return !!GetColumn(key.expression); })) {
+    for (const SortKey& key : operation.keys) {
+      child_request.preference.order.push_back({*GetColumn(key.expression), key.order});
+    }
+    child_request.preference.has_limit = request.preference.has_limit;
+  }
+  Subplan plan = builder.Build(node.children[0], child_request);
+  const Ordering order = ComputeOrdering(builder, plan, operation.keys);
+  if (!SatisfiesOrder(plan.order, plan.constant_columns, order)) {
+    ColumnSet columns = request.columns;
+    for (const OrderedColumn& key : order) columns.insert(key.column);
+    plan.ForgetOrder();
+    builder.KeepColumns(plan, columns);
+  }
+  AddSort(builder, plan, order, request.limit);
+  return plan;
+}
+
+Subplan BuildNode(const Distinct& operation, const BuildArguments& arguments) {
+  const auto& [builder, node, request] = arguments;
+  Subplan plan =
+      builder.Build(node.children[0], {.columns = builder.AddReferences(node, request.columns),
+                                       .preference = {.order = request.preference.order}});
+  AddDistinct(builder, plan, builder.ComputeColumns(plan, operation.keys), request.columns);
+  return plan;
+}
+
+Subplan BuildNode(const Limit& operation, const BuildArguments& arguments) {
+  const auto& [builder, node, request] = arguments;
+  const ExpressionPtr absent = MakeBigint(std::nullopt);
+  physical::Limit limit{.limit = {operation.count ? operation.count : absent,
+                                  operation.offset ? operation.offset : absent}};
+  const bool is_repeatable =
+      CanRunOnDataNode(*limit.limit.count) && CanRunOnDataNode(*limit.limit.offset);
+  Request child_request{.columns = builder.AddReferences(node, request.columns),
+                        .preference = {.has_limit = operation.count != nullptr}};
+  if (operation.count && is_repeatable && operation.tie_keys.empty())
+    child_request.limit = limit.limit;
+  Subplan plan = builder.Build(node.children[0], child_request);
+  if (!plan.IsOnOneNode()) {
+    builder.KeepColumns(plan, child_request.columns);
+    if (child_request.limit)
+      builder.AddNode(plan, physical::Limit{.limit = limit.limit, .is_partial = true});
+    builder.Gather(plan);
+  }
+  for (const OrderedColumn& key : ComputeOrdering(builder, plan, operation.tie_keys)) {
+    limit.tie_keys.emplace_back(key.column);
+  }
+  builder.AddNode(plan, std::move(limit));
+  return plan;
+}
+
+Subplan BuildNode(const SetOperation& operation, const BuildArguments& arguments) {
+  const auto& [builder, node, request] = arguments;
+  const auto select_used = [&](const std::vector<ColumnId>& columns) {
+    std::vector<ColumnId> used;
+    for (size_t index = 0; index < columns.size(); ++index) {
+      if (!operation.keeps_duplicates || request.columns.contains(operation.columns[index])) {
+        used.push_back(columns[index]);
+      }
+    }
+    return used;
+  };
+  std::vector<Subplan> inputs;
+  for (const size_t index : {0, 1}) {
+    const std::vector<ColumnId> columns =
+        select_used(index == 0 ? operation.left_columns : operation.right_columns);
+    inputs.push_back(
+        builder.Build(node.children[index], {.columns = {columns.begin(), columns.end()}}));
+    builder.ArrangeColumns(inputs.back(), columns);
+    if (inputs.back().is_order_required) builder.Gather(inputs.back());
+  }
+  Subplan plan = BuildAppend(builder, std::move(inputs), select_used(operation.columns));
+  if (!operation.keeps_duplicates) AddDistinct(builder, plan, operation.columns, {});
+  return plan;
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,218 @@
+#include "sql/planner/row_changes.h"
+
+#include <numeric>
+
+#include "sql/planner/foreign_keys.h"
+
+namespace snapshard::sql {
+namespace {
+
+using physical::ApplyKind;
+
+bool CanMoveRow(const RowChange& change) {
+  const std::optional<ColumnPosition> column = change.table->distribution_column;
+  return column && std::ranges::count(change.assigned_positions, *column) > 0;
+}
+
+ExpressionPtr MakeDifference(const PlanBuilder& builder, const RowChange& change,
+                             ColumnPosition position) {
+  const StatementAnalysis& analysis = builder.GetAnalysis();
+  return MakeExpression({.kind = ExpressionKind::kIsDistinct,
+                         .type = TypeId::kBool,
+                         .arguments = {analysis.MakeReference(change.old_row->columns[position]),
+                                       analysis.MakeReference(change.new_row->columns[position])}});
+}
+
+// Returns null for a condition that is always true.
+ExpressionPtr MakeGuard(Conjuncts conjuncts) {
+  std::erase(conjuncts, nullptr);
+  const ExpressionPtr guard = MakeAnd(std::move(conjuncts));
+  return SplitConjuncts(guard).empty() ? nullptr : guard;
+}
+
+void AddEntryWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change,
+                   const IndexDefinition& index, EntryAction action) {
+  const TableDefinition& table = *change.table;
+  const bool is_deletion = action == EntryAction::kDelete;
+  const RowImage& row = is_deletion ? *change.old_row : *change.new_row;
+  const std::vector<ColumnPosition> positions = ListEntryPositions(table, index);
+  // An expression can tell apart values that compare equal, such as 1.0 and 1.00.
+  const bool has_plain_keys =
+      !index.predicate &&
+      std::ranges::all_of(index.keys, [](const IndexKey& key) { return !!key.GetColumn(); });
+  const ExpressionPtr guard =
+      MakeGuard({is_deletion ? change.is_update : nullptr,
+                 has_plain_keys ? MakeChangeCondition(builder, change, positions) : nullptr,
+                 index.predicate ? BindToColumns(index.predicate, row.columns) : nullptr});
+  RunOnGroups(builder, plan, GetRowRoute(builder, table, row, &index), guard, ApplyKind::kEffect,
+              [&](Subplan& rows) {
+                builder.AddNode(rows,
+                                physical::WriteEntry{action, StoredTable(table), index.id, *row.key,
+                                                     MakeColumnSources(row, positions)});
+              });
+}
+
+}  // namespace
+
+void RunOnGroups(PlanBuilder& builder, Subplan& plan, const Route& route,
+                 const ExpressionPtr& guard, ApplyKind kind,
+                 absl::FunctionRef<void(Subplan&)> add_operators,
+                 const std::vector<ColumnId>& added_columns) {
+  builder.GetPlan().acquires_locks = true;
+  const std::optional<ColumnId> key = route.key ? GetColumn(*route.key) : std::nullopt;
+  const bool is_beside_rows =
+      plan.site == Site::kDataNodes && (key ? plan.distribution_columns.contains(*key)
+                                            : !route.key && route.kind == plan.route.kind);
+  if (is_beside_rows && !guard) {
+    plan.acquires_locks = true;
+    add_operators(plan);
+    return;
+  }
+  builder.AddApply(plan, kind, guard, [&] {
+    Subplan row = builder.MakeSingleRow();
+    builder.SetRoute(row, route);
+    if (key) row.distribution_columns.insert(*key);
+    row.acquires_locks = true;
+    add_operators(row);
+    if (kind != ApplyKind::kEffect) builder.ArrangeColumns(row, added_columns);
+    return row;
+  });
+}
+
+Route GetRowRoute(const PlanBuilder& builder, const TableDefinition& table, const RowImage& row,
+                  const IndexDefinition* index) {
+  if (table.IsReplicated()) return {.kind = RouteKind::kEveryReplica};
+  if (index != nullptr && index->is_global)
+    return {RouteKind::kKey, BindToColumns(index->keys[0].expression, row.columns)};
+  return {RouteKind::kKey,
+          builder.GetAnalysis().MakeReference(row.columns[*table.distribution_column])};
+}
+
+std::vector<ColumnSource> MakeColumnSources(const RowImage& row,
+                                            std::span<const ColumnPosition> positions) {
+  std::vector<ColumnSource> sources;
+  for (const ColumnPosition position : positions)
+    sources.push_back({position, row.columns[position]});
+  return sources;
+}
+
+std::vector<ColumnPosition> ListAllPositions(const TableDefinition& table) {
+  std::vector<ColumnPosition> positions(table.columns.size());
+  std::iota(positions.begin(), positions.end(), 0);
+  return positions;
+}
+
+std::vector<ColumnPosition> ListEntryPositions(const TableDefinition& table,
+                                               const IndexDefinition& index) {
+  ColumnSet positions;
+  const auto add = [&](const ExpressionPtr& expression) {
+    VisitExpression(*expression, [&](const Expression& part) {
+      if (part.kind == ExpressionKind::kColumn) positions.insert(part.index);
+    });
+  };
+  for (const IndexDefinition* keyed : {&index, table.FindClusteredIndex()}) {
+    if (keyed == nullptr) continue;
+    for (const IndexKey& key : keyed->keys) add(key.expression);
+  }
+  if (index.predicate) add(index.predicate);
+  if (table.distribution_column) positions.insert(*table.distribution_column);
+  return {positions.begin(), positions.end()};
+}
+
+void AddRowKey(PlanBuilder& builder, Subplan& plan, const TableDefinition& table, RowImage& row) {
+  physical::ComputeKey key{.storage_id = table.storage_id};
+  if (const IndexDefinition* index = table.FindClusteredIndex()) {
+    for (const IndexKey& part : index->keys)
+      key.parts.push_back({row.columns[*part.GetColumn()], part.order});
+  } else {
+    builder.Gather(plan);
+  }
+  row.key = builder.AddColumn("row_key", TypeId::kBytea);
+  builder.AddNode(plan, std::move(key), {*row.key});
+}
+
+void AddInsertion(PlanBuilder& builder, Subplan& plan, const TableDefinition& table,
+                  const RowImage& row, const ExpressionPtr& guard, bool is_counted) {
+  physical::WriteRow write{.table = StoredTable(table),
+                           .values = MakeColumnSources(row, ListAllPositions(table)),
+                           .is_counted = is_counted};
+  if (table.FindClusteredIndex() == nullptr) write.key = *row.key;
+  RunOnGroups(builder, plan, GetRowRoute(builder, table, row), guard, ApplyKind::kEffect,
+              [&](Subplan& rows) { builder.AddNode(rows, std::move(write)); });
+}
+
+void AddOldRowWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change, ApplyKind kind) {
+  physical::WriteRow write{
+      .kind = change.new_row ? physical::WriteKind::kUpdate : physical::WriteKind::kDelete,
+      .table = StoredTable(*change.table),
+      .key = *change.old_row->key,
+      .is_counted = builder.IsCountingRows()};
+  if (change.new_row) write.values = MakeColumnSources(*change.new_row, change.assigned_positions);
+  RunOnGroups(builder, plan, GetRowRoute(builder, *change.table, *change.old_row), change.is_update,
+              kind, [&](Subplan& rows) { builder.AddNode(rows, std::move(write)); });
+}
+
+bool AffectsColumns(const RowChange& change, std::span<const ColumnPosition> positions) {
+  return !change.old_row || !change.new_row || change.is_update ||
+         std::ranges::find_first_of(positions, change.assigned_positions) != positions.end();
+}
+
+ExpressionPtr MakeChangeCondition(const PlanBuilder& builder, const RowChange& change,
+                                  std::span<const ColumnPosition> positions) {
+  if (!change.old_row || !change.new_row) return MakeBoolConstant(true);
+  std::vector<ExpressionPtr> alternatives;
+  if (change.is_update) alternatives.push_back(MakeNot(change.is_update));
+  for (const ColumnPosition position : positions) {
+    if (std::ranges::count(change.assigned_positions, position) == 0) continue;
+    alternatives.push_back(MakeDifference(builder, change, position));
+  }
+  return MakeOr(std::move(alternatives));
+}
+
+std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
+  const TableDefinition& table = *change.table;
+  std::vector<ColumnPosition> positions;
+  const auto add_if_affected = [&](const std::vector<ColumnPosition>& used) {
+    if (AffectsColumns(change, used)) positions.insert(positions.end(), used.begin(), used.end());
+  };
+  if (CanMoveRow(change)) positions = ListAllPositions(table);
+  for (const IndexDefinition& index : table.indexes) {
+    if (index.is_global) add_if_affected(ListEntryPositions(table, index));
+  }
+  for (const ForeignKeyDefinition& key : table.foreign_keys) {
+    if (change.new_row) add_if_affected(key.columns);
+  }
+  for (const ForeignKeyDefinition& key : table.incoming_foreign_keys) {
+    if (change.old_row) add_if_affected(key.referenced_columns);
+  }
+  if (positions.empty()) return std::nullopt;
+  if (table.distribution_column) positions.push_back(*table.distribution_column);
+  ColumnSet columns;
+  for (const std::optional<RowImage>* row : {&change.old_row, &change.new_row}) {
+    if (!*row) continue;
+    for (const ColumnPosition position : positions) columns.insert((*row)->columns[position]);
+    if ((*row)->key) columns.insert(*(*row)->key);
+  }
+  return columns;
+}
+
+void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change) {
+  const TableDefinition& table = *change.table;
+  if (CanMoveRow(change)) {
+    const ExpressionPtr is_moved = MakeDifference(builder, change, *table.distribution_column);
+    AddInsertion(builder, plan, table, *change.new_row, MakeGuard({change.is_update, is_moved}),
+                 false);
+  }
+  for (const IndexDefinition& index : table.indexes) {
+    if (!index.is_global || !AffectsColumns(change, ListEntryPositions(table, index))) continue;
+    if (change.old_row) AddEntryWrite(builder, plan, change, index, EntryAction::kDelete);
+    if (!change.new_row) continue;
+    if (!change.new_row->key) AddRowKey(builder, plan, table, *change.new_row);
+    AddEntryWrite(builder, plan, change, index, EntryAction::kInsert);
+  }
+  if (!table.foreign_keys.empty() || !table.incoming_foreign_keys.empty()) {
+    builder.GetForeignKeyPlanner().AddEnqueueNodes(plan, change);
+  }
+}
+
+}  // namespace snapshard::sql

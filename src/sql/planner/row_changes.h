@@ -1,0 +1,67 @@
+#pragma once
+
+// Plans the writes of single rows, and what follows from them on other groups.
+
+#include <optional>
+#include <vector>
+
+#include "sql/planner/plan_builder.h"
+
+namespace snapshard::sql {
+
+// The columns of a plan that hold one version of a table's row.
+struct RowImage {
+  std::vector<ColumnId> columns;  // By position.
+  std::optional<ColumnId> key;    // The encoded row key.
+};
+
+// What a modification does to each row of its input.
+struct RowChange {
+  std::shared_ptr<const TableDefinition> table;
+  std::optional<RowImage> old_row;
+  std::optional<RowImage> new_row;
+  std::vector<ColumnPosition> assigned_positions;  // Of an update.
+  // For ON CONFLICT DO UPDATE: whether the old row exists. Otherwise null.
+  ExpressionPtr is_update;
+};
+
+// Adds the operators of `add_operators` so that they run, for each row of `plan` that satisfies
+// `guard`, on the groups of `route`. `kind` says what they yield. They must add `added_columns`.
+void RunOnGroups(PlanBuilder& builder, Subplan& plan, const Route& route,
+                 const ExpressionPtr& guard, physical::ApplyKind kind,
+                 absl::FunctionRef<void(Subplan&)> add_operators,
+                 const std::vector<ColumnId>& added_columns = {});
+
+// The groups that hold the row, or its entry in `index`.
+Route GetRowRoute(const PlanBuilder& builder, const TableDefinition& table, const RowImage& row,
+                  const IndexDefinition* index = nullptr);
+
+std::vector<ColumnSource> MakeColumnSources(const RowImage& row,
+                                            std::span<const ColumnPosition> positions);
+std::vector<ColumnPosition> ListAllPositions(const TableDefinition& table);
+// The columns on which an entry of `index` depends, including through the row key.
+std::vector<ColumnPosition> ListEntryPositions(const TableDefinition& table,
+                                               const IndexDefinition& index);
+
+// Adds the key of `row`: that of its clustered index, or else a new row ID.
+void AddRowKey(PlanBuilder& builder, Subplan& plan, const TableDefinition& table, RowImage& row);
+
+void AddInsertion(PlanBuilder& builder, Subplan& plan, const TableDefinition& table,
+                  const RowImage& row, const ExpressionPtr& guard, bool is_counted);
+// Updates or deletes the old row of `change`. `kind` is kSemi, or kEffect if no row is needed.
+void AddOldRowWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change,
+                    physical::ApplyKind kind);
+
+// Returns the columns that AddFollowUps() needs, or nothing if it has nothing to do.
+std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change);
+// Inserts the rows that moved to another group, maintains global indexes, and queues the work of
+// foreign keys.
+void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change);
+
+// Whether the update of `change` can alter one of `positions`. True for an insertion or deletion.
+bool AffectsColumns(const RowChange& change, std::span<const ColumnPosition> positions);
+// Returns the condition under which a row's values at `positions` appear, disappear or change.
+ExpressionPtr MakeChangeCondition(const PlanBuilder& builder, const RowChange& change,
+                                  std::span<const ColumnPosition> positions);
+
+}  // namespace snapshard::sql
