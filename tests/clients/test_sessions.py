@@ -327,6 +327,8 @@ def test_transaction_functions(cluster):
     [
         ("3,1\n4,x\n", 'COPY accounts, line 2, column balance: "x"'),
         ('"3\n",1\n4,1,1\n', "COPY accounts, line 3"),
+        ('3,1\n"4\n\n",1\n5,\n6,1\n', "COPY accounts, line 5"),
+        ("3,1\n4,1\n2,1\n5,1\n", "COPY accounts, line 3"),
     ],
 )
 def test_copy_error_names_the_line(open_wire, data, expected_context):

@@ -1,5 +1,8 @@
 #include "coordinator/session/copy_statement.h"
 
+#include <algorithm>
+#include <deque>
+
 #include "coordinator/session/copy_options.h"
 #include "coordinator/session/statement_runner.h"
 #include "coordinator/session/value_formats.h"
@@ -39,7 +42,22 @@ class CopyInput final : public sql::RowSource {
     }
   }
 
+  // Adds the line of the row with the 0-based `row_index` to the error, if it is still known.
+  Status AddRowContext(const Status& status, uint64_t row_index) const {
+    const auto later =
+        std::ranges::upper_bound(line_offsets_, row_index, {}, &LineOffset::first_row_index);
+    if (later == line_offsets_.begin()) return status;
+    return AddErrorContext(status, DescribeLine(row_index + std::prev(later)->offset));
+  }
+
  private:
+  // From this row on, a row's line number is its index plus `offset`.
+  struct LineOffset {
+    uint64_t first_row_index = 0;
+    uint64_t offset = 0;
+  };
+
+  static constexpr size_t kMaxLineOffsetCount = size_t{1} << 16;
   static constexpr size_t kMaxBatchRowCount = 1024;
   static constexpr size_t kMaxBatchByteCount = size_t{1} << 20;
   static constexpr size_t kMaxShownValueSize = 100;
@@ -73,11 +91,22 @@ class CopyInput final : public sql::RowSource {
   Status ParseRows(sql::RowBatch& batch) {
     while (!IsFull(batch)) {
       const Result<bool> has_row = reader_.ReadRow();
-      if (!has_row.IsOk()) return AddErrorContext(has_row.GetStatus(), DescribeLine());
+      if (!has_row.IsOk())
+        return AddErrorContext(has_row.GetStatus(), DescribeLine(reader_.GetLineNumber()));
       if (!*has_row) break;
+      RecordLineNumber();
       RETURN_IF_ERROR(ParseFields(batch.AddRow()));
     }
     return {};
+  }
+
+  void RecordLineNumber() {
+    const uint64_t offset = reader_.GetLineNumber() - row_count_;
+    if (line_offsets_.empty() || line_offsets_.back().offset != offset) {
+      if (line_offsets_.size() == kMaxLineOffsetCount) line_offsets_.pop_front();
+      line_offsets_.push_back({row_count_, offset});
+    }
+    ++row_count_;
   }
 
   Status ParseFields(std::span<sql::Value> row) {
@@ -92,12 +121,13 @@ class CopyInput final : public sql::RowSource {
     return {};
   }
 
-  std::string DescribeLine() const {
-    return fmt::format("COPY {}, line {}", table_name_, reader_.GetLineNumber());
+  std::string DescribeLine(uint64_t line_number) const {
+    return fmt::format("COPY {}, line {}", table_name_, line_number);
   }
 
   std::string DescribeField(size_t index, std::string_view text) const {
-    std::string context = fmt::format("{}, column {}", DescribeLine(), format_.columns[index].name);
+    std::string context = fmt::format("{}, column {}", DescribeLine(reader_.GetLineNumber()),
+                                      format_.columns[index].name);
     if (format_.kind == CopyFormat::Kind::kBinary || !sql::ValidateUtf8(text).IsOk())
       return context;
     return fmt::format(R"({}: "{:.{}}{}")", context, text, kMaxShownValueSize,
@@ -110,6 +140,8 @@ class CopyInput final : public sql::RowSource {
   std::string_view table_name_;
   sql::SessionSettings settings_;
   pgwire::CopyReader reader_;
+  std::deque<LineOffset> line_offsets_;
+  uint64_t row_count_ = 0;
   size_t batch_byte_count_ = 0;
   bool has_all_data_ = false;
 };
@@ -123,7 +155,12 @@ Task<Result<uint64_t>> RunCopyFrom(SessionState& session, PreparedStatement& pre
                             GetValueFormat(format), format.columns.size());
   session.connection.Flush();
   sql::RowBatch batch;
-  while (!execution->IsFinished()) CO_RETURN_IF_ERROR(co_await execution->ReadBatch(batch));
+  while (!execution->IsFinished()) {
+    const Status status = co_await execution->ReadBatch(batch);
+    if (status.IsOk()) continue;
+    const std::optional<uint64_t> row_index = execution->GetFailedRowIndex();
+    co_return row_index ? input.AddRowContext(status, *row_index) : status;
+  }
   co_return execution->GetAffectedRowCount();
 }
 

@@ -56,10 +56,11 @@ void Portals::RollBackTo(uint64_t serial_number) {
   });
 }
 
-Task<Status> Portals::MaterializeCursors(size_t memory_limit_bytes) {
+Task<Status> Portals::MaterializeCursors(size_t memory_budget_bytes) {
   for (const auto& [name, portal] : named_portals_) {
     if (!portal->is_with_hold) continue;
-    CO_RETURN_IF_ERROR(co_await portal->rows->Materialize(memory_limit_bytes));
+    CO_RETURN_IF_ERROR(
+        co_await portal->rows->Materialize(portal->result->types.size(), memory_budget_bytes));
   }
   co_return Status();
 }

@@ -55,7 +55,7 @@ class Portals {
   // Closes the portals from `serial_number` on that are not held.
   void RollBackTo(uint64_t serial_number);
   // Reads the rest of the transaction's WITH HOLD cursors.
-  Task<Status> MaterializeCursors(size_t memory_limit_bytes);
+  Task<Status> MaterializeCursors(size_t memory_budget_bytes);
   void CloseUnlessWithHold();
   // After the commit: marks the remaining portals as held.
   void HoldCursors();

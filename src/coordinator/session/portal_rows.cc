@@ -1,5 +1,7 @@
 #include "coordinator/session/portal_rows.h"
 
+#include <algorithm>
+
 namespace snapshard {
 namespace {
 
@@ -8,23 +10,26 @@ Error MakeFailedCursorError() {
                    "portal cannot be run, because it has failed earlier");
 }
 
-size_t GetMemorySize(const sql::RowBatch& batch) {
-  size_t size = 0;
-  for (size_t index = 0; index < batch.GetRowCount(); ++index) {
-    for (const sql::Value& value : batch.GetRow(index)) size += value.GetMemorySize();
-  }
-  return size;
-}
-
 }  // namespace
 
 Task<Status> PortalRows::Refill() {
   if (has_failed_) co_return MakeFailedCursorError();
   next_row_index_ = 0;
   if (execution_ != nullptr) co_return FinishRead(co_await execution_->ReadBatch(batch_));
-  batch_ = std::move(stored_batches_.front());
-  stored_batches_.pop_front();
-  co_return Status();
+  co_return LoadStoredRow();
+}
+
+Status PortalRows::LoadStoredRow() {
+  if (next_stored_row_index_ == stored_rows_->GetRowCount()) {
+    batch_.Reset(0);
+    stored_rows_.reset();
+    return {};
+  }
+  const Result<sql::RowView> row = stored_rows_->GetRow(next_stored_row_index_++);
+  if (!row.IsOk()) return FinishRead(row.GetStatus());
+  batch_.Reset(row->size());
+  std::ranges::copy(*row, batch_.AddRow().begin());
+  return {};
 }
 
 Task<Status> PortalRows::SkipRows(uint64_t row_count) {
@@ -39,15 +44,13 @@ Task<Status> PortalRows::SkipRows(uint64_t row_count) {
   co_return Status();
 }
 
-Task<Status> PortalRows::Materialize(size_t memory_limit_bytes) {
-  for (size_t memory_size = 0; execution_ != nullptr;) {
-    sql::RowBatch& batch = stored_batches_.emplace_back();
+Task<Status> PortalRows::Materialize(size_t column_count, size_t memory_budget_bytes) {
+  if (execution_ == nullptr) co_return Status();
+  stored_rows_ = std::make_unique<sql::RowBuffer>(column_count, memory_budget_bytes);
+  for (sql::RowBatch batch; execution_ != nullptr;) {
     CO_RETURN_IF_ERROR(FinishRead(co_await execution_->ReadBatch(batch)));
-    memory_size += GetMemorySize(batch);
-    if (memory_size > memory_limit_bytes) {
-      co_return MakeError(sql_state::kProgramLimitExceeded,
-                          "the rows of a cursor WITH HOLD exceed work_mem ({} bytes)",
-                          memory_limit_bytes);
+    for (size_t index = 0; index < batch.GetRowCount(); ++index) {
+      CO_RETURN_IF_ERROR(stored_rows_->AddRow(batch.GetRow(index)));
     }
   }
   co_return Status();
@@ -57,7 +60,7 @@ Status PortalRows::FinishRead(Status status) {
   if (!status.IsOk()) {
     has_failed_ = true;
     batch_.Reset(0);
-    stored_batches_.clear();
+    stored_rows_.reset();
     execution_.reset();
   } else if (execution_->IsFinished()) {
     affected_row_count_ = execution_->GetAffectedRowCount();

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <list>
 #include <memory>
 
 #include "sql/executor/execution.h"
+#include "sql/executor/row_buffer.h"
 
 namespace snapshard {
 
@@ -22,14 +22,12 @@ class PortalRows {
     return batch_.GetRow(next_row_index_++);
   }
   // Whether Refill() may produce more rows.
-  bool CanRefill() const {
-    return execution_ != nullptr || !stored_batches_.empty() || has_failed_;
-  }
+  bool CanRefill() const { return execution_ != nullptr || stored_rows_ != nullptr || has_failed_; }
   // Requires: !HasBufferedRow() && CanRefill(). After an error, every later call fails.
   Task<Status> Refill();
   Task<Status> SkipRows(uint64_t row_count);
   // Reads all remaining rows, so that the cursor can outlive its transaction.
-  Task<Status> Materialize(size_t memory_limit_bytes);
+  Task<Status> Materialize(size_t column_count, size_t memory_budget_bytes);
 
   uint64_t GetTakenRowCount() const { return taken_row_count_; }
   // Requires: the execution has finished.
@@ -37,10 +35,12 @@ class PortalRows {
 
  private:
   Status FinishRead(Status status);
+  Status LoadStoredRow();
 
   std::unique_ptr<sql::Execution> execution_;
   sql::RowBatch batch_;
-  std::list<sql::RowBatch> stored_batches_;
+  std::unique_ptr<sql::RowBuffer> stored_rows_;
+  size_t next_stored_row_index_ = 0;
   size_t next_row_index_ = 0;
   uint64_t taken_row_count_ = 0;
   uint64_t affected_row_count_ = 0;
