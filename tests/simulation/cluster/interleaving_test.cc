@@ -179,14 +179,14 @@ TEST_F(InterleavingTest, ScanSeesACommitThatIsStillPreparedOnItsGroup) {
 TEST_F(InterleavingTest, WriteThatABackfillMissedAbortsTheBackfill) {
   RecordedTransaction& backfill = cluster_.Begin(1);
   ASSERT_EQ(Run(0, BeginTransfer(0).Commit()), "OK");
-  backfill.ChangeDefinition(/*has_scanned_table=*/true);
+  backfill.ChangeSchema(SchemaChange::kBackfill);
   EXPECT_EQ(Run(1, backfill.Commit()), "40001");
 }
 
 TEST_F(InterleavingTest, WriteUnderAnOutdatedDefinitionIsRejected) {
   RecordedTransaction& writer = BeginTransfer(0);
   RecordedTransaction& backfill = cluster_.Begin(1);
-  backfill.ChangeDefinition(/*has_scanned_table=*/true);
+  backfill.ChangeSchema(SchemaChange::kBackfill);
   ASSERT_EQ(Run(1, backfill.Commit()), "OK");
   EXPECT_EQ(Run(0, writer.Commit()), "40001");
 }
@@ -228,6 +228,16 @@ TEST_F(InterleavingTest, PinnedSnapshotOutlivesItsSession) {
   coordinator_.Resume();
   UpdateRepeatedly(1, kRow0, 20);
   EXPECT_EQ(Run(0, report.Execute({{kRead, kRow0}})), "OK");
+}
+
+TEST_F(InterleavingTest, PinnedSnapshotOfALostCoordinatorIsReleasedAfterTheGracePeriod) {
+  RecordedTransaction& report = cluster_.Begin(0);
+  UpdateRepeatedly(1, kRow0, 70);
+  coordinator_.Pause();
+  simulation_.RunFor(seconds(80));
+  coordinator_.Resume();
+  UpdateRepeatedly(1, kRow0, 20);
+  EXPECT_EQ(Run(0, report.Execute({{kRead, kRow0}})), "72000");
 }
 
 TEST_F(InterleavingTest, DeposedDataPrimaryServesNoStaleRead) {

@@ -40,71 +40,89 @@ void RecordedTransaction::StartRecord(EventNumber begin_call) {
                     .begin_return = client_.history.AddEvent()});
   const auto& definitions = transaction_->GetCatalog()->definitions;
   const auto definition = definitions.find(kTableId);
-  RecordRead(kDefinitionKey, definition == definitions.end()
-                                 ? std::nullopt
-                                 : std::optional(*Decode<Row>(definition->second)));
+  const std::optional<Row> row = definition == definitions.end()
+                                     ? std::nullopt
+                                     : std::optional(*Decode<Row>(definition->second));
+  RecordRead(kDefinitionKey, row);
+  item_storage_id_ = row ? row->balance : kAccountStorageId + 1;
 }
 
 Task<Status> RecordedTransaction::Execute(std::vector<Operation> operations, bool is_final) {
-  const CommandId command_id = transaction_->StartCommand();
-  std::map<GroupId, std::vector<Operation>> operations_by_group;
-  for (const Operation& operation : operations) {
-    operations_by_group[operation.key.group].push_back(operation);
-  }
+  PointArguments arguments{record_->id, transaction_->StartCommand(), item_storage_id_};
+  std::ranges::sort(operations, {}, &Operation::key);
   std::vector<std::unique_ptr<ResultStream>> streams;
-  for (const auto& [group, group_operations] : operations_by_group) {
-    const bool acquires_locks = std::ranges::any_of(
-        group_operations,
-        [](const Operation& operation) { return operation.type != OperationType::kRead; });
-    if (acquires_locks) transaction_->RecordTableWrite(kTableId);
-    streams.push_back(transaction_->Execute(
-        {.group = group,
-         .code = GetCode(FragmentType::kPoint),
-         .arguments = Encode(PointArguments{record_->id, command_id, group_operations}),
-         .command_id = command_id,
-         .acquires_locks = acquires_locks,
-         .is_final = is_final && acquires_locks}));
+  for (size_t index = 0; index < operations.size(); ++index) {
+    arguments.operations.push_back(operations[index]);
+    const bool is_last_of_group = index + 1 == operations.size() ||
+                                  operations[index + 1].key.group != operations[index].key.group;
+    if (!is_last_of_group && !splits_requests_) continue;
+    streams.push_back(SendRequest(arguments, is_final && is_last_of_group));
+    arguments.operations.clear();
   }
   for (const auto& stream : streams) {
-    CO_ASSIGN_OR_RETURN(const ResultChunk chunk, co_await stream->ReadChunk());
-    const auto observations = *Decode<std::vector<Observation>>(chunk.bytes);
-    for (const Observation& observation : observations) {
-      RecordRead(observation.key, observation.row);
-      if (observation.is_locked) record_->effects.locked_keys.insert(observation.key);
-      if (observation.is_written)
-        record_->effects.writes[observation.key] = observation.written_row;
+    for (ResultChunk chunk{.is_last = false}; !chunk.is_last;) {
+      CO_ASSIGN_OR_RETURN(chunk, co_await stream->ReadChunk());
+      RecordObservations(chunk);
     }
   }
   co_return Status();
 }
 
+std::unique_ptr<ResultStream> RecordedTransaction::SendRequest(const PointArguments& arguments,
+                                                               bool is_final) {
+  const bool acquires_locks = std::ranges::any_of(
+      arguments.operations,
+      [](const Operation& operation) { return operation.type != OperationType::kRead; });
+  if (acquires_locks) transaction_->RecordTableWrite(kTableId);
+  return transaction_->Execute({.group = arguments.operations.front().key.group,
+                                .code = GetCode(FragmentType::kPoint),
+                                .arguments = Encode(arguments),
+                                .command_id = arguments.command_id,
+                                .acquires_locks = acquires_locks,
+                                .is_final = is_final && acquires_locks});
+}
+
+void RecordedTransaction::RecordObservations(const ResultChunk& chunk) {
+  const auto observations = *Decode<std::vector<Observation>>(chunk.bytes);
+  for (const Observation& observation : observations) {
+    RecordRead(observation.key, observation.row);
+    if (observation.is_locked) record_->effects.locked_keys.insert(observation.key);
+    if (observation.is_written) record_->effects.writes[observation.key] = observation.written_row;
+  }
+}
+
 Task<Result<int64_t>> RecordedTransaction::Scan(GroupId group, ScanOptions options) {
+  std::map<RowKey, Row> rows;
+  CO_RETURN_IF_ERROR(co_await ScanStorage(group, kAccountStorageId, options, rows));
+  CO_RETURN_IF_ERROR(co_await ScanStorage(group, item_storage_id_, options, rows));
+  int64_t total = 0;
+  for (RowKey key{group, 0}; key.index < kKeyCountPerGroup; ++key.index) {
+    if (!rows.contains(key)) RecordRead(key, std::nullopt);
+    total += rows[key].balance;
+  }
+  co_return total;
+}
+
+Task<Status> RecordedTransaction::ScanStorage(GroupId group, StorageId storage_id,
+                                              ScanOptions options, std::map<RowKey, Row>& rows) {
   const std::unique_ptr<ResultStream> stream = transaction_->Execute(
       {.group = group,
        .code = GetCode(options.is_large ? FragmentType::kLargeScan : FragmentType::kSmallScan),
-       .arguments = Encode(ScanArguments{group, options.chunk_row_count}),
+       .arguments =
+           Encode(ScanArguments{group, storage_id, options.chunk_row_count, options.is_reverse}),
        .command_id = transaction_->StartCommand()});
-  int64_t total = 0;
-  RowKey next_key{group, 0};
-  for (bool is_last = false; !is_last;) {
+  while (true) {
     CO_ASSIGN_OR_RETURN(const ResultChunk chunk, co_await stream->ReadChunk());
-    is_last = chunk.is_last;
     const auto observations = *Decode<std::vector<Observation>>(chunk.bytes);
     for (const Observation& observation : observations) {
-      if (observation.key < next_key) {
-        client_.history.violations.push_back(
-            fmt::format("P2: transaction {} scanned row {}/{} twice", record_->id, group,
-                        observation.key.index));
-      }
-      for (; next_key < observation.key; ++next_key.index) RecordRead(next_key, std::nullopt);
       RecordRead(observation.key, observation.row);
-      ++next_key.index;
-      total += observation.row->balance;
+      if (rows.emplace(observation.key, *observation.row).second) continue;
+      client_.history.violations.push_back(fmt::format("P2: transaction {} scanned row {}/{} twice",
+                                                       record_->id, group, observation.key.index));
     }
+    if (chunk.is_last) co_return Status();
     co_await Sleep(client_.loop, options.pause_per_chunk);
   }
-  for (; next_key.index < kKeyCountPerGroup; ++next_key.index) RecordRead(next_key, std::nullopt);
-  co_return total;
 }
 
 void RecordedTransaction::RecordRead(RowKey key, const std::optional<Row>& row) {
@@ -118,13 +136,24 @@ void RecordedTransaction::RecordRead(RowKey key, const std::optional<Row>& row) 
   }
 }
 
-void RecordedTransaction::ChangeDefinition(bool has_scanned_table) {
-  const Row definition{.writer_id = record_->id};
-  CatalogChange change{.definitions = {{kTableId, Encode(definition)}}};
-  if (has_scanned_table) change.scanned_table_ids = {kTableId};
+void RecordedTransaction::ChangeSchema(SchemaChange type) {
+  Row definition{.balance = item_storage_id_, .writer_id = record_->id};
+  CatalogChange change;
+  // A truncation is recorded as the deletion of every item, which no write may be concurrent with.
+  record_->has_scanned_table = type != SchemaChange::kDefinitionOnly;
+  if (record_->has_scanned_table) change.scanned_table_ids = {kTableId};
+  if (type == SchemaChange::kTruncateItems) {
+    change.dropped_storage_ids = {item_storage_id_};
+    ++definition.balance;
+    for (GroupId group = 0; group < transaction_->GetGroupCount(); ++group) {
+      for (uint8_t index = kAccountCountPerGroup; index < kKeyCountPerGroup; ++index) {
+        record_->effects.writes[{group, index}] = std::nullopt;
+      }
+    }
+  }
+  change.definitions[kTableId] = Encode(definition);
   transaction_->SetCatalogChange(std::move(change));
   record_->effects.writes[kDefinitionKey] = definition;
-  record_->has_scanned_table = has_scanned_table;
 }
 
 RecordedTransaction::Savepoint RecordedTransaction::CreateSavepoint() {

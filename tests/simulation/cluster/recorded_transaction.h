@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -8,9 +9,6 @@
 #include "txn/transaction.h"
 
 namespace snapshard::simulation {
-
-// Every key's index is below this.
-inline constexpr uint8_t kKeyCountPerGroup = 12;
 
 // One event loop of a coordinator, as its clients see it.
 struct Client {
@@ -22,7 +20,14 @@ struct Client {
 struct ScanOptions {
   uint32_t chunk_row_count = 3;
   bool is_large = true;
+  bool is_reverse = false;
   Duration pause_per_chunk{};
+};
+
+enum class SchemaChange : uint8_t {
+  kDefinitionOnly,
+  kBackfill,  // Depends on the rows as of its snapshot.
+  kTruncateItems,
 };
 
 // A transaction that records what it does and sees in the history. It also checks that it reads its
@@ -42,8 +47,10 @@ class RecordedTransaction {
   Task<Status> Execute(std::vector<Operation> operations, bool is_final = false);
   // Returns the sum of the group's balances.
   Task<Result<int64_t>> Scan(GroupId group, ScanOptions options = {});
-  // Makes the commit change the table's definition.
-  void ChangeDefinition(bool has_scanned_table);
+  // Must be the transaction's only statement.
+  void ChangeSchema(SchemaChange type);
+  // Makes Execute() send a request per operation instead of one per group.
+  void SplitRequests() { splits_requests_ = true; }
   Savepoint CreateSavepoint();
   Status RollBackTo(const Savepoint& savepoint);
   Task<Status> Commit();
@@ -54,11 +61,19 @@ class RecordedTransaction {
 
  private:
   void StartRecord(EventNumber begin_call);
+  std::unique_ptr<ResultStream> SendRequest(const PointArguments& arguments, bool is_final);
+  // Records the rows, and adds them to `rows`.
+  Task<Status> ScanStorage(GroupId group, StorageId storage_id, ScanOptions options,
+                           std::map<RowKey, Row>& rows);
+  void RecordObservations(const ResultChunk& chunk);
   void RecordRead(RowKey key, const std::optional<Row>& row);
 
   const Client client_;
   std::unique_ptr<Transaction> transaction_;
   AttemptRecord* record_ = nullptr;
+  // The table's definition holds this as its balance.
+  StorageId item_storage_id_ = 0;
+  bool splits_requests_ = false;
 };
 
 // Asks for the outcome of `attempt` once, and records a final answer.

@@ -253,6 +253,10 @@ Status SimulatedCluster::CheckCleanupResumes() {
 }
 
 Status SimulatedCluster::FindPendingCleanup() const {
+  // The first read of an attempt is the table's definition.
+  const StorageId item_storage_id = history.attempts.back().reads.front().second->balance;
+  const KeyRange truncated_range{GetStorageRange(kAccountStorageId).end,
+                                 GetStorageRange(item_storage_id).begin};
   for (SimulatedNode* node : deployment.GetNodes()) {
     const NodeId node_id = node->GetId();
     if (node_id.role == NodeRole::kCoordinator) continue;
@@ -274,9 +278,14 @@ Status SimulatedCluster::FindPendingCleanup() const {
     if (!ReadKeyspace(store, Keyspace::kHistory).empty()) {
       return MakeViolation("cleanup: {} keeps superseded versions", node_id.GetName());
     }
+    const auto rows = ReadKeyspace(store, Keyspace::kRows);
+    if (std::ranges::any_of(
+            rows, [&](const auto& row) { return Contains(truncated_range, row.first); })) {
+      return MakeViolation("cleanup: {} keeps truncated rows", node_id.GetName());
+    }
     KeyValueStore& first_store =
         *deployment.GetApplication<DataApplication>(GetDataNodeId(node_id.group, 0))->store;
-    if (ReadKeyspace(store, Keyspace::kRows) != ReadKeyspace(first_store, Keyspace::kRows)) {
+    if (rows != ReadKeyspace(first_store, Keyspace::kRows)) {
       return MakeViolation("P1: {} stores other rows than member 0", node_id.GetName());
     }
   }

@@ -1,17 +1,15 @@
 #include "simulation/cluster/test_fragment.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/codec.h"
+#include "storage/key_range.h"
 
 namespace snapshard::simulation {
 namespace {
 
-constexpr std::string_view kStoragePrefix("\0\0\0\1", 4);
-
-std::string EncodeKey(uint8_t index) {
-  return std::string(kStoragePrefix) + static_cast<char>(index);
-}
+constexpr size_t kOperationCountPerChunk = 5;
 
 std::optional<Row> DecodeRow(std::optional<std::string_view> value) {
   return value ? std::optional(*Decode<Row>(*value)) : std::nullopt;
@@ -25,12 +23,19 @@ ResultChunk EncodeChunk(const std::vector<Observation>& observations, bool is_la
 
 class PointExecution final : public FragmentExecution {
  public:
-  PointExecution(PointArguments arguments, ShardAccess& access)
-      : arguments_(std::move(arguments)), access_(access) {}
+  PointExecution(PointArguments arguments, uint64_t skipped_row_count, ShardAccess& access)
+      : arguments_(std::move(arguments)), next_index_(skipped_row_count), access_(access) {}
 
   Task<Result<ResultChunk>> ProduceChunk() override {
-    for (const Operation& operation : arguments_.operations) {
-      const std::string key = EncodeKey(operation.key.index);
+    const size_t end_index =
+        std::min(next_index_ + kOperationCountPerChunk, arguments_.operations.size());
+    for (; next_index_ < end_index; ++next_index_) {
+      const Operation& operation = arguments_.operations[next_index_];
+      const StorageId storage_id = operation.key.index < kAccountCountPerGroup
+                                       ? kAccountStorageId
+                                       : arguments_.item_storage_id;
+      const std::string key =
+          GetStorageRange(storage_id).begin + static_cast<char>(operation.key.index);
       if (operation.type == OperationType::kRead) {
         CO_ASSIGN_OR_RETURN(const auto value, co_await access_.Read(key));
         observations_.push_back({operation.key, DecodeRow(value)});
@@ -40,7 +45,8 @@ class PointExecution final : public FragmentExecution {
         CO_RETURN_IF_ERROR(co_await LockAndWrite(operation, key));
       }
     }
-    co_return EncodeChunk(observations_, /*is_last=*/true);
+    co_return EncodeChunk(std::exchange(observations_, {}),
+                          /*is_last=*/end_index == arguments_.operations.size());
   }
 
  private:
@@ -76,6 +82,7 @@ class PointExecution final : public FragmentExecution {
   }
 
   PointArguments arguments_;
+  size_t next_index_;
   ShardAccess& access_;
   std::vector<Observation> observations_;
 };
@@ -83,9 +90,11 @@ class PointExecution final : public FragmentExecution {
 class ScanExecution final : public FragmentExecution {
  public:
   ScanExecution(ScanArguments arguments, uint64_t skipped_row_count, ShardAccess& access)
-      : arguments_(arguments),
-        skipped_row_count_(skipped_row_count),
-        cursor_(access.OpenCursor({EncodeKey(0), EncodeKey(UINT8_MAX)})) {}
+      : arguments_(arguments), skipped_row_count_(skipped_row_count) {
+    KeyRange range = GetStorageRange(arguments.storage_id);
+    range.is_reverse = arguments.is_reverse;
+    cursor_ = access.OpenCursor(std::move(range));
+  }
 
   Task<Result<ResultChunk>> ProduceChunk() override {
     CO_ASSIGN_OR_RETURN(const auto rows, co_await cursor_->ReadRows(arguments_.chunk_row_count));
@@ -115,7 +124,8 @@ class TestFragment final : public Fragment {
                                                    uint64_t skipped_row_count,
                                                    ShardAccess& access) const override {
     if (type_ == FragmentType::kPoint) {
-      return std::make_unique<PointExecution>(*Decode<PointArguments>(arguments), access);
+      return std::make_unique<PointExecution>(*Decode<PointArguments>(arguments), skipped_row_count,
+                                              access);
     }
     return std::make_unique<ScanExecution>(*Decode<ScanArguments>(arguments), skipped_row_count,
                                            access);

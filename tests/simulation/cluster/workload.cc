@@ -26,7 +26,7 @@ std::vector<Operation> ListOperations(OperationType type, GroupId group_count, u
 Task<Status> LoadAccounts(Client client, GroupId group_count) {
   RecordedTransaction transaction(client);
   CO_RETURN_IF_ERROR(co_await transaction.Begin());
-  transaction.ChangeDefinition(/*has_scanned_table=*/false);
+  transaction.ChangeSchema(SchemaChange::kDefinitionOnly);
   CO_RETURN_IF_ERROR(co_await transaction.Commit());
   CO_RETURN_IF_ERROR(co_await transaction.Begin());
   CO_RETURN_IF_ERROR(co_await transaction.Execute(
@@ -73,7 +73,7 @@ Workload::Workload(Random& random, GroupId group_count)
       {&Workload::InsertAndDelete, 8},
       {&Workload::LockAndTransfer, 5},
       {&Workload::ReadRows, 8},
-      {&Workload::ChangeDefinition, 1},
+      {&Workload::ChangeSchema, 1},
       {&Workload::QueryManager, 3},
   }};
   procedures_.push_back(&Workload::TransferInOneStatement);
@@ -103,6 +103,7 @@ Task<Status> Workload::RunTransaction(Client client, Procedure procedure) {
   CO_RETURN_IF_ERROR(co_await transaction.Begin());
   Transaction& handle = transaction.GetTransaction();
   if (random_.IsOneIn(3)) handle.ExposeId();
+  if (random_.IsOneIn(3)) transaction.SplitRequests();
   if (random_.IsOneIn(20)) handle.SetLockTimeout(milliseconds(random_.GenerateBetween(1, 50)));
   const auto cancel_timer = client.loop.CreateTimer(
       [&] { handle.Interrupt(MakeError(sql_state::kQueryCanceled, "cancelled by the client")); });
@@ -197,9 +198,9 @@ Task<Status> Workload::ReadRows(Client client, RecordedTransaction& transaction)
       ListOperations(OperationType::kRead, group_count_, kKeyCountPerGroup));
 }
 
-Task<Status> Workload::ChangeDefinition(Client client, RecordedTransaction& transaction) {
+Task<Status> Workload::ChangeSchema(Client client, RecordedTransaction& transaction) {
   co_await Pause(client);
-  transaction.ChangeDefinition(/*has_scanned_table=*/random_.IsOneIn(2));
+  transaction.ChangeSchema(static_cast<SchemaChange>(random_.GenerateBelow(3)));
   co_return Status();
 }
 
@@ -237,6 +238,7 @@ std::vector<Operation> Workload::GenerateTransfer() {
 ScanOptions Workload::GenerateScanOptions(Duration max_pause) {
   return {.chunk_row_count = static_cast<uint32_t>(random_.GenerateBetween(2, 8)),
           .is_large = random_.IsOneIn(2),
+          .is_reverse = random_.IsOneIn(2),
           .pause_per_chunk = random_.GenerateDuration({}, max_pause)};
 }
 

@@ -9,11 +9,7 @@
 
 namespace snapshard::simulation {
 
-// In each group, the keys below this index are accounts, which always exist and whose balances add
-// up to 0. The other keys are inserted and deleted, with a balance of 0.
-inline constexpr uint8_t kAccountCountPerGroup = 8;
-
-// Inserts the accounts, and defines the table.
+// Defines the table, and inserts the accounts. Their balances always add up to 0.
 Task<Status> LoadAccounts(Client client, GroupId group_count);
 // Updates every account in one transaction, retrying conflicts. Succeeds only if no row is locked.
 Task<Status> UpdateAllRows(Client client, GroupId group_count);
@@ -46,7 +42,7 @@ class Workload {
   Task<Status> InsertAndDelete(Client client, RecordedTransaction& transaction);
   Task<Status> LockAndTransfer(Client client, RecordedTransaction& transaction);
   Task<Status> ReadRows(Client client, RecordedTransaction& transaction);
-  Task<Status> ChangeDefinition(Client client, RecordedTransaction& transaction);
+  Task<Status> ChangeSchema(Client client, RecordedTransaction& transaction);
   Task<Status> QueryManager(Client client, RecordedTransaction& transaction);
 
   RowKey ChooseAccount();
