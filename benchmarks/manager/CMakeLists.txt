@@ -1,0 +1,2 @@
+add_executable(manager_benchmark manager_benchmark.cc)
+target_link_libraries(manager_benchmark PRIVATE cluster coordinator_transaction external::jemalloc)
