@@ -182,6 +182,36 @@ std::vector<std::string> GetTypeNames(Types types) {
   return names;
 }
 
+// Whether `name` is a commonly used function or operator of PostgreSQL that is not implemented.
+bool IsUnsupported(std::string_view name) {
+  static constexpr std::string_view kPrefixes[] = {"@?",
+                                                   "@@",
+                                                   "array_fill",
+                                                   "covar_",
+                                                   "json_populate",
+                                                   "json_strip_nulls",
+                                                   "json_to_record",
+                                                   "jsonb_path_",
+                                                   "jsonb_populate",
+                                                   "jsonb_set_lax",
+                                                   "jsonb_to_record",
+                                                   "lo_",
+                                                   "pg_advisory_",
+                                                   "pg_notify",
+                                                   "pg_try_advisory_",
+                                                   "plainto_tsquery",
+                                                   "regexp_instr",
+                                                   "regr_",
+                                                   "setseed",
+                                                   "to_tsquery",
+                                                   "to_tsvector",
+                                                   "ts_",
+                                                   "xml"};
+  return name == "corr" || name == "overlaps" || name == "json_object" || name == "jsonb_object" ||
+         std::ranges::any_of(kPrefixes,
+                             [&](std::string_view prefix) { return name.starts_with(prefix); });
+}
+
 Error MakeResolutionError(bool is_ambiguous, std::string_view kind, std::string message) {
   return {.code = is_ambiguous ? sql_state::kAmbiguousFunction : sql_state::kUndefinedFunction,
           .message = std::move(message),
@@ -196,6 +226,8 @@ Error MakeResolutionError(bool is_ambiguous, std::string_view kind, std::string 
 Result<BoundFunction> SelectFunction(std::string_view name, Types argument_types) {
   const Candidates candidates = SelectCandidates(name, argument_types, /*is_operator=*/false);
   if (candidates.size() == 1) return BindTypes(*candidates[0], argument_types);
+  if (IsUnsupported(name))
+    return MakeError(sql_state::kFeatureNotSupported, "function {} is not supported", name);
   return MakeResolutionError(
       !candidates.empty(), "function",
       fmt::format("function {}({}) {}", name, fmt::join(GetTypeNames(argument_types), ", "),
@@ -205,6 +237,8 @@ Result<BoundFunction> SelectFunction(std::string_view name, Types argument_types
 Result<BoundFunction> SelectOperator(std::string_view name, Types operand_types) {
   const Candidates candidates = SelectCandidates(name, operand_types, /*is_operator=*/true);
   if (candidates.size() == 1) return BindTypes(*candidates[0], operand_types);
+  if (IsUnsupported(name))
+    return MakeError(sql_state::kFeatureNotSupported, "operator {} is not supported", name);
   std::vector<std::string> words = GetTypeNames(operand_types);
   words.emplace(words.end() - 1, name);
   return MakeResolutionError(

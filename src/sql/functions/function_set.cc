@@ -33,6 +33,33 @@ Overloads FunctionSet::AddDefinition(std::string_view name, Signature arguments,
   return Overloads(std::move(definitions));
 }
 
+FunctionSet CreateBuiltinFunctions() {
+  FunctionSet set;
+  for (const auto add_family : {AddAggregates,
+                                AddArithmeticOperators,
+                                AddArrayFunctions,
+                                AddByteaFunctions,
+                                AddCasts,
+                                AddCollectingAggregates,
+                                AddDatetimeFields,
+                                AddDatetimeFormatting,
+                                AddDatetimeFunctions,
+                                AddDatetimeScanning,
+                                AddGeneralFunctions,
+                                AddJsonAccessors,
+                                AddJsonBuilders,
+                                AddJsonbOperators,
+                                AddMathFunctions,
+                                AddNumberFormatting,
+                                AddPatternFunctions,
+                                AddQuotingFunctions,
+                                AddSeriesFunctions,
+                                AddStringFunctions}) {
+    add_family(set);
+  }
+  return set;
+}
+
 std::unique_ptr<RowGenerator> MakeListGenerator(std::vector<Value> values) {
   return std::make_unique<ListGenerator>(std::move(values));
 }

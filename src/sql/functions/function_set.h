@@ -222,6 +222,8 @@ class FunctionSet {
 // Yields `values`, a row at a time.
 std::unique_ptr<RowGenerator> MakeListGenerator(std::vector<Value> values);
 
+FunctionSet CreateBuiltinFunctions();
+
 // Each is defined in the file of the same name.
 void AddAggregates(FunctionSet& set);
 void AddArithmeticOperators(FunctionSet& set);

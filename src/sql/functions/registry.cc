@@ -82,29 +82,7 @@ class Registry {
   static constexpr std::string_view kCastPrefix = "cast:";
 
   Registry() {
-    FunctionSet set;
-    for (const auto add_family : {AddAggregates,
-                                  AddArithmeticOperators,
-                                  AddArrayFunctions,
-                                  AddByteaFunctions,
-                                  AddCasts,
-                                  AddCollectingAggregates,
-                                  AddDatetimeFields,
-                                  AddDatetimeFormatting,
-                                  AddDatetimeFunctions,
-                                  AddDatetimeScanning,
-                                  AddGeneralFunctions,
-                                  AddJsonAccessors,
-                                  AddJsonBuilders,
-                                  AddJsonbOperators,
-                                  AddMathFunctions,
-                                  AddNumberFormatting,
-                                  AddPatternFunctions,
-                                  AddQuotingFunctions,
-                                  AddSeriesFunctions,
-                                  AddStringFunctions}) {
-      add_family(set);
-    }
+    const FunctionSet set = CreateBuiltinFunctions();
     for (const FunctionDefinition& definition : set.GetFunctions()) AddFunction(definition);
     for (const CastDefinition& cast : set.GetCasts()) {
       if (cast.function == nullptr) {

@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
 
 #include <charconv>
 #include <cmath>
@@ -162,9 +163,11 @@ Result<Value> ParseScalar(Type type, std::string_view text, const SessionSetting
       ASSIGN_OR_RETURN(const Jsonb json, ParseJsonb(text));
       return Value::FromString(json.bytes, ValueKind::kJsonb);
     }
-    case kPgSnapshot:
-      RETURN_IF_ERROR(ParseSnapshotText(text).GetStatus());
-      return Value::FromString(text);
+    case kPgSnapshot: {
+      ASSIGN_OR_RETURN(const SnapshotFields fields, ParseSnapshotText(text));
+      return Value::FromString(
+          fmt::format("{}:{}:{}", fields.xmin, fields.xmax, fmt::join(fields.in_flight_ids, ",")));
+    }
     case kVoid:
       return Value::FromString("");
     case kRecord:

@@ -1,0 +1,304 @@
+"""Generates random tables and queries whose results are fully determined.
+
+The queries avoid errors (overflow, division by zero), because whether a row reaches a failing
+expression depends on the plan. They also avoid ties that would expose the order of rows, and equal
+numerics of different scales in one column.
+"""
+
+import itertools
+import random
+
+TYPES = ["int", "numeric", "text", "date"]
+COLUMNS = {
+    "id": "int",
+    "owner": "int",
+    "size": "int",
+    "amount": "numeric",
+    "label": "text",
+    "day": "date",
+}
+# Distributed by the key, by a column that is not unique, by text, and without a key.
+TABLES = {
+    "accounts": ("PRIMARY KEY (id)", "id"),
+    "entries": ("PRIMARY KEY (owner, id)", "owner"),
+    "merchants": ("UNIQUE (id)", "label"),
+    "events": ("CHECK (id > 0)", "size"),
+}
+INDEXES = [
+    "accounts (owner)",
+    "entries (size DESC, label)",
+    "merchants (day) WHERE size > 1",
+    "events (amount)",
+]
+# {int}, {bool} and so on are replaced by random expressions of that type.
+TEMPLATES = {
+    "int": [
+        "({int} + {int})",
+        "({int} - {int})",
+        "({int} % 3)",
+        "({int} / 2)",
+        "abs({int})",
+        "length({text})",
+        "({date} - {date})",
+        "({bool})::int",
+    ],
+    "numeric": [
+        "({numeric} + {numeric})",
+        "({numeric} * {int})",
+        "round({numeric} / 3, 2)",
+        "({int})::numeric(30, 2)",
+        "(- {numeric})",
+    ],
+    "text": [
+        "({text} || {text})",
+        "upper({text})",
+        "left({text}, 1)",
+        "({int})::text",
+        "to_char({date}, 'Dy')",
+    ],
+    "date": ["({date} + 1)", "date_trunc('week', {date})::date"],
+    "bool": [
+        "({bool} AND {bool})",
+        "({bool} OR {bool})",
+        "(NOT {bool})",
+        "({bool} IS NOT TRUE)",
+        "({text} LIKE 'a%')",
+        "({int} < {numeric})",
+        "(({int}, {text}) > ({int}, {text}))",
+    ],
+}
+GENERIC_TEMPLATES = [
+    "coalesce({T}, {T})",
+    "nullif({T}, {T})",
+    "greatest({T}, {T})",
+    "CASE WHEN {bool} THEN {T} ELSE {T} END",
+]
+COMPARISONS = ["=", "=", "<>", "<", "<=", ">", ">="]
+AGGREGATES = {
+    "int": ["count(*)", "count({text})", "count(DISTINCT {int})", "sum({int})", "min({int})"],
+    "numeric": ["sum({numeric})", "max({numeric})", "sum(DISTINCT {numeric})"],
+    "text": ["min({text})", "max({text})"],
+    "date": ["min({date})", "max({date})"],
+}
+JOINS = ["JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]
+SET_OPERATIONS = ["UNION", "UNION ALL", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL"]
+
+
+class QueryGenerator:
+    """A scope is a list of (column reference, type)."""
+
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+        self.alias_numbers = itertools.count()
+
+    def is_chosen(self, probability):
+        return self.random.random() < probability
+
+    def generate_literal(self, type_name, null_probability=0.05):
+        if self.is_chosen(null_probability):
+            return f"NULL::{type_name}"
+        number = self.random.randint(0, 7)
+        return {
+            "int": str(number),
+            "numeric": f"({number * 1.25 - 2:.2f})",
+            "text": f"'{['', 'a', 'ab', 'b', 'B', 'a b', '1', 'é'][number]}'::text",
+            "date": f"date '2024-01-0{number + 1}'",
+        }[type_name]
+
+    def generate_setup(self):
+        for table, (constraint, distribution) in TABLES.items():
+            yield (
+                f"CREATE TABLE {table} (id int, owner bigint, size smallint, amount numeric(8, 2),"
+                f" label varchar(8), day date, {constraint}) DISTRIBUTE BY HASH ({distribution})"
+            )
+            rows = [
+                ", ".join(
+                    [str(row_id)]
+                    + [
+                        self.generate_literal(type_name, 0 if column in constraint else 0.15)
+                        for column, type_name in list(COLUMNS.items())[1:]
+                    ]
+                )
+                for row_id in self.random.sample(range(1, 16), self.random.randint(6, 14))
+            ]
+            yield f"INSERT INTO {table} VALUES ({'), ('.join(rows)})"
+        for index in INDEXES:
+            yield f"CREATE INDEX ON {index}"
+
+    def choose_column(self, scope, type_name):
+        columns = [name for name, column_type in scope if column_type == type_name]
+        return self.random.choice(columns) if columns else self.generate_literal(type_name)
+
+    def fill_template(self, template, scope, depth):
+        head, *parts = template.split("{")
+        for part in parts:
+            type_name, text = part.split("}")
+            head += self.generate_expression(scope, type_name, depth) + text
+        return head
+
+    def generate_expression(self, scope, type_name, depth):
+        if type_name == "bool":
+            return self.generate_predicate(scope, depth)
+        if depth <= 0 or self.is_chosen(0.5):
+            return (
+                self.choose_column(scope, type_name)
+                if self.is_chosen(0.8)
+                else self.generate_literal(type_name)
+            )
+        if depth >= 2 and self.is_chosen(0.2):
+            source, inner_scope = self.generate_source(scope, 0)
+            aggregate = self.generate_aggregate(inner_scope, type_name)
+            return (
+                f"(SELECT {aggregate} FROM {source} WHERE {self.generate_link(inner_scope, scope)})"
+            )
+        template = self.random.choice(TEMPLATES[type_name] + GENERIC_TEMPLATES)
+        return self.fill_template(template.replace("{T}", f"{{{type_name}}}"), scope, depth - 1)
+
+    def generate_aggregate(self, scope, type_name):
+        # An aggregate of outer columns alone would belong to the outer query.
+        aggregate = self.fill_template(self.random.choice(AGGREGATES[type_name]), scope, 1)
+        if self.is_chosen(0.15):
+            aggregate += f" FILTER (WHERE {self.generate_predicate(scope, 0)})"
+        return aggregate
+
+    def generate_link(self, scope, other_scope):
+        """Returns an equality between a column of each scope, often of distribution columns."""
+        shared_types = {name for _, name in scope} & {name for _, name in other_scope}
+        type_name = self.random.choice(
+            [name for name in ["int"] * 4 + TYPES if name in shared_types]
+        )
+        return (
+            f"{self.choose_column(scope, type_name)} = {self.choose_column(other_scope, type_name)}"
+        )
+
+    def generate_predicate(self, scope, depth):
+        type_name = self.random.choice(["int"] + TYPES)
+        operand = self.generate_expression(scope, type_name, depth - 1)
+        comparison = self.random.choice(COMPARISONS)
+        negation = self.random.choice(["", "NOT "])
+        if depth >= 2 and self.is_chosen(0.35):
+            outer_scope = scope if self.is_chosen(0.6) else []
+            subquery = self.generate_select(outer_scope, [type_name], depth - 2)
+            return self.random.choice(
+                [
+                    f"({negation}EXISTS ({subquery}))",
+                    f"({operand} {negation}IN ({subquery}))",
+                    f"({operand} {comparison} {self.random.choice(['ANY', 'ALL'])} ({subquery}))",
+                ]
+            )
+        if depth >= 1 and self.is_chosen(0.5):
+            return self.fill_template(self.random.choice(TEMPLATES["bool"]), scope, depth - 1)
+        first, second = self.generate_literal(type_name), self.generate_literal(type_name)
+        other = self.generate_expression(scope, type_name, depth - 1)
+        return "({} {})".format(
+            operand,
+            self.random.choice(
+                [
+                    f"{comparison} {first}",
+                    f"{comparison} {first}",
+                    f"{comparison} {other}",
+                    f"IS {negation}NULL",
+                    f"{negation}IN ({first}, {second})",
+                    f"{negation}BETWEEN {first} AND {second}",
+                    f"IS {negation}DISTINCT FROM {other}",
+                ]
+            ),
+        )
+
+    def generate_source(self, outer_scope, depth):
+        """Returns a table or a derived table, and its scope."""
+        alias = f"t{next(self.alias_numbers)}"
+        if depth <= 0 or self.is_chosen(0.7):
+            return f"{self.random.choice(list(TABLES))} {alias}", [
+                (f"{alias}.{name}", type_name) for name, type_name in COLUMNS.items()
+            ]
+        types = ["int"] + self.random.choices(TYPES, k=2)
+        return (
+            f"({self.generate_query(outer_scope, types, depth - 1)}) {alias}",
+            [(f"{alias}.c{index}", type_name) for index, type_name in enumerate(types)],
+        )
+
+    def generate_from(self, outer_scope, depth):
+        text, scope = self.generate_source(outer_scope, depth)
+        for _ in range(self.random.choice([0, 0, 1, 1, 2] if depth > 0 else [0, 0, 0, 1])):
+            join = self.random.choice(JOINS)
+            is_lateral = join in ("JOIN", "LEFT JOIN") and self.is_chosen(0.3)
+            source, added_scope = self.generate_source(
+                outer_scope + (scope if is_lateral else []), depth
+            )
+            condition = self.generate_link(scope, added_scope)
+            scope = scope + added_scope
+            if self.is_chosen(0.4):
+                connective = "OR" if join != "FULL JOIN" and self.is_chosen(0.2) else "AND"
+                condition += f" {connective} {self.generate_predicate(scope, 1)}"
+            text += (
+                f" {join} {'LATERAL ' * (is_lateral and source[0] == '(')}{source} ON {condition}"
+            )
+        return text, scope
+
+    def generate_window(self, scope, type_name):
+        """Peers get equal results from each of these, so their order is irrelevant."""
+        functions = [name for name in AGGREGATES[type_name] if "DISTINCT" not in name]
+        function = self.fill_template(
+            self.random.choice(functions + ["rank()", "dense_rank()"] * (type_name == "int")),
+            scope,
+            0,
+        )
+        partition = f"PARTITION BY {self.random.choice(scope)[0]}" * self.is_chosen(0.7)
+        order = (
+            f"ORDER BY {self.random.choice(scope)[0]}{self.generate_direction()}"
+            * self.is_chosen(0.7)
+        )
+        return f"{function} OVER ({partition} {order})"
+
+    def generate_direction(self):
+        return self.random.choice(["", "", " DESC", " NULLS FIRST", " DESC NULLS LAST"])
+
+    def generate_select(self, outer_scope, types, depth):
+        source, scope = self.generate_from(outer_scope, depth)
+        conditions = [
+            self.generate_predicate(scope + outer_scope, depth)
+            for _ in range(self.random.choice([0, 0, 1]))
+        ]
+        if outer_scope and self.is_chosen(0.7):
+            conditions.append(self.generate_link(scope, outer_scope))
+        suffix = f" WHERE {' AND '.join(conditions)}" if conditions else ""
+        if self.is_chosen(0.3):
+            keys = self.random.sample(scope, self.random.randint(0, 2))
+            group_scope = keys + [
+                (self.generate_aggregate(scope, type_name), type_name) for type_name in TYPES
+            ]
+            outputs = [self.generate_expression(group_scope, type_name, 1) for type_name in types]
+            suffix += f" GROUP BY {', '.join(name for name, _ in keys)}" if keys else ""
+            suffix += f" HAVING {self.generate_predicate(group_scope, 0)}" * self.is_chosen(0.3)
+        else:
+            outputs = [
+                self.generate_window(scope, type_name)
+                if self.is_chosen(0.07)
+                else self.generate_expression(scope + outer_scope, type_name, depth)
+                for type_name in types
+            ]
+        columns = ", ".join(f"{output} AS c{index}" for index, output in enumerate(outputs))
+        return f"SELECT {'DISTINCT ' * self.is_chosen(0.15)}{columns} FROM {source}{suffix}"
+
+    def generate_query(self, outer_scope, types, depth):
+        query = self.generate_select(outer_scope, types, depth)
+        if self.is_chosen(0.15):
+            operation = self.random.choice(SET_OPERATIONS)
+            query += f" {operation} {self.generate_select(outer_scope, types, depth - 1)}"
+        if self.is_chosen(0.3):
+            positions = self.random.sample(range(1, len(types) + 1), len(types))
+            query += " ORDER BY " + ", ".join(
+                f"{position}{self.generate_direction()}" for position in positions
+            )
+            query += (
+                f" LIMIT {self.random.randint(0, 9)} OFFSET {self.random.choice([0, 0, 2])}"
+                * self.is_chosen(0.6)
+            )
+        return query
+
+    def generate_statement(self):
+        self.alias_numbers = itertools.count()
+        return self.generate_query(
+            [], self.random.choices(TYPES, k=self.random.randint(1, 3)), self.random.randint(1, 3)
+        )

@@ -1,0 +1,80 @@
+import contextlib
+import functools
+import itertools
+import os
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from case_file import Case, read_cases
+from differential import compare_sessions
+from query_generator import QueryGenerator
+from support.cluster import run_cluster
+
+CASE_FILES = sorted(Path(__file__).with_name("cases").glob("*.sql"))
+TOPOLOGIES = [
+    (1, "hashed"),
+    (3, "hashed"),
+    (3, "replicated"),
+    (3, "odd_replicated"),
+    (8, "hashed"),
+    (8, "even_replicated"),
+]
+SEED_COUNT = int(os.environ.get("SNAPSHARD_QUERY_SEEDS", 2))
+QUERIES_PER_SEED = 250
+
+
+def list_file_parameters():
+    for path in CASE_FILES:
+        has_tables = "create table" in path.read_text().lower()
+        for group_count, layout in TOPOLOGIES if has_tables else TOPOLOGIES[:1]:
+            yield pytest.param(path, group_count, layout, id=f"{path.stem}-{group_count}-{layout}")
+
+
+@pytest.fixture(scope="module")
+def get_cluster_url(tmp_path_factory):
+    """Returns a function of the group count, which starts each cluster on first use."""
+    with contextlib.ExitStack() as stack:
+
+        @functools.cache
+        def get_url(group_count):
+            directory = tmp_path_factory.mktemp("cluster")
+            cluster = stack.enter_context(
+                run_cluster(directory, groups=group_count, coordinators=1)
+            )
+            return cluster.get_urls()[0]
+
+        yield get_url
+
+
+@pytest.fixture(scope="module")
+def reference_url(postgresql_url):
+    """A database that, like Snapshard, sorts bytewise and knows the case of Unicode letters."""
+    with psycopg.connect(postgresql_url, autocommit=True) as connection:
+        connection.execute("CREATE DATABASE reference TEMPLATE template0 LC_CTYPE 'C.UTF-8'")
+    return psycopg.conninfo.make_conninfo(postgresql_url, dbname="reference")
+
+
+@pytest.mark.parametrize("path, group_count, layout", list_file_parameters())
+def test_case_file(path, group_count, layout, get_cluster_url, reference_url):
+    with compare_sessions(get_cluster_url(group_count), reference_url, layout) as comparison:
+        for case in read_cases(path):
+            comparison.run_case(case)
+
+
+@pytest.mark.parametrize("group_count, layout", TOPOLOGIES)
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_queries(seed, group_count, layout, get_cluster_url, reference_url):
+    generator = QueryGenerator(seed)
+    with compare_sessions(get_cluster_url(group_count), reference_url, layout) as comparison:
+        for statement in generator.generate_setup():
+            assert comparison.run_case(Case("setup", statement)).sqlstate is None
+        cases = (Case(f"query {i}", generator.generate_statement()) for i in itertools.count())
+        # PostgreSQL cannot plan a FULL JOIN whose condition it has simplified to a constant.
+        outcomes = [
+            comparison.run_case(case)
+            for case in itertools.islice(filter(comparison.is_plannable, cases), QUERIES_PER_SEED)
+        ]
+        # Equal errors or empty results would compare nothing.
+        assert sum(bool(outcome.rows) for outcome in outcomes) > QUERIES_PER_SEED / 2

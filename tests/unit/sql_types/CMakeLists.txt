@@ -1,0 +1,1 @@
+snapshard_add_test(sql_types_test sql_expression)
