@@ -21,3 +21,5 @@ foreach(module_file ${module_files})
   cmake_path(GET module_file PARENT_PATH module_directory)
   add_subdirectory(${module_directory})
 endforeach()
+
+include(cmake/package.cmake)

@@ -11,7 +11,7 @@ PRESET ?= release
 BUILD_DIRECTORY := build/$(PRESET)
 BINARY := $(BUILD_DIRECTORY)/snapshard
 
-.PHONY: build configure demo lint test
+.PHONY: build configure demo lint package test
 .NOTPARALLEL:
 
 build: configure
@@ -27,6 +27,9 @@ demo: build
 lint: configure
 	scripts/install-packages lint
 	scripts/lint
+
+package: build
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake
 
 test: configure
 	scripts/install-packages test

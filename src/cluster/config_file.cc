@@ -159,7 +159,8 @@ Status CheckTopology(const Config& config) {
   }
   const std::vector<NodeId> data_nodes = config.GetNodes(NodeRole::kData);
   std::vector<NodeId> groups = {{.role = NodeRole::kManager}};
-  for (GroupId group = 0; group <= (data_nodes.empty() ? 0 : data_nodes.back().group); ++group) {
+  const GroupId last_group = data_nodes.empty() ? 0 : data_nodes.back().group;
+  for (GroupId group = 0; group <= last_group; ++group) {
     groups.push_back({.role = NodeRole::kData, .group = group});
   }
   for (const NodeId group : groups) {

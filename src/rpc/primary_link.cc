@@ -5,13 +5,11 @@
 namespace snapshard {
 namespace {
 
-using std::chrono_literals::operator""ms;
-
 // The delay grows by this step with each rotation. Its limit bounds the time that a failover adds
 // after the election.
-constexpr Duration kRotationDelayStep = 10ms;
-constexpr Duration kMaxRotationDelay = 150ms;
-constexpr Duration kInitialReplyTimeout = 250ms;
+constexpr Duration kRotationDelayStep = std::chrono::milliseconds(10);
+constexpr Duration kMaxRotationDelay = std::chrono::milliseconds(150);
+constexpr Duration kInitialReplyTimeout = std::chrono::milliseconds(250);
 
 }  // namespace
 

@@ -1,0 +1,267 @@
+#include "cli/cluster_commands.h"
+
+#include <algorithm>
+#include <csignal>
+
+#include "cluster/administration.h"
+#include "cluster/config_file.h"
+#include "cluster/files.h"
+#include "cluster/launcher.h"
+#include "cluster/placement.h"
+#include "cluster/secrets.h"
+#include "rpc/crypto.h"
+
+namespace snapshard::cli {
+namespace {
+
+using cluster::Config;
+
+Result<Config> LoadCluster(const ClusterOptions& options) {
+  return cluster::LoadConfig(cluster::GetConfigFile(options.directory));
+}
+
+Result<Config> BuildConfig(const ClusterOptions& options, std::vector<std::string> hosts) {
+  cluster::Topology topology = {.hosts = std::move(hosts),
+                                .manager_hosts = options.manager_hosts,
+                                .coordinator_hosts = options.coordinator_hosts};
+  topology.group_count = options.group_count.value_or(topology.group_count);
+  topology.coordinator_count = options.coordinator_count.value_or(topology.coordinator_count);
+  topology.first_port = options.first_port.value_or(topology.first_port);
+  Config config = {.cluster_id = GenerateSecureInteger(),
+                   .file = cluster::GetConfigFile(options.directory)};
+  ASSIGN_OR_RETURN(config.nodes, PlaceNodes(topology));
+  config.event_loop_count = options.event_loop_count.value_or(0);
+  if (!options.data_directory.empty()) config.data_directory = options.data_directory;
+  for (const auto& [node_id, node] : config.nodes) {
+    // On Debian a machine resolves its own name to a loopback address.
+    if (!IsIpAddress(node.host) && !cluster::IsLoopbackHost(node.host))
+      config.listen_host = "0.0.0.0";
+  }
+  return config;
+}
+
+// The configuration is written last, so that it exists only if the cluster is complete.
+Status CreateCluster(const Config& config, const std::vector<NodeId>& local_nodes) {
+  RETURN_IF_ERROR(CheckPorts(config, local_nodes));
+  RETURN_IF_ERROR(cluster::CreatePrivateDirectories(config.file.parent_path()));
+  RETURN_IF_ERROR(PrepareNodes(config, local_nodes));
+  RETURN_IF_ERROR(GenerateSecrets(config));
+  return SaveConfig(config);
+}
+
+uint16_t GetFirstPort(const Config& config) {
+  uint16_t first_port = UINT16_MAX;
+  for (const auto& [node_id, node] : config.nodes) {
+    first_port = std::min(first_port, std::ranges::min(node.GetPorts()));
+  }
+  return first_port;
+}
+
+Status CheckOption(std::string_view name, std::optional<int> value, size_t actual_value) {
+  if (!value || std::cmp_equal(*value, actual_value)) return {};
+  return MakeError(sql_state::kInvalidParameterValue,
+                   "{0} {1} applies only to a new cluster, and the existing one has {0} {2}", name,
+                   *value, actual_value);
+}
+
+Status CheckTopologyOptions(const ClusterOptions& options, const Config& config) {
+  RETURN_IF_ERROR(CheckOption("--groups", options.group_count, config.GetGroupCount()));
+  RETURN_IF_ERROR(CheckOption("--coordinators", options.coordinator_count,
+                              config.GetNodes(NodeRole::kCoordinator).size()));
+  RETURN_IF_ERROR(CheckOption("--event-loops", options.event_loop_count, config.event_loop_count));
+  return CheckOption("--port", options.first_port, GetFirstPort(config));
+}
+
+// Without `host`, every node must be on loopback.
+Result<std::vector<NodeId>> SelectLocalNodes(const Config& config, const std::string& host) {
+  if (host.empty()) {
+    for (const auto& [node_id, node] : config.nodes) {
+      if (cluster::IsLoopbackHost(node.host)) continue;
+      return MakeError(sql_state::kInvalidParameterValue,
+                       "the cluster spans machines: name this one with --host, such as --host {}",
+                       node.host);
+    }
+    return config.GetNodes();
+  }
+  std::vector<NodeId> node_ids = config.GetNodesOfHost(host);
+  if (!node_ids.empty()) return node_ids;
+  return MakeError(sql_state::kUndefinedObject, "{} has no node on host {}", config.file.string(),
+                   host);
+}
+
+Status WaitAndReport(const ClusterOptions& options, const Config& config) {
+  RETURN_IF_ERROR(WaitUntilServing(config, std::chrono::seconds(options.timeout_s),
+                                   /*needs_all_members=*/false));
+  // A group tolerates a failure only once its last member has recovered, which is usually a moment
+  // after it serves. A member that has much to copy must not hold up the command.
+  constexpr Duration kRecoveryTimeout = std::chrono::seconds(5);
+  const Status recovery = WaitUntilServing(config, kRecoveryTimeout, /*needs_all_members=*/true);
+  if (!recovery.IsOk()) fmt::print("Recovery continues: {}\n", recovery.GetError().message);
+  fmt::print("The cluster serves SQL. For its URLs: snapshard cluster url --dir {}\n",
+             options.directory.string());
+  return {};
+}
+
+Status CheckIsDown(const Config& config, NodeId node_id) {
+  if (QueryStatus(config, {node_id}).at(node_id).state == cluster::NodeState::kDown) return {};
+  return MakeError(sql_state::kObjectInUse, "{} is running on {}: stop it there first",
+                   node_id.GetName(), config.nodes.at(node_id).host);
+}
+
+Status PublishConfig(const Config& config) {
+  RETURN_IF_ERROR(SaveConfig(config));
+  RETURN_IF_ERROR(SignalNodes(config, config.GetNodes(), SIGHUP).GetStatus());
+  if (!SelectLocalNodes(config, "").IsOk()) {
+    fmt::print("Copy {} to every host, and run `snapshard cluster reload` there.\n",
+               config.file.string());
+  }
+  return {};
+}
+
+Status PublishNewNode(const Config& config, NodeId node_id) {
+  RETURN_IF_ERROR(PublishConfig(config));
+  fmt::print("Start the node on {} with `snapshard cluster start {}`.\n",
+             config.nodes.at(node_id).host, node_id.GetName());
+  return {};
+}
+
+Status PromoteAndReport(const Config& config, NodeId target) {
+  RETURN_IF_ERROR(cluster::SwitchPrimary(config, target));
+  fmt::print("{} is the primary\n", target.GetName());
+  return {};
+}
+
+}  // namespace
+
+Status InitializeCluster(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, BuildConfig(options, options.hosts));
+  if (cluster::DoesFileExist(config.file)) {
+    return MakeError(sql_state::kDuplicateObject, "{} exists already", config.file.string());
+  }
+  RETURN_IF_ERROR(CreateCluster(config, {}));
+  fmt::print(
+      "Wrote {} with {} nodes. Copy its directory to every host, and run there:\n"
+      "  snapshard cluster up --dir DIRECTORY --host HOST --create\n",
+      config.file.string(), config.nodes.size());
+  return {};
+}
+
+Status PrepareHost(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  ASSIGN_OR_RETURN(const auto node_ids, SelectLocalNodes(config, options.host));
+  RETURN_IF_ERROR(PrepareNodes(config, node_ids));
+  for (const NodeId node_id : node_ids) fmt::print("{}\n", node_id.GetName());
+  return {};
+}
+
+Status StartCluster(const ClusterOptions& options) {
+  if (options.host.empty() && !cluster::DoesFileExist(cluster::GetConfigFile(options.directory))) {
+    ASSIGN_OR_RETURN(const Config config, BuildConfig(options, {"127.0.0.1"}));
+    RETURN_IF_ERROR(CreateCluster(config, config.GetNodes()));
+  }
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  RETURN_IF_ERROR(CheckTopologyOptions(options, config));
+  ASSIGN_OR_RETURN(const auto node_ids, SelectLocalNodes(config, options.host));
+  if (options.is_new_cluster) RETURN_IF_ERROR(PrepareNodes(config, node_ids));
+  RETURN_IF_ERROR(StartNodes(config, node_ids));
+  if (options.host.empty()) return WaitAndReport(options, config);
+  fmt::print("{} nodes run on {}\n", node_ids.size(), options.host);
+  return {};
+}
+
+Status WaitForCluster(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  return WaitUntilServing(config, std::chrono::seconds(options.timeout_s),
+                          options.needs_all_members);
+}
+
+Status StopCluster(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  return StopAllNodes(config);
+}
+
+Status StartNode(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  ASSIGN_OR_RETURN(const NodeId node_id, config.FindNode(options.node_name));
+  return StartNodes(config, {node_id});
+}
+
+Status StopNode(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  ASSIGN_OR_RETURN(const NodeId node_id, config.FindNode(options.node_name));
+  RETURN_IF_ERROR(StopNodes(config, {node_id}, SIGTERM));
+  return CheckIsDown(config, node_id);
+}
+
+Status PrintUrls(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  ASSIGN_OR_RETURN(const std::string password, ReadPassword(config));
+  for (const NodeId node_id : config.GetNodes(NodeRole::kCoordinator)) {
+    fmt::print("{}\n", FormatUrl(config.nodes.at(node_id), password));
+  }
+  return {};
+}
+
+Status PrintStatus(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  const cluster::ClusterStatus status = QueryStatus(config, config.GetNodes());
+  fmt::print(
+      "{}", options.is_json ? FormatStatusJson(config, status) : FormatStatusTable(config, status));
+  return {};
+}
+
+Status PrintPrometheusTargets(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  fmt::print("{}", cluster::FormatPrometheusTargets(config));
+  return {};
+}
+
+Status ReloadNodes(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  ASSIGN_OR_RETURN(const size_t node_count, SignalNodes(config, config.GetNodes(), SIGHUP));
+  fmt::print("Sent SIGHUP to {} nodes\n", node_count);
+  return {};
+}
+
+Status SwitchPrimary(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  ASSIGN_OR_RETURN(const NodeId target, config.FindNode(options.node_name));
+  return PromoteAndReport(config, target);
+}
+
+Status RebalancePrimaries(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  RETURN_IF_ERROR(WaitUntilServing(config, Duration::zero(), /*needs_all_members=*/false));
+  for (const NodeId target : PlanRebalance(config, QueryStatus(config, config.GetNodes()))) {
+    RETURN_IF_ERROR(PromoteAndReport(config, target));
+  }
+  return {};
+}
+
+Status ReplaceMember(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(Config config, LoadCluster(options));
+  ASSIGN_OR_RETURN(const NodeId member, config.FindNode(options.node_name));
+  RETURN_IF_ERROR(CheckIsDown(config, member));
+  RETURN_IF_ERROR(cluster::ReplaceMember(config, member, options.host,
+                                         options.first_port.value_or(GetFirstPort(config))));
+  return PublishNewNode(config, member);
+}
+
+Status AddCoordinator(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(Config config, LoadCluster(options));
+  ASSIGN_OR_RETURN(const NodeId node_id,
+                   cluster::AddCoordinator(config, options.host,
+                                           options.first_port.value_or(GetFirstPort(config))));
+  return PublishNewNode(config, node_id);
+}
+
+Status RemoveCoordinator(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  ASSIGN_OR_RETURN(const NodeId node_id, config.FindNode(options.node_name));
+  Config new_config = config;
+  RETURN_IF_ERROR(cluster::RemoveCoordinator(new_config, node_id));
+  RETURN_IF_ERROR(StopNode(options));
+  return PublishConfig(new_config);
+}
+
+}  // namespace snapshard::cli

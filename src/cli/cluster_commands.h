@@ -1,0 +1,51 @@
+#pragma once
+
+// The actions of `snapshard cluster`. They print their results to stdout.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "rpc/file_system.h"
+
+namespace snapshard::cli {
+
+// Each command reads only the options that it declares.
+struct ClusterOptions {
+  Path directory;
+  std::string node_name;
+  std::string host;
+  std::optional<int> group_count;
+  std::optional<int> coordinator_count;
+  std::optional<int> event_loop_count;
+  std::optional<uint16_t> first_port;
+  std::vector<std::string> hosts;
+  std::vector<std::string> manager_hosts;
+  std::vector<std::string> coordinator_hosts;
+  std::string data_directory;
+  bool is_new_cluster = false;
+  bool needs_all_members = false;
+  bool is_json = false;
+  int timeout_s = 120;
+};
+
+Status InitializeCluster(const ClusterOptions& options);
+Status PrepareHost(const ClusterOptions& options);
+Status StartCluster(const ClusterOptions& options);
+Status WaitForCluster(const ClusterOptions& options);
+Status StopCluster(const ClusterOptions& options);
+Status StartNode(const ClusterOptions& options);
+Status StopNode(const ClusterOptions& options);
+Status PrintUrls(const ClusterOptions& options);
+Status PrintStatus(const ClusterOptions& options);
+Status PrintPrometheusTargets(const ClusterOptions& options);
+Status ReloadNodes(const ClusterOptions& options);
+Status SwitchPrimary(const ClusterOptions& options);
+Status RebalancePrimaries(const ClusterOptions& options);
+Status ReplaceMember(const ClusterOptions& options);
+Status AddCoordinator(const ClusterOptions& options);
+Status RemoveCoordinator(const ClusterOptions& options);
+
+}  // namespace snapshard::cli

@@ -1,0 +1,137 @@
+#include "cli/node_role.h"
+#include "cluster/secrets.h"
+#include "coordinator/session/session_server.h"
+#include "coordinator/transaction/distributed_transaction_service.h"
+#include "rpc/crypto.h"
+#include "rpc/tls_context.h"
+
+namespace snapshard::cli {
+namespace {
+
+static_assert(cluster::kMaxCoordinatorCount <= SessionServerOptions::kMaxCoordinatorCount);
+static_assert(cluster::kMaxEventLoopCount <= SessionServerOptions::kMaxLoopCount);
+
+Task<std::vector<NodeDescription>> DescribeNodes(SystemEventLoop& loop,
+                                                 std::shared_ptr<const cluster::Config> config) {
+  const cluster::ClusterStatus cluster_status =
+      co_await QueryStatus(loop, *config, config->GetNodes());
+  std::vector<NodeDescription> nodes;
+  for (const auto& [node_id, status] : cluster_status) {
+    nodes.push_back({.node_id = node_id,
+                     .role = std::string(cluster::GetRoleName(node_id.role)),
+                     .state = std::string(GetStateName(status.state)),
+                     .address = config->nodes.at(node_id).GetMainAddress().ToString()});
+  }
+  co_return nodes;
+}
+
+Result<SessionServerOptions> BuildSessionOptions(const SharedConfig& shared_config,
+                                                 SystemEventLoop& loop) {
+  const auto config = shared_config.Get();
+  SessionServerOptions options;
+  options.get_coordinator_indexes = [&shared_config] {
+    std::vector<uint16_t> indexes;
+    for (const NodeId node_id : shared_config.Get()->GetNodes(NodeRole::kCoordinator)) {
+      indexes.push_back(node_id.index);
+    }
+    return indexes;
+  };
+  options.describe_nodes = [&] { return DescribeNodes(loop, shared_config.Get()); };
+  options.slow_statement_threshold = std::chrono::milliseconds(config->slow_statement_ms);
+  options.superuser_name = cluster::kSuperuserName;
+  ASSIGN_OR_RETURN(options.superuser_password, ReadPassword(*config));
+  ASSIGN_OR_RETURN(options.tls_context,
+                   TlsContext::CreateServer(config->ResolvePath(config->certificate_file),
+                                            config->ResolvePath(config->private_key_file)));
+  options.requires_tls = config->require_client_tls;
+  return options;
+}
+
+// What one loop of a coordinator runs. It shares no transaction state with the others.
+struct CoordinatorLoop {
+  CoordinatorLoop(NodeLoop& node_loop, uint64_t process_incarnation, SessionServerGroup& group,
+                  SessionServerOptions options)
+      : loop(*node_loop.loop),
+        transactions(node_loop.environment, {options.loop_index, process_incarnation}),
+        sessions(node_loop.environment, transactions, group, std::move(options)) {}
+
+  SystemEventLoop& loop;
+  DistributedTransactionService transactions;
+  SessionServer sessions;
+};
+
+class CoordinatorRole final : public Role {
+ public:
+  explicit CoordinatorRole(uint16_t loop_count) : session_group_(loop_count) {}
+
+  Status Open(const SharedConfig& config, const std::vector<std::unique_ptr<NodeLoop>>& loops) {
+    const uint64_t process_incarnation = GenerateSecureInteger();
+    for (const auto& node_loop : loops) {
+      ASSIGN_OR_RETURN(SessionServerOptions options, BuildSessionOptions(config, *node_loop->loop));
+      options.loop_index = loops_.size();
+      loops_.push_back(std::make_unique<CoordinatorLoop>(*node_loop, process_incarnation,
+                                                         session_group_, std::move(options)));
+    }
+    const NodeId node_id = loops.front()->environment.node_id;
+    const Address address =
+        config.Get()->GetListenAddress(node_id, config.Get()->nodes.at(node_id).sql_port);
+    ASSIGN_OR_RETURN(listener_, loops_.front()->loop.Listen(address, [this](AcceptedSocket socket) {
+      AssignConnection(std::move(socket));
+    }));
+    return {};
+  }
+
+  cluster::NodeStatus GetStatus() const override {
+    const DistributedTransactionService& transactions = loops_.front()->transactions;
+    return {.state = cluster::NodeState::kUp,
+            .is_ready = transactions.IsManagerReachable(),
+            .reaches_all_groups = transactions.IsReady()};
+  }
+
+  std::vector<std::string_view> GetMetricSubsystems() const override { return {"coordinator"}; }
+
+  void Drain(Function<void()> done) override {
+    listener_.reset();  // A client with several hosts then moves to the next.
+    on_drained_ = std::move(done);
+    for (const auto& target : loops_) {
+      target->loop.Post([this, &target = *target] {
+        target.sessions.Drain([this, &target] { ReportDrainedLoop(target.loop); });
+      });
+    }
+  }
+
+ private:
+  void AssignConnection(AcceptedSocket socket) {
+    CoordinatorLoop& target = *loops_[accepted_count_++ % loops_.size()];
+    target.loop.Post([&target, socket = std::move(socket)]() mutable {
+      target.sessions.AddConnection(target.loop.Adopt(std::move(socket)));
+    });
+  }
+
+  void ReportDrainedLoop(EventLoop& drained_loop) {
+    // In a later turn, when the loop has sent the aborts and decisions of its last sessions.
+    drained_loop.Post([this] {
+      loops_.front()->loop.Post([this] {
+        if (++drained_loop_count_ == loops_.size()) on_drained_();
+      });
+    });
+  }
+
+  SessionServerGroup session_group_;
+  std::vector<std::unique_ptr<CoordinatorLoop>> loops_;
+  std::unique_ptr<Listener> listener_;
+  size_t accepted_count_ = 0;
+  size_t drained_loop_count_ = 0;
+  Function<void()> on_drained_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Role>> OpenCoordinator(const SharedConfig& config,
+                                              const std::vector<std::unique_ptr<NodeLoop>>& loops) {
+  auto role = std::make_unique<CoordinatorRole>(loops.size());
+  RETURN_IF_ERROR(role->Open(config, loops));
+  return role;
+}
+
+}  // namespace snapshard::cli

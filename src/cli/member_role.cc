@@ -1,0 +1,129 @@
+#include <list>
+
+#include "cli/node_role.h"
+#include "cluster/administration.h"
+#include "cluster/machine_share.h"
+#include "common/logging.h"
+#include "datanode/data_node.h"
+#include "manager/manager.h"
+#include "sql/executor/fragment.h"
+#include "storage/rocksdb_store.h"
+
+namespace snapshard::cli {
+namespace {
+
+constexpr Duration kHandoverPollInterval = std::chrono::milliseconds(10);
+// Without a standby that can take over, waiting longer would only delay the restart.
+constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
+
+// The link of one operator's command.
+class AdministrationLink final : private LinkHandler {
+ public:
+  AdministrationLink(ReplicatedLog& log, std::unique_ptr<Link> link)
+      : log_(log), link_(std::move(link)) {
+    link_->SetHandler(*this);
+  }
+
+  bool IsClosed() const { return link_ == nullptr; }
+
+ private:
+  void HandleMessage(std::string_view message) override {
+    const auto request = Decode<cluster::HandoverRequest>(message);
+    if (request.IsOk() && request->member_index < kMemberCount) {
+      log_.TransferPrimary(request->member_index);
+      link_->SendBytes({});
+    }
+    link_.reset();
+  }
+  void HandleClose(const Status&) override { link_.reset(); }
+
+  ReplicatedLog& log_;
+  std::unique_ptr<Link> link_;
+};
+
+class MemberRole final : public Role {
+ public:
+  MemberRole(NodeEnvironment& environment, size_t cache_size)
+      : environment_(environment),
+        store_factory_(CreateRocksDbFactory(environment.file_system, {.cache_size = cache_size})) {}
+
+  Status Open(const ReplicationOptions& options) {
+    if (environment_.node_id.role == NodeRole::kManager) {
+      ASSIGN_OR_RETURN(manager_, Manager::Open(environment_, options, store_factory_));
+    } else {
+      ASSIGN_OR_RETURN(data_node_,
+                       DataNode::Open(environment_, options, store_factory_, sql::DecodeFragment));
+    }
+    environment_.network.Listen(Service::kAdministration, [this](std::unique_ptr<Link> link) {
+      administration_links_.remove_if(std::mem_fn(&AdministrationLink::IsClosed));
+      administration_links_.emplace_back(GetLog(), std::move(link));
+    });
+    return {};
+  }
+
+  cluster::NodeStatus GetStatus() const override {
+    const MemberState state = GetLog().GetState();
+    if (state == MemberState::kRecovering) return {.state = cluster::NodeState::kRecovering};
+    return {.state = state == MemberState::kPrimary ? cluster::NodeState::kPrimary
+                                                    : cluster::NodeState::kStandby,
+            .is_ready = true};
+  }
+
+  std::vector<std::string_view> GetMetricSubsystems() const override {
+    return {GetRoleName(), "replication"};
+  }
+
+  void Drain(Function<void()> done) override {
+    handover_ = HandOver(std::move(done));
+    handover_.Start();
+  }
+
+ private:
+  ReplicatedLog& GetLog() const { return manager_ ? manager_->GetLog() : data_node_->GetLog(); }
+  std::string_view GetRoleName() const { return cluster::GetRoleName(environment_.node_id.role); }
+
+  Task<> HandOver(Function<void()> done) {
+    if (GetLog().GetState() == MemberState::kPrimary) {
+      GetLog().TransferPrimary(std::nullopt);
+      co_await WaitForSuccessor();  // It may need this member's vote.
+    }
+    done();
+  }
+
+  Task<> WaitForSuccessor() {
+    const TimePoint deadline = environment_.loop.GetTime() + kHandoverTimeout;
+    while (environment_.loop.GetTime() < deadline) {
+      const std::optional<uint16_t> primary_index = GetLog().GetPrimaryIndex();
+      if (primary_index && primary_index != environment_.node_id.index) {
+        co_return LogInfo("handed over to member {}", *primary_index);
+      }
+      co_await Sleep(environment_.loop, kHandoverPollInterval);
+    }
+    LogWarning("no standby has taken over");
+  }
+
+  NodeEnvironment& environment_;
+  KeyValueStoreFactory store_factory_;
+  // Exactly one of the two is set.
+  std::unique_ptr<Manager> manager_;
+  std::unique_ptr<DataNode> data_node_;
+  std::list<AdministrationLink> administration_links_;
+  Task<> handover_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop& node_loop,
+                                         bool is_founding_member) {
+  const NodeId node_id = node_loop.environment.node_id;
+  ReplicationOptions options;
+  options.is_founding_member = is_founding_member;
+  for (const NodeId member : cluster::GetGroupMembers(node_id)) {
+    options.member_generations[member.index] = config.nodes.at(member).generation;
+  }
+  auto role = std::make_unique<MemberRole>(node_loop.environment, ChooseCacheSize(config, node_id));
+  RETURN_IF_ERROR(role->Open(options));
+  return role;
+}
+
+}  // namespace snapshard::cli

@@ -1,0 +1,216 @@
+#include "cli/node_process.h"
+
+#include <pthread.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "cli/node_role.h"
+#include "cluster/config_file.h"
+#include "cluster/data_directory.h"
+#include "cluster/http.h"
+#include "cluster/machine_share.h"
+#include "cluster/secrets.h"
+#include "common/logging.h"
+#include "common/metrics.h"
+#include "rpc/system_file_system.h"
+#include "rpc/thread_worker.h"
+
+namespace snapshard::cli {
+namespace {
+
+using cluster::Config;
+using cluster::NodeState;
+
+// For the recursion over deeply nested SQL. Only the pages that a thread touches take memory.
+constexpr size_t kThreadStackSize = size_t{64} << 20;
+
+Gauge primary_gauge("node_is_primary", "1 if this member is its group's primary.");
+Gauge ready_gauge("node_is_ready", "1 if the node has recovered and is not shutting down.");
+
+// A node must survive SIGKILL at any moment, so a shutdown has nothing to save. Taking the same
+// path keeps one way to recover, which every restart tests.
+[[noreturn]] void ExitProcess(int exit_status) { _exit(exit_status); }
+
+// Every later thread inherits these settings.
+sigset_t PrepareThreads() {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kThreadStackSize);
+  CHECK_EQ(pthread_setattr_default_np(&attributes), 0);
+  pthread_attr_destroy(&attributes);
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+class NodeProcess {
+ public:
+  NodeProcess(Config config, NodeId node_id) : config_(std::move(config)), node_id_(node_id) {}
+
+  Status Open(const cluster::DataDirectory& directory) {
+    const auto config = config_.Get();
+    ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(*config));
+    const bool is_coordinator = node_id_.role == NodeRole::kCoordinator;
+    loops_.resize(is_coordinator ? ChooseEventLoopCount(*config, node_id_) : 1);
+    for (auto& loop : loops_) loop = std::make_unique<NodeLoop>(config_, node_id_, cluster_key);
+    if (directory.IsNew() && !is_coordinator) {
+      LogWarning(
+          "the data directory is empty, so this member copies its group's state; the members of a "
+          "new cluster need `snapshard cluster prepare` instead");
+    }
+    ASSIGN_OR_RETURN(
+        role_, is_coordinator ? OpenCoordinator(config_, loops_)
+                              : OpenMember(*config, *loops_.front(), directory.IsFoundingMember()));
+    // Until now peers were refused, which moves them on sooner than a connection without answers.
+    return Listen(*config);
+  }
+
+  [[noreturn]] void Run(const sigset_t& signals) {
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      std::thread([this, index] {
+        SetThreadName(fmt::format("loop-{}", index));
+        loops_[index]->loop->Run();
+        LogInfo("stopped");
+        ExitProcess(EXIT_SUCCESS);
+      }).detach();
+    }
+    while (true) {
+      int signal_number = 0;
+      sigwait(&signals, &signal_number);
+      if (signal_number == SIGHUP) {
+        ReloadConfig();
+      } else if (signal_number == SIGTERM) {
+        GetLoop().Post([this] { Drain(); });
+      } else {
+        LogInfo("stopped");
+        ExitProcess(EXIT_SUCCESS);
+      }
+    }
+  }
+
+ private:
+  SystemEventLoop& GetLoop() { return *loops_.front()->loop; }
+
+  Status Listen(const Config& config) {
+    const cluster::NodeConfig& node = config.nodes.at(node_id_);
+    ASSIGN_OR_RETURN(link_listener_, GetLoop().Listen(config.GetListenAddress(node_id_, node.port),
+                                                      [this](AcceptedSocket socket) {
+                                                        loops_.front()->network.AddStream(
+                                                            GetLoop().Adopt(std::move(socket)));
+                                                      }));
+    http_server_.emplace(GetLoop(), [this](std::string_view path) { return Respond(path); });
+    ASSIGN_OR_RETURN(
+        http_listener_,
+        GetLoop().Listen(config.GetListenAddress(node_id_, node.metrics_port),
+                         [this](AcceptedSocket socket) {
+                           http_server_->AddConnection(GetLoop().Adopt(std::move(socket)));
+                         }));
+    LogInfo("started version {} as process {} with {} event loops", SNAPSHARD_VERSION, getpid(),
+            loops_.size());
+    return {};
+  }
+
+  cluster::HttpResponse Respond(std::string_view path) {
+    cluster::NodeStatus status = role_->GetStatus();
+    status.pid = getpid();
+    status.is_ready &= drain_timer_ == nullptr;
+    if (path == "/ready") {
+      return status.is_ready ? cluster::HttpResponse{.body = "ready\n"}
+                             : cluster::HttpResponse{.status_code = 503, .body = "not ready\n"};
+    }
+    if (path == "/status") {
+      return {.content_type = "application/json",
+              .body = cluster::FormatNodeStatus(config_.Get()->cluster_id, node_id_, status)};
+    }
+    if (path != "/metrics")
+      return {.status_code = 404, .body = "use /metrics, /ready or /status\n"};
+    primary_gauge.Set(status.state == NodeState::kPrimary ? 1 : 0);
+    ready_gauge.Set(status.is_ready ? 1 : 0);
+    std::vector<std::string_view> subsystems = role_->GetMetricSubsystems();
+    subsystems.emplace_back("node");
+    return {.content_type = "text/plain; version=0.0.4", .body = FormatMetrics(subsystems)};
+  }
+
+  void Drain() {
+    if (drain_timer_) return;
+    drain_timer_ = GetLoop().CreateTimer([this] {
+      LogWarning("drain_timeout_ms has expired");
+      GetLoop().Stop();
+    });
+    drain_timer_->Start(std::chrono::milliseconds(config_.Get()->drain_timeout_ms));
+    role_->Drain([this] { GetLoop().Stop(); });
+  }
+
+  void ReloadConfig() {
+    const auto current = config_.Get();
+    Result<Config> config = cluster::LoadConfig(current->file);
+    if (!config.IsOk()) {
+      LogError("the configuration was not reloaded: {}", config.GetStatus().GetError().message);
+    } else if (config->cluster_id != current->cluster_id ||
+               config->GetGroupCount() != current->GetGroupCount()) {
+      LogError("the configuration was not reloaded: cluster_id and the groups cannot change");
+    } else {
+      config_.Set(*std::move(config));
+      LogInfo("reloaded the configuration");
+    }
+  }
+
+  SharedConfig config_;
+  NodeId node_id_;
+  std::vector<std::unique_ptr<NodeLoop>> loops_;
+  std::unique_ptr<Role> role_;
+  std::optional<cluster::HttpServer> http_server_;
+  std::unique_ptr<Listener> link_listener_;
+  std::unique_ptr<Listener> http_listener_;
+  std::unique_ptr<Timer> drain_timer_;  // Null until SIGTERM.
+};
+
+// A coordinator that the configuration lacks gets a stream that fails.
+PeerStream ConnectToNode(SystemEventLoop& loop, const Config& config, std::string_view own_host,
+                         NodeId peer) {
+  const auto entry = config.nodes.find(peer);
+  const Address address = entry != config.nodes.end() ? entry->second.GetLinkAddress() : Address();
+  return {.stream = loop.Connect(address),
+          .is_encrypted = config.encrypt_node_links && address.host != own_host};
+}
+
+}  // namespace
+
+NodeLoop::NodeLoop(const SharedConfig& config, NodeId node_id, const std::string& cluster_key)
+    : network(*loop, {config.Get()->cluster_id, node_id, cluster_key},
+              [this, &config, host = config.Get()->nodes.at(node_id).host](NodeId peer) {
+                return ConnectToNode(*loop, *config.Get(), host, peer);
+              }),
+      environment{.loop = *loop,
+                  .network = network,
+                  .file_system = GetSystemFileSystem(),
+                  .node_id = node_id,
+                  .cluster_id = config.Get()->cluster_id,
+                  .group_count = config.Get()->GetGroupCount(),
+                  .data_directory = config.Get()->GetDataDirectory(node_id),
+                  .stop_node = [](const Status& reason) {
+                    LogError("stopping: {}", reason.ToString());
+                    ExitProcess(EXIT_FAILURE);
+                  }} {}
+
+Status RunNode(const Path& config_file, const std::string& name, const Path& log_file) {
+  const sigset_t signals = PrepareThreads();
+  umask(S_IRWXG | S_IRWXO);
+  std::ignore = signal(SIGPIPE, SIG_IGN);  // The reader of stderr may go away.
+  ASSIGN_OR_RETURN(Config config, cluster::LoadConfig(config_file));
+  ASSIGN_OR_RETURN(const NodeId node_id, config.FindNode(name));
+  if (const std::string error = ConfigureLogging(name, log_file); !error.empty()) {
+    return MakeError(sql_state::kIoError, "{}", error);
+  }
+  ASSIGN_OR_RETURN(const auto directory, cluster::DataDirectory::Open(config, node_id));
+  NodeProcess process(std::move(config), node_id);
+  RETURN_IF_ERROR(process.Open(directory));
+  process.Run(signals);
+}
+
+}  // namespace snapshard::cli
