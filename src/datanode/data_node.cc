@@ -24,10 +24,11 @@ Gauge version_gauge("data_retained_versions",
 class Member final : public DataNode, private ReplicatedStateMachine {
  public:
   Member(NodeEnvironment& environment, std::unique_ptr<GroupState> state,
-         FragmentDecoder fragment_decoder)
+         FragmentDecoder fragment_decoder, const DataNodeOptions& options)
       : environment_(environment),
         state_(std::move(state)),
-        fragment_decoder_(std::move(fragment_decoder)) {}
+        fragment_decoder_(std::move(fragment_decoder)),
+        options_(options) {}
 
   Status Start(const ReplicationOptions& options) {
     ASSIGN_OR_RETURN(log_, ReplicatedLog::Open(environment_, options, *this));
@@ -58,7 +59,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
 
   void Apply(LogIndex index, std::string_view payload) override { state_->Apply(index, payload); }
   void HandlePromotion(Term term) override {
-    primary_.emplace(environment_, term, *state_, *log_, fragment_decoder_);
+    primary_.emplace(environment_, term, *state_, *log_, fragment_decoder_, options_);
   }
   void HandleDemotion() override { primary_.reset(); }
   LogIndex GetDurableIndex() const override { return state_->GetDurableIndex(); }
@@ -74,6 +75,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   NodeEnvironment& environment_;
   std::unique_ptr<GroupState> state_;
   FragmentDecoder fragment_decoder_;
+  const DataNodeOptions options_;
   std::unique_ptr<ReplicatedLog> log_;
   std::optional<Primary> primary_;
   std::array<std::optional<ManagerProbeResponder>, kMemberCount> probe_responders_;
@@ -86,10 +88,11 @@ class Member final : public DataNode, private ReplicatedStateMachine {
 Result<std::unique_ptr<DataNode>> DataNode::Open(NodeEnvironment& environment,
                                                  const ReplicationOptions& options,
                                                  KeyValueStoreFactory& store_factory,
-                                                 FragmentDecoder fragment_decoder) {
+                                                 FragmentDecoder fragment_decoder,
+                                                 const DataNodeOptions& node_options) {
   ASSIGN_OR_RETURN(auto state, datanode::GroupState::Open(environment, store_factory));
   auto member = std::make_unique<datanode::Member>(environment, std::move(state),
-                                                   std::move(fragment_decoder));
+                                                   std::move(fragment_decoder), node_options);
   RETURN_IF_ERROR(member->Start(options));
   return member;
 }

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "common/status.h"
+#include "datanode/data_node_options.h"
 #include "replication/replicated_log.h"
 #include "rpc/node_environment.h"
 #include "storage/key_value_store.h"
@@ -17,7 +18,8 @@ class DataNode {
   static Result<std::unique_ptr<DataNode>> Open(NodeEnvironment& environment,
                                                 const ReplicationOptions& options,
                                                 KeyValueStoreFactory& store_factory,
-                                                FragmentDecoder fragment_decoder);
+                                                FragmentDecoder fragment_decoder,
+                                                const DataNodeOptions& node_options = {});
 
   virtual ~DataNode() = default;
 

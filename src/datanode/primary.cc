@@ -21,12 +21,12 @@ constexpr SnapshotVersion kMaxMirroredVersionCount = 100'000;
 }  // namespace
 
 Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, ReplicatedLog& log,
-                 FragmentDecoder& fragment_decoder)
+                 FragmentDecoder& fragment_decoder, const DataNodeOptions& options)
     : environment_(environment),
       state_(state),
       log_(log),
       log_writer_(environment.loop, log),
-      transactions_(environment.loop, state, log_writer_,
+      transactions_(environment.loop, options, state, log_writer_,
                     [this] { heartbeat_sender_.RequestHeartbeat(); }),
       read_worker_(environment.loop.CreateWorker({"read", kReadThreadCount})),
       scan_worker_(

@@ -16,7 +16,7 @@ namespace snapshard::datanode {
 class Primary {
  public:
   Primary(NodeEnvironment& environment, Term term, GroupState& state, ReplicatedLog& log,
-          FragmentDecoder& fragment_decoder);
+          FragmentDecoder& fragment_decoder, const DataNodeOptions& options);
   // Waits for the slices and reads that workers are running.
   ~Primary();
 

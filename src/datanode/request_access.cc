@@ -181,7 +181,8 @@ bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) con
   const LocalTransaction& transaction = *request_.GetTransaction();
   const auto& acquisitions = transaction.owner.acquisitions;
   const LocalTransaction::CommandStart& start = transaction.command_starts.back();
-  return acquisitions.size() > start.acquisition_count + kSpillThreshold &&
+  return acquisitions.size() >
+             start.acquisition_count + context_.transactions.GetOptions().spill_threshold &&
          start.command_id == request_.GetMessage().command_id &&
          newest.writer_id == kInvalidTransactionId && acquisitions.size() > acquisition_count_ &&
          acquisitions.back().lock->key == key && !acquisitions.back().previous_mode;

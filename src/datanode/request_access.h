@@ -9,9 +9,6 @@
 
 namespace snapshard::datanode {
 
-// Once a command has locked this many rows, the rows that it inserts are spilled to the row store.
-inline constexpr size_t kSpillThreshold = 4096;
-
 // The limits of one transaction on one group, without spilled rows. Exceeding one is error 54000.
 inline constexpr size_t kMaxRowSize = size_t{32} << 20;  // Bytes of a key and its value.
 inline constexpr size_t kMaxBufferedSize = size_t{1} << 30;

@@ -7,7 +7,6 @@
 namespace snapshard::datanode {
 namespace {
 
-constexpr size_t kBatchSize = size_t{128} << 10;
 constexpr size_t kMaxSealedBatchCount = 16;
 
 }  // namespace
@@ -21,7 +20,7 @@ void SpillQueue::Add(CommandId command_id, std::string_view key, std::string_vie
   last_command_id_ = std::max(last_command_id_, command_id);
   LockTable::TransferLastLock(owner_, *open_batch_);
   Encoder(rows_).Write(RowWrite{key, value});
-  if (rows_.size() >= kBatchSize) Seal();
+  if (rows_.size() >= batch_size_) Seal();
 }
 
 void SpillQueue::Seal() {

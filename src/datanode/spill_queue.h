@@ -17,9 +17,9 @@ namespace snapshard::datanode {
 // The queue holds rows of one command only: a request of another command first drains it.
 class SpillQueue {
  public:
-  // `owner` is the transaction's.
-  SpillQueue(LockOwner& owner, LockTable& locks, LogWriter& log_writer)
-      : owner_(owner), locks_(locks), log_writer_(log_writer) {}
+  // `owner` is the transaction's. A batch is sealed at `batch_size` bytes.
+  SpillQueue(LockOwner& owner, LockTable& locks, LogWriter& log_writer, size_t batch_size)
+      : owner_(owner), locks_(locks), log_writer_(log_writer), batch_size_(batch_size) {}
 
   // Requires: the owner's last acquisition is a new lock on `key`, and the key has no version in
   // the overlay or the row store.
@@ -42,6 +42,7 @@ class SpillQueue {
   LockOwner& owner_;
   LockTable& locks_;
   LogWriter& log_writer_;
+  const size_t batch_size_;
   std::optional<CommandId> command_id_;  // Nothing after a rollback.
   CommandId last_command_id_ = 0;        // The highest that has spilled.
   std::string rows_;                     // Of the open batch.

@@ -11,9 +11,7 @@ constexpr Duration kLateDecisionTimeout = 20ms;
 // Every heartbeat asks for the outcome of a transaction that has been here this long.
 constexpr Duration kUnresolvedAge = 400ms;
 
-// The work of one turn on behalf of a large transaction.
-constexpr size_t kPreparePartSize = size_t{256} << 10;
-constexpr size_t kLockSliceCount = 8192;
+// The bytes of write sets that one turn removes from the overlay.
 constexpr size_t kRemovalSliceSize = size_t{32} << 10;
 
 bool HasMoreToPrepare(const LocalTransaction& transaction) {
@@ -23,9 +21,11 @@ bool HasMoreToPrepare(const LocalTransaction& transaction) {
 
 }  // namespace
 
-TransactionTable::TransactionTable(EventLoop& loop, GroupState& state, LogWriter& log_writer,
+TransactionTable::TransactionTable(EventLoop& loop, const DataNodeOptions& options,
+                                   GroupState& state, LogWriter& log_writer,
                                    Function<void()> handle_late_decision)
     : loop_(loop),
+      options_(options),
       state_(state),
       log_writer_(log_writer),
       handle_late_decision_(std::move(handle_late_decision)),
@@ -133,7 +133,8 @@ void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandI
 
 SpillQueue& TransactionTable::GetSpillQueue(LocalTransaction& transaction) {
   if (transaction.spills == nullptr) {
-    transaction.spills = std::make_unique<SpillQueue>(transaction.owner, locks_, log_writer_);
+    transaction.spills = std::make_unique<SpillQueue>(transaction.owner, locks_, log_writer_,
+                                                      options_.spill_batch_size);
   }
   return *transaction.spills;
 }
@@ -162,14 +163,14 @@ void TransactionTable::StartPrepare(LocalTransaction& transaction) {
 void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
   write_bytes_.clear();
   if (transaction.next_write_key) {
-    transaction.next_write_key = transaction.writes.EncodeSegment(*transaction.next_write_key,
-                                                                  kPreparePartSize, write_bytes_);
+    transaction.next_write_key = transaction.writes.EncodeSegment(
+        *transaction.next_write_key, options_.prepare_part_size, write_bytes_);
   }
   lock_bytes_.clear();
   const LockOwner& owner = transaction.owner;
   size_t& index = transaction.next_acquisition_index;
-  const size_t end_index = std::min(index + kLockSliceCount, owner.acquisitions.size());
-  for (; index < end_index && lock_bytes_.size() < kPreparePartSize; ++index) {
+  const size_t end_index = std::min(index + options_.lock_slice_count, owner.acquisitions.size());
+  for (; index < end_index && lock_bytes_.size() < options_.prepare_part_size; ++index) {
     RowLock& lock = *owner.acquisitions[index].lock;
     const LockMode mode = LockTable::FindHolder(lock, owner)->mode;
     const WriteBuffer::Write* write = transaction.writes.Find(lock.key);
@@ -314,8 +315,9 @@ void TransactionTable::HandleRemoval(std::unique_ptr<LoggedTransaction> logged) 
 
 bool TransactionTable::ReleaseLockSlice(LocalTransaction& transaction) {
   const size_t held_count = transaction.owner.acquisitions.size();
-  locks_.ReleaseAfter(transaction.owner, held_count - std::min(held_count, kLockSliceCount));
-  return held_count <= kLockSliceCount;
+  locks_.ReleaseAfter(transaction.owner,
+                      held_count - std::min(held_count, options_.lock_slice_count));
+  return held_count <= options_.lock_slice_count;
 }
 
 void TransactionTable::RunCleanupSlice() {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/hash_map.h"
+#include "datanode/data_node_options.h"
 #include "datanode/group_state.h"
 #include "datanode/local_transaction.h"
 #include "datanode/lock_table.h"
@@ -27,10 +28,11 @@ class TransactionTable final : private GroupStateListener {
  public:
   // Takes over the prepared transactions of `state`. `handle_late_decision` is called when a
   // request has awaited a decision for longer than its delivery should take.
-  TransactionTable(EventLoop& loop, GroupState& state, LogWriter& log_writer,
-                   Function<void()> handle_late_decision);
+  TransactionTable(EventLoop& loop, const DataNodeOptions& options, GroupState& state,
+                   LogWriter& log_writer, Function<void()> handle_late_decision);
   ~TransactionTable();
 
+  const DataNodeOptions& GetOptions() const { return options_; }
   LockTable& GetLocks() { return locks_; }
   const VersionOverlay& GetOverlay() const { return overlay_; }
 
@@ -89,6 +91,7 @@ class TransactionTable final : private GroupStateListener {
   void RunCleanupSlice();
 
   EventLoop& loop_;
+  const DataNodeOptions options_;
   GroupState& state_;
   LogWriter& log_writer_;
   Function<void()> handle_late_decision_;

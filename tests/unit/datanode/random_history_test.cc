@@ -33,7 +33,11 @@ struct ModelTransaction {
 class RandomHistory {
  public:
   explicit RandomHistory(uint64_t seed)
-      : group_({.seed = seed}), random_(group_.GetSimulation().GetRandom()) {}
+      : group_({.seed = seed}, {.spill_threshold = seed % 4,
+                                .spill_batch_size = 1 + seed % 50,
+                                .prepare_part_size = 1 + seed % 70,
+                                .lock_slice_count = 1 + seed % 9}),
+        random_(group_.GetSimulation().GetRandom()) {}
 
   void Run() {
     for (int step = 0; step < 400 && !testing::Test::HasFailure(); ++step) RunStep();
@@ -59,10 +63,9 @@ class RandomHistory {
   }
 
   uint64_t Draw(uint64_t count) { return random_.GenerateBelow(count); }
-  // The keys that start with "k" overlap with the rows of a bulk load, on both sides of its spill
-  // threshold.
+  // The keys that start with "k" overlap with the rows of a bulk load.
   std::string DrawKey() {
-    return Draw(3) == 0 ? fmt::format("k{:05}", 4090 + 2 * Draw(8))
+    return Draw(3) == 0 ? fmt::format("k{:05}", 2 * Draw(8))
                         : std::string(1 + Draw(2) * 20, static_cast<char>('a' + Draw(5)));
   }
 
@@ -79,7 +82,7 @@ class RandomHistory {
     const auto position = std::next(transactions_.begin(), static_cast<int>(index));
     if (position->is_prepared) return Finish(position, Draw(5) > 0);
     if (kind < 45) return CheckRead(*position);
-    if (kind < 78) return CheckWrite(*position);
+    if (kind < 73) return CheckWrite(*position);
     if (kind < 80) return CheckLoad(*position);
     if (kind < 85) return UseSavepoint(*position);
     if (kind < 88) return Finish(position, false);
@@ -134,10 +137,10 @@ class RandomHistory {
   }
 
   void CheckLoad(ModelTransaction& model) {
-    constexpr int kRowCount = 4120;
+    const int row_count = 1 + static_cast<int>(Draw(30));
     const std::string prefix = Draw(2) == 0 ? "k" : "l";
     std::vector<std::string> keys;
-    for (int index = 0; index < kRowCount; ++index) {
+    for (int index = 0; index < row_count; ++index) {
       keys.push_back(fmt::format("{}{:05}", prefix, index));
       if (IsLockedByOther(model, keys.back()) || IsChangedSinceSnapshot(model, keys.back())) return;
     }
@@ -149,7 +152,7 @@ class RandomHistory {
       model.state.written_keys.insert(key);
       ++inserted_count;
     }
-    EXPECT_EQ(group_.Run(model.transaction, fmt::format("load {} {} {}", prefix, kRowCount, value)),
+    EXPECT_EQ(group_.Run(model.transaction, fmt::format("load {} {} {}", prefix, row_count, value)),
               std::to_string(inserted_count));
   }
 
@@ -223,7 +226,7 @@ class RandomHistory {
 // SNAPSHARD_SEED_COUNT selects a longer run.
 TEST(RandomHistoryTest, MatchesModel) {
   const char* seed_count_text = std::getenv("SNAPSHARD_SEED_COUNT");
-  const uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 25;
+  const uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 200;
   for (uint64_t seed = 1; seed <= seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     RandomHistory(seed).Run();

@@ -88,7 +88,9 @@ group_protocol::HeartbeatReply ManagerModel::Answer(NodeId sender,
   return reply;
 }
 
-TestGroup::TestGroup(const simulation::SimulationOptions& options) : simulation_(options) {
+TestGroup::TestGroup(const simulation::SimulationOptions& options,
+                     const DataNodeOptions& node_options)
+    : simulation_(options) {
   for (uint16_t index = 0; index < kMemberCount; ++index) {
     simulation_.AddNode({NodeRole::kData, 0, index}, [=, this](NodeEnvironment& environment) {
       KeyValueStoreFactory factory = [&](const Path& directory) {
@@ -96,7 +98,8 @@ TestGroup::TestGroup(const simulation::SimulationOptions& options) : simulation_
         if (store.IsOk()) stores_[index] = store->get();
         return store;
       };
-      return DataNode::Open(environment, kReplicationOptions, factory, DecodeScriptFragment);
+      return DataNode::Open(environment, kReplicationOptions, factory, DecodeScriptFragment,
+                            node_options);
     });
   }
   simulation_.AddNode({NodeRole::kManager}, [this](NodeEnvironment& environment) {

@@ -47,7 +47,8 @@ class TestGroup : private LinkHandler {
   using RequestId = data_protocol::RequestId;
 
   // Returns once the coordinator is connected to a primary.
-  explicit TestGroup(const simulation::SimulationOptions& options = {});
+  explicit TestGroup(const simulation::SimulationOptions& options = {},
+                     const DataNodeOptions& node_options = {});
 
   simulation::Simulation& GetSimulation() { return simulation_; }
   ManagerModel& GetManager() { return manager_; }
