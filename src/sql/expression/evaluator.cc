@@ -12,10 +12,40 @@ namespace {
 
 using enum ExpressionKind;
 
+// The result of a condition, which is returned in a register instead of a Value.
+enum class Truth : uint8_t { kFalse, kTrue, kNull, kError };
+
+Truth ToTruth(bool value) { return static_cast<Truth>(value); }
+Truth ToTruth(const Value& value) {
+  return value.IsNull() ? Truth::kNull : ToTruth(value.AsBool());
+}
+
 bool IsSatisfied(Comparison comparison, int order) {
   // For each comparison, bit 0 is its result for "less", bit 1 for "equal" and bit 2 for "greater".
   constexpr uint8_t kResults[] = {0b010, 0b101, 0b001, 0b011, 0b100, 0b110};
   return (kResults[static_cast<int>(comparison)] >> ((order >= 0) + (order > 0)) & 1) != 0;
+}
+
+[[gnu::always_inline]] inline Truth Compare(Comparison comparison, const Value& left,
+                                            const Value& right) {
+  if (left.IsNull() || right.IsNull()) return Truth::kNull;
+  return ToTruth(IsSatisfied(comparison, CompareValues(left, right)));
+}
+
+// The three-valued AND, or else OR, of test(item) over `items`. Stops at a decisive one or an
+// error.
+template <typename Items, typename Function>
+Truth CombineTruths(bool is_conjunction, const Items& items, Function test) {
+  Truth result = ToTruth(is_conjunction);
+  for (const auto& item : items) {
+    const Truth truth = test(item);
+    if (truth == Truth::kNull) {
+      result = truth;
+    } else if (truth != ToTruth(is_conjunction)) {
+      return truth;
+    }
+  }
+  return result;
 }
 
 bool TestNull(const Value& value, bool is_null_expected) {
@@ -25,8 +55,8 @@ bool TestNull(const Value& value, bool is_null_expected) {
   });
 }
 
-// Walks a tree. A method returns false or null after it has stored an error, so that the successful
-// path constructs no Status.
+// Walks a tree. A method returns false, null or Truth::kError after it has stored an error, so that
+// the successful path constructs no Status.
 class Evaluator {
  public:
   Evaluator(RowView row, const EvaluationContext& context) : row_(row), context_(context) {}
@@ -35,12 +65,35 @@ class Evaluator {
 
   // Returns the value of a leaf without copying it, and computes any other into `storage`.
   [[gnu::always_inline]] const Value* GetValue(const Expression& node, Value& storage) {
-    if (node.kind == kColumn && node.index < row_.size()) return &row_[node.index];
-    if (node.kind == kConstant) return &node.value;
-    if (node.kind == kParameter && node.index < context_.parameters.size()) {
-      return &context_.parameters[node.index];
-    }
+    if (const Value* value = FindLeafValue(node)) return value;
     return Compute(node, storage) ? &storage : nullptr;
+  }
+
+  // Requires: `node` is boolean.
+  Truth Test(const Expression& node) {
+    switch (node.kind) {
+      case kComparison: {
+        const Value* left = FindLeafValue(*node.arguments[0]);
+        const Value* right = FindLeafValue(*node.arguments[1]);
+        if (left == nullptr || right == nullptr) return TestComparison(node);
+        return Compare(node.comparison, *left, *right);
+      }
+      case kRowComparison:
+      case kIsDistinct:
+        return TestComparison(node);
+      case kAnd:
+      case kOr:
+        return TestConnective(node);
+      case kNot: {
+        const Truth operand = Test(*node.arguments[0]);
+        return operand >= Truth::kNull ? operand : ToTruth(operand == Truth::kFalse);
+      }
+      case kAny:
+      case kAll:
+        return TestQuantified(node);
+      default:
+        return TestValue(node);
+    }
   }
 
   [[gnu::always_inline]] bool Evaluate(const Expression& node, Value& result) {
@@ -51,6 +104,15 @@ class Evaluator {
   }
 
  private:
+  [[gnu::always_inline]] const Value* FindLeafValue(const Expression& node) const {
+    if (node.kind == kColumn && node.index < row_.size()) return &row_[node.index];
+    if (node.kind == kConstant) return &node.value;
+    if (node.kind == kParameter && node.index < context_.parameters.size()) {
+      return &context_.parameters[node.index];
+    }
+    return nullptr;
+  }
+
   bool Compute(const Expression& node, Value& result) {
     switch (node.kind) {
       case kCall:
@@ -58,24 +120,23 @@ class Evaluator {
       case kCast:
         return ComputeCast(node, result);
       case kComparison:
-      case kIsDistinct:
-        return ComputeComparison(node, result);
       case kRowComparison:
-        return ComputeRowComparison(node, result);
+      case kIsDistinct:
       case kAnd:
       case kOr:
-        return ComputeConnective(node, result);
       case kNot:
       case kIsNull:
       case kIsNotNull:
-        return ComputeTest(node, result);
+      case kAny:
+      case kAll: {
+        const Truth truth = Test(node);
+        result = truth == Truth::kNull ? Value() : Value::FromBool(truth == Truth::kTrue);
+        return truth != Truth::kError;
+      }
       case kCase:
         return ComputeCase(node, result);
       case kCoalesce:
         return ComputeCoalesce(node, result);
-      case kAny:
-      case kAll:
-        return ComputeQuantified(node, result);
       case kArray:
       case kRow:
         return ComputeContainer(node, result);
@@ -148,69 +209,40 @@ class Evaluator {
            Store(ApplyModifier(node.type, std::move(result), node.is_explicit), result);
   }
 
-  // Compares arguments `index` and `index` + 1.
-  [[gnu::always_inline]] bool ComparePair(const Expression& node, size_t index, int& order,
-                                          bool& has_null) {
-    Value left_storage;
-    Value right_storage;
-    const Value* left = GetValue(*node.arguments[index], left_storage);
-    if (left == nullptr) return false;
-    const Value* right = GetValue(*node.arguments[index + 1], right_storage);
-    if (right == nullptr) return false;
-    order = CompareValues(*left, *right);
-    has_null = left->IsNull() || right->IsNull();
-    return true;
+  // The first pair of operands that is not equal decides.
+  [[gnu::noinline]] Truth TestComparison(const Expression& node) {
+    Value storage[2];
+    for (size_t index = 0;; index += 2) {
+      const Value* left = GetValue(*node.arguments[index], storage[0]);
+      const Value* right =
+          left == nullptr ? nullptr : GetValue(*node.arguments[index + 1], storage[1]);
+      if (right == nullptr) return Truth::kError;
+      if (node.kind == kIsDistinct) return ToTruth(CompareValues(*left, *right) != 0);
+      if (index + 2 == node.arguments.size() ||
+          Compare(Comparison::kEqual, *left, *right) != Truth::kTrue) {
+        return Compare(node.comparison, *left, *right);
+      }
+    }
   }
 
-  [[gnu::noinline]] bool ComputeComparison(const Expression& node, Value& result) {
-    int order = 0;
-    bool has_null = false;
-    if (!ComparePair(node, 0, order, has_null)) return false;
-    if (node.kind == kIsDistinct) {
-      result = Value::FromBool(order != 0);
-    } else {
-      result = has_null ? Value() : Value::FromBool(IsSatisfied(node.comparison, order));
-    }
-    return true;
+  [[gnu::noinline]] Truth TestConnective(const Expression& node) {
+    return CombineTruths(node.kind == kAnd, node.arguments,
+                         [&](const ExpressionPtr& operand) { return Test(*operand); });
   }
 
-  [[gnu::noinline]] bool ComputeRowComparison(const Expression& node, Value& result) {
-    int order = 0;
-    bool has_null = false;
-    for (size_t index = 0; index < node.arguments.size() && order == 0 && !has_null; index += 2) {
-      if (!ComparePair(node, index, order, has_null)) return false;
-    }
-    result = has_null ? Value() : Value::FromBool(IsSatisfied(node.comparison, order));
-    return true;
-  }
-
-  [[gnu::noinline]] bool ComputeConnective(const Expression& node, Value& result) {
-    const bool decisive_value = node.kind == kOr;
-    bool has_null = false;
-    for (const ExpressionPtr& operand : node.arguments) {
-      if (!Evaluate(*operand, result)) return false;
-      has_null |= result.IsNull();
-      if (!result.IsNull() && result.AsBool() == decisive_value) return true;
-    }
-    if (has_null) result = {};
-    return true;
-  }
-
-  [[gnu::noinline]] bool ComputeTest(const Expression& node, Value& result) {
-    const Value* operand = GetValue(*node.arguments[0], result);
-    if (operand == nullptr) return false;
-    if (node.kind != kNot) {
-      result = Value::FromBool(TestNull(*operand, node.kind == kIsNull));
-    } else {
-      result = operand->IsNull() ? Value() : Value::FromBool(!operand->AsBool());
-    }
-    return true;
+  [[gnu::noinline]] Truth TestValue(const Expression& node) {
+    const bool is_null_test = node.kind == kIsNull || node.kind == kIsNotNull;
+    Value storage;
+    const Value* value = GetValue(is_null_test ? *node.arguments[0] : node, storage);
+    if (value == nullptr) return Truth::kError;
+    return is_null_test ? ToTruth(TestNull(*value, node.kind == kIsNull)) : ToTruth(*value);
   }
 
   [[gnu::noinline]] bool ComputeCase(const Expression& node, Value& result) {
     for (size_t index = 0; index + 1 < node.arguments.size(); index += 2) {
-      if (!Evaluate(*node.arguments[index], result)) return false;
-      if (result.IsTrue()) return Evaluate(*node.arguments[index + 1], result);
+      const Truth condition = Test(*node.arguments[index]);
+      if (condition == Truth::kError) return false;
+      if (condition == Truth::kTrue) return Evaluate(*node.arguments[index + 1], result);
     }
     return Evaluate(*node.arguments.back(), result);
   }
@@ -224,41 +256,30 @@ class Evaluator {
   }
 
   // Requires: node.value holds the sorted elements, in which NULLs come last.
-  static Value SearchSortedArray(const Expression& node, const Value& left) {
-    if (left.IsNull()) return {};
+  static Truth SearchSortedArray(const Expression& node, const Value& left) {
+    if (left.IsNull()) return Truth::kNull;
     const Row& elements = node.value.AsArray().elements;
-    const bool is_found = std::ranges::binary_search(
-        elements, left, [](const Value& a, const Value& b) { return CompareValues(a, b) < 0; });
-    if (!is_found && elements.back().IsNull()) return {};
-    return Value::FromBool(is_found == (node.kind == kAny));
+    const bool is_found = std::ranges::binary_search(elements, left, ValueLess());
+    if (!is_found && elements.back().IsNull()) return Truth::kNull;
+    return ToTruth(is_found == (node.kind == kAny));
   }
 
-  [[gnu::noinline]] bool ComputeQuantified(const Expression& node, Value& result) {
-    Value operands[2];
-    if (!Evaluate(*node.arguments[0], operands[0])) return false;
-    if (!node.value.IsNull()) {
-      result = SearchSortedArray(node, operands[0]);
-      return true;
-    }
-    Value array_storage;
-    const Value* array = GetValue(*node.arguments[1], array_storage);
-    if (array == nullptr) return false;
-    const bool decisive_value = node.kind == kAny;
-    bool has_null = array->IsNull();
-    for (const Value& element : has_null ? RowView() : array->AsArray().elements) {
-      if (node.function.definition != nullptr) {
-        operands[1] = element;
-        if (!Invoke(node.function, operands, result)) return false;
-      } else if (operands[0].IsNull() || element.IsNull()) {
-        result = {};
-      } else {
-        result = Value::FromBool(IsSatisfied(node.comparison, CompareValues(operands[0], element)));
-      }
-      has_null |= result.IsNull();
-      if (!result.IsNull() && result.AsBool() == decisive_value) return true;
-    }
-    result = has_null ? Value() : Value::FromBool(!decisive_value);
-    return true;
+  Truth TestElement(const Expression& node, const Value& left, const Value& element) {
+    if (node.function.definition == nullptr) return Compare(node.comparison, left, element);
+    const Value operands[] = {left, element};
+    Value result;
+    return Invoke(node.function, operands, result) ? ToTruth(result) : Truth::kError;
+  }
+
+  [[gnu::noinline]] Truth TestQuantified(const Expression& node) {
+    Value storage[2];
+    const Value* left = GetValue(*node.arguments[0], storage[0]);
+    const Value* array = left == nullptr ? nullptr : GetValue(*node.arguments[1], storage[1]);
+    if (array == nullptr) return Truth::kError;
+    if (array->IsNull()) return Truth::kNull;
+    if (!node.value.IsNull()) return SearchSortedArray(node, *left);
+    return CombineTruths(node.kind == kAll, array->AsArray().elements,
+                         [&](const Value& element) { return TestElement(node, *left, element); });
   }
 
   [[gnu::noinline]] bool ComputeContainer(const Expression& node, Value& result) {
@@ -310,10 +331,9 @@ Result<Value> Evaluate(const Expression& expression, RowView row,
 Result<bool> EvaluatePredicate(const Expression& predicate, RowView row,
                                const EvaluationContext& context) {
   Evaluator evaluator(row, context);
-  Value storage;
-  const Value* value = evaluator.GetValue(predicate, storage);
-  if (value == nullptr) return evaluator.TakeError();
-  return value->IsTrue();
+  const Truth truth = evaluator.Test(predicate);
+  if (truth == Truth::kError) return evaluator.TakeError();
+  return truth == Truth::kTrue;
 }
 
 }  // namespace snapshard::sql

@@ -39,9 +39,7 @@ Value SortMembershipArray(const Expression& node) {
     return {};
   }
   Row elements = array.value.AsArray().elements;
-  std::ranges::sort(elements, [](const Value& left, const Value& right) {
-    return CompareValues(left, right) < 0;
-  });
+  std::ranges::sort(elements, ValueLess());
   return Value::FromArray(std::move(elements));
 }
 

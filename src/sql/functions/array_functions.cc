@@ -15,7 +15,6 @@ using Generator = Result<std::unique_ptr<RowGenerator>>;
 constexpr Type kAnyArray = Type::ArrayOf(kAnyElement);
 constexpr Type kCompatibleArray = Type::ArrayOf(kAnyCompatible);
 
-bool IsLess(const Value& left, const Value& right) { return CompareValues(left, right) < 0; }
 bool IsSame(const Value& left, const Value& right) { return CompareValues(left, right) == 0; }
 
 int64_t GetUpperBound(const Array& array) {
@@ -62,9 +61,9 @@ Result<Value> Concatenate(const Value& left, const Value& right) {
 // Counts the elements of `items` that are in `array`. NULL is in no array.
 size_t CountMembers(const Array& items, const Array& array) {
   Row sorted = array.elements;
-  std::ranges::sort(sorted, IsLess);
+  std::ranges::sort(sorted, ValueLess());
   return std::ranges::count_if(items.elements, [&](const Value& item) {
-    return !item.IsNull() && std::ranges::binary_search(sorted, item, IsLess);
+    return !item.IsNull() && std::ranges::binary_search(sorted, item, ValueLess());
   });
 }
 

@@ -35,6 +35,12 @@ inline int CompareValues(const Value& left, const Value& right, SortOrder order)
   return order.is_descending ? CompareValues(right, left) : CompareValues(left, right);
 }
 
+struct ValueLess {
+  bool operator()(const Value& left, const Value& right) const {
+    return CompareValues(left, right) < 0;
+  }
+};
+
 // Values that compare equal have the same hash, as do an integer, a numeric and a float of the same
 // integral value. Part of the stored format.
 uint64_t HashValue(const Value& value, uint64_t seed = 0);
