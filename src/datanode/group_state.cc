@@ -60,6 +60,7 @@ void GroupState::ResetTo(Progress progress) {
   bulk_loads_.ImportLoads(progress_.bulk_loads);
   prepared_.clear();
   committed_.clear();
+  unsubmitted_size_ = 0;
   dropped_storage_ids_.clear();
   // An interrupted sweep is not recorded, so every start repeats it.
   history_sweep_range_ = GetFullRange();
@@ -82,6 +83,7 @@ void GroupState::ApplyRecord(const PrepareRecord& record) {
     transaction->write_set.prepare_index = applied_index_;
     transaction->age = record.transaction_id - record.age_offset;
   }
+  transaction->size += record.writes.size() + record.locks.size();
   transaction->locks.append(record.locks);
   std::string_view segment;
   if (!record.writes.empty())
@@ -105,6 +107,7 @@ void GroupState::ApplyRecord(const DecisionRecord& record) {
   transaction->decision_index = applied_index_;
   const bool is_stored = applied_index_ <= progress_.written_index;
   if (record.is_committed && !is_stored && !write_set.segments.empty()) {
+    unsubmitted_size_ += transaction->size;
     committed_.push_back(std::move(transaction));
   } else {
     RemoveTransaction(std::move(transaction));
@@ -222,6 +225,7 @@ void GroupState::StartWriteBack() {
 void GroupState::TakeWritableCommits(WriteBackJob& job) {
   for (size_t count = CountWritableCommits(); count > 0; --count) {
     const LoggedTransaction& transaction = *committed_[submitted_commit_count_++];
+    unsubmitted_size_ -= transaction.size;
     job.write_sets.push_back(&transaction.write_set);
     progress_.written_index = transaction.decision_index;
   }

@@ -19,8 +19,9 @@ namespace snapshard::datanode {
 struct LoggedTransaction {
   WriteSet write_set;
   TransactionId age = kInvalidTransactionId;
-  std::string locks;            // Encoded LoggedLocks.
-  LogIndex decision_index = 0;  // 0 until its decision is applied.
+  std::string locks;                        // Encoded LoggedLocks.
+  size_t size = sizeof(LoggedTransaction);  // Approximate bytes of memory.
+  LogIndex decision_index = 0;              // 0 until its decision is applied.
 };
 
 // Lets a primary index what the log adds and removes.
@@ -59,6 +60,8 @@ class GroupState {
   void SetListener(GroupStateListener* listener) { listener_ = listener; }
 
   const RowStore& GetRowStore() const { return row_store_; }
+  // The bytes of commits that no job has taken yet, or 0 if the worker is idle.
+  size_t GetBacklogSize() const { return job_count_ > 0 ? unsubmitted_size_ : 0; }
   const BulkLoadTable& GetBulkLoads() const { return bulk_loads_; }
   // The applied spill records that HandleSpillStored() has not reported yet.
   size_t GetPendingSpillCount() const { return pending_spill_count_; }
@@ -130,6 +133,7 @@ class GroupState {
   PreparedTransactions prepared_;
   CommittedTransactions committed_;
   size_t submitted_commit_count_ = 0;  // The prefix of committed_ that jobs are writing.
+  size_t unsubmitted_size_ = 0;
   size_t pending_spill_count_ = 0;
 
   // Work for the next job.

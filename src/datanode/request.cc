@@ -4,6 +4,12 @@
 
 namespace snapshard::datanode {
 
+namespace {
+
+constexpr Duration kBacklogPollInterval = std::chrono::milliseconds(10);
+
+}  // namespace
+
 using data_protocol::Response;
 
 void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_id,
@@ -94,6 +100,9 @@ Task<> Request::Run() {
   if (fragment_ != nullptr) result = co_await RunFragment(message_.arguments);
   if (result.IsOk() && message_.prepares && transaction_ != nullptr) {
     if (transaction_->spills != nullptr) co_await DrainSpills();
+    while (context_.state.GetBacklogSize() > context_.transactions.GetOptions().max_backlog_size) {
+      co_await Sleep(GetLoop(), kBacklogPollInterval);
+    }
     EndLocking(Status());
     context_.transactions.StartPrepare(*transaction_);
     while (transaction_->phase != TransactionPhase::kPrepared) {

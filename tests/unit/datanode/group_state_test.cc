@@ -15,6 +15,7 @@ class GroupStateTest : public testing::Test {
   GroupStateTest() { CHECK_OK(node_.Start()); }
 
   GroupState& GetState() { return *node_.Get<GroupState>(); }
+  void HangFlushes(Duration duration) { node_.GetDisk().HangFlushes(duration); }
 
   static std::string EncodePrepare(TransactionId transaction_id, std::string_view key) {
     const std::string writes = Encode(RowWrite{key, std::to_string(transaction_id)});
@@ -110,6 +111,17 @@ TEST_F(GroupStateTest, OlderCleanupRecordChangesNothing) {
   FlushAndReplay();
   Append(EncodeCleanup({.horizon = 1}));
   EXPECT_EQ(GetState().GetRetention(), retention);
+}
+
+TEST_F(GroupStateTest, ReportsABacklogOnlyBehindARunningJob) {
+  Append(EncodePrepare(1, "a") + EncodeCommit(1, 1));
+  EXPECT_EQ(GetState().GetBacklogSize(), 0);
+  HangFlushes(std::chrono::milliseconds(1500));
+  GetState().RequestFlush();
+  Append(EncodeCleanup({.horizon = 1}));
+  EXPECT_GT(GetState().GetBacklogSize(), 0);
+  Append("");
+  EXPECT_EQ(GetState().GetBacklogSize(), 0);
 }
 
 }  // namespace

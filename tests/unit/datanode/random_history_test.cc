@@ -36,7 +36,8 @@ class RandomHistory {
       : group_({.seed = seed}, {.spill_threshold = seed % 4,
                                 .spill_batch_size = 1 + seed % 50,
                                 .prepare_part_size = 1 + seed % 70,
-                                .lock_slice_count = 1 + seed % 9}),
+                                .lock_slice_count = 1 + seed % 9,
+                                .max_backlog_size = 1 + seed % 1000}),
         random_(group_.GetSimulation().GetRandom()) {}
 
   void Run() {
