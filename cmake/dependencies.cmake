@@ -16,6 +16,7 @@ snapshard_import_library(absl_time absl_time absl_civil_time absl_time_zone absl
                          absl_strings_internal absl_int128 absl_base absl_spinlock_wait
                          absl_raw_logging_internal absl_throw_delegate)
 snapshard_import_library(boost_json boost_json boost_container)
+snapshard_import_library(gmp gmp)
 snapshard_import_library(jemalloc jemalloc_pic)
 snapshard_import_library(openssl ssl crypto)
 snapshard_import_library(pg_query pg_query)

@@ -2,13 +2,13 @@
 
 // Separate from numeric.h because Boost.Multiprecision is slow to compile.
 
-#include <boost/multiprecision/cpp_int.hpp>
+#include <boost/multiprecision/gmp.hpp>
 
 #include "sql/types/numeric.h"
 
 namespace snapshard::sql {
 
-using ArbitraryInteger = boost::multiprecision::number<boost::multiprecision::cpp_int_backend<>,
+using ArbitraryInteger = boost::multiprecision::number<boost::multiprecision::gmp_int,
                                                        boost::multiprecision::et_off>;
 
 struct BigInteger {

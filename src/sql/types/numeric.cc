@@ -15,18 +15,6 @@ constexpr int kMinQuotientDigits = 16;
 
 Int128 GetAbsoluteValue(Int128 value) { return value < 0 ? -value : value; }
 
-// Splitting in halves makes the conversion subquadratic.
-ArbitraryInteger ParseDigits(std::string_view digits) {
-  if (digits.size() <= 18) {
-    int64_t value = 0;
-    std::from_chars(digits.begin(), digits.end(), value);
-    return value;
-  }
-  const size_t half = digits.size() / 2;
-  return ParseDigits(digits.substr(0, half)) * GetBigPowerOfTen(digits.size() - half) +
-         ParseDigits(digits.substr(half));
-}
-
 // The most significant base-10000 digit.
 int GetLeadingDigitGroup(const Numeric& number) {
   std::string digits = number.GetDigits();
@@ -120,7 +108,8 @@ Result<Numeric> Numeric::FromDigits(bool is_negative, std::string_view digits, i
     return Numeric(is_negative ? -coefficient : coefficient, scale);
   }
   if (digits.size() > kMaxIntegerDigits + kMaxScale) return MakeNumericOverflowError();
-  const ArbitraryInteger magnitude = ParseDigits(digits);
+  // Without leading zeros, the digits are read as decimal.
+  const ArbitraryInteger magnitude(digits.empty() ? "0" : std::string(digits));
   return FromBig({is_negative ? -magnitude : magnitude}, scale);
 }
 

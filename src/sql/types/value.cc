@@ -101,8 +101,6 @@ const Record& Value::AsRecord() const {
 
 char* Value::AllocateShared(size_t size) {
   CHECK_LE(size, UINT32_MAX);
-  // BigInteger needs 16-byte alignment after the header.
-  static_assert(sizeof(SharedHeader) == 16);
   auto* header = new (operator new(sizeof(SharedHeader) + size)) SharedHeader;
   header->size = size;
   data_[1] = std::bit_cast<uint64_t>(header);

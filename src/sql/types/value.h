@@ -123,7 +123,7 @@ class Value {
   friend class Numeric;
 
   // Starts every shared allocation. The contents follow it.
-  struct alignas(16) SharedHeader {
+  struct alignas(8) SharedHeader {
     std::atomic<uint32_t> reference_count{1};
     uint32_t size = 0;
   };
