@@ -1,0 +1,77 @@
+# Where row versions live
+
+## Problem
+
+The starting design stored each commit in RocksDB when its decision was applied, with the superseded version in a second
+column family, and kept prepared transactions there too. An update of one row then costs five RocksDB writes on each of three
+members: the prepare, its deletion, the row, the old version, and the old version's deletion a second later. A RocksDB write
+measured 3.2 us on the development machine, plus 1 us of flush and compaction, and the wallet mix writes 1.5 rows per
+transaction, 0.6 of them updates. That is about 65 us per transaction by arithmetic, against a budget of 100 us for all roles.
+This variant was not built.
+
+## Decision
+
+RocksDB holds the state as of the cleanup horizon, which trails by a fraction of a second. Newer commits stay in memory as the
+bytes of their log records, and a worker writes them back in sorted batches. An old version reaches RocksDB only if a pinned
+snapshot can see it. That is one write per row and member, and none on the transaction thread.
+
+Three changes to the first sketch of this idea made it smaller:
+
+| First sketch | Built | Why |
+|---|---|---|
+| A table of prepared writes beside the committed version chains | One ordered index, entered at the prepare. An entry points to its transaction, which holds the outcome | A decision touches no index, and a scan cannot miss a write that moves between two tables (counterexample: a scan opens its iterator, the commit is applied, the scan checks the prepared table) |
+| Every member keeps the index | Only the primary does; a promotion builds it | A standby only copies bytes until the write-back |
+| Prepared transactions are stored with the rows | They are only in the log. The durable index stops before the oldest prepare that is not written back | No RocksDB write per prepare. The cost is that a transaction that stays prepared holds the log back |
+
+Reads use no RocksDB snapshot. A version moves from the index to the rows to the history, and enters each before it leaves the
+previous one, so a reader that looks in the same order cannot miss it. Iterators live for one slice, so an open cursor pins no
+memtable or table file.
+
+## Decisions take effect before they are logged
+
+The starting design logged a decision, and only then released the locks, because exposing it earlier seemed to add a third place
+for readers to look. With the outcome in the transaction object there is no third place. The primary applies a decision on
+arrival and appends it to whatever entry comes next, at the latest after 250 ms. A lock is held for one replicated flush less, and
+a lightly loaded group flushes once per transaction instead of twice. After a failover the new primary asks the manager for the
+unlogged outcomes in the heartbeat that registers it.
+
+## Bulk loads
+
+With the scheme above, a load is in memory three times over until the horizon passes it. Options:
+
+| Option | Verdict |
+|---|---|
+| Stage the rows in a separate keyspace and move them at the commit | Writes every row twice, and readers must merge a fourth source until the move ends. Not built |
+| Write them in place with their undecided writer, as PostgreSQL does | Built. The commit is one log record |
+
+Only inserts of keys without any version are spilled, so discarding one never has to restore anything. The stored row stands for
+its lock: a transaction that finds it creates the lock on the writer's behalf, and is then judged by wait-die as usual.
+
+Two wrong guesses, both found by reasoning before the code existed:
+
+- *A scan can copy the set of aborted loads when it starts.* A load that the manager has aborted can still spill afterwards. Its ID
+  has left the scan's list, so the new rows look committed. Readers now look the writer up after reading the row, and an aborted
+  load is remembered until the process ends.
+- *Spills can be written ahead of queued commits.* The primary found the key absent after its own write-back of a deletion, which a
+  standby may not have written yet. Each spill now goes into one batch with all commits that the horizon has passed.
+
+## Do the tests have teeth?
+
+All tests passed on their first run, which proves little. So 14 rules were removed one at a time.
+
+| Removed rule | First result | Caught by |
+|---|---|---|
+| A reader waits for a finished, undecided write | caught | `ReaderWaitsOnlyForPreparedWritesThatHaveLeftItsList`, random histories |
+| The durable index stops before a prepare | caught | `PreparedTransactionSurvivesAFlushAndPowerLoss`, random histories |
+| Locks are logged with the prepare | caught | the same scenario |
+| Replay skips stored spills | caught | random histories |
+| A scan on a worker always reads the history | caught | random histories |
+| A deletion leaves a marker for pinned snapshots | caught | `JudgesConflictsByTheSnapshot`, random histories |
+| A lapsed snapshot is not pinned again | caught | `LapsedSnapshotNeverReturns` |
+| Storage is dropped only after its write-back | caught | `RemovesDroppedStorage` |
+| Spills are stored before the vote | caught | `BulkLoadsAreResolvedAfterPowerLoss` |
+| Replay skips stored commits | **survived** | new: `ReplayDoesNotRepeatAStoredCommit` |
+| A write-back takes whole log entries | **survived** | new: `ReplayKeepsACommitThatSharesAnEntryWithAnOlderOne` |
+| The horizon never goes back | **survived** | new: `OlderCleanupRecordChangesNothing` |
+| A new primary stores inherited spills first | **survived** | new: `NewPrimaryStoresInheritedSpillsBeforeItServes`; its first two versions let the mutant survive too |
+| Retention is checked before each response | **survived** | A second check in point reads hid it. That check was redundant and is gone; `SnapshotThatLapsesDuringARequestFails` now catches it |
