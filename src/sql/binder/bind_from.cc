@@ -91,8 +91,9 @@ Status StatementBinder::BindRelation(Scope& scope, const ast::QualifiedName& nam
   RETURN_IF_ERROR(
       ScanRelation(scope, relation, alias.name.empty() ? name.name : alias.name, *scan));
   if (recorded_references_ != nullptr) {
-    recorded_references_->emplace_back(ViewReference{name.position, relation.GetId()},
-                                       scan->columns);
+    recorded_references_->emplace_back(
+        ViewReference{name.position, relation.GetId(), alias.name.empty() ? name.name : ""},
+        scan->columns);
   }
   if (reference != nullptr) {
     scan->columns.resize(std::min(scan->columns.size(), reference->column_names.size()));

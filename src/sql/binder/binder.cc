@@ -29,7 +29,7 @@ StatementBinder::StatementBinder(const BindContext& context)
     : catalog_(context.catalog),
       access_(&context.access),
       allows_parameters_(context.allows_parameters),
-      resolver_(&statement_.parameter_types) {
+      resolver_(&statement_.parameter_types, context.settings) {
   statement_.parameter_types.assign(context.parameter_types.begin(), context.parameter_types.end());
 }
 

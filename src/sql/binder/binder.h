@@ -41,6 +41,8 @@ struct BindContext {
   std::span<const Type> parameter_types;
   // False for a simple query, in which $1 gives 42P02.
   bool allows_parameters = true;
+  // Fixes the value of literals that depend on the session; see ExpressionResolver.
+  const SessionSettings* settings = nullptr;
 };
 
 // The results refer to neither the AST nor the context. They are valid while the catalog and

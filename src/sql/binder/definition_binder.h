@@ -33,6 +33,22 @@ Result<ExpressionPtr> CoerceToColumn(ExpressionResolver& resolver, ExpressionPtr
 ExpressionPtr SubstituteColumns(const ExpressionPtr& expression,
                                 std::span<const ExpressionPtr> values);
 
+// Makes `node` the only child of a new node.
+template <typename Operation>
+void AddParent(PlanNode& node, Operation operation) {
+  std::vector<PlanNode> children;
+  children.push_back(std::move(node));
+  node.operation = std::move(operation);
+  node.children = std::move(children);
+}
+
+// Makes `left` and `right` the children of a new node, which replaces `left`.
+template <typename Operation>
+void AddParent(PlanNode& left, PlanNode&& right, Operation operation) {
+  AddParent(left, std::move(operation));
+  left.children.push_back(std::move(right));
+}
+
 struct BoundView {
   std::vector<NamedColumn> columns;
   std::vector<ViewReference> references;

@@ -8,9 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/catalog/access.h"
-#include "sql/parser/ast.h"
-#include "sql/plan/plan.h"
+#include "sql/binder/definition_binder.h"
 
 namespace snapshard::sql {
 
@@ -139,22 +137,6 @@ Result<const Range*> FindRange(const Scope& scope, const Catalog& catalog,
                                std::span<const std::string> names);
 // Fails with 42712 if a range from `first_new_index` on repeats the name of one before it.
 Status CheckRangeNames(std::span<const Range> ranges, size_t first_new_index);
-
-// Makes `node` the only child of a new node.
-template <typename Operation>
-void AddParent(PlanNode& node, Operation operation) {
-  std::vector<PlanNode> children;
-  children.push_back(std::move(node));
-  node.operation = std::move(operation);
-  node.children = std::move(children);
-}
-
-// Makes `left` and `right` the children of a new node, which replaces `left`.
-template <typename Operation>
-void AddParent(PlanNode& left, PlanNode&& right, Operation operation) {
-  AddParent(left, std::move(operation));
-  left.children.push_back(std::move(right));
-}
 
 // One row of no columns.
 inline PlanNode MakeSingleRow() { return {Values{.rows = {{}}}}; }

@@ -50,9 +50,12 @@ bool IsSuperuser(const Catalog& catalog, const AccessContext& access) {
   return role != nullptr && role->is_superuser;
 }
 
+bool InheritsFrom(const Catalog& catalog, std::string_view member, std::string_view role) {
+  return std::ranges::count(ListEffectiveRoles(catalog, member), role) > 0;
+}
+
 bool HasRole(const Catalog& catalog, const AccessContext& access, std::string_view role) {
-  return IsSuperuser(catalog, access) ||
-         std::ranges::count(ListEffectiveRoles(catalog, access.role), role) > 0;
+  return IsSuperuser(catalog, access) || InheritsFrom(catalog, access.role, role);
 }
 
 bool HasPrivilege(const Catalog& catalog, const AccessContext& access, const OwnedObject& object,

@@ -23,6 +23,8 @@ struct AccessContext {
 };
 
 bool IsSuperuser(const Catalog& catalog, const AccessContext& access);
+// Whether `member` is `role` or inherits from it.
+bool InheritsFrom(const Catalog& catalog, std::string_view member, std::string_view role);
 // Whether the role is `role`, inherits from it, or is a superuser.
 bool HasRole(const Catalog& catalog, const AccessContext& access, std::string_view role);
 // Whether the role has at least one of `privileges`.

@@ -97,10 +97,14 @@ Result<std::shared_ptr<const Catalog>> Catalog::Apply(const CatalogChange& chang
 
 bool Catalog::HasUncommittedChange() const { return !uncommitted_change_.definitions.empty(); }
 
+std::shared_ptr<const void> Catalog::Retain(ObjectId id) const {
+  return FindOrDefault(entries_, id);
+}
+
 std::shared_ptr<const TableDefinition> Catalog::GetTable(ObjectId id) const {
   const auto* table = Find<TableDefinition>(id);
   if (table == nullptr) return nullptr;
-  return {entries_.at(id), table};
+  return {Retain(id), table};
 }
 
 const SchemaDefinition* Catalog::FindSchema(std::string_view name) const {

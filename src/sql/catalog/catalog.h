@@ -77,6 +77,8 @@ class Catalog {
     return definitions;
   }
 
+  // Keeps the object `id` alive beyond the Catalog.
+  std::shared_ptr<const void> Retain(ObjectId id) const;
   // The result may outlive the Catalog.
   std::shared_ptr<const TableDefinition> GetTable(ObjectId id) const;
   const SchemaDefinition* FindSchema(std::string_view name) const;

@@ -77,7 +77,8 @@ struct ColumnDefinition {
 // kValid: in the other states, rows from before its creation may be missing or violate it.
 enum class BuildState : uint8_t {
   kValid,
-  kBuilding,  // An online build is under way; see TableDefinition::builder_transaction_id.
+  // An online build is under way. It is abandoned once the transaction `builder_id` has ended.
+  kBuilding,
   kNotValid,  // A constraint that was added as NOT VALID.
 };
 
@@ -115,21 +116,25 @@ struct IndexDefinition {
   IndexConstraint constraint = IndexConstraint::kNone;  // The constraint has the index's name.
   ObjectId constraint_id = 0;
   BuildState state = BuildState::kValid;
+  TransactionId builder_id = kInvalidTransactionId;
   std::string comment;
 
   SNAPSHARD_FIELDS(id, name, storage_id, keys, included_columns, predicate, is_unique,
                    is_nulls_not_distinct, is_clustered, is_global, constraint, constraint_id, state,
-                   comment)
+                   builder_id, comment)
 };
 
 struct CheckDefinition {
   ObjectId id = 0;
   std::string name;
   ExpressionPtr condition;  // Violated if it is FALSE.
+  // It stands in for SET NOT NULL on this column until the rows are validated.
+  std::optional<ColumnPosition> not_null_column;
   BuildState state = BuildState::kValid;
+  TransactionId builder_id = kInvalidTransactionId;
   std::string comment;
 
-  SNAPSHARD_FIELDS(id, name, condition, state, comment)
+  SNAPSHARD_FIELDS(id, name, condition, not_null_column, state, builder_id, comment)
 };
 
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
@@ -148,10 +153,12 @@ struct ForeignKeyDefinition {
   ReferentialAction on_update = ReferentialAction::kNoAction;
   ReferentialAction on_delete = ReferentialAction::kNoAction;
   BuildState state = BuildState::kValid;
+  TransactionId builder_id = kInvalidTransactionId;
   std::string comment;
 
   SNAPSHARD_FIELDS(id, name, table_id, columns, referenced_table_id, referenced_columns,
-                   referenced_index_id, is_match_full, on_update, on_delete, state, comment)
+                   referenced_index_id, is_match_full, on_update, on_delete, state, builder_id,
+                   comment)
 };
 
 struct TableDefinition : OwnedObject {
@@ -166,9 +173,6 @@ struct TableDefinition : OwnedObject {
   // Copies of the foreign keys that reference this table, so that a change to one of them also
   // changes this definition, and aborts this table's concurrent writers.
   std::vector<ForeignKeyDefinition> incoming_foreign_keys;
-  // The transaction that stays in flight during an online build. Once it has ended, whatever is
-  // still kBuilding is abandoned.
-  TransactionId builder_transaction_id = kInvalidTransactionId;
 
   bool IsReplicated() const { return !distribution_column.has_value(); }
   // Skips dropped columns.
@@ -179,8 +183,7 @@ struct TableDefinition : OwnedObject {
   const IndexDefinition* FindClusteredIndex() const;
 
   SNAPSHARD_OBJECT_FIELDS(storage_id, columns, distribution_column, is_distribution_explicit,
-                          indexes, checks, foreign_keys, incoming_foreign_keys,
-                          builder_transaction_id)
+                          indexes, checks, foreign_keys, incoming_foreign_keys)
 };
 
 struct NamedColumn {
@@ -195,10 +198,11 @@ struct NamedColumn {
 struct ViewReference {
   uint32_t text_offset = 0;  // Of the name in ViewDefinition::query_text.
   ObjectId relation_id = 0;
+  std::string implicit_alias;             // The name as written, unless the query gives an alias.
   std::vector<std::string> column_names;  // By position. Empty for a dropped column.
   std::vector<ColumnPosition> used_columns;
 
-  SNAPSHARD_FIELDS(text_offset, relation_id, column_names, used_columns)
+  SNAPSHARD_FIELDS(text_offset, relation_id, implicit_alias, column_names, used_columns)
 };
 
 struct ViewDefinition : OwnedObject {

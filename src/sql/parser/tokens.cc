@@ -119,6 +119,13 @@ std::optional<uint32_t> FindViewQueryOffset(std::string_view statement_text) {
   return std::nullopt;
 }
 
+size_t GetQualifiedNameSize(std::string_view text) {
+  const std::vector<Token> tokens = ScanTokens(text);
+  if (tokens.empty()) return 0;
+  const Token& last = tokens[tokens.size() > 2 && tokens[1].text == "." ? 2 : 0];
+  return last.offset + last.text.size();
+}
+
 std::string GetStatementName(std::string_view statement_text) {
   static constexpr std::string_view kIncompleteWords[] = {
       "access",       "alter", "constraint", "create",  "default", "drop",     "event", "foreign",

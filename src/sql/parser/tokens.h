@@ -25,6 +25,9 @@ Result<std::vector<DistributionClause>> ExtractDistributionClauses(std::string& 
 // Returns the offset of the query in a CREATE VIEW statement, or nothing for a recursive view.
 std::optional<uint32_t> FindViewQueryOffset(std::string_view statement_text);
 
+// Returns the size of the possibly qualified name with which `text` starts.
+size_t GetQualifiedNameSize(std::string_view text);
+
 // Returns the leading keywords that name a statement: "CREATE TRIGGER", "LISTEN".
 std::string GetStatementName(std::string_view statement_text);
 

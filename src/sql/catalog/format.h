@@ -1,0 +1,24 @@
+#pragma once
+
+// Prints stored definitions as SQL that recreates them under the given search path.
+
+#include <string>
+
+#include "sql/catalog/access.h"
+
+namespace snapshard::sql {
+
+// As pg_get_expr(), for a default, a check, an index key or an index predicate of `table`.
+std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& access,
+                                   const TableDefinition& table, const ExpressionPtr& expression);
+
+// The view's query as it was written, except that a reference to a relation that has changed since
+// gets the relation's current name, and aliases that restore the original names.
+std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
+                            const ViewDefinition& view);
+
+// Whether `expression`, which may be null, reads the column or names the relation.
+bool UsesColumn(const ExpressionPtr& expression, ColumnPosition position);
+bool UsesRelation(const ExpressionPtr& expression, ObjectId relation_id);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,345 @@
+// Indexes, keys, checks and foreign keys.
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "sql/catalog/format.h"
+#include "sql/ddl/ddl_editor.h"
+
+namespace snapshard::sql {
+namespace {
+
+constexpr size_t kMaxIndexKeyCount = 32;  // As in PostgreSQL.
+
+// `description` follows the column's name in an error.
+Result<std::vector<ColumnPosition>> ResolveColumns(const TableDefinition& table,
+                                                   const ast::NameList& names,
+                                                   std::string_view description) {
+  std::vector<ColumnPosition> positions;
+  for (const std::string& name : names) {
+    const std::optional<ColumnPosition> position = table.FindColumn(name);
+    if (!position) {
+      return MakeError(sql_state::kUndefinedColumn, "column \"{}\" {}does not exist", name,
+                       description);
+    }
+    positions.push_back(*position);
+  }
+  return positions;
+}
+
+std::vector<ColumnPosition> GetKeyColumns(const IndexDefinition& index) {
+  std::vector<ColumnPosition> positions;
+  positions.reserve(index.keys.size());
+  for (const IndexKey& key : index.keys) {
+    positions.push_back(key.GetColumn().value_or(std::numeric_limits<ColumnPosition>::max()));
+  }
+  return positions;
+}
+
+Result<const IndexDefinition*> FindReferencedIndex(const TableDefinition& parent,
+                                                   const std::vector<ColumnPosition>& columns) {
+  const IndexDefinition* match = nullptr;
+  for (const IndexDefinition& index : parent.indexes) {
+    if (!index.is_unique || index.predicate != nullptr || index.state != BuildState::kValid)
+      continue;
+    const bool is_match = columns.empty()
+                              ? index.constraint == IndexConstraint::kPrimaryKey
+                              : std::ranges::is_permutation(GetKeyColumns(index), columns);
+    if (is_match && (match == nullptr || index.is_clustered)) match = &index;
+  }
+  if (match != nullptr) return match;
+  if (columns.empty()) {
+    return MakeError(sql_state::kUndefinedObject,
+                     "there is no primary key for referenced table \"{}\"", parent.name);
+  }
+  return MakeError(sql_state::kInvalidForeignKey,
+                   "there is no unique constraint matching given keys for referenced table \"{}\"",
+                   parent.name);
+}
+
+// The executor's referential actions do not recompute generated columns.
+Status CheckReferentialActions(const TableDefinition& table, const ForeignKeyDefinition& key) {
+  using enum ReferentialAction;
+  const bool updates_row = (key.on_update != kNoAction && key.on_update != kRestrict) ||
+                           key.on_delete == kSetNull || key.on_delete == kSetDefault;
+  for (ColumnPosition position = 0; position < table.columns.size() && updates_row; ++position) {
+    const ColumnDefinition& column = table.columns[position];
+    if (!column.is_generated) continue;
+    for (const ColumnPosition key_column : key.columns) {
+      if (key_column != position && !UsesColumn(column.default_value, key_column)) continue;
+      return MakeError(sql_state::kFeatureNotSupported,
+                       "a referential action that changes generated column \"{}\" is not supported",
+                       column.name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status DdlEditor::CheckIndexKeys(const std::vector<IndexKey>& keys) {
+  if (keys.size() > kMaxIndexKeyCount) {
+    return MakeError(sql_state::kTooManyColumns, "cannot use more than {} columns in an index",
+                     kMaxIndexKeyCount);
+  }
+  for (const IndexKey& key : keys) {
+    const Type type = key.expression->type;
+    if (type.IsComparable() && !type.Is(TypeId::kUnknown)) continue;
+    return MakeError(sql_state::kUndefinedObject,
+                     "data type {} has no default operator class for access method \"btree\"",
+                     type.ToString());
+  }
+  return {};
+}
+
+void DdlEditor::AddRowWork(RowWork work) {
+  ApplyChange({.scanned_table_ids = work.scanned_table_ids});
+  row_work_.push_back(std::move(work));
+}
+
+void DdlEditor::AddValidation(ObjectId table_id, ObjectId member_id) {
+  if (table_id == new_table_id_ || IsOnline()) return;
+  AddRowWork(PlanValidation(catalog_, table_id, member_id));
+}
+
+Result<ExpressionPtr> DdlEditor::BindRowExpression(const TableDefinition& table,
+                                                   const ast::Expression& expression,
+                                                   StoredExpressionKind kind) const {
+  using enum StoredExpressionKind;
+  ASSIGN_OR_RETURN(ExpressionPtr value,
+                   BindStoredExpression(expression, kind, table, GetBindContext()));
+  if (kind == kCheck && value->Has(Expression::kCoordinatorOnly)) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "a function that reads the session or the catalog is not supported in a check "
+                     "constraint");
+  }
+  if (kind == kCheck || kind == kDefault || kind == kConversion ||
+      !value->Has(Expression::kUsesSettings | Expression::kVolatile |
+                  Expression::kCoordinatorOnly)) {
+    return value;
+  }
+  if (kind == kGeneration) {
+    return MakeError(sql_state::kInvalidObjectDefinition, "generation expression is not immutable");
+  }
+  return MakeError(sql_state::kInvalidObjectDefinition,
+                   "functions in index {} must be marked IMMUTABLE",
+                   kind == kIndexKey ? "expression" : "predicate");
+}
+
+Result<IndexKey> DdlEditor::BindIndexKey(const TableDefinition& table,
+                                         const ast::IndexElement& element) const {
+  const ast::Expression column{ast::ColumnReference{.names = {element.column}}};
+  ASSIGN_OR_RETURN(ExpressionPtr value,
+                   BindRowExpression(table, element.expression ? *element.expression : column,
+                                     StoredExpressionKind::kIndexKey));
+  return IndexKey{std::move(value), {element.is_descending, element.is_nulls_first}};
+}
+
+Status DdlEditor::Apply(const ast::CreateIndex& statement) {
+  ASSIGN_OR_RETURN(const Relation relation, OpenRelation(statement.table, ast::ObjectKind::kTable));
+  const TableDefinition& table = *relation.table;
+  RETURN_IF_ERROR(CheckPrivilege(*catalog_, options_.access,
+                                 *catalog_->Find<SchemaDefinition>(table.schema_id),
+                                 kCreatePrivilege, "schema"));
+  IndexDefinition index{.name = statement.name,
+                        .is_unique = statement.is_unique,
+                        .is_nulls_not_distinct = statement.is_nulls_not_distinct};
+  ast::NameList key_names;
+  for (const ast::IndexElement& element : statement.elements) {
+    ASSIGN_OR_RETURN(index.keys.emplace_back(), BindIndexKey(table, element));
+    const auto* call =
+        element.expression ? element.expression->GetIf<ast::FunctionCall>() : nullptr;
+    key_names.push_back(call ? call->name.name : element.expression ? "expr" : element.column);
+  }
+  RETURN_IF_ERROR(CheckIndexKeys(index.keys));
+  ASSIGN_OR_RETURN(index.included_columns, ResolveColumns(table, statement.included_columns, ""));
+  std::ranges::copy(statement.included_columns, std::back_inserter(key_names));
+  if (statement.predicate != nullptr) {
+    ASSIGN_OR_RETURN(index.predicate, BindRowExpression(table, *statement.predicate,
+                                                        StoredExpressionKind::kIndexPredicate));
+  }
+  if (index.name.empty()) {
+    index.name = ChooseName(table, fmt::to_string(fmt::join(key_names, "_")), "idx");
+  }
+  if (const Status status = CheckRelationNameIsFree(table.schema_id, index.name); !status.IsOk()) {
+    return SkipOrFail(statement.has_if_not_exists, status.GetError());
+  }
+  AddIndex(table, std::move(index));
+  return {};
+}
+
+void DdlEditor::AddIndex(TableDefinition table, IndexDefinition index) {
+  const ObjectId table_id = table.id;
+  const ObjectId index_id = index.storage_id = index.id = AllocateId();
+  const bool is_primary_key = index.constraint == IndexConstraint::kPrimaryKey;
+  index.is_global = IsGlobal(table, index);
+  InitializeState(index);
+  table.indexes.push_back(std::move(index));
+  // The primary key decides where and in which order the rows are stored.
+  if (is_primary_key) return RewriteTable(std::move(table));
+  StoreTable(std::move(table));
+  AddValidation(table_id, index_id);
+}
+
+Status DdlEditor::AddConstraints(ObjectId table_id,
+                                 const std::vector<ast::Constraint>& constraints) {
+  using enum ast::Constraint::Kind;
+  // A foreign key may reference a key of the same statement.
+  for (const auto kind : {kCheck, kPrimaryKey, kUnique, kForeignKey}) {
+    for (const ast::Constraint& constraint : constraints) {
+      if (constraint.kind != kind) continue;
+      const auto add = kind == kCheck        ? &DdlEditor::AddCheck
+                       : kind == kForeignKey ? &DdlEditor::AddForeignKey
+                                             : &DdlEditor::AddKey;
+      RETURN_IF_ERROR((this->*add)(CopyTable(table_id), constraint));
+    }
+  }
+  return {};
+}
+
+Result<std::string> DdlEditor::GetConstraintName(const TableDefinition& table,
+                                                 const ast::Constraint& constraint,
+                                                 std::string_view detail,
+                                                 std::string_view suffix) const {
+  if (constraint.name.empty()) return ChooseName(table, detail, suffix);
+  RETURN_IF_ERROR(CheckConstraintNameIsFree(table, constraint.name));
+  return constraint.name;
+}
+
+Status DdlEditor::CheckConstraintNameIsFree(const TableDefinition& table, std::string_view name) {
+  if (!HasConstraint(table, name)) return {};
+  return MakeError(sql_state::kDuplicateObject,
+                   "constraint \"{}\" for relation \"{}\" already exists", name, table.name);
+}
+
+Status DdlEditor::AddKey(TableDefinition table, const ast::Constraint& constraint) {
+  const bool is_primary = constraint.kind == ast::Constraint::Kind::kPrimaryKey;
+  if (is_primary && table.FindPrimaryKey() != nullptr) {
+    return MakeErrorAt(constraint.position, sql_state::kInvalidTableDefinition,
+                       "multiple primary keys for table \"{}\" are not allowed", table.name);
+  }
+  ASSIGN_OR_RETURN(const auto positions,
+                   ResolveColumns(table, constraint.columns, "named in key "));
+  IndexDefinition index{
+      .is_unique = true,
+      .is_nulls_not_distinct = constraint.is_nulls_not_distinct,
+      .constraint = is_primary ? IndexConstraint::kPrimaryKey : IndexConstraint::kUnique};
+  for (const ColumnPosition position : positions) {
+    ColumnDefinition& column = table.columns[position];
+    if (std::ranges::count(positions, position) > 1) {
+      return MakeErrorAt(constraint.position, sql_state::kDuplicateColumn,
+                         "column \"{}\" appears twice in {} constraint", column.name,
+                         is_primary ? "primary key" : "unique");
+    }
+    column.is_not_null |= is_primary;
+    index.keys.push_back({MakeColumn(position, column.type)});
+  }
+  RETURN_IF_ERROR(CheckIndexKeys(index.keys));
+  // CREATE TABLE merges repeated keys.
+  const auto is_same_key = [&](const IndexDefinition& other) {
+    return GetKeyColumns(other) == positions &&
+           other.is_nulls_not_distinct == index.is_nulls_not_distinct;
+  };
+  if (table.id == new_table_id_ && constraint.name.empty() &&
+      std::ranges::any_of(table.indexes, is_same_key)) {
+    return {};
+  }
+  RETURN_IF_ERROR(CheckRelationNameIsFree(table.schema_id, constraint.name));
+  const std::string detail = is_primary ? "" : fmt::to_string(fmt::join(constraint.columns, "_"));
+  ASSIGN_OR_RETURN(index.name,
+                   GetConstraintName(table, constraint, detail, is_primary ? "pkey" : "key"));
+  index.constraint_id = AllocateId();
+  AddIndex(std::move(table), std::move(index));
+  return {};
+}
+
+Status DdlEditor::AddCheck(TableDefinition table, const ast::Constraint& constraint) {
+  CheckDefinition check{.id = AllocateId()};
+  ASSIGN_OR_RETURN(check.condition,
+                   BindRowExpression(table, *constraint.check, StoredExpressionKind::kCheck));
+  ast::NameList column_names;
+  for (ColumnPosition position = 0; position < table.columns.size(); ++position) {
+    if (UsesColumn(check.condition, position)) column_names.push_back(table.columns[position].name);
+  }
+  ASSIGN_OR_RETURN(check.name,
+                   GetConstraintName(table, constraint,
+                                     column_names.size() == 1 ? column_names[0] : "", "check"));
+  InitializeState(check, constraint.is_not_valid);
+  table.checks.push_back(check);
+  StoreTable(table);
+  if (!constraint.is_not_valid) AddValidation(table.id, check.id);
+  return {};
+}
+
+Status DdlEditor::AddForeignKey(TableDefinition table, const ast::Constraint& constraint) {
+  static constexpr std::string_view kDescription = "referenced in foreign key constraint ";
+  ASSIGN_OR_RETURN(const Relation relation,
+                   ResolveRelation(*catalog_, options_.access, constraint.referenced_table));
+  if (!relation.IsTable()) {
+    return MakeError(sql_state::kWrongObjectType, "referenced relation \"{}\" is not a table",
+                     relation.GetName());
+  }
+  const TableDefinition& parent = *relation.table;
+  RETURN_IF_ERROR(
+      CheckPrivilege(*catalog_, options_.access, parent, kReferencesPrivilege, "table"));
+  ForeignKeyDefinition key{.id = AllocateId(),
+                           .table_id = table.id,
+                           .referenced_table_id = parent.id,
+                           .is_match_full = constraint.is_match_full,
+                           .on_update = static_cast<ReferentialAction>(constraint.on_update),
+                           .on_delete = static_cast<ReferentialAction>(constraint.on_delete)};
+  ASSIGN_OR_RETURN(key.name,
+                   GetConstraintName(table, constraint,
+                                     fmt::to_string(fmt::join(constraint.columns, "_")), "fkey"));
+  ASSIGN_OR_RETURN(key.columns, ResolveColumns(table, constraint.columns, kDescription));
+  ASSIGN_OR_RETURN(key.referenced_columns,
+                   ResolveColumns(parent, constraint.referenced_columns, kDescription));
+  ASSIGN_OR_RETURN(const IndexDefinition* index,
+                   FindReferencedIndex(parent, key.referenced_columns));
+  key.referenced_index_id = index->id;
+  if (key.referenced_columns.empty()) key.referenced_columns = GetKeyColumns(*index);
+  if (key.columns.size() != key.referenced_columns.size()) {
+    return MakeError(sql_state::kInvalidForeignKey,
+                     "number of referencing and referenced columns for foreign key disagree");
+  }
+  RETURN_IF_ERROR(CheckForeignKeyTypes(key));
+  RETURN_IF_ERROR(CheckReferentialActions(table, key));
+  InitializeState(key, constraint.is_not_valid);
+  table.foreign_keys.push_back(key);
+  StoreTable(std::move(table));
+  if (!constraint.is_not_valid) AddValidation(key.table_id, key.id);
+  return {};
+}
+
+Status DdlEditor::CheckForeignKeyTypes(const ForeignKeyDefinition& key) const {
+  const auto child = catalog_->GetTable(key.table_id);
+  const auto parent = catalog_->GetTable(key.referenced_table_id);
+  for (size_t index = 0; index < key.columns.size(); ++index) {
+    const ColumnDefinition& left = child->columns[key.columns[index]];
+    const ColumnDefinition& right = parent->columns[key.referenced_columns[index]];
+    const Result<ExpressionPtr> equality = ExpressionResolver().ResolveOperator(
+        "=", MakeColumn(0, left.type), MakeColumn(1, right.type));
+    const auto is_unconverted = [](const ExpressionPtr& operand) {
+      return SkipRelabeling(operand)->kind == ExpressionKind::kColumn;
+    };
+    if (equality.IsOk() && (*equality)->kind == ExpressionKind::kComparison &&
+        std::ranges::all_of((*equality)->arguments, is_unconverted)) {
+      continue;
+    }
+    const bool is_unsupported =
+        equality.IsOk() &&
+        ExpressionResolver::CanCoerce(left.type, right.type, CoercionContext::kImplicit);
+    return Error{
+        .code = is_unsupported ? sql_state::kFeatureNotSupported : sql_state::kDatatypeMismatch,
+        .message =
+            is_unsupported
+                ? "a foreign key between types that need a conversion is not supported"
+                : fmt::format("foreign key constraint \"{}\" cannot be implemented", key.name),
+        .detail = fmt::format("Key columns \"{}\" and \"{}\" are of incompatible types: {} and {}.",
+                              left.name, right.name, left.type.ToString(), right.type.ToString())};
+  }
+  return {};
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,203 @@
+#include "sql/ddl/ddl.h"
+
+#include <algorithm>
+
+#include "sql/ddl/ddl_editor.h"
+#include "sql/planner/planner.h"
+
+namespace snapshard::sql {
+namespace {
+
+// Above every ID that is ever assigned.
+constexpr ObjectId kFirstProvisionalId = 0xf0000000;
+// For each transaction of an online build, which other DDL or a failover can abort.
+constexpr int kMaxAttemptCount = 20;
+
+using CatalogPointer = std::shared_ptr<const Catalog>;
+
+// Whether the statement only adds indexes and constraints, and stores no row anew.
+bool CanRunOnline(const ast::Ddl& statement) {
+  using enum ast::AlterTableAction::Kind;
+  const auto* alter = std::get_if<ast::AlterTable>(&statement.node);
+  if (alter == nullptr) return std::holds_alternative<ast::CreateIndex>(statement.node);
+  return std::ranges::all_of(alter->actions, [](const ast::AlterTableAction& action) {
+    return action.kind == kSetNotNull ||
+           (action.kind == kAddConstraint &&
+            action.constraints[0].kind != ast::Constraint::Kind::kPrimaryKey);
+  });
+}
+
+// The editor is synchronous, so a first run with provisional IDs counts the IDs to reserve.
+Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext& context,
+                                    CatalogPointer catalog, TransactionId builder_id) {
+  DdlEditor trial(catalog, {context.access, context.evaluation, kFirstProvisionalId, builder_id});
+  CO_RETURN_IF_ERROR(trial.Apply(statement));
+  const uint32_t id_count = trial.GetUsedIdCount();
+  if (id_count == 0) co_return trial;
+  CO_ASSIGN_OR_RETURN(const uint64_t counter,
+                      co_await context.service.AdvanceCounter(kObjectIdCounter, id_count));
+  if (kFirstUserObjectId + counter + id_count > kFirstProvisionalId) {
+    co_return MakeError(sql_state::kProgramLimitExceeded, "the cluster has used all object IDs");
+  }
+  DdlEditor editor(std::move(catalog),
+                   {context.access, context.evaluation,
+                    static_cast<ObjectId>(kFirstUserObjectId + counter), builder_id});
+  CO_RETURN_IF_ERROR(editor.Apply(statement));
+  CHECK_EQ(editor.GetUsedIdCount(), id_count);
+  co_return editor;
+}
+
+// Returns the number of rows written.
+Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
+                                  const DdlContext& context) {
+  CO_ASSIGN_OR_RETURN(auto plan, PlanStatement(std::move(work.statement), *work.catalog));
+  const auto execution =
+      Execution::Start(std::move(plan), {transaction, context.virtual_tables, context.evaluation});
+  RowBatch batch;
+  while (!execution->IsFinished()) {
+    CO_RETURN_IF_ERROR(co_await execution->ReadBatch(batch));
+    if (!batch.IsEmpty() && work.make_error) {
+      co_return work.make_error(batch.GetRow(0), context.evaluation.settings);
+    }
+    // A cancel request reaches the session's transaction, which an online build does not use.
+    CO_RETURN_IF_ERROR(co_await context.transaction.Yield());
+  }
+  co_return execution->GetAffectedRowCount();
+}
+
+// Runs `body` in a transaction of its own with that transaction's catalog, and commits.
+template <typename Body>
+Task<Status> RunTransaction(TransactionService& service, const Catalog& previous_catalog,
+                            Body body) {
+  CO_ASSIGN_OR_RETURN(const auto transaction, co_await service.Begin());
+  for (int attempt = 1;; ++attempt) {
+    CO_ASSIGN_OR_RETURN(CatalogPointer catalog,
+                        Catalog::Decode(*transaction->GetCatalog(), &previous_catalog));
+    Status status = co_await body(*transaction, std::move(catalog));
+    if (status.IsOk()) status = co_await transaction->Commit();
+    if (status.IsOk() || attempt == kMaxAttemptCount || !transaction->CanRetry(status))
+      co_return status;
+    CO_RETURN_IF_ERROR(co_await transaction->Retry());
+  }
+}
+
+void SetChange(Transaction& transaction, const Catalog& catalog) {
+  if (catalog.HasUncommittedChange()) transaction.SetCatalogChange(catalog.GetUncommittedChange());
+}
+
+Task<Status> PublishBuild(const ast::Ddl& statement, const DdlContext& context,
+                          Transaction& transaction, CatalogPointer catalog, DdlResult& result) {
+  CO_ASSIGN_OR_RETURN(DdlEditor editor, co_await EditCatalog(statement, context, std::move(catalog),
+                                                             context.transaction.GetId()));
+  result.notices = std::move(editor.GetNotices());
+  SetChange(transaction, *editor.GetCatalog());
+  co_return Status();
+}
+
+Task<Status> ValidateBuild(const DdlContext& context, Transaction& transaction,
+                           CatalogPointer catalog) {
+  std::vector<RowWork> works;
+  for (const TableDefinition* table : catalog->List<TableDefinition>()) {
+    VisitMembers(*table, [&](const auto& member) {
+      if (member.builder_id != context.transaction.GetId() || member.state != BuildState::kBuilding)
+        return;
+      works.push_back(PlanValidation(catalog, table->id, member.id));
+    });
+  }
+  for (RowWork& work : works) {
+    CO_RETURN_IF_ERROR((co_await RunRowWork(std::move(work), transaction, context)).GetStatus());
+  }
+  co_return Status();
+}
+
+Task<Status> EndBuild(Transaction& transaction, CatalogPointer catalog, TransactionId builder_id,
+                      bool is_successful) {
+  // Otherwise RemoveAbandonedBuilds() may have removed the result. If it does so after this
+  // snapshot, its change aborts this one.
+  if (is_successful && transaction.GetSnapshot().IsVisible(builder_id)) {
+    co_return MakeError(sql_state::kConnectionFailure,
+                        "the online build was abandoned because its coordinator lost its session");
+  }
+  const AccessContext access;
+  const EvaluationContext evaluation;
+  DdlEditor editor(std::move(catalog), {access, evaluation});
+  editor.FinishBuild(builder_id, is_successful);
+  SetChange(transaction, *editor.GetCatalog());
+  co_return Status();
+}
+
+Task<Status> FinishBuild(TransactionService& service, const Catalog& catalog,
+                         TransactionId builder_id, bool is_successful) {
+  return RunTransaction(service, catalog, [=](Transaction& transaction, CatalogPointer current) {
+    return EndBuild(transaction, std::move(current), builder_id, is_successful);
+  });
+}
+
+// The first commit aborts every writer that does not know the new definition. So each row is either
+// in the snapshot of the second transaction, or was written by a transaction that enforces it.
+Task<Status> RunOnline(const ast::Ddl& statement, const DdlContext& context, DdlResult& result) {
+  const Catalog& catalog = *context.catalog;
+  context.transaction.ExposeId();  // The definitions name it, so a retry must not replace it.
+  CO_RETURN_IF_ERROR(co_await RunTransaction(
+      context.service, catalog, [&](Transaction& transaction, CatalogPointer current) {
+        return PublishBuild(statement, context, transaction, std::move(current), result);
+      }));
+  const Status status = co_await RunTransaction(
+      context.service, catalog, [&](Transaction& transaction, CatalogPointer current) {
+        return ValidateBuild(context, transaction, std::move(current));
+      });
+  // If this fails, RemoveAbandonedBuilds() removes the definitions.
+  const Status finish_status =
+      co_await FinishBuild(context.service, catalog, context.transaction.GetId(), status.IsOk());
+  co_return status.IsOk() ? finish_status : status;
+}
+
+Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& context,
+                              DdlResult& result) {
+  CO_ASSIGN_OR_RETURN(DdlEditor editor, co_await EditCatalog(statement, context, context.catalog,
+                                                             kInvalidTransactionId));
+  result.notices = std::move(editor.GetNotices());
+  context.catalog = editor.GetCatalog();
+  for (RowWork& work : editor.GetRowWork()) {
+    CO_ASSIGN_OR_RETURN(const uint64_t row_count,
+                        co_await RunRowWork(std::move(work), context.transaction, context));
+    if (std::holds_alternative<ast::CreateTableAs>(statement.node)) {
+      result.command_tag = fmt::format("SELECT {}", row_count);
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context) {
+  const auto* index = std::get_if<ast::CreateIndex>(&statement.node);
+  if (index != nullptr && index->is_concurrent && !context.is_only_statement) {
+    co_return MakeError(sql_state::kActiveSqlTransaction,
+                        "CREATE INDEX CONCURRENTLY cannot run inside a transaction block");
+  }
+  DdlResult result{.command_tag = statement.command_tag};
+  const CatalogPointer original_catalog = context.catalog;
+  const bool is_online = context.is_only_statement && CanRunOnline(statement);
+  const Status status =
+      co_await (is_online ? RunOnline : RunInTransaction)(statement, context, result);
+  if (status.IsOk()) co_return result;
+  context.catalog = original_catalog;
+  co_return status;
+}
+
+Task<Status> RemoveAbandonedBuilds(TransactionService& service, CatalogPointer cached_catalog) {
+  std::set<TransactionId> builder_ids;
+  for (const TableDefinition* table : cached_catalog->List<TableDefinition>()) {
+    VisitMembers(*table, [&](const auto& member) { builder_ids.insert(member.builder_id); });
+  }
+  builder_ids.erase(kInvalidTransactionId);
+  for (const TransactionId builder_id : builder_ids) {
+    CO_ASSIGN_OR_RETURN(const TransactionOutcome outcome, co_await service.GetOutcome(builder_id));
+    if (outcome == TransactionOutcome::kInProgress) continue;
+    CO_RETURN_IF_ERROR(co_await FinishBuild(service, *cached_catalog, builder_id, false));
+  }
+  co_return Status();
+}
+
+}  // namespace snapshard::sql

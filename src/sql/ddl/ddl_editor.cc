@@ -1,0 +1,223 @@
+#include "sql/ddl/ddl_editor.h"
+
+#include <algorithm>
+
+#include "common/codec.h"
+
+namespace snapshard::sql {
+namespace {
+
+constexpr size_t kMaxNameSize = 63;
+
+// Keeps UTF-8 characters whole.
+std::string_view ClipName(std::string_view name, size_t size) {
+  while (size < name.size() && (name[size] & 0xc0) == 0x80) --size;
+  return name.substr(0, size);
+}
+
+// Shortens the longer part first, as PostgreSQL does.
+std::string JoinName(std::string_view table, std::string_view detail, std::string_view suffix) {
+  const size_t available_size = kMaxNameSize - suffix.size() - (detail.empty() ? 1 : 2);
+  size_t table_size = table.size();
+  size_t detail_size = detail.size();
+  while (table_size + detail_size > available_size) {
+    --(table_size > detail_size ? table_size : detail_size);
+  }
+  return fmt::format("{}{}{}_{}", ClipName(table, table_size), detail.empty() ? "" : "_",
+                     ClipName(detail, detail_size), suffix);
+}
+
+}  // namespace
+
+Status DdlEditor::Apply(const ast::Ddl& statement) {
+  return std::visit([&](const auto& node) { return Apply(node); }, statement.node);
+}
+
+BindContext DdlEditor::GetBindContext() const {
+  return {.catalog = *catalog_,
+          .access = options_.access,
+          .allows_parameters = false,
+          .settings = &options_.evaluation.settings};
+}
+
+void DdlEditor::ApplyChange(const CatalogChange& change) {
+  for (const auto& [id, bytes] : change.definitions) {
+    replaced_definitions_.push_back(catalog_->Retain(id));
+  }
+  catalog_ = *catalog_->Apply(change);  // It decodes only what this class has just encoded.
+}
+
+void DdlEditor::Store(ObjectId id, const CatalogObject& object) {
+  ApplyChange({.definitions = {{id, Encode(object)}}});
+}
+
+void DdlEditor::StoreTable(TableDefinition table) {
+  std::set<ObjectId> parent_ids;
+  for (const auto* version : {catalog_->Find<TableDefinition>(table.id), &std::as_const(table)}) {
+    if (version == nullptr) continue;
+    for (const auto& key : version->foreign_keys) parent_ids.insert(key.referenced_table_id);
+  }
+  std::ranges::sort(table.checks, {}, &CheckDefinition::name);
+  Store(table.id, table);
+  for (const ObjectId parent_id : parent_ids) {
+    TableDefinition parent = CopyTable(parent_id);
+    auto& keys = parent.incoming_foreign_keys;
+    const std::string previous_keys = Encode(keys);
+    std::erase_if(keys, [&](const ForeignKeyDefinition& key) { return key.table_id == table.id; });
+    std::ranges::copy_if(table.foreign_keys, std::back_inserter(keys),
+                         [&](const auto& key) { return key.referenced_table_id == parent_id; });
+    std::ranges::sort(keys, {}, &ForeignKeyDefinition::id);
+    // A needless change would abort the parent's writers.
+    if (Encode(keys) != previous_keys) Store(parent_id, parent);
+  }
+}
+
+// Replaces the header of a table, a view or a sequence.
+void DdlEditor::StoreObject(const Relation& relation, const OwnedObject& header) {
+  const auto store = [&](auto definition) {
+    static_cast<OwnedObject&>(definition) = header;
+    Store(header.id, definition);
+  };
+  if (relation.table != nullptr) store(*relation.table);
+  if (relation.view != nullptr) store(*relation.view);
+  if (relation.sequence != nullptr) store(*relation.sequence);
+}
+
+void DdlEditor::AddNotice(SqlState code, std::string message) {
+  notices_.push_back({.code = code, .message = std::move(message)});
+}
+
+Status DdlEditor::SkipOrFail(bool is_skipped, Error error) {
+  if (!is_skipped) return error;
+  const bool is_duplicate = error.message.ends_with("exists");
+  AddNotice(is_duplicate ? error.code : sql_state::kSuccessfulCompletion,
+            error.message + ", skipping");
+  return {};
+}
+
+Status DdlEditor::CheckOwner(const OwnedObject& object, std::string_view kind) const {
+  if (object.id < kFirstUserObjectId && object.id != kPublicSchemaId) {
+    return MakeError(sql_state::kInsufficientPrivilege,
+                     "permission denied: \"{}\" is a system catalog", object.name);
+  }
+  if (HasRole(*catalog_, options_.access, object.owner)) return {};
+  return MakeError(sql_state::kInsufficientPrivilege, "must be owner of {} {}", kind, object.name);
+}
+
+Result<const SchemaDefinition*> DdlEditor::ResolveSchema(const std::string& name) const {
+  if (const SchemaDefinition* schema = catalog_->FindSchema(name)) return schema;
+  return MakeError(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", name);
+}
+
+Result<const SchemaDefinition*> DdlEditor::ResolveCreationSchema(
+    const ast::QualifiedName& name) const {
+  const SchemaDefinition* schema = nullptr;
+  if (!name.schema.empty()) {
+    ASSIGN_OR_RETURN(schema, ResolveSchema(name.schema));
+  } else if (const auto schemas = GetSearchSchemas(*catalog_, options_.access); !schemas.empty()) {
+    schema = schemas.front();
+  } else {
+    return MakeError(sql_state::kInvalidSchemaName, "no schema has been selected to create in");
+  }
+  if (schema->id == kSystemSchemaId || schema->id == kInformationSchemaId) {
+    return MakeError(sql_state::kInsufficientPrivilege, "permission denied to create \"{}.{}\"",
+                     schema->name, name.name);
+  }
+  RETURN_IF_ERROR(CheckPrivilege(*catalog_, options_.access, *schema, kCreatePrivilege, "schema"));
+  return schema;
+}
+
+Status DdlEditor::CheckRelationNameIsFree(ObjectId schema_id, const std::string& name) const {
+  if (!catalog_->FindRelation(schema_id, name).Exists()) return {};
+  return MakeError(sql_state::kDuplicateTable, "relation \"{}\" already exists", name);
+}
+
+Result<std::optional<OwnedObject>> DdlEditor::PrepareRelation(const ast::QualifiedName& name,
+                                                              bool has_if_not_exists) {
+  ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveCreationSchema(name));
+  if (const Status status = CheckRelationNameIsFree(schema->id, name.name); !status.IsOk()) {
+    RETURN_IF_ERROR(SkipOrFail(has_if_not_exists, status.GetError()));
+    return std::nullopt;
+  }
+  return OwnedObject{AllocateId(), schema->id, name.name, options_.access.role};
+}
+
+Result<Relation> DdlEditor::OpenRelation(const ast::QualifiedName& name,
+                                         std::optional<ast::ObjectKind> kind, bool has_if_exists) {
+  if (!name.schema.empty() && !has_if_exists)
+    RETURN_IF_ERROR(ResolveSchema(name.schema).GetStatus());
+  ASSIGN_OR_RETURN(const Relation relation, LookUpRelation(*catalog_, options_.access, name));
+  if (!relation.Exists()) {
+    RETURN_IF_ERROR(SkipOrFail(
+        has_if_exists,
+        MakeError(sql_state::kUndefinedTable, "relation \"{}\" does not exist", name.ToString())));
+    return relation;
+  }
+  if (kind && std::string_view(ast::GetKindName(*kind)) != relation.GetKindName()) {
+    return MakeError(sql_state::kWrongObjectType, "\"{}\" is not {} {}", name.name,
+                     kind == ast::ObjectKind::kIndex ? "an" : "a", ast::GetKindName(*kind));
+  }
+  RETURN_IF_ERROR(CheckOwner(relation.GetOwnedObject(),
+                             relation.table != nullptr ? "table" : relation.GetKindName()));
+  return relation;
+}
+
+std::string DdlEditor::ChooseName(const TableDefinition& table, std::string_view detail,
+                                  std::string_view suffix) const {
+  std::string name = JoinName(table.name, detail, suffix);
+  for (int number = 1;
+       HasConstraint(table, name) || catalog_->FindRelation(table.schema_id, name).Exists();
+       ++number) {
+    name = JoinName(table.name, detail, fmt::format("{}{}", suffix, number));
+  }
+  return name;
+}
+
+bool DdlEditor::HasConstraint(const TableDefinition& table, std::string_view name) {
+  bool is_found = false;
+  VisitConstraints(table, [&](const auto& member) { is_found |= member.name == name; });
+  return is_found;
+}
+
+Error DdlEditor::MakeMissingConstraintError(const TableDefinition& table, std::string_view name) {
+  return MakeError(sql_state::kUndefinedObject,
+                   "constraint \"{}\" of relation \"{}\" does not exist", name, table.name);
+}
+
+Result<ColumnPosition> DdlEditor::ResolveColumn(const TableDefinition& table,
+                                                const std::string& name) {
+  if (const auto position = table.FindColumn(name)) return *position;
+  return MakeError(sql_state::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
+                   name, table.name);
+}
+
+void DdlEditor::FinishBuild(TransactionId builder_id, bool is_successful) {
+  const auto is_built = [&](const auto& member) { return member.builder_id == builder_id; };
+  for (const TableDefinition* listed : catalog_->List<TableDefinition>()) {
+    bool is_affected = false;
+    VisitMembers(*listed, [&](const auto& member) { is_affected |= is_built(member); });
+    if (!is_affected) continue;
+    TableDefinition table = CopyTable(listed->id);
+    if (!is_successful) {
+      for (const IndexDefinition& index : table.indexes) {
+        if (is_built(index)) ApplyChange({.dropped_storage_ids = {index.storage_id}});
+      }
+      std::erase_if(table.indexes, is_built);
+      std::erase_if(table.checks, is_built);
+      std::erase_if(table.foreign_keys, is_built);
+    }
+    std::erase_if(table.checks, [&](const CheckDefinition& check) {
+      if (!is_built(check) || !check.not_null_column) return false;
+      table.columns[*check.not_null_column].is_not_null = true;
+      return true;
+    });
+    VisitMembers(table, [&](auto& member) {
+      if (!is_built(member)) return;
+      if (member.state == BuildState::kBuilding) member.state = BuildState::kValid;
+      member.builder_id = kInvalidTransactionId;
+    });
+    StoreTable(std::move(table));
+  }
+}
+
+}  // namespace snapshard::sql

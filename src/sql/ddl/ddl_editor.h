@@ -1,0 +1,230 @@
+#pragma once
+
+// Internal to DDL.
+
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "sql/binder/definition_binder.h"
+#include "sql/ddl/row_work.h"
+
+namespace snapshard::sql {
+
+// Computes the catalog that results from one statement, and the work on rows that it requires. It
+// performs no I/O, so it can run again on another catalog. It is discarded after an error.
+class DdlEditor {
+ public:
+  struct Options {
+    const AccessContext& access;
+    const EvaluationContext& evaluation;
+    // New objects and storage get consecutive IDs from this one.
+    ObjectId first_id = 0;
+    // If it is set, new indexes and constraints are left in BuildState::kBuilding for that builder,
+    // and cause no row work.
+    TransactionId builder_id = kInvalidTransactionId;
+  };
+
+  DdlEditor(std::shared_ptr<const Catalog> catalog, const Options& options)
+      : catalog_(std::move(catalog)), options_(options), next_id_(options.first_id) {}
+
+  Status Apply(const ast::Ddl& statement);
+  // Makes the indexes and constraints of `builder_id` valid, or removes them.
+  void FinishBuild(TransactionId builder_id, bool is_successful);
+
+  const std::shared_ptr<const Catalog>& GetCatalog() const { return catalog_; }
+  uint32_t GetUsedIdCount() const { return next_id_ - options_.first_id; }
+  std::vector<RowWork>& GetRowWork() { return row_work_; }
+  std::vector<Error>& GetNotices() { return notices_; }
+
+ private:
+  // ddl_editor.cc
+  ObjectId AllocateId() { return next_id_++; }
+  BindContext GetBindContext() const;
+  void Store(ObjectId id, const CatalogObject& object);
+  // Also updates the copies of its foreign keys in the tables that they reference.
+  void StoreTable(TableDefinition table);
+  void StoreObject(const Relation& relation, const OwnedObject& header);
+  void ApplyChange(const CatalogChange& change);
+  TableDefinition CopyTable(ObjectId id) const { return *catalog_->Find<TableDefinition>(id); }
+  void AddNotice(SqlState code, std::string message);
+  // Turns `error` into a notice if `is_skipped`, as IF [NOT] EXISTS does.
+  Status SkipOrFail(bool is_skipped, Error error);
+  Status CheckOwner(const OwnedObject& object, std::string_view kind) const;
+  Result<const SchemaDefinition*> ResolveSchema(const std::string& name) const;
+  // Returns the header of a new relation, or nothing if it exists and `has_if_not_exists`.
+  Result<std::optional<OwnedObject>> PrepareRelation(const ast::QualifiedName& name,
+                                                     bool has_if_not_exists);
+  Result<const SchemaDefinition*> ResolveCreationSchema(const ast::QualifiedName& name) const;
+  Status CheckRelationNameIsFree(ObjectId schema_id, const std::string& name) const;
+  // Requires a relation of that kind that the role owns. With `has_if_exists`, it may not exist.
+  Result<Relation> OpenRelation(const ast::QualifiedName& name, std::optional<ast::ObjectKind> kind,
+                                bool has_if_exists = false);
+  // Returns "<table>_<detail>_<suffix>", numbered if `table` or its schema has that name.
+  std::string ChooseName(const TableDefinition& table, std::string_view detail,
+                         std::string_view suffix) const;
+  static bool HasConstraint(const TableDefinition& table, std::string_view name);
+  static Status CheckConstraintNameIsFree(const TableDefinition& table, std::string_view name);
+  static Error MakeMissingConstraintError(const TableDefinition& table, std::string_view name);
+  static Result<ColumnPosition> ResolveColumn(const TableDefinition& table,
+                                              const std::string& name);
+
+  // table_creation.cc
+  Status Apply(const ast::CreateTable& statement);
+  Status Apply(const ast::CreateTableAs& statement);
+  Status Apply(const ast::Truncate& statement);
+  static Status CheckColumnType(const std::string& name, Type type);
+  static Status AppendColumn(TableDefinition& table, const std::string& name, Type type);
+  static Status DeclareColumn(TableDefinition& table, const ast::ColumnDefinition& column);
+  // Sets the default, the generation or the identity of a column that DeclareColumn() added.
+  Status DefineColumn(ObjectId table_id, const ast::ColumnDefinition& column);
+  Result<ExpressionPtr> BindDefault(const TableDefinition& table, ColumnPosition position,
+                                    const ast::Expression& expression) const;
+  static Status SetDistribution(TableDefinition& table,
+                                const std::optional<ast::Distribution>& distribution);
+  // Derives the default distribution, and how each index is stored, from the keys.
+  static void ChooseLayout(TableDefinition& table);
+  static bool IsGlobal(const TableDefinition& table, const IndexDefinition& index);
+  void ReplaceStorage(TableDefinition& table);
+  static std::vector<StorageId> ListStorageIds(const TableDefinition& table);
+  // Stores `table` in new storage, filled from its current definition. `values` has the expressions
+  // of the columns that are not copied, over the current positions.
+  void RewriteTable(TableDefinition table,
+                    const std::map<ColumnPosition, ExpressionPtr>& values = {});
+
+  // constraints.cc
+  Status Apply(const ast::CreateIndex& statement);
+  Status AddConstraints(ObjectId table_id, const std::vector<ast::Constraint>& constraints);
+  Status AddKey(TableDefinition table, const ast::Constraint& constraint);
+  Status AddCheck(TableDefinition table, const ast::Constraint& constraint);
+  Status AddForeignKey(TableDefinition table, const ast::Constraint& constraint);
+  void AddIndex(TableDefinition table, IndexDefinition index);
+  Result<IndexKey> BindIndexKey(const TableDefinition& table,
+                                const ast::IndexElement& element) const;
+  Result<ExpressionPtr> BindRowExpression(const TableDefinition& table,
+                                          const ast::Expression& expression,
+                                          StoredExpressionKind kind) const;
+  Result<std::string> GetConstraintName(const TableDefinition& table,
+                                        const ast::Constraint& constraint, std::string_view detail,
+                                        std::string_view suffix) const;
+  static Status CheckIndexKeys(const std::vector<IndexKey>& keys);
+  Status CheckForeignKeyTypes(const ForeignKeyDefinition& key) const;
+  bool IsOnline() const { return options_.builder_id != kInvalidTransactionId; }
+  // Sets the state of a new index or constraint.
+  template <typename Member>
+  void InitializeState(Member& member, bool is_not_valid = false) const {
+    member.builder_id = options_.builder_id;
+    if (IsOnline()) member.state = BuildState::kBuilding;
+    if (is_not_valid && new_table_id_ == 0) member.state = BuildState::kNotValid;
+  }
+  // Checks the table's rows against the stored index or constraint, or builds it.
+  void AddValidation(ObjectId table_id, ObjectId member_id);
+  void AddRowWork(RowWork work);
+
+  // table_alteration.cc
+  Status Apply(const ast::AlterTable& statement);
+  Status ApplyAction(ObjectId table_id, const ast::AlterTableAction& action);
+  Status AlterColumn(TableDefinition table, ColumnPosition position,
+                     const ast::AlterTableAction& action);
+  Status AddColumn(TableDefinition table, const ast::AlterTableAction& action);
+  Status SetNotNull(TableDefinition table, ColumnPosition position);
+  Status SetColumnType(TableDefinition table, ColumnPosition position,
+                       const ast::AlterTableAction& action);
+  Result<ExpressionPtr> ConvertToNewType(ExpressionPtr value, const ColumnDefinition& column,
+                                         std::string_view description) const;
+  Status RecheckForeignKeys(const TableDefinition& table, ColumnPosition position,
+                            bool changes_values);
+  Status RebindExpressions(const TableDefinition& old_table, TableDefinition& table,
+                           ColumnPosition position) const;
+  Status ValidateConstraint(TableDefinition table, const std::string& name);
+  Status SetOwner(const Relation& relation, const std::string& owner);
+
+  // removal.cc. The Remove methods also remove dependent objects, and list them in `dependents_`.
+  Status Apply(const ast::Drop& statement);
+  Result<ObjectId> ResolveDropTarget(const ast::Drop& statement, const ast::QualifiedName& name);
+  Status DropColumn(ObjectId table_id, ColumnPosition position, bool is_cascade);
+  Status DropConstraint(ObjectId table_id, const ast::AlterTableAction& action);
+  // Reports `dependents_`: as a notice if `is_cascade`, and otherwise as the reason of 2BP01.
+  Status CheckDependents(const std::string& description, bool is_cascade);
+  void RemoveObject(ObjectId id);
+  void RemoveDependent(ObjectId id);
+  void RemoveTable(ObjectId id);
+  void RemoveSequence(ObjectId id);
+  void RemoveIndex(ObjectId id);
+  void RemoveColumn(ObjectId table_id, ColumnPosition position);
+  void RemoveForeignKeysIf(ObjectId referenced_table_id,
+                           absl::FunctionRef<bool(const ForeignKeyDefinition&)> predicate);
+  void RemoveOwnedSequences(ObjectId table_id, std::optional<ColumnPosition> position);
+  std::vector<ObjectId> ListOwnedSequences(ObjectId table_id,
+                                           std::optional<ColumnPosition> position = {}) const;
+  std::vector<ObjectId> ListDependentViews(ObjectId relation_id,
+                                           std::optional<ColumnPosition> position = {}) const;
+
+  // objects.cc
+  Status Apply(const ast::CreateSchema& statement);
+  Status Apply(const ast::CreateView& statement);
+  Status Apply(const ast::Rename& statement);
+  Status Apply(const ast::SetSchema& statement);
+  Status Apply(const ast::Comment& statement);
+  Status CheckNewSchemaName(const std::string& name) const;
+  Status RenameColumn(const Relation& relation, const ast::Rename& statement);
+  Status RenameConstraint(TableDefinition table, const ast::Rename& statement);
+
+  // sequences.cc
+  Status Apply(const ast::CreateSequence& statement);
+  Status Apply(const ast::AlterSequence& statement);
+  Status ApplySequenceOptions(SequenceDefinition& sequence, const ast::SequenceOptions& options,
+                              bool is_new) const;
+  Status SetSequenceOwner(SequenceDefinition& sequence, const ast::NameList& names) const;
+  // `identity` is null for a serial column.
+  Status AddColumnSequence(ObjectId table_id, ColumnPosition position,
+                           const ast::Identity* identity);
+  void RestartSequence(SequenceDefinition sequence, int64_t next_value);
+
+  // roles.cc
+  Status Apply(const ast::DefineRole& statement);
+  Status Apply(const ast::DropRole& statement);
+  Status Apply(const ast::GrantPrivileges& statement);
+  Status Apply(const ast::GrantRoles& statement);
+  Status CheckSuperuser(std::string_view action) const;
+  // An empty `name` is the current role.
+  Result<std::string> ResolveRole(const std::string& name) const;
+  // Also requires that the current role is a member of it.
+  Result<std::string> ResolveOwner(const std::string& name) const;
+  Result<RoleDefinition> CopyRole(const std::string& name) const;
+  Result<std::vector<ObjectId>> ResolveGrantObjects(const ast::GrantPrivileges& statement) const;
+
+  std::shared_ptr<const Catalog> catalog_;
+  // Keeps the definitions that were replaced alive, so that no pointer dangles during a statement.
+  std::vector<std::shared_ptr<const void>> replaced_definitions_;
+  bool had_uncommitted_change_ = catalog_->HasUncommittedChange();  // Before the statement.
+  Options options_;
+  ObjectId next_id_;
+  std::vector<RowWork> row_work_;
+  std::vector<Error> notices_;
+  ObjectId new_table_id_ = 0;  // The table being created, which has no rows.
+  std::set<ObjectId> drop_targets_;
+  std::vector<std::string> dependents_;
+};
+
+// Calls `visit` on each index, check and foreign key of `table`.
+template <typename Table, typename Visitor>
+void VisitMembers(Table& table, Visitor visit) {
+  for (auto& index : table.indexes) visit(index);
+  for (auto& check : table.checks) visit(check);
+  for (auto& key : table.foreign_keys) visit(key);
+}
+
+// The same, without the indexes that are not constraints.
+template <typename Table, typename Visitor>
+void VisitConstraints(Table& table, Visitor visit) {
+  VisitMembers(table, [&](auto& member) {
+    if constexpr (requires { member.constraint; }) {
+      if (member.constraint == IndexConstraint::kNone) return;
+    }
+    visit(member);
+  });
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,290 @@
+// DROP, and the dependencies between objects.
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "sql/catalog/format.h"
+#include "sql/ddl/ddl_editor.h"
+
+namespace snapshard::sql {
+namespace {
+
+bool IsIndexedColumn(const IndexDefinition& index, ColumnPosition position) {
+  return UsesColumn(index.predicate, position) ||
+         std::ranges::count(index.included_columns, position) > 0 ||
+         std::ranges::any_of(
+             index.keys, [&](const IndexKey& key) { return UsesColumn(key.expression, position); });
+}
+
+// Refuses an index or a sequence that exists only as a part of another object.
+Status CheckIndependent(const Catalog& catalog, const Relation& relation) {
+  std::string owner;
+  if (relation.index != nullptr && relation.index->constraint != IndexConstraint::kNone) {
+    owner = fmt::format("constraint {} on table {}", relation.index->name, relation.table->name);
+  } else if (relation.sequence != nullptr && relation.sequence->owning_table_id != 0) {
+    const auto table = catalog.GetTable(relation.sequence->owning_table_id);
+    const ColumnDefinition& column = table->columns[relation.sequence->owning_column];
+    if (column.identity != IdentityKind::kNone) {
+      owner = fmt::format("column {} of table {}", column.name, table->name);
+    }
+  }
+  if (owner.empty()) return {};
+  return Error{.code = sql_state::kDependentObjectsStillExist,
+               .message = fmt::format("cannot drop {} {} because {} requires it",
+                                      relation.GetKindName(), relation.GetName(), owner),
+               .hint = fmt::format("You can drop {} instead.", owner)};
+}
+
+}  // namespace
+
+// Returns 0 if the object is missing and the statement has IF EXISTS.
+Result<ObjectId> DdlEditor::ResolveDropTarget(const ast::Drop& statement,
+                                              const ast::QualifiedName& name) {
+  const bool is_schema = statement.kind == ast::ObjectKind::kSchema;
+  if (is_schema || !name.schema.empty()) {
+    const auto schema = ResolveSchema(is_schema ? name.name : name.schema);
+    if (!schema.IsOk()) {
+      RETURN_IF_ERROR(SkipOrFail(statement.has_if_exists, schema.GetStatus().GetError()));
+      return 0;
+    }
+    if (is_schema) {
+      RETURN_IF_ERROR(CheckOwner(**schema, "schema"));
+      return (*schema)->id;
+    }
+  }
+  const Result<Relation> relation = OpenRelation(name, statement.kind);
+  if (relation.GetStatus().HasCode(sql_state::kUndefinedTable)) {
+    const bool is_index = statement.kind == ast::ObjectKind::kIndex;
+    RETURN_IF_ERROR(SkipOrFail(
+        statement.has_if_exists,
+        MakeError(is_index ? sql_state::kUndefinedObject : sql_state::kUndefinedTable,
+                  "{} \"{}\" does not exist", ast::GetKindName(statement.kind), name.name)));
+    return 0;
+  }
+  RETURN_IF_ERROR(relation.GetStatus());
+  RETURN_IF_ERROR(CheckIndependent(*catalog_, *relation));
+  return relation->GetId();
+}
+
+Status DdlEditor::Apply(const ast::Drop& statement) {
+  std::string description = "desired object(s)";
+  for (const ast::QualifiedName& name : statement.names) {
+    ASSIGN_OR_RETURN(const ObjectId id, ResolveDropTarget(statement, name));
+    if (id != 0) drop_targets_.insert(id);
+  }
+  if (statement.names.size() == 1) {
+    description =
+        fmt::format("{} {}", ast::GetKindName(statement.kind), statement.names[0].ToString());
+  }
+  for (const ObjectId id : std::set(drop_targets_)) RemoveObject(id);
+  return CheckDependents(description, statement.is_cascade);
+}
+
+Status DdlEditor::CheckDependents(const std::string& description, bool is_cascade) {
+  const std::vector<std::string> dependents = std::exchange(dependents_, {});
+  if (dependents.empty()) return {};
+  if (!is_cascade) {
+    return Error{.code = sql_state::kDependentObjectsStillExist,
+                 .message = fmt::format("cannot drop {} because other objects depend on {}",
+                                        description, description.ends_with("(s)") ? "them" : "it"),
+                 .detail = fmt::format("Dependent objects: {}.", fmt::join(dependents, ", ")),
+                 .hint = "Use DROP ... CASCADE to drop the dependent objects too."};
+  }
+  const std::string list =
+      fmt::format("drop cascades to {}", fmt::join(dependents, "\ndrop cascades to "));
+  if (dependents.size() == 1) {
+    AddNotice(sql_state::kSuccessfulCompletion, list);
+  } else {
+    AddNotice(sql_state::kSuccessfulCompletion,
+              fmt::format("drop cascades to {} other objects", dependents.size()));
+    notices_.back().detail = list;
+  }
+  return {};
+}
+
+void DdlEditor::RemoveObject(ObjectId id) {
+  if (catalog_->Find<SchemaDefinition>(id) != nullptr) {
+    std::vector<ObjectId> contents;
+    const auto add_contents = [&](const auto& objects) {
+      for (const OwnedObject* object : objects) {
+        if (object->schema_id == id) contents.push_back(object->id);
+      }
+    };
+    add_contents(catalog_->List<TableDefinition>());
+    add_contents(catalog_->List<ViewDefinition>());
+    add_contents(catalog_->List<SequenceDefinition>());
+    for (const ObjectId content_id : contents) RemoveDependent(content_id);
+    if (id == kPublicSchemaId) return Store(id, std::monostate());
+    return ApplyChange({.definitions = {{id, std::nullopt}}});
+  }
+  const Relation relation = catalog_->FindRelation(id);
+  if (!relation.Exists()) return;  // It was a dependent of an earlier object.
+  if (relation.index != nullptr) return RemoveIndex(id);
+  if (relation.table != nullptr) RemoveTable(id);
+  if (relation.sequence != nullptr) RemoveSequence(id);
+  ApplyChange({.definitions = {{id, std::nullopt}}});
+  for (const ObjectId view_id : ListDependentViews(id)) RemoveDependent(view_id);
+}
+
+void DdlEditor::RemoveDependent(ObjectId id) {
+  const Relation relation = catalog_->FindRelation(id);
+  if (!relation.Exists()) return;
+  if (!drop_targets_.contains(id)) {
+    dependents_.push_back(fmt::format("{} {}", relation.GetKindName(),
+                                      FormatRelationName(*catalog_, options_.access, relation)));
+  }
+  RemoveObject(id);
+}
+
+// Removes everything but the definition itself.
+void DdlEditor::RemoveTable(ObjectId id) {
+  drop_targets_.insert(id);
+  RemoveForeignKeysIf(id, [](const ForeignKeyDefinition&) { return true; });
+  RemoveOwnedSequences(id, std::nullopt);
+  TableDefinition table = CopyTable(id);
+  ApplyChange({.dropped_storage_ids = ListStorageIds(table)});
+  if (table.foreign_keys.empty()) return;
+  table.foreign_keys.clear();
+  StoreTable(std::move(table));
+}
+
+// Removes everything but the definition itself.
+void DdlEditor::RemoveSequence(ObjectId id) {
+  ApplyChange(
+      {.definitions = {{catalog_->Find<SequenceDefinition>(id)->counter_id, std::nullopt}}});
+  const auto uses_sequence = [&](const ColumnDefinition& column) {
+    return UsesRelation(column.default_value, id);
+  };
+  for (const TableDefinition* listed : catalog_->List<TableDefinition>()) {
+    if (drop_targets_.contains(listed->id) || std::ranges::none_of(listed->columns, uses_sequence))
+      continue;
+    TableDefinition table = CopyTable(listed->id);
+    for (ColumnDefinition& column : table.columns) {
+      if (!uses_sequence(column)) continue;
+      dependents_.push_back(
+          fmt::format("default value for column {} of table {}", column.name, table.name));
+      column.default_value = nullptr;
+    }
+    StoreTable(std::move(table));
+  }
+}
+
+void DdlEditor::RemoveIndex(ObjectId id) {
+  const ObjectId table_id = catalog_->FindRelation(id).table->id;
+  RemoveForeignKeysIf(table_id, [&](const auto& key) { return key.referenced_index_id == id; });
+  TableDefinition table = CopyTable(table_id);
+  const IndexDefinition index = *table.FindIndex(id);
+  std::erase_if(table.indexes, [&](const IndexDefinition& other) { return other.id == id; });
+  if (index.is_clustered) return RewriteTable(std::move(table));
+  ApplyChange({.dropped_storage_ids = {index.storage_id}});
+  StoreTable(std::move(table));
+}
+
+void DdlEditor::RemoveForeignKeysIf(
+    ObjectId referenced_table_id, absl::FunctionRef<bool(const ForeignKeyDefinition&)> predicate) {
+  const auto parent = catalog_->GetTable(referenced_table_id);
+  for (const ForeignKeyDefinition& key : parent->incoming_foreign_keys) {
+    if (!predicate(key)) continue;
+    TableDefinition child = CopyTable(key.table_id);
+    if (!drop_targets_.contains(child.id)) {
+      dependents_.push_back(fmt::format("constraint {} on table {}", key.name, child.name));
+    }
+    std::erase_if(child.foreign_keys, [&](const auto& other) { return other.id == key.id; });
+    StoreTable(std::move(child));
+  }
+}
+
+void DdlEditor::RemoveOwnedSequences(ObjectId table_id, std::optional<ColumnPosition> position) {
+  for (const ObjectId id : ListOwnedSequences(table_id, position)) RemoveObject(id);
+}
+
+std::vector<ObjectId> DdlEditor::ListOwnedSequences(ObjectId table_id,
+                                                    std::optional<ColumnPosition> position) const {
+  std::vector<ObjectId> ids;
+  for (const SequenceDefinition* sequence : catalog_->List<SequenceDefinition>()) {
+    if (sequence->owning_table_id == table_id &&
+        (!position || sequence->owning_column == position)) {
+      ids.push_back(sequence->id);
+    }
+  }
+  return ids;
+}
+
+std::vector<ObjectId> DdlEditor::ListDependentViews(ObjectId relation_id,
+                                                    std::optional<ColumnPosition> position) const {
+  const auto is_use = [&](const ViewReference& reference) {
+    return reference.relation_id == relation_id &&
+           (!position || std::ranges::count(reference.used_columns, *position) > 0);
+  };
+  std::vector<ObjectId> ids;
+  for (const ViewDefinition* view : catalog_->List<ViewDefinition>()) {
+    if (std::ranges::any_of(view->references, is_use)) ids.push_back(view->id);
+  }
+  return ids;
+}
+
+Status DdlEditor::DropColumn(ObjectId table_id, ColumnPosition position, bool is_cascade) {
+  const auto table = catalog_->GetTable(table_id);
+  RemoveColumn(table_id, position);
+  return CheckDependents(
+      fmt::format("column {} of table {}", table->columns[position].name, table->name), is_cascade);
+}
+
+void DdlEditor::RemoveColumn(ObjectId table_id, ColumnPosition position) {
+  for (const ObjectId view_id : ListDependentViews(table_id, position)) RemoveDependent(view_id);
+  const auto original = catalog_->GetTable(table_id);
+  for (ColumnPosition other = 0; other < original->columns.size(); ++other) {
+    if (!UsesColumn(original->columns[other].default_value, position)) continue;
+    dependents_.push_back(
+        fmt::format("column {} of table {}", original->columns[other].name, original->name));
+    RemoveColumn(table_id, other);
+  }
+  const auto is_removed = [&](const IndexDefinition& index) {
+    return IsIndexedColumn(index, position);
+  };
+  RemoveForeignKeysIf(table_id, [&](const ForeignKeyDefinition& key) {
+    return is_removed(*original->FindIndex(key.referenced_index_id));
+  });
+
+  TableDefinition table = CopyTable(table_id);
+  bool needs_rewrite = table.distribution_column == position;
+  std::vector<StorageId> storage_ids;
+  for (const IndexDefinition& index : table.indexes) {
+    if (!is_removed(index)) continue;
+    needs_rewrite |= index.is_clustered;
+    storage_ids.push_back(index.storage_id);
+  }
+  std::erase_if(table.indexes, is_removed);
+  std::erase_if(table.checks,
+                [&](const auto& check) { return UsesColumn(check.condition, position); });
+  std::erase_if(table.foreign_keys,
+                [&](const auto& key) { return std::ranges::count(key.columns, position) > 0; });
+  table.columns[position] = {.name = fmt::format("........pg.dropped.{}........", position + 1),
+                             .type = table.columns[position].type,
+                             .is_dropped = true};
+  if (needs_rewrite) {
+    RewriteTable(std::move(table));
+  } else {
+    ApplyChange({.dropped_storage_ids = std::move(storage_ids)});
+    StoreTable(std::move(table));
+  }
+  RemoveOwnedSequences(table_id, position);
+}
+
+Status DdlEditor::DropConstraint(ObjectId table_id, const ast::AlterTableAction& action) {
+  TableDefinition table = CopyTable(table_id);
+  const auto is_named = [&](const auto& member) { return member.name == action.name; };
+  if (!HasConstraint(table, action.name)) {
+    return SkipOrFail(action.is_conditional, MakeMissingConstraintError(table, action.name));
+  }
+  if (std::erase_if(table.checks, is_named) + std::erase_if(table.foreign_keys, is_named) > 0) {
+    StoreTable(std::move(table));
+    return {};
+  }
+  RemoveIndex(std::ranges::find_if(table.indexes, is_named)->id);
+  return CheckDependents(fmt::format("constraint {} on table {}", action.name, table.name),
+                         action.is_cascade);
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,157 @@
+#include "sql/ddl/row_work.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "sql/binder/definition_binder.h"
+#include "sql/types/value_io.h"
+
+namespace snapshard::sql {
+namespace {
+
+TableReference AddReference(BoundStatement& statement,
+                            std::shared_ptr<const TableDefinition> table) {
+  TableReference reference{.table = std::move(table)};
+  reference.alias = reference.table->name;
+  for (const ColumnDefinition& column : reference.table->columns) {
+    reference.columns.push_back(statement.AddColumn(column.name, column.type));
+  }
+  return reference;
+}
+
+std::vector<ExpressionPtr> GetValues(const BoundStatement& statement,
+                                     std::span<const ColumnId> columns) {
+  std::vector<ExpressionPtr> values;
+  for (const ColumnId id : columns) values.push_back(MakeColumn(id, statement.columns[id].type));
+  return values;
+}
+
+// Makes the statement a scan of `table`.
+TableReference StartWithScan(BoundStatement& statement,
+                             std::shared_ptr<const TableDefinition> table) {
+  TableReference reference = AddReference(statement, std::move(table));
+  statement.root = {TableScan{reference}};
+  return reference;
+}
+
+Limit MakeLimitOne() { return {.count = MakeConstant(Value::FromInteger(1), TypeId::kInt8)}; }
+
+void PlanCheck(const TableReference& table, const CheckDefinition& check, RowWork& work) {
+  BoundStatement& statement = work.statement;
+  const auto values = GetValues(statement, table.columns);
+  AddParent(statement.root, Filter{MakeNot(SubstituteColumns(check.condition, values))});
+  AddParent(statement.root, MakeLimitOne());
+  Error error{
+      .code = sql_state::kCheckViolation,
+      .message = fmt::format("check constraint \"{}\" of relation \"{}\" is violated by some row",
+                             check.name, table.alias),
+      .table_name = table.alias,
+      .constraint_name = check.name};
+  if (check.not_null_column) {
+    const std::string& column = table.table->columns[*check.not_null_column].name;
+    error = {.code = sql_state::kNotNullViolation,
+             .message = fmt::format("column \"{}\" of relation \"{}\" contains null values", column,
+                                    table.alias),
+             .table_name = table.alias,
+             .column_name = column};
+  }
+  work.make_error = [error](RowView, const SessionSettings&) { return error; };
+}
+
+void PlanForeignKey(const TableReference& child, const ForeignKeyDefinition& key, RowWork& work) {
+  BoundStatement& statement = work.statement;
+  const TableReference parent =
+      AddReference(statement, work.catalog->GetTable(key.referenced_table_id));
+  const auto child_values = GetValues(statement, child.columns);
+  const auto parent_values = GetValues(statement, parent.columns);
+  std::vector<ExpressionPtr> presence_tests;
+  std::vector<ExpressionPtr> equalities;
+  for (size_t index = 0; index < key.columns.size(); ++index) {
+    const ExpressionPtr& value = child_values[key.columns[index]];
+    presence_tests.push_back(MakeIsNotNull(value));
+    equalities.push_back(
+        MakeComparison(Comparison::kEqual, value, parent_values[key.referenced_columns[index]]));
+    statement.output_columns.push_back(value->index);
+  }
+  // Under MATCH FULL, a partly null key is checked, and matches no row.
+  AddParent(statement.root, Filter{key.is_match_full ? MakeOr(std::move(presence_tests))
+                                                     : MakeAnd(std::move(presence_tests))});
+  AddParent(statement.root, {TableScan{parent}},
+            Join{JoinKind::kAnti, MakeAnd(std::move(equalities))});
+  AddParent(statement.root, MakeLimitOne());
+  work.scanned_table_ids.push_back(key.referenced_table_id);
+  work.make_error = [table = child.table, key, parent_name = parent.alias](
+                        RowView row, const SessionSettings& settings) {
+    std::vector<std::string> names;
+    std::vector<std::string> values;
+    for (size_t index = 0; index < row.size(); ++index) {
+      const ColumnDefinition& column = table->columns[key.columns[index]];
+      names.push_back(column.name);
+      values.push_back(FormatValue(column.type, row[index], settings));
+    }
+    return Error{
+        .code = sql_state::kForeignKeyViolation,
+        .message =
+            fmt::format("insert or update on table \"{}\" violates foreign key constraint \"{}\"",
+                        table->name, key.name),
+        .detail = fmt::format("Key ({})=({}) is not present in table \"{}\".",
+                              fmt::join(names, ", "), fmt::join(values, ", "), parent_name),
+        .table_name = table->name,
+        .constraint_name = key.name};
+  };
+}
+
+}  // namespace
+
+RowWork PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
+                       ObjectId member_id) {
+  RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
+  const TableReference scan = StartWithScan(work.statement, work.catalog->GetTable(table_id));
+  const TableDefinition& table = *scan.table;
+  if (table.FindIndex(member_id) != nullptr) {
+    AddParent(work.statement.root, BuildIndex{scan, member_id});
+  } else if (const auto check = std::ranges::find(table.checks, member_id, &CheckDefinition::id);
+             check != table.checks.end()) {
+    PlanCheck(scan, *check, work);
+  } else {
+    const auto key = std::ranges::find(table.foreign_keys, member_id, &ForeignKeyDefinition::id);
+    CHECK(key != table.foreign_keys.end());
+    PlanForeignKey(scan, *key, work);
+  }
+  return work;
+}
+
+RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
+                    std::shared_ptr<const TableDefinition> old_table,
+                    std::span<const ExpressionPtr> values) {
+  const ObjectId table_id = old_table->id;
+  RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
+  BoundStatement& statement = work.statement;
+  const auto old_values =
+      GetValues(statement, StartWithScan(statement, std::move(old_table)).columns);
+  // Foreign keys are validated separately where a value changes, and existing rows may violate a
+  // check that is not valid.
+  auto target = std::make_shared<TableDefinition>(*work.catalog->GetTable(table_id));
+  target->foreign_keys.clear();
+  target->incoming_foreign_keys.clear();
+  std::erase_if(target->checks,
+                [](const CheckDefinition& check) { return check.state != BuildState::kValid; });
+  Insert insert{.target = AddReference(statement, std::move(target))};
+  for (const ExpressionPtr& value : values) {
+    insert.values.push_back(SubstituteColumns(value, old_values));
+  }
+  AddParent(statement.root, std::move(insert));
+  return work;
+}
+
+RowWork PlanFill(std::shared_ptr<const Catalog> catalog, ObjectId table_id, BoundStatement query) {
+  RowWork work{.catalog = std::move(catalog), .statement = std::move(query)};
+  BoundStatement& statement = work.statement;
+  Insert insert{.target = AddReference(statement, work.catalog->GetTable(table_id)),
+                .values = GetValues(statement, std::exchange(statement.output_columns, {}))};
+  AddParent(statement.root, std::move(insert));
+  return work;
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,37 @@
+#pragma once
+
+// The plans with which DDL reads and writes rows. Internal to DDL.
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+#include "sql/plan/plan.h"
+
+namespace snapshard::sql {
+
+struct RowWork {
+  std::shared_ptr<const Catalog> catalog;  // Under which the statement is planned.
+  BoundStatement statement;
+  // If it is set, a result row is a violation, which this describes.
+  std::function<Error(RowView, const SessionSettings&)> make_error;
+  // The tables whose concurrent writers would invalidate the work, unless they enforce it.
+  std::vector<ObjectId> scanned_table_ids;
+};
+
+// Builds the index `member_id` of the table, or searches for a row that violates the check or the
+// foreign key with that ID.
+RowWork PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
+                       ObjectId member_id);
+
+// Copies the rows of `old_table` to its definition in `catalog`. `values` has one expression per
+// new column, over the old positions.
+RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
+                    std::shared_ptr<const TableDefinition> old_table,
+                    std::span<const ExpressionPtr> values);
+
+// Inserts the result of `query` into the table.
+RowWork PlanFill(std::shared_ptr<const Catalog> catalog, ObjectId table_id, BoundStatement query);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,316 @@
+#include <algorithm>
+
+#include "sql/catalog/format.h"
+#include "sql/ddl/ddl_editor.h"
+#include "sql/expression/evaluator.h"
+#include "sql/parser/parser.h"
+
+namespace snapshard::sql {
+namespace {
+
+using ActionKind = ast::AlterTableAction::Kind;
+
+// Whether every stored value of `source` is a valid value of `target` as it is.
+bool IsWidening(Type source, Type target) {
+  using enum TypeId;
+  if (source == target) return true;
+  if (source.is_array || target.is_array) return false;
+  if (source.id == kInt2 || source.id == kInt4) return target.id == kInt4 || target.id == kInt8;
+  const bool is_unbounded = target.modifier == Type::kNoModifier;
+  if (source.id == kNumeric) return target.id == kNumeric && is_unbounded;
+  const bool is_longer = source.modifier != Type::kNoModifier && target.modifier >= source.modifier;
+  return (source.id == kText || source.id == kVarchar) &&
+         (target.id == kText || target.id == kVarchar) && (is_unbounded || is_longer);
+}
+
+bool IsInComputedIndex(const TableDefinition& table, ColumnPosition position) {
+  return std::ranges::any_of(table.indexes, [&](const IndexDefinition& index) {
+    return UsesColumn(index.predicate, position) ||
+           std::ranges::any_of(index.keys, [&](const IndexKey& key) {
+             return !key.GetColumn() && UsesColumn(key.expression, position);
+           });
+  });
+}
+
+Status CheckPlainColumn(const TableDefinition& table, const ColumnDefinition& column) {
+  if (column.identity == IdentityKind::kNone && !column.is_generated) return {};
+  return MakeError(sql_state::kSyntaxError, "column \"{}\" of relation \"{}\" is {} column",
+                   column.name, table.name, column.is_generated ? "a generated" : "an identity");
+}
+
+}  // namespace
+
+Status DdlEditor::Apply(const ast::AlterTable& statement) {
+  const bool is_any_kind = statement.kind == ast::ObjectKind::kTable;
+  ASSIGN_OR_RETURN(
+      const Relation relation,
+      OpenRelation(statement.name, is_any_kind ? std::nullopt : std::optional(statement.kind),
+                   statement.has_if_exists));
+  if (!relation.Exists()) return {};
+  for (const ast::AlterTableAction& action : statement.actions) {
+    if (action.kind == ActionKind::kSetOwner && relation.index == nullptr) {
+      RETURN_IF_ERROR(SetOwner(catalog_->FindRelation(relation.GetId()), action.name));
+    } else if (relation.IsTable()) {
+      RETURN_IF_ERROR(ApplyAction(relation.GetId(), action));
+    } else {
+      return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a table", relation.GetName());
+    }
+  }
+  return {};
+}
+
+Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& action) {
+  TableDefinition table = CopyTable(table_id);
+  if (action.kind == ActionKind::kAddColumn) return AddColumn(std::move(table), action);
+  if (action.kind == ActionKind::kAddConstraint)
+    return AddConstraints(table_id, action.constraints);
+  if (action.kind == ActionKind::kDropConstraint) return DropConstraint(table_id, action);
+  if (action.kind == ActionKind::kValidateConstraint) {
+    return ValidateConstraint(std::move(table), action.name);
+  }
+  const Result<ColumnPosition> position = ResolveColumn(table, action.name);
+  if (!position.IsOk()) {
+    return SkipOrFail(action.kind == ActionKind::kDropColumn && action.is_conditional,
+                      position.GetStatus().GetError());
+  }
+  if (action.kind == ActionKind::kDropColumn)
+    return DropColumn(table_id, *position, action.is_cascade);
+  if (action.kind == ActionKind::kSetNotNull) return SetNotNull(std::move(table), *position);
+  if (action.kind == ActionKind::kSetType)
+    return SetColumnType(std::move(table), *position, action);
+  return AlterColumn(std::move(table), *position, action);
+}
+
+// The actions that read no rows.
+Status DdlEditor::AlterColumn(TableDefinition table, ColumnPosition position,
+                              const ast::AlterTableAction& action) {
+  ColumnDefinition& column = table.columns[position];
+  const auto make_state_error = [&](std::string_view reason) {
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     "column \"{}\" of relation \"{}\" {}", column.name, table.name, reason);
+  };
+  if (action.kind == ActionKind::kAddIdentity) {
+    if (!column.is_not_null)
+      return make_state_error("must be declared NOT NULL before identity can be added");
+    if (column.default_value != nullptr) return make_state_error("already has a default value");
+    return AddColumnSequence(table.id, position, &*action.column.identity);
+  }
+  if (action.kind == ActionKind::kDropIdentity) {
+    if (column.identity == IdentityKind::kNone) {
+      return SkipOrFail(action.is_conditional, make_state_error("is not an identity column"));
+    }
+    column.identity = IdentityKind::kNone;
+    column.default_value = nullptr;
+    StoreTable(table);
+    RemoveOwnedSequences(table.id, position);
+    return CheckDependents("the sequence of column " + column.name, false);
+  }
+  if (action.kind == ActionKind::kSetDefault) {
+    RETURN_IF_ERROR(CheckPlainColumn(table, column));
+    column.default_value = nullptr;
+    if (action.column.default_value != nullptr) {
+      ASSIGN_OR_RETURN(column.default_value,
+                       BindDefault(table, position, *action.column.default_value));
+    }
+  } else {
+    if (column.identity != IdentityKind::kNone) return CheckPlainColumn(table, column);
+    const IndexDefinition* key = table.FindPrimaryKey();
+    if (key != nullptr && std::ranges::count(key->keys, position, &IndexKey::GetColumn) > 0) {
+      return MakeError(sql_state::kInvalidTableDefinition, "column \"{}\" is in a primary key",
+                       column.name);
+    }
+    column.is_not_null = false;
+  }
+  StoreTable(std::move(table));
+  return {};
+}
+
+Status DdlEditor::AddColumn(TableDefinition table, const ast::AlterTableAction& action) {
+  const ObjectId table_id = table.id;
+  const std::string& name = action.column.name.name;
+  if (table.FindColumn(name)) {
+    return SkipOrFail(
+        action.is_conditional,
+        MakeError(sql_state::kDuplicateColumn, "column \"{}\" of relation \"{}\" already exists",
+                  name, table.name));
+  }
+  const auto position = static_cast<ColumnPosition>(table.columns.size());
+  RETURN_IF_ERROR(DeclareColumn(table, action.column));
+  // Until the existing rows have their value, they read as NULL.
+  const bool is_not_null = std::exchange(table.columns.back().is_not_null, false);
+  StoreTable(std::move(table));
+  RETURN_IF_ERROR(DefineColumn(table_id, action.column));
+
+  table = CopyTable(table_id);
+  ColumnDefinition& column = table.columns.back();
+  const ExpressionPtr value = column.default_value;
+  if (value != nullptr &&
+      (column.is_generated || value->Has(Expression::kVolatile | Expression::kAsync))) {
+    column.is_not_null = is_not_null;
+    RewriteTable(table, {{position, value}});
+  } else {
+    if (value != nullptr) {
+      ASSIGN_OR_RETURN(column.missing_value, Evaluate(*value, {}, options_.evaluation));
+    }
+    column.is_not_null = is_not_null && !column.missing_value.IsNull();
+    StoreTable(table);
+    if (is_not_null) RETURN_IF_ERROR(SetNotNull(table, position));
+  }
+  return AddConstraints(table_id, action.constraints);
+}
+
+Status DdlEditor::SetNotNull(TableDefinition table, ColumnPosition position) {
+  ColumnDefinition& column = table.columns[position];
+  if (column.is_not_null) return {};
+  CheckDefinition check{.id = AllocateId(),
+                        .name = ChooseName(table, column.name, "not_null"),
+                        .condition = MakeIsNotNull(MakeColumn(position, column.type)),
+                        .not_null_column = position};
+  InitializeState(check);
+  table.checks.push_back(check);
+  StoreTable(table);
+  if (IsOnline()) return {};
+  AddValidation(table.id, check.id);
+  table.checks.pop_back();
+  column.is_not_null = true;
+  StoreTable(std::move(table));
+  return {};
+}
+
+Status DdlEditor::SetColumnType(TableDefinition table, ColumnPosition position,
+                                const ast::AlterTableAction& action) {
+  const auto old_table = catalog_->GetTable(table.id);
+  const Type old_type = old_table->columns[position].type;
+  const bool is_generation_input = std::ranges::any_of(
+      table.columns, [&](const auto& other) { return UsesColumn(other.default_value, position); });
+  if (is_generation_input || !ListDependentViews(table.id, position).empty()) {
+    return MakeError(sql_state::kFeatureNotSupported, "cannot alter type of a column used by a {}",
+                     is_generation_input ? "generated column" : "view or rule");
+  }
+  ColumnDefinition& column = table.columns[position];
+  ASSIGN_OR_RETURN(column.type, ResolveTypeName(action.column.type));
+  RETURN_IF_ERROR(CheckColumnType(column.name, column.type));
+  ExpressionPtr value = MakeColumn(position, old_type);
+  if (action.conversion != nullptr) {
+    ASSIGN_OR_RETURN(value, BindRowExpression(*old_table, *action.conversion,
+                                              StoredExpressionKind::kConversion));
+  }
+  ASSIGN_OR_RETURN(value, ConvertToNewType(std::move(value), column, "column"));
+  if (ExpressionPtr& default_value = column.default_value; default_value != nullptr) {
+    while (default_value->kind == ExpressionKind::kCast && !default_value->is_explicit) {
+      default_value = ExpressionPtr(default_value->arguments[0]);
+    }
+    ASSIGN_OR_RETURN(default_value, ConvertToNewType(default_value, column, "default for column"));
+  }
+  RETURN_IF_ERROR(RebindExpressions(*old_table, table, position));
+  if (column.identity != IdentityKind::kNone) {
+    for (const ObjectId id : ListOwnedSequences(table.id, position)) {
+      SequenceDefinition sequence = *catalog_->Find<SequenceDefinition>(id);
+      RETURN_IF_ERROR(ApplySequenceOptions(sequence, {.type = action.column.type}, false));
+      Store(id, sequence);
+    }
+  }
+
+  const bool changes_values = action.conversion != nullptr || !IsWidening(old_type, column.type);
+  if (changes_values || IsInComputedIndex(table, position)) {
+    RewriteTable(table, {{position, value}});
+  } else {
+    StoreTable(table);
+  }
+  return RecheckForeignKeys(table, position, changes_values);
+}
+
+Result<ExpressionPtr> DdlEditor::ConvertToNewType(ExpressionPtr value,
+                                                  const ColumnDefinition& column,
+                                                  std::string_view description) const {
+  if (!ExpressionResolver::CanCoerce(value->type, column.type, CoercionContext::kAssignment)) {
+    return MakeError(sql_state::kDatatypeMismatch,
+                     "{} \"{}\" cannot be cast automatically to type {}", description, column.name,
+                     column.type.WithoutModifier().ToString());
+  }
+  return ExpressionResolver(nullptr, &options_.evaluation.settings)
+      .Coerce(std::move(value), column.type, CoercionContext::kAssignment);
+}
+
+Status DdlEditor::RecheckForeignKeys(const TableDefinition& table, ColumnPosition position,
+                                     bool changes_values) {
+  for (const auto& [keys, columns] :
+       {std::pair(&table.foreign_keys, &ForeignKeyDefinition::columns),
+        std::pair(&table.incoming_foreign_keys, &ForeignKeyDefinition::referenced_columns)}) {
+    for (const ForeignKeyDefinition& key : *keys) {
+      if (std::ranges::count(key.*columns, position) == 0) continue;
+      RETURN_IF_ERROR(CheckForeignKeyTypes(key));
+      if (!changes_values) continue;
+      // A writer of the other table must not commit a check against the old values.
+      Store(key.table_id, CopyTable(key.table_id));
+      Store(key.referenced_table_id, CopyTable(key.referenced_table_id));
+      if (key.state != BuildState::kNotValid) AddValidation(key.table_id, key.id);
+    }
+  }
+  return {};
+}
+
+// Operators are resolved by type, so each expression that reads the column goes through SQL text.
+Status DdlEditor::RebindExpressions(const TableDefinition& old_table, TableDefinition& table,
+                                    ColumnPosition position) const {
+  const auto rebind = [&](ExpressionPtr& expression, StoredExpressionKind kind) -> Status {
+    if (!UsesColumn(expression, position)) return {};
+    ASSIGN_OR_RETURN(const auto statements,
+                     ParseStatements("SELECT " + FormatStoredExpression(*catalog_, options_.access,
+                                                                        old_table, expression)));
+    if (const auto* rejected = statements[0]->GetIf<ast::Rejected>()) return rejected->error;
+    const auto& select = std::get<ast::Select>(statements[0]->GetIf<ast::Query>()->body);
+    ASSIGN_OR_RETURN(expression, BindRowExpression(table, *select.items[0].expression, kind));
+    return {};
+  };
+  const auto rebind_all = [&]() -> Status {
+    for (CheckDefinition& check : table.checks) {
+      RETURN_IF_ERROR(rebind(check.condition, StoredExpressionKind::kCheck));
+    }
+    for (IndexDefinition& index : table.indexes) {
+      RETURN_IF_ERROR(rebind(index.predicate, StoredExpressionKind::kIndexPredicate));
+      for (IndexKey& key : index.keys) {
+        RETURN_IF_ERROR(rebind(key.expression, StoredExpressionKind::kIndexKey));
+      }
+      RETURN_IF_ERROR(CheckIndexKeys(index.keys));
+    }
+    return {};
+  };
+  const Status status = rebind_all();
+  if (status.IsOk()) return status;
+  Error error = status.GetError();
+  error.position = 0;  // It refers to the generated text.
+  return error;
+}
+
+Status DdlEditor::ValidateConstraint(TableDefinition table, const std::string& name) {
+  if (!HasConstraint(table, name)) return MakeMissingConstraintError(table, name);
+  ObjectId member_id = 0;
+  VisitConstraints(table, [&](auto& member) {
+    if (member.name != name || member.state != BuildState::kNotValid) return;
+    member.state = BuildState::kValid;
+    member_id = member.id;
+  });
+  if (member_id == 0) return {};
+  StoreTable(table);
+  RowWork work = PlanValidation(catalog_, table.id, member_id);
+  // Other writers enforce a constraint that was committed before the snapshot.
+  if (!had_uncommitted_change_) work.scanned_table_ids.clear();
+  AddRowWork(std::move(work));
+  return {};
+}
+
+Status DdlEditor::SetOwner(const Relation& relation, const std::string& owner) {
+  ASSIGN_OR_RETURN(const std::string role, ResolveOwner(owner));
+  std::vector<ObjectId> ids = ListOwnedSequences(relation.GetId());
+  ids.push_back(relation.GetId());
+  for (const ObjectId id : ids) {
+    const Relation owned = catalog_->FindRelation(id);
+    OwnedObject header = owned.GetOwnedObject();
+    header.owner = role;
+    StoreObject(owned, header);
+  }
+  return {};
+}
+
+}  // namespace snapshard::sql

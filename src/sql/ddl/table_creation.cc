@@ -1,0 +1,263 @@
+// CREATE TABLE, TRUNCATE, and the placement of a table's rows.
+
+#include <algorithm>
+
+#include "sql/catalog/format.h"
+#include "sql/ddl/ddl_editor.h"
+
+namespace snapshard::sql {
+namespace {
+
+constexpr size_t kMaxColumnCount = 1600;  // As in PostgreSQL, including dropped columns.
+
+std::optional<Type> GetSerialType(const ast::TypeName& type) {
+  static constexpr std::pair<std::string_view, TypeId> kSerialTypes[] = {
+      {"smallserial", TypeId::kInt2}, {"serial2", TypeId::kInt2},   {"serial", TypeId::kInt4},
+      {"serial4", TypeId::kInt4},     {"bigserial", TypeId::kInt8}, {"serial8", TypeId::kInt8}};
+  for (const auto& [name, id] : kSerialTypes) {
+    if (type.name.schema.empty() && type.name.name == name && !type.is_array) return id;
+  }
+  return std::nullopt;
+}
+
+bool IsDistributable(const ColumnDefinition& column) {
+  return !column.is_dropped && column.type.IsComparable();
+}
+
+bool HasKeyColumn(const IndexDefinition& index, ColumnPosition position) {
+  return std::ranges::count(index.keys, position, &IndexKey::GetColumn) > 0;
+}
+
+}  // namespace
+
+Status DdlEditor::CheckColumnType(const std::string& name, Type type) {
+  if (type.Is(TypeId::kUnknown) || type.GetElementType().GetCategory() == TypeCategory::kPseudo) {
+    return MakeError(sql_state::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", name,
+                     type.ToString());
+  }
+  if (!type.GetElementType().IsObjectReference()) return {};
+  return MakeError(sql_state::kFeatureNotSupported, "a table column of type {} is not supported",
+                   type.ToString());
+}
+
+Status DdlEditor::AppendColumn(TableDefinition& table, const std::string& name, Type type) {
+  if (table.FindColumn(name)) {
+    return MakeError(sql_state::kDuplicateColumn, "column \"{}\" specified more than once", name);
+  }
+  if (table.columns.size() == kMaxColumnCount) {
+    return MakeError(sql_state::kTooManyColumns, "tables can have at most {} columns",
+                     kMaxColumnCount);
+  }
+  RETURN_IF_ERROR(CheckColumnType(name, type));
+  table.columns.push_back({.name = name, .type = type});
+  return {};
+}
+
+Status DdlEditor::DeclareColumn(TableDefinition& table, const ast::ColumnDefinition& column) {
+  const std::optional<Type> serial_type = GetSerialType(column.type);
+  if (serial_type && (column.default_value || column.generation || column.identity)) {
+    return MakeError(sql_state::kSyntaxError,
+                     "multiple default values specified for column \"{}\" of table \"{}\"",
+                     column.name.name, table.name);
+  }
+  ASSIGN_OR_RETURN(const Type type, serial_type ? *serial_type : ResolveTypeName(column.type));
+  RETURN_IF_ERROR(AppendColumn(table, column.name.name, type));
+  table.columns.back().is_not_null = column.is_not_null || serial_type;
+  table.columns.back().is_generated = column.generation != nullptr;
+  return {};
+}
+
+Status DdlEditor::DefineColumn(ObjectId table_id, const ast::ColumnDefinition& column) {
+  const ColumnPosition position = *catalog_->GetTable(table_id)->FindColumn(column.name.name);
+  if (GetSerialType(column.type)) return AddColumnSequence(table_id, position, nullptr);
+  if (column.identity) return AddColumnSequence(table_id, position, &*column.identity);
+  const ast::ExpressionPointer& node = column.generation ? column.generation : column.default_value;
+  if (node == nullptr) return {};
+  TableDefinition table = CopyTable(table_id);
+  ASSIGN_OR_RETURN(table.columns[position].default_value, BindDefault(table, position, *node));
+  StoreTable(std::move(table));
+  return {};
+}
+
+Result<ExpressionPtr> DdlEditor::BindDefault(const TableDefinition& table, ColumnPosition position,
+                                             const ast::Expression& expression) const {
+  const ColumnDefinition& column = table.columns[position];
+  ASSIGN_OR_RETURN(ExpressionPtr value,
+                   BindRowExpression(table, expression,
+                                     column.is_generated ? StoredExpressionKind::kGeneration
+                                                         : StoredExpressionKind::kDefault));
+  for (ColumnPosition other = 0; other < table.columns.size() && column.is_generated; ++other) {
+    if (!table.columns[other].is_generated || !UsesColumn(value, other)) continue;
+    return MakeError(sql_state::kInvalidObjectDefinition,
+                     "cannot use generated column \"{}\" in column generation expression",
+                     table.columns[other].name);
+  }
+  if (value->kind == ExpressionKind::kConstant && value->value.IsNull() && !column.is_generated) {
+    return nullptr;
+  }
+  ExpressionResolver resolver(nullptr, &options_.evaluation.settings);
+  return CoerceToColumn(resolver, std::move(value), column, "default expression");
+}
+
+Status DdlEditor::SetDistribution(TableDefinition& table,
+                                  const std::optional<ast::Distribution>& distribution) {
+  table.is_distribution_explicit = distribution.has_value();
+  if (distribution && !distribution->is_replicated) {
+    const ast::Identifier& name = distribution->column;
+    table.distribution_column = table.FindColumn(name.name);
+    if (!table.distribution_column) {
+      return MakeErrorAt(name.position, sql_state::kUndefinedColumn,
+                         "column \"{}\" named in DISTRIBUTE BY does not exist", name.name);
+    }
+    if (const auto& column = table.columns[*table.distribution_column]; !IsDistributable(column)) {
+      return MakeErrorAt(name.position, sql_state::kUndefinedObject,
+                         "cannot distribute by column \"{}\": type {} has no equality operator",
+                         name.name, column.type.ToString());
+    }
+  }
+  ChooseLayout(table);
+  return {};
+}
+
+void DdlEditor::ChooseLayout(TableDefinition& table) {
+  std::optional<ColumnPosition>& column = table.distribution_column;
+  if (column && !IsDistributable(table.columns[*column])) {
+    column.reset();
+    table.is_distribution_explicit = false;
+  }
+  if (!table.is_distribution_explicit) {
+    const auto first = std::ranges::find_if(table.columns, IsDistributable);
+    if (const IndexDefinition* primary_key = table.FindPrimaryKey()) {
+      column = primary_key->keys[0].GetColumn();
+    } else if (!column && first != table.columns.end()) {
+      column = static_cast<ColumnPosition>(first - table.columns.begin());
+    }
+  }
+  for (IndexDefinition& index : table.indexes) {
+    index.is_global = IsGlobal(table, index);
+    index.is_clustered = index.constraint == IndexConstraint::kPrimaryKey && !index.is_global;
+  }
+}
+
+bool DdlEditor::IsGlobal(const TableDefinition& table, const IndexDefinition& index) {
+  return index.is_unique && !table.IsReplicated() &&
+         !HasKeyColumn(index, *table.distribution_column);
+}
+
+void DdlEditor::ReplaceStorage(TableDefinition& table) {
+  if (table.id != new_table_id_) {
+    ApplyChange({.dropped_storage_ids = ListStorageIds(*catalog_->GetTable(table.id))});
+    table.storage_id = AllocateId();
+  }
+  for (IndexDefinition& index : table.indexes) {
+    if (index.is_clustered) {
+      index.storage_id = table.storage_id;
+    } else {
+      index.storage_id = table.id == new_table_id_ ? index.id : AllocateId();
+    }
+  }
+}
+
+std::vector<StorageId> DdlEditor::ListStorageIds(const TableDefinition& table) {
+  std::vector<StorageId> ids = {table.storage_id};
+  for (const IndexDefinition& index : table.indexes) {
+    if (!index.is_clustered) ids.push_back(index.storage_id);
+  }
+  return ids;
+}
+
+void DdlEditor::RewriteTable(TableDefinition table,
+                             const std::map<ColumnPosition, ExpressionPtr>& values) {
+  auto old_table = catalog_->GetTable(table.id);
+  ChooseLayout(table);
+  ReplaceStorage(table);
+  std::vector<ExpressionPtr> row;
+  for (ColumnPosition position = 0; position < table.columns.size(); ++position) {
+    ColumnDefinition& column = table.columns[position];
+    column.missing_value = {};
+    row.push_back(values.contains(position) ? values.at(position)
+                  : column.is_dropped       ? MakeConstant(Value(), column.type)
+                                            : MakeColumn(position, column.type));
+  }
+  StoreTable(std::move(table));
+  if (old_table->id != new_table_id_) AddRowWork(PlanRewrite(catalog_, std::move(old_table), row));
+}
+
+Status DdlEditor::Apply(const ast::CreateTable& statement) {
+  ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.name, statement.has_if_not_exists));
+  if (!header) return {};
+  TableDefinition table{*header};
+  new_table_id_ = table.storage_id = table.id;
+  for (const ast::ColumnDefinition& column : statement.columns) {
+    RETURN_IF_ERROR(DeclareColumn(table, column));
+  }
+  RETURN_IF_ERROR(SetDistribution(table, statement.distribution));
+  StoreTable(std::move(table));
+  for (const ast::ColumnDefinition& column : statement.columns) {
+    RETURN_IF_ERROR(DefineColumn(header->id, column));
+  }
+  return AddConstraints(header->id, statement.constraints);
+}
+
+Status DdlEditor::Apply(const ast::CreateTableAs& statement) {
+  ASSIGN_OR_RETURN(BindResult query, BindQuery(*statement.query, GetBindContext()));
+  ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.name, statement.has_if_not_exists));
+  if (!header) return {};
+  if (statement.column_names.size() > query.columns.size()) {
+    return MakeError(sql_state::kSyntaxError, "too many column names were specified");
+  }
+  TableDefinition table{*header};
+  table.storage_id = table.id;
+  for (size_t index = 0; index < query.columns.size(); ++index) {
+    const ResultColumn& column = query.columns[index];
+    const bool is_renamed = index < statement.column_names.size();
+    RETURN_IF_ERROR(
+        AppendColumn(table, is_renamed ? statement.column_names[index] : column.name, column.type));
+  }
+  RETURN_IF_ERROR(SetDistribution(table, statement.distribution));
+  StoreTable(std::move(table));
+  if (!statement.is_without_data)
+    AddRowWork(PlanFill(catalog_, header->id, std::move(query.statement)));
+  return {};
+}
+
+Status DdlEditor::Apply(const ast::Truncate& statement) {
+  std::vector<ObjectId> ids;
+  for (const ast::QualifiedName& name : statement.tables) {
+    ASSIGN_OR_RETURN(const Relation relation, ResolveRelation(*catalog_, options_.access, name));
+    if (!relation.IsTable()) {
+      return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a table", name.name);
+    }
+    if (std::ranges::count(ids, relation.GetId()) == 0) ids.push_back(relation.GetId());
+  }
+  for (size_t index = 0; index < ids.size(); ++index) {
+    TableDefinition table = CopyTable(ids[index]);
+    RETURN_IF_ERROR(CheckPrivilege(*catalog_, options_.access, table, kTruncatePrivilege, "table"));
+    for (const ForeignKeyDefinition& key : table.incoming_foreign_keys) {
+      if (std::ranges::count(ids, key.table_id) > 0) continue;
+      const std::string child = catalog_->GetTable(key.table_id)->name;
+      if (!statement.is_cascade) {
+        return Error{
+            .code = sql_state::kFeatureNotSupported,
+            .message = "cannot truncate a table referenced in a foreign key constraint",
+            .detail = fmt::format("Table \"{}\" references \"{}\".", child, table.name),
+            .hint = fmt::format(
+                "Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.", child)};
+      }
+      AddNotice(sql_state::kSuccessfulCompletion,
+                fmt::format("truncate cascades to table \"{}\"", child));
+      ids.push_back(key.table_id);
+    }
+    ReplaceStorage(table);
+    StoreTable(std::move(table));
+    if (!statement.is_restart_identity) continue;
+    for (const ObjectId id : ListOwnedSequences(ids[index])) {
+      const SequenceDefinition& sequence = *catalog_->Find<SequenceDefinition>(id);
+      RETURN_IF_ERROR(CheckOwner(sequence, "sequence"));
+      RestartSequence(sequence, sequence.start);
+    }
+  }
+  return {};
+}
+
+}  // namespace snapshard::sql
