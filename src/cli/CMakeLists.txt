@@ -1,8 +1,8 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-add_executable(snapshard EXCLUDE_FROM_ALL ${sources})
+add_executable(snapshard ${sources})
 target_compile_definitions(snapshard PRIVATE SNAPSHARD_VERSION="${PROJECT_VERSION}")
 target_link_libraries(snapshard PRIVATE bench cluster coordinator_transaction datanode manager
-                                        session sql_executor)
+                                        session sql_executor external::absl_crash_report)
 # The sanitizers replace malloc themselves.
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   target_link_libraries(snapshard PRIVATE external::jemalloc)

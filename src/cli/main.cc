@@ -1,4 +1,6 @@
 #include <CLI/CLI.hpp>
+#include <absl/debugging/failure_signal_handler.h>
+#include <absl/debugging/symbolize.h>
 
 #include "bench/command.h"
 #include "cli/cluster_commands.h"
@@ -149,6 +151,9 @@ void AddNodeCommand(CLI::App& parent) {
 }  // namespace snapshard::cli
 
 int main(int argument_count, char** arguments) {
+  // A crash leaves a stack trace on stderr, which is a node's log.
+  absl::InitializeSymbolizer(arguments[0]);
+  absl::InstallFailureSignalHandler({});
   snapshard::cluster::RaiseOpenFileLimit();
   CLI::App app("A sharded SQL database with the PostgreSQL protocol", "snapshard");
   app.set_version_flag("--version", "snapshard " SNAPSHARD_VERSION);

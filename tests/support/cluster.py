@@ -105,7 +105,7 @@ class Cluster:
         return (self.directory / "logs" / f"{name}.log").read_text()
 
     def destroy(self):
-        """Kills the nodes and deletes their data. Fails if one of them has broken an invariant."""
+        """Kills the nodes and deletes their data. Fails if one of them has crashed."""
         for connection in self.connections:
             connection.close()
         if self.config_file.exists():
@@ -113,8 +113,9 @@ class Cluster:
         shutil.rmtree(self.directory / "data", ignore_errors=True)
         for log_file in self.directory.glob("logs/*.log"):
             text = log_file.read_text(errors="replace")
-            for marker in ("check failed", "Sanitizer", "runtime error:"):
-                assert marker not in text, f"{log_file}:\n{text[text.find(marker) - 200:][:5000]}"
+            for marker in ("received at time=", "Sanitizer", "runtime error:"):
+                index = text.find(marker)
+                assert index < 0, f"{log_file}:\n{text[max(index - 500, 0):index + 5000]}"
 
 
 @contextlib.contextmanager

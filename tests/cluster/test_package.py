@@ -1,0 +1,45 @@
+"""The Debian package, unpacked outside the checkout."""
+
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.cluster import BINARY, REPOSITORY
+from support.ports import reserve_ports
+
+
+@pytest.fixture(scope="module")
+def root():
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        directory.chmod(0o755)
+        subprocess.run(["cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-B", directory],
+                       check=True)
+        subprocess.run(["dpkg-deb", "--extract", *directory.glob("*.deb"), directory], check=True)
+        yield directory
+
+
+def test_the_program_needs_only_glibc(root):
+    libraries = subprocess.check_output(["ldd", root / "usr/bin/snapshard"], text=True)
+    names = {Path(line.split()[0]).name.split(".")[0] for line in libraries.splitlines()}
+    assert {name for name in names if not name.startswith("ld-linux")} <= {
+        "linux-vdso", "libc", "libm", "libresolv"}
+
+
+def test_the_unit_and_the_example_configuration_are_usable(root):
+    unit = (root / "lib/systemd/system/snapshard@.service").read_text()
+    assert "\nUser=snapshard\n" in unit and "\nExecStart=/usr/bin/snapshard node " in unit
+    targets = subprocess.check_output([root / "usr/bin/snapshard", "cluster", "targets", "--dir",
+                                       root / "usr/share/doc/snapshard/examples"], text=True)
+    assert "coordinator-1" in targets
+
+
+def test_an_ordinary_user_runs_the_wallet_workload(root):
+    shutil.copy(REPOSITORY / "scripts/demo", root)
+    with reserve_ports(30) as first_port:
+        subprocess.run([root / "demo", root / "usr/bin/snapshard", str(first_port)], cwd="/",
+                       user="nobody" if os.geteuid() == 0 else None, check=True, timeout=600)

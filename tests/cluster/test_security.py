@@ -1,0 +1,143 @@
+"""Generated secrets, client TLS, and the authentication and encryption of node links."""
+
+import contextlib
+import socket
+import socketserver
+import subprocess
+import threading
+
+import psycopg
+import pytest
+
+from support.cluster import BINARY, reserve_cluster, wait_until
+
+SECRET_FILES = ["password", "cluster.key", "server.key"]
+
+
+def test_each_cluster_gets_its_own_private_secrets(cluster, start_cluster):
+    other_cluster = start_cluster(groups=1, coordinators=1)
+    for name in SECRET_FILES:
+        path = cluster.directory / name
+        assert path.stat().st_mode & 0o077 == 0
+        assert path.read_text() != (other_cluster.directory / name).read_text()
+    for password in ("", other_cluster.connect().info.password):
+        with pytest.raises(psycopg.OperationalError, match="password"):
+            cluster.connect(password=password)
+
+
+def test_a_client_can_verify_the_generated_certificate(cluster):
+    connection = cluster.connect(sslmode="verify-full", channel_binding="require",
+                                 sslrootcert=cluster.directory / "server.crt")
+    assert connection.pgconn.ssl_in_use
+    assert len(connection.execute("SELECT repeat('x', 3000000)").fetchone()[0]) == 3_000_000
+    assert not cluster.connect(sslmode="disable").pgconn.ssl_in_use
+
+
+def test_an_operator_can_supply_a_certificate_and_a_password(tmp_path):
+    subprocess.run(
+        "openssl req -x509 -newkey rsa:2048 -noenc -keyout server.key -out server.crt "
+        "-subj /CN=db.example".split(), cwd=tmp_path, check=True, capture_output=True)
+    (tmp_path / "password").write_text("p@ss/w%rd :\r\n")
+    with reserve_cluster(tmp_path) as cluster:
+        (tmp_path / "password").chmod(0o644)
+        assert "chmod 600" in cluster.run("up", "--port", cluster.first_port, check=False).stderr
+        (tmp_path / "password").chmod(0o600)
+        cluster.run("up")
+        connection = cluster.connect(host="db.example", hostaddr="127.0.0.1", sslmode="verify-full",
+                                     sslrootcert=tmp_path / "server.crt")
+        assert connection.info.password == "p@ss/w%rd :"
+
+        cluster.run("stop", "coordinator-0")
+        (tmp_path / "server.key").write_text("not a key")
+        assert "TLS private key" in cluster.run("start", "coordinator-0", check=False).stderr
+
+
+def test_a_node_with_another_cluster_key_is_refused(start_cluster):
+    cluster = start_cluster(groups=1, coordinators=1)
+    cluster.run("stop", "coordinator-0")
+    (cluster.directory / "cluster.key").write_text("0" * 64)
+    cluster.run("start", "coordinator-0")
+    wait_until(lambda: "does not hold the same cluster key" in cluster.read_log("coordinator-0"))
+    assert cluster.run("wait", "--timeout", 1, check=False).returncode == 1
+    assert "cluster key" in cluster.run("switchover", "data-0-1", check=False).stderr
+
+
+@contextlib.contextmanager
+def record_traffic(target_address):
+    """Yields the port of a TCP relay on the target's host, and the bytes of each direction."""
+    recordings = []
+
+    def forward(source, target):
+        recording = bytearray()
+        recordings.append(recording)
+        with contextlib.suppress(OSError):
+            while chunk := source.recv(65536):
+                recording += chunk
+                target.sendall(chunk)
+            target.shutdown(socket.SHUT_WR)
+
+    def relay(client, *_):
+        with contextlib.suppress(OSError), socket.create_connection(target_address) as target:
+            threading.Thread(target=forward, args=(target, client), daemon=True).start()
+            forward(client, target)
+
+    with socketserver.ThreadingTCPServer((target_address[0], 0), relay) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield server.server_address[1], recordings
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize("is_encrypted", [True, False])
+def test_rows_between_hosts_are_encrypted(tmp_path, is_encrypted):
+    with reserve_cluster(tmp_path) as cluster:
+        cluster.run("init", "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--groups", 1,
+                    "--coordinators", 1, "--coordinator-hosts", "127.0.0.4", "--event-loops", 1,
+                    "--port", cluster.first_port)
+        cluster.run("up", "--create")
+        cluster.run("stop", "coordinator-0")
+        host, port = cluster.wait_for_primary(0)["address"].split(":")
+        with record_traffic((host, port)) as (relay_port, recordings):
+            config = cluster.config_file.read_text()
+            config = config.replace(f'"{host}"\nport = {port}', f'"{host}"\nport = {relay_port}')
+            if not is_encrypted:
+                config = config.replace("encrypt_node_links = true", "encrypt_node_links = false")
+            (tmp_path / "relayed.toml").write_text(config)
+            coordinator = subprocess.Popen(
+                [BINARY, "node", "--config", tmp_path / "relayed.toml", "--name", "coordinator-0"])
+            try:
+                cluster.run("wait")
+                connection = cluster.connect()
+                connection.execute("CREATE TABLE cards (number text PRIMARY KEY)")
+                connection.execute("INSERT INTO cards VALUES ('card-number')")
+                assert connection.execute("SELECT * FROM cards").fetchall() == [("card-number",)]
+            finally:
+                coordinator.kill()
+                coordinator.wait()
+        assert recordings
+        assert any(b"card-number" in recording for recording in recordings) != is_encrypted
+
+
+def test_tls_is_required_from_any_address_but_loopback(tmp_path):
+    # A private network namespace has addresses other than loopback, and ends its processes.
+    script = """
+        ip link set lo up
+        for host in 1 2 3; do ip address add 192.0.2.$host dev lo; done
+        "$0" cluster init --dir . --hosts 192.0.2.1,192.0.2.2,192.0.2.3 --coordinators 1 >&2
+        for host in 1 2 3; do "$0" cluster up --dir . --host 192.0.2.$host --create >&2; done
+        "$0" cluster wait --dir .
+        url=$("$0" cluster url --dir .)
+        psql -XAt "$url" -c "SELECT 'encrypted'"
+        ! psql -XAt "$url&sslmode=disable" -c "SELECT 'unencrypted'" 2>&1
+        "$0" cluster stop --dir . coordinator-0
+        sed -i 's/require_client_tls = true/require_client_tls = false/' cluster.toml
+        "$0" cluster start --dir . coordinator-0
+        psql -XAt "$url&sslmode=disable" -c "SELECT 'permitted'"
+    """
+    output = subprocess.check_output(
+        ["unshare", "--map-root-user", "--net", "--pid", "--kill-child", "bash", "-ec", script,
+         BINARY], cwd=tmp_path, text=True, timeout=300)
+    first_line, *refusal, last_line = output.splitlines()
+    assert (first_line, last_line) == ("encrypted", "permitted")
+    assert "FATAL" in refusal[0] and "TLS" in refusal[0]
