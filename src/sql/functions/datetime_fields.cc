@@ -15,15 +15,26 @@ using Field = std::optional<Numeric>;
 
 constexpr int64_t kSecondsPerDay = kMicrosecondsPerDay / kMicrosecondsPerSecond;
 
-Result<TimeUnit> ParseUnit(std::string_view name, TypeId type) {
-  if (const auto unit = ParseTimeUnit(name)) return *unit;
+Error MakeUnknownUnitError(std::string_view name, TypeId type) {
   return MakeError(sql_state::kInvalidParameterValue, "unit \"{}\" not recognized for type {}",
                    name, Type(type).ToString());
+}
+
+Result<TimeUnit> ParseUnit(std::string_view name, TypeId type) {
+  if (const auto unit = ParseTimeUnit(name)) return *unit;
+  return MakeUnknownUnitError(name, type);
 }
 
 Error MakeUnitError(std::string_view name, TypeId type) {
   return MakeError(sql_state::kFeatureNotSupported, "unit \"{}\" not supported for type {}", name,
                    Type(type).ToString());
+}
+
+Result<TimeUnit> ParseTruncationUnit(std::string_view name, TypeId type) {
+  ASSIGN_OR_RETURN(const TimeUnit unit, ParseUnit(name, type));
+  if (unit >= kTimeZone) return MakeUnitError(name, type);
+  if (unit > kMillennium) return MakeUnknownUnitError(name, type);
+  return unit;
 }
 
 Field ExtractFromTime(TimeUnit unit, int64_t microseconds) {
@@ -173,12 +184,7 @@ int64_t TruncateDate(TimeUnit unit, int64_t date) {
 Result<int64_t> TruncateTimestamp(std::string_view unit_name, TypeId type, int64_t timestamp,
                                   TimeZone zone) {
   if (!IsFiniteTimestamp(timestamp)) return timestamp;
-  ASSIGN_OR_RETURN(const TimeUnit unit, ParseUnit(unit_name, type));
-  if (unit > kMillennium) {
-    return MakeError(
-        unit >= kTimeZone ? sql_state::kFeatureNotSupported : sql_state::kInvalidParameterValue,
-        "unit \"{}\" not recognized for type {}", unit_name, Type(type).ToString());
-  }
+  ASSIGN_OR_RETURN(const TimeUnit unit, ParseTruncationUnit(unit_name, type));
   ASSIGN_OR_RETURN(int64_t local_time, ConvertToLocalTime(timestamp, zone));
   if (unit < kDay) return timestamp - GetModulo(local_time, GetUnitMicroseconds(unit));
   ASSIGN_OR_RETURN(local_time,
@@ -187,8 +193,8 @@ Result<int64_t> TruncateTimestamp(std::string_view unit_name, TypeId type, int64
 }
 
 Result<Interval> TruncateInterval(std::string_view unit_name, Interval interval) {
-  ASSIGN_OR_RETURN(const TimeUnit unit, ParseUnit(unit_name, kInterval));
-  if (unit == kWeek || unit > kMillennium) return MakeUnitError(unit_name, kInterval);
+  ASSIGN_OR_RETURN(const TimeUnit unit, ParseTruncationUnit(unit_name, kInterval));
+  if (unit == kWeek) return MakeUnitError(unit_name, kInterval);
   if (unit > kDay)
     return MakeInterval(interval.months - interval.months % GetUnitMonths(unit), 0, 0);
   interval.microseconds -=

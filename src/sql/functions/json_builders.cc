@@ -53,9 +53,7 @@ void AppendJson(Type type, const Value& value, const SessionSettings& settings,
 
 Status AppendKey(Type type, const Value& key, const FunctionCall& call, std::string& output) {
   if (key.IsNull()) {
-    return MakeError(call.result_type.id == kJson ? sql_state::kNullValueNotAllowed
-                                                  : sql_state::kInvalidParameterValue,
-                     "object key must not be null");
+    return MakeError(sql_state::kInvalidParameterValue, "object key must not be null");
   }
   if (type.is_array || type.id == kRecord || type.id == kJson || type.id == kJsonb) {
     return MakeError(sql_state::kInvalidParameterValue,

@@ -8,8 +8,8 @@
 
 namespace snapshard::sql {
 
-using ArbitraryInteger = boost::multiprecision::number<boost::multiprecision::gmp_int,
-                                                       boost::multiprecision::et_off>;
+using ArbitraryInteger =
+    boost::multiprecision::number<boost::multiprecision::gmp_int, boost::multiprecision::et_off>;
 
 struct BigInteger {
   ArbitraryInteger value;

@@ -59,10 +59,13 @@ class DateTimeParser {
     }
     ASSIGN_OR_RETURN(const int64_t date, ResolveDate());
     if (type_ == TypeId::kDate) return MakeDate(date);
-    ASSIGN_OR_RETURN(const int64_t local_time,
-                     MakeTimestamp(Int128{date} * kMicrosecondsPerDay + time_.value_or(0)));
-    if (type_ == TypeId::kTimestamp) return local_time;
-    return ConvertFromLocalTime(local_time, zone_.value_or(settings_.time_zone));
+    const Int128 local_time = Int128{date} * kMicrosecondsPerDay + time_.value_or(0);
+    if (type_ == TypeId::kTimestamp) return MakeTimestamp(local_time);
+    // Only the instant must be in range: its local time may be outside by the zone's offset.
+    const int64_t offset = zone_.value_or(settings_.time_zone)
+                               .GetOffsetAtLocalTime(static_cast<int64_t>(
+                                   std::clamp<Int128>(local_time, INT64_MIN, INT64_MAX)));
+    return MakeTimestamp(local_time - offset * kMicrosecondsPerSecond);
   }
 
  private:

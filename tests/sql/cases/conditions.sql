@@ -16,7 +16,7 @@ SELECT CASE WHEN 1 THEN 1 END;
 SELECT CASE WHEN true THEN 1 ELSE 'a'::text END;
 SELECT coalesce(1, 'a');
 SELECT least(1, 'a'::text);
-SELECT coalesce(1.5::numeric(4, 1), 2::numeric(4, 1)), coalesce('a'::varchar(3), 'b'), coalesce(NULL, NULL), least('b', 'a', NULL), num_nulls(1, NULL), num_nonnulls(1, NULL);
+SELECT coalesce(1.5::numeric(4, 1), 2::numeric(4, 1)), coalesce('a'::varchar, 'b'), coalesce(NULL, NULL), least('b', 'a', NULL), num_nulls(1, NULL), num_nonnulls(1, NULL);
 -- let rows: (1, 2) ; (1, 3) ; (2, 1.5) ; (1, NULL) ; (NULL, 1) ; (1, 2, 3)
 -- let comparisons: = ; <> ; < ; >= ; IS DISTINCT FROM
 SELECT ${rows} ${comparisons} ${rows};
