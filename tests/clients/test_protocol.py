@@ -94,7 +94,7 @@ FLOWS = {
         "SELECT set_config('wallet.region', 'eu', true), current_setting('wallet.other', true)",
         "SET search_path = \"My Schema\", public", "SHOW search_path",
         "SET client_min_messages = error", "COMMIT", "RESET ALL", "SHOW statement_timeout",
-        "SET application_name = 'a'; SELECT 1 / 0", "SHOW application_name",
+        "SET application_name = 'a'; SELECT missing", "SHOW application_name",
     ],
     "search path changes a prepared statement": [
         "BEGIN; CREATE SCHEMA other; CREATE TABLE other.items (id bigint)",
@@ -127,7 +127,7 @@ FLOWS = {
     "cursors with hold": [
         "BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT id FROM items ORDER BY id; FETCH c",
         "INSERT INTO items VALUES (4, 4); COMMIT", "DELETE FROM items", "FETCH c",
-        "BEGIN; SELECT 1 / 0", "ROLLBACK", "FETCH ALL c", "CLOSE c",
+        "BEGIN; SELECT missing", "ROLLBACK", "FETCH ALL c", "CLOSE c",
         "BEGIN; DECLARE d CURSOR WITH HOLD FOR SELECT 1; ROLLBACK", "FETCH d",
     ],
     "cursor with parameters": [
@@ -252,7 +252,7 @@ FLOWS = {
         ]
     ],
     "malformed bodies": [
-        encode_message("B", b"\0\0\0") + SYNC,
+        encode_parse("SELECT 1") + encode_message("B", b"\0\0\0") + SYNC,
         encode_message("P", b"\0SELECT 1\0\0\0extra") + SYNC,
         encode_message("D", b"X\0") + SYNC,
         encode_message("E", b"") + SYNC,

@@ -67,7 +67,8 @@ def get_activity(connection, wire, columns="state"):
 
 
 def wait_until_running(connection, wire):
-    columns = "state = 'active' AND backend_xid IS NOT NULL"
+    """Waits until the statement has a snapshot, or waits to be retried."""
+    columns = "state = 'active' AND (backend_xid IS NOT NULL OR xact_start IS NULL)"
     wait_until(lambda: get_activity(connection, wire, columns)[0])
 
 

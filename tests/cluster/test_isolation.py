@@ -44,10 +44,10 @@ def read_result(connection):
 
 
 def wait_until_blocked(connection, observer):
-    """The statement has taken its snapshot, and then gives no result for a while."""
+    """The statement has a snapshot or waits to be retried, and then gives no result for a while."""
     process_id = int.from_bytes(connection.cancel_key[:4], "big")
     query = (f"SELECT 1 FROM pg_stat_activity WHERE pid = {process_id} AND state = 'active' "
-             "AND backend_xmin IS NOT NULL")
+             "AND (backend_xmin IS NOT NULL OR xact_start IS NULL)")
     wait_until(lambda: "C SELECT 1" in observer.run_query(query))
     assert not select.select([connection.socket], [], [], BLOCKED_CHECK_SECONDS)[0]
 

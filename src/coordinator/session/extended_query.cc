@@ -103,8 +103,15 @@ Result<std::shared_ptr<Portal>> Session::HandleBind(std::string_view body) {
                           statement->GetNode().GetIf<sql::ast::Query>() != nullptr &&
                           !portal->prepared->plan->acquires_locks;
   RETURN_IF_ERROR(state_.portals.Add(message.portal_name, portal));
+  if (starts_now) return portal;
   pgwire::WriteEmptyMessage(GetOutput(), backend::kBindComplete);
-  return starts_now ? std::move(portal) : nullptr;
+  return nullptr;
+}
+
+Task<Status> Session::StartBoundPortal(Portal& portal) {
+  CO_RETURN_IF_ERROR(co_await StartPortal(state_, portal, {}));
+  pgwire::WriteEmptyMessage(GetOutput(), backend::kBindComplete);
+  co_return Status();
 }
 
 Status Session::HandleDescribe(std::string_view body) {

@@ -88,8 +88,8 @@ Task<Status> Session::ServeMessages() {
         break;
       case frontend::kBind: {
         const Result<std::shared_ptr<Portal>> portal = HandleBind(message->body);
-        status = portal.IsOk() && *portal ? co_await StartPortal(state_, **portal, {})
-                                          : portal.GetStatus();
+        status =
+            portal.IsOk() && *portal ? co_await StartBoundPortal(**portal) : portal.GetStatus();
         break;
       }
       case frontend::kDescribe:

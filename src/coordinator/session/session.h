@@ -36,8 +36,9 @@ class Session {
   Task<Status> RunSimpleStatement(const ParsedText& parsed, size_t statement_index);
 
   Task<Status> HandleParse(std::string_view body);
-  // Returns the portal if it must be started now, and otherwise null.
+  // Returns the portal if StartBoundPortal() has to finish the message, and otherwise null.
   Result<std::shared_ptr<Portal>> HandleBind(std::string_view body);
+  Task<Status> StartBoundPortal(Portal& portal);
   Status HandleDescribe(std::string_view body);
   Task<Status> HandleExecute(std::string_view body);
   Status HandleClose(std::string_view body);

@@ -1,0 +1,1 @@
+snapshard_add_test(session_test session_harness)

@@ -1,0 +1,114 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "simulation/environment/seeds.h"
+#include "simulation/session/harness/protocol_fuzzer.h"
+
+namespace snapshard::simulation {
+namespace {
+
+using std::chrono::microseconds;
+using testing::AnyOf;
+
+// Both groups have some of the rows.
+constexpr std::string_view kSetup =
+    "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(1, 8), 0";
+constexpr std::string_view kIncrement = "UPDATE t SET n = n + 1";
+
+void RunForRandomPartOfATransaction(Simulation& simulation) {
+  simulation.RunFor(simulation.GetRandom().GenerateDuration({}, microseconds(6000)));
+}
+
+TEST(SessionTest, AutocommitStatementRunsExactlyOnceThroughAFailover) {
+  ForEachSeed(40, [](uint64_t seed) {
+    SqlCluster cluster(seed);
+    const auto client = cluster.LogIn();
+    ASSERT_EQ(client->RunQuery(kSetup), "CREATE TABLE;INSERT 0 8;Z;");
+    SimulatedNode* primary =
+        cluster.deployment.FindPrimary({seed % 2 == 0 ? NodeRole::kData : NodeRole::kManager});
+    client->SendQuery(kIncrement);
+    RunForRandomPartOfATransaction(cluster.simulation);
+    primary->Kill();
+    EXPECT_EQ(client->AwaitReplies(), "UPDATE 8;Z;") << "seed " << seed;
+    EXPECT_EQ(client->RunQuery("SELECT min(n), max(n) FROM t"), "1 1;SELECT 1;Z;")
+        << "seed " << seed;
+  });
+}
+
+TEST(SessionTest, VanishedClientLeavesAllOrNothing) {
+  SqlCluster cluster(/*seed=*/1);
+  const auto observer = cluster.LogIn();
+  ASSERT_EQ(observer->RunQuery(kSetup), "CREATE TABLE;INSERT 0 8;Z;");
+  std::set<std::string> outcomes;
+  for (int iteration = 0; iteration < 200; ++iteration) {
+    auto client = cluster.LogIn();
+    client->SendQuery(kIncrement);
+    RunForRandomPartOfATransaction(cluster.simulation);
+    client.reset();
+    outcomes.insert(
+        observer->RunQuery("WITH old AS (DELETE FROM t RETURNING n) SELECT sum(n) FROM old"));
+    ASSERT_EQ(observer->RunQuery("INSERT INTO t SELECT generate_series(1, 8), 0"), "INSERT 0 8;Z;");
+  }
+  EXPECT_THAT(outcomes, testing::ElementsAre("0;SELECT 1;Z;", "8;SELECT 1;Z;"));
+  EXPECT_EQ(cluster.GetConnectionCount(), 1);
+}
+
+TEST(SessionTest, TimeoutNeverReportsACommittedStatementAsCanceled) {
+  SqlCluster cluster(/*seed=*/1);
+  const auto client = cluster.LogIn();
+  ASSERT_EQ(client->RunQuery(kSetup), "CREATE TABLE;INSERT 0 8;Z;");
+  int commit_count = 0;
+  for (int iteration = 0; iteration < 200; ++iteration) {
+    client->RunQuery(fmt::format("SET statement_timeout = {}", 1 + iteration % 5));
+    const std::string replies = client->RunQuery(kIncrement);
+    ASSERT_THAT(replies, AnyOf("UPDATE 8;Z;", "error 57014;Z;"));
+    commit_count += replies == "UPDATE 8;Z;" ? 1 : 0;
+  }
+  EXPECT_THAT(commit_count, testing::AllOf(testing::Gt(0), testing::Lt(200)));
+  EXPECT_EQ(cluster.LogIn()->RunQuery("SELECT min(n), max(n) FROM t"),
+            fmt::format("{0} {0};SELECT 1;Z;", commit_count));
+}
+
+TEST(SessionTest, SilentConnectionIsClosedBeforeLogin) {
+  SqlCluster cluster(/*seed=*/1);
+  const auto silent_client = cluster.Connect();
+  const auto idle_client = cluster.LogIn();
+  cluster.simulation.RunFor(std::chrono::seconds(61));
+  EXPECT_FALSE(silent_client->IsOpen());
+  EXPECT_TRUE(idle_client->IsOpen());
+}
+
+std::string Mutate(std::string input, const std::vector<std::string>& seeds, Random& random) {
+  for (uint64_t count = random.GenerateBetween(1, 3); count > 0 && !input.empty(); --count) {
+    const size_t offset = random.GenerateBelow(input.size());
+    const std::string& other = random.Choose(seeds);
+    const uint64_t kind = random.GenerateBelow(4);
+    if (kind == 0) input[offset] = static_cast<char>(random.Generate());
+    if (kind == 1) input.erase(offset, random.GenerateBetween(1, 8));
+    if (kind == 2) input.insert(offset, other.substr(random.GenerateBelow(other.size()), 12));
+    // Interleaves two flows at a message boundary.
+    if (const size_t end = input.find(ProtocolFuzzer::kRecordSeparator, offset);
+        kind == 3 && end != std::string::npos) {
+      input.insert(end, ProtocolFuzzer::kRecordSeparator + other);
+    }
+  }
+  return input;
+}
+
+TEST(ProtocolFuzzTest, MutatedFlowsBreakNoInvariant) {
+  const std::vector<std::string> seeds = ProtocolFuzzer::GetSeedInputs();
+  ProtocolFuzzer fuzzer;
+  for (const std::string& input : seeds) {
+    EXPECT_THAT(fuzzer.RunInput(input), testing::Not(testing::ContainsRegex("error (08|42|22P)")))
+        << testing::PrintToString(input);
+  }
+  ForEachSeed(2000, [&](uint64_t seed) {
+    Random random(seed);
+    fuzzer.RunInput(Mutate(random.Choose(seeds), seeds, random));
+  });
+}
+
+}  // namespace
+}  // namespace snapshard::simulation
