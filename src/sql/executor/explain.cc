@@ -9,10 +9,16 @@ namespace {
 
 using namespace physical;
 
+// The names of a plan's columns and parameters. An intermediate value is named by its expression.
+struct Names {
+  std::vector<std::string> columns;
+  std::vector<std::string> parameters;
+};
+
 // Formats the columns and expressions of one node.
 class NodeFormatter {
  public:
-  NodeFormatter(const PhysicalNode& node, const ExecutablePlan& plan) : plan_(plan) {
+  NodeFormatter(const PhysicalNode& node, const Names& names) : names_(names) {
     if (!node.children.empty()) columns_ = node.children[0].columns;
     if (std::holds_alternative<physical::Join>(node.operation)) {
       const std::vector<ColumnId>& right_columns = node.children[1].columns;
@@ -20,7 +26,7 @@ class NodeFormatter {
     }
   }
 
-  std::string Format(Position position) const { return plan_.columns[columns_[position]].name; }
+  std::string Format(Position position) const { return names_.columns[columns_[position]]; }
 
   std::string Format(const OrderedPosition& key) const {
     const SortOrder order = key.order;
@@ -37,7 +43,7 @@ class NodeFormatter {
     });
     return FormatExpression(*named, [&](uint32_t index) {
       return index < columns_.size() ? Format(Position(index))
-                                     : plan_.parameter_names[index - columns_.size()];
+                                     : names_.parameters[index - columns_.size()];
     });
   }
 
@@ -67,7 +73,7 @@ class NodeFormatter {
     return fmt::format("{}({})", call.function.definition->name, Format(call.arguments));
   }
 
-  const ExecutablePlan& plan_;
+  const Names& names_;
   std::vector<ColumnId> columns_;
 };
 
@@ -81,8 +87,8 @@ std::string DescribeGroups(const std::set<GroupId>& groups, GroupId group_count)
 // Returns the line of one node.
 class NodeDescriber : NodeFormatter {
  public:
-  NodeDescriber(const PhysicalNode& node, const ExecutionState& state)
-      : NodeFormatter(node, state.coordinator->plan), state_(state) {}
+  NodeDescriber(const PhysicalNode& node, const Names& names, const ExecutionState& state)
+      : NodeFormatter(node, names), state_(state) {}
 
   std::string operator()(const physical::Values& values) const {
     if (values.rows.size() != 1) return fmt::format("Values: {} rows", values.rows.size());
@@ -293,16 +299,27 @@ class NodeDescriber : NodeFormatter {
 
 class PlanPrinter {
  public:
-  explicit PlanPrinter(const ExecutionState& state) : state_(state) {}
+  explicit PlanPrinter(const ExecutionState& state) : state_(state) {
+    for (const PlanColumn& column : state.coordinator->plan.columns) names_.columns.push_back(column.name);
+    names_.parameters = state.coordinator->plan.parameter_names;
+  }
+
+  void AddTree(const PhysicalNode& node, size_t depth) {
+    NameValues(node);
+    AddNode(node, depth, true);
+  }
 
   void AddSection(std::string title, const PhysicalNode& node) {
     lines.push_back(std::move(title));
-    AddNode(node, 1, true);
+    AddTree(node, 1);
   }
 
+  std::vector<std::string> lines;
+
+ private:
   void AddNode(const PhysicalNode& node, size_t depth, bool is_on_coordinator) {
     std::string line = depth == 0 ? "" : std::string(3 * depth - 3, ' ') + "-> ";
-    line += std::visit(NodeDescriber(node, state_), node.operation);
+    line += std::visit(NodeDescriber(node, names_, state_), node.operation);
     if (is_on_coordinator && state_.coordinator->statistics) line += DescribeStatistics(node);
     lines.push_back(std::move(line));
     const bool is_remote = std::holds_alternative<Remote>(node.operation) ||
@@ -316,9 +333,24 @@ class PlanPrinter {
     }
   }
 
-  std::vector<std::string> lines;
+  void NameValues(const PhysicalNode& node) {
+    for (const PhysicalNode& child : node.children) {
+      NameValues(child);
+      VisitFields<ParameterBinding>(node.operation, [&](const ParameterBinding& binding) {
+        names_.parameters[binding.parameter] = names_.columns[node.children[0].columns[binding.source]];
+      });
+    }
+    const auto* project = std::get_if<physical::Project>(&node.operation);
+    const auto* values = std::get_if<physical::Values>(&node.operation);
+    if (project == nullptr && (values == nullptr || values->rows.size() != 1)) return;
+    const NodeFormatter formatter(node, names_);
+    for (size_t index = 0; index < node.columns.size(); ++index) {
+      std::string& name = names_.columns[node.columns[index]];
+      if (!name.empty()) continue;
+      name = formatter.Format(project != nullptr ? project->expressions[index] : values->rows[0][index]);
+    }
+  }
 
- private:
   std::string DescribeStatistics(const PhysicalNode& node) const {
     const auto entry = state_.coordinator->statistics->find(&node);
     if (entry == state_.coordinator->statistics->end()) return " (never executed)";
@@ -333,6 +365,7 @@ class PlanPrinter {
                        requests);
   }
 
+  Names names_;
   const ExecutionState& state_;
 };
 
@@ -341,7 +374,7 @@ class PlanPrinter {
 std::vector<std::string> ExplainPlan(const ExecutionState& state) {
   const ExecutablePlan& plan = state.coordinator->plan;
   PlanPrinter printer(state);
-  printer.AddNode(plan.root, 0, true);
+  printer.AddTree(plan.root, 0);
   for (const BufferPlan& buffer : plan.buffers) {
     if (buffer.producer) printer.AddSection("CTE " + buffer.name, *buffer.producer);
   }
