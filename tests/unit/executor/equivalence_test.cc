@@ -1,0 +1,97 @@
+// Checks that spilling, the number of groups and the resending of reads do not change a result.
+// The differential tests in tests/sql compare small inputs with PostgreSQL.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/executor/test_database.h"
+
+namespace snapshard::sql {
+namespace {
+
+constexpr std::string_view kSchema = R"(
+  CREATE TABLE a (id int PRIMARY KEY, k int, v int, t text);
+  CREATE TABLE b (id int, n int, k int, v int, PRIMARY KEY (id, n));
+  CREATE TABLE r (id int PRIMARY KEY, v int) DISTRIBUTE BY REPLICATION;
+  INSERT INTO a SELECT g, nullif(g * 7 % 1501, 3), g % 13, md5((g % 4000)::text) FROM generate_series(1, 9000) g;
+  INSERT INTO b SELECT g % 7000 + 3000, g, nullif(g * 11 % 1999, 5), g % 17 FROM generate_series(1, 12000) g;
+  INSERT INTO r SELECT g, g % 5 FROM generate_series(1, 2500) g;
+)";
+
+// Each has a total order, or yields one row.
+constexpr std::string_view kStatements[] = {
+    "SELECT * FROM a ORDER BY t DESC, k NULLS FIRST, id",
+    "SELECT * FROM a ORDER BY t, id LIMIT 700 OFFSET 900",
+    "SELECT t, count(*), sum(v), min(k), avg(id) FROM a GROUP BY t ORDER BY t",
+    "SELECT v, count(DISTINCT t), md5(string_agg(t, ',' ORDER BY id DESC)) FROM a GROUP BY v ORDER BY v",
+    "SELECT DISTINCT t, v % 2 FROM a ORDER BY 1, 2",
+    "SELECT DISTINCT ON (t) t, id FROM a ORDER BY t, id DESC",
+    "SELECT k FROM a EXCEPT ALL SELECT k FROM b ORDER BY 1",
+    "SELECT k, v FROM a INTERSECT SELECT k, v FROM b ORDER BY 1, 2",
+    "SELECT count(*), sum(a.id::int8 * b.n) FROM a JOIN b ON a.k = b.k AND a.v < b.v",
+    "SELECT count(*), count(b.n), sum(a.id) FROM a LEFT JOIN b ON a.k = b.k AND a.v = b.v + 10",
+    "SELECT count(*), count(a.id), count(b.n) FROM a FULL JOIN b ON a.k = b.k AND a.v > b.v + 8",
+    "SELECT count(*), count(a.id), count(b.n) FROM a FULL JOIN b ON a.id = b.id AND a.v > b.v",
+    "SELECT count(*), count(a.id), count(r.id) FROM a FULL JOIN r ON a.k = r.id",
+    "SELECT count(*), sum(b.n) FROM a LEFT JOIN b ON a.id = b.id",
+    "SELECT count(*), sum(a.v) FROM b LEFT JOIN a ON a.id = b.n",
+    "SELECT count(*), sum(r.v) FROM b LEFT JOIN r ON r.id = b.k",
+    "SELECT count(*), sum(a.id) FROM r LEFT JOIN a ON a.k = r.id",
+    "SELECT b.n, a.t FROM b JOIN a ON a.id = b.n ORDER BY b.id, b.n",
+    "SELECT count(*) FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k AND b.v > a.v + 12)",
+    "SELECT count(*) FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.k = a.k AND b.v = a.v)",
+    "SELECT count(*) FROM (SELECT * FROM a WHERE id < 300) a JOIN (SELECT * FROM b WHERE n < 900) b ON a.k < b.k",
+    "SELECT k IN (SELECT k FROM b WHERE v = 3), count(*) FROM a GROUP BY 1 ORDER BY 1",
+    "SELECT sum((SELECT max(n) FROM b WHERE b.k = a.k)) FROM a",
+    "SELECT id, rank() OVER (ORDER BY k), lag(t, 500) OVER (ORDER BY id), "
+    "sum(v) OVER (ORDER BY id ROWS BETWEEN 300 PRECEDING AND 20 FOLLOWING) FROM a ORDER BY id",
+    "WITH c AS (SELECT id, t FROM a) SELECT count(*) FROM c x JOIN c y ON x.t = y.t",
+    "WITH RECURSIVE c AS (SELECT id, 0 d FROM a UNION ALL SELECT a.id, d + 1 FROM c JOIN a ON a.id = c.id * 2) "
+    "SELECT d, count(*) FROM c GROUP BY d ORDER BY d",
+    "WITH u AS (UPDATE a SET id = id + 20000, t = t || t RETURNING *) SELECT * FROM u ORDER BY id",
+    "WITH d AS (DELETE FROM a WHERE v < 9 RETURNING *) INSERT INTO b SELECT id, length(t), k, v FROM d",
+    "SELECT * FROM b ORDER BY id, n FOR UPDATE",
+};
+
+TEST(EquivalenceTest, ResultsDoNotDependOnMemoryGroupsOrResends) {
+  TestDatabase reference(1);
+  TestDatabase distributed(3);
+  TestDatabase spilling(2, /*memory_budget_bytes=*/8 << 10);
+  distributed.GetCluster().restarts_reads = true;
+  spilling.GetCluster().restarts_reads = true;
+  for (TestDatabase* database : {&reference, &distributed, &spilling}) ASSERT_EQ(database->Run(kSchema), "2500");
+  for (const std::string_view statement : kStatements) {
+    SCOPED_TRACE(statement);
+    const std::string expected = reference.Run(statement);
+    EXPECT_THAT(expected, testing::Not(testing::HasSubstr(": "))) << "the statement failed";
+    for (TestDatabase* database : {&distributed, &spilling}) {
+      // EXPECT_EQ would compute the difference of thousands of lines.
+      EXPECT_TRUE(database->Run(statement) == expected) << database->GetLastPlan();
+    }
+  }
+}
+
+TEST(EquivalenceTest, IndexesAndRowsStayConsistent) {
+  TestDatabase database(3);
+  ASSERT_EQ(database.Run(R"(
+    CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE, v int, w int);
+    CREATE INDEX ON t (v DESC, w);
+    CREATE UNIQUE INDEX ON t (id, w) WHERE v > 2;
+    INSERT INTO t SELECT g, nullif(g % 5, 0) + 5 * g, g % 7, nullif(g % 3, 0) FROM generate_series(1, 500) g;
+    UPDATE t SET id = id + 1000 WHERE v = 3;
+    UPDATE t SET u = -u, v = v + 1 WHERE w = 1;
+    INSERT INTO t SELECT g + 2000, 5 * g + 2, 0, 0 FROM generate_series(1, 100) g
+      ON CONFLICT (u) DO UPDATE SET id = excluded.id, v = 6;
+    DELETE FROM t WHERE id % 4 = 0)").find(':'), std::string::npos);
+  for (const std::string_view condition : {"u > 0", "u < 0", "v >= 0", "v = 6 AND w > 0"}) {
+    const std::string query = fmt::format("SELECT * FROM t WHERE {} ORDER BY id + 0", condition);
+    const std::string with_index = database.Run(query);
+    EXPECT_THAT(database.GetLastPlan(), testing::HasSubstr("Index Scan"));
+    EXPECT_EQ(with_index, database.Run(fmt::format("SELECT * FROM t WHERE ({}) IS TRUE ORDER BY id", condition)));
+  }
+  database.Run("DELETE FROM t");
+  for (const MemoryCluster::Group& group : database.GetCluster().groups) EXPECT_EQ(group.rows.size(), 0);
+}
+
+}  // namespace
+}  // namespace snapshard::sql

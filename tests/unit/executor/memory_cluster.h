@@ -1,0 +1,84 @@
+#pragma once
+
+// A cluster in memory that runs one transaction at a time, and checks that the executor keeps its
+// side of the contracts in txn/transaction.h and txn/shard_access.h.
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "txn/transaction.h"
+
+namespace snapshard::sql {
+
+struct RequestRecord {
+  GroupId group = 0;
+  bool is_final = false;
+  std::shared_ptr<const FragmentCode> code;
+  std::string arguments;
+};
+
+class MemoryCluster final : public TransactionService {
+ public:
+  struct Group {
+    std::map<std::string, std::string, std::less<>> rows;
+    // Of the open transaction: the values by command.
+    std::map<std::string, std::map<CommandId, std::optional<std::string>>, std::less<>> writes;
+    std::set<std::string, std::less<>> locked_keys;
+    bool has_unfinished_locking_request = false;
+    bool has_final_request = false;
+  };
+
+  explicit MemoryCluster(GroupId group_count) : groups(group_count) {}
+
+  Task<Result<std::unique_ptr<Transaction>>> Begin() override;
+  const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const override { return catalog_; }
+  Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
+  Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) override;
+  Task<Status> SetCounter(ObjectId counter_id, uint64_t value,
+                          std::optional<uint64_t> expected_value) override;
+
+  std::vector<Group> groups;
+  // Restarts each read after every chunk, as a failover does.
+  bool restarts_reads = false;
+
+  // These describe the latest transaction.
+  std::vector<RequestRecord> requests;
+  size_t read_row_count = 0;
+  size_t received_row_count = 0;
+  size_t locked_key_count = 0;
+
+ private:
+  friend class MemoryTransaction;
+
+  TransactionId last_transaction_id_ = 0;
+  std::shared_ptr<const CatalogImage> catalog_ = std::make_shared<CatalogImage>();
+  std::map<ObjectId, uint64_t> counters_;
+};
+
+class MemoryShard final : public ShardAccess {
+ public:
+  MemoryShard(MemoryCluster& cluster, GroupId group, CommandId command_id)
+      : cluster_(cluster), group_(cluster.groups[group]), command_id_(command_id) {}
+
+  Task<Result<std::optional<std::string_view>>> Read(std::string_view key) override;
+  std::unique_ptr<RowCursor> OpenCursor(KeyRange range) override;
+  Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode, LockWaitPolicy policy) override;
+  Task<Result<bool>> Insert(std::string_view key, std::string_view value) override;
+  Status Write(std::string_view key, std::optional<std::string_view> value) override;
+
+ private:
+  friend class MemoryCursor;
+
+  // Sees the writes of the commands below `end_command_id`.
+  std::optional<std::string_view> Find(std::string_view key, CommandId end_command_id) const;
+
+  MemoryCluster& cluster_;
+  MemoryCluster::Group& group_;
+  CommandId command_id_;
+};
+
+}  // namespace snapshard::sql

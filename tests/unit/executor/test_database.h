@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/access.h"
+#include "sql/executor/execution.h"
+#include "sql/parser/ast.h"
+#include "unit/executor/memory_cluster.h"
+
+namespace snapshard::sql {
+
+// Runs SQL text on a MemoryCluster, each statement as a transaction of its own.
+class TestDatabase final : private VirtualTableSource {
+ public:
+  explicit TestDatabase(GroupId group_count, size_t memory_budget_bytes = size_t{64} << 20);
+
+  // Returns the result of the last statement: one line per row with "|" between the values, or the
+  // affected row count, or the first error. `parameters` are in text format.
+  std::string Run(std::string_view text, const std::vector<std::string>& parameters = {});
+  MemoryCluster& GetCluster() { return cluster_; }
+  // The output of EXPLAIN for the last statement.
+  const std::string& GetLastPlan() const { return last_plan_; }
+
+ private:
+  Task<Result<std::vector<Row>>> ReadVirtualTable(std::string_view name) override;
+  Result<std::string> RunStatement(const ast::Statement& statement, const std::vector<std::string>& parameters);
+  Result<std::string> RunQuery(const ast::Query& query, const std::vector<std::string>& parameters,
+                               Transaction& transaction);
+
+  MemoryCluster cluster_;
+  size_t memory_budget_bytes_;
+  std::shared_ptr<const Catalog> catalog_;
+  AccessContext access_{.role = "test", .is_administrator = true};
+  std::string last_plan_;
+};
+
+}  // namespace snapshard::sql
