@@ -318,6 +318,10 @@ class PlanPrinter {
 
  private:
   void AddNode(const PhysicalNode& node, size_t depth, bool is_on_coordinator) {
+    const auto* project = std::get_if<physical::Project>(&node.operation);
+    if (project != nullptr && std::ranges::all_of(project->expressions, [](const auto& entry) { return entry->kind == ExpressionKind::kColumn; })) {
+      return AddNode(node.children[0], depth, is_on_coordinator);
+    }
     std::string line = depth == 0 ? "" : std::string(3 * depth - 3, ' ') + "-> ";
     line += std::visit(NodeDescriber(node, names_, state_), node.operation);
     if (is_on_coordinator && state_.coordinator->statistics) line += DescribeStatistics(node);
@@ -346,7 +350,7 @@ class PlanPrinter {
     const NodeFormatter formatter(node, names_);
     for (size_t index = 0; index < node.columns.size(); ++index) {
       std::string& name = names_.columns[node.columns[index]];
-      if (!name.empty()) continue;
+      if (!name.empty() && name != "?column?") continue;
       name = formatter.Format(project != nullptr ? project->expressions[index] : values->rows[0][index]);
     }
   }

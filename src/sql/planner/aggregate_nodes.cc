@@ -231,6 +231,7 @@ Subplan BuildNode(const Window& operation, const BuildArguments& arguments) {
   if (!input_order.empty()) AddSort(builder, plan, input_order);
   if (!plan.IsPartitionedBy(partition)) builder.Gather(plan);
   builder.AddNode(plan, std::move(window), added_columns);
+  if (!input_order.empty()) plan.is_order_required = false;
   return plan;
 }
 

@@ -57,7 +57,7 @@ std::optional<SubqueryJoin> ConvertToJoin(const ExpressionPtr& conjunct,
 
 class JoinOrderer {
  public:
-  explicit JoinOrderer(StatementAnalysis& analysis) : analysis_(analysis) {}
+  JoinOrderer(StatementAnalysis& analysis, const ColumnSet& order_columns) : analysis_(analysis), order_columns_(order_columns) {}
 
   PlanNode Run(PlanNode node, Conjuncts conjuncts) {
     columns_ = GetDefinedColumns(node);
@@ -223,7 +223,9 @@ class JoinOrderer {
     double best_cost = 0;
     for (const size_t start : starts) {
       std::vector<size_t> order = {start};
-      const double cost = CompleteOrder(order).cost;
+      double cost = CompleteOrder(order).cost;
+      // Starting with the sorted relation, look-ups are needed only for its first rows.
+      if (!order_columns_.empty() && IsSubset(order_columns_, relations_[start].columns)) cost /= 4;
       if (!best_order.empty() && cost >= best_cost) continue;
       best_order = std::move(order);
       best_cost = cost;
@@ -263,6 +265,7 @@ class JoinOrderer {
   }
 
   StatementAnalysis& analysis_;
+  const ColumnSet& order_columns_;
   ColumnSet columns_;
   std::vector<Relation> relations_;
   std::vector<Condition> conditions_;
@@ -278,8 +281,8 @@ bool IsSubqueryCondition(const ExpressionPtr& conjunct, StatementAnalysis& analy
          analysis.HasCorrelatedSubquery(conjunct);
 }
 
-PlanNode OrderJoins(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis) {
-  return JoinOrderer(analysis).Run(std::move(node), std::move(conjuncts));
+PlanNode OrderJoins(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis, const ColumnSet& order_columns) {
+  return JoinOrderer(analysis, order_columns).Run(std::move(node), std::move(conjuncts));
 }
 
 }  // namespace snapshard::sql

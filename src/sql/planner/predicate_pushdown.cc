@@ -53,8 +53,8 @@ bool IsUniformWithinGroups(const Expression& conjunct) {
 // Handles one node, whose own Filter has been removed.
 class NodePusher {
  public:
-  NodePusher(PlanNode& node, Conjuncts conjuncts, StatementAnalysis& analysis)
-      : node_(node), conjuncts_(std::move(conjuncts)), analysis_(analysis) {}
+  NodePusher(PlanNode& node, Conjuncts conjuncts, StatementAnalysis& analysis, const ColumnSet& order_columns)
+      : node_(node), conjuncts_(std::move(conjuncts)), analysis_(analysis), order_columns_(order_columns) {}
 
   Conjuncts TakeRemainingConjuncts() { return std::move(conjuncts_); }
 
@@ -65,10 +65,18 @@ class NodePusher {
       if (substituted) pushed.push_back(substituted);
       return substituted != nullptr;
     });
-    PushIntoChild(0, std::move(pushed));
+    PushIntoChild(0, std::move(pushed), order_columns_);
   }
 
-  void operator()(const Sort&) { PushIntoChild(0, std::exchange(conjuncts_, {})); }
+  void operator()(const Sort&) { PushIntoChild(0, std::exchange(conjuncts_, {}), order_columns_); }
+
+  void operator()(const Limit&) {
+    ColumnSet order_columns;
+    if (const auto* sort = std::get_if<Sort>(&node_.children[0].operation)) {
+      for (const SortKey& key : sort->keys) analysis_.AddReferences(key.expression, order_columns);
+    }
+    PushIntoChild(0, {}, order_columns);
+  }
 
   void operator()(const FunctionScan&) {
     ColumnSet own_columns = GetDefinedColumns(node_);
@@ -123,7 +131,7 @@ class NodePusher {
     std::ranges::move(TakeConjunctsWithout(left_columns, derived),
                       std::back_inserter(right_conjuncts));
     join.condition = MakeAnd(std::move(join_conjuncts));
-    PushIntoChild(0, std::move(left_conjuncts));
+    PushIntoChild(0, std::move(left_conjuncts), order_columns_);
     PushIntoChild(1, std::move(right_conjuncts));
   }
 
@@ -132,9 +140,9 @@ class NodePusher {
   }
 
  private:
-  void PushIntoChild(size_t index, Conjuncts conjuncts) {
+  void PushIntoChild(size_t index, Conjuncts conjuncts, const ColumnSet& order_columns = {}) {
     node_.children[index] =
-        PushDownPredicates(std::move(node_.children[index]), std::move(conjuncts), analysis_);
+        PushDownPredicates(std::move(node_.children[index]), std::move(conjuncts), analysis_, order_columns);
   }
 
   Conjuncts TakeConjunctsWithout(const ColumnSet& columns, Conjuncts& conjuncts) {
@@ -184,6 +192,7 @@ class NodePusher {
   PlanNode& node_;
   Conjuncts conjuncts_;
   StatementAnalysis& analysis_;
+  const ColumnSet& order_columns_;
 };
 
 // Removes the sides of an outer join whose NULL rows `conjuncts` would drop.
@@ -203,7 +212,7 @@ void SimplifyOuterJoin(Join& join, PlanNode& node, const Conjuncts& conjuncts) {
 
 }  // namespace
 
-PlanNode PushDownPredicates(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis) {
+PlanNode PushDownPredicates(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis, const ColumnSet& order_columns) {
   while (const auto* filter = std::get_if<Filter>(&node.operation)) {
     const Conjuncts own_conjuncts = SplitConjuncts(filter->condition);
     conjuncts.insert(conjuncts.begin(), own_conjuncts.begin(), own_conjuncts.end());
@@ -221,9 +230,9 @@ PlanNode PushDownPredicates(PlanNode node, Conjuncts conjuncts, StatementAnalysi
   };
   if ((join != nullptr && join->kind == JoinKind::kInner) ||
       std::ranges::any_of(conjuncts, has_subquery)) {
-    node = OrderJoins(std::move(node), std::move(conjuncts), analysis);
+    node = OrderJoins(std::move(node), std::move(conjuncts), analysis, order_columns);
   } else {
-    NodePusher pusher(node, std::move(conjuncts), analysis);
+    NodePusher pusher(node, std::move(conjuncts), analysis, order_columns);
     std::visit(pusher, node.operation);
     node = MakeFilter(pusher.TakeRemainingConjuncts(), std::move(node));
   }

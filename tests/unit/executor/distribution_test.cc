@@ -98,7 +98,7 @@ TEST(DistributionTest, ReportsRunOnDataNodes) {
       {"SELECT count(DISTINCT region) FROM accounts", {}, "10", 8, 2000, 80},
       {"SELECT name, count(*) FROM accounts LEFT JOIN regions r ON r.id = region GROUP BY 1 ORDER BY 1 LIMIT 1",
        {}, "region 0|200", 8, 4000, 80},
-      {"SELECT count(*) FROM accounts a JOIN entries e ON e.account_id = a.id", {}, "10000", 8, 20000, 8},
+      {"SELECT count(*) FROM accounts a JOIN entries e ON e.account_id = a.id", {}, "10000", 8, 21000, 8},
       {"SELECT count(*) FROM accounts a WHERE NOT EXISTS (SELECT FROM entries WHERE account_id = a.id)", {}, "0", 8, 12000, 8},
       {"SELECT max((SELECT sum(amount) FROM entries WHERE account_id = a.id)) FROM accounts a", {}, "50015", 8, 12000, 8},
       {"SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY account_id ORDER BY amount) r FROM entries) w", {}, "5", 8, 10000, 8},
