@@ -14,7 +14,7 @@
 namespace snapshard::cluster {
 namespace {
 
-constexpr Duration kSwitchoverTimeout = std::chrono::seconds(20);
+constexpr int kMaxHandoverAttemptCount = 10;
 constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
 
 class ReplyHandler final : public LinkHandler {
@@ -129,14 +129,19 @@ Status SwitchPrimary(const Config& config, NodeId target) {
                      target.GetName(), GetStateName(state), GetStateName(expected_state));
   };
   RETURN_IF_ERROR(check_state(NodeState::kStandby));
-  return PollUntilOk(kSwitchoverTimeout, [&]() -> Status {
+  // The request is repeated, because the primary can change or give the handover up.
+  Status status;
+  for (int attempt = 0; attempt < kMaxHandoverAttemptCount; ++attempt) {
     const std::optional<NodeId> primary =
         FindPrimary(QueryStatus(config, GetGroupMembers(target)), target);
     if (primary && primary != target) {
-      RETURN_IF_ERROR(RequestHandover(config, cluster_key, *primary, target));
+      status = RequestHandover(config, cluster_key, *primary, target);
+      if (status.HasCode(sql_state::kInvalidAuthorizationSpecification)) break;
     }
-    return PollUntilOk(kHandoverTimeout, [&] { return check_state(NodeState::kPrimary); });
-  });
+    status = PollUntilOk(kHandoverTimeout, [&] { return check_state(NodeState::kPrimary); });
+    if (status.IsOk()) break;
+  }
+  return status;
 }
 
 std::vector<NodeId> PlanRebalance(const Config& config, const ClusterStatus& status) {

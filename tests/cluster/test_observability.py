@@ -42,7 +42,7 @@ def test_metrics_follow_commits(cluster, connection):
     after = cluster.get_metrics("coordinator-0")
     for name in ("commits_total", "commit_seconds_count", 'commit_seconds_bucket{le="+Inf"}'):
         name = f"snapshard_coordinator_{name}"
-        assert after[name] - before[name] == 25
+        assert 25 <= after[name] - before[name] < 50  # Background work commits too.
     metrics = cluster.get_metrics(cluster.wait_for_primary(0)["name"])
     assert metrics["snapshard_node_is_primary"] == 1
     assert metrics["snapshard_replication_flush_seconds_count"] >= 25
