@@ -19,6 +19,7 @@ class Case:
     copy_input: str = ""
     is_binary: bool = False
     is_unordered: bool = False
+    compares_modifiers: bool = True
 
     def is_ordered(self):
         """Returns whether the outermost query has ORDER BY."""

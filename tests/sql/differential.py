@@ -76,7 +76,10 @@ def execute_case(connection, case):
         return outcome
     indexes = range(result.nfields)
     outcome.command_tag = result.command_status
-    outcome.columns = [(result.fname(i), result.ftype(i), result.fmod(i)) for i in indexes]
+    outcome.columns = [
+        (result.fname(i), result.ftype(i), case.compares_modifiers and result.fmod(i))
+        for i in indexes
+    ]
     outcome.rows += [
         tuple(result.get_value(row, i) for i in indexes) for row in range(result.ntuples)
     ]
@@ -125,9 +128,9 @@ class Comparison:
             session.execute(f"CREATE SCHEMA {schema}")
             session.execute(f"SET search_path = {schema}")
 
-    def is_plannable(self, case):
+    def is_plannable(self, statement):
         """Returns false if PostgreSQL refuses the query as not supported."""
-        explain = Case(case.location, f"EXPLAIN {case.statement}")
+        explain = Case("", f"EXPLAIN {statement}")
         return execute_case(self.reference_connection, explain).sqlstate != "0A000"
 
     def run_case(self, case):

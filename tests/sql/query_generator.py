@@ -7,6 +7,7 @@ numerics of different scales in one column.
 
 import itertools
 import random
+import re
 
 TYPES = ["int", "numeric", "text", "date"]
 COLUMNS = {
@@ -208,13 +209,17 @@ class QueryGenerator:
     def generate_source(self, outer_scope, depth):
         """Returns a table or a derived table, and its scope."""
         alias = f"t{next(self.alias_numbers)}"
-        if depth <= 0 or self.is_chosen(0.7):
+        if depth <= 0 or self.is_chosen(0.65):
             return f"{self.random.choice(list(TABLES))} {alias}", [
                 (f"{alias}.{name}", type_name) for name, type_name in COLUMNS.items()
             ]
         types = ["int"] + self.random.choices(TYPES, k=2)
+        query = self.generate_query(outer_scope, types, depth - 1)
+        if self.is_chosen(0.15):
+            query = f"WITH w AS {'MATERIALIZED ' * self.is_chosen(0.5)}({query}) TABLE w"
+            query += " UNION ALL TABLE w" * self.is_chosen(0.5)
         return (
-            f"({self.generate_query(outer_scope, types, depth - 1)}) {alias}",
+            f"({query}) {alias}",
             [(f"{alias}.c{index}", type_name) for index, type_name in enumerate(types)],
         )
 
@@ -297,8 +302,67 @@ class QueryGenerator:
             )
         return query
 
-    def generate_statement(self):
+    def generate_bounded_value(self, scope, column):
+        """Returns an expression that fits the column."""
+        value = self.generate_expression(scope, COLUMNS[column], 2)
+        return {
+            "int": f"abs({value}) % 8",
+            "numeric": f"{value} % 10",
+            "text": f"left({value}, 3)",
+            "date": value,
+        }[COLUMNS[column]]
+
+    def generate_write(self):
+        """Rows may move between shards. A unique key fails or succeeds in any order of rows."""
+        table = self.random.choice(list(TABLES))
+        scope = [(f"target.{name}", type_name) for name, type_name in COLUMNS.items()]
+        kind = self.random.choice(["INSERT", "UPDATE", "DELETE"])
+        source, source_scope = self.generate_source([], 1)
+        if kind == "INSERT":
+            values = ", ".join(
+                self.generate_bounded_value(source_scope, column) for column in COLUMNS
+            )
+            rows = f"SELECT {values} FROM {source}"
+            names = ", ".join(COLUMNS)
+            statement = (
+                f"INSERT INTO {table} AS target SELECT DISTINCT ON (id) * FROM ({rows}) s({names})"
+                f" WHERE id > 0 AND owner IS NOT NULL ORDER BY {names}"
+            )
+            key = re.search(r"(?:KEY|UNIQUE) (.*)", TABLES[table][0])
+            if key and self.is_chosen(0.6):
+                column = self.random.choice(["size", "label"])
+                statement += (
+                    f" ON CONFLICT {key[1]} DO UPDATE SET {column} = excluded.{column}"
+                    f" WHERE {self.generate_predicate(scope, 1)}"
+                )
+            elif self.is_chosen(0.7):
+                statement += " ON CONFLICT DO NOTHING"
+            return f"WITH written AS ({statement} RETURNING *) SELECT * FROM written"
+        condition = self.generate_predicate(scope, 2)
+        joined = ""
+        if self.is_chosen(0.4):
+            joined = f" {'FROM' if kind == 'UPDATE' else 'USING'} {source}"
+            condition += f" AND {self.generate_link(scope, source_scope)}"
+        if kind == "DELETE":
+            return f"DELETE FROM {table} target{joined} WHERE {condition} RETURNING target.*"
+        columns = self.random.sample(list(COLUMNS)[1:], 2)
+        assignments = ", ".join(
+            f"{name} = {self.generate_bounded_value(scope, name)}" for name in columns
+        )
+        return (
+            f"UPDATE {table} target SET {assignments}{joined} WHERE {condition} RETURNING target.*"
+        )
+
+    def generate_statements(self):
+        """Returns a query, or a transaction that writes, reads and rolls back."""
         self.alias_numbers = itertools.count()
+        if self.is_chosen(0.9):
+            return [self.generate_read()]
+        writes = [self.generate_write() for _ in range(2)]
+        scans = [f"TABLE {table}" for table in TABLES]
+        return ["BEGIN", *writes, self.generate_read(), " UNION ALL ".join(scans), "ROLLBACK"]
+
+    def generate_read(self):
         return self.generate_query(
             [], self.random.choices(TYPES, k=self.random.randint(1, 3)), self.random.randint(1, 3)
         )

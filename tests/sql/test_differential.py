@@ -1,6 +1,5 @@
 import contextlib
 import functools
-import itertools
 import os
 from pathlib import Path
 
@@ -22,7 +21,7 @@ TOPOLOGIES = [
     (8, "even_replicated"),
 ]
 SEED_COUNT = int(os.environ.get("SNAPSHARD_QUERY_SEEDS", 2))
-QUERIES_PER_SEED = 250
+QUERIES_PER_SEED = 300
 
 
 def list_file_parameters():
@@ -70,11 +69,14 @@ def test_random_queries(seed, group_count, layout, get_cluster_url, reference_ur
     with compare_sessions(get_cluster_url(group_count), reference_url, layout) as comparison:
         for statement in generator.generate_setup():
             assert comparison.run_case(Case("setup", statement)).sqlstate is None
-        cases = (Case(f"query {i}", generator.generate_statement()) for i in itertools.count())
-        # PostgreSQL cannot plan a FULL JOIN whose condition it has simplified to a constant.
-        outcomes = [
-            comparison.run_case(case)
-            for case in itertools.islice(filter(comparison.is_plannable, cases), QUERIES_PER_SEED)
-        ]
+        outcomes = []
+        while len(outcomes) < QUERIES_PER_SEED:
+            statements = generator.generate_statements()
+            # PostgreSQL cannot plan a FULL JOIN whose condition it has simplified to a constant.
+            if all(map(comparison.is_plannable, statements)):
+                for statement in statements:
+                    # The modifier that PostgreSQL reports depends on its constant folding.
+                    case = Case(f"query {len(outcomes)}", statement, compares_modifiers=False)
+                    outcomes.append(comparison.run_case(case))
         # Equal errors or empty results would compare nothing.
-        assert sum(bool(outcome.rows) for outcome in outcomes) > QUERIES_PER_SEED / 2
+        assert sum(bool(outcome.rows) for outcome in outcomes) > QUERIES_PER_SEED / 3
