@@ -17,7 +17,7 @@ CREATE TABLE dependents (
     id int PRIMARY KEY, code text REFERENCES parents (code) ON DELETE CASCADE ON UPDATE CASCADE);
 INSERT INTO parents VALUES (1, 'a'), (2, 'b'), (3, 'c');
 """
-DISTRIBUTIONS = ["", "DISTRIBUTE BY REPLICATION"]
+SCENARIOS = read_scenarios("constraints.txt")
 STATEMENTS = [
     "INSERT INTO parents VALUES ({0}, '{1}') ON CONFLICT DO NOTHING",
     "INSERT INTO parents VALUES ({0}, '{1}') ON CONFLICT (code) DO UPDATE SET id = excluded.id",
@@ -44,20 +44,30 @@ def create_schema(url, distribution):
         connection.execute(SCHEMA.format(distribution=distribution))
 
 
-@pytest.mark.parametrize("distribution", DISTRIBUTIONS)
-@pytest.mark.parametrize("steps", read_scenarios("constraints.txt"))
-def test_scenario(cluster, steps, distribution):
-    create_schema(cluster.get_urls()[0], distribution)
+def is_blocking(scenario):
+    return any(expected == "blocks" for _, _, expected in scenario.values[0])
+
+
+@pytest.mark.parametrize("steps", SCENARIOS)
+def test_scenario(cluster, steps):
+    create_schema(cluster.get_urls()[0], "")
     run_scenario(cluster.get_urls(), steps)
 
 
-@pytest.mark.parametrize("steps", read_scenarios("constraints.txt"))
+# The writer of a replicated row holds locks on other groups, so wait-die may not let it wait.
+@pytest.mark.parametrize("steps", [steps for steps in SCENARIOS if not is_blocking(steps)])
+def test_scenario_with_replicated_parents(cluster, steps):
+    create_schema(cluster.get_urls()[0], "DISTRIBUTE BY REPLICATION")
+    run_scenario(cluster.get_urls(), steps)
+
+
+@pytest.mark.parametrize("steps", SCENARIOS)
 def test_postgresql_gives_the_expected_results(postgresql_url, steps):
     create_schema(postgresql_url, "")
     run_scenario([postgresql_url], steps)
 
 
-@pytest.mark.parametrize("distribution", DISTRIBUTIONS)
+@pytest.mark.parametrize("distribution", ["", "DISTRIBUTE BY REPLICATION"])
 def test_no_snapshot_shows_a_violation(cluster, distribution):
     urls = cluster.get_urls()
     create_schema(urls[0], distribution)

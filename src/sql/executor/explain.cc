@@ -300,7 +300,8 @@ class NodeDescriber : NodeFormatter {
 class PlanPrinter {
  public:
   explicit PlanPrinter(const ExecutionState& state) : state_(state) {
-    for (const PlanColumn& column : state.coordinator->plan.columns) names_.columns.push_back(column.name);
+    for (const PlanColumn& column : state.coordinator->plan.columns)
+      names_.columns.push_back(column.name);
     names_.parameters = state.coordinator->plan.parameter_names;
   }
 
@@ -319,7 +320,9 @@ class PlanPrinter {
  private:
   void AddNode(const PhysicalNode& node, size_t depth, bool is_on_coordinator) {
     const auto* project = std::get_if<physical::Project>(&node.operation);
-    if (project != nullptr && std::ranges::all_of(project->expressions, [](const auto& entry) { return entry->kind == ExpressionKind::kColumn; })) {
+    if (project != nullptr && std::ranges::all_of(project->expressions, [](const auto& entry) {
+          return entry->kind == ExpressionKind::kColumn;
+        })) {
       return AddNode(node.children[0], depth, is_on_coordinator);
     }
     std::string line = depth == 0 ? "" : std::string(3 * depth - 3, ' ') + "-> ";
@@ -341,7 +344,8 @@ class PlanPrinter {
     for (const PhysicalNode& child : node.children) {
       NameValues(child);
       VisitFields<ParameterBinding>(node.operation, [&](const ParameterBinding& binding) {
-        names_.parameters[binding.parameter] = names_.columns[node.children[0].columns[binding.source]];
+        names_.parameters[binding.parameter] =
+            names_.columns[node.children[0].columns[binding.source]];
       });
     }
     const auto* project = std::get_if<physical::Project>(&node.operation);
@@ -351,7 +355,8 @@ class PlanPrinter {
     for (size_t index = 0; index < node.columns.size(); ++index) {
       std::string& name = names_.columns[node.columns[index]];
       if (!name.empty() && name != "?column?") continue;
-      name = formatter.Format(project != nullptr ? project->expressions[index] : values->rows[0][index]);
+      name = formatter.Format(project != nullptr ? project->expressions[index]
+                                                 : values->rows[0][index]);
     }
   }
 

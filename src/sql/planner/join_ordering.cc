@@ -57,7 +57,8 @@ std::optional<SubqueryJoin> ConvertToJoin(const ExpressionPtr& conjunct,
 
 class JoinOrderer {
  public:
-  JoinOrderer(StatementAnalysis& analysis, const ColumnSet& order_columns) : analysis_(analysis), order_columns_(order_columns) {}
+  JoinOrderer(StatementAnalysis& analysis, const ColumnSet& order_columns)
+      : analysis_(analysis), order_columns_(order_columns) {}
 
   PlanNode Run(PlanNode node, Conjuncts conjuncts) {
     columns_ = GetDefinedColumns(node);
@@ -281,7 +282,8 @@ bool IsSubqueryCondition(const ExpressionPtr& conjunct, StatementAnalysis& analy
          analysis.HasCorrelatedSubquery(conjunct);
 }
 
-PlanNode OrderJoins(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis, const ColumnSet& order_columns) {
+PlanNode OrderJoins(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis,
+                    const ColumnSet& order_columns) {
   return JoinOrderer(analysis, order_columns).Run(std::move(node), std::move(conjuncts));
 }
 

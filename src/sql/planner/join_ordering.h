@@ -9,6 +9,7 @@ bool IsSubqueryCondition(const ExpressionPtr& conjunct, StatementAnalysis& analy
 
 // Flattens the inner joins at the root of `node`, if there are any, and returns them as a left-deep
 // tree in the order of the lowest estimated cost, with `conjuncts` applied.
-PlanNode OrderJoins(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis, const ColumnSet& order_columns);
+PlanNode OrderJoins(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis,
+                    const ColumnSet& order_columns);
 
 }  // namespace snapshard::sql

@@ -53,8 +53,12 @@ bool IsUniformWithinGroups(const Expression& conjunct) {
 // Handles one node, whose own Filter has been removed.
 class NodePusher {
  public:
-  NodePusher(PlanNode& node, Conjuncts conjuncts, StatementAnalysis& analysis, const ColumnSet& order_columns)
-      : node_(node), conjuncts_(std::move(conjuncts)), analysis_(analysis), order_columns_(order_columns) {}
+  NodePusher(PlanNode& node, Conjuncts conjuncts, StatementAnalysis& analysis,
+             const ColumnSet& order_columns)
+      : node_(node),
+        conjuncts_(std::move(conjuncts)),
+        analysis_(analysis),
+        order_columns_(order_columns) {}
 
   Conjuncts TakeRemainingConjuncts() { return std::move(conjuncts_); }
 
@@ -141,8 +145,8 @@ class NodePusher {
 
  private:
   void PushIntoChild(size_t index, Conjuncts conjuncts, const ColumnSet& order_columns = {}) {
-    node_.children[index] =
-        PushDownPredicates(std::move(node_.children[index]), std::move(conjuncts), analysis_, order_columns);
+    node_.children[index] = PushDownPredicates(std::move(node_.children[index]),
+                                               std::move(conjuncts), analysis_, order_columns);
   }
 
   Conjuncts TakeConjunctsWithout(const ColumnSet& columns, Conjuncts& conjuncts) {
@@ -212,7 +216,8 @@ void SimplifyOuterJoin(Join& join, PlanNode& node, const Conjuncts& conjuncts) {
 
 }  // namespace
 
-PlanNode PushDownPredicates(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis, const ColumnSet& order_columns) {
+PlanNode PushDownPredicates(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis,
+                            const ColumnSet& order_columns) {
   while (const auto* filter = std::get_if<Filter>(&node.operation)) {
     const Conjuncts own_conjuncts = SplitConjuncts(filter->condition);
     conjuncts.insert(conjuncts.begin(), own_conjuncts.begin(), own_conjuncts.end());

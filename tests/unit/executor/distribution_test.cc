@@ -73,21 +73,41 @@ TEST(DistributionTest, KeyPredicatesReadOnlyTheirRows) {
       {"SELECT count(*) FROM accounts WHERE note = 'late'", {}, "3", 8, 6, 8},
       {"SELECT account_id FROM entries WHERE amount = 36", {}, "7", 8, 2, 1},
       {"SELECT name FROM regions WHERE id = 3", {}, "region 3", 1, 1, 1},
-      {"SELECT id FROM accounts WHERE id = (SELECT max(account_id) FROM staging)", {}, "30", 9, 4, 9},
+      {"SELECT id FROM accounts WHERE id = (SELECT max(account_id) FROM staging)",
+       {},
+       "30",
+       9,
+       4,
+       9},
   };
   CheckCases(kTestCases);
 }
 
 TEST(DistributionTest, OrderedReadsStopAtTheirLimit) {
   const TestCase kTestCases[] = {
-      {"SELECT transfer_id FROM entries WHERE account_id = $1 ORDER BY transfer_id DESC LIMIT 2", {"7"}, "5\n4", 1, 2, 2},
+      {"SELECT transfer_id FROM entries WHERE account_id = $1 ORDER BY transfer_id DESC LIMIT 2",
+       {"7"},
+       "5\n4",
+       1,
+       2,
+       2},
       {"SELECT id FROM accounts ORDER BY id DESC LIMIT 2 OFFSET 1", {}, "1999\n1998", 8, 24, 24},
       {"SELECT amount FROM entries ORDER BY amount DESC LIMIT 1", {}, "10005", 8, 16, 8},
-      {"SELECT account_id, transfer_id FROM entries WHERE (account_id, transfer_id) > (7, 4) ORDER BY 1, 2 LIMIT 2",
-       {}, "7|5\n8|1", 8, 24, 16},
+      {"SELECT account_id, transfer_id FROM entries WHERE (account_id, transfer_id) > (7, 4) ORDER "
+       "BY 1, 2 LIMIT 2",
+       {},
+       "7|5\n8|1",
+       8,
+       24,
+       16},
       {"SELECT max(id) FROM accounts", {}, "2000", 8, 8, 8},
       {"SELECT id FROM accounts ORDER BY id % 1000, id LIMIT 2", {}, "1000\n2000", 8, 2000, 16},
-      {"SELECT a.id, name FROM accounts a JOIN regions r ON r.id = region ORDER BY a.id LIMIT 1", {}, "1|region 1", 8, 16, 8},
+      {"SELECT a.id, name FROM accounts a JOIN regions r ON r.id = region ORDER BY a.id LIMIT 1",
+       {},
+       "1|region 1",
+       8,
+       16,
+       8},
   };
   CheckCases(kTestCases);
 }
@@ -96,30 +116,104 @@ TEST(DistributionTest, ReportsRunOnDataNodes) {
   const TestCase kTestCases[] = {
       {"SELECT sum(balance), count(*) FROM accounts", {}, "200000|2000", 8, 2000, 8},
       {"SELECT count(DISTINCT region) FROM accounts", {}, "10", 8, 2000, 80},
-      {"SELECT name, count(*) FROM accounts LEFT JOIN regions r ON r.id = region GROUP BY 1 ORDER BY 1 LIMIT 1",
-       {}, "region 0|200", 8, 4000, 80},
-      {"SELECT count(*) FROM accounts a JOIN entries e ON e.account_id = a.id", {}, "10000", 8, 21000, 8},
-      {"SELECT count(*) FROM accounts a WHERE NOT EXISTS (SELECT FROM entries WHERE account_id = a.id)", {}, "0", 8, 12000, 8},
-      {"SELECT max((SELECT sum(amount) FROM entries WHERE account_id = a.id)) FROM accounts a", {}, "50015", 8, 12000, 8},
-      {"SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY account_id ORDER BY amount) r FROM entries) w", {}, "5", 8, 10000, 8},
-      {"SELECT account_id FROM entries GROUP BY 1 HAVING sum(amount) > 50000", {}, "2000", 8, 10000, 1},
+      {"SELECT name, count(*) FROM accounts LEFT JOIN regions r ON r.id = region GROUP BY 1 ORDER "
+       "BY 1 LIMIT 1",
+       {},
+       "region 0|200",
+       8,
+       4000,
+       80},
+      {"SELECT count(*) FROM accounts a JOIN entries e ON e.account_id = a.id",
+       {},
+       "10000",
+       8,
+       21000,
+       8},
+      {"SELECT count(*) FROM accounts a WHERE NOT EXISTS (SELECT FROM entries WHERE account_id = "
+       "a.id)",
+       {},
+       "0",
+       8,
+       12000,
+       8},
+      {"SELECT max((SELECT sum(amount) FROM entries WHERE account_id = a.id)) FROM accounts a",
+       {},
+       "50015",
+       8,
+       12000,
+       8},
+      {"SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY account_id ORDER BY amount) r FROM "
+       "entries) w",
+       {},
+       "5",
+       8,
+       10000,
+       8},
+      {"SELECT account_id FROM entries GROUP BY 1 HAVING sum(amount) > 50000",
+       {},
+       "2000",
+       8,
+       10000,
+       1},
   };
   CheckCases(kTestCases);
 }
 
 TEST(DistributionTest, JoinsOnKeysLookRowsUp) {
   const TestCase kTestCases[] = {
-      {"SELECT count(*) FROM accounts a JOIN entries e ON e.account_id = a.id WHERE a.id = $1", {"7"}, "5", 1, 6, 1},
-      {"SELECT sum(balance) FROM accounts a JOIN staging s ON s.account_id = a.id", {}, "300", 11, 6, 6},
-      {"SELECT sum(balance) FROM accounts WHERE id IN (SELECT account_id FROM staging)", {}, "300", 11, 6, 6},
-      {"SELECT sum(balance) FROM unnest($1::int[]) u JOIN accounts ON id = u", {"{1,2}"}, "200", 2, 2, 2},
-      {"SELECT sum(amount) FROM staging s, LATERAL (SELECT amount FROM entries WHERE account_id = s.account_id "
-       "ORDER BY transfer_id LIMIT 1) e", {}, "303", 11, 6, 6},
-      {"SELECT total FROM accounts a JOIN (SELECT account_id, sum(amount) total FROM entries GROUP BY 1) t "
-       "ON t.account_id = a.id WHERE a.id = 1", {}, "40", 1, 6, 1},
+      {"SELECT count(*) FROM accounts a JOIN entries e ON e.account_id = a.id WHERE a.id = $1",
+       {"7"},
+       "5",
+       1,
+       6,
+       1},
+      {"SELECT sum(balance) FROM accounts a JOIN staging s ON s.account_id = a.id",
+       {},
+       "300",
+       11,
+       6,
+       6},
+      {"SELECT sum(balance) FROM accounts WHERE id IN (SELECT account_id FROM staging)",
+       {},
+       "300",
+       11,
+       6,
+       6},
+      {"SELECT sum(balance) FROM unnest($1::int[]) u JOIN accounts ON id = u",
+       {"{1,2}"},
+       "200",
+       2,
+       2,
+       2},
+      {"SELECT sum(amount) FROM staging s, LATERAL (SELECT amount FROM entries WHERE account_id = "
+       "s.account_id "
+       "ORDER BY transfer_id LIMIT 1) e",
+       {},
+       "303",
+       11,
+       6,
+       6},
+      {"SELECT total FROM accounts a JOIN (SELECT account_id, sum(amount) total FROM entries GROUP "
+       "BY 1) t "
+       "ON t.account_id = a.id WHERE a.id = 1",
+       {},
+       "40",
+       1,
+       6,
+       1},
       // Without an index, one scan of each table serves all rows.
-      {"SELECT sum((SELECT count(*) FROM staging WHERE account_id = a.id)) FROM accounts a", {}, "3", 16, 2003, 2003},
-      {"SELECT count(*) FROM accounts WHERE id NOT IN (SELECT account_id FROM staging)", {}, "1997", 16, 2003, 2003},
+      {"SELECT sum((SELECT count(*) FROM staging WHERE account_id = a.id)) FROM accounts a",
+       {},
+       "3",
+       16,
+       2003,
+       2003},
+      {"SELECT count(*) FROM accounts WHERE id NOT IN (SELECT account_id FROM staging)",
+       {},
+       "1997",
+       16,
+       2003,
+       2003},
   };
   CheckCases(kTestCases);
 }
@@ -133,16 +227,32 @@ TEST(DistributionTest, WritesTouchOnlyTheirGroups) {
       {"INSERT INTO holds VALUES (7, 1, 3)", {}, "1", 3, 0, 0},
       {"INSERT INTO payments SELECT g, g FROM generate_series(1, 3000) g", {}, "3000", 24, 0, 0},
       {"INSERT INTO payments SELECT g, 1 FROM generate_series(2999, 3001) g "
-       "ON CONFLICT (key) DO UPDATE SET amount = payments.amount + excluded.amount", {}, "3", 3, 3, 0},
+       "ON CONFLICT (key) DO UPDATE SET amount = payments.amount + excluded.amount",
+       {},
+       "3",
+       3,
+       3,
+       0},
       {"INSERT INTO entries SELECT id, 9, 0 FROM accounts", {}, "2000", 8, 2000, 0},
-      {"UPDATE accounts a SET balance = amount FROM entries WHERE account_id = a.id AND transfer_id = 1", {}, "2000", 8, 14000, 0},
+      {"UPDATE accounts a SET balance = amount FROM entries WHERE account_id = a.id AND "
+       "transfer_id = 1",
+       {},
+       "2000",
+       8,
+       14000,
+       0},
       {"UPDATE regions SET name = 'north' WHERE id = 1", {}, "1", 8, 8, 0},
       {R"(WITH p AS (INSERT INTO payments VALUES ('a', 5) ON CONFLICT DO NOTHING RETURNING amount),
           d AS (UPDATE accounts SET balance = balance - 5 WHERE id = 1 AND balance >= 5
                 AND EXISTS (SELECT FROM p) RETURNING id),
           c AS (UPDATE accounts SET balance = balance + amount FROM p, d WHERE accounts.id = 2
                 RETURNING accounts.id)
-          INSERT INTO entries SELECT id, 77, -5 FROM d UNION ALL SELECT id, 77, 5 FROM c)", {}, "2", 6, 3, 4},
+          INSERT INTO entries SELECT id, 77, -5 FROM d UNION ALL SELECT id, 77, 5 FROM c)",
+       {},
+       "2",
+       6,
+       3,
+       4},
   };
   CheckCases(kTestCases);
 }
@@ -151,14 +261,17 @@ TEST(DistributionTest, LastRequestToEachGroupIsFinal) {
   TestDatabase database(kGroupCount);
   ASSERT_EQ(database.Run(kSchema), "3");
   for (const std::string_view statement :
-       {"UPDATE accounts SET balance = 1 WHERE id = 7", "INSERT INTO entries VALUES (7, 6, 1), (8, 6, 1)",
+       {"UPDATE accounts SET balance = 1 WHERE id = 7",
+        "INSERT INTO entries VALUES (7, 6, 1), (8, 6, 1)",
         "DELETE FROM entries WHERE transfer_id = 1", "INSERT INTO holds VALUES (7, 1, 3)",
         "INSERT INTO payments VALUES ('a', 1) ON CONFLICT DO NOTHING RETURNING key"}) {
     SCOPED_TRACE(statement);
     database.Run(statement);
     std::map<GroupId, bool> is_final_by_group;
-    for (const RequestRecord& request : database.GetCluster().requests) is_final_by_group[request.group] = request.is_final;
-    EXPECT_THAT(is_final_by_group, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Pair(testing::_, true))));
+    for (const RequestRecord& request : database.GetCluster().requests)
+      is_final_by_group[request.group] = request.is_final;
+    EXPECT_THAT(is_final_by_group, testing::AllOf(testing::Not(testing::IsEmpty()),
+                                                  testing::Each(testing::Pair(testing::_, true))));
   }
 }
 
@@ -169,7 +282,8 @@ TEST(DistributionTest, LimitLocksOnlyTheReturnedRows) {
        {"SELECT id FROM accounts ORDER BY id LIMIT 3 FOR UPDATE",
         "SELECT id + 1 FROM accounts ORDER BY region LIMIT 3 FOR UPDATE SKIP LOCKED",
         "SELECT amount FROM entries WHERE account_id = 7 LIMIT 3 FOR SHARE",
-        "UPDATE accounts SET balance = 0 WHERE id IN (SELECT id FROM accounts LIMIT 3 FOR UPDATE SKIP LOCKED)"}) {
+        "UPDATE accounts SET balance = 0 WHERE id IN (SELECT id FROM accounts LIMIT 3 FOR UPDATE "
+        "SKIP LOCKED)"}) {
     SCOPED_TRACE(statement);
     database.Run(statement);
     EXPECT_EQ(database.GetCluster().locked_key_count, 3) << database.GetLastPlan();
@@ -179,13 +293,19 @@ TEST(DistributionTest, LimitLocksOnlyTheReturnedRows) {
 TEST(DistributionTest, ExplainNamesShardsAndIndexes) {
   TestDatabase database(kGroupCount);
   ASSERT_EQ(database.Run(kSchema), "3");
-  database.Run("SELECT amount FROM entries WHERE account_id = $1 ORDER BY transfer_id DESC LIMIT 10", {"7"});
-  EXPECT_THAT(database.GetLastPlan(),
-              testing::AllOf(testing::StartsWith(fmt::format("Remote on shard {}\n", database.GetCluster().requests[0].group)),
-                             testing::HasSubstr("Index Scan Backward using entries_pkey on entries: account_id = $1")));
+  database.Run(
+      "SELECT amount FROM entries WHERE account_id = $1 ORDER BY transfer_id DESC LIMIT 10", {"7"});
+  EXPECT_THAT(
+      database.GetLastPlan(),
+      testing::AllOf(testing::StartsWith(fmt::format("Remote on shard {}\n",
+                                                     database.GetCluster().requests[0].group)),
+                     testing::HasSubstr(
+                         "Index Scan Backward using entries_pkey on entries: account_id = $1")));
   database.Run("SELECT sum(balance + 1) FROM accounts");
-  EXPECT_THAT(database.GetLastPlan(),
-              testing::ContainsRegex("Final Aggregate.*\n.*Remote on all 8 shards\n.*Partial Aggregate: sum.*balance \\+"));
+  EXPECT_THAT(
+      database.GetLastPlan(),
+      testing::ContainsRegex(
+          "Final Aggregate.*\n.*Remote on all 8 shards\n.*Partial Aggregate: sum.*balance \\+"));
 }
 
 }  // namespace

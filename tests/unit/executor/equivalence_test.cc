@@ -23,7 +23,8 @@ constexpr std::string_view kStatements[] = {
     "SELECT * FROM a ORDER BY t DESC, k NULLS FIRST, id",
     "SELECT * FROM a ORDER BY t, id LIMIT 700 OFFSET 900",
     "SELECT t, count(*), sum(v), min(k), avg(id) FROM a GROUP BY t ORDER BY t",
-    "SELECT v, count(DISTINCT t), md5(string_agg(t, ',' ORDER BY id DESC)) FROM a GROUP BY v ORDER BY v",
+    "SELECT v, count(DISTINCT t), md5(string_agg(t, ',' ORDER BY id DESC)) FROM a GROUP BY v ORDER "
+    "BY v",
     "SELECT DISTINCT t, v % 2 FROM a ORDER BY 1, 2",
     "SELECT DISTINCT ON (t) t, id FROM a ORDER BY t, id DESC",
     "SELECT k FROM a EXCEPT ALL SELECT k FROM b ORDER BY 1",
@@ -40,16 +41,19 @@ constexpr std::string_view kStatements[] = {
     "SELECT b.n, a.t FROM b JOIN a ON a.id = b.n ORDER BY b.id, b.n",
     "SELECT count(*) FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k AND b.v > a.v + 12)",
     "SELECT count(*) FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.k = a.k AND b.v = a.v)",
-    "SELECT count(*) FROM (SELECT * FROM a WHERE id < 300) a JOIN (SELECT * FROM b WHERE n < 900) b ON a.k < b.k",
+    "SELECT count(*) FROM (SELECT * FROM a WHERE id < 300) a JOIN (SELECT * FROM b WHERE n < 900) "
+    "b ON a.k < b.k",
     "SELECT k IN (SELECT k FROM b WHERE v = 3), count(*) FROM a GROUP BY 1 ORDER BY 1",
     "SELECT sum((SELECT max(n) FROM b WHERE b.k = a.k)) FROM a",
     "SELECT id, rank() OVER (ORDER BY k), lag(t, 500) OVER (ORDER BY id), "
     "sum(v) OVER (ORDER BY id ROWS BETWEEN 300 PRECEDING AND 20 FOLLOWING) FROM a ORDER BY id",
     "WITH c AS (SELECT id, t FROM a) SELECT count(*) FROM c x JOIN c y ON x.t = y.t",
-    "WITH RECURSIVE c AS (SELECT id, 0 d FROM a UNION ALL SELECT a.id, d + 1 FROM c JOIN a ON a.id = c.id * 2) "
+    "WITH RECURSIVE c AS (SELECT id, 0 d FROM a UNION ALL SELECT a.id, d + 1 FROM c JOIN a ON a.id "
+    "= c.id * 2) "
     "SELECT d, count(*) FROM c GROUP BY d ORDER BY d",
     "WITH u AS (UPDATE a SET id = id + 20000, t = t || t RETURNING *) SELECT * FROM u ORDER BY id",
-    "WITH d AS (DELETE FROM a WHERE v < 9 RETURNING *) INSERT INTO b SELECT id, length(t), k, v FROM d",
+    "WITH d AS (DELETE FROM a WHERE v < 9 RETURNING *) INSERT INTO b SELECT id, length(t), k, v "
+    "FROM d",
     "SELECT * FROM b ORDER BY id, n FOR UPDATE",
 };
 
@@ -59,7 +63,8 @@ TEST(EquivalenceTest, ResultsDoNotDependOnMemoryGroupsOrResends) {
   TestDatabase spilling(2, /*memory_budget_bytes=*/8 << 10);
   distributed.GetCluster().restarts_reads = true;
   spilling.GetCluster().restarts_reads = true;
-  for (TestDatabase* database : {&reference, &distributed, &spilling}) ASSERT_EQ(database->Run(kSchema), "2500");
+  for (TestDatabase* database : {&reference, &distributed, &spilling})
+    ASSERT_EQ(database->Run(kSchema), "2500");
   for (const std::string_view statement : kStatements) {
     SCOPED_TRACE(statement);
     const std::string expected = reference.Run(statement);
@@ -73,7 +78,8 @@ TEST(EquivalenceTest, ResultsDoNotDependOnMemoryGroupsOrResends) {
 
 TEST(EquivalenceTest, IndexesAndRowsStayConsistent) {
   TestDatabase database(3);
-  ASSERT_EQ(database.Run(R"(
+  ASSERT_EQ(database
+                .Run(R"(
     CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE, v int, w int);
     CREATE INDEX ON t (v DESC, w);
     CREATE UNIQUE INDEX ON t (id, w) WHERE v > 2;
@@ -82,15 +88,19 @@ TEST(EquivalenceTest, IndexesAndRowsStayConsistent) {
     UPDATE t SET u = -u, v = v + 1 WHERE w = 1;
     INSERT INTO t SELECT g + 2000, 5 * g + 2, 0, 0 FROM generate_series(1, 100) g
       ON CONFLICT (u) DO UPDATE SET id = excluded.id, v = 6;
-    DELETE FROM t WHERE id % 4 = 0)").find(':'), std::string::npos);
+    DELETE FROM t WHERE id % 4 = 0)")
+                .find(':'),
+            std::string::npos);
   for (const std::string_view condition : {"u > 0", "u < 0", "v >= 0", "v = 6 AND w > 0"}) {
     const std::string query = fmt::format("SELECT * FROM t WHERE {} ORDER BY id + 0", condition);
     const std::string with_index = database.Run(query);
     EXPECT_THAT(database.GetLastPlan(), testing::HasSubstr("Index Scan"));
-    EXPECT_EQ(with_index, database.Run(fmt::format("SELECT * FROM t WHERE ({}) IS TRUE ORDER BY id", condition)));
+    EXPECT_EQ(with_index, database.Run(fmt::format("SELECT * FROM t WHERE ({}) IS TRUE ORDER BY id",
+                                                   condition)));
   }
   database.Run("DELETE FROM t");
-  for (const MemoryCluster::Group& group : database.GetCluster().groups) EXPECT_EQ(group.rows.size(), 0);
+  for (const MemoryCluster::Group& group : database.GetCluster().groups)
+    EXPECT_EQ(group.rows.size(), 0);
 }
 
 }  // namespace

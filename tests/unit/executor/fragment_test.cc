@@ -12,7 +12,8 @@ namespace {
 std::vector<RequestRecord> RecordRequests(TestDatabase& database) {
   std::vector<RequestRecord> requests;
   for (const std::string_view statement : {
-           "CREATE TABLE t (id int PRIMARY KEY, v int CHECK (v > 0), u int UNIQUE); CREATE INDEX ON t (v)",
+           "CREATE TABLE t (id int PRIMARY KEY, v int CHECK (v > 0), u int UNIQUE); CREATE INDEX "
+           "ON t (v)",
            "INSERT INTO t VALUES (1, 1, 1), (2, 2, 2)",
            "INSERT INTO t VALUES (1, 1, 1) ON CONFLICT (id) DO UPDATE SET v = t.v + 1",
            "SELECT v, count(*) FROM t WHERE id > 0 GROUP BY v",
@@ -21,7 +22,8 @@ std::vector<RequestRecord> RecordRequests(TestDatabase& database) {
            "SELECT (SELECT max(v) FROM t b WHERE b.id = a.id) FROM t a FOR UPDATE",
        }) {
     EXPECT_EQ(database.Run(statement).find(": "), std::string::npos) << statement;
-    requests.insert(requests.end(), database.GetCluster().requests.begin(), database.GetCluster().requests.end());
+    requests.insert(requests.end(), database.GetCluster().requests.begin(),
+                    database.GetCluster().requests.end());
   }
   return requests;
 }
@@ -55,7 +57,8 @@ TEST(FragmentTest, CorruptedFragmentsAreRefusedOrRun) {
       cluster.groups[0].rows = database.GetCluster().groups[0].rows;
       MemoryShard shard(cluster, 0, 1);
       const Result<std::shared_ptr<const Fragment>> fragment = DecodeFragment(code);
-      const auto execution = fragment.IsOk() ? (*fragment)->Start(arguments, 0, shard) : fragment.GetStatus();
+      const auto execution =
+          fragment.IsOk() ? (*fragment)->Start(arguments, 0, shard) : fragment.GetStatus();
       if (execution.IsOk()) {
         std::ignore = RunSynchronously((*execution)->ProduceChunk());
         ++run_count;

@@ -14,7 +14,8 @@ class MemoryCursor final : public RowCursor {
     while (rows_.size() < max_row_count) {
       const std::string* key = FindNextKey(shard_.group_.rows);
       const std::string* written_key = FindNextKey(shard_.group_.writes);
-      if (key == nullptr || (written_key != nullptr && (*written_key < *key) != range_.is_reverse)) key = written_key;
+      if (key == nullptr || (written_key != nullptr && (*written_key < *key) != range_.is_reverse))
+        key = written_key;
       if (key == nullptr) break;
       if (const auto value = shard_.Find(*key, shard_.command_id_)) rows_.push_back({*key, *value});
       if (range_.is_reverse) {
@@ -40,7 +41,8 @@ class MemoryCursor final : public RowCursor {
   std::vector<KeyValue> rows_;
 };
 
-std::optional<std::string_view> MemoryShard::Find(std::string_view key, CommandId end_command_id) const {
+std::optional<std::string_view> MemoryShard::Find(std::string_view key,
+                                                  CommandId end_command_id) const {
   if (const auto entry = group_.writes.find(key); entry != group_.writes.end()) {
     auto version = entry->second.lower_bound(end_command_id);
     if (version != entry->second.begin()) return (--version)->second;
@@ -62,7 +64,8 @@ Task<Result<LockedRow>> MemoryShard::Lock(std::string_view key, LockMode, LockWa
   cluster_.locked_key_count += group_.locked_keys.emplace(key).second;
   const auto entry = group_.writes.find(key);
   co_return LockedRow{.value = Find(key, UINT32_MAX),
-                      .is_written_by_current_command = entry != group_.writes.end() && entry->second.contains(command_id_)};
+                      .is_written_by_current_command =
+                          entry != group_.writes.end() && entry->second.contains(command_id_)};
 }
 
 Task<Result<bool>> MemoryShard::Insert(std::string_view key, std::string_view value) {
@@ -99,11 +102,13 @@ class MemoryStream final : public ResultStream {
   Result<ResultChunk> ProduceChunk() {
     Result<ResultChunk> chunk = RunSynchronously(execution_->ProduceChunk());
     const bool is_unfinished = chunk.IsOk() && !chunk->is_last;
-    if (request_.acquires_locks) cluster_.groups[request_.group].has_unfinished_locking_request = is_unfinished;
+    if (request_.acquires_locks)
+      cluster_.groups[request_.group].has_unfinished_locking_request = is_unfinished;
     if (!chunk.IsOk()) return chunk;
     row_count_ += chunk->row_count;
     cluster_.received_row_count += chunk->row_count;
-    if (is_unfinished && chunk->row_count > 0 && cluster_.restarts_reads && !request_.acquires_locks) {
+    if (is_unfinished && chunk->row_count > 0 && cluster_.restarts_reads &&
+        !request_.acquires_locks) {
       execution_ = *fragment_->Start(request_.arguments, row_count_, shard_);
     }
     return chunk;
@@ -122,11 +127,14 @@ class MemoryStream final : public ResultStream {
 
 class MemoryTransaction final : public Transaction {
  public:
-  explicit MemoryTransaction(MemoryCluster& cluster) : cluster_(cluster), id_(++cluster.last_transaction_id_) {}
+  explicit MemoryTransaction(MemoryCluster& cluster)
+      : cluster_(cluster), id_(++cluster.last_transaction_id_) {}
   ~MemoryTransaction() override { Abort(); }
 
   const Snapshot& GetSnapshot() const override { return snapshot_; }
-  const std::shared_ptr<const CatalogImage>& GetCatalog() const override { return cluster_.catalog_; }
+  const std::shared_ptr<const CatalogImage>& GetCatalog() const override {
+    return cluster_.catalog_;
+  }
   TransactionId GetId() const override { return id_; }
   GroupId GetGroupCount() const override { return cluster_.groups.size(); }
   GroupId GetGroupOfBucket(BucketId bucket) const override { return bucket % GetGroupCount(); }
@@ -197,14 +205,17 @@ Task<Result<std::unique_ptr<Transaction>>> MemoryCluster::Begin() {
   co_return std::make_unique<MemoryTransaction>(*this);
 }
 
-Task<Result<TransactionOutcome>> MemoryCluster::GetOutcome(TransactionId) { Panic("unexpected call"); }
+Task<Result<TransactionOutcome>> MemoryCluster::GetOutcome(TransactionId) {
+  Panic("unexpected call");
+}
 
 Task<Result<uint64_t>> MemoryCluster::AdvanceCounter(ObjectId counter_id, uint64_t amount) {
   uint64_t& counter = counters_[counter_id];
   co_return std::exchange(counter, counter + amount);
 }
 
-Task<Status> MemoryCluster::SetCounter(ObjectId counter_id, uint64_t value, std::optional<uint64_t> expected_value) {
+Task<Status> MemoryCluster::SetCounter(ObjectId counter_id, uint64_t value,
+                                       std::optional<uint64_t> expected_value) {
   uint64_t& counter = counters_[counter_id];
   if (counter == expected_value.value_or(counter)) counter = value;
   co_return {};

@@ -28,28 +28,35 @@ std::string TestDatabase::Run(std::string_view text, const std::vector<std::stri
   return output;
 }
 
-Result<std::string> TestDatabase::RunStatement(const ast::Statement& statement, const std::vector<std::string>& parameters) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<Transaction> transaction, RunSynchronously(cluster_.Begin()));
+Result<std::string> TestDatabase::RunStatement(const ast::Statement& statement,
+                                               const std::vector<std::string>& parameters) {
+  ASSIGN_OR_RETURN(const std::unique_ptr<Transaction> transaction,
+                   RunSynchronously(cluster_.Begin()));
   ASSIGN_OR_RETURN(catalog_, Catalog::Decode(*transaction->GetCatalog(), catalog_.get()));
   if (const auto* rejected = statement.GetIf<ast::Rejected>()) return rejected->error;
   std::string output;
   if (const auto* ddl = statement.GetIf<ast::Ddl>()) {
     const EvaluationContext context;
-    ASSIGN_OR_RETURN(std::ignore, RunSynchronously(ExecuteDdl(*ddl, {cluster_, *transaction, catalog_, access_, *this, context})));
+    ASSIGN_OR_RETURN(std::ignore,
+                     RunSynchronously(ExecuteDdl(
+                         *ddl, {cluster_, *transaction, catalog_, access_, *this, context})));
     transaction->SetCatalogChange(catalog_->GetUncommittedChange());
   } else {
-    ASSIGN_OR_RETURN(output, RunQuery(std::get<ast::Query>(statement.node), parameters, *transaction));
+    ASSIGN_OR_RETURN(output,
+                     RunQuery(std::get<ast::Query>(statement.node), parameters, *transaction));
   }
   RETURN_IF_ERROR(RunSynchronously(transaction->Commit()));
   return output;
 }
 
-Result<std::string> TestDatabase::RunQuery(const ast::Query& query, const std::vector<std::string>& parameters,
+Result<std::string> TestDatabase::RunQuery(const ast::Query& query,
+                                           const std::vector<std::string>& parameters,
                                            Transaction& transaction) {
   ASSIGN_OR_RETURN(BindResult bound, BindQuery(query, {.catalog = *catalog_, .access = access_}));
   Row values;
   for (size_t index = 0; index < parameters.size(); ++index) {
-    ASSIGN_OR_RETURN(values.emplace_back(), ParseText(bound.statement.parameter_types[index], parameters[index], {}));
+    ASSIGN_OR_RETURN(values.emplace_back(),
+                     ParseText(bound.statement.parameter_types[index], parameters[index], {}));
   }
   ASSIGN_OR_RETURN(const auto plan, PlanStatement(std::move(bound.statement), *catalog_));
   const EvaluationContext context{.parameters = values};
@@ -64,11 +71,13 @@ Result<std::string> TestDatabase::RunQuery(const ast::Query& query, const std::v
     RETURN_IF_ERROR(RunSynchronously(execution->ReadBatch(batch)));
     for (size_t index = 0; index < batch.GetRowCount(); ++index) {
       std::vector<std::string> texts;
-      for (const Value& value : batch.GetRow(index)) texts.push_back(FormatValue(bound.columns[texts.size()].type, value));
+      for (const Value& value : batch.GetRow(index))
+        texts.push_back(FormatValue(bound.columns[texts.size()].type, value));
       lines.push_back(fmt::to_string(fmt::join(texts, "|")));
     }
   }
-  return bound.returns_rows ? fmt::to_string(fmt::join(lines, "\n")) : std::to_string(execution->GetAffectedRowCount());
+  return bound.returns_rows ? fmt::to_string(fmt::join(lines, "\n"))
+                            : std::to_string(execution->GetAffectedRowCount());
 }
 
 }  // namespace snapshard::sql

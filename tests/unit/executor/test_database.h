@@ -26,7 +26,8 @@ class TestDatabase final : private VirtualTableSource {
 
  private:
   Task<Result<std::vector<Row>>> ReadVirtualTable(std::string_view name) override;
-  Result<std::string> RunStatement(const ast::Statement& statement, const std::vector<std::string>& parameters);
+  Result<std::string> RunStatement(const ast::Statement& statement,
+                                   const std::vector<std::string>& parameters);
   Result<std::string> RunQuery(const ast::Query& query, const std::vector<std::string>& parameters,
                                Transaction& transaction);
 
