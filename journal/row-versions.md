@@ -6,7 +6,7 @@ The starting design stored each commit in RocksDB when its decision was applied,
 column family, and kept prepared transactions there too. An update of one row then costs five RocksDB writes on each of three
 members: the prepare, its deletion, the row, the old version, and the old version's deletion a second later. A RocksDB write
 measured 3.2 us on the development machine, plus 1 us of flush and compaction, and the wallet mix writes 1.5 rows per
-transaction, 0.6 of them updates. That is about 65 us per transaction by arithmetic, against a budget of 100 us for all roles.
+transaction, 0.6 of them updates. That is about 70 us per transaction by arithmetic, against a budget of 100 us for all roles.
 This variant was not built.
 
 ## Decision
@@ -75,3 +75,7 @@ All tests passed on their first run, which proves little. So 14 rules were remov
 | The horizon never goes back | **survived** | new: `OlderCleanupRecordChangesNothing` |
 | A new primary stores inherited spills first | **survived** | new: `NewPrimaryStoresInheritedSpillsBeforeItServes`; its first two versions let the mutant survive too |
 | Retention is checked before each response | **survived** | A second check in point reads hid it. That check was redundant and is gone; `SnapshotThatLapsesDuringARequestFails` now catches it |
+
+The cluster simulation later found a deadlock in about one seed in 100 with a spill threshold of 0. A transaction whose locks had
+all passed to spilled rows counted as holding none, and so was allowed to wait for an older one. With the default threshold its
+first rows stay locked, which hid the fault. Spilling now counts as holding a lock.

@@ -61,6 +61,7 @@ void LockTable::TransferLastLock(LockOwner& source, LockOwner& target) {
   const LockOwner::Acquisition acquisition = source.acquisitions.back();
   CHECK(!acquisition.previous_mode);
   source.acquisitions.pop_back();
+  source.has_spilled_rows = true;
   target.acquisitions.push_back(acquisition);
   FindHolder(*acquisition.lock, source)->owner = &target;
 }
@@ -105,7 +106,7 @@ LockResult LockTable::JudgeRequest(const RowLock& lock, const LockRequest& reque
     // An equal age means an aborted earlier attempt, or a batch that the owner is spilling.
     if (owner.age <= holder.owner->age || HasFinished(*holder.owner, request.snapshot)) continue;
     const bool holds_no_lock = owner.has_no_other_locks && owner.acquisitions.empty() &&
-                               !reservation_counts_.contains(owner.age);
+                               !owner.has_spilled_rows && !reservation_counts_.contains(owner.age);
     if (!holds_no_lock) return LockResult::kMustAbort;
   }
   return result;

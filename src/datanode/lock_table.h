@@ -34,6 +34,8 @@ struct LockOwner {
   bool is_finished = false;
   // It neither holds nor requests a lock on another group.
   bool has_no_other_locks = false;
+  // It holds locks that are not among its acquisitions.
+  bool has_spilled_rows = false;
   std::vector<Acquisition> acquisitions;  // Maintained by the LockTable, oldest first.
 };
 
@@ -97,6 +99,7 @@ class LockTable {
   // in arrival order.
   void ReleaseAfter(LockOwner& owner, size_t acquisition_count);
 
+  // Passes the lock of a spilled row to its batch.
   // Requires: the last acquisition of `source` is a new lock, and the owners have the same age.
   static void TransferLastLock(LockOwner& source, LockOwner& target);
 

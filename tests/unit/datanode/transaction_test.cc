@@ -236,5 +236,14 @@ TEST_F(TransactionTest, SurvivesBadMessages) {
   }
 }
 
+TEST(SpillTest, SpilledRowCountsAsALockForWaitDie) {
+  TestGroup group({}, {.spill_threshold = 0});
+  TestTransaction older = group.GetManager().Begin();
+  TestTransaction younger = group.GetManager().Begin();
+  EXPECT_EQ(group.Run(older, "lock a update"), "none");
+  EXPECT_EQ(group.Run(younger, "insert b 1; lock a update", {.has_no_other_locks = true}),
+            "40001! a");
+}
+
 }  // namespace
 }  // namespace snapshard::datanode
