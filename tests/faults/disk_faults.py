@@ -1,5 +1,7 @@
 """Members that return with wrong files, and disks that fail under a running member."""
 
+import contextlib
+import os
 import shutil
 import signal
 import time
@@ -7,6 +9,7 @@ import time
 import psycopg
 
 from hosts import run_command
+from testbed import MANAGER
 
 
 def empty_directory(directory):
@@ -20,6 +23,41 @@ def return_as_primary(injection):
     for node in injection.nodes:
         injection.testbed.run("switchover", node.name)
     injection.wait_for_failover()
+
+
+def grow_log_until(injection, condition):
+    """Sends large writes through the member's group: rows, or definitions for the manager."""
+    testbed, group = injection.testbed, injection.node.group
+    with testbed.connect(testbed.coordinators[0]) as connection:
+        def write_text(literal):
+            connection.execute(
+                f"CREATE OR REPLACE VIEW fault_padding AS SELECT {literal}::text AS padding"
+                if group == MANAGER else f"UPDATE fault_markers SET padding = {literal} "
+                                         f"WHERE id = {testbed.marker_keys[group]}")
+
+        for _ in range(2000):
+            if condition():
+                break
+            with contextlib.suppress(psycopg.errors.SerializationFailure):
+                write_text(f"'{injection.generator.randbytes(100_000).hex()}'")
+        injection.expect(condition(), "400 MB of writes did not have the expected effect")
+        write_text("NULL")
+
+
+def list_table_files(node):
+    return list(node.data_directory.glob("store/current/*.sst"))
+
+
+def erase_disk_after_flush(injection):
+    """The log has been truncated, so the member needs a checkpoint. It is killed once meanwhile."""
+    grow_log_until(injection, lambda: list_table_files(injection.node))
+    injection.wait_for_failover()
+    injection.testbed.stop(injection.nodes)
+    empty_directory(injection.node.data_directory)
+    injection.testbed.start(injection.nodes)
+    time.sleep(injection.generator.uniform(0, 0.8))
+    injection.testbed.stop(injection.nodes)
+    return_as_primary(injection)
 
 
 def erase_disk(injection):
@@ -43,6 +81,7 @@ def copy_disk(injection):
 def restore_disk(node, copy_directory):
     empty_directory(node.data_directory)
     run_command("cp", "-a", f"{copy_directory}/.", node.data_directory)
+    run_command("sync", "--file-system", node.data_directory)  # A power loss may follow.
     shutil.rmtree(copy_directory)
 
 
@@ -94,6 +133,8 @@ def overwrite_bytes(path, offset, contents):
     with open(path, "r+b") as file:
         file.seek(offset)
         file.write(contents)
+        file.flush()
+        os.fsync(file.fileno())
 
 
 def tear_log_tail(injection):
@@ -114,11 +155,10 @@ def damage_log_record(injection):
 
 def damage_table_files(injection):
     injection.may_exit = True
-    testbed = injection.testbed
-    testbed.stop(injection.nodes, signal.SIGTERM)
-    paths = list(injection.node.data_directory.glob("store/**/*.sst"))
-    injection.expect(paths, "the member has no table file to damage")
-    for path in paths:
+    grow_log_until(injection, lambda: list_table_files(injection.node))
+    time.sleep(1)
+    injection.testbed.stop(injection.nodes)
+    for path in list_table_files(injection.node):
         # The last part holds the index, which is checked when the file is opened.
         for offset in range(0, path.stat().st_size * 3 // 4, 20_000):
             overwrite_bytes(path, offset, injection.generator.randbytes(4))
@@ -129,20 +169,10 @@ def damage_table_files(injection):
 def fill_disk(injection):
     """Writes large rows until the member has used up its preallocated files and exits."""
     injection.may_exit = True
-    testbed, node = injection.testbed, injection.node
-    process = node.process
-    with node.disk.fill(), testbed.connect(testbed.coordinators[0]) as connection:
-        for _ in range(2000):
-            if process.poll() is not None:
-                break
-            try:
-                connection.execute("UPDATE fault_markers SET padding = %s WHERE id = %s", [
-                    injection.generator.randbytes(100_000).hex(), testbed.marker_keys[node.group]])
-            except psycopg.errors.SerializationFailure:
-                pass
-        injection.expect(process.poll() is not None, "the member never ran out of space")
+    process = injection.node.process
+    with injection.node.disk.fill():
+        grow_log_until(injection, lambda: process.poll() is not None)
         injection.wait_for_failover()
-        connection.execute("UPDATE fault_markers SET padding = NULL")
 
 
 def hang_disk(injection):

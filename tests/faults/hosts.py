@@ -56,12 +56,13 @@ class NetworkHost:
         run_ip_commands("tuntap add near mode tap", "tuntap add far mode tap",
                         "link add name detour up type bridge", "link set near master detour up",
                         "link set far master switch up")
+        # Both programs run until their standard input is closed.
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
         hub = subprocess.Popen(["vde_switch", "--hub", "--tap", "near", "--sock", socket_directory],
-                               stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
+                               **pipes)
         time.sleep(0.3)
         wire = subprocess.Popen(["wirefilter", "-v", f"{socket_directory}:tap://far",
-                                 "-d", f"{delay_ms}+{jitter_ms}"],
-                                stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
+                                 "-d", f"{delay_ms}+{jitter_ms}"], **pipes)
         time.sleep(0.3)
         assert hub.poll() is None and wire.poll() is None, "vde_switch or wirefilter has exited"
         run_ip_commands(f"link set {self.name} master detour")

@@ -1,16 +1,20 @@
 """Faults of processes and clocks."""
 
-import glob
 import json
+import os
 import re
 import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import psycopg
 
 from availability_checks import UNAFFECTED_GROUP_LIMIT
+from hosts import run_command
+
+CLOCK_JUMP_SECONDS = 30 * 24 * 3600
 
 
 def kill(injection):
@@ -67,21 +71,23 @@ def restart_second_member(injection):
 
 
 def jump_clock(injection):
-    """Restarts the node under libfaketime, and moves its wall clock by days in both directions."""
+    """Restarts the node with clock_offset.c, and moves its wall clock in both directions."""
     testbed = injection.testbed
     offset_file = testbed.directory / "clock-offset"
-    offset_file.write_text("+0")
+    offset_file.touch()
+    os.truncate(offset_file, CLOCK_JUMP_SECONDS)
+    library = testbed.directory / "clock_offset.so"
+    run_command("clang-19", "-shared", "-fPIC", "-o", library,
+                Path(__file__).with_name("clock_offset.c"))
     testbed.stop(injection.nodes, signal.SIGTERM)
-    testbed.start(injection.nodes, {
-        "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
-        "FAKETIME_TIMESTAMP_FILE": str(offset_file), "FAKETIME_CACHE_DURATION": "1",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1"})
+    testbed.start(injection.nodes, {"LD_PRELOAD": library, "CLOCK_OFFSET_FILE": offset_file,
+                                    "CLOCK_OFFSET_BIAS": str(CLOCK_JUMP_SECONDS)})
     testbed.wait_until_recovered()
     if injection.node.group is not None:
         testbed.run("switchover", injection.node.name)
-    for offset in ("+30d", "-30d"):
-        offset_file.write_text(offset)
-        time.sleep(2)
+    for file_size in (2 * CLOCK_JUMP_SECONDS, 0):
+        os.truncate(offset_file, file_size)
+        time.sleep(1)
     injection.wait_for_failover()
     testbed.stop(injection.nodes, signal.SIGTERM)
     testbed.start(injection.nodes)

@@ -80,6 +80,7 @@ def draw_faults(options, generator):
 
 
 def inject_fault(testbed, writer, generator, kind, duration):
+    """Returns whether the cluster has recovered."""
     nodes = kind.select_nodes(testbed, generator, generator.choice(testbed.groups))
     injection = Injection(kind.name, testbed, nodes, generator, duration)
     fault = injection.fault
@@ -91,9 +92,10 @@ def inject_fault(testbed, writer, generator, kind, duration):
         for coordinator in testbed.coordinators:
             injection.expect(testbed.wait_for_writes(coordinator, 30), "writes did not resume")
         time.sleep(SETTLING_TIME)
+        return True
     except Exception:
         injection.expect(False, traceback.format_exc())
-        raise
+        return False
     finally:
         fault.recovered = get_time()
         fault.end = fault.end or fault.recovered
@@ -127,7 +129,8 @@ def record_history(options, testbed):
             testbed.create_marker_rows(schema.find_keys_by_group(connection))
         for kind, duration in draw_faults(options, generator):
             load_generator.renew_run()
-            inject_fault(testbed, writer, generator, kind, duration)
+            if not inject_fault(testbed, writer, generator, kind, duration):
+                break
         load_generator.finish_run()
     finally:
         recorder.terminate()
@@ -136,7 +139,6 @@ def record_history(options, testbed):
     assert recorder.wait() == 0, "the recorder failed"
     read_every_replica(testbed, HistoryWriter(history_directory / "replicas.jsonl"))
     assert not testbed.exits, f"nodes have exited: {testbed.exits}"
-    return [options.output / "faults.jsonl", *history_directory.iterdir()]
 
 
 def parse_options():
@@ -173,13 +175,14 @@ def main():
     testbed = Testbed(options)
     try:
         testbed.create_cluster()
-        history_files = record_history(options, testbed)
+        record_history(options, testbed)
     finally:
         testbed.stop(testbed.nodes)
+        is_valid = check_history(options.output.glob("**/*.jsonl"))
     for image_file in testbed.directory.glob("*.img"):
         image_file.unlink()
     shutil.rmtree(testbed.directory / "data", ignore_errors=True)
-    sys.exit(0 if check_history(history_files) else 1)
+    sys.exit(0 if is_valid else 1)
 
 
 if __name__ == "__main__":
