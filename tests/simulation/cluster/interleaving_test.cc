@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/simulated_cluster.h"
+#include "txn/data_protocol.h"
 #include "txn/session_protocol.h"
 
 namespace snapshard::simulation {
@@ -129,8 +130,9 @@ TEST_F(InterleavingTest, CommitWhoseReplyIsLostSurvivesTheExpiryOfItsSession) {
   const Future commit = Start(0, transaction.Commit());
   coordinator_.Pause();
   simulation_.RunFor(seconds(6));
-  simulation_.HealNetwork();
   coordinator_.Resume();
+  simulation_.RunFor(seconds(3));  // The link times out, so the reply is never retransmitted.
+  simulation_.HealNetwork();
   EXPECT_EQ(Await(commit), "OK");
 }
 
@@ -252,6 +254,22 @@ TEST_F(InterleavingTest, DeposedDataPrimaryServesNoStaleRead) {
   ASSERT_EQ(Run(1, BeginTransfer(1).Commit()), "OK");
   old_primary.Resume();
   EXPECT_EQ(Run(0, cluster_.Begin(0).Execute({{kRead, kRow0}})), "OK");
+}
+
+TEST_F(InterleavingTest, DataPrimaryServesOnlyTheTermThatTheRouteNames) {
+  struct Handler final : LinkHandler {
+    void HandleMessage(std::string_view /*message*/) override { is_served = true; }
+    void HandleClose(const Status& /*reason*/) override { is_served = false; }
+    std::optional<bool> is_served;
+  };
+  for (const Term term : {0, 1, 2}) {
+    Handler handler;
+    const std::unique_ptr<Link> link = coordinator_.GetEnvironment().network.Connect(
+        GetPrimary(0).GetId(), Service::kData, handler);
+    link->Send(data_protocol::Request(data_protocol::Open{term}));
+    simulation_.RunFor(kStepTime);
+    EXPECT_EQ(handler.is_served, term == 1) << "term " << term;
+  }
 }
 
 TEST_F(InterleavingTest, DeposedManagerPrimaryIssuesNoSnapshot) {

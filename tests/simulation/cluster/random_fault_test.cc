@@ -14,11 +14,21 @@ namespace {
 using std::chrono::seconds;
 using testing::IsEmpty;
 
+DataNodeOptions GenerateDataNodeOptions(Random& random) {
+  if (random.IsOneIn(3)) return {};
+  return {.spill_threshold = random.GenerateBelow(2),
+          .spill_batch_size = size_t{1} << random.GenerateBelow(8),
+          .prepare_part_size = size_t{1} << random.GenerateBelow(8),
+          .lock_slice_count = size_t{1} << random.GenerateBelow(4),
+          .max_backlog_size = size_t{1} << random.GenerateBelow(20)};
+}
+
 ClusterOptions GenerateClusterOptions(uint64_t seed) {
   constexpr std::array<GroupId, 6> kGroupCounts = {1, 2, 2, 2, 3, 5};
   Random random(seed);
   return {.simulation = GenerateSimulationOptions(seed, random.Choose(kGroupCounts)),
           .replication = GenerateReplicationOptions(random),
+          .data_node = GenerateDataNodeOptions(random),
           .coordinator_count = static_cast<uint16_t>(random.GenerateBetween(2, 3)),
           .loop_count = static_cast<uint16_t>(random.IsOneIn(4) ? 2 : 1),
           .client_count = static_cast<int>(random.GenerateBetween(1, 3))};
@@ -77,7 +87,7 @@ RunSummary RunWithFaults(uint64_t seed, std::map<std::string, uint64_t>& totals)
 
 TEST(RandomFaultTest, KeepsThePromises) {
   std::map<std::string, uint64_t> totals;
-  ForEachSeed(200, [&](uint64_t seed) {
+  ForEachSeed(500, [&](uint64_t seed) {
     const std::vector<std::string> violations = RunWithFaults(seed, totals).violations;
     EXPECT_TRUE(violations.empty()) << "seed " << seed << ": " << violations.front();
   });

@@ -136,8 +136,8 @@ Result<std::unique_ptr<Application>> SimulatedCluster::OpenNode(NodeEnvironment&
       if (store.IsOk()) application->store = store->get();
       return store;
     };
-    ASSIGN_OR_RETURN(application->node,
-                     DataNode::Open(environment, options, open_and_keep_store, DecodeTestFragment));
+    ASSIGN_OR_RETURN(application->node, DataNode::Open(environment, options, open_and_keep_store,
+                                                       DecodeTestFragment, options_.data_node));
     return application;
   }
   auto coordinator = std::make_unique<Coordinator>(environment, options_.loop_count, history);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coordinator/transaction/distributed_transaction_service.h"
+#include "datanode/data_node_options.h"
 #include "simulation/cluster/workload.h"
 #include "simulation/environment/deployment.h"
 
@@ -15,6 +16,7 @@ namespace snapshard::simulation {
 struct ClusterOptions {
   SimulationOptions simulation{.group_count = 2};
   ReplicationOptions replication{.initial_segment_size = 4096};
+  DataNodeOptions data_node;
   uint16_t coordinator_count = 2;
   uint16_t loop_count = 1;
   // Of each loop, while a workload runs.

@@ -77,6 +77,7 @@ void FaultInjector::InterruptNode(SimulatedNode& node) {
       {"pause", &FaultInjector::Pause},
       {"isolate", &FaultInjector::Isolate},
       {"break links", &FaultInjector::BreakLinks},
+      {"break links and pause", &FaultInjector::BreakLinksAndPause},
   });
   if (is_running_) Inject(random_.Choose(kKinds), node);
 }
@@ -132,7 +133,7 @@ void FaultInjector::StartNode(SimulatedNode& node) {
   const Status status = node.Start();
   LogInfo("started {}: {}", node.GetId().GetName(), status.ToString());
   if (!status.IsOk() && !status.HasCode(sql_state::kIoError) &&
-             !status.HasCode(sql_state::kDiskFull)) {
+      !status.HasCode(sql_state::kDiskFull)) {
     Panic(fmt::format("{} cannot start: {}", node.GetId().GetName(), status.ToString()));
   }
 }
@@ -267,6 +268,11 @@ void FaultInjector::DelayPackets(SimulatedNode& node) {
 
 void FaultInjector::BreakLinks(SimulatedNode& node) {
   simulation_.GetNetwork().BreakLinks(node.GetHost(), random_.GenerateBetween(1, 3));
+}
+
+void FaultInjector::BreakLinksAndPause(SimulatedNode& node) {
+  simulation_.GetNetwork().BreakLinks(node.GetHost());
+  Pause(node);
 }
 
 void FaultInjector::FailFlushes(SimulatedNode& node) {

@@ -60,6 +60,7 @@ class FaultInjector {
   void BlockPaths(const std::vector<std::pair<SimulatedNode*, SimulatedNode*>>& paths);
   void DelayPackets(SimulatedNode& node);
   void BreakLinks(SimulatedNode& node);
+  void BreakLinksAndPause(SimulatedNode& node);
 
   void FailFlushes(SimulatedNode& node);
   void HangFlushes(SimulatedNode& node);

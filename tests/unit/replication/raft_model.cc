@@ -8,6 +8,8 @@ namespace {
 
 // Two small entries fill a batch.
 constexpr size_t kMaxBatchSize = 2 * sizeof(EntryView);
+// More steps mean that two members answer each other forever.
+constexpr int kMaxSettleStepCount = 100'000;
 
 }  // namespace
 
@@ -107,7 +109,8 @@ void RaftModel::Settle(const std::vector<size_t>& machines, Function<bool(const 
     return std::ranges::count(machines, packet.sender) > 0 &&
            std::ranges::count(machines, packet.receiver) > 0 && !(is_held && is_held(packet));
   };
-  while (true) {
+  for (int step_count = 0;; ++step_count) {
+    CHECK_LT(step_count, kMaxSettleStepCount);
     for (const size_t machine : machines) {
       while (machines_[machine].pending_write) FlushLog(machine);
       FlushState(machine);

@@ -22,6 +22,8 @@ bool IsVoteRequest(const Packet& packet) {
 
 bool IsAppend(const Packet& packet) { return packet.Holds<AppendRequest>(); }
 
+bool IsHelloFromC(const Packet& packet) { return packet.sender == kC && packet.Holds<Hello>(); }
+
 class RaftTest : public testing::Test {
  protected:
   RaftTest() { model_.Settle(); }
@@ -225,8 +227,13 @@ TEST_F(RaftTest, ReplacedMemberThatWasOnlyPausedCannotSplitTheGroup) {
 
   Campaign(kC, kB);
   EXPECT_FALSE(GetRaft(kC).IsPrimary());
+  // The old machine reconnects, and does not receive the refusal yet.
   GetRaft(kB).HandleLinkOpened(kC);
-  model_.Settle({kB, kC});
+  model_.Settle({kB, kC}, IsHelloFromC);
+  const std::vector<Packet> refusal = model_.TakePackets(kC, kB);
+  Campaign(kB, kC, IsHelloFromC);
+  EXPECT_FALSE(GetRaft(kB).IsPrimary());
+  DeliverAll(refusal);
   EXPECT_TRUE(model_.IsStopped(kB));
 }
 
@@ -241,6 +248,29 @@ TEST_F(RaftTest, RestartedMemberStaysSilentUntilBothPeersHaveReportedTheirTerms)
   model_.AdvanceTime(kA, kHeartbeatInterval);
   model_.Settle({kA, kB});
   model_.AdvanceTime(kA, kHeartbeatInterval);
+  EXPECT_FALSE(model_.IsCommitted("x"));
+}
+
+TEST_F(RaftTest, TermThatWasReportedToAnEarlierIncarnationDoesNotCount) {
+  GetRaft(kC).HandleLinkOpened(kB);
+  const std::vector<Packet> old_hello = model_.TakePackets(kC, kB);
+  Campaign(kC, kB);
+  model_.GetPackets().clear();
+  model_.Restart(kB, {});
+  DeliverAll(old_hello);
+  model_.Propose(kA, "x");
+  model_.Settle({kA, kB});
+  model_.AdvanceTime(kA, kHeartbeatInterval);
+  EXPECT_FALSE(model_.IsCommitted("x"));
+}
+
+TEST_F(RaftTest, StandbyAcknowledgesOnlyWhatItHasFlushed) {
+  model_.Propose(kA, "x");
+  model_.FlushLog(kA);
+  model_.AdvanceTime(kA, kHeartbeatInterval);
+  DeliverAll(model_.TakePackets(kA, kB));
+  DeliverAll(model_.TakePackets(kB, kA));
+  model_.AdvanceTime(kA, kSynchronousTimeout);
   EXPECT_FALSE(model_.IsCommitted("x"));
 }
 

@@ -14,8 +14,7 @@ using std::chrono::seconds;
 
 class ReplicatedLogTest : public testing::Test {
  protected:
-  explicit ReplicatedLogTest(const ReplicationOptions& options = TestGroup::GetSmallOptions())
-      : group_({}, options) {
+ReplicatedLogTest() {
     CHECK(group_.Commit(20) && group_.WaitUntilConverged());
   }
 
@@ -181,6 +180,39 @@ TEST_F(ReplicatedLogTest, StopsWhenItReadsADamagedEntryForAPeer) {
   StartAll();
   group_.simulation.RunFor(seconds(1));
   EXPECT_TRUE(group_.GetNode(0).GetStopReason().HasCode(sql_state::kDataCorrupted));
+}
+
+TEST(FailedFlushTest, StopsTheMemberAndLeavesNoHoleInItsLog) {
+  TestGroup group({}, {});
+  ASSERT_TRUE(group.Commit(5) && group.WaitUntilConverged());
+  SimulatedNode& node = group.GetNode(1);
+  node.GetDisk().SetFlushesFailing(true);
+  ASSERT_TRUE(group.Commit(5));
+  ASSERT_TRUE(node.GetStopReason().HasCode(sql_state::kIoError));
+
+  // The frame is readable now, but reaches the disk only if it is written again.
+  node.GetDisk().SetFlushesFailing(false);
+  CHECK_OK(node.Start());
+  ASSERT_TRUE(group.Commit(5) && group.WaitUntilConverged());
+  const LogIndex commit_index = group.GetCommitIndex();
+  ASSERT_TRUE(group.Commit(5) && group.WaitUntilConverged());
+  for (SimulatedNode& member : group.simulation.GetNodes()) member.LosePower();
+  CHECK_OK(node.Start());
+  group.simulation.RunFor(seconds(1));
+  EXPECT_GE(group.GetMember(1)->GetAppliedIndex(), commit_index);
+}
+
+TEST_F(ReplicatedLogTest, SendsNoMessageOfATermThatIsNotDurable) {
+  Term highest_term = 0;
+  group_.simulation.GetNetwork().SetObserver([&](const simulation::ObservedMessage& message) {
+    highest_term = std::max(highest_term, Decode<Message>(message.bytes)->term);
+  });
+  for (SimulatedNode& node : group_.simulation.GetNodes()) node.GetDisk().HangFlushes(seconds(1));
+  group_.GetNode(0).Kill();
+  group_.simulation.RunFor(milliseconds(900));
+  EXPECT_EQ(highest_term, 1);
+  EXPECT_TRUE(group_.Commit(1));
+  EXPECT_GT(highest_term, 1);
 }
 
 TEST_F(ReplicatedLogTest, StopsWhenTheDiskIsFull) {
