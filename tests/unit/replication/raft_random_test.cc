@@ -10,33 +10,36 @@ namespace {
 // incarnations.
 class RandomWalk {
  public:
-  explicit RandomWalk(uint64_t seed) : model_(seed), random_(seed) {}
-
-  void TakeStep() {
-    const size_t machine = random_.GenerateBelow(kMemberCount);
-    const uint64_t choice = random_.GenerateBelow(100);
-    if (choice < 60) return DeliverPacket();
-    if (choice < 70) return model_.FlushLog(machine);
-    if (choice < 80) return model_.FlushState(machine);
-    if (choice < 87) return Propose(machine);
-    if (choice < 90) return model_.AdvanceTime(machine, kHeartbeatInterval);
-    if (choice < 92) return model_.ExpireElectionTimeout(machine);
-    if (choice < 93) return model_.GetRaft(machine).TransferPrimary(std::nullopt);
-    if (choice < 94) return model_.GetRaft(machine).HandleLinkOpened((machine + 1) % kMemberCount);
-    if (choice < 95) old_disks_[machine] = model_.GetDisk(machine);
-    if (choice == 95 && random_.IsOneIn(3)) Restart(machine);
-    if (choice == 96) SettleTwoMachines(machine);
-    if (choice == 97) SettleWithoutAppends();
+  // Each seed has its own weights, so that some runs dwell on elections and others on restarts.
+  explicit RandomWalk(uint64_t seed) : model_(seed), random_(seed) {
+    const std::array<std::pair<Step, uint64_t>, 12> max_weights = {{
+        {&RandomWalk::DeliverPacket, 100},
+        {&RandomWalk::DeliverDelayedPacket, 15},
+        {&RandomWalk::Flush, 40},
+        {&RandomWalk::Propose, 12},
+        {&RandomWalk::SendHeartbeats, 6},
+        {&RandomWalk::ExpireElectionTimeout, 6},
+        {&RandomWalk::TransferPrimary, 2},
+        {&RandomWalk::SaveOldDisk, 2},
+        {&RandomWalk::Restart, 2},
+        {&RandomWalk::MovePartition, 2},
+        {&RandomWalk::SettleTwoMachines, 4},
+        {&RandomWalk::SettleWithoutAppends, 2},
+    }};
+    for (const auto& [step, max_weight] : max_weights) {
+      steps_.insert(steps_.end(), random_.GenerateBetween(1 + max_weight / 5, max_weight), step);
+    }
   }
+
+  void TakeStep() { (this->*random_.Choose(steps_))(random_.GenerateBelow(kMemberCount)); }
 
   size_t GetCommitCount() const { return model_.GetCommittedEntries().size(); }
 
  private:
-  void DeliverPacket() {
+  using Step = void (RandomWalk::*)(size_t machine);
+
+  void DeliverPacket(size_t /*machine*/) {
     std::vector<RaftModel::Packet>& packets = model_.GetPackets();
-    if (!delayed_packets_.empty() && random_.IsOneIn(10)) {
-      return model_.Deliver(random_.Choose(delayed_packets_));
-    }
     if (packets.empty()) return;
     const auto next =
         packets.begin() + (random_.IsOneIn(3) ? random_.GenerateBelow(packets.size()) : 0);
@@ -44,8 +47,33 @@ class RandomWalk {
     packets.erase(next);
     if (random_.IsOneIn(8)) delayed_packets_.push_back(packet);
     if (delayed_packets_.size() > 10) delayed_packets_.pop_front();
-    if (!random_.IsOneIn(8)) model_.Deliver(packet);
+    if (!IsCutOff(packet) && !random_.IsOneIn(10)) model_.Deliver(packet);
   }
+
+  void DeliverDelayedPacket(size_t /*machine*/) {
+    if (!delayed_packets_.empty()) model_.Deliver(random_.Choose(delayed_packets_));
+  }
+
+  // Cuts the path between the two other machines, or none.
+  void MovePartition(size_t machine) {
+    bridge_machine_ = random_.IsOneIn(3) ? std::nullopt : std::optional(machine);
+    model_.GetRaft(machine).HandleLinkOpened((machine + 1) % kMemberCount);
+  }
+
+  bool IsCutOff(const RaftModel::Packet& packet) const {
+    return bridge_machine_ == kMemberCount - packet.sender - packet.receiver;
+  }
+
+  void Flush(size_t machine) {
+    random_.IsOneIn(2) ? model_.FlushLog(machine) : model_.FlushState(machine);
+  }
+  void SendHeartbeats(size_t machine) { model_.AdvanceTime(machine, kHeartbeatInterval); }
+  void ExpireElectionTimeout(size_t machine) {
+    if (!model_.GetRaft(machine).IsPrimary() || random_.IsOneIn(3))
+      model_.ExpireElectionTimeout(machine);
+  }
+  void TransferPrimary(size_t machine) { model_.GetRaft(machine).TransferPrimary(std::nullopt); }
+  void SaveOldDisk(size_t machine) { old_disks_[machine] = model_.GetDisk(machine); }
 
   void Propose(size_t machine) {
     if (model_.GetRaft(machine).IsPrimary()) model_.Propose(machine, std::to_string(++payload_));
@@ -65,13 +93,15 @@ class RandomWalk {
 
   void SettleTwoMachines(size_t machine) { model_.Settle({machine, (machine + 1) % kMemberCount}); }
 
-  void SettleWithoutAppends() {
+  void SettleWithoutAppends(size_t /*machine*/) {
     model_.Settle({0, 1, 2},
                   [](const RaftModel::Packet& packet) { return packet.Holds<AppendRequest>(); });
   }
 
   RaftModel model_;
   simulation::Random random_;
+  std::vector<Step> steps_;
+  std::optional<size_t> bridge_machine_;
   std::deque<RaftModel::Packet> delayed_packets_;
   std::array<RaftModel::Disk, kMemberCount> old_disks_;
   std::optional<size_t> machine_missing_data_;
