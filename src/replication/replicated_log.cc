@@ -22,7 +22,9 @@ using std::chrono::seconds;
 constexpr Duration kMaxTimerDelay = milliseconds(400);
 constexpr Duration kMaxClockStep = milliseconds(500);
 constexpr Duration kMaintenanceInterval = milliseconds(200);
-constexpr Duration kFlushRequestInterval = seconds(2);
+// A flush of the state machine may not advance its durable index. The request is then repeated when
+// the log has grown as much again, or after this long.
+constexpr Duration kFlushRequestInterval = seconds(20);
 // While a peer is being seeded or is reading old segments, and for this long afterwards, the limit
 // of the retained log is multiplied by kCatchUpRetentionFactor.
 constexpr Duration kCatchUpTimeout = seconds(30);
@@ -70,7 +72,8 @@ class GroupMember final : public ReplicatedLog,
   void HandlePeerMessage(MemberIndex peer_index, const Message& message) override;
 
   void HandleInstallStarted() override;
-  void HandleInstallFinished(LogPosition position, const Status& status) override;
+  void HandleInstallFinished(LogPosition position) override;
+  void Stop(const Status& reason) override;
 
   void Listen(Service service, Function<void(std::unique_ptr<Link>)> accept);
   // Runs `input`, which calls the Raft, and then passes the consequences to the state machine.
@@ -85,7 +88,6 @@ class GroupMember final : public ReplicatedLog,
   void StartTimer();
   void TruncateLog();
   void SampleGauges() const;
-  void Stop(const Status& reason);
 
   NodeEnvironment& environment_;
   const ReplicationOptions options_;
@@ -105,6 +107,7 @@ class GroupMember final : public ReplicatedLog,
   std::optional<Duration> timer_deadline_;
   Duration maintenance_deadline_{};
   Duration flush_request_deadline_{};
+  size_t size_since_flush_request_ = 0;
   Duration catch_up_deadline_{};
 
   LogIndex applied_index_;
@@ -200,6 +203,7 @@ void GroupMember::WriteLog(const LogWrite& write) {
   flush_start_time_ = clock_reading_;
   store_.Append(write, [this, size = GetTotalSize(write.entries)] {
     apply_budget_ += size;
+    size_since_flush_request_ += size;
     Step([&] {
       flush_histogram.Record(clock_reading_ - flush_start_time_);
       raft_.HandleLogFlushed();
@@ -239,8 +243,7 @@ void GroupMember::HandleInstallStarted() {
   applied_index_ = 0;  // Suspends eviction.
 }
 
-void GroupMember::HandleInstallFinished(LogPosition position, const Status& status) {
-  if (!status.IsOk()) return Stop(status);
+void GroupMember::HandleInstallFinished(LogPosition position) {
   applied_index_ = position.index;
   raft_.HandleCheckpointInstalled(position);
   // The state machine is calling, so it is updated in a later turn.
@@ -329,8 +332,11 @@ void GroupMember::TruncateLog() {
     raft_.DiscardThrough(*end_index);
     store_.RemoveFirstSegment();
   }
-  if (now_ >= flush_request_deadline_ && applied_index_ > durable_index &&
+  const bool may_repeat_request =
+      now_ >= flush_request_deadline_ || size_since_flush_request_ >= options_.flush_request_size;
+  if (may_repeat_request && applied_index_ > durable_index &&
       index.GetSizeAfter(durable_index) > options_.flush_request_size) {
+    size_since_flush_request_ = 0;
     flush_request_deadline_ = now_ + kFlushRequestInterval;
     state_machine_.RequestFlush();
   }

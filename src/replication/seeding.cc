@@ -70,6 +70,10 @@ void Seeding::Fetch(MemberIndex source) {
 
 void Seeding::HandleDownload(const Status& status) {
   const IncomingTransfer transfer = *std::exchange(incoming_, std::nullopt);
+  // Each further attempt would cost the primary another checkpoint, and fail again.
+  if (status.HasCode(sql_state::kDiskFull) || status.HasCode(sql_state::kIoError)) {
+    return handler_.Stop(status);
+  }
   if (!status.IsOk()) LogWarning("cannot fetch a checkpoint: {}", status.ToString());
   const LogPosition position = transfer.receiver->GetPosition();
   // Another primary may have supplied the entries meanwhile.
@@ -83,8 +87,10 @@ void Seeding::HandleDownload(const Status& status) {
   handler_.HandleInstallStarted();
   state_machine_.InstallCheckpoint(transfer.directory,
                                    lifetime_.Guard([this, position](const Status& install_status) {
+                                     if (!install_status.IsOk())
+                                       return handler_.Stop(install_status);
                                      is_installing_ = false;
-                                     handler_.HandleInstallFinished(position, install_status);
+                                     handler_.HandleInstallFinished(position);
                                    }));
 }
 

@@ -14,14 +14,16 @@ class SeedingHandler {
  public:
   // The state machine is about to be replaced, and must not be called until it is installed.
   virtual void HandleInstallStarted() = 0;
-  virtual void HandleInstallFinished(LogPosition position, const Status& status) = 0;
+  virtual void HandleInstallFinished(LogPosition position) = 0;
+  // This member's disk has failed.
+  virtual void Stop(const Status& reason) = 0;
 
  protected:
   ~SeedingHandler() = default;
 };
 
 // Creates checkpoints for peers, and fetches and installs one for this member. A transfer that
-// fails is abandoned: the primary's next heartbeat starts another.
+// breaks is abandoned: the primary's next heartbeat starts another.
 class Seeding {
  public:
   Seeding(NodeEnvironment& environment, const Raft& raft, ReplicatedStateMachine& state_machine,
