@@ -85,6 +85,8 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FunctionCall& no
   }
   ASSIGN_OR_RETURN(ResolvedCall call, ResolveCall(node, arguments));
   const FunctionDefinition& function = *call.function.definition;
+  RETURN_IF_ERROR(CheckOutputCount(
+      std::max({scope.aggregates.size(), scope.window_calls.size(), scope.set_calls.size()})));
   if (node.window != nullptr) return BindWindowCall(scope, node, std::move(call));
   if (function.IsAggregate()) {
     return BindAggregate(scope, node, std::move(call), arguments, first_reference);
@@ -168,8 +170,7 @@ ExpressionResult StatementBinder::BindAggregate(Scope& scope, const ast::Functio
     }
   }
   for (const SortKey& key : aggregate.order) {
-    const auto is_key = [&](const ExpressionPtr& value) { return AreEqual(value, key.expression); };
-    if (node.is_distinct && std::ranges::none_of(arguments, is_key)) {
+    if (node.is_distinct && !ContainsKey(arguments, key.expression)) {
       return MakeError(sql_state::kInvalidColumnReference,
                        "in an aggregate with DISTINCT, ORDER BY expressions must appear in "
                        "argument list");

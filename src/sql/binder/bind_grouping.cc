@@ -40,18 +40,10 @@ void CollectColumns(const ExpressionPtr& expression, HashSet<ColumnId>& columns)
 
 Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
                                     NamedExpressions& outputs, SelectClauses& clauses) {
-  std::vector<const ast::Expression*> nodes;
-  for (const ast::ExpressionPointer& node : select.group_by) {
-    if (const auto* row = node->GetIf<ast::RowConstructor>()) {
-      for (const ast::ExpressionPointer& field : row->fields) nodes.push_back(field.get());
-    } else {
-      nodes.push_back(node.get());
-    }
-  }
-  RETURN_IF_ERROR(CheckOutputCount(nodes.size()));
+  std::vector<size_t> key_indexes;
   const ScopedValue clause(scope.clause,
                            {"GROUP BY", Clause::kSubqueries | Clause::kSetReturningFunctions});
-  for (const ast::Expression* node : nodes) {
+  for (const ast::ExpressionPointer& node : select.group_by) {
     ASSIGN_OR_RETURN(ExpressionPtr key, BindKey(scope, *node, outputs));
     if (ContainsKind(key, ColumnKind::kAggregate, scope.level)) {
       return MakeErrorAt(node->position, sql_state::kGroupingError,
@@ -61,8 +53,13 @@ Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
       return MakeErrorAt(node->position, sql_state::kWindowingError,
                          "window functions are not allowed in GROUP BY");
     }
-    const auto is_same = [&](const ExpressionPtr& other) { return AreEqual(other, key); };
-    if (std::ranges::none_of(clauses.group_keys, is_same)) clauses.group_keys.push_back(key);
+
+    key_indexes.push_back(FindKey(clauses.group_keys, key));
+    if (key_indexes.back() == clauses.group_keys.size()) clauses.group_keys.push_back(key);
+  }
+  for (const std::vector<size_t>& set : select.grouping_sets) {
+    std::vector<bool>& has_key = clauses.grouping_sets.emplace_back(clauses.group_keys.size());
+    for (const size_t index : set) has_key[key_indexes[index]] = true;
   }
   return {};
 }
@@ -89,14 +86,16 @@ void StatementBinder::AddSetCallsOfKeys(Scope& scope, const Expressions& keys, P
 
 Status StatementBinder::AddGrouping(Scope& scope, SelectClauses& clauses, BoundQuery& output) {
   AddSetCallsOfKeys(scope, clauses.group_keys, output.plan);
-  Grouping grouping{.explicit_key_count = clauses.group_keys.size()};
+  Grouping grouping{.has_sets = !clauses.grouping_sets.empty()};
   for (const ExpressionPtr& key : clauses.group_keys) {
-    const bool is_plain =
-        key->kind == ExpressionKind::kColumn && ContainsKind(key, ColumnKind::kPlain, scope.level);
+    const bool is_plain = !grouping.has_sets && key->kind == ExpressionKind::kColumn &&
+                          ContainsKind(key, ColumnKind::kPlain, scope.level);
     const ColumnId id = is_plain ? key->index : AddColumn(scope, "?column?", key->type)->index;
     grouping.aggregate.keys.push_back({id, key});
     grouping.key_columns.insert(id);
   }
+
+  grouping.written_keys = grouping.aggregate.keys;
 
   std::vector<ExpressionPtr*> expressions = {&clauses.having};
   const auto add_all = [&](Expressions& list) {
@@ -119,7 +118,13 @@ Status StatementBinder::AddGrouping(Scope& scope, SelectClauses& clauses, BoundQ
   }
 
   grouping.aggregate.calls = std::move(scope.aggregates);
+  ExpressionPtr set_number;
+  if (grouping.has_sets) {
+    ASSIGN_OR_RETURN(set_number,
+                     ExpandGroupingSets(scope, clauses, grouping.aggregate, output.plan));
+  }
   AddParent(output.plan, std::move(grouping.aggregate));
+  RETURN_IF_ERROR(AddGroupingMasks(scope, clauses, set_number, output.plan));
   if (clauses.having != nullptr) AddParent(output.plan, Filter{std::move(clauses.having)});
   return {};
 }
@@ -129,10 +134,11 @@ Status StatementBinder::ApplyGrouping(const Scope& scope, Grouping& grouping,
   if (expression == nullptr) return {};
   Status status;
   expression = RewriteExpression(expression, [&](const ExpressionPtr& node) -> ExpressionPtr {
-    // A constant is the same in every group, and other nodes may need it to stay one.
-    if (!status.IsOk() || !node->Has(Expression::kUsesColumns | Expression::kVolatile)) return node;
-    for (size_t index = 0; index < grouping.explicit_key_count; ++index) {
-      const ComputedColumn& key = grouping.aggregate.keys[index];
+    if (!status.IsOk()) return node;
+    // Without grouping sets, a constant is the same in every group.
+    if (!grouping.has_sets && !node->Has(Expression::kUsesColumns | Expression::kVolatile))
+      return node;
+    for (const ComputedColumn& key : grouping.written_keys) {
       if (AreEqual(key.expression, node)) return MakeColumn(key.column, node->type);
     }
     if (node->kind != ExpressionKind::kColumn) return nullptr;
@@ -163,6 +169,10 @@ Status StatementBinder::CheckGroupedColumn(const Scope& scope, Grouping& groupin
   if (info.level != scope.level || info.kind != ColumnKind::kPlain ||
       grouping.key_columns.contains(column)) {
     return {};
+  }
+  if (grouping.has_sets && is_in_subquery) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "a correlated subquery above grouping sets is not supported");
   }
   if (IsFunctionallyDependent(scope, grouping.key_columns, column)) {
     grouping.aggregate.keys.push_back(

@@ -51,10 +51,8 @@ Status AddDistinctPosition(const TableDefinition& table, ColumnPosition position
 
 // Whether every element of `subset` equals one of `superset`.
 bool IsSubset(std::span<const ExpressionPtr> subset, std::span<const ExpressionPtr> superset) {
-  return std::ranges::all_of(subset, [&](const ExpressionPtr& element) {
-    return std::ranges::any_of(
-        superset, [&](const ExpressionPtr& other) { return AreEqual(element, other); });
-  });
+  return std::ranges::all_of(
+      subset, [&](const ExpressionPtr& element) { return ContainsKey(superset, element); });
 }
 
 }  // namespace

@@ -38,23 +38,18 @@ Result<NamedExpression*> FindOutput(const Scope& scope, const ast::Expression& k
   return match;
 }
 
-bool Contains(std::span<const ExpressionPtr> expressions, const ExpressionPtr& expression) {
-  return std::ranges::any_of(
-      expressions, [&](const ExpressionPtr& element) { return AreEqual(element, expression); });
-}
-
 // The leading sort keys must be the DISTINCT ON keys, in any order. Those that ORDER BY omits are
 // appended to it.
 Status AlignOrderWithDistinctOn(std::span<const ExpressionPtr> keys, std::vector<SortKey>& order) {
   std::vector<ExpressionPtr> sorted_keys;
   size_t prefix_size = 0;
-  for (; prefix_size < order.size() && Contains(keys, order[prefix_size].expression);
+  for (; prefix_size < order.size() && ContainsKey(keys, order[prefix_size].expression);
        ++prefix_size) {
     sorted_keys.push_back(order[prefix_size].expression);
   }
   const bool has_other_keys = prefix_size < order.size();
   for (const ExpressionPtr& key : keys) {
-    if (Contains(sorted_keys, key)) continue;
+    if (ContainsKey(sorted_keys, key)) continue;
     if (has_other_keys) {
       return MakeError(sql_state::kInvalidColumnReference,
                        "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
@@ -151,7 +146,7 @@ Status StatementBinder::BindDistinct(Scope& scope, const ast::Select& select,
     keys.push_back(output.expression);
   }
   for (const SortKey& key : clauses.order) {
-    if (Contains(keys, key.expression)) continue;
+    if (ContainsKey(keys, key.expression)) continue;
     return MakeError(sql_state::kInvalidColumnReference,
                      "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
   }

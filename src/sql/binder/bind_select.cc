@@ -55,6 +55,7 @@ InferredName InferName(const ast::Expression& expression,
     return {kNames[static_cast<size_t>(node->kind)], true};
   }
   if (expression.GetIf<ast::ArrayConstructor>() != nullptr) return {"array", true};
+  if (expression.GetIf<ast::GroupingMask>() != nullptr) return {"grouping", true};
   if (expression.GetIf<ast::RowConstructor>() != nullptr) return {"row", true};
   if (const auto* node = expression.GetIf<ast::Subquery>()) {
     if (node->kind == ast::Subquery::Kind::kExists) return {"exists", true};
@@ -116,7 +117,8 @@ Status StatementBinder::BindSelect(Scope& scope, const ast::Query& query, const 
   output.has_aggregates = !scope.aggregates.empty();
   output.lock_info.obstacle = GetLockObstacle(scope, select);
 
-  if (select.has_group_by || select.having != nullptr || !scope.aggregates.empty()) {
+  if (select.has_group_by || select.having != nullptr || !scope.aggregates.empty() ||
+      !scope.grouping_masks.empty()) {
     RETURN_IF_ERROR(AddGrouping(scope, clauses, output));
   }
   RETURN_IF_ERROR(AddWindowNodes(scope, output.plan));

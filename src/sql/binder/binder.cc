@@ -8,6 +8,9 @@
 namespace snapshard::sql {
 namespace {
 
+// Bounds the work on a statement that binds a part of itself repeatedly, as a named window does.
+constexpr size_t kMaxPlanColumnCount = 250000;
+
 CommandKind GetCommandKind(const ast::Query& query) {
   if (std::holds_alternative<ast::Insert>(query.body)) return CommandKind::kInsert;
   if (std::holds_alternative<ast::Update>(query.body)) return CommandKind::kUpdate;
@@ -199,6 +202,10 @@ Status StatementBinder::CheckDepth(size_t extra_depth) {
   if (depth_ + extra_depth > kMaxNestingDepth) {
     return MakeError(sql_state::kStatementTooComplex,
                      "statement is nested more than {} levels deep", kMaxNestingDepth);
+  }
+  if (columns_.size() > kMaxPlanColumnCount) {
+    return MakeError(sql_state::kStatementTooComplex, "statement expands to more than {} columns",
+                     kMaxPlanColumnCount);
   }
   max_depth_ = std::max(max_depth_, depth_ + static_cast<int>(extra_depth));
   return {};

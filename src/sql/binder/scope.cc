@@ -111,6 +111,12 @@ bool AreEqual(std::span<const ExpressionPtr> left, std::span<const ExpressionPtr
                             });
 }
 
+size_t FindKey(std::span<const ExpressionPtr> keys, const ExpressionPtr& key) {
+  return std::ranges::find_if(keys,
+                              [&](const ExpressionPtr& other) { return AreEqual(other, key); }) -
+         keys.begin();
+}
+
 bool AreEqual(std::span<const SortKey> left, std::span<const SortKey> right) {
   return std::ranges::equal(left, right, [](const SortKey& first, const SortKey& second) {
     return first.order == second.order && AreEqual(first.expression, second.expression);

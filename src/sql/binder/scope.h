@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/scoped_value.h"
 #include "sql/binder/definition_binder.h"
 
 namespace snapshard::sql {
@@ -89,6 +90,11 @@ struct PendingWindowCall {
   WindowCall call;
 };
 
+struct PendingGroupingMask {
+  ColumnId column = 0;
+  std::vector<ExpressionPtr> keys;
+};
+
 struct PendingSetCall {
   FunctionScan::Call call;
   int nesting_level = 0;  // Above that of every set-returning call in its arguments.
@@ -109,22 +115,9 @@ struct Scope {
 
   // The calls that this level's expressions have replaced by columns.
   std::vector<AggregateCall> aggregates;
+  std::vector<PendingGroupingMask> grouping_masks;
   std::vector<PendingWindowCall> window_calls;
   std::vector<PendingSetCall> set_calls;
-};
-
-// Assigns a value to a variable until the end of the enclosing block.
-template <typename T>
-class ScopedValue {
- public:
-  ScopedValue(T& variable, std::type_identity_t<T> value)
-      : variable_(variable), previous_(std::exchange(variable, std::move(value))) {}
-  ScopedValue(const ScopedValue&) = delete;
-  ~ScopedValue() { variable_ = std::move(previous_); }
-
- private:
-  T& variable_;
-  T previous_;
 };
 
 // Searches `scope` and its ancestors. Returns null for an unqualified name that none has.
@@ -147,5 +140,10 @@ inline bool AreEqual(const ExpressionPtr& left, const ExpressionPtr& right) {
 }
 bool AreEqual(std::span<const ExpressionPtr> left, std::span<const ExpressionPtr> right);
 bool AreEqual(std::span<const SortKey> left, std::span<const SortKey> right);
+// Returns the index of the first element that equals `key`, or keys.size().
+size_t FindKey(std::span<const ExpressionPtr> keys, const ExpressionPtr& key);
+inline bool ContainsKey(std::span<const ExpressionPtr> keys, const ExpressionPtr& key) {
+  return FindKey(keys, key) < keys.size();
+}
 
 }  // namespace snapshard::sql

@@ -50,7 +50,8 @@ class StatementBinder {
 
   struct Grouping {
     Aggregate aggregate;
-    size_t explicit_key_count = 0;
+    std::vector<ComputedColumn> written_keys;  // Each expression of GROUP BY, with its column.
+    bool has_sets = false;
     HashSet<ColumnId> key_columns;
     HashSet<ColumnId> visited_subqueries;
   };
@@ -58,6 +59,7 @@ class StatementBinder {
   // The clauses of a SELECT, between binding and the construction of its plan.
   struct SelectClauses {
     std::vector<ExpressionPtr> group_keys;
+    std::vector<std::vector<bool>> grouping_sets;  // Whether each set has each key.
     ExpressionPtr having;
     std::optional<std::vector<ExpressionPtr>> distinct_keys;
     std::vector<SortKey> order;
@@ -79,7 +81,8 @@ class StatementBinder {
   void RecordUse(const ExpressionPtr& expression, ast::Position position);
   bool IsAnyUsed(std::span<const ColumnId> columns) const;
   bool ContainsKind(const ExpressionPtr& expression, ColumnKind kind, int level) const;
-  // Fails with 54001 if `extra_depth` more levels would exceed the nesting limit.
+  // Fails with 54001 if `extra_depth` more levels would exceed the nesting limit, or if the plan
+  // has too many columns.
   Status CheckDepth(size_t extra_depth = 0);
 
   // bind_expression.cc
@@ -215,6 +218,13 @@ class StatementBinder {
                      SelectClauses& clauses);
   Status AddGrouping(Scope& scope, SelectClauses& clauses, BoundQuery& output);
   void AddSetCallsOfKeys(Scope& scope, const Expressions& keys, PlanNode& plan);
+  ExpressionResult Bind(Scope& scope, const ast::GroupingMask& node);
+  // Repeats each row once per set, with NULL for the keys outside the set. Returns the set's
+  // number.
+  ExpressionResult ExpandGroupingSets(Scope& scope, const SelectClauses& clauses,
+                                      Aggregate& aggregate, PlanNode& plan);
+  Status AddGroupingMasks(const Scope& scope, const SelectClauses& clauses,
+                          const ExpressionPtr& set_number, PlanNode& plan);
   // Rewrites `expression`, which may be null, to read the output of the aggregation.
   Status ApplyGrouping(const Scope& scope, Grouping& grouping, ExpressionPtr& expression);
   Status CheckGroupedSubquery(const Scope& scope, Grouping& grouping, ColumnId result);

@@ -162,6 +162,15 @@ Task<Result<Value>> SetSequenceValue(const FunctionCall& call) {
   co_return call[1];
 }
 
+Task<Result<Value>> ReadLastValue(const FunctionCall& call) {
+  CO_ASSIGN_OR_RETURN(const auto* sequence,
+                      OpenSequence(call, kUsagePrivilege | kSelectPrivilege, ""));
+  CO_ASSIGN_OR_RETURN(
+      const auto value,
+      co_await call.GetHost<CatalogHost>().GetSequenceState().ReadLastValue(*sequence));
+  co_return value ? Value::FromInteger(*value) : Value();
+}
+
 Result<Value> GetCurrentValue(const FunctionCall& call) {
   ASSIGN_OR_RETURN(const auto* sequence,
                    OpenSequence(call, kUsagePrivilege | kSelectPrivilege, ""));
@@ -246,6 +255,7 @@ void RegisterDefinitions() {
       DefineFunction("lastval", {}, kInt8, &GetLastValue, kVolatile),
       DefineFunction("setval", {kRegclass, kInt8}, kInt8, &SetSequenceValue, kVolatile),
       DefineFunction("setval", {kRegclass, kInt8, kBool}, kInt8, &SetSequenceValue, kVolatile),
+      DefineFunction("pg_sequence_last_value", {kRegclass}, kInt8, &ReadLastValue, kVolatile),
       DefineFunction("pg_get_serial_sequence", {kText, kText}, kText, &GetSerialSequence),
       DefineFunction(std::string(kRecordFieldFunction), {kRecord, kInt4}, kAnyElement,
                      &GetRecordField),

@@ -26,9 +26,9 @@ Result<ExpressionPtr> FoldObjectName(const Catalog& catalog, const AccessContext
 // Returns the field at `index` of `record`, which has type `type`.
 ExpressionPtr MakeRecordField(ExpressionPtr record, size_t index, Type type);
 
-// Registers nextval, currval, lastval, setval, current_schema, current_schemas, to_regclass,
-// pg_get_serial_sequence, and the casts to regclass, regtype, regnamespace and regrole. Idempotent
-// and thread-safe. Catalog::Decode() calls it.
+// Registers the sequence functions, current_schema, current_schemas, and the conversions to
+// regclass, regtype, regnamespace and regrole. Idempotent and thread-safe. Catalog::Decode() calls
+// it.
 void RegisterCatalogFunctions();
 
 }  // namespace snapshard::sql

@@ -98,7 +98,7 @@ enum class IndexConstraint : uint8_t { kNone, kUnique, kPrimaryKey };
 
 // Entries are stored in one of three ways:
 //   clustered  The table's rows are the entries. `storage_id` is the table's. Only a primary key
-//              that includes the distribution column is clustered; its keys are ascending columns.
+//              that includes the distribution column can be; its keys are ascending columns.
 //   global     On the group to which the first key hashes. Used for a unique index of a hashed
 //              table whose keys do not include the distribution column.
 //   local      Beside the row.

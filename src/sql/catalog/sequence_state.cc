@@ -39,6 +39,24 @@ Result<int64_t> ConvertCounterToValue(const SequenceDefinition& sequence, uint64
 
 }  // namespace
 
+std::optional<int64_t> GetLastSequenceValue(const SequenceDefinition& sequence, uint64_t counter) {
+  const bool is_ascending = sequence.increment > 0;
+  const uint64_t next_offset =
+      GetDistance(sequence, is_ascending ? sequence.minimum : sequence.maximum, sequence.origin) +
+      counter;
+  if (counter == 0 || next_offset < GetStep(sequence)) return std::nullopt;
+  const Result<int64_t> value = ConvertCounterToValue(sequence, counter - GetStep(sequence));
+  // Failed calls can carry the counter past the end.
+  return value.IsOk() ? *value : is_ascending ? sequence.maximum : sequence.minimum;
+}
+
+Task<Result<std::optional<int64_t>>> SequenceState::ReadLastValue(
+    const SequenceDefinition& sequence) {
+  CO_ASSIGN_OR_RETURN(const uint64_t counter,
+                      co_await service_.AdvanceCounter(sequence.counter_id, 0));
+  co_return GetLastSequenceValue(sequence, counter);
+}
+
 Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequence) {
   has_drawn_value_ = true;
   const uint64_t step = GetStep(sequence);

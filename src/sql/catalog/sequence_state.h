@@ -10,6 +10,11 @@
 
 namespace snapshard::sql {
 
+// Returns the value that was drawn last when the sequence's counter reached `counter`, or nothing
+// if none was drawn. After setval(..., false) it is the value before the next one, if that is in
+// range.
+std::optional<int64_t> GetLastSequenceValue(const SequenceDefinition& sequence, uint64_t counter);
+
 // One session's use of sequences.
 //
 // A value normally costs one round trip to the manager. A statement that draws many values reserves
@@ -20,6 +25,8 @@ class SequenceState {
 
   Task<Result<int64_t>> GetNextValue(const SequenceDefinition& sequence);
   Task<Status> SetValue(const SequenceDefinition& sequence, int64_t value, bool is_called);
+  // GetLastSequenceValue(), over all sessions.
+  Task<Result<std::optional<int64_t>>> ReadLastValue(const SequenceDefinition& sequence);
   std::optional<int64_t> GetCurrentValue(ObjectId sequence_id) const;
   std::optional<int64_t> GetLastValue() const { return last_value_; }
 

@@ -6,6 +6,7 @@
 
 #include "sql/catalog/format.h"
 #include "sql/ddl/ddl_editor.h"
+#include "sql/expression/evaluator.h"
 
 namespace snapshard::sql {
 namespace {
@@ -56,6 +57,18 @@ Result<const IndexDefinition*> FindReferencedIndex(const TableDefinition& parent
   return MakeError(sql_state::kInvalidForeignKey,
                    "there is no unique constraint matching given keys for referenced table \"{}\"",
                    parent.name);
+}
+
+// Whether `condition` holds for every row in which the column at `position` has its missing value.
+bool IsSatisfiedByMissingValue(const TableDefinition& table, ColumnPosition position,
+                               const ExpressionPtr& condition, const EvaluationContext& context) {
+  for (ColumnPosition other = 0; other < table.columns.size(); ++other) {
+    if (other != position && UsesColumn(condition, other)) return false;
+  }
+  Row row(table.columns.size());
+  row[position] = table.columns[position].missing_value;
+  const Result<Value> result = Evaluate(*condition, row, context);
+  return result.IsOk() && (result->IsNull() || result->AsBool());
 }
 
 // The executor's referential actions do not recompute generated columns.
@@ -177,7 +190,13 @@ void DdlEditor::AddIndex(TableDefinition table, IndexDefinition index) {
   InitializeState(index);
   table.indexes.push_back(std::move(index));
   // The primary key decides where and in which order the rows are stored.
-  if (is_primary_key) return RewriteTable(std::move(table));
+  if (is_primary_key && !IsOnline()) return RewriteTable(std::move(table));
+  if (is_primary_key) {
+    AddNotice(
+        sql_state::kSuccessfulCompletion,
+        fmt::format("table \"{}\" is in use, so its primary key is built as a secondary index",
+                    table.name));
+  }
   StoreTable(std::move(table));
   AddValidation(table_id, index_id);
 }
@@ -232,7 +251,7 @@ Status DdlEditor::AddKey(TableDefinition table, const ast::Constraint& constrain
                          "column \"{}\" appears twice in {} constraint", column.name,
                          is_primary ? "primary key" : "unique");
     }
-    column.is_not_null |= is_primary;
+    column.is_not_null |= is_primary && !IsOnline();
     index.keys.push_back({MakeColumn(position, column.type)});
   }
   RETURN_IF_ERROR(CheckIndexKeys(index.keys));
@@ -250,7 +269,10 @@ Status DdlEditor::AddKey(TableDefinition table, const ast::Constraint& constrain
   ASSIGN_OR_RETURN(index.name,
                    GetConstraintName(table, constraint, detail, is_primary ? "pkey" : "key"));
   index.constraint_id = AllocateId();
-  AddIndex(std::move(table), std::move(index));
+  AddIndex(table, std::move(index));
+  for (size_t key = 0; key < positions.size() && is_primary; ++key) {
+    RETURN_IF_ERROR(SetNotNull(CopyTable(table.id), positions[key]));
+  }
   return {};
 }
 
@@ -268,7 +290,10 @@ Status DdlEditor::AddCheck(TableDefinition table, const ast::Constraint& constra
   InitializeState(check, constraint.is_not_valid);
   table.checks.push_back(check);
   StoreTable(table);
-  if (!constraint.is_not_valid) AddValidation(table.id, check.id);
+  const bool is_satisfied =
+      uniform_column_ &&
+      IsSatisfiedByMissingValue(table, *uniform_column_, check.condition, options_.evaluation);
+  if (!constraint.is_not_valid && !is_satisfied) AddValidation(table.id, check.id);
   return {};
 }
 
@@ -307,8 +332,10 @@ Status DdlEditor::AddForeignKey(TableDefinition table, const ast::Constraint& co
   RETURN_IF_ERROR(CheckReferentialActions(table, key));
   InitializeState(key, constraint.is_not_valid);
   table.foreign_keys.push_back(key);
+  const bool is_satisfied =
+      uniform_column_ && table.columns[*uniform_column_].missing_value.IsNull();
   StoreTable(std::move(table));
-  if (!constraint.is_not_valid) AddValidation(key.table_id, key.id);
+  if (!constraint.is_not_valid && !is_satisfied) AddValidation(key.table_id, key.id);
   return {};
 }
 

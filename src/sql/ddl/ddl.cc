@@ -12,25 +12,46 @@ namespace {
 constexpr ObjectId kFirstProvisionalId = 0xf0000000;
 // For each transaction of an online build, which other DDL or a failover can abort.
 constexpr int kMaxAttemptCount = 20;
+constexpr int kMaxRewriteAttemptCount = 3;
 
 using CatalogPointer = std::shared_ptr<const Catalog>;
 
-// Whether the statement only adds indexes and constraints, and stores no row anew.
+// Whether the statement only adds indexes and constraints.
 bool CanRunOnline(const ast::Ddl& statement) {
   using enum ast::AlterTableAction::Kind;
   const auto* alter = std::get_if<ast::AlterTable>(&statement.node);
   if (alter == nullptr) return std::holds_alternative<ast::CreateIndex>(statement.node);
   return std::ranges::all_of(alter->actions, [](const ast::AlterTableAction& action) {
-    return action.kind == kSetNotNull ||
-           (action.kind == kAddConstraint &&
-            action.constraints[0].kind != ast::Constraint::Kind::kPrimaryKey);
+    return action.kind == kSetNotNull || action.kind == kAddConstraint;
   });
+}
+
+bool AddsPrimaryKey(const ast::Ddl& statement) {
+  const auto* alter = std::get_if<ast::AlterTable>(&statement.node);
+  return alter != nullptr && std::ranges::any_of(alter->actions, [](const auto& action) {
+           return std::ranges::count(action.constraints, ast::Constraint::Kind::kPrimaryKey,
+                                     &ast::Constraint::kind) > 0;
+         });
+}
+
+const SequenceDefinition* FindAlteredSequence(const ast::Ddl& statement, const Catalog& catalog,
+                                              const AccessContext& access) {
+  const auto* alter = std::get_if<ast::AlterSequence>(&statement.node);
+  if (alter == nullptr) return nullptr;
+  const Result<Relation> relation = LookUpRelation(catalog, access, alter->name);
+  return relation.IsOk() ? relation->sequence : nullptr;
 }
 
 // The editor is synchronous, so a first run with provisional IDs counts the IDs to reserve.
 Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext& context,
                                     CatalogPointer catalog, TransactionId builder_id) {
-  DdlEditor trial(catalog, {context.access, context.evaluation, kFirstProvisionalId, builder_id});
+  DdlEditor::Options options{context.access, context.evaluation, kFirstProvisionalId, builder_id};
+  if (const SequenceDefinition* sequence =
+          FindAlteredSequence(statement, *catalog, context.access)) {
+    CO_ASSIGN_OR_RETURN(options.sequence_counter,
+                        co_await context.service.AdvanceCounter(sequence->counter_id, 0));
+  }
+  DdlEditor trial(catalog, options);
   CO_RETURN_IF_ERROR(trial.Apply(statement));
   const uint32_t id_count = trial.GetUsedIdCount();
   if (id_count == 0) co_return trial;
@@ -39,9 +60,8 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
   if (kFirstUserObjectId + counter + id_count > kFirstProvisionalId) {
     co_return MakeError(sql_state::kProgramLimitExceeded, "the cluster has used all object IDs");
   }
-  DdlEditor editor(std::move(catalog),
-                   {context.access, context.evaluation,
-                    static_cast<ObjectId>(kFirstUserObjectId + counter), builder_id});
+  options.first_id = static_cast<ObjectId>(kFirstUserObjectId + counter);
+  DdlEditor editor(std::move(catalog), options);
   CO_RETURN_IF_ERROR(editor.Apply(statement));
   CHECK_EQ(editor.GetUsedIdCount(), id_count);
   co_return editor;
@@ -133,25 +153,6 @@ Task<Status> FinishBuild(TransactionService& service, const Catalog& catalog,
   });
 }
 
-// The first commit aborts every writer that does not know the new definition. So each row is either
-// in the snapshot of the second transaction, or was written by a transaction that enforces it.
-Task<Status> RunOnline(const ast::Ddl& statement, const DdlContext& context, DdlResult& result) {
-  const Catalog& catalog = *context.catalog;
-  context.transaction.ExposeId();  // The definitions name it, so a retry must not replace it.
-  CO_RETURN_IF_ERROR(co_await RunTransaction(
-      context.service, catalog, [&](Transaction& transaction, CatalogPointer current) {
-        return PublishBuild(statement, context, transaction, std::move(current), result);
-      }));
-  const Status status = co_await RunTransaction(
-      context.service, catalog, [&](Transaction& transaction, CatalogPointer current) {
-        return ValidateBuild(context, transaction, std::move(current));
-      });
-  // If this fails, RemoveAbandonedBuilds() removes the definitions.
-  const Status finish_status =
-      co_await FinishBuild(context.service, catalog, context.transaction.GetId(), status.IsOk());
-  co_return status.IsOk() ? finish_status : status;
-}
-
 Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& context,
                               DdlResult& result) {
   CO_ASSIGN_OR_RETURN(DdlEditor editor, co_await EditCatalog(statement, context, context.catalog,
@@ -166,6 +167,46 @@ Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& conte
     }
   }
   co_return Status();
+}
+
+// Makes one attempt in a transaction of its own, so that the caller learns of a conflict.
+Task<Status> RunSeparately(const ast::Ddl& statement, const DdlContext& context,
+                           DdlResult& result) {
+  CO_ASSIGN_OR_RETURN(const auto transaction, co_await context.service.Begin());
+  CO_ASSIGN_OR_RETURN(CatalogPointer catalog,
+                      Catalog::Decode(*transaction->GetCatalog(), context.catalog.get()));
+  CO_ASSIGN_OR_RETURN(DdlEditor editor, co_await EditCatalog(statement, context, std::move(catalog),
+                                                             kInvalidTransactionId));
+  result.notices = std::move(editor.GetNotices());
+  for (RowWork& work : editor.GetRowWork()) {
+    CO_RETURN_IF_ERROR((co_await RunRowWork(std::move(work), *transaction, context)).GetStatus());
+  }
+  SetChange(*transaction, *editor.GetCatalog());
+  co_return co_await transaction->Commit();
+}
+
+// The first commit aborts every writer that does not know the new definition. So each row is either
+// in the snapshot of the second transaction, or was written by a transaction that enforces it.
+Task<Status> RunOnline(const ast::Ddl& statement, const DdlContext& context, DdlResult& result) {
+  const Catalog& catalog = *context.catalog;
+  context.transaction.ExposeId();  // The definitions name it, so a retry must not replace it.
+  // Storing the rows in key order is better, but only possible while nobody writes to the table.
+  for (int attempt = 0; attempt < kMaxRewriteAttemptCount && AddsPrimaryKey(statement); ++attempt) {
+    const Status status = co_await RunSeparately(statement, context, result);
+    if (!status.HasCode(sql_state::kSerializationFailure)) co_return status;
+  }
+  CO_RETURN_IF_ERROR(co_await RunTransaction(
+      context.service, catalog, [&](Transaction& transaction, CatalogPointer current) {
+        return PublishBuild(statement, context, transaction, std::move(current), result);
+      }));
+  const Status status = co_await RunTransaction(
+      context.service, catalog, [&](Transaction& transaction, CatalogPointer current) {
+        return ValidateBuild(context, transaction, std::move(current));
+      });
+  // If this fails, RemoveAbandonedBuilds() removes the definitions.
+  const Status finish_status =
+      co_await FinishBuild(context.service, catalog, context.transaction.GetId(), status.IsOk());
+  co_return status.IsOk() ? finish_status : status;
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/scoped_value.h"
 #include "sql/binder/definition_binder.h"
 #include "sql/ddl/row_work.h"
 
@@ -24,6 +25,7 @@ class DdlEditor {
     // If it is set, new indexes and constraints are left in BuildState::kBuilding for that builder,
     // and cause no row work.
     TransactionId builder_id = kInvalidTransactionId;
+    uint64_t sequence_counter = 0;  // For ALTER SEQUENCE: the current value of its counter.
   };
 
   DdlEditor(std::shared_ptr<const Catalog> catalog, const Options& options)
@@ -204,6 +206,8 @@ class DdlEditor {
   std::vector<RowWork> row_work_;
   std::vector<Error> notices_;
   ObjectId new_table_id_ = 0;  // The table being created, which has no rows.
+  // While constraints are added for it: a new column that has its missing value in every row.
+  std::optional<ColumnPosition> uniform_column_;
   std::set<ObjectId> drop_targets_;
   std::vector<std::string> dependents_;
 };

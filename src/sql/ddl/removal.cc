@@ -278,6 +278,11 @@ Status DdlEditor::DropConstraint(ObjectId table_id, const ast::AlterTableAction&
   if (!HasConstraint(table, action.name)) {
     return SkipOrFail(action.is_conditional, MakeMissingConstraintError(table, action.name));
   }
+  if (std::ranges::any_of(table.checks, [&](const auto& check) {
+        return is_named(check) && check.not_null_column;
+      })) {
+    return MakeError(sql_state::kObjectInUse, "constraint \"{}\" is being validated", action.name);
+  }
   if (std::erase_if(table.checks, is_named) + std::erase_if(table.foreign_keys, is_named) > 0) {
     StoreTable(std::move(table));
     return {};

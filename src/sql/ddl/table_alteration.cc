@@ -155,6 +155,8 @@ Status DdlEditor::AddColumn(TableDefinition table, const ast::AlterTableAction& 
     column.is_not_null = is_not_null && !column.missing_value.IsNull();
     StoreTable(table);
     if (is_not_null) RETURN_IF_ERROR(SetNotNull(table, position));
+    const ScopedValue uniform_column(uniform_column_, position);
+    return AddConstraints(table_id, action.constraints);
   }
   return AddConstraints(table_id, action.constraints);
 }
@@ -242,7 +244,6 @@ Status DdlEditor::RecheckForeignKeys(const TableDefinition& table, ColumnPositio
       RETURN_IF_ERROR(CheckForeignKeyTypes(key));
       if (!changes_values) continue;
       // A writer of the other table must not commit a check against the old values.
-      Store(key.table_id, CopyTable(key.table_id));
       Store(key.referenced_table_id, CopyTable(key.referenced_table_id));
       if (key.state != BuildState::kNotValid) AddValidation(key.table_id, key.id);
     }

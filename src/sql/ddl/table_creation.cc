@@ -125,9 +125,12 @@ void DdlEditor::ChooseLayout(TableDefinition& table) {
     column.reset();
     table.is_distribution_explicit = false;
   }
+  // A key that is still being built may yet be removed, so the rows cannot depend on it.
+  const IndexDefinition* primary_key = table.FindPrimaryKey();
+  if (primary_key != nullptr && primary_key->state != BuildState::kValid) primary_key = nullptr;
   if (!table.is_distribution_explicit) {
     const auto first = std::ranges::find_if(table.columns, IsDistributable);
-    if (const IndexDefinition* primary_key = table.FindPrimaryKey()) {
+    if (primary_key != nullptr) {
       column = primary_key->keys[0].GetColumn();
     } else if (!column && first != table.columns.end()) {
       column = static_cast<ColumnPosition>(first - table.columns.begin());
@@ -135,7 +138,7 @@ void DdlEditor::ChooseLayout(TableDefinition& table) {
   }
   for (IndexDefinition& index : table.indexes) {
     index.is_global = IsGlobal(table, index);
-    index.is_clustered = index.constraint == IndexConstraint::kPrimaryKey && !index.is_global;
+    index.is_clustered = &index == primary_key && !index.is_global;
   }
 }
 
@@ -180,6 +183,10 @@ void DdlEditor::RewriteTable(TableDefinition table,
                                             : MakeColumn(position, column.type));
   }
   StoreTable(std::move(table));
+  // This aborts the writers whose foreign key checks hold locks in the old storage.
+  for (const ForeignKeyDefinition& key : old_table->incoming_foreign_keys) {
+    Store(key.table_id, CopyTable(key.table_id));
+  }
   if (old_table->id != new_table_id_) AddRowWork(PlanRewrite(catalog_, std::move(old_table), row));
 }
 

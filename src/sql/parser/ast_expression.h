@@ -209,6 +209,11 @@ struct Subquery {
   QueryPointer query;
 };
 
+// GROUPING(keys).
+struct GroupingMask {
+  ExpressionList keys;
+};
+
 // The keyword DEFAULT in VALUES or SET.
 struct DefaultValue {};
 
@@ -216,7 +221,7 @@ struct Expression {
   std::variant<Literal, ColumnReference, Parameter, Operator, Logical, IsTest, IsDistinct, Between,
                InList, ArrayComparison, Cast, Collate, FunctionCall, ValueFunction, Conditional,
                Case, ArrayConstructor, RowConstructor, Subscript, FieldSelection, Subquery,
-               DefaultValue>
+               GroupingMask, DefaultValue>
       node;
   Position position = 0;
 

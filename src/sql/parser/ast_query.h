@@ -62,6 +62,8 @@ struct Select {
   FromList from;
   ExpressionPointer where;
   ExpressionList group_by;
+  // With ROLLUP, CUBE or GROUPING SETS: each set, as indexes into `group_by`.
+  std::vector<std::vector<size_t>> grouping_sets;
   bool has_group_by = false;  // Also set for `GROUP BY ()`.
   ExpressionPointer having;
   std::vector<WindowDefinition> windows;

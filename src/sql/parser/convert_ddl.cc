@@ -164,7 +164,14 @@ ast::Ddl TreeConverter::ConvertComment(const CommentStmt& node) {
 ast::Ddl TreeConverter::ConvertGrant(const GrantStmt& node) {
   RefuseIf(node.grant_option, "GRANT OPTION");
   RefuseIf(node.grantor != nullptr, "GRANTED BY");
-  RefuseIf(node.objtype == OBJECT_DATABASE, "a privilege on a database");
+  if (node.objtype == OBJECT_DATABASE) {
+    // Every role may connect, so granting that applies to no object.
+    const bool is_connect =
+        list_length(node.privileges) == 1 &&
+        ToText(GetElements<AccessPriv>(node.privileges)[0]->priv_name) == "connect";
+    RefuseIf(!node.is_grant || !is_connect, "a change of privileges on a database");
+    return {ast::GrantPrivileges{.grantees = ConvertRoles(node.grantees)}, "GRANT"};
+  }
   ast::GrantPrivileges grant{.is_grant = node.is_grant,
                              .kind = ConvertObjectKind(node.objtype),
                              .is_all_in_schemas = node.targtype == ACL_TARGET_ALL_IN_SCHEMA,

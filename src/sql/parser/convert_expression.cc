@@ -165,7 +165,8 @@ void TreeConverter::ConvertExpressionNode(const Node* node, ast::Expression& out
       output.node = ast::DefaultValue{};
       return;
     case T_GroupingFunc:
-      return Refuse("GROUPING", CastNode<GroupingFunc>(node).location);
+      output.node = ast::GroupingMask{ConvertExpressions(Locate<GroupingFunc>(node, output).args)};
+      return;
     case T_CurrentOfExpr:
       return Refuse("WHERE CURRENT OF");
     default:

@@ -75,16 +75,7 @@ void TreeConverter::ConvertSelect(const SelectStmt& node, ast::Select& output) {
   output.from = ConvertFromList(node.fromClause);
   output.where = ConvertExpression(node.whereClause);
   output.has_group_by = node.groupClause != nullptr;
-  for (const Node* key : GetElements(node.groupClause)) {
-    if (key->type != T_GroupingSet) {
-      output.group_by.push_back(ConvertExpression(key));
-    } else if (const auto& set = CastNode<GroupingSet>(key); set.kind != GROUPING_SET_EMPTY) {
-      Refuse(set.kind == GROUPING_SET_ROLLUP ? "ROLLUP"
-             : set.kind == GROUPING_SET_CUBE ? "CUBE"
-                                             : "GROUPING SETS",
-             set.location);
-    }
-  }
+  ConvertGroupBy(node, output);
   output.having = ConvertExpression(node.havingClause);
   for (const WindowDef* window : GetElements<WindowDef>(node.windowClause)) {
     output.windows.push_back(ConvertWindow(*window));

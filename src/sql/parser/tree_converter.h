@@ -118,6 +118,13 @@ class TreeConverter {
   void ConvertTableFunction(const RangeFunction& node, ast::FromItem& output);
   ast::QualifiedName ConvertRelationName(const RangeVar& node);
 
+  // convert_grouping.cc. Keys are appended to `keys`, and a set holds their indexes.
+  using GroupingSets = std::vector<std::vector<size_t>>;
+  void ConvertGroupBy(const SelectStmt& node, ast::Select& output);
+  GroupingSets ConvertGroupingElement(const Node* node, ast::ExpressionList& keys);
+  GroupingSets MultiplyGroupingSets(GroupingSets left, const GroupingSets& right);
+  bool CheckGroupingSetCount(size_t set_count);
+
   // convert_statement.cc
   StatementNode ConvertStatement(const Node* node);
   ast::StatementPointer ConvertInnerStatement(const Node* node);

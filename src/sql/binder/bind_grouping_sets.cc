@@ -1,0 +1,114 @@
+// ROLLUP, CUBE and GROUPING SETS, as one aggregation over a join with the list of sets.
+
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+
+namespace snapshard::sql {
+namespace {
+
+using ExpressionResult = Result<ExpressionPtr>;
+using GroupingSet = std::vector<bool>;
+
+constexpr size_t kMaxMaskKeyCount = 31;
+
+// Returns get_value(sets[set_number - 1]) as an expression of `type`.
+ExpressionResult SelectBySet(const std::vector<GroupingSet>& sets, const ExpressionPtr& set_number,
+                             Type type, absl::FunctionRef<Value(const GroupingSet&)> get_value) {
+  std::vector<Value> values;
+  std::ranges::transform(sets, std::back_inserter(values), get_value);
+  return ExpressionResolver().ResolveSubscript(
+      MakeConstant(Value::FromArray(std::move(values)), Type::ArrayOf(type)), set_number);
+}
+
+bool IsEmptySet(const GroupingSet& set) { return std::ranges::count(set, true) == 0; }
+
+}  // namespace
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::GroupingMask& node) {
+  if (!scope.clause.Allows(Clause::kAggregates)) {
+    return MakeError(sql_state::kGroupingError, "grouping operations are not allowed in {}",
+                     scope.clause.name);
+  }
+  if (node.keys.size() > kMaxMaskKeyCount) {
+    return MakeError(sql_state::kProgramLimitExceeded, "GROUPING must have at most {} arguments",
+                     kMaxMaskKeyCount);
+  }
+  RETURN_IF_ERROR(CheckOutputCount(scope.grouping_masks.size()));
+  ASSIGN_OR_RETURN(Expressions keys, BindList(scope, node.keys));
+  for (const PendingGroupingMask& other : scope.grouping_masks) {
+    if (AreEqual(other.keys, keys)) return MakeColumn(other.column, TypeId::kInt4);
+  }
+  ExpressionPtr result = AddColumn(scope, "grouping", TypeId::kInt4, ColumnKind::kAggregate);
+  scope.grouping_masks.push_back({result->index, std::move(keys)});
+  return result;
+}
+
+ExpressionResult StatementBinder::ExpandGroupingSets(Scope& scope, const SelectClauses& clauses,
+                                                     Aggregate& aggregate, PlanNode& plan) {
+  const std::vector<GroupingSet>& sets = clauses.grouping_sets;
+  ExpressionPtr set_number = AddColumn(scope, "grouping_set", TypeId::kInt4);
+  Values numbers{.columns = {set_number->index}};
+  for (size_t number = 1; number <= sets.size(); ++number) {
+    numbers.rows.push_back({MakeConstant(Value::FromInteger(number), TypeId::kInt4)});
+  }
+  // A volatile key has one value per input row.
+  Project inputs;
+  for (size_t index = 0; index < clauses.group_keys.size(); ++index) {
+    ExpressionPtr& key = aggregate.keys[index].expression;
+    if (key->Has(Expression::kVolatile)) key = AddProjection(scope, "?column?", key, inputs);
+    ASSIGN_OR_RETURN(ExpressionPtr is_in_set,
+                     SelectBySet(sets, set_number, TypeId::kBool, [&](const GroupingSet& set) {
+                       return Value::FromBool(set[index]);
+                     }));
+    ASSIGN_OR_RETURN(key, resolver_.ResolveCase(nullptr, {std::move(is_in_set), key}, nullptr));
+  }
+  aggregate.keys.push_back({set_number->index, set_number});
+  const ExpressionPtr is_input_row =
+      AddProjection(scope, "is_input_row", MakeBoolConstant(true), inputs);
+  AddParent(plan, std::move(inputs));
+  const bool has_empty_set = std::ranges::any_of(sets, IsEmptySet);
+  AddParent(plan, {std::move(numbers)}, Join{has_empty_set ? JoinKind::kRight : JoinKind::kInner});
+  if (!has_empty_set) return set_number;
+
+  // An empty set has a group even without input: that of the join's padding, which no call reads.
+  ASSIGN_OR_RETURN(ExpressionPtr is_empty_set,
+                   SelectBySet(sets, set_number, TypeId::kBool, [](const GroupingSet& set) {
+                     return Value::FromBool(IsEmptySet(set));
+                   }));
+  AddParent(plan, Filter{MakeOr({is_input_row, std::move(is_empty_set)})});
+  for (AggregateCall& call : aggregate.calls) {
+    call.filter = call.filter == nullptr ? is_input_row : MakeAnd({is_input_row, call.filter});
+  }
+  return set_number;
+}
+
+// `set_number` is null without grouping sets.
+Status StatementBinder::AddGroupingMasks(const Scope& scope, const SelectClauses& clauses,
+                                         const ExpressionPtr& set_number, PlanNode& plan) {
+  Project project;
+  for (const PendingGroupingMask& mask : scope.grouping_masks) {
+    std::vector<size_t> indexes;
+    for (const ExpressionPtr& key : mask.keys) {
+      indexes.push_back(FindKey(clauses.group_keys, key));
+      if (indexes.back() < clauses.group_keys.size()) continue;
+      return MakeError(
+          sql_state::kGroupingError,
+          "arguments to GROUPING must be grouping expressions of the associated query level");
+    }
+    const auto compute_mask = [&](const GroupingSet& set) {
+      int64_t bits = 0;
+      for (const size_t index : indexes) bits = bits * 2 + (set[index] ? 0 : 1);
+      return Value::FromInteger(bits);
+    };
+    ASSIGN_OR_RETURN(ExpressionPtr value, set_number == nullptr
+                                              ? MakeConstant(Value::FromInteger(0), TypeId::kInt4)
+                                              : SelectBySet(clauses.grouping_sets, set_number,
+                                                            TypeId::kInt4, compute_mask));
+    project.columns.push_back({mask.column, std::move(value)});
+  }
+  if (!project.columns.empty()) AddParent(plan, std::move(project));
+  return {};
+}
+
+}  // namespace snapshard::sql
