@@ -39,7 +39,7 @@ LogStore::LogStore(EventLoop& loop, LogDirectory directory, const ReplicationOpt
       flush_worker_(loop.CreateWorker({.name = "log-flush"})),
       background_worker_(loop.CreateWorker({.name = "log-files"})) {}
 
-void LogStore::Append(const LogWrite& write, bool blocks_loop, Function<void()> done) {
+void LogStore::Append(const LogWrite& write, Function<void()> done) {
   append_ = {.frame = EncodeFrame(tail_.next_frame_number++, write),
              .previous_index = write.previous.index,
              .last_index = write.GetLastIndex(),
@@ -50,10 +50,6 @@ void LogStore::Append(const LogWrite& write, bool blocks_loop, Function<void()> 
     tail_.file = std::move(spare_->file);
     spare_.reset();
     end_offset_ = kSegmentHeaderSize;
-  }
-  if (blocks_loop) {
-    append_.status = WritePendingFrame();
-    return loop_.Post([this] { FinishAppend(); });
   }
   flush_worker_->Submit([this] { append_.status = WritePendingFrame(); },
                         [this] { FinishAppend(); });

@@ -17,7 +17,7 @@ class LogStore {
            Function<void(const Status&)> handle_failure);
 
   // Calls `done` when `write` is durable. Requires: no other Append() is outstanding.
-  void Append(const LogWrite& write, bool blocks_loop, Function<void()> done);
+  void Append(const LogWrite& write, Function<void()> done);
   // Calls complete in order.
   void SaveState(const DurableState& state, Function<void()> done);
   // Reads at least one durable entry. The views are valid during `done`.

@@ -201,15 +201,14 @@ void GroupMember::SaveState(const DurableState& state) {
 
 void GroupMember::WriteLog(const LogWrite& write) {
   flush_start_time_ = clock_reading_;
-  store_.Append(write, /*blocks_loop=*/!raft_.IsPrimary(),
-                [this, size = GetTotalSize(write.entries)] {
-                  apply_budget_ += size;
-                  size_since_flush_request_ += size;
-                  Step([&] {
-                    flush_histogram.Record(clock_reading_ - flush_start_time_);
-                    raft_.HandleLogFlushed();
-                  });
-                });
+  store_.Append(write, [this, size = GetTotalSize(write.entries)] {
+    apply_budget_ += size;
+    size_since_flush_request_ += size;
+    Step([&] {
+      flush_histogram.Record(clock_reading_ - flush_start_time_);
+      raft_.HandleLogFlushed();
+    });
+  });
 }
 
 void GroupMember::ReadEntries(MemberIndex receiver, LogIndex first_index) {

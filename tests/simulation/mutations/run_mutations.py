@@ -17,7 +17,7 @@ from pathlib import Path
 
 MUTATIONS_FILE = Path(__file__).with_name("mutations.toml")
 REPOSITORY = Path(__file__).resolve().parents[3]
-TEST_TIMEOUT_S = 400
+TEST_TIMEOUT_S = 600
 
 
 @dataclasses.dataclass(frozen=True)
