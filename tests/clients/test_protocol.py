@@ -46,6 +46,21 @@ FLOWS = {
         "ROLLBACK",
         "INSERT INTO items VALUES (12, 1); SELECT FROM FROM",
     ],
+    "queries that differ in their literals": [
+        template.format(literal)
+        for template in [
+            "SELECT id, 1 FROM items WHERE amount > {} ORDER BY 1 LIMIT 2",
+            "SELECT id FROM items WHERE id IN (1, {0}) OR label IN({0})OR false ORDER BY id",
+            "SELECT count(*) FROM items WHERE {0} - amount < 0 AND {0} IS NOT NULL",
+            "BEGIN; INSERT INTO items VALUES (4, 1, {}) RETURNING label; ROLLBACK",
+            "ROLLBACK; UPDATE items SET label = 'a;' || {0}::text /* '1' */ WHERE id = 2 RETURNING *",
+        ]
+        for literal in [
+            "20", "-20", "- (3)", "2147483647", "2147483648", "-2147483648", "4000000000",
+            "-9223372036854775808", "20.5", "2e1", "'20'", "'x'", "'o''e'", "'2'\n'0'", "E'\\x32'",
+            "$$2$$", "NULL", "int '2'", "'123456'::varchar(2)", "1x",
+        ]
+    ],
     "failed block": [
         "BEGIN", "BEGIN", "UPDATE items SET amount = 0", "SELECT missing FROM items", "SELECT 1",
         encode_statement("SELECT 1") + SYNC, "BEGIN", "SHOW work_mem", "COMMIT", "COMMIT",
@@ -263,6 +278,15 @@ FLOWS = {
 }
 
 
+def remove_description_before_error(summaries):
+    """PostgreSQL evaluates constants before it sends RowDescription, and a coordinator after."""
+    return [
+        summary
+        for summary, following in zip(summaries, [*summaries[1:], ""], strict=True)
+        if not (summary.startswith("T ") and following.startswith("ERROR"))
+    ]
+
+
 def run_flow(url, steps):
     with WireConnection(url) as connection:
         connection.log_in().run_query(SETUP)
@@ -270,7 +294,8 @@ def run_flow(url, steps):
         for step in [*steps, ALL_ITEMS]:
             messages, last_type = step if isinstance(step, tuple) else (step, "Z")
             connection.send(encode_query(messages) if isinstance(messages, str) else messages)
-            replies.append((messages[:200], connection.read_summaries(last_type)))
+            summaries = connection.read_summaries(last_type)
+            replies.append((messages[:200], remove_description_before_error(summaries)))
         return replies
 
 

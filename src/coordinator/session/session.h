@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "coordinator/session/literal_extractor.h"
 #include "coordinator/session/lookahead.h"
 #include "coordinator/session/statement_runner.h"
 
@@ -21,6 +22,13 @@ class Session {
   void EndIfIdle();
 
  private:
+  struct SimpleQuery {
+    std::shared_ptr<const std::string> text;
+    std::shared_ptr<const ParsedText> parsed;
+    // If it is not empty, `parsed` has parameters in place of these, one element per statement.
+    std::vector<ExtractedLiterals> literals;
+  };
+
   Task<> Run();
   // Returns the FATAL error, or OK after Terminate.
   Task<Status> ServeMessages();
@@ -33,7 +41,11 @@ class Session {
   void SendReadyForQuery();
 
   Task<> HandleQuery(std::string_view body);
-  Task<Status> RunSimpleStatement(const ParsedText& parsed, size_t statement_index);
+  Result<SimpleQuery> ParseSimpleQuery(std::string_view body);
+  // Sets the statement and the parameters of `portal`.
+  Task<Status> PrepareSimpleStatement(const SimpleQuery& query, size_t statement_index,
+                                      Portal& portal);
+  Task<Status> RunSimpleStatement(const SimpleQuery& query, size_t statement_index);
 
   Task<Status> HandleParse(std::string_view body);
   // Returns the portal if StartBoundPortal() has to finish the message, and otherwise null.

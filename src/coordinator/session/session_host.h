@@ -7,6 +7,7 @@
 
 #include "common/hash_map.h"
 #include "coordinator/session/catalog_cache.h"
+#include "coordinator/session/literal_extractor.h"
 #include "coordinator/session/session_directory.h"
 #include "coordinator/session/session_server.h"
 #include "coordinator/session/statement_cache.h"
@@ -30,6 +31,7 @@ class SessionHost {
   const SessionServerOptions& GetOptions() const { return options_; }
   const pgwire::ScramVerifier& GetSuperuserVerifier() const { return superuser_verifier_; }
   StatementCache& GetStatementCache() { return statement_cache_; }
+  LiteralExtractor& GetLiteralExtractor() { return literal_extractor_; }
   CatalogCache& GetCatalogCache() { return catalog_cache_; }
   SessionDirectory& GetDirectory() { return directory_; }
   // The wall time as a timestamptz value.
@@ -58,6 +60,7 @@ class SessionHost {
   const SessionServerOptions options_;
   const pgwire::ScramVerifier superuser_verifier_;
   StatementCache statement_cache_;
+  LiteralExtractor literal_extractor_;
   CatalogCache catalog_cache_;
   SessionDirectory directory_;
   HashMap<int32_t, std::unique_ptr<Session>> sessions_;

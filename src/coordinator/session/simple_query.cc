@@ -1,26 +1,41 @@
 // The members of Session that implement the simple query protocol.
 
 #include "coordinator/session/session.h"
+#include "coordinator/session/session_host.h"
 
 namespace snapshard {
 
+namespace {
+
+bool ParseLiterals(const ExtractedLiterals& literals, const sql::SessionSettings& settings,
+                   Portal& portal) {
+  portal.parameters.reserve(literals.texts.size());
+  for (size_t index = 0; index < literals.texts.size(); ++index) {
+    const sql::Type type = portal.prepared->parameter_types[index].WithoutModifier();
+    Result<sql::Value> value = sql::ParseText(type, literals.texts[index], settings);
+    if (!value.IsOk()) return false;
+    portal.parameters.push_back(*std::move(value));
+  }
+  return true;
+}
+
+}  // namespace
+
 Task<> Session::HandleQuery(std::string_view body) {
   size_t index = is_rewound_ ? checkpoint_statement_index_ : 0;
-  const Result<std::string_view> text = pgwire::DecodeText(body);
-  const Result<std::shared_ptr<const ParsedText>> parsed =
-      text.IsOk() ? ParseText(*text) : text.GetStatus();
-  if (!parsed.IsOk()) {
-    co_await RecoverFromError(parsed.GetStatus(), nullptr);
+  const Result<SimpleQuery> query = ParseSimpleQuery(body);
+  if (!query.IsOk()) {
+    co_await RecoverFromError(query.GetStatus(), nullptr);
     co_return SendReadyForQuery();
   }
-  const Lookahead::Statements statements = (*parsed)->statements;
+  const Lookahead::Statements statements = query->parsed->statements;
   if (statements.empty()) {
     pgwire::WriteEmptyMessage(GetOutput(), pgwire::backend::kEmptyQueryResponse);
     if (state_.block.GetState() == TransactionBlock::State::kImplicit)
       co_return co_await HandleSync();
   }
   for (; index < statements.size(); ++index) {
-    Status status = co_await RunSimpleStatement(**parsed, index);
+    Status status = co_await RunSimpleStatement(*query, index);
     if (status.IsOk()) continue;
     const Lookahead::Statements remaining_statements = statements.subspan(index + 1);
     if (co_await RecoverFromError(std::move(status), &remaining_statements)) co_return;
@@ -29,15 +44,51 @@ Task<> Session::HandleQuery(std::string_view body) {
   SendReadyForQuery();
 }
 
-Task<Status> Session::RunSimpleStatement(const ParsedText& parsed, size_t statement_index) {
+Result<Session::SimpleQuery> Session::ParseSimpleQuery(std::string_view body) {
+  ASSIGN_OR_RETURN(const std::string_view text, pgwire::DecodeText(body));
+  if (auto parameterized = state_.host.GetLiteralExtractor().ExtractLiterals(text)) {
+    auto parsed = state_.host.GetStatementCache().Parse(parameterized->text);
+    if (parsed.IsOk()) {
+      SimpleQuery query{std::make_shared<const std::string>(text), *std::move(parsed),
+                        std::move(parameterized->statements)};
+      state_.SetStatementText(query.text);
+      return query;
+    }
+  }
+  ASSIGN_OR_RETURN(const auto parsed, ParseText(text));
+  return SimpleQuery{parsed->text, parsed};
+}
+
+Task<Status> Session::PrepareSimpleStatement(const SimpleQuery& query, size_t statement_index,
+                                             Portal& portal) {
+  std::shared_ptr<ParsedStatement> statement = query.parsed->statements[statement_index];
+  if (!query.literals.empty() && statement->FindQuery() != nullptr) {
+    const ExtractedLiterals& literals = query.literals[statement_index];
+    auto prepared =
+        co_await PrepareStatement(state_, statement, literals.types, /*allows_parameters=*/true);
+    if (!state_.block.HasSnapshot()) co_return prepared.GetStatus();
+    if (prepared.IsOk() && !(*prepared)->plan->benefits_from_literals) {
+      portal.prepared = *std::move(prepared);
+      if (ParseLiterals(literals, state_.GetSettings(), portal)) co_return Status();
+    }
+    // The statement as written gives the exact error, or does not need the parameter types.
+    portal.parameters.clear();
+    CO_ASSIGN_OR_RETURN(const auto original, ParseText(*query.text));
+    statement = original->statements[statement_index];
+  }
+  CO_ASSIGN_OR_RETURN(portal.prepared, co_await PrepareStatement(state_, std::move(statement), {},
+                                                                 /*allows_parameters=*/false));
+  co_return Status();
+}
+
+Task<Status> Session::RunSimpleStatement(const SimpleQuery& query, size_t statement_index) {
   if (state_.connection.IsOutputFull()) CO_RETURN_IF_ERROR(co_await state_.DrainOutput());
   BeginStatement(statement_index);
-  const Lookahead::Statements statements = parsed.statements;
+  const Lookahead::Statements statements = query.parsed->statements;
   const std::shared_ptr<ParsedStatement>& statement = statements[statement_index];
   state_.portals.Close("");
   Portal portal;
-  CO_ASSIGN_OR_RETURN(portal.prepared, co_await PrepareStatement(state_, statement, {},
-                                                                 /*allows_parameters=*/false));
+  CO_RETURN_IF_ERROR(co_await PrepareSimpleStatement(query, statement_index, portal));
   portal.result = DescribeResult(state_, *portal.prepared);
   const StatementPosition position{
       .is_last = CanMarkLastStatement() &&

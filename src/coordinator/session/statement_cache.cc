@@ -10,6 +10,22 @@ namespace {
 
 constexpr size_t kMaxPlansPerStatement = 8;
 
+bool HasIndexWithExpression(const sql::PlanNode& node) {
+  const auto has_expression = [](const sql::IndexDefinition& index) {
+    return index.predicate != nullptr ||
+           std::ranges::any_of(index.keys, [](const auto& key) { return !key.GetColumn(); });
+  };
+  const auto* scan = std::get_if<sql::TableScan>(&node.operation);
+  return scan != nullptr ? std::ranges::any_of(scan->source.table->indexes, has_expression)
+                         : std::ranges::any_of(node.children, HasIndexWithExpression);
+}
+
+bool BenefitsFromLiterals(const sql::BoundStatement& statement) {
+  return HasIndexWithExpression(statement.root) ||
+         std::ranges::any_of(statement.common_tables, HasIndexWithExpression,
+                             &sql::CommonTable::plan);
+}
+
 }  // namespace
 
 std::shared_ptr<const ResultDescription> ResultDescription::Create(
@@ -71,7 +87,8 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
       .declared_types = {inputs.declared_types.begin(), inputs.declared_types.end()},
       .parameter_types = bound.statement.parameter_types,
       .result = bound.returns_rows || copy ? ResultDescription::Create(bound.columns) : nullptr,
-      .command = bound.command});
+      .command = bound.command,
+      .benefits_from_literals = BenefitsFromLiterals(bound.statement)});
   ASSIGN_OR_RETURN(planned->plan, sql::PlanStatement(std::move(bound.statement), *inputs.catalog));
   planned->acquires_locks = sql::AcquiresLocks(*planned->plan);
   return planned;

@@ -54,6 +54,8 @@ struct PlannedStatement {
   std::shared_ptr<const ResultDescription> result;
   sql::CommandKind command = sql::CommandKind::kSelect;
   bool acquires_locks = false;
+  // It reads a table with a partial or an expression index, which only literals can match.
+  bool benefits_from_literals = false;
 };
 
 // One statement and its most recently used plans.
