@@ -7,6 +7,8 @@
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <algorithm>
+#include <array>
+#include <cstdio>
 #include <vector>
 
 #include "common/logging.h"
@@ -32,6 +34,21 @@ rocksdb::ColumnFamilyHandle* GetFamily(const Families& families, Keyspace keyspa
   return families[static_cast<size_t>(keyspace)];
 }
 
+// RocksDB's own log file is not rotated with the node's, and Debian's build aborts when it writes
+// to that file again after the disk was full.
+class WarningLogger final : public rocksdb::Logger {
+ public:
+  WarningLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  void LogHeader(const char*, va_list) override {}
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> text{};
+    std::vsnprintf(text.data(), text.size(), format, arguments);
+    LogWarning("RocksDB: {}", text.data());
+  }
+};
+
 rocksdb::DBOptions BuildDatabaseOptions() {
   rocksdb::DBOptions options;
   options.create_if_missing = true;
@@ -46,8 +63,7 @@ rocksdb::DBOptions BuildDatabaseOptions() {
   options.max_file_opening_threads = 1;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<WarningLogger>();
   // Spreads the write-out of a table file, which would otherwise delay the log's flushes.
   options.bytes_per_sync = size_t{1} << 20;
   options.manifest_preallocation_size = size_t{64} << 10;
@@ -196,6 +212,7 @@ class RocksDbStore final : public KeyValueStore {
 
  private:
   Status OpenDatabase() {
+    RETURN_IF_ERROR(file_system_.CreateDirectories(directory_ / kCurrentName));
     rocksdb::ColumnFamilyOptions family_options = BuildFamilyOptions(options_);
     rocksdb::ColumnFamilyOptions row_options = family_options;
     row_options.memtable_whole_key_filtering = true;
