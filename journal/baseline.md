@@ -1,0 +1,25 @@
+# The baseline
+
+The first version that ran the wallet from start to finish, before any tuning. The figures were
+taken at commit `8c4e368`. Later versions are measured against it.
+
+`benchmarks/compare_with_postgres.py --duration 15`: unmodified pgbench, 4 million accounts, the
+report running, no TLS; Snapshard with 4 groups, 2 coordinators and 256 clients; PostgreSQL 15 with
+two standbys (`ANY 1`) and 128 clients. The runs alternated on an otherwise idle 32-core AMD EPYC
+virtual machine, whose host had other tenants.
+
+| Run | tps | p99 ms | Transfer p99 ms | Server CPU us/tx | Manager primary / standbys | Data primaries / standbys | Coordinators |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Snapshard 1 | 8,666 | 58.5 | 65.4 | 1,200 | 32 / 26 | 622 / 110 | 410 |
+| Snapshard 2 | 11,734 | 44.8 | 48.0 | 976 | 26 / 22 | 502 / 92 | 334 |
+| Snapshard 3 | 17,469 | 35.1 | 38.4 | 744 | 21 / 18 | 368 / 74 | 263 |
+| PostgreSQL 1 | 31,804 | 14.4 | 18.1 | 483 | | | |
+| PostgreSQL 2 | 35,611 | 14.1 | 17.1 | 452 | | | |
+| PostgreSQL 3 | 33,958 | 14.9 | 18.0 | 466 | | | |
+
+No transaction failed, and no total was wrong. Loading took 2.8 to 3.4 s against 6.9 to 7.2 s. The
+report took 470 to 530 ms against about 200 ms.
+
+The baseline has a third of PostgreSQL's throughput. It is bound by latency and not by CPU: it used
+10 to 13 of the 32 cores. Its throughput follows the time that the virtual CPUs waited for the host
+(157, 111 and 39 s in the three runs), which points at the many thread wake-ups per transaction.
