@@ -313,7 +313,7 @@ class QueryGenerator:
         }[COLUMNS[column]]
 
     def generate_write(self):
-        """Rows may move between shards. A unique key fails or succeeds in any order of rows."""
+        """Rows may move between shards. No constraint depends on the order of the rows."""
         table = self.random.choice(list(TABLES))
         scope = [(f"target.{name}", type_name) for name, type_name in COLUMNS.items()]
         kind = self.random.choice(["INSERT", "UPDATE", "DELETE"])
@@ -345,7 +345,7 @@ class QueryGenerator:
             condition += f" AND {self.generate_link(scope, source_scope)}"
         if kind == "DELETE":
             return f"DELETE FROM {table} target{joined} WHERE {condition} RETURNING target.*"
-        columns = self.random.sample(list(COLUMNS)[1:], 2)
+        columns = self.random.sample([name for name in COLUMNS if name not in TABLES[table][0]], 2)
         assignments = ", ".join(
             f"{name} = {self.generate_bounded_value(scope, name)}" for name in columns
         )
