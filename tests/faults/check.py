@@ -79,6 +79,9 @@ def check_history(paths):
     gc.disable()  # A long history is millions of objects without cycles.
     history = History.read(paths)
     print_summary(history)
+    if not history.records["stored"]:
+        print("the history is incomplete: it has no `stored` record")
+        return False
     failed_count = 0
     for check in CHECKS:
         violations = list(check(history))

@@ -56,8 +56,9 @@ def check_reports(history):
         elif any(result[:2] != (ACCOUNT_COUNT, ACCOUNT_COUNT * INITIAL_BALANCE)
                  for result in summary["results"]):
             yield f"a report has a wrong count or total: {summary}"
-        if "error" in report and not any(
-                fault.overlaps(report["end"], report["end"])
+        failure_time = report.get("abort_time", report["end"])
+        if report["outcome"] != "committed" and not any(
+                fault.overlaps(failure_time, failure_time)
                 and fault.suspends(coordinator=report["coordinator"]) for fault in history.faults):
             yield f"a report failed while its coordinator and every majority were up: {summary}"
 

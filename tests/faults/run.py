@@ -136,7 +136,8 @@ def record_history(options, testbed):
         recorder.terminate()
         if load_generator.process:
             load_generator.process.kill()
-    assert recorder.wait() == 0, "the recorder failed"
+        recorder.wait()
+    assert recorder.returncode == 0, "the recorder failed"
     read_every_replica(testbed, HistoryWriter(history_directory / "replicas.jsonl"))
     assert not testbed.exits, f"nodes have exited: {testbed.exits}"
 

@@ -101,6 +101,8 @@ CASES = {
         ("moved", False, [make_report([ACCOUNT_COUNT, TOTAL, 1], [ACCOUNT_COUNT, TOTAL, 2])]),
         ("wrong total", False, [make_report([ACCOUNT_COUNT, TOTAL - 1, 1])]),
         ("its coordinator failed", True, [make_report(**FAILED), make_fault(coordinators=[0])]),
+        ("aborted long after its coordinator failed", False,
+         [make_report(end=40, abort_time=30, **FAILED), make_fault(coordinators=[0])]),
         ("ended by a failover", False,
          [make_report(**FAILED), make_fault(groups=[0], affects_manager=True, coordinators=[1])]),
     ],

@@ -117,11 +117,19 @@ async def run_counter_write(client, workload, group, slot):
     await asyncio.sleep(PROBE_INTERVAL)
 
 
+async def record_abort_time(client):
+    """The expiry of a coordinator's session aborts a report, but only its COMMIT says so."""
+    (row,) = await client.fetch("SELECT pg_xact_status($1::text::xid8)", str(client.record["id"]))
+    if row[0] != "in progress":
+        client.record.setdefault("abort_time", get_time())
+
+
 async def stream_accounts(client):
     await client.execute("DECLARE accounts CURSOR FOR SELECT * FROM fault_accounts")
     rows = []
     while batch := await client.fetch("FETCH 500 FROM accounts"):
         rows += batch
+        await record_abort_time(client)
         await asyncio.sleep(0.05)
     await client.execute("CLOSE accounts")
     return len(rows), sum(row[1] for row in rows), sum(row[0] * row[1] for row in rows)
@@ -134,10 +142,10 @@ async def aggregate_accounts(client):
 
 
 async def run_report(client):
-    """Reads all accounts repeatedly under one snapshot, until the recording or a statement ends."""
+    """Reads all accounts repeatedly under one snapshot, until it fails or the recording ends."""
 
     async def read_repeatedly(record):
-        while not client.recorder.is_stopping():
+        while not client.recorder.is_stopping() and "abort_time" not in record:
             for read_accounts in (aggregate_accounts, stream_accounts):
                 record["results"].append(await read_accounts(client))
 
