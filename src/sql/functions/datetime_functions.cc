@@ -181,6 +181,49 @@ Result<int64_t> FindTimeBin(Interval stride, int64_t timestamp, int64_t origin) 
   return MakeTimestamp(timestamp - remainder - (remainder < 0 ? width : 0));
 }
 
+struct Period {
+  std::optional<int64_t> start;
+  std::optional<int64_t> end;
+};
+
+// Reads arguments `index` and `index` + 1, which is an end or a length. A NULL bound comes last.
+template <TypeId kType>
+Result<Period> GetPeriod(const FunctionCall& call, size_t index) {
+  Period period;
+  if (!call[index].IsNull()) period.start = call[index].AsInteger();
+  const Value& end = call[index + 1];
+  if (end.GetKind() == ValueKind::kInteger) period.end = end.AsInteger();
+  if (end.GetKind() == ValueKind::kInterval && period.start) {
+    ASSIGN_OR_RETURN(period.end, ShiftByInterval<kType, 1>(*period.start, end.AsInterval(), call));
+  }
+  if (period.end && (!period.start || period.end < period.start))
+    std::swap(period.start, period.end);
+  return period;
+}
+
+// A period includes its start but not its end, unless the two are equal.
+template <TypeId kType>
+Result<Value> TestOverlap(const FunctionCall& call) {
+  ASSIGN_OR_RETURN(Period earlier, GetPeriod<kType>(call, 0));
+  ASSIGN_OR_RETURN(Period later, GetPeriod<kType>(call, 2));
+  if (later.start < earlier.start) std::swap(earlier, later);
+  if (!earlier.start || !earlier.end) return Value();
+  if (earlier.start < later.start && later.start < earlier.end) return Value::FromBool(true);
+  return later.end ? Value::FromBool(earlier.start == later.start) : Value();
+}
+
+template <TypeId kType>
+void AddOverlaps(FunctionSet& set) {
+  for (const TypeId first_end : {kType, kInterval}) {
+    for (const TypeId second_end : {kType, kInterval}) {
+      Overloads overloads =
+          set.Add<TestOverlap<kType>>("overlaps", {kType, first_end, kType, second_end}, kBool)
+              .AcceptNulls();
+      if (kType == kTimestampTz) overloads.MarkStable();
+    }
+  }
+}
+
 template <auto kConvert>
 void AddZoneConversion(FunctionSet& set, TypeId source, TypeId target) {
   set.Add("timezone", {kText, source}, target,
@@ -245,6 +288,9 @@ void AddOperators(FunctionSet& set) {
 
 void AddDatetimeFunctions(FunctionSet& set) {
   AddOperators(set);
+  AddOverlaps<kTime>(set);
+  AddOverlaps<kTimestamp>(set);
+  AddOverlaps<kTimestampTz>(set);
   for (const TypeId type : {kTimestamp, kTimestampTz}) {
     set.Add<SubtractTimestamps>("-", {type, type}, kInterval);
     set.Add<IsFiniteTimestamp>("isfinite", {type}, kBool);

@@ -3,7 +3,6 @@
 #include <absl/strings/match.h>
 
 #include <charconv>
-#include <map>
 
 #include "sql/functions/calendar.h"
 #include "sql/functions/datetime_template.h"
@@ -54,14 +53,14 @@ class DatetimeScanner {
   }
 
   Result<int64_t> GetDate() const {
-    if (fields_.contains(kJulianDay)) return MakeDate(Get(kJulianDay) - kJulianDayOfOrigin);
-    if (fields_.contains(kIsoYear)) {
+    if (Has(kJulianDay)) return MakeDate(Get(kJulianDay) - kJulianDayOfOrigin);
+    if (Has(kIsoYear)) {
       return MakeDate(GetStartOfIsoWeek({Get(kIsoYear), Get(kIsoWeek, 1)}) +
                       Get(kIsoDayOfYear, Get(kIsoWeekday, 1)) - 1);
     }
     int64_t year = Get(kEra) == 1 ? -Get(kYear) : Get(kYear);
     if (year < 0) ++year;
-    if (fields_.contains(kDayOfYear)) {
+    if (Has(kDayOfYear)) {
       const int64_t date = FromCivilDate({year, 1, Get(kDayOfYear)});
       return ToCivilDate(date).year == year ? MakeDate(date) : MakeRangeError();
     }
@@ -73,7 +72,7 @@ class DatetimeScanner {
   Result<int64_t> GetTime() const {
     const int64_t second_of_day = Get(kSecondOfDay);
     int64_t hour = Get(kHour24, Get(kHour12, second_of_day / 3600));
-    if (fields_.contains(kHour12) || fields_.contains(kMeridiem)) {
+    if (Has(kHour12) || Has(kMeridiem)) {
       if (hour < 1 || hour > 12) {
         return MakeError(sql_state::kInvalidDatetimeFormat,
                          "hour \"{}\" is invalid for the 12-hour clock", hour);
@@ -90,7 +89,7 @@ class DatetimeScanner {
   }
 
   Result<TimeZone> GetZone(TimeZone default_zone) const {
-    if (!fields_.contains(kZoneHour) && !fields_.contains(kZoneMinute)) return default_zone;
+    if (!Has(kZoneHour) && !Has(kZoneMinute)) return default_zone;
     if (Get(kZoneHour) < 0 || Get(kZoneHour) > 15 || Get(kZoneMinute) < 0 ||
         Get(kZoneMinute) > 59) {
       return MakeError(sql_state::kInvalidTimeZoneDisplacementValue,
@@ -101,9 +100,9 @@ class DatetimeScanner {
 
  private:
   int64_t Get(TemplateField field, int64_t default_value = 0) const {
-    const auto found = fields_.find(field);
-    return found == fields_.end() ? default_value : found->second;
+    return fields_[static_cast<int>(field)].value_or(default_value);
   }
+  bool Has(TemplateField field) const { return fields_[static_cast<int>(field)].has_value(); }
 
   Error MakeRangeError() const {
     return MakeError(sql_state::kDatetimeFieldOverflow,
@@ -123,7 +122,7 @@ class DatetimeScanner {
   }
 
   Status Store(TemplateField field, int64_t value) {
-    if (fields_.try_emplace(field, value).first->second == value) return {};
+    if (std::exchange(fields_[static_cast<int>(field)], value).value_or(value) == value) return {};
     return MakeError(sql_state::kInvalidDatetimeFormat, "conflicting values for a field in \"{}\"",
                      text_);
   }
@@ -192,7 +191,7 @@ class DatetimeScanner {
 
   std::string_view text_;
   std::string_view rest_;
-  std::map<TemplateField, int64_t> fields_;
+  std::array<std::optional<int64_t>, static_cast<int>(kZoneOffset) + 1> fields_;
   int zone_sign_ = 1;
 };
 

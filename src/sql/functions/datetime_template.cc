@@ -1,5 +1,6 @@
 #include "sql/functions/datetime_template.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include <algorithm>
@@ -89,9 +90,11 @@ std::string_view ConsumePattern(std::string_view& text, std::string_view name,
 }
 
 bool ParseField(std::string_view& text, TemplateItem& item) {
+  if (!IsLetter(text[0])) return false;
   // TM asks for localized names, which in the C locale are the English ones without padding.
   item.is_unpadded = !ConsumePattern(text, "FM").empty() || !ConsumePattern(text, "TM").empty();
   for (const auto& [name, field, width] : kPatterns) {
+    if (text.empty() || absl::ascii_toupper(text[0]) != name[0]) continue;
     item.text = ConsumePattern(text, name, field == kMonthName || field == kWeekdayName);
     if (item.text.empty()) continue;
     item.field = field;
@@ -106,6 +109,7 @@ bool ParseField(std::string_view& text, TemplateItem& item) {
 
 std::vector<TemplateItem> ParseDatetimeTemplate(std::string_view text) {
   std::vector<TemplateItem> items;
+  items.reserve(std::min<size_t>(text.size(), 32));
   bool is_quoted = false;
   while (!text.empty()) {
     if (TemplateItem item; !is_quoted && ParseField(text, item)) {

@@ -34,7 +34,8 @@ class FixedPoint {
 
   // Requires: number > 0.
   ArbitraryInteger GetLogarithm(const Numeric& number) const {
-    const int exponent = number.GetExponent();
+    // Factoring out a power of ten costs a second series, which a moderate number does not need.
+    const int exponent = std::abs(number.GetExponent()) < 8 ? 0 : number.GetExponent();
     ArbitraryInteger result = GetMantissaLogarithm(ScaleCoefficient(number, scale_ - exponent));
     if (exponent != 0) result += GetMantissaLogarithm(one_ * 10) * exponent;
     return result;

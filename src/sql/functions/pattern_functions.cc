@@ -28,7 +28,11 @@ Result<bool> MatchLike(string_view text, string_view pattern) {
     } else if (ConsumeByte(pattern, text[0])) {
       text.remove_prefix(1);
     } else if (restart) {
-      ConsumeCharacter(restart->first);
+      auto& [restart_text, restart_pattern] = *restart;
+      ConsumeCharacter(restart_text);
+      if (const char first = restart_pattern[0]; first != '_' && first != '\\') {
+        ConsumeWhile(restart_text, [&](char byte) { return byte != first; });
+      }
       std::tie(text, pattern) = *restart;
     } else {
       return false;
@@ -91,7 +95,8 @@ Result<std::string> ConvertSimilarPattern(string_view pattern, std::optional<str
     const string_view character = TakeCharacters(pattern, 1);
     if (std::exchange(is_escaped, false)) {
       if (character == "\"") {
-        return MakeError(sql_state::kFeatureNotSupported, "SUBSTRING ... SIMILAR is not supported");
+        return MakeError(sql_state::kFeatureNotSupported,
+                         "a substring marker in a SIMILAR pattern is not supported");
       }
       result.append("\\").append(character);
     } else if (character == escape.value_or("\\")) {
@@ -234,6 +239,12 @@ void AddPatternFunctions(FunctionSet& set) {
   AddMatchOperator<MatchRegularExpression<true>>(set, "~*");
   set.Add<ConvertLikeEscape>("like_escape", {kText, kText}, kText);
   set.Add<ConvertSimilarPattern>("similar_to_escape", {kText, kText}, kText);
+  set.Add("substring", {kText, kText, kText}, kText,
+          [](string_view text, string_view pattern, string_view escape) -> Result<Value> {
+            ASSIGN_OR_RETURN(const std::string expression, ConvertSimilarPattern(pattern, escape));
+            ASSIGN_OR_RETURN(const bool is_match, MatchRegularExpression<false>(text, expression));
+            return is_match ? Value::FromString(text) : Value();
+          });
   AddRegularExpressionFunctions(set);
 }
 

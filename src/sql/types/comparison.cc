@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "sql/types/datetime.h"
+#include "sql/types/jsonb.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
@@ -35,6 +36,17 @@ std::string GetKey(const Value& value) {
   std::string key;
   AppendKey(value, key);
   return key;
+}
+
+// The key defines the order. Most pairs are decided without building it.
+int CompareJsonb(const Value& left, const Value& right) {
+  if (left.AsString() == right.AsString()) return 0;
+  const JsonbView left_json(left.AsString());
+  const JsonbView right_json(right.AsString());
+  if (left_json.GetKind() == right_json.GetKind() && left_json.GetSize() != right_json.GetSize()) {
+    return CompareScalars(left_json.GetSize(), right_json.GetSize());
+  }
+  return GetKey(left).compare(GetKey(right));
 }
 
 ValueKind GetComparisonKind(const Value& value) {
@@ -98,7 +110,7 @@ int comparison_internal::CompareGeneral(const Value& left, const Value& right) {
       return CompareScalars(GetIntervalSpan(left.AsInterval()),
                             GetIntervalSpan(right.AsInterval()));
     case ValueKind::kJsonb:
-      return GetKey(left).compare(GetKey(right));
+      return CompareJsonb(left, right);
     case ValueKind::kArray: {
       const int order = CompareRows(left.AsArray().elements, right.AsArray().elements);
       return order != 0 ? order

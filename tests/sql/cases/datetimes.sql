@@ -23,6 +23,8 @@ SELECT ${intervals} < ${intervals}, interval '1 mon' = interval '30 days';
 SELECT justify_hours(i), justify_days(i), justify_interval(i), -i FROM (SELECT ${intervals}) AS t(i);
 SELECT date '2024-01-31' ${signs} 30, 1 + date '2024-12-31';
 SELECT make_date(2024, 2, 29), make_date(-44, 3, 15), make_time(1, 2, 3.5), make_timestamp(2024, 1, 2, 3, 4, 5.5), make_interval(1, 2, 3, 4, 5, 6, 7.5), make_interval();
+-- let periods: date '2024-01-01', date '2024-01-03' ; date '2024-01-04', date '2024-01-02' ; date '2024-01-03', interval '1 day' ; date '2024-01-01', date '2024-01-01' ; NULL::date, date '2024-01-02' ; date '2024-01-01', NULL::interval
+SELECT (${periods}) OVERLAPS (${periods});
 SELECT make_date(2023, 2, 29);
 SELECT make_time(24, 0, 1);
 SELECT date_bin('15 minutes', timestamp '2020-02-11 15:44:17', '2001-01-01'), date_bin('1 day', timestamptz '1999-02-11 15:44:17', '2001-01-01 06:00');

@@ -36,6 +36,7 @@ SELECT 'a%c' LIKE 'a!%c' ESCAPE '!', 'a\c' LIKE 'a\c' ESCAPE '', 'a!' LIKE 'a!!'
 SELECT 'a' LIKE 'a' ESCAPE 'ab';
 -- let similars: 'a%' ; '%(b|d)%' ; 'a.c' ; '[a-c]+' ; '_{3}' ; 'a\%c'
 SELECT ${subjects} SIMILAR TO ${similars};
+SELECT substring(${subjects} SIMILAR 'a%' ESCAPE '#');
 -- let patterns: '' ; 'b' ; '^a.c$' ; '(a)(x)?' ; 'a|ab|abc' ; '[[:upper:]]' ; '\w+' ; '\W' ; '[^a]*' ; 'X.*?' ; '\yc' ; '[]%]' ; 'x{0,1}' ; '(' ; '\q' ; '[b-a]' ; '(?i)x'
 -- let regex_operators: ~ ; !~*
 SELECT ${subjects} ${regex_operators} ${patterns};
