@@ -34,8 +34,7 @@ Result<Config> BuildConfig(const ClusterOptions& options, std::vector<std::strin
   if (!options.data_directory.empty()) config.data_directory = options.data_directory;
   for (const auto& [node_id, node] : config.nodes) {
     // On Debian a machine resolves its own name to a loopback address.
-    if (!IsIpAddress(node.host) && !cluster::IsLoopbackHost(node.host))
-      config.listen_host = "0.0.0.0";
+    if (!IsIpAddress(node.host) && !IsLoopbackHost(node.host)) config.listen_host = "0.0.0.0";
   }
   return config;
 }
@@ -76,7 +75,7 @@ Status CheckTopologyOptions(const ClusterOptions& options, const Config& config)
 Result<std::vector<NodeId>> SelectLocalNodes(const Config& config, const std::string& host) {
   if (host.empty()) {
     for (const auto& [node_id, node] : config.nodes) {
-      if (cluster::IsLoopbackHost(node.host)) continue;
+      if (IsLoopbackHost(node.host)) continue;
       return MakeError(sql_state::kInvalidParameterValue,
                        "the cluster spans machines: name this one with --host, such as --host {}",
                        node.host);

@@ -86,8 +86,4 @@ std::string_view GetRoleName(NodeRole role) {
   return kNames[static_cast<size_t>(role)];
 }
 
-bool IsLoopbackHost(std::string_view host) {
-  return host == "localhost" || host == "::1" || host.starts_with("127.");
-}
-
 }  // namespace snapshard::cluster

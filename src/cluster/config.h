@@ -80,6 +80,4 @@ std::vector<NodeId> GetGroupMembers(NodeId node_id);
 // Returns "manager", "data" or "coordinator".
 std::string_view GetRoleName(NodeRole role);
 
-bool IsLoopbackHost(std::string_view host);
-
 }  // namespace snapshard::cluster

@@ -25,6 +25,11 @@ bool IsIpAddress(const std::string& host) {
          inet_pton(AF_INET6, host.c_str(), &address) == 1;
 }
 
+bool IsLoopbackHost(const std::string& host) {
+  return host == "localhost" || host == "::1" ||
+         (IsIpAddress(host) && (host.starts_with("127.") || host.starts_with("::ffff:127.")));
+}
+
 Result<Address> Address::Parse(std::string_view text) {
   const size_t colon_index = text.rfind(':');
   std::string_view host = text.substr(0, colon_index);

@@ -12,6 +12,7 @@ namespace snapshard {
 // True if `host` has the form of a host name or of an IP address.
 bool IsValidHost(std::string_view host);
 bool IsIpAddress(const std::string& host);
+bool IsLoopbackHost(const std::string& host);
 
 // A TCP endpoint.
 struct Address {

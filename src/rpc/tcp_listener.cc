@@ -1,14 +1,9 @@
-#include <boost/asio/ip/tcp.hpp>
-
 #include "common/logging.h"
-#include "rpc/asio_event_loop.h"
-#include "rpc/lifetime.h"
+#include "rpc/epoll_event_loop.h"
+#include "rpc/socket_address.h"
 
 namespace snapshard {
 namespace {
-
-using boost::asio::ip::tcp;
-using boost::system::error_code;
 
 // The kernel lowers it to net.core.somaxconn.
 constexpr int kBacklog = 65535;
@@ -16,63 +11,45 @@ constexpr int kMaxAcceptsPerTurn = 64;
 // How long accepting pauses when the process is out of descriptors or memory.
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(200);
 
-class TcpListener final : public Listener {
+class TcpListener final : public Listener, private WatchedSocket {
  public:
-  TcpListener(AsioEventLoop& loop, Function<void(AcceptedSocket)> accept)
-      : acceptor_(loop.GetContext()),
+  TcpListener(EpollEventLoop& loop, FileDescriptor socket, Function<void(AcceptedSocket)> accept)
+      : WatchedSocket(loop),
         accept_(std::move(accept)),
-        retry_timer_(loop.CreateTimer([this] { WaitForConnections(); })) {}
-
-  error_code Open(const Address& address) {
-    error_code error;
-    const auto endpoints = tcp::resolver(acceptor_.get_executor())
-                               .resolve(address.host, std::to_string(address.port),
-                                        tcp::resolver::numeric_service, error);
-    if (error) return error;
-    const tcp::endpoint endpoint = *endpoints.begin();
-    if (acceptor_.open(endpoint.protocol(), error) ||
-        acceptor_.set_option(tcp::acceptor::reuse_address(true), error) ||
-        acceptor_.bind(endpoint, error) || acceptor_.listen(kBacklog, error) ||
-        acceptor_.non_blocking(true, error)) {
-      return error;
-    }
-    WaitForConnections();
-    return {};
+        retry_timer_(loop.CreateTimer([this] { WatchEvents(EPOLLIN); })) {
+    SetSocket(std::move(socket));
+    WatchEvents(EPOLLIN);
   }
 
-  uint16_t GetPort() const override { return acceptor_.local_endpoint().port(); }
+  uint16_t GetPort() const override {
+    SocketAddress address;
+    getsockname(GetSocket(), address.GetPointer(), &address.size);
+    return address.ToAddress().port;
+  }
 
  private:
-  void WaitForConnections() {
-    acceptor_.async_wait(tcp::acceptor::wait_read,
-                         lifetime_.Guard([this](error_code) { AcceptConnections(); }));
-  }
-
-  // Bypasses Asio's accept, which would register the socket with this loop's poller.
-  void AcceptConnections() {
+  void HandleEvents(uint32_t) override {
     for (int count = 0; count < kMaxAcceptsPerTurn; ++count) {
-      const int descriptor = accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC);
+      const int descriptor = accept4(GetSocket(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (descriptor >= 0) {
         is_failure_logged_ = false;
         accept_(AcceptedSocket(descriptor));
       } else if (errno == EAGAIN) {
-        break;
+        return;
       } else if (errno != ECONNABORTED) {
         return PauseAfterFailure(std::generic_category().message(errno));
       }
     }
-    WaitForConnections();
   }
 
   void PauseAfterFailure(std::string_view reason) {
     if (!std::exchange(is_failure_logged_, true)) {
       LogWarning("could not accept a connection on port {}: {}", GetPort(), reason);
     }
+    WatchEvents(0);
     retry_timer_->Start(kAcceptRetryDelay);
   }
 
-  Lifetime lifetime_;
-  tcp::acceptor acceptor_;
   Function<void(AcceptedSocket)> accept_;
   std::unique_ptr<Timer> retry_timer_;
   bool is_failure_logged_ = false;
@@ -80,14 +57,17 @@ class TcpListener final : public Listener {
 
 }  // namespace
 
-Result<std::unique_ptr<Listener>> AsioEventLoop::Listen(const Address& address,
-                                                        Function<void(AcceptedSocket)> accept) {
-  auto listener = std::make_unique<TcpListener>(*this, std::move(accept));
-  if (const error_code error = listener->Open(address)) {
-    return MakeError(sql_state::kIoError, "could not listen on {}: {}", address.ToString(),
-                     error.message());
+Result<std::unique_ptr<Listener>> EpollEventLoop::Listen(const Address& address,
+                                                         Function<void(AcceptedSocket)> accept) {
+  ASSIGN_OR_RETURN(std::vector<SocketAddress> candidates, SocketAddress::Resolve(address));
+  SocketAddress& local = candidates.front();
+  FileDescriptor socket = local.CreateSocket();
+  if (socket.Get() < 0 || bind(socket.Get(), local.GetPointer(), local.size) != 0 ||
+      listen(socket.Get(), kBacklog) != 0) {
+    const std::string reason = std::generic_category().message(errno);
+    return MakeError(sql_state::kIoError, "could not listen on {}: {}", address.ToString(), reason);
   }
-  return listener;
+  return std::make_unique<TcpListener>(*this, std::move(socket), std::move(accept));
 }
 
 }  // namespace snapshard

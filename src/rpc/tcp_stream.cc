@@ -1,19 +1,15 @@
-#include <boost/asio/connect.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/post.hpp>
+#include <netinet/in.h>
 #include <netinet/tcp.h>
 
 #include <optional>
 
-#include "rpc/asio_event_loop.h"
+#include "rpc/epoll_event_loop.h"
 #include "rpc/lifetime.h"
+#include "rpc/socket_address.h"
 #include "rpc/tls_session.h"
 
 namespace snapshard {
 namespace {
-
-using boost::asio::ip::tcp;
-using boost::system::error_code;
 
 // A larger buffer is freed once it is empty, so that idle connections hold little memory.
 constexpr size_t kMaxRetainedCapacity = size_t{512} << 10;
@@ -23,13 +19,18 @@ void ClearBuffer(std::string& buffer) {
   if (buffer.capacity() > kMaxRetainedCapacity) buffer.shrink_to_fit();
 }
 
-void SetOption(tcp::socket& socket, int level, int name, int value) {
-  setsockopt(socket.native_handle(), level, name, &value, sizeof(value));
+void ConfigureSocket(int socket) {
+  SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // A client whose machine has vanished releases its locks after 30 + 3 * 10 seconds.
+  SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
 }
 
-class TcpStream final : public ByteStream, private ScheduledCall {
+class TcpStream final : public ByteStream, private ScheduledCall, private WatchedSocket {
  public:
-  explicit TcpStream(AsioEventLoop& loop) : loop_(loop), socket_(loop.GetContext()) {}
+  explicit TcpStream(EpollEventLoop& loop) : WatchedSocket(loop), loop_(loop) {}
 
   ~TcpStream() override {
     if (state_ != State::kOpen) return;
@@ -41,31 +42,21 @@ class TcpStream final : public ByteStream, private ScheduledCall {
   void Connect(const Address& address) {
     peer_address_ = address.ToString();
     if (address.host.empty()) return Close("the peer has no address");
-    error_code error;
-    const auto ip_address = boost::asio::ip::make_address(address.host, error);
-    if (!error) return ConnectToAny(std::array{tcp::endpoint(ip_address, address.port)});
-    resolver_.emplace(loop_.GetContext());
-    resolver_->async_resolve(address.host, std::to_string(address.port),
-                             lifetime_.Guard([this](error_code resolve_error,
-                                                    const tcp::resolver::results_type& endpoints) {
-                               resolve_error ? Close(resolve_error) : ConnectToAny(endpoints);
-                             }));
+    if (IsIpAddress(address.host)) return ConnectToAny(SocketAddress::Resolve(address));
+    const auto result = std::make_shared<std::optional<Result<std::vector<SocketAddress>>>>();
+    loop_.GetResolver().Submit([result, address] { *result = SocketAddress::Resolve(address); },
+                               lifetime_.Guard([this, result] { ConnectToAny(**result); }));
   }
 
-  void Adopt(AcceptedSocket accepted) {
-    error_code error;
-    // Asio uses the protocol only to open a socket, so IPv6 connections work too.
-    socket_.assign(tcp::v4(), accepted.Get(), error);
-    if (!error) accepted.Release();
-    const tcp::endpoint peer = error ? tcp::endpoint() : socket_.remote_endpoint(error);
-    peer_address_ = Address{peer.address().to_string(), peer.port()}.ToString();
-    error ? Close(error) : Open(peer);
+  void Adopt(AcceptedSocket socket) {
+    SetSocket(std::move(socket));
+    Open();
   }
 
   void SetHandler(ByteStreamHandler& handler) override {
     handler_ = &handler;
     if (state_ == State::kClosed) Post([this] { ReportClose(); });
-    WaitForInput();
+    WatchInput();
   }
 
   void Write(std::string_view bytes) override {
@@ -81,7 +72,7 @@ class TcpStream final : public ByteStream, private ScheduledCall {
 
   void SetInputPaused(bool is_paused) override {
     is_input_paused_ = is_paused;
-    WaitForInput();
+    WatchInput();
   }
 
   std::string GetPeerAddress() const override { return peer_address_; }
@@ -96,60 +87,70 @@ class TcpStream final : public ByteStream, private ScheduledCall {
  private:
   enum class State : uint8_t { kConnecting, kOpen, kClosed };
 
-  template <typename Handler>
-  void Post(Handler handler) {
-    boost::asio::post(loop_.GetContext(), lifetime_.Guard(handler));
+  void Post(auto callback) { loop_.Post(lifetime_.Guard(callback)); }
+
+  void ConnectToAny(const Result<std::vector<SocketAddress>>& addresses) {
+    if (!addresses.IsOk()) return Close(addresses.GetStatus().GetError().message);
+    untried_addresses_.assign(addresses->rbegin(), addresses->rend());
+    ConnectToNext(0);
   }
 
-  template <typename Endpoints>
-  void ConnectToAny(const Endpoints& endpoints) {
-    boost::asio::async_connect(socket_, endpoints,
-                               lifetime_.Guard([this](error_code error, const tcp::endpoint& peer) {
-                                 error ? Close(error) : Open(peer);
-                               }));
-  }
-
-  void Open(const tcp::endpoint& peer) {
-    auto address = peer.address();
-    if (address.is_v6() && address.to_v6().is_v4_mapped()) {
-      address = boost::asio::ip::make_address_v4(boost::asio::ip::v4_mapped, address.to_v6());
+  void ConnectToNext(int last_error) {
+    while (!untried_addresses_.empty()) {
+      SocketAddress address = untried_addresses_.back();
+      untried_addresses_.pop_back();
+      FileDescriptor socket = address.CreateSocket();
+      if (socket.Get() >= 0 && (connect(socket.Get(), address.GetPointer(), address.size) == 0 ||
+                                errno == EINPROGRESS)) {
+        SetSocket(std::move(socket));
+        return WatchEvents(EPOLLOUT);
+      }
+      last_error = errno;
     }
-    is_peer_loopback_ = address.is_loopback();
-    error_code error;
-    if (socket_.non_blocking(true, error)) return Close(error);
-    SetOption(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
-    // An outgoing connection must not keep a restarted node from binding its ephemeral port.
-    SetOption(socket_, SOL_SOCKET, SO_REUSEADDR, 1);
-    // A client whose machine has vanished releases its locks after 30 + 3 * 10 seconds.
-    SetOption(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
-    SetOption(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 30);
-    SetOption(socket_, IPPROTO_TCP, TCP_KEEPINTVL, 10);
-    SetOption(socket_, IPPROTO_TCP, TCP_KEEPCNT, 3);
+    Close(last_error);
+  }
+
+  void FinishConnecting() {
+    int error = 0;
+    socklen_t size = sizeof(error);
+    getsockopt(GetSocket(), SOL_SOCKET, SO_ERROR, &error, &size);
+    error != 0 ? ConnectToNext(error) : Open();
+  }
+
+  void Open() {
+    SocketAddress peer;
+    if (getpeername(GetSocket(), peer.GetPointer(), &peer.size) != 0) return Close(errno);
+    const Address address = peer.ToAddress();
+    if (peer_address_.empty()) peer_address_ = address.ToString();
+    is_peer_loopback_ = IsLoopbackHost(address.host);
+    ConfigureSocket(GetSocket());
     state_ = State::kOpen;
-    WaitForInput();
+    WatchEvents(IsReading() ? uint32_t{EPOLLIN} : 0);
     ScheduleOutput();
+  }
+
+  void HandleEvents(uint32_t events) override {
+    if (state_ == State::kConnecting) return FinishConnecting();
+    if ((events & EPOLLOUT) != 0) loop_.Schedule(TurnPhase::kOutput, *this);
+    if ((events & EPOLLIN) == 0) return;
+    // Only input that arrives during a pause makes the pause cost system calls.
+    IsReading() ? ReadInput() : WatchEvents(GetWatchedEvents() & ~EPOLLIN);
   }
 
   bool IsReading() const {
     return state_ == State::kOpen && handler_ != nullptr && !is_input_paused_;
   }
 
-  // Waits without a buffer, so that the read can use the loop's.
-  void WaitForInput() {
-    if (!IsReading() || std::exchange(is_waiting_for_input_, true)) return;
-    socket_.async_wait(tcp::socket::wait_read, lifetime_.Guard([this](error_code) {
-      is_waiting_for_input_ = false;
-      if (IsReading()) ReadInput();
-    }));
+  void WatchInput() {
+    if (IsReading()) WatchEvents(GetWatchedEvents() | EPOLLIN);
   }
 
   // Reads once per turn, so that a fast sender cannot starve the other streams.
   void ReadInput() {
     const std::span<char> buffer = loop_.GetReadBuffer();
-    error_code error;
-    const size_t size = socket_.read_some(boost::asio::buffer(buffer.data(), buffer.size()), error);
-    if (error == boost::asio::error::would_block) return WaitForInput();
-    if (error) return Close(error);
+    const ssize_t size = recv(GetSocket(), buffer.data(), buffer.size(), 0);
+    if (size == 0) return Close("closed by the peer");
+    if (size < 0) return errno == EAGAIN ? void() : Close(errno);
     std::string_view input(buffer.data(), size);
     Status status;
     if (tls_) {
@@ -161,14 +162,13 @@ class TcpStream final : public ByteStream, private ScheduledCall {
     }
     const Lifetime::Token token = lifetime_.GetToken();
     if (!input.empty()) handler_->HandleInput(input);
-    if (!token.IsAlive()) return;
-    if (status.IsOk()) return WaitForInput();
+    if (!token.IsAlive() || status.IsOk()) return;
     SendOutput();  // The TLS alert.
     Close(status.GetError().message);
   }
 
   void ScheduleOutput() {
-    if (state_ == State::kOpen && !is_waiting_for_output_ && GetQueuedSize() > 0) {
+    if (state_ == State::kOpen && (GetWatchedEvents() & EPOLLOUT) == 0 && GetQueuedSize() > 0) {
       loop_.Schedule(TurnPhase::kOutput, *this);
     }
   }
@@ -179,13 +179,15 @@ class TcpStream final : public ByteStream, private ScheduledCall {
     }
   }
 
-  // Returns the error unless it only says that the socket is full.
-  error_code SendOutput() {
-    if (output_.empty()) return {};
-    error_code error;
-    sent_size_ += socket_.write_some(boost::asio::buffer(output_) + sent_size_, error);
-    if (error == boost::asio::error::would_block) return {};
-    if (error || sent_size_ == output_.size()) {
+  // Returns an error number, or 0 also if the socket is full.
+  int SendOutput() {
+    if (output_.empty()) return 0;
+    const ssize_t size =
+        send(GetSocket(), &output_[sent_size_], output_.size() - sent_size_, MSG_NOSIGNAL);
+    const int error = size < 0 ? errno : 0;
+    if (error == EAGAIN) return 0;
+    sent_size_ += size;
+    if (error != 0 || sent_size_ == output_.size()) {
       ClearBuffer(output_);
       sent_size_ = 0;
     } else if (sent_size_ > output_.size() / 2) {
@@ -198,13 +200,14 @@ class TcpStream final : public ByteStream, private ScheduledCall {
   void Run() override {
     if (state_ != State::kOpen) return;
     EncryptOutput();
-    if (const error_code error = SendOutput()) {
+    if (const int error = SendOutput()) {
       // The peer's last bytes may explain the failure, so a reader sees them before the close.
       has_write_failed_ = true;
       if (!IsReading()) return Close(error);
     }
+    WatchEvents(output_.empty() ? GetWatchedEvents() & ~EPOLLOUT : GetWatchedEvents() | EPOLLOUT);
     if (!output_.empty()) {
-      WaitForOutput();
+      is_drain_expected_ = true;
     } else if (unencrypted_output_.empty() && std::exchange(is_drain_expected_, false)) {
       // In a later turn, or a producer with a fast peer would never let this turn end.
       Post([this] {
@@ -213,24 +216,12 @@ class TcpStream final : public ByteStream, private ScheduledCall {
     }
   }
 
-  void WaitForOutput() {
-    is_drain_expected_ = true;
-    is_waiting_for_output_ = true;
-    socket_.async_wait(tcp::socket::wait_write, lifetime_.Guard([this](error_code) {
-      is_waiting_for_output_ = false;
-      loop_.Schedule(TurnPhase::kOutput, *this);
-    }));
-  }
-
-  void Close(error_code error) {
-    Close(error == boost::asio::error::eof ? "closed by the peer" : error.message());
-  }
+  void Close(int error) { Close(std::generic_category().message(error)); }
 
   // May destroy this stream.
   void Close(std::string_view reason) {
     state_ = State::kClosed;
-    error_code ignored;
-    socket_.close(ignored);
+    SetSocket(FileDescriptor());
     close_reason_ =
         MakeError(sql_state::kConnectionFailure, "connection with {}: {}", peer_address_, reason);
     if (handler_ != nullptr) ReportClose();
@@ -241,10 +232,9 @@ class TcpStream final : public ByteStream, private ScheduledCall {
     if (!reason.IsOk()) handler_->HandleClose(reason);
   }
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   Lifetime lifetime_;
-  tcp::socket socket_;
-  std::optional<tcp::resolver> resolver_;
+  std::vector<SocketAddress> untried_addresses_;
   ByteStreamHandler* handler_ = nullptr;
   std::string peer_address_;
   Status close_reason_;  // Set from the close until the handler has been told.
@@ -255,21 +245,19 @@ class TcpStream final : public ByteStream, private ScheduledCall {
   State state_ = State::kConnecting;
   bool is_peer_loopback_ = false;
   bool is_input_paused_ = false;
-  bool is_waiting_for_input_ = false;
-  bool is_waiting_for_output_ = false;
   bool is_drain_expected_ = false;
   bool has_write_failed_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<ByteStream> AsioEventLoop::Connect(const Address& address) {
+std::unique_ptr<ByteStream> EpollEventLoop::Connect(const Address& address) {
   auto stream = std::make_unique<TcpStream>(*this);
   stream->Connect(address);
   return stream;
 }
 
-std::unique_ptr<ByteStream> AsioEventLoop::Adopt(AcceptedSocket socket) {
+std::unique_ptr<ByteStream> EpollEventLoop::Adopt(AcceptedSocket socket) {
   auto stream = std::make_unique<TcpStream>(*this);
   stream->Adopt(std::move(socket));
   return stream;
