@@ -8,6 +8,7 @@
 #include "manager/manager.h"
 #include "sql/executor/fragment.h"
 #include "storage/rocksdb_store.h"
+#include "storage/row_cache.h"
 
 namespace snapshard::cli {
 namespace {
@@ -41,11 +42,20 @@ class AdministrationLink final : private LinkHandler {
   std::unique_ptr<Link> link_;
 };
 
+KeyValueStoreFactory CreateStoreFactory(NodeEnvironment& environment, size_t cache_size) {
+  if (environment.node_id.role == NodeRole::kManager) {
+    return CreateRocksDbFactory(environment.file_system, {.cache_size = cache_size});
+  }
+  const size_t block_cache_size = cache_size / 4;
+  return AddRowCache(
+      CreateRocksDbFactory(environment.file_system, {.cache_size = block_cache_size}),
+      {.capacity = cache_size - block_cache_size});
+}
+
 class MemberRole final : public Role {
  public:
   MemberRole(NodeEnvironment& environment, size_t cache_size)
-      : environment_(environment),
-        store_factory_(CreateRocksDbFactory(environment.file_system, {.cache_size = cache_size})) {}
+      : environment_(environment), store_factory_(CreateStoreFactory(environment, cache_size)) {}
 
   Status Open(const ReplicationOptions& options) {
     if (environment_.node_id.role == NodeRole::kManager) {

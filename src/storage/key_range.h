@@ -2,6 +2,7 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include <algorithm>
 #include <array>
 #include <string>
 #include <string_view>
@@ -22,10 +23,27 @@ inline KeyPrefix GetKeyPrefix(std::string_view key) {
          boost::endian::load_big_u64(bytes.data() + 8);
 }
 
+// Like std::string_view::compare(), but without a call for keys of at least 8 bytes.
+inline int CompareKeys(std::string_view left, std::string_view right) {
+  constexpr size_t kWordSize = sizeof(uint64_t);
+  const size_t size = std::min(left.size(), right.size());
+  if (size < kWordSize) return left.compare(right);
+  const auto load_word = [](const char* bytes) {
+    return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(bytes));
+  };
+  // The last word overlaps the one before it.
+  for (size_t offset = 0;; offset = std::min(offset + kWordSize, size - kWordSize)) {
+    const uint64_t left_word = load_word(left.data() + offset);
+    const uint64_t right_word = load_word(right.data() + offset);
+    if (left_word != right_word) return left_word < right_word ? -1 : 1;
+    if (offset + kWordSize == size) return (left.size() > size) - (right.size() > size);
+  }
+}
+
 inline bool IsEmpty(const KeyRange& range) { return range.begin >= range.end; }
 
 inline bool Contains(const KeyRange& range, std::string_view key) {
-  return key >= range.begin && key < range.end;
+  return CompareKeys(key, range.begin) >= 0 && CompareKeys(key, range.end) < 0;
 }
 
 // Removes the keys that follow `key` in scan order. Requires: Contains(range, key).

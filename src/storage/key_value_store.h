@@ -31,7 +31,9 @@ inline bool IsWouldBlock(const Status& status) { return status.HasCode(sql_state
 // Receives views that are valid only during the call, and returns whether the scan continues.
 using ScanVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
 
-// Changes that are applied atomically. Used by one thread at a time.
+// Changes that survive a crash together or not at all. A concurrent reader may see a part of them,
+// but sees those of kHistory before those of kRows. A batch does not write to a range that it has
+// deleted. Used by one thread at a time.
 class WriteBatch {
  public:
   virtual ~WriteBatch() = default;
@@ -41,8 +43,8 @@ class WriteBatch {
 };
 
 // An ordered map of byte strings without a write-ahead log: after a crash it holds a prefix of the
-// written batches that includes every batch written before the last Flush(). Thread-safe; calls
-// may block on the disk.
+// written batches that includes every batch written before the last Flush(). Reads are
+// thread-safe, and one thread at a time makes the other calls. Calls may block on the disk.
 class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;
@@ -51,8 +53,8 @@ class KeyValueStore {
   // Returns whether `key` exists, and if so assigns `value`.
   virtual Result<bool> Read(Keyspace keyspace, std::string_view key, ReadMode mode,
                             std::string& value) = 0;
-  // Visits the entries of `range` as of the start of the call. An error can follow some visits.
-  // `visitor` must not call the store.
+  // Visits the entries of `range`, each as of some moment of the call. An error can follow some
+  // visits. `visitor` must not call the store.
   virtual Status Scan(Keyspace keyspace, const KeyRange& range, ReadMode mode,
                       ScanVisitor visitor) = 0;
   // Does not block. For monitoring only.

@@ -24,6 +24,7 @@ constexpr std::string_view kDamagedName = "damaged";
 // A file in kCurrentName that records the discovery of damage for the next start.
 constexpr std::string_view kDamageMarkerName = "DAMAGED";
 
+constexpr size_t kLargeBatchSize = size_t{4} << 20;
 constexpr int kBloomBitsPerKey = 10;
 // A non-blocking scan gives up after this many deletion markers and overwritten values in a row.
 constexpr uint64_t kMaxNonBlockingSkipCount = 2000;
@@ -180,14 +181,13 @@ class RocksDbStore final : public KeyValueStore {
   Status Write(WriteBatch& batch) override {
     rocksdb::WriteOptions options;
     options.disableWAL = true;
-    return ConvertStatus(database_->Write(options, &static_cast<RocksDbBatch&>(batch).GetBatch()));
+    rocksdb::WriteBatch& changes = static_cast<RocksDbBatch&>(batch).GetBatch();
+    RETURN_IF_ERROR(ConvertStatus(database_->Write(options, &changes)));
+    // A sorted batch is inserted several times faster into an empty memtable.
+    return changes.GetDataSize() >= kLargeBatchSize ? StartFlush(/*waits=*/false) : Status();
   }
 
-  Status Flush() override {
-    rocksdb::FlushOptions options;
-    options.allow_write_stall = true;
-    return ConvertStatus(database_->Flush(options, families_));
-  }
+  Status Flush() override { return StartFlush(/*waits=*/true); }
 
   Status CreateCheckpoint(const Path& directory) override {
     rocksdb::Checkpoint* pointer = nullptr;
@@ -211,15 +211,19 @@ class RocksDbStore final : public KeyValueStore {
   }
 
  private:
+  Status StartFlush(bool waits) {
+    rocksdb::FlushOptions options;
+    options.wait = waits;
+    options.allow_write_stall = true;
+    return ConvertStatus(database_->Flush(options, families_));
+  }
+
   Status OpenDatabase() {
     RETURN_IF_ERROR(file_system_.CreateDirectories(directory_ / kCurrentName));
-    rocksdb::ColumnFamilyOptions family_options = BuildFamilyOptions(options_);
-    rocksdb::ColumnFamilyOptions row_options = family_options;
-    row_options.memtable_whole_key_filtering = true;
-    row_options.memtable_prefix_bloom_size_ratio = 0.02;
+    const rocksdb::ColumnFamilyOptions family_options = BuildFamilyOptions(options_);
     const std::vector<rocksdb::ColumnFamilyDescriptor> descriptors = {
         {rocksdb::kDefaultColumnFamilyName, family_options},
-        {"rows", row_options},
+        {"rows", family_options},
         {"history", family_options}};
     rocksdb::DB* database = nullptr;
     RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(

@@ -15,24 +15,24 @@ RowVersion VersionOverlay::Entry::GetVersion() const {
   return write.GetVersion(write_set->transaction_id);
 }
 
-int VersionOverlay::CompareKeys(const Key& left, const Key& right) {
+int VersionOverlay::CompareWithPrefix(const Key& left, const Key& right) {
   if (left.prefix != right.prefix) return left.prefix < right.prefix ? -1 : 1;
   if (left.size == right.size && left.size <= sizeof(left.prefix)) return 0;
-  return left.GetBytes().compare(right.GetBytes());
+  return CompareKeys(left.GetBytes(), right.GetBytes());
 }
 
 bool VersionOverlay::EntryOrder::operator()(const Entry& left, const Entry& right) const {
-  if (const int order = CompareKeys(left.key, right.key); order != 0) return order < 0;
+  if (const int order = CompareWithPrefix(left.key, right.key); order != 0) return order < 0;
   return std::tie(left.write_set->prepare_index, left.write_set->transaction_id) >
          std::tie(right.write_set->prepare_index, right.write_set->transaction_id);
 }
 
 bool VersionOverlay::EntryOrder::operator()(const Entry& left, const Key& right) const {
-  return CompareKeys(left.key, right) < 0;
+  return CompareWithPrefix(left.key, right) < 0;
 }
 
 bool VersionOverlay::EntryOrder::operator()(const Key& left, const Entry& right) const {
-  return CompareKeys(left, right.key) < 0;
+  return CompareWithPrefix(left, right.key) < 0;
 }
 
 void VersionOverlay::AddSegment(const WriteSet& write_set, std::string_view segment) {
@@ -56,7 +56,7 @@ void VersionOverlay::RemoveSegment(const WriteSet& write_set, std::string_view s
 VersionOverlay::Lookup VersionOverlay::FindVersion(Entries::const_iterator entry, const Key& key,
                                                    const Snapshot& snapshot,
                                                    bool requires_visibility) const {
-  for (; entry != entries_.end() && CompareKeys(entry->key, key) == 0; ++entry) {
+  for (; entry != entries_.end() && CompareWithPrefix(entry->key, key) == 0; ++entry) {
     const WriteSet& write_set = *entry->write_set;
     if (write_set.outcome == TransactionOutcome::kAborted) continue;
     const bool is_visible = snapshot.IsVisible(write_set.transaction_id);
@@ -90,7 +90,7 @@ TransactionId VersionOverlay::ScanVisible(KeyRange& range, const Snapshot& snaps
   while (boundary != (range.is_reverse ? entries_.begin() : entries_.end())) {
     const Key key = (range.is_reverse ? std::prev(boundary) : boundary)->key;
     if (!Contains(range, key.GetBytes())) break;
-    const auto has_key = [&](auto entry) { return CompareKeys(entry->key, key) == 0; };
+    const auto has_key = [&](auto entry) { return CompareWithPrefix(entry->key, key) == 0; };
     if (range.is_reverse) {
       while (boundary != entries_.begin() && has_key(std::prev(boundary))) --boundary;
     }

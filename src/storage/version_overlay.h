@@ -71,7 +71,7 @@ class VersionOverlay {
 
   using Entries = absl::btree_set<Entry, EntryOrder>;
 
-  static int CompareKeys(const Key& left, const Key& right);
+  static int CompareWithPrefix(const Key& left, const Key& right);
   Lookup FindVersion(Entries::const_iterator entry, const Key& key, const Snapshot& snapshot,
                      bool requires_visibility) const;
 

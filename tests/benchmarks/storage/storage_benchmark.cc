@@ -1,6 +1,6 @@
 // Measures the CPU time of one group's row store under the accesses of the wallet workload.
 //
-//   storage_benchmark DIRECTORY ACCOUNT_COUNT CACHE_MIB TRANSFERS_PER_BATCH
+//   storage_benchmark DIRECTORY ACCOUNT_COUNT BLOCK_CACHE_MIB TRANSFERS_PER_BATCH [ROW_CACHE_MIB]
 
 #include <boost/endian/conversion.hpp>
 
@@ -12,6 +12,7 @@
 #include "rpc/system_file_system.h"
 #include "storage/key_range.h"
 #include "storage/rocksdb_store.h"
+#include "storage/row_cache.h"
 #include "storage/row_store.h"
 
 namespace snapshard {
@@ -156,12 +157,18 @@ class Benchmark {
 
 int main(int argument_count, char** arguments) {
   using namespace snapshard;
-  if (argument_count != 5) {
-    fmt::print(stderr, "usage: {} DIRECTORY ACCOUNT_COUNT CACHE_MIB TRANSFERS_PER_BATCH\n",
-               arguments[0]);
+  if (argument_count != 5 && argument_count != 6) {
+    fmt::print(
+        stderr,
+        "usage: {} DIRECTORY ACCOUNT_COUNT BLOCK_CACHE_MIB TRANSFERS_PER_BATCH [ROW_CACHE_MIB]\n",
+        arguments[0]);
     return 2;
   }
   const RocksDbOptions options{.cache_size = std::stoull(arguments[3]) << 20};
-  const auto store = *CreateRocksDbFactory(GetSystemFileSystem(), options)(arguments[1]);
+  KeyValueStoreFactory factory = CreateRocksDbFactory(GetSystemFileSystem(), options);
+  if (argument_count == 6) {
+    factory = AddRowCache(std::move(factory), {.capacity = std::stoull(arguments[5]) << 20});
+  }
+  const auto store = *factory(arguments[1]);
   Benchmark(*store, std::stoull(arguments[2])).Run(std::stoull(arguments[4]));
 }

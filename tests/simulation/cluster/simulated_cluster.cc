@@ -8,6 +8,7 @@
 #include "manager/manager.h"
 #include "storage/key_range.h"
 #include "storage/memory_store.h"
+#include "storage/row_cache.h"
 
 namespace snapshard::simulation {
 namespace {
@@ -131,6 +132,12 @@ Result<std::unique_ptr<Application>> SimulatedCluster::OpenNode(NodeEnvironment&
   }
   if (environment.node_id.role == NodeRole::kData) {
     auto application = std::make_unique<DataApplication>();
+    // Tiny sizes, so that pages are split, evicted and written back all the time.
+    Random& random = simulation.GetRandom();
+    open_store = AddRowCache(std::move(open_store),
+                             {.capacity = size_t{256} << random.GenerateBelow(10),
+                              .max_dirty_size = size_t{16} << random.GenerateBelow(10),
+                              .page_size = size_t{32} << random.GenerateBelow(5)});
     KeyValueStoreFactory open_and_keep_store = [&](const Path& directory) {
       Result<std::unique_ptr<KeyValueStore>> store = open_store(directory);
       if (store.IsOk()) application->store = store->get();

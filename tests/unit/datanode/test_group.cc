@@ -4,6 +4,7 @@
 
 #include "storage/key_range.h"
 #include "storage/memory_store.h"
+#include "storage/row_cache.h"
 #include "unit/datanode/script_fragment.h"
 
 namespace snapshard::datanode {
@@ -17,6 +18,9 @@ constexpr ReplicationOptions kReplicationOptions{.initial_segment_size = 4096,
                                                  .max_segment_size = 4096,
                                                  .flush_request_size = 512,
                                                  .max_retained_size = 16384};
+
+constexpr RowCacheOptions kRowCacheOptions{
+    .capacity = 20'000, .max_dirty_size = 2000, .page_size = 128};
 
 class ManagerServer {
  public:
@@ -94,7 +98,8 @@ TestGroup::TestGroup(const simulation::SimulationOptions& options,
   for (uint16_t index = 0; index < kMemberCount; ++index) {
     simulation_.AddNode({NodeRole::kData, 0, index}, [=, this](NodeEnvironment& environment) {
       KeyValueStoreFactory factory = [&](const Path& directory) {
-        auto store = CreateMemoryStoreFactory(environment.file_system)(directory);
+        auto store = AddRowCache(CreateMemoryStoreFactory(environment.file_system),
+                                 kRowCacheOptions)(directory);
         if (store.IsOk()) stores_[index] = store->get();
         return store;
       };

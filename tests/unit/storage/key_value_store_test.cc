@@ -6,11 +6,13 @@
 #include <array>
 #include <fstream>
 #include <map>
+#include <thread>
 
 #include "rpc/system_file_system.h"
 #include "storage/key_range.h"
 #include "storage/memory_store.h"
 #include "storage/rocksdb_store.h"
+#include "storage/row_cache.h"
 #include "unit/storage/temporary_directory.h"
 
 namespace snapshard {
@@ -19,9 +21,14 @@ namespace {
 using Entries = std::vector<std::pair<std::string, std::string>>;
 using Model = std::array<std::map<std::string, std::string>, kKeyspaceCount>;
 
+size_t Draw(size_t count) { return *rc::gen::resize(100, rc::gen::inRange<size_t>(0, count)); }
+
+// The lengths straddle a word, a KeyPrefix and a one-byte length field.
 std::string GenerateKey() {
-  return *rc::gen::container<std::string>(*rc::gen::inRange<size_t>(1, 4),
-                                          rc::gen::element('\0', 'a', '\xfe'));
+  std::string key(std::array{0, 0, 7, 20, 125}[Draw(5)], 'a');
+  for (size_t count = 1 + Draw(3); count > 0; --count)
+    key += std::array{'\0', 'a', '\xfe'}[Draw(3)];
+  return key;
 }
 
 Result<Entries> ScanEntries(KeyValueStore& store, Keyspace keyspace, const KeyRange& range) {
@@ -36,21 +43,22 @@ Result<Entries> ScanEntries(KeyValueStore& store, Keyspace keyspace, const KeyRa
 
 void WriteRandomBatch(KeyValueStore& store, Model& model) {
   const std::unique_ptr<WriteBatch> batch = store.CreateBatch();
-  for (int count = *rc::gen::inRange(1, 12); count > 0; --count) {
-    const size_t index = *rc::gen::inRange<size_t>(0, kKeyspaceCount);
+  for (size_t count = 1 + Draw(40); count > 0; --count) {
+    const size_t index = Draw(kKeyspaceCount);
     const auto keyspace = static_cast<Keyspace>(index);
     const std::string key = GenerateKey();
     const std::string other = GenerateKey();
-    const int kind = *rc::gen::inRange(0, 8);
+    const size_t kind = Draw(40);
     if (kind == 0 && key < other) {
       batch->DeleteRange(keyspace, key, other);
       model[index].erase(model[index].lower_bound(key), model[index].lower_bound(other));
-    } else if (kind == 1) {
+      break;
+    } else if (kind < 10) {
       batch->Delete(keyspace, key);
       model[index].erase(key);
     } else {
-      batch->Put(keyspace, key, other);
-      model[index][key] = other;
+      batch->Put(keyspace, key, other + other);
+      model[index][key] = other + other;
     }
   }
   CHECK_OK(store.Write(*batch));
@@ -60,17 +68,18 @@ void CompareWithModel(KeyValueStore& store, const Model& model) {
   for (size_t index = 0; index < kKeyspaceCount; ++index) {
     const auto keyspace = static_cast<Keyspace>(index);
     const auto& table = model[index];
-    RC_ASSERT(*ScanEntries(store, keyspace, GetFullRange()) == Entries(table.begin(), table.end()));
-
-    const KeyRange range{GenerateKey(), GenerateKey(), /*is_reverse=*/true};
+    KeyRange range{GenerateKey(), GenerateKey(), /*is_reverse=*/Draw(2) == 0};
+    if (Draw(4) == 0) range = GetFullRange();
     Entries expected_entries;
-    std::copy_if(table.rbegin(), table.rend(), std::back_inserter(expected_entries),
-                 [&](const auto& entry) { return Contains(range, entry.first); });
+    std::ranges::copy_if(table, std::back_inserter(expected_entries),
+                         [&](const auto& entry) { return Contains(range, entry.first); });
+    if (range.is_reverse) std::ranges::reverse(expected_entries);
     RC_ASSERT(*ScanEntries(store, keyspace, range) == expected_entries);
 
-    const auto value = *store.Get(keyspace, range.begin);
-    RC_ASSERT(value.has_value() == table.contains(range.begin));
-    if (value) RC_ASSERT(*value == table.at(range.begin));
+    const std::string key = GenerateKey();
+    const auto value = *store.Get(keyspace, key);
+    RC_ASSERT(value.has_value() == table.contains(key));
+    if (value) RC_ASSERT(*value == table.at(key));
   }
 }
 
@@ -83,9 +92,9 @@ void CheckAgainstModel(KeyValueStoreFactory& factory) {
   Model model;
   Model durable_model;
   std::optional<Model> checkpoint_model;
-  for (int count = *rc::gen::inRange(1, 12); count > 0; --count) {
+  for (int count = *rc::gen::inRange(1, 25); count > 0; --count) {
     WriteRandomBatch(*store, model);
-    const int kind = *rc::gen::resize(100, rc::gen::inRange(0, 8));
+    const size_t kind = Draw(12);
     if (kind == 0) {
       CHECK_OK(store->Flush());
       durable_model = model;
@@ -113,6 +122,49 @@ TEST(KeyValueStoreTest, MemoryStoreMatchesModel) {
 TEST(KeyValueStoreTest, RocksDbMatchesModel) {
   KeyValueStoreFactory factory = CreateRocksDbFactory(GetSystemFileSystem());
   EXPECT_TRUE(rc::check([&] { CheckAgainstModel(factory); }));
+}
+
+TEST(KeyValueStoreTest, RowCacheMatchesModel) {
+  EXPECT_TRUE(rc::check([&] {
+    const RowCacheOptions options{.capacity = size_t{1} << Draw(17),
+                                  .max_dirty_size = size_t{1} << Draw(14),
+                                  .page_size = size_t{16} << Draw(5)};
+    KeyValueStoreFactory factory =
+        AddRowCache(CreateMemoryStoreFactory(GetSystemFileSystem()), options);
+    CheckAgainstModel(factory);
+  }));
+}
+
+// One writer increments every value, round after round, while readers admit and evict pages.
+TEST(KeyValueStoreTest, RowCacheNeverReturnsAnOutdatedValue) {
+  constexpr int kKeyCount = 300;
+  constexpr int kRoundCount = 300;
+  const TemporaryDirectory directory;
+  const auto store = *AddRowCache(
+      CreateMemoryStoreFactory(GetSystemFileSystem()),
+      {.capacity = 12'000, .max_dirty_size = 5000, .page_size = 64})(directory.GetPath());
+  const auto write_round = [&](int round) {
+    const auto batch = store->CreateBatch();
+    for (int key = 0; key < kKeyCount; ++key) {
+      batch->Put(Keyspace::kRows, std::to_string(1000 + key), std::to_string(round));
+    }
+    CHECK_OK(store->Write(*batch));
+  };
+  write_round(0);
+  std::atomic<int> written_round = 0;
+  const auto read_until_end = [&](bool is_reverse) {
+    for (int key = 0, round = 0; round < kRoundCount; key = (key + 37) % kKeyCount) {
+      round = written_round;
+      const std::string begin = std::to_string(1000 + key);
+      ASSERT_GE(std::stoi(store->Get(Keyspace::kRows, begin)->value()), round);
+      const Entries entries = *ScanEntries(*store, Keyspace::kRows, {begin, "2", is_reverse});
+      ASSERT_EQ(entries.size(), kKeyCount - key);
+      for (const auto& entry : entries) ASSERT_GE(std::stoi(entry.second), round);
+    }
+  };
+  const std::jthread forward_reader(read_until_end, false);
+  const std::jthread reverse_reader(read_until_end, true);
+  for (int round = 1; round <= kRoundCount; written_round = round++) write_round(round);
 }
 
 class RocksDbStoreTest : public testing::Test {

@@ -1,0 +1,323 @@
+#include "storage/page_table.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "common/check.h"
+
+namespace snapshard {
+namespace {
+
+constexpr size_t kPageOverhead = 160;  // A Page and its share of the index, in bytes.
+constexpr size_t kPageCountPerLock = 64;
+constexpr size_t kCacheLineSize = 64;
+
+// The search within a page is linear, so all its cache misses can overlap.
+void Prefetch(std::string_view records) {
+  constexpr size_t kMaxSize = 4096;
+  for (size_t offset = 0; offset < std::min(records.size(), kMaxSize); offset += kCacheLineSize) {
+    __builtin_prefetch(records.data() + offset);
+  }
+}
+
+// Returns the offset of the first record whose key is at least `key`.
+size_t FindOffset(std::string_view records, std::string_view key) {
+  Prefetch(records);
+  for (std::string_view rest = records; !rest.empty();) {
+    const size_t offset = records.size() - rest.size();
+    if (CompareKeys(CacheRecord::TakeFrom(rest).key, key) >= 0) return offset;
+  }
+  return records.size();
+}
+
+bool HasDirtyRecord(std::string_view records) {
+  return !VisitCacheRecords(records, [](const CacheRecord& record) { return !record.is_dirty; });
+}
+
+}  // namespace
+
+bool PageTable::SlotOrder::operator()(const Slot& left, const Slot& right) const {
+  if (left.prefix != right.prefix) return left.prefix < right.prefix;
+  return left.page->begin < right.page->begin;
+}
+
+bool PageTable::SlotOrder::operator()(const Slot& left, const SearchKey& right) const {
+  return left.prefix != right.prefix ? left.prefix < right.prefix : left.page->begin < right.bytes;
+}
+
+bool PageTable::SlotOrder::operator()(const SearchKey& left, const Slot& right) const {
+  return left.prefix != right.prefix ? left.prefix < right.prefix : left.bytes < right.page->begin;
+}
+
+PageTable::PageTable(size_t page_size, size_t capacity)
+    : page_size_(page_size), capacity_(capacity) {
+  AddPage("", "", /*is_complete=*/false);
+}
+
+PageTable::Presence PageTable::Find(std::string_view key, std::string& value) const {
+  const std::shared_lock index_lock(index_mutex_);
+  Page& page = *FindSlot(key)->page;
+  const std::lock_guard page_lock(page.mutex);
+  page.is_referenced = true;
+  std::string_view rest = std::string_view(page.records).substr(FindOffset(page.records, key));
+  if (!rest.empty()) {
+    if (const CacheRecord record = CacheRecord::TakeFrom(rest); record.key == key) {
+      if (!record.value) return Presence::kAbsent;
+      value = *record.value;
+      return Presence::kFound;
+    }
+  }
+  return page.is_complete ? Presence::kAbsent : Presence::kUnknown;
+}
+
+bool PageTable::CopyRecords(KeyRange& range, size_t page_count, std::string& records) const {
+  records.clear();
+  const std::shared_lock index_lock(index_mutex_);
+  auto slot = range.is_reverse ? std::prev(index_.lower_bound(SearchKey(range.end)))
+                               : FindSlot(range.begin);
+  std::optional<bool> is_complete;
+  for (size_t count = 0;; ++count) {
+    Page& page = *slot->page;
+    const auto next = std::next(slot);
+    const std::lock_guard page_lock(page.mutex);
+    if (count == page_count || page.is_complete != is_complete.value_or(page.is_complete)) {
+      range.is_reverse ? range.begin = next->page->begin : range.end = page.begin;
+      break;
+    }
+    is_complete = page.is_complete;
+    // A long scan does not protect pages from eviction.
+    if (page_count <= 2) page.is_referenced = true;
+    const bool has_begin = page.begin <= range.begin;
+    const bool has_end = next == index_.end() || next->page->begin >= range.end;
+    std::string_view part = page.records;
+    if (has_end) part = part.substr(0, FindOffset(part, range.end));
+    if (has_begin) part.remove_prefix(FindOffset(part, range.begin));
+    records.insert(range.is_reverse ? 0 : records.size(), part);
+    if (range.is_reverse ? has_begin : has_end) break;
+    slot = range.is_reverse ? std::prev(slot) : next;
+  }
+  return *is_complete;
+}
+
+void PageTable::Install(const KeyRange& range, std::string_view stored_records,
+                        uint64_t generation) {
+  const std::lock_guard index_lock(index_mutex_);
+  if (generation != generation_) return;
+  SplitAt(range.begin);
+  SplitAt(range.end);
+  std::string cached_records;
+  for (auto slot = FindSlot(range.begin); slot->page->begin < range.end; slot = RemovePage(slot)) {
+    cached_records += slot->page->records;
+  }
+  std::string_view begin = range.begin;
+  std::string records;
+  VisitMergedCacheRecords(cached_records, stored_records, [&](const CacheRecord& record) {
+    if (records.size() >= page_size_ * 3 / 4) {
+      AddPage(std::exchange(begin, record.key), records, /*is_complete=*/true);
+      records.clear();
+    }
+    record.AppendTo(records);
+    return true;
+  });
+  AddPage(begin, records, /*is_complete=*/true);
+}
+
+void PageTable::Put(std::string_view records) {
+  struct Change {
+    std::string_view key;
+    std::string_view record;
+    Page* page;
+  };
+  // The cache misses of a group overlap: a page is prefetched while the next ones are looked up.
+  constexpr size_t kGroupSize = 8;
+  dirty_size_ += records.size();
+  while (!records.empty()) {
+    absl::InlinedVector<Change, kGroupSize> changes;
+    absl::InlinedVector<std::string_view, kGroupSize> overflowing_keys;
+    std::shared_lock index_lock(index_mutex_);
+    while (!records.empty() && changes.size() < kGroupSize) {
+      const char* start = records.data();
+      const std::string_view key = CacheRecord::TakeFrom(records).key;
+      changes.push_back({key, {start, records.data()}, FindSlot(key)->page.get()});
+      __builtin_prefetch(changes.back().page);
+    }
+    for (const auto& [key, record, page] : changes) {
+      const std::lock_guard page_lock(page->mutex);
+      PutRecord(*page, key, record);
+      if (page->records.size() > page_size_) overflowing_keys.push_back(key);
+    }
+    index_lock.unlock();
+    for (const std::string_view key : overflowing_keys) SplitLargePage(key);
+  }
+}
+
+void PageTable::PutRecord(Page& page, std::string_view key, std::string_view record) {
+  const size_t offset = FindOffset(page.records, key);
+  std::string_view rest = std::string_view(page.records).substr(offset);
+  size_t replaced_size = 0;
+  if (!rest.empty() && CacheRecord::TakeFrom(rest).key == key) {
+    replaced_size = page.records.size() - offset - rest.size();
+  }
+  const size_t new_size = page.records.size() - replaced_size + record.size();
+  if (new_size > page.records.capacity()) {
+    // std::string would double its capacity.
+    std::string records;
+    records.reserve(new_size + page_size_ / 8);
+    size_ += records.capacity() - page.records.capacity();
+    page.records.swap(records.assign(page.records));
+  }
+  page.records.replace(offset, replaced_size, record);
+  page.has_dirty_record = true;
+}
+
+void PageTable::SplitLargePage(std::string_view key) {
+  const std::lock_guard index_lock(index_mutex_);
+  const std::string_view records = FindSlot(key)->page->records;
+  if (records.size() <= page_size_) return;
+  std::optional<std::string_view> middle_key;
+  std::string_view last_key;
+  for (std::string_view rest = records; !rest.empty();) {
+    const size_t offset = records.size() - rest.size();
+    last_key = CacheRecord::TakeFrom(rest).key;
+    if (offset > 0 && (offset <= records.size() / 2 || !middle_key)) middle_key = last_key;
+  }
+  // Splitting at the end keeps the pages of an ascending load full.
+  if (middle_key) SplitAt(last_key == key ? key : *middle_key);
+}
+
+void PageTable::VisitDirtyRecords(absl::FunctionRef<void(const CacheRecord&)> visitor) {
+  if (dirty_size_ == 0) return;
+  VisitPages("", [&](Page& page) {
+    if (!page.has_dirty_record) return true;
+    Prefetch(page.records);
+    return VisitCacheRecords(page.records, [&](const CacheRecord& record) {
+      if (record.is_dirty) visitor(record);
+      return true;
+    });
+  });
+}
+
+void PageTable::MarkClean(std::span<const KeyRange> deleted_ranges) {
+  if (dirty_size_ == 0 && deleted_ranges.empty()) return;
+  {
+    // An Install() that has passed its check ends before any record is removed.
+    const std::lock_guard index_lock(index_mutex_);
+    ++generation_;
+  }
+  VisitPages("", [&](Page& page) {
+    if (!page.has_dirty_record && deleted_ranges.empty()) return true;
+    FilterRecords(page, [&](const CacheRecord& record) {
+      return page.is_complete && record.value &&
+             std::ranges::none_of(deleted_ranges, [&](const KeyRange& range) {
+               return Contains(range, record.key);
+             });
+    });
+    for (std::string_view rest = page.records; !rest.empty(); CacheRecord::TakeFrom(rest)) {
+      CacheRecord::MarkClean(page.records.data() + (page.records.size() - rest.size()));
+    }
+    page.has_dirty_record = false;
+    return true;
+  });
+  dirty_size_ = 0;
+}
+
+void PageTable::Evict() {
+  const std::unique_lock lock(eviction_mutex_, std::try_to_lock);
+  // The rest of this revolution and the next one clear the reference bits.
+  for (int count = 0; lock.owns_lock() && count < 3 && GetCleanSize() > capacity_; ++count) {
+    eviction_key_ = VisitPages(std::move(eviction_key_), [&](Page& page) {
+      if (page.is_complete && !std::exchange(page.is_referenced, false)) {
+        page.is_complete = false;
+        FilterRecords(page, [](const CacheRecord& record) { return record.is_dirty; });
+      }
+      return GetCleanSize() > capacity_;
+    });
+  }
+}
+
+size_t PageTable::GetCleanSize() const {
+  const size_t size = size_;
+  return size - std::min<size_t>(size, dirty_size_);
+}
+
+PageTable::Index::const_iterator PageTable::FindSlot(std::string_view key) const {
+  return std::prev(index_.upper_bound(SearchKey(key)));
+}
+
+void PageTable::ReplaceRecords(Page& page, std::string_view records) {
+  std::string copy(records);
+  size_ += copy.capacity() - page.records.capacity();
+  page.records.swap(copy);
+}
+
+void PageTable::FilterRecords(Page& page, absl::FunctionRef<bool(const CacheRecord&)> keep) {
+  Prefetch(page.records);
+  if (VisitCacheRecords(page.records, keep)) return;
+  std::string kept_records;
+  VisitCacheRecords(page.records, [&](const CacheRecord& record) {
+    if (keep(record)) record.AppendTo(kept_records);
+    return true;
+  });
+  ReplaceRecords(page, kept_records);
+}
+
+void PageTable::AddPage(std::string_view begin, std::string_view records, bool is_complete) {
+  auto page = std::make_unique<Page>();
+  page->begin = begin;
+  page->is_complete = is_complete;
+  page->has_dirty_record = HasDirtyRecord(records);
+  size_ += kPageOverhead + begin.size() + page->records.capacity();
+  ReplaceRecords(*page, records);
+  CHECK(index_.insert(Slot{GetKeyPrefix(begin), std::move(page)}).second);
+}
+
+PageTable::Index::iterator PageTable::RemovePage(Index::const_iterator slot) {
+  size_ -= kPageOverhead + slot->page->begin.size() + slot->page->records.capacity();
+  return index_.erase(slot);
+}
+
+void PageTable::SplitAt(std::string_view key) {
+  Page& page = *FindSlot(key)->page;
+  if (page.begin == key) return;
+  const std::string_view records = page.records;
+  const size_t offset = FindOffset(records, key);
+  AddPage(key, records.substr(offset), page.is_complete);
+  ReplaceRecords(page, records.substr(0, offset));
+}
+
+void PageTable::RemoveIfRedundant(std::string_view begin) {
+  const std::lock_guard index_lock(index_mutex_);
+  const auto slot = FindSlot(begin);
+  if (slot != index_.begin() && slot->page->records.empty() &&
+      slot->page->is_complete == std::prev(slot)->page->is_complete) {
+    RemovePage(slot);
+  }
+}
+
+std::string PageTable::VisitPages(std::string key, absl::FunctionRef<bool(Page&)> visitor) {
+  std::optional<bool> is_previous_complete;
+  for (bool continues = true; continues;) {
+    std::vector<std::string> redundant_begins;
+    {
+      const std::shared_lock index_lock(index_mutex_);
+      auto slot = FindSlot(key);
+      for (size_t count = 0; continues && count < kPageCountPerLock; ++count) {
+        Page& page = *slot->page;
+        const std::lock_guard page_lock(page.mutex);
+        continues = visitor(page);
+        if (std::exchange(is_previous_complete, page.is_complete) == page.is_complete &&
+            page.records.empty()) {
+          redundant_begins.push_back(page.begin);
+        }
+        if (++slot == index_.end()) continues = false;
+      }
+      key = slot == index_.end() ? "" : slot->page->begin;
+    }
+    for (const std::string& begin : redundant_begins) RemoveIfRedundant(begin);
+  }
+  return key;
+}
+
+}  // namespace snapshard

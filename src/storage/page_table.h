@@ -1,0 +1,117 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <shared_mutex>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "storage/cache_record.h"
+#include "storage/key_range.h"
+
+namespace snapshard {
+
+// The cached part of one keyspace. Pages partition the keys. A complete page has every entry of its
+// range; any other page has only the dirty records, and the underlying store has the rest.
+//
+// Thread-safe, except that one thread at a time calls Put(), VisitDirtyRecords() and MarkClean().
+// A page is changed under its own lock, and only a change of the partition excludes all readers.
+class PageTable {
+ public:
+  enum class Presence : uint8_t { kFound, kAbsent, kUnknown };
+
+  // Sizes are in bytes. Dirty records do not count toward `capacity`.
+  PageTable(size_t page_size, size_t capacity);
+
+  Presence Find(std::string_view key, std::string& value) const;
+
+  // Truncates `range` to at most `page_count` pages of one kind, replaces `records` by their
+  // records within `range`, and returns whether the pages are complete. Requires: !IsEmpty(range).
+  bool CopyRecords(KeyRange& range, size_t page_count, std::string& records) const;
+
+  // Makes `range` complete. `stored_records` is what the underlying store had for it at some time
+  // after GetGeneration() returned `generation`. Has no effect if they may be outdated.
+  void Install(const KeyRange& range, std::string_view stored_records, uint64_t generation);
+  uint64_t GetGeneration() const { return generation_; }
+
+  // Adds dirty records, which need not be in key order.
+  void Put(std::string_view records);
+  void VisitDirtyRecords(absl::FunctionRef<void(const CacheRecord&)> visitor);
+  // Records that the underlying store has received the dirty records and then `deleted_ranges`.
+  void MarkClean(std::span<const KeyRange> deleted_ranges);
+
+  // Makes the least recently used pages incomplete until the table is within its capacity.
+  void Evict();
+  // Whether a page can be installed without displacing another one soon.
+  bool HasRoom() const { return GetCleanSize() < capacity_ - capacity_ / 8; }
+  size_t GetDirtySize() const { return dirty_size_; }
+
+ private:
+  struct Page {
+    std::mutex mutex;  // Guards all members but `begin`, unless the index is locked exclusively.
+    std::string records;
+    bool is_complete = false;
+    bool has_dirty_record = false;
+    bool is_referenced = true;
+    std::string begin;  // Its range ends where the next page begins.
+  };
+
+  struct Slot {
+    KeyPrefix prefix __attribute__((packed, aligned(8)));  // Of Page::begin.
+    std::unique_ptr<Page> page;
+  };
+
+  struct SearchKey {
+    explicit SearchKey(std::string_view key) : prefix(GetKeyPrefix(key)), bytes(key) {}
+
+    KeyPrefix prefix;
+    std::string_view bytes;
+  };
+
+  struct SlotOrder {
+    using is_transparent = void;
+    bool operator()(const Slot& left, const Slot& right) const;
+    bool operator()(const Slot& left, const SearchKey& right) const;
+    bool operator()(const SearchKey& left, const Slot& right) const;
+  };
+
+  using Index = absl::btree_set<Slot, SlotOrder>;
+
+  size_t GetCleanSize() const;
+  // Requires: a lock on the index.
+  Index::const_iterator FindSlot(std::string_view key) const;
+  // Requires: a lock on the page.
+  void ReplaceRecords(Page& page, std::string_view records);
+  void FilterRecords(Page& page, absl::FunctionRef<bool(const CacheRecord&)> keep);
+  void PutRecord(Page& page, std::string_view key, std::string_view record);
+
+  // These require the exclusive lock on the index.
+  void AddPage(std::string_view begin, std::string_view records, bool is_complete);
+  Index::iterator RemovePage(Index::const_iterator slot);
+  void SplitAt(std::string_view key);
+
+  void SplitLargePage(std::string_view key);
+  void RemoveIfRedundant(std::string_view begin);
+  // Calls `visitor` with each locked page from that of `key` on, until it returns false. Returns
+  // the key at which to continue, which is empty after the last page.
+  std::string VisitPages(std::string key, absl::FunctionRef<bool(Page&)> visitor);
+
+  const size_t page_size_;
+  const size_t capacity_;
+  mutable std::shared_mutex index_mutex_;
+  Index index_;
+  std::atomic<size_t> size_ = 0;
+  std::atomic<size_t> dirty_size_ = 0;
+  std::atomic<uint64_t> generation_ = 0;  // Counts the calls to MarkClean().
+
+  std::mutex eviction_mutex_;
+  std::string eviction_key_;  // The hand of the CLOCK algorithm.
+};
+
+}  // namespace snapshard
