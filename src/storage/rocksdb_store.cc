@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/logging.h"
+#include "storage/page_cache_reads.h"
 
 namespace snapshard {
 namespace {
@@ -52,6 +53,7 @@ class WarningLogger final : public rocksdb::Logger {
 
 rocksdb::DBOptions BuildDatabaseOptions() {
   rocksdb::DBOptions options;
+  options.env = GetPageCacheAwareEnvironment();
   options.create_if_missing = true;
   options.create_missing_column_families = true;
   // Without a write-ahead log, only this keeps the keyspaces consistent with each other.
@@ -91,10 +93,8 @@ rocksdb::ColumnFamilyOptions BuildFamilyOptions(const RocksDbOptions& store_opti
 
 rocksdb::ReadOptions BuildReadOptions(ReadMode mode) {
   rocksdb::ReadOptions options;
-  if (mode == ReadMode::kNonBlocking) {
-    options.read_tier = rocksdb::kBlockCacheTier;
+  if (mode == ReadMode::kNonBlocking)
     options.max_skippable_internal_keys = kMaxNonBlockingSkipCount;
-  }
   return options;
 }
 
@@ -142,6 +142,7 @@ class RocksDbStore final : public KeyValueStore {
 
   Result<bool> Read(Keyspace keyspace, std::string_view key, ReadMode mode,
                     std::string& value) override {
+    const PageCacheOnlyScope scope(mode == ReadMode::kNonBlocking);
     const rocksdb::Status status =
         database_->Get(BuildReadOptions(mode), GetFamily(families_, keyspace), key, &value);
     if (status.IsNotFound()) return false;
@@ -152,6 +153,7 @@ class RocksDbStore final : public KeyValueStore {
   Status Scan(Keyspace keyspace, const KeyRange& range, ReadMode mode,
               ScanVisitor visitor) override {
     if (range.begin >= range.end) return {};
+    const PageCacheOnlyScope scope(mode == ReadMode::kNonBlocking);
     const rocksdb::Slice begin = range.begin;
     const rocksdb::Slice end = range.end;
     rocksdb::ReadOptions options = BuildReadOptions(mode);
@@ -235,7 +237,7 @@ class RocksDbStore final : public KeyValueStore {
 
   Status ConvertStatus(const rocksdb::Status& status) {
     if (status.ok()) return {};
-    if (status.IsIncomplete()) return GetWouldBlockStatus();
+    if (status.IsIncomplete() || status.IsBusy()) return GetWouldBlockStatus();
     if (!status.IsCorruption()) {
       return MakeError(status.IsNoSpace() ? sql_state::kDiskFull : sql_state::kIoError,
                        "RocksDB: {}", status.ToString());

@@ -1,5 +1,6 @@
 #include "storage/key_value_store.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
@@ -8,6 +9,7 @@
 #include <map>
 #include <thread>
 
+#include "rpc/file_descriptor.h"
 #include "rpc/system_file_system.h"
 #include "storage/key_range.h"
 #include "storage/memory_store.h"
@@ -213,6 +215,26 @@ TEST_F(RocksDbStoreTest, RestartsEmptyWithoutATableFile) {
   }
   store_ = *factory_(store_path_);
   EXPECT_TRUE(ScanEntries(*store_, Keyspace::kRows, GetFullRange())->empty());
+}
+
+TEST_F(RocksDbStoreTest, NonBlockingReadOfAnEvictedFileIsRightOrRefused) {
+  store_.reset();
+  store_ = *factory_(store_path_);
+  for (const auto& entry : std::filesystem::directory_iterator(store_path_ / "current")) {
+    const FileDescriptor file(open(entry.path().c_str(), O_RDONLY));
+    posix_fadvise(file.Get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  // Whether the kernel evicts the pages depends on the file system.
+  for (int index = 0; index < kRowCount; ++index) {
+    const std::string key = fmt::format("{:05}", index);
+    std::string value;
+    Result<bool> is_found = store_->Read(Keyspace::kRows, key, ReadMode::kNonBlocking, value);
+    if (IsWouldBlock(is_found.GetStatus())) {
+      is_found = store_->Read(Keyspace::kRows, key, ReadMode::kBlocking, value);
+    }
+    ASSERT_TRUE(*is_found);
+    ASSERT_EQ(value, fmt::format("value {}", index));
+  }
 }
 
 TEST_F(RocksDbStoreTest, FinishesInterruptedInstallation) {
