@@ -77,7 +77,7 @@ size_t RangeCursor::MergeRuns(const KeyRange& slice) {
   next_row_index_ = 0;
   size_t key_count = 0;
   for (const RowRun* run : {&newest_run_, &superseded_run_, &overlay_run_, &buffered_run_}) {
-    run->MergeInto(slice, rows_);
+    run->MergeInto(slice, rows_, spare_rows_);
     key_count = std::max(key_count, run->GetKeyCount());
   }
   examined_key_count_ += key_count;

@@ -39,6 +39,7 @@ class RangeCursor final : public RowCursor {
   RowRun newest_run_;
   RowRun superseded_run_;
   std::vector<KeyValue> rows_;  // The current slice; points into the runs.
+  std::vector<KeyValue> spare_rows_;
   size_t next_row_index_ = 0;
 };
 

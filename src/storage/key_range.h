@@ -23,11 +23,12 @@ inline KeyPrefix GetKeyPrefix(std::string_view key) {
          boost::endian::load_big_u64(bytes.data() + 8);
 }
 
-// Like std::string_view::compare(), but without a call for keys of at least 8 bytes.
+// Returns -1, 0 or 1. Unlike std::string_view::compare(), it makes no call for keys of 8 bytes or
+// more.
 inline int CompareKeys(std::string_view left, std::string_view right) {
   constexpr size_t kWordSize = sizeof(uint64_t);
   const size_t size = std::min(left.size(), right.size());
-  if (size < kWordSize) return left.compare(right);
+  if (size < kWordSize) return std::clamp(left.compare(right), -1, 1);
   const auto load_word = [](const char* bytes) {
     return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(bytes));
   };

@@ -61,6 +61,7 @@ bool VisitChunk(std::string_view cached_records, std::string_view stored_records
   const auto visit = [&](const CacheRecord& record) {
     return !record.value || visitor(record.key, *record.value);
   };
+  if (!is_reverse && stored_records.empty()) return VisitCacheRecords(cached_records, visit);
   if (!is_reverse) return VisitMergedCacheRecords(cached_records, stored_records, visit);
   const std::vector<CacheRecord> records = ListMergedRecords(cached_records, stored_records);
   return std::all_of(records.rbegin(), records.rend(), visit);

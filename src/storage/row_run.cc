@@ -8,39 +8,43 @@
 namespace snapshard {
 
 void RowRun::Append(std::string_view key, std::optional<std::string_view> value) {
-  constexpr size_t kInitialCapacity = 512;
-  const std::string_view value_bytes = value.value_or("");
-  const size_t end = size_ + key.size() + value_bytes.size();
-  if (end > bytes_.size()) bytes_.resize(std::max({end, 2 * bytes_.size(), kInitialCapacity}));
-  std::ranges::copy(value_bytes, std::ranges::copy(key, bytes_.data() + size_).out);
-  entries_.push_back({static_cast<uint32_t>(size_), static_cast<uint32_t>(key.size()),
-                      value ? static_cast<uint32_t>(value->size()) : kDeletionSize});
-  size_ = end;
+  AppendRow(key, value.value_or(""));
+  if (!value) entries_.back().value_size = kDeletionSize;
 }
 
-void RowRun::MergeInto(const KeyRange& range, std::vector<KeyValue>& rows) const {
+void RowRun::Grow(size_t min_size) {
+  constexpr size_t kInitialSize = 512;
+  bytes_.resize(std::max({min_size, 2 * bytes_.size(), kInitialSize}));
+  entries_.reserve(kInitialSize / 32);
+}
+
+void RowRun::MergeInto(const KeyRange& range, std::vector<KeyValue>& rows,
+                       std::vector<KeyValue>& spare_rows) const {
   const auto end = std::ranges::partition_point(
       entries_, [&](const Entry& entry) { return Contains(range, GetKey(entry)); });
   if (end == entries_.begin()) return;
 
-  std::vector<KeyValue> merged_rows;
-  merged_rows.reserve(rows.size() + (end - entries_.begin()));
+  spare_rows.resize(rows.size() + (end - entries_.begin()));
+  auto output = spare_rows.begin();
   auto next_row = rows.begin();
+  const int direction = range.is_reverse ? -1 : 1;
   for (const Entry& entry : std::span(entries_.begin(), end)) {
     const std::string_view key = GetKey(entry);
     if (next_row != rows.end()) {
       const auto position = std::partition_point(next_row, rows.end(), [&](const KeyValue& row) {
-        return range.is_reverse ? row.key > key : row.key < key;
+        return CompareKeys(row.key, key) * direction < 0;
       });
-      merged_rows.insert(merged_rows.end(), next_row, position);
+      output = std::copy(next_row, position, output);
       next_row = position != rows.end() && position->key == key ? position + 1 : position;
     }
     if (entry.value_size != kDeletionSize) {
-      merged_rows.push_back({key, {key.data() + key.size(), entry.value_size}});
+      output->key = key;
+      output->value = {key.data() + key.size(), entry.value_size};
+      ++output;
     }
   }
-  merged_rows.insert(merged_rows.end(), next_row, rows.end());
-  rows = std::move(merged_rows);
+  spare_rows.erase(std::copy(next_row, rows.end(), output), spare_rows.end());
+  rows.swap(spare_rows);
 }
 
 }  // namespace snapshard

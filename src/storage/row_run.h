@@ -26,6 +26,16 @@ class RowRun {
     key_count_ = 0;
   }
 
+  void AppendRow(std::string_view key, std::string_view value) {
+    const size_t end = size_ + key.size() + value.size();
+    if (end > bytes_.size()) [[unlikely]]
+      Grow(end);
+    key.copy(bytes_.data() + size_, key.size());
+    value.copy(bytes_.data() + size_ + key.size(), value.size());
+    entries_.emplace_back(size_, key.size(), value.size());
+    size_ = end;
+  }
+
   // `value` is std::nullopt for a deletion.
   void Append(std::string_view key, std::optional<std::string_view> value);
 
@@ -36,18 +46,24 @@ class RowRun {
   size_t GetKeyCount() const { return key_count_; }
 
   // Merges the entries within `range` into `rows`, which is in scan order. An entry replaces or
-  // deletes the row of its key. The new views are valid until this run changes.
-  void MergeInto(const KeyRange& range, std::vector<KeyValue>& rows) const;
+  // deletes the row of its key. The new views are valid until this run changes. `spare_rows` only
+  // lends its memory.
+  void MergeInto(const KeyRange& range, std::vector<KeyValue>& rows,
+                 std::vector<KeyValue>& spare_rows) const;
 
  private:
   static constexpr uint32_t kDeletionSize = UINT32_MAX;
 
   struct Entry {
+    Entry(size_t offset, size_t key_size, size_t value_size)
+        : offset(offset), key_size(key_size), value_size(value_size) {}
+
     uint32_t offset;  // Of the key, which the value follows.
     uint32_t key_size;
     uint32_t value_size;
   };
 
+  void Grow(size_t min_size);
   std::string_view GetKey(const Entry& entry) const {
     return {bytes_.data() + entry.offset, entry.key_size};
   }

@@ -51,38 +51,63 @@ void EncodeStoredRow(TransactionId writer_id, int64_t tag, std::string_view row,
   encoder.WriteBytes(row);
 }
 
-// Decodes values of Keyspace::kRows for one read or one slice.
-class StoredRowDecoder {
- public:
-  explicit StoredRowDecoder(const BulkLoadTable& bulk_loads) : bulk_loads_(bulk_loads) {}
+struct StoredRow {
+  explicit StoredRow(std::string_view bytes) {
+    Decoder decoder(bytes);
+    decoder.Read(writer_id);
+    decoder.Read(tag);
+    CHECK(!decoder.HasFailed());
+    value = decoder.GetRemainingBytes();
+  }
+
+  bool IsSpilled() const { return tag % 2 != 0; }
 
   // Returns a version without a writer and a value for a spilled row that was discarded.
-  RowVersion Decode(std::string_view bytes) {
-    Decoder decoder(bytes);
-    const auto writer_id = decoder.Read<TransactionId>();
-    const auto tag = decoder.Read<int64_t>();
-    CHECK(!decoder.HasFailed());
-    if (tag % 2 == 0) return {writer_id, writer_id - tag / 2, decoder.GetRemainingBytes()};
-
+  RowVersion Resolve(const BulkLoadTable& bulk_loads) const {
+    if (!IsSpilled()) return {writer_id, writer_id - tag / 2, value};
     const auto command_id = static_cast<CommandId>(tag / 2);
-    if (writer_id != cached_writer_id_ || command_id != cached_command_id_) {
-      cached_writer_id_ = writer_id;
-      cached_command_id_ = command_id;
-      cached_outcome_ = bulk_loads_.GetRowOutcome(writer_id, command_id);
-    }
-    if (cached_outcome_ == TransactionOutcome::kAborted) return {};
-    RowVersion version{writer_id, writer_id, decoder.GetRemainingBytes()};
-    if (cached_outcome_ == TransactionOutcome::kInProgress) {
-      version.undecided_command_id = command_id;
-    }
+    const TransactionOutcome outcome = bulk_loads.GetRowOutcome(writer_id, command_id);
+    if (outcome == TransactionOutcome::kAborted) return {};
+    RowVersion version{writer_id, writer_id, value};
+    if (outcome == TransactionOutcome::kInProgress) version.undecided_command_id = command_id;
     return version;
   }
 
+  TransactionId writer_id = kInvalidTransactionId;
+  int64_t tag = 0;
+  std::string_view value;
+};
+
+// Judges the rows of one slice. Consecutive spilled rows mostly have the same writer and command.
+class VisibilityFilter {
+ public:
+  VisibilityFilter(const RowReader& reader, const BulkLoadTable& bulk_loads)
+      : reader_(reader), bulk_loads_(bulk_loads) {}
+
+  bool IsVisible(const StoredRow& row) {
+    if (!row.IsSpilled()) return reader_.snapshot.IsVisible(row.writer_id);
+    if (row.writer_id != last_writer_id_ || row.tag != last_tag_) JudgeSpilledRow(row);
+    return is_last_visible_;
+  }
+
+  TransactionId GetUndecidedId() const { return undecided_id_; }
+
  private:
+  [[gnu::noinline]] void JudgeSpilledRow(const StoredRow& row) {
+    const RowVersion version = row.Resolve(bulk_loads_);
+    const RowReader::Visibility visibility = reader_.GetVisibility(version);
+    if (visibility == RowReader::Visibility::kUnknownUntilDecision) undecided_id_ = row.writer_id;
+    last_writer_id_ = row.writer_id;
+    last_tag_ = row.tag;
+    is_last_visible_ = version.value && visibility == RowReader::Visibility::kVisible;
+  }
+
+  const RowReader& reader_;
   const BulkLoadTable& bulk_loads_;
-  TransactionId cached_writer_id_ = kInvalidTransactionId;
-  CommandId cached_command_id_ = 0;
-  TransactionOutcome cached_outcome_ = TransactionOutcome::kCommitted;
+  TransactionId last_writer_id_ = kInvalidTransactionId;
+  int64_t last_tag_ = 0;
+  bool is_last_visible_ = false;
+  TransactionId undecided_id_ = kInvalidTransactionId;
 };
 
 // Calls `sweep_key` for a bounded prefix of `range`, and removes that prefix from `range`. When
@@ -101,19 +126,20 @@ Status SweepSlice(KeyValueStore& store, Keyspace keyspace, KeyRange& range, Scan
   return {};
 }
 
-// Scans one slice. `find_value` maps a stored value to the visible row, if there is one.
-template <typename FindValue>
+// Scans one slice. `append_row` adds the visible row of a stored entry to `run`, if it has one.
+template <typename AppendRow>
 Status ScanSlice(KeyValueStore& store, Keyspace keyspace, KeyRange& range, SliceLimit limit,
-                 ReadMode mode, RowRun& run, FindValue find_value) {
+                 ReadMode mode, RowRun& run, AppendRow append_row) {
   run.Clear();
   std::optional<std::string> last_key;
-  RETURN_IF_ERROR(
-      store.Scan(keyspace, range, mode, [&](std::string_view key, std::string_view stored_value) {
-        if (const auto value = find_value(stored_value)) run.Append(key, value);
-        if (run.CountKey(limit)) return true;
-        last_key = key;
-        return false;
-      }));
+  const auto visit = [&](std::string_view key, std::string_view bytes) __attribute__((flatten)) {
+    append_row(key, bytes);
+    if (run.CountKey(limit)) [[likely]]
+      return true;
+    last_key = key;
+    return false;
+  };
+  RETURN_IF_ERROR(store.Scan(keyspace, range, mode, visit));
   if (last_key) TruncateAfter(range, *last_key);
   return {};
 }
@@ -131,7 +157,7 @@ struct RowStore::CommittedWrite {
 Result<RowVersion> RowStore::ReadNewest(std::string_view key, ReadMode mode,
                                         std::string& buffer) const {
   ASSIGN_OR_RETURN(const bool is_found, store_.Read(Keyspace::kRows, key, mode, buffer));
-  return is_found ? StoredRowDecoder(bulk_loads_).Decode(buffer) : RowVersion();
+  return is_found ? StoredRow(buffer).Resolve(bulk_loads_) : RowVersion();
 }
 
 Result<std::optional<std::string_view>> RowStore::ReadSuperseded(std::string_view key,
@@ -155,23 +181,21 @@ Result<TransactionId> RowStore::ReadDeleter(std::string_view key, ReadMode mode)
 
 Result<TransactionId> RowStore::ScanNewest(KeyRange& range, const RowReader& reader,
                                            SliceLimit limit, ReadMode mode, RowRun& run) const {
-  StoredRowDecoder decoder(bulk_loads_);
-  TransactionId undecided_id = kInvalidTransactionId;
-  const auto find_value = [&](std::string_view bytes) {
-    const RowVersion version = decoder.Decode(bytes);
-    const RowReader::Visibility visibility = reader.GetVisibility(version);
-    if (visibility == RowReader::Visibility::kUnknownUntilDecision)
-      undecided_id = version.writer_id;
-    return visibility == RowReader::Visibility::kVisible ? version.value : std::nullopt;
+  VisibilityFilter filter(reader, bulk_loads_);
+  const auto append_row = [&](std::string_view key, std::string_view bytes) {
+    if (const StoredRow row(bytes); filter.IsVisible(row)) run.AppendRow(key, row.value);
   };
-  RETURN_IF_ERROR(ScanSlice(store_, Keyspace::kRows, range, limit, mode, run, find_value));
-  return undecided_id;
+  RETURN_IF_ERROR(ScanSlice(store_, Keyspace::kRows, range, limit, mode, run, append_row));
+  return filter.GetUndecidedId();
 }
 
 Status RowStore::ScanSuperseded(KeyRange& range, const Snapshot& snapshot, SliceLimit limit,
                                 ReadMode mode, RowRun& run) const {
   return ScanSlice(store_, Keyspace::kHistory, range, limit, mode, run,
-                   [&](std::string_view history) { return FindVisibleValue(history, snapshot); });
+                   [&](std::string_view key, std::string_view history) {
+                     if (const auto value = FindVisibleValue(history, snapshot))
+                       run.AppendRow(key, *value);
+                   });
 }
 
 Status RowStore::AddCommits(std::span<const WriteSet* const> write_sets,
@@ -277,10 +301,10 @@ Status RowStore::AddHistorySweep(KeyRange& range, std::span<const PinnedSnapshot
 }
 
 Status RowStore::AddSpillSweep(KeyRange& range, WriteBatch& batch) const {
-  StoredRowDecoder decoder(bulk_loads_);
   return SweepSlice(store_, Keyspace::kRows, range,
                     [&](std::string_view key, std::string_view row) {
-                      if (!decoder.Decode(row).value) batch.Delete(Keyspace::kRows, key);
+                      if (!StoredRow(row).Resolve(bulk_loads_).value)
+                        batch.Delete(Keyspace::kRows, key);
                       return true;
                     });
 }
