@@ -14,4 +14,10 @@ Result<std::optional<std::string>> KeyValueStore::Get(Keyspace keyspace, std::st
   return value;
 }
 
+Status KeyValueStore::WriteSorted(absl::FunctionRef<void(WriteBatch&)> fill) {
+  const std::unique_ptr<WriteBatch> batch = CreateBatch();
+  fill(*batch);
+  return Write(*batch);
+}
+
 }  // namespace snapshard

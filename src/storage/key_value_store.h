@@ -62,6 +62,9 @@ class KeyValueStore {
 
   virtual std::unique_ptr<WriteBatch> CreateBatch() = 0;
   virtual Status Write(WriteBatch& batch) = 0;
+  // Writes the batch that `fill` builds. For megabytes of changes it can be faster than Write().
+  // Requires: `fill` deletes no range, and the keys of each keyspace strictly increase.
+  virtual Status WriteSorted(absl::FunctionRef<void(WriteBatch&)> fill);
   virtual Status Flush() = 0;
   // Flushes, and writes a copy of the store as files in the new directory `directory`. Returns
   // XX001 rather than copy damage.

@@ -189,14 +189,27 @@ void PageTable::SplitLargePage(std::string_view key) {
 
 void PageTable::VisitDirtyRecords(absl::FunctionRef<void(const CacheRecord&)> visitor) {
   if (dirty_size_ == 0) return;
-  VisitPages("", [&](Page& page) {
-    if (!page.has_dirty_record) return true;
-    Prefetch(page.records);
-    return VisitCacheRecords(page.records, [&](const CacheRecord& record) {
-      if (record.is_dirty) visitor(record);
+  std::string records;
+  std::optional<std::string> last_key;
+  std::string key;
+  do {
+    // `visitor` may wait for the disk, so it gets copies and runs without a lock.
+    records.clear();
+    key = VisitPages(std::move(key), [&](Page& page) {
+      if (page.has_dirty_record) records += page.records;
+      return records.size() < kPageCountPerLock * page_size_;
+    });
+    // A concurrent Install() can merge the next page with visited ones.
+    std::optional<std::string_view> visited_key = last_key;
+    VisitCacheRecords(records, [&](const CacheRecord& record) {
+      if (record.is_dirty && (!visited_key || CompareKeys(record.key, *visited_key) > 0)) {
+        visited_key = record.key;
+        visitor(record);
+      }
       return true;
     });
-  });
+    if (visited_key) last_key = std::string(*visited_key);
+  } while (!key.empty());
 }
 
 void PageTable::MarkClean(std::span<const KeyRange> deleted_ranges) {

@@ -42,6 +42,7 @@ class PageTable {
 
   // Adds dirty records, which need not be in key order.
   void Put(std::string_view records);
+  // Visits each once, in key order.
   void VisitDirtyRecords(absl::FunctionRef<void(const CacheRecord&)> visitor);
   // Records that the underlying store has received the dirty records and then `deleted_ranges`.
   void MarkClean(std::span<const KeyRange> deleted_ranges);

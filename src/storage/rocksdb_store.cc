@@ -3,12 +3,14 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdio>
+#include <optional>
 #include <vector>
 
 #include "common/logging.h"
@@ -20,12 +22,12 @@ namespace {
 // The subdirectories of a store. Renaming a checkpoint to kIncomingName commits its installation.
 constexpr std::string_view kCurrentName = "current";
 constexpr std::string_view kIncomingName = "incoming";
+constexpr std::string_view kStagingName = "staging";  // Table files before their ingestion.
 // The last damaged store. It is kept in case no peer has an intact copy.
 constexpr std::string_view kDamagedName = "damaged";
 // A file in kCurrentName that records the discovery of damage for the next start.
 constexpr std::string_view kDamageMarkerName = "DAMAGED";
 
-constexpr size_t kLargeBatchSize = size_t{4} << 20;
 constexpr int kBloomBitsPerKey = 10;
 // A non-blocking scan gives up after this many deletion markers and overwritten values in a row.
 constexpr uint64_t kMaxNonBlockingSkipCount = 2000;
@@ -119,6 +121,61 @@ class RocksDbBatch final : public WriteBatch {
   rocksdb::WriteBatch batch_;
 };
 
+// Writes one table file per keyspace, which bypasses the memtable and its flush.
+class TableFileBatch final : public WriteBatch {
+ public:
+  TableFileBatch(rocksdb::DB& database, const Families& families, Path directory)
+      : database_(database), families_(families), directory_(std::move(directory)) {}
+
+  void Put(Keyspace keyspace, std::string_view key, std::string_view value) override {
+    if (OpenWriter(keyspace)) status_ = GetWriter(keyspace)->Put(key, value);
+  }
+  void Delete(Keyspace keyspace, std::string_view key) override {
+    if (OpenWriter(keyspace)) status_ = GetWriter(keyspace)->Delete(key);
+  }
+  void DeleteRange(Keyspace, std::string_view, std::string_view) override {
+    Panic("a sorted batch cannot delete a range");
+  }
+
+  // Adds the files to the database, atomically and durably.
+  rocksdb::Status Ingest() {
+    std::vector<rocksdb::IngestExternalFileArg> arguments;
+    for (size_t index = 0; index < kKeyspaceCount && status_.ok(); ++index) {
+      if (!writers_[index]) continue;
+      status_ = writers_[index]->Finish();
+      rocksdb::IngestExternalFileArg& argument = arguments.emplace_back();
+      argument.column_family = families_[index];
+      argument.external_files = {GetPath(index)};
+      argument.options.move_files = true;
+      argument.options.write_global_seqno = false;
+    }
+    return status_.ok() && !arguments.empty() ? database_.IngestExternalFiles(arguments) : status_;
+  }
+
+ private:
+  std::optional<rocksdb::SstFileWriter>& GetWriter(Keyspace keyspace) {
+    return writers_[static_cast<size_t>(keyspace)];
+  }
+  std::string GetPath(size_t index) const { return directory_ / std::to_string(index); }
+
+  bool OpenWriter(Keyspace keyspace) {
+    if (!status_.ok() || GetWriter(keyspace)) return status_.ok();
+    rocksdb::ColumnFamilyHandle* family = GetFamily(families_, keyspace);
+    rocksdb::Options options = database_.GetOptions(family);
+    options.bottommost_compression = options.compression;
+    GetWriter(keyspace).emplace(rocksdb::EnvOptions(options), options, family,
+                                /*invalidate_page_cache=*/false);
+    status_ = GetWriter(keyspace)->Open(GetPath(static_cast<size_t>(keyspace)));
+    return status_.ok();
+  }
+
+  rocksdb::DB& database_;
+  const Families& families_;
+  const Path directory_;
+  std::array<std::optional<rocksdb::SstFileWriter>, kKeyspaceCount> writers_;
+  rocksdb::Status status_;
+};
+
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(FileSystem& file_system, Path directory, RocksDbOptions options)
@@ -183,13 +240,28 @@ class RocksDbStore final : public KeyValueStore {
   Status Write(WriteBatch& batch) override {
     rocksdb::WriteOptions options;
     options.disableWAL = true;
-    rocksdb::WriteBatch& changes = static_cast<RocksDbBatch&>(batch).GetBatch();
-    RETURN_IF_ERROR(ConvertStatus(database_->Write(options, &changes)));
-    // A sorted batch is inserted several times faster into an empty memtable.
-    return changes.GetDataSize() >= kLargeBatchSize ? StartFlush(/*waits=*/false) : Status();
+    return ConvertStatus(database_->Write(options, &static_cast<RocksDbBatch&>(batch).GetBatch()));
   }
 
-  Status Flush() override { return StartFlush(/*waits=*/true); }
+  Status WriteSorted(absl::FunctionRef<void(WriteBatch&)> fill) override {
+    // Ingestion is durable at once, so the earlier batches must be too.
+    RETURN_IF_ERROR(Flush());
+    // Unlike ingestion, a write waits while compaction is too far behind.
+    RETURN_IF_ERROR(Write(*CreateBatch()));
+    // A file left by a crash can be a hard link to a live table, so it must not be overwritten.
+    const Path directory = directory_ / kStagingName;
+    RETURN_IF_ERROR(file_system_.Remove(directory));
+    RETURN_IF_ERROR(file_system_.CreateDirectories(directory));
+    TableFileBatch batch(*database_, families_, directory);
+    fill(batch);
+    return ConvertStatus(batch.Ingest());
+  }
+
+  Status Flush() override {
+    rocksdb::FlushOptions options;
+    options.allow_write_stall = true;
+    return ConvertStatus(database_->Flush(options, families_));
+  }
 
   Status CreateCheckpoint(const Path& directory) override {
     rocksdb::Checkpoint* pointer = nullptr;
@@ -213,13 +285,6 @@ class RocksDbStore final : public KeyValueStore {
   }
 
  private:
-  Status StartFlush(bool waits) {
-    rocksdb::FlushOptions options;
-    options.wait = waits;
-    options.allow_write_stall = true;
-    return ConvertStatus(database_->Flush(options, families_));
-  }
-
   Status OpenDatabase() {
     RETURN_IF_ERROR(file_system_.CreateDirectories(directory_ / kCurrentName));
     const rocksdb::ColumnFamilyOptions family_options = BuildFamilyOptions(options_);

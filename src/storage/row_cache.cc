@@ -30,6 +30,10 @@ using PerKeyspace = std::array<T, kKeyspaceCount>;
 
 size_t GetIndex(Keyspace keyspace) { return static_cast<size_t>(keyspace); }
 
+bool DeletesRange(const PerKeyspace<std::vector<KeyRange>>& deleted_ranges) {
+  return !std::ranges::all_of(deleted_ranges, std::ranges::empty);
+}
+
 struct CacheBatch final : WriteBatch {
   void Put(Keyspace keyspace, std::string_view key, std::string_view value) override {
     CacheRecord{key, value, /*is_dirty=*/true}.AppendTo(records[GetIndex(keyspace)]);
@@ -126,14 +130,12 @@ class RowCache final : public KeyValueStore {
   Status Write(WriteBatch& write_batch) override {
     const auto& batch = static_cast<CacheBatch&>(write_batch);
     size_t dirty_size = 0;
-    bool deletes_range = false;
     for (const Keyspace keyspace : kKeyspaces) {
       PageTable& table = GetTable(keyspace);
       table.Put(batch.records[GetIndex(keyspace)]);
       dirty_size += table.GetDirtySize();
-      deletes_range |= !batch.deleted_ranges[GetIndex(keyspace)].empty();
     }
-    if (deletes_range || dirty_size >= options_.max_dirty_size) {
+    if (DeletesRange(batch.deleted_ranges) || dirty_size >= options_.max_dirty_size) {
       RETURN_IF_ERROR(WriteDirtyRecords(batch.deleted_ranges));
     }
     for (const Keyspace keyspace : kKeyspaces) GetTable(keyspace).Evict();
@@ -213,17 +215,24 @@ class RowCache final : public KeyValueStore {
   }
 
   Status WriteDirtyRecords(const PerKeyspace<std::vector<KeyRange>>& deleted_ranges) {
-    const std::unique_ptr<WriteBatch> batch = store_->CreateBatch();
-    for (const Keyspace keyspace : kKeyspaces) {
-      GetTable(keyspace).VisitDirtyRecords([&](const CacheRecord& record) {
-        record.value ? batch->Put(keyspace, record.key, *record.value)
-                     : batch->Delete(keyspace, record.key);
-      });
-      for (const KeyRange& range : deleted_ranges[GetIndex(keyspace)]) {
-        batch->DeleteRange(keyspace, range.begin, range.end);
+    const auto fill_batch = [&](WriteBatch& batch) {
+      for (const Keyspace keyspace : kKeyspaces) {
+        GetTable(keyspace).VisitDirtyRecords([&](const CacheRecord& record) {
+          record.value ? batch.Put(keyspace, record.key, *record.value)
+                       : batch.Delete(keyspace, record.key);
+        });
+        for (const KeyRange& range : deleted_ranges[GetIndex(keyspace)]) {
+          batch.DeleteRange(keyspace, range.begin, range.end);
+        }
       }
+    };
+    if (DeletesRange(deleted_ranges)) {
+      const std::unique_ptr<WriteBatch> batch = store_->CreateBatch();
+      fill_batch(*batch);
+      RETURN_IF_ERROR(store_->Write(*batch));
+    } else {
+      RETURN_IF_ERROR(store_->WriteSorted(fill_batch));
     }
-    RETURN_IF_ERROR(store_->Write(*batch));
     for (const Keyspace keyspace : kKeyspaces) {
       GetTable(keyspace).MarkClean(deleted_ranges[GetIndex(keyspace)]);
     }

@@ -86,7 +86,8 @@ void CompareWithModel(KeyValueStore& store, const Model& model) {
 }
 
 // The batches are far too small to be flushed automatically, so reopening loses the unflushed ones.
-void CheckAgainstModel(KeyValueStoreFactory& factory) {
+// If the store `ingests`, a sorted write is durable at once, with all before it.
+void CheckAgainstModel(KeyValueStoreFactory& factory, bool ingests = false) {
   const TemporaryDirectory directory;
   const Path store_path = directory.GetPath() / "store";
   const Path checkpoint_path = directory.GetPath() / "checkpoint";
@@ -107,6 +108,15 @@ void CheckAgainstModel(KeyValueStoreFactory& factory) {
     } else if (kind == 2 && !checkpoint_model) {
       CHECK_OK(store->CreateCheckpoint(checkpoint_path));
       checkpoint_model = durable_model = model;
+    } else if (kind == 3 && ingests) {
+      const std::string key = GenerateKey();
+      CHECK_OK(store->WriteSorted([&](WriteBatch& batch) {
+        batch.Put(Keyspace::kRows, key, "sorted");
+        batch.Delete(Keyspace::kHistory, key);
+      }));
+      model[static_cast<size_t>(Keyspace::kRows)][key] = "sorted";
+      model[static_cast<size_t>(Keyspace::kHistory)].erase(key);
+      durable_model = model;
     } else if (kind == 2) {
       CHECK_OK(store->InstallCheckpoint(checkpoint_path));
       RC_ASSERT(!std::filesystem::exists(checkpoint_path));
@@ -123,7 +133,7 @@ TEST(KeyValueStoreTest, MemoryStoreMatchesModel) {
 
 TEST(KeyValueStoreTest, RocksDbMatchesModel) {
   KeyValueStoreFactory factory = CreateRocksDbFactory(GetSystemFileSystem());
-  EXPECT_TRUE(rc::check([&] { CheckAgainstModel(factory); }));
+  EXPECT_TRUE(rc::check([&] { CheckAgainstModel(factory, /*ingests=*/true); }));
 }
 
 TEST(KeyValueStoreTest, RowCacheMatchesModel) {
@@ -143,7 +153,7 @@ TEST(KeyValueStoreTest, RowCacheNeverReturnsAnOutdatedValue) {
   constexpr int kRoundCount = 300;
   const TemporaryDirectory directory;
   const auto store = *AddRowCache(
-      CreateMemoryStoreFactory(GetSystemFileSystem()),
+      CreateRocksDbFactory(GetSystemFileSystem()),
       {.capacity = 12'000, .max_dirty_size = 5000, .page_size = 64})(directory.GetPath());
   const auto write_round = [&](int round) {
     const auto batch = store->CreateBatch();
