@@ -1,8 +1,8 @@
 #include "sql/types/datetime.h"
 
-#include <absl/time/civil_time.h>
 #include <fmt/compile.h>
 
+#include <chrono>
 #include <cmath>
 
 #include "sql/types/numeric.h"
@@ -10,7 +10,11 @@
 namespace snapshard::sql {
 namespace {
 
-constexpr absl::CivilDay kOrigin(2000, 1, 1);
+// std::chrono has only 16-bit years, but the calendar repeats every 400.
+constexpr int64_t kYearsPerCycle = 400;
+constexpr int64_t kDaysPerCycle = 146'097;
+constexpr int kOriginYear = 2000;
+constexpr std::chrono::sys_days kOrigin = std::chrono::year(kOriginYear) / 1 / 1;
 constexpr int64_t kMinDate = -kJulianDayOfOrigin;   // 4714-11-24 BC
 constexpr int64_t kEndDate = 2'145'031'949;         // 5874898-01-01
 constexpr int64_t kEndTimestampDate = 106'751'983;  // 294277-01-01
@@ -33,15 +37,25 @@ void AppendClockTime(int64_t microseconds, std::string& output) {
 }  // namespace
 
 CivilDate ToCivilDate(int64_t date) {
-  const absl::CivilDay day = kOrigin + date;
-  return {day.year(), day.month(), day.day()};
+  const std::chrono::year_month_day civil =
+      kOrigin + std::chrono::days(GetModulo(date, kDaysPerCycle));
+  return {static_cast<int>(civil.year()) + DivideFloor(date, kDaysPerCycle) * kYearsPerCycle,
+          static_cast<unsigned>(civil.month()), static_cast<unsigned>(civil.day())};
 }
 
 int64_t FromCivilDate(CivilDate civil) {
-  return absl::CivilDay(civil.year, civil.month, civil.day) - kOrigin;
+  const int64_t year_offset = civil.year - kOriginYear + DivideFloor(civil.month - 1, 12);
+  const std::chrono::year year(
+      static_cast<int>(kOriginYear + GetModulo(year_offset, kYearsPerCycle)));
+  const std::chrono::sys_days first_day =
+      year / static_cast<int>(GetModulo(civil.month - 1, 12) + 1) / 1;
+  return DivideFloor(year_offset, kYearsPerCycle) * kDaysPerCycle + (first_day - kOrigin).count() +
+         civil.day - 1;
 }
 
-int GetDaysInMonth(int64_t year, int64_t month) { return absl::CivilDay(year, month + 1, 0).day(); }
+int GetDaysInMonth(int64_t year, int64_t month) {
+  return static_cast<int>(FromCivilDate({year, month + 1, 1}) - FromCivilDate({year, month, 1}));
+}
 
 bool IsValidDate(CivilDate civil) {
   return civil.month >= 1 && civil.month <= 12 && civil.day >= 1 &&
