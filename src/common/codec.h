@@ -14,6 +14,7 @@
 //
 // A class with its own encoding defines EncodeTo(Encoder&) const and DecodeFrom(Decoder&).
 
+#include <algorithm>
 #include <bit>
 #include <concepts>
 #include <cstdint>
@@ -113,16 +114,11 @@ class Decoder {
     input_ = {};
   }
 
-  uint64_t ReadVarint() {
-    uint64_t value = 0;
-    for (int shift = 0; shift < 64 && !input_.empty(); shift += 7) {
-      const auto byte = static_cast<uint8_t>(input_.front());
-      input_.remove_prefix(1);
-      value |= static_cast<uint64_t>(byte & 0x7f) << shift;
-      if (byte < 0x80) return value;
-    }
-    Fail();
-    return 0;
+  [[gnu::always_inline]] uint64_t ReadVarint() {
+    if (input_.empty() || static_cast<uint8_t>(input_.front()) >= 0x80) return ReadLongVarint();
+    const auto value = static_cast<uint8_t>(input_.front());
+    input_.remove_prefix(1);
+    return value;
   }
 
   std::string_view ReadBytes(uint64_t size) {
@@ -179,6 +175,20 @@ class Decoder {
   }
 
  private:
+  uint64_t ReadLongVarint() {
+    uint64_t value = 0;
+    const size_t max_size = std::min<size_t>(input_.size(), 10);
+    for (size_t index = 0; index < max_size; ++index) {
+      const auto byte = static_cast<uint8_t>(input_[index]);
+      value |= static_cast<uint64_t>(byte & 0x7f) << (7 * index);
+      if (byte >= 0x80) continue;
+      input_.remove_prefix(index + 1);
+      return value;
+    }
+    Fail();
+    return 0;
+  }
+
   template <typename Function>
   void ReadNested(Function read) {
     if (++depth_ > kMaxDepth) [[unlikely]]
