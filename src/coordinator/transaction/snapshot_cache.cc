@@ -5,10 +5,6 @@ namespace {
 
 constexpr size_t kRetainedDeltaSize = size_t{1} << 18;
 
-// Data nodes keep the row versions above the horizon in memory, and write those of a pinned
-// snapshot to disk. So this bounds their memory, and should exceed nearly every transaction.
-constexpr std::chrono::seconds kPinAge{5};
-
 }  // namespace
 
 SnapshotCache::SnapshotCache() : deltas_(kRetainedDeltaSize) {}

@@ -14,6 +14,11 @@
 
 namespace snapshard::coordinator {
 
+// A snapshot that has been in use for this long is pinned.
+// Data nodes keep the row versions above the horizon in memory, and write those of a pinned
+// snapshot to disk. So this bounds their memory, and should exceed nearly every transaction.
+inline constexpr std::chrono::seconds kPinAge{5};
+
 // The snapshot and catalog that the transactions of one batch share. Cleanup keeps the row
 // versions that the snapshot can see for as long as this object exists.
 struct SharedSnapshot
