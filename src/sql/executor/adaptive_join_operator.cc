@@ -38,7 +38,7 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
  private:
   static constexpr size_t kLookupChild = 1;
   static constexpr size_t kJoinChild = 2;
-  static constexpr size_t kScannedRowCountPerLookup = 16;
+  static constexpr size_t kScannedRowCountPerLookup = 4;
 
   OperatorPtr CreateJoin(size_t child_index, uint64_t left_row_count, OperatorPtr right = nullptr) {
     return CreateOperator(node_.children[child_index], state_,

@@ -247,6 +247,7 @@ class NodeDescriber : NodeFormatter {
     return "Enqueue for " + state_.coordinator->plan.buffers[enqueue.buffer].name;
   }
   std::string operator()(const RecursiveUnion&) const { return "Recursive Union"; }
+  std::string operator()(const SplitBatches&) const { return "Split Batches at Duplicate Keys"; }
   std::string operator()(const physical::SourceScan&) const { return "Copy Input"; }
   std::string operator()(const physical::VirtualTableScan& scan) const {
     return "System Table Scan on " + scan.name;

@@ -8,6 +8,7 @@
 
 #include "common/task.h"
 #include "sql/executor/physical_plan.h"
+#include "sql/executor/range_reader.h"
 #include "sql/executor/row_batch.h"
 #include "sql/executor/row_buffer.h"
 #include "sql/executor/row_keys.h"
@@ -68,6 +69,8 @@ class ExecutionState {
   // Exactly one of these is set.
   ShardAccess* shard = nullptr;
   CoordinatorState* coordinator = nullptr;
+  // Of the scans that are repeated. Never iterated.
+  std::map<const physical::Scan*, RangeReader> range_readers;
 
  private:
   static constexpr size_t kSliceRowCount = 16384;

@@ -106,6 +106,7 @@ struct Scan {
   bool is_point = false;                 // `prefix` is a whole key.
   bool is_reverse = false;
   bool fetches_rows = false;  // The keys belong to a local index, whose entries name the rows.
+  bool is_repeated = false;   // It is expected to run many times in one request.
   ColumnReader columns;
   bool yields_key = false;
 
@@ -114,7 +115,7 @@ struct Scan {
   const IndexDefinition* index = nullptr;
 
   SNAPSHARD_FIELDS(storage_id, key_orders, prefix, array_index, lower, upper, row_key, is_point,
-                   is_reverse, fetches_rows, columns, yields_key)
+                   is_reverse, fetches_rows, is_repeated, columns, yields_key)
 };
 
 // Filter, Project and Values are the only nodes that accept Expression::kAsync.
@@ -383,6 +384,14 @@ struct RecursiveUnion : CoordinatorOnly {
   bool keeps_duplicates = false;
 };
 
+// Ends each batch before a row that has the same non-null values in one of `keys` as an earlier row
+// of that batch, or after every row if there are no keys. The nodes above finish with a batch
+// before they read the next, so the row then sees the effects of the earlier one.
+struct SplitBatches : CoordinatorOnly {
+  std::vector<std::vector<Position>> keys;
+  SNAPSHARD_FIELDS(keys)
+};
+
 struct SourceScan : CoordinatorOnly {};
 
 struct VirtualTableScan : CoordinatorOnly {
@@ -400,7 +409,8 @@ struct PhysicalNode {
                    physical::Cache, physical::ComputeKey, physical::LockKey, physical::FindConflict,
                    physical::WriteRow, physical::WriteEntry, physical::RaiseError, physical::Remote,
                    physical::RemoteApply, physical::BufferScan, physical::Enqueue,
-                   physical::RecursiveUnion, physical::SourceScan, physical::VirtualTableScan>;
+                   physical::RecursiveUnion, physical::SplitBatches, physical::SourceScan,
+                   physical::VirtualTableScan>;
 
   Operation operation;
   std::vector<PhysicalNode> children;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "sql/types/value.h"
@@ -12,11 +13,19 @@ namespace snapshard::sql {
 // Rows of equal width, stored one after another.
 class RowBatch {
  public:
+  RowBatch() = default;
+  RowBatch(RowBatch&& other) noexcept { *this = std::move(other); }
+  RowBatch& operator=(RowBatch&& other) noexcept {
+    values_ = std::exchange(other.values_, {});
+    column_count_ = other.column_count_;
+    row_count_ = std::exchange(other.row_count_, 0);
+    return *this;
+  }
+
   // Removes all rows and keeps the allocation.
   void Reset(size_t column_count) {
-    values_.clear();
+    Resize(0);
     column_count_ = column_count;
-    row_count_ = 0;
   }
 
   size_t GetColumnCount() const { return column_count_; }
@@ -32,7 +41,7 @@ class RowBatch {
 
   // Appends a row of NULLs, and invalidates the spans of other rows.
   std::span<Value> AddRow() {
-    values_.resize(values_.size() + column_count_);
+    Reserve(row_count_ + 1);
     return GetRow(row_count_++);
   }
 
@@ -51,12 +60,19 @@ class RowBatch {
 
   // Removes the last rows, or appends rows of NULLs.
   void Resize(size_t row_count) {
-    values_.resize(row_count * column_count_);
+    Reserve(row_count);
+    for (size_t index = row_count * column_count_; index < row_count_ * column_count_; ++index)
+      values_[index] = {};
     row_count_ = row_count;
   }
 
  private:
-  std::vector<Value> values_;
+  void Reserve(size_t row_count) {
+    if (row_count * column_count_ <= values_.size()) return;
+    values_.resize(std::max(row_count * column_count_, values_.size() + values_.size() / 2));
+  }
+
+  std::vector<Value> values_;  // NULL after the last row.
   size_t column_count_ = 0;
   size_t row_count_ = 0;
 };

@@ -257,6 +257,29 @@ class RaiseErrorOperator final : public ReadingOperator<physical::RaiseError> {
   }
 };
 
+class SplitBatchesOperator final : public ReadingOperator<physical::SplitBatches> {
+ public:
+  using ReadingOperator::ReadingOperator;
+
+  Task<Status> Produce(RowBatch& batch, size_t /*row_count_hint*/) override {
+    batch.Reset(GetColumnCount());
+    if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch());
+    HashSet<uint64_t> hashes;
+    while (input_.HasRow()) {
+      bool is_independent = !operation_.keys.empty();
+      for (size_t index = 0; index < operation_.keys.size(); ++index) {
+        const Positions key = operation_.keys[index];
+        if (HasNullKey(input_.GetRow(), key)) continue;
+        is_independent &= hashes.insert(HashKeys(input_.GetRow(), key) + index).second;
+      }
+      if (!is_independent && !batch.IsEmpty()) break;
+      batch.MoveRow(input_.TakeRow());
+    }
+    is_finished_ = input_.IsAtEnd();
+    co_return {};
+  }
+};
+
 class SourceScanOperator final : public NodeOperator<physical::SourceScan> {
  public:
   using NodeOperator::NodeOperator;
@@ -325,6 +348,10 @@ OperatorPtr MakeOperator(const physical::Append& operation, OperatorSetup& setup
 
 OperatorPtr MakeOperator(const physical::RaiseError& operation, OperatorSetup& setup) {
   return std::make_unique<RaiseErrorOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::SplitBatches& operation, OperatorSetup& setup) {
+  return std::make_unique<SplitBatchesOperator>(operation, setup);
 }
 
 OperatorPtr MakeOperator(const physical::SourceScan& operation, OperatorSetup& setup) {

@@ -120,17 +120,24 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
     return prefix_.assign(head_).append(alternatives_[index]).append(tail_);
   }
 
+  RangeReader& GetReader() {
+    if (operation_.is_repeated)
+      return state_.range_readers.try_emplace(&operation_, *state_.shard).first->second;
+    return own_reader_ ? *own_reader_ : own_reader_.emplace(*state_.shard);
+  }
+
   Task<Status> ReadRange(size_t max_row_count, RowBatch& batch) {
-    if (!cursor_) {
+    RangeReader& reader = GetReader();
+    if (!std::exchange(is_range_started_, true)) {
       const std::string& prefix = MakePrefix(next_prefix_);
-      cursor_ = state_.shard->OpenCursor({.begin = prefix + begin_suffix_,
-                                          .end = prefix + end_suffix_,
-                                          .is_reverse = operation_.is_reverse});
+      reader.StartRange({.begin = prefix + begin_suffix_,
+                         .end = prefix + end_suffix_,
+                         .is_reverse = operation_.is_reverse});
     }
     CO_ASSIGN_OR_RETURN(const std::span<const KeyValue> entries,
-                        co_await cursor_->ReadRows(max_row_count));
+                        co_await reader.ReadRows(max_row_count));
     if (entries.empty()) {
-      cursor_.reset();
+      is_range_started_ = false;
       ++next_prefix_;
     }
     if (operation_.fetches_rows) co_return co_await FetchRows(entries, batch);
@@ -174,7 +181,8 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
   size_t next_prefix_ = 0;
   std::string begin_suffix_;
   std::string end_suffix_;
-  std::unique_ptr<RowCursor> cursor_;
+  std::optional<RangeReader> own_reader_;
+  bool is_range_started_ = false;
 };
 
 }  // namespace

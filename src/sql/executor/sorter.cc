@@ -17,11 +17,12 @@ struct RecordHeader {
   uint32_t row_size = 0;
 };
 
-// Orders keys by their first 8 bytes.
-uint64_t GetKeyPrefix(std::string_view key) {
-  uint64_t prefix = 0;
-  std::memcpy(&prefix, key.data(), std::min(key.size(), sizeof(prefix)));
-  return __builtin_bswap64(prefix);
+std::pair<uint64_t, uint64_t> GetKeyPrefix(std::string_view key) {
+  constexpr size_t kPrefixSize = 15;
+  uint64_t words[2] = {};
+  std::memcpy(words, key.data(), std::min(key.size(), kPrefixSize));
+  return {__builtin_bswap64(words[0]),
+          __builtin_bswap64(words[1]) | (key.size() > kPrefixSize ? 1 : 0)};
 }
 
 }  // namespace
@@ -68,10 +69,18 @@ Status Sorter::AddRow(RowView row) {
   return size_bytes > memory_budget_bytes_ ? WriteRun() : Status();
 }
 
+Sorter::Record Sorter::GetSortedRecord(size_t index) const {
+  constexpr size_t kPrefetchDistance = 16;
+  if (index + kPrefetchDistance < entries_.size())
+    __builtin_prefetch(records_.data() + entries_[index + kPrefetchDistance].offset);
+  return GetRecord(entries_[index]);
+}
+
 void Sorter::SortEntries() {
   std::ranges::sort(entries_, [&](const Entry& left, const Entry& right) {
     if (left.key_prefix != right.key_prefix) return left.key_prefix < right.key_prefix;
-    const int order = GetRecord(left).key.compare(GetRecord(right).key);
+    const bool is_truncated = (left.key_prefix.second & 1) != 0;
+    const int order = is_truncated ? GetRecord(left).key.compare(GetRecord(right).key) : 0;
     return order != 0 ? order < 0 : left.offset < right.offset;
   });
 }
@@ -94,9 +103,9 @@ Status Sorter::WriteRun() {
   if (!file_) file_ = std::make_unique<SpillFile>();
   Run& run = runs_.emplace_back();
   std::string block;
-  for (const Entry& entry : entries_) {
-    block += GetRecord(entry).bytes;
-    if (block.size() < kBlockSizeBytes && &entry != &entries_.back()) continue;
+  for (size_t index = 0; index < entries_.size(); ++index) {
+    block += GetSortedRecord(index).bytes;
+    if (block.size() < kBlockSizeBytes && index + 1 < entries_.size()) continue;
     ASSIGN_OR_RETURN(run.blocks.emplace_back(), file_->Append(block));
     block.clear();
   }
@@ -139,7 +148,7 @@ Status Sorter::Sort() {
 
 Status Sorter::ReadRow(std::span<Value> row) {
   if (runs_.empty()) {
-    std::string_view bytes = GetRecord(entries_[next_entry_++]).row;
+    std::string_view bytes = GetSortedRecord(next_entry_++).row;
     return sql::ReadRow(bytes, row);
   }
   const auto is_after = [this](size_t left, size_t right) { return IsRunAfter(left, right); };

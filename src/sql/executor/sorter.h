@@ -36,7 +36,8 @@ class Sorter {
     std::string_view bytes;  // Everything.
   };
   struct Entry {
-    uint64_t key_prefix = 0;
+    // The first 15 bytes of the key, and then whether it is longer.
+    std::pair<uint64_t, uint64_t> key_prefix;
     size_t offset = 0;
   };
   struct Run {
@@ -48,6 +49,8 @@ class Sorter {
 
   static Record ParseRecord(const char* start);
   Record GetRecord(const Entry& entry) const { return ParseRecord(records_.data() + entry.offset); }
+  // Also prefetches a later record, as sorted entries point all over `records_`.
+  Record GetSortedRecord(size_t index) const;
   void SortEntries();
   void DiscardExcessRows();
   Status WriteRun();

@@ -123,6 +123,9 @@ class StatementAnalysis {
   ColumnSet GetCommonTableOuterColumns(uint32_t index);
   bool HasCorrelatedSubquery(const ExpressionPtr& expression);
 
+  // The estimated sizes of the WITH queries that have been optimized, by index.
+  HashMap<uint32_t, double>& GetCommonTableRowCounts() { return common_table_row_counts_; }
+
   // Returns nothing unless `conjunct` is an equality that can serve as a hash key for `columns`.
   std::optional<EqualityKey> SplitEquality(const ExpressionPtr& conjunct, const ColumnSet& columns);
 
@@ -131,6 +134,7 @@ class StatementAnalysis {
   HashMap<ColumnId, size_t> subquery_indexes_;
   HashMap<ColumnId, ColumnSet> subquery_outer_columns_;
   HashMap<uint32_t, ColumnSet> common_table_outer_columns_;
+  HashMap<uint32_t, double> common_table_row_counts_;
 };
 
 }  // namespace snapshard::sql

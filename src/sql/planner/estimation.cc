@@ -20,6 +20,14 @@ class Estimator {
     return {ApplySelectivity(row_count, conjuncts_), row_count};
   }
 
+  Estimate operator()(const CommonTableScan& scan) const {
+    const auto entry = analysis_.GetCommonTableRowCounts().find(scan.index);
+    const double row_count =
+        entry == analysis_.GetCommonTableRowCounts().end() ? kUnknownRowCount : entry->second;
+    // The rows are already on the coordinator.
+    return {ApplySelectivity(row_count, conjuncts_), row_count / 10};
+  }
+
   Estimate operator()(const Filter& filter) const {
     Conjuncts conjuncts = SplitConjuncts(filter.condition);
     conjuncts.insert(conjuncts.end(), conjuncts_.begin(), conjuncts_.end());

@@ -247,7 +247,7 @@ class JoinBuilder {
       builder_.Gather(right);
     }
     lookups.node.children[0] = MakePlaceholder(left).node;
-    lookups.is_large_scan = left.is_large_scan;
+
     Subplan scanning = MakePlaceholder(left);
     AddJoin(scanning, std::move(right), std::move(join), right_column_count);
 

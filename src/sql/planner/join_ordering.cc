@@ -224,7 +224,8 @@ class JoinOrderer {
     double best_cost = 0;
     for (const size_t start : starts) {
       std::vector<size_t> order = {start};
-      double cost = CompleteOrder(order).cost;
+      // Among equal orders, the one with the cheapest start wins.
+      double cost = CompleteOrder(order).cost + relations_[start].estimate.cost / 100;
       // Starting with the sorted relation, look-ups are needed only for its first rows.
       if (!order_columns_.empty() && IsSubset(order_columns_, relations_[start].columns)) cost /= 4;
       if (!best_order.empty() && cost >= best_cost) continue;

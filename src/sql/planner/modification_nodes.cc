@@ -31,6 +31,25 @@ void YieldColumns(PlanBuilder& builder, Subplan& plan, const std::vector<ColumnI
   if (!request.discards_rows) builder.AddProjection(plan, copies, &request.columns);
 }
 
+// Returns the join if `input` finds each target row by its key, on one group, from other rows.
+const Join* FindTargetLookup(PlanBuilder& builder, const PlanNode& input,
+                             const TableReference& target) {
+  const auto* join = std::get_if<Join>(&input.operation);
+  if (join == nullptr || join->kind != JoinKind::kInner) return nullptr;
+  const PlanNode& right = input.children[1];
+  const auto* filter = std::get_if<Filter>(&right.operation);
+  const auto* scan =
+      std::get_if<TableScan>(&(filter != nullptr ? right.children[0] : right).operation);
+  if (scan == nullptr || scan->source.columns != target.columns) return nullptr;
+  Conjuncts conjuncts = SplitConjuncts(join->condition);
+  if (filter != nullptr)
+    std::ranges::move(SplitConjuncts(filter->condition), std::back_inserter(conjuncts));
+  const AccessPath path = ChooseAccessPath(target, conjuncts, {}, builder.GetAnalysis());
+  const bool is_lookup = !path.scan.prefix.empty() && !path.scan.index->is_global &&
+                         (path.route.kind == RouteKind::kKey || target.table->IsReplicated());
+  return is_lookup && builder.IsSelfContained(MakeAnd(std::move(conjuncts))) ? join : nullptr;
+}
+
 // Applies `change` to the rows of the node's child. `new_values` computes the assigned columns.
 Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference& target,
                           RowChange& change, const std::vector<ComputedColumn>& new_values,
@@ -39,23 +58,44 @@ Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference&
   RecordWrite(builder, *target.table);
   const std::optional<ColumnSet> follow_up_columns = GetFollowUpColumns(change);
   if (follow_up_columns) AddColumns(*follow_up_columns, columns);
+  const bool needs_rows = !request.discards_rows || follow_up_columns;
   ColumnSet write_columns = columns;
   RequestTargetRow(builder, target, write_columns);
-  Subplan plan =
-      builder.Build(node.children[0], {.columns = builder.AddReferences(node, write_columns)});
-  plan.ForgetOrder();
-  builder.AddProjection(plan, new_values, &write_columns);
-  // Every replica finds the same rows, so each can change its own.
-  if (target.table->IsReplicated() && plan.IsAvailableEverywhere()) {
-    builder.SetRoute(plan, {.kind = RouteKind::kEveryReplica});
+  const ColumnSet input_columns = builder.AddReferences(node, write_columns);
+  const auto build_write = [&](const PlanNode& input) {
+    Subplan plan = builder.Build(input, {.columns = input_columns});
+    plan.ForgetOrder();
+    builder.AddProjection(plan, new_values, &write_columns);
+    // Every replica finds the same rows, so each can change its own.
+    if (target.table->IsReplicated() && plan.IsAvailableEverywhere()) {
+      builder.SetRoute(plan, {.kind = RouteKind::kEveryReplica});
+    }
+    AddOldRowWrite(builder, plan, change, needs_rows ? ApplyKind::kSemi : ApplyKind::kEffect);
+    if (needs_rows) builder.KeepColumns(plan, columns);
+    return plan;
+  };
+
+  const PlanNode& child = node.children[0];
+  const Join* lookup = FindTargetLookup(builder, child, target);
+  Subplan plan;
+  if (lookup != nullptr && std::ranges::all_of(new_values, [&](const ComputedColumn& value) {
+        return builder.IsSelfContained(value.expression);
+      })) {
+    // One request both finds and changes a row.
+    const PlanNode rows = MakeFilter(SplitConjuncts(lookup->condition), child.children[1]);
+    ColumnSet left_columns = builder.GetAnalysis().GetOuterColumns(rows);
+    AddColumns(input_columns, left_columns);
+    plan = builder.Build(child.children[0], {.columns = left_columns});
+    plan.ForgetOrder();
+    builder.KeepColumns(plan, left_columns);
+    // A row count of 1 keeps the look-up from being cached.
+    plan.row_count = 1;
+    builder.AddApply(plan, needs_rows ? ApplyKind::kInner : ApplyKind::kEffect, nullptr,
+                     [&] { return build_write(rows); });
+  } else {
+    plan = build_write(child);
   }
-  AddOldRowWrite(
-      builder, plan, change,
-      request.discards_rows && !follow_up_columns ? ApplyKind::kEffect : ApplyKind::kSemi);
-  if (follow_up_columns) {
-    builder.KeepColumns(plan, columns);
-    AddFollowUps(builder, plan, change);
-  }
+  AddFollowUps(builder, plan, change);
   return plan;
 }
 
@@ -89,6 +129,34 @@ class ConflictHandler {
                                [&](ObjectId id) { return table_.FindIndex(id)->is_global; });
   }
 
+  // Lets rows share a batch only if none of them can affect whether another one conflicts.
+  void AddBatchSplit(Subplan& plan) {
+    physical::SplitBatches split;
+    for (const ObjectId id : conflict_.arbiter_indexes) {
+      const IndexDefinition& index = *table_.FindIndex(id);
+      const std::vector<ColumnPosition> positions = ListKeyPositions(index);
+      if (index.is_nulls_not_distinct ||
+          (change_.is_update && conflict_.arbiter_indexes.size() > 1) ||
+          std::ranges::any_of(conflict_.assignments, [&](const Assignment& entry) {
+            return std::ranges::count(positions, entry.position) > 0 &&
+                   !KeepsKeyValue(entry, index);
+          })) {
+        split.keys.clear();
+        break;
+      }
+      std::vector<ExpressionPtr> key;
+      for (const IndexKey& part : index.keys) {
+        const ExpressionPtr absent = MakeConstant({}, part.expression->type);
+        key.push_back(BindToColumns(index.predicate
+                                        ? MakeConditional(index.predicate, part.expression, absent)
+                                        : part.expression,
+                                    proposed_row_.columns));
+      }
+      split.keys.push_back(MakePositions(builder_.ComputeColumns(plan, key)));
+    }
+    builder_.AddNode(plan, std::move(split));
+  }
+
   // Leaves the row in `plan` if it was inserted or updated.
   void AddWrites(Subplan& plan) {
     std::vector<ExpressionPtr> keys;
@@ -111,6 +179,12 @@ class ConflictHandler {
     const Type type = operands[0]->type;
     return MakeExpression(
         {.kind = ExpressionKind::kCoalesce, .type = type, .arguments = std::move(operands)});
+  }
+
+  // Whether it is `key = excluded.key`, which a conflict on that key makes a no-op.
+  bool KeepsKeyValue(const Assignment& assignment, const IndexDefinition& index) const {
+    return GetColumn(assignment.value) == proposed_row_.columns[assignment.position] &&
+           std::ranges::count(index.keys, assignment.position, &IndexKey::GetColumn) > 0;
   }
 
   Type GetDistributionType() const {
@@ -195,10 +269,17 @@ RowImage AddUpsert(const Insert& insert, const BuildArguments& arguments, Subpla
   const auto& [builder, node, request] = arguments;
   ConflictHandler handler(builder, insert, proposed_row);
   const RowChange& change = handler.GetChange();
-  // The next row must see the entries of this one, so those of a global arbiter cannot wait.
-  const bool is_sequential = handler.HasGlobalArbiter();
+  builder.Gather(plan);
+  if (handler.HasGlobalArbiter()) {
+    handler.AddBatchSplit(plan);
+    handler.AddWrites(plan);
+    AddFollowUps(builder, plan, change);
+    return *change.new_row;
+  }
+
+  // Everything up to the follow-ups happens on the row's group, one row after another.
   const std::optional<ColumnSet> follow_up_columns = GetFollowUpColumns(change);
-  ColumnSet needed_columns = is_sequential ? ColumnSet() : follow_up_columns.value_or(ColumnSet());
+  ColumnSet needed_columns = follow_up_columns.value_or(ColumnSet());
   for (size_t position = 0; position < insert.target.columns.size(); ++position) {
     if (request.columns.contains(insert.target.columns[position]))
       needed_columns.insert(change.new_row->columns[position]);
@@ -206,25 +287,11 @@ RowImage AddUpsert(const Insert& insert, const BuildArguments& arguments, Subpla
   std::vector<ColumnId> added_columns;
   std::ranges::copy_if(needed_columns, std::back_inserter(added_columns),
                        [&](ColumnId id) { return !plan.HasColumn(id); });
-
-  const bool needs_rows = !request.discards_rows || (follow_up_columns && !is_sequential);
-  builder.Gather(plan);
-  builder.AddApply(plan, needs_rows ? ApplyKind::kInner : ApplyKind::kEffect, nullptr, [&] {
-    Subplan row = builder.MakeSingleRow();
-    const TableDefinition& table = *insert.target.table;
-    if (is_sequential) {
-      builder.Gather(row);
-    } else {
-      builder.SetRoute(row, GetRowRoute(builder, table, proposed_row));
-      if (table.distribution_column)
-        row.distribution_columns = {proposed_row.columns[*table.distribution_column]};
-    }
-    handler.AddWrites(row);
-    if (is_sequential) AddFollowUps(builder, row, change);
-    if (needs_rows) builder.ArrangeColumns(row, added_columns);
-    return row;
-  });
-  if (follow_up_columns && !is_sequential) AddFollowUps(builder, plan, change);
+  RunOnGroups(
+      builder, plan, GetRowRoute(builder, *insert.target.table, proposed_row), nullptr,
+      request.discards_rows && !follow_up_columns ? ApplyKind::kEffect : ApplyKind::kInner,
+      [&](Subplan& row) { handler.AddWrites(row); }, added_columns);
+  AddFollowUps(builder, plan, change);
   return *change.new_row;
 }
 

@@ -10,7 +10,6 @@ using physical::ApplyKind;
 
 // Fewer runs do not pay for a cache or a hash table.
 constexpr double kMinLoopRowCount = 5;
-constexpr double kMinLargeRowCount = 1e4;
 
 bool IsShippable(const Operation& operation) {
   bool is_shippable = std::visit(
@@ -226,8 +225,7 @@ void PlanAssembler::AddFilter(Subplan& plan, const Conjuncts& conjuncts) {
   Conjuncts cheap;
   Conjuncts expensive;
   for (const ExpressionPtr& conjunct : conjuncts) {
-    const bool is_cheap = CanRunOnDataNode(*conjunct) && !analysis_.HasCorrelatedSubquery(conjunct);
-    (is_cheap ? cheap : expensive).push_back(conjunct);
+    (IsSelfContained(conjunct) ? cheap : expensive).push_back(conjunct);
   }
   if (!cheap.empty()) AddNode(plan, physical::Filter{MakeAnd(std::move(cheap))});
   for (const ExpressionPtr& conjunct : expensive) AddNode(plan, physical::Filter{conjunct});
@@ -357,7 +355,9 @@ void PlanAssembler::AddApply(Subplan& left, ApplyKind kind, const ExpressionPtr&
   if ((!guard || CanRunOnDataNode(*guard)) && CanRunBesideLeft(left, right, apply)) {
     if (kind == ApplyKind::kInner && !guard)
       AddColumns(right.distribution_columns, left.distribution_columns);
-    left.is_large_scan |= right.is_large_scan;
+    // In a large scan every cursor changes threads, which short ranges cannot afford. A data node
+    // still notices a long range by itself.
+    left.is_large_scan = right.is_large_scan;
     left.acquires_locks |= right.acquires_locks;
     Wrap(left, std::move(apply), std::move(columns));
   } else {
@@ -365,13 +365,12 @@ void PlanAssembler::AddApply(Subplan& left, ApplyKind kind, const ExpressionPtr&
     if (right.site != Site::kDataNodes) {
       Wrap(left, std::move(apply), std::move(columns));
     } else {
-      FragmentPlan fragment{
-          .root = std::move(right.node),
-          .result = kind == ApplyKind::kEffect ? FragmentResult::kNoRows
-                    : yields_right             ? FragmentResult::kAllRows
-                                               : FragmentResult::kFirstRow,
-          .is_batched = true,
-          .is_large_scan = right.is_large_scan || left.row_count >= kMinLargeRowCount};
+      FragmentPlan fragment{.root = std::move(right.node),
+                            .result = kind == ApplyKind::kEffect ? FragmentResult::kNoRows
+                                      : yields_right             ? FragmentResult::kAllRows
+                                                                 : FragmentResult::kFirstRow,
+                            .is_batched = true,
+                            .is_large_scan = right.is_large_scan};
       for (const ParameterBinding& binding : apply.bindings)
         fragment.row_parameters.push_back(binding.parameter);
       physical::RemoteApply remote;

@@ -69,6 +69,11 @@ class PlanAssembler {
   const Status& GetStatus() const { return status_; }
   void Fail(Error error);
 
+  // Whether a data node can evaluate `expression` from a row and parameters alone.
+  bool IsSelfContained(const ExpressionPtr& expression) const {
+    return CanRunOnDataNode(*expression) && !analysis_.HasCorrelatedSubquery(expression);
+  }
+
   ColumnId AddColumn(std::string name, Type type);
   uint32_t AddBuffer(std::string name);
   uint32_t AddParameter(std::string name);

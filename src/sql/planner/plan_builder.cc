@@ -129,7 +129,7 @@ ForeignKeyPlanner& PlanBuilder::GetForeignKeyPlanner() {
 }
 
 bool PlanBuilder::IsLoopInvariant(const PlanNode& node) {
-  if (scopes_.empty() || !scopes_.back().is_loop) return false;
+  if (!IsInLoop()) return false;
   bool varies = Intersects(GetAnalysis().GetOuterColumns(node), scopes_.back().varying_columns);
   VisitNodes(node, [&](const PlanNode& part) {
     const auto* scan = std::get_if<CommonTableScan>(&part.operation);

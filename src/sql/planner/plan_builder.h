@@ -41,7 +41,9 @@ class PlanBuilder final : public PlanAssembler {
   // Only the modification at the root counts toward the command tag.
   bool IsCountingRows() const { return is_counting_rows_; }
 
-  // Whether what is being built is expected to run many times with the same result for `node`.
+  // Whether what is being built is expected to run many times.
+  bool IsInLoop() const { return !scopes_.empty() && scopes_.back().is_loop; }
+  // Whether it is, and with the same result for `node`.
   bool IsLoopInvariant(const PlanNode& node);
   bool IsLoopInvariant(const ExpressionPtr& expression);
   // Builds `node`, which is loop invariant, to run once. It yields a superset of the rows that

@@ -1,5 +1,6 @@
 #include "sql/planner/planner.h"
 
+#include "sql/planner/estimation.h"
 #include "sql/planner/normalization.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/predicate_pushdown.h"
@@ -13,7 +14,12 @@ Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement state
   const auto optimize = [&](PlanNode& root) {
     root = PushDownPredicates(std::move(root), {}, analysis);
   };
-  for (CommonTable& table : statement.common_tables) optimize(table.plan);
+  for (uint32_t index = 0; index < statement.common_tables.size(); ++index) {
+    CommonTable& table = statement.common_tables[index];
+    optimize(table.plan);
+    if (!table.is_recursive)
+      analysis.GetCommonTableRowCounts()[index] = EstimatePlan(table.plan, {}, analysis).row_count;
+  }
   for (Subquery& subquery : statement.subqueries) optimize(subquery.plan);
   optimize(statement.root);
   ASSIGN_OR_RETURN(ExecutablePlan plan, PlanBuilder(analysis, catalog).BuildStatement());

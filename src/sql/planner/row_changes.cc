@@ -102,19 +102,22 @@ std::vector<ColumnPosition> ListAllPositions(const TableDefinition& table) {
   return positions;
 }
 
+std::vector<ColumnPosition> ListKeyPositions(const IndexDefinition& index) {
+  std::vector<ColumnPosition> positions;
+  const auto add = [&](const Expression& part) {
+    if (part.kind == ExpressionKind::kColumn) positions.push_back(part.index);
+  };
+  for (const IndexKey& key : index.keys) VisitExpression(*key.expression, add);
+  if (index.predicate) VisitExpression(*index.predicate, add);
+  return positions;
+}
+
 std::vector<ColumnPosition> ListEntryPositions(const TableDefinition& table,
                                                const IndexDefinition& index) {
   ColumnSet positions;
-  const auto add = [&](const ExpressionPtr& expression) {
-    VisitExpression(*expression, [&](const Expression& part) {
-      if (part.kind == ExpressionKind::kColumn) positions.insert(part.index);
-    });
-  };
-  for (const IndexDefinition* keyed : {&index, table.FindClusteredIndex()}) {
-    if (keyed == nullptr) continue;
-    for (const IndexKey& key : keyed->keys) add(key.expression);
-  }
-  if (index.predicate) add(index.predicate);
+  AddColumns(ListKeyPositions(index), positions);
+  if (const IndexDefinition* clustered_index = table.FindClusteredIndex())
+    AddColumns(ListKeyPositions(*clustered_index), positions);
   if (table.distribution_column) positions.insert(*table.distribution_column);
   return {positions.begin(), positions.end()};
 }

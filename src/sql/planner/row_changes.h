@@ -39,6 +39,8 @@ Route GetRowRoute(const PlanBuilder& builder, const TableDefinition& table, cons
 std::vector<ColumnSource> MakeColumnSources(const RowImage& row,
                                             std::span<const ColumnPosition> positions);
 std::vector<ColumnPosition> ListAllPositions(const TableDefinition& table);
+// The columns that the keys and the predicate of `index` reference.
+std::vector<ColumnPosition> ListKeyPositions(const IndexDefinition& index);
 // The columns on which an entry of `index` depends, including through the row key.
 std::vector<ColumnPosition> ListEntryPositions(const TableDefinition& table,
                                                const IndexDefinition& index);

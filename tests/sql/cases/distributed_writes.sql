@@ -71,3 +71,15 @@ rollback to before_failure;
 insert into accounts values (500, 'bulk501');
 commit;
 select * from accounts;
+
+-- Later rows of an upsert see the earlier ones, also through a global index.
+create table users (id int primary key, email text, visits int default 0);
+create unique index on users (lower(email));
+insert into users select g, 'u' || g % 7 from generate_series(1, 40) g on conflict do nothing returning id;
+insert into users select g % 5 + 50, 'v' || g % 9 from generate_series(1, 40) g on conflict do nothing returning *;
+insert into users values (90, 'U1'), (91, 'u1') on conflict (lower(email)) do update set email = 'freed' returning *;
+insert into users values (92, 'w'), (93, 'u2'), (94, 'W') on conflict (lower(email)) do update set visits = 1;
+insert into users values (92, 'w'), (93, 'u2'), (94, null), (95, null) on conflict (lower(email)) do update set visits = 1 returning *;
+update users set visits = v.visits, id = users.id + 100 from (values (2, 7), (3, 8), (999, 9)) v (id, visits) where users.id = v.id returning users.*, v.id;
+delete from users using (values (4), (4), (5)) v (id) where users.id = v.id returning *;
+select * from users;

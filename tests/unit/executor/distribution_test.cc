@@ -241,6 +241,20 @@ TEST(DistributionTest, WritesTouchOnlyTheirGroups) {
        8,
        14000,
        0},
+      {"UPDATE accounts SET balance = v.balance FROM (VALUES (1, 50), (2, 60)) v (id, balance) "
+       "WHERE accounts.id = v.id",
+       {},
+       "2",
+       2,
+       2,
+       0},
+      {"INSERT INTO accounts SELECT -g, 0, 0, g || '@' FROM generate_series(1901, 2100) g ON "
+       "CONFLICT (email) DO UPDATE SET balance = 9",
+       {},
+       "200",
+       48,
+       200,
+       400},
       {"UPDATE regions SET name = 'north' WHERE id = 1", {}, "1", 8, 8, 0},
       {R"(WITH p AS (INSERT INTO payments VALUES ('a', 5) ON CONFLICT DO NOTHING RETURNING amount),
           d AS (UPDATE accounts SET balance = balance - 5 WHERE id = 1 AND balance >= 5
@@ -250,9 +264,9 @@ TEST(DistributionTest, WritesTouchOnlyTheirGroups) {
           INSERT INTO entries SELECT id, 77, -5 FROM d UNION ALL SELECT id, 77, 5 FROM c)",
        {},
        "2",
-       6,
+       5,
        3,
-       4},
+       3},
   };
   CheckCases(kTestCases);
 }

@@ -45,6 +45,9 @@ constexpr std::string_view kStatements[] = {
     "b ON a.k < b.k",
     "SELECT k IN (SELECT k FROM b WHERE v = 3), count(*) FROM a GROUP BY 1 ORDER BY 1",
     "SELECT sum((SELECT max(n) FROM b WHERE b.k = a.k)) FROM a",
+    "SELECT id, (SELECT sum(n) FROM b WHERE b.id = a.id) FROM a WHERE id % 1000 < 300 ORDER BY id",
+    "SELECT x.n, y.n FROM b x, LATERAL (SELECT n FROM b WHERE id = x.id AND n >= x.n LIMIT 1) y "
+    "ORDER BY 1",
     "SELECT id, rank() OVER (ORDER BY k), lag(t, 500) OVER (ORDER BY id), "
     "sum(v) OVER (ORDER BY id ROWS BETWEEN 300 PRECEDING AND 20 FOLLOWING) FROM a ORDER BY id",
     "WITH c AS (SELECT id, t FROM a) SELECT count(*) FROM c x JOIN c y ON x.t = y.t",
@@ -73,6 +76,18 @@ TEST(EquivalenceTest, ResultsDoNotDependOnMemoryGroupsOrResends) {
       // EXPECT_EQ would compute the difference of thousands of lines.
       EXPECT_TRUE(database->Run(statement) == expected) << database->GetLastPlan();
     }
+  }
+}
+
+TEST(EquivalenceTest, RangesThatShareACursorAreComplete) {
+  TestDatabase database(2);
+  ASSERT_EQ(database.Run(kSchema), "2500");
+  for (const std::string_view keys : {"true", "id % 3 = 0", "id % 1000 < 100", "id % 400 = 0"}) {
+    const auto run = [&](std::string_view key) {
+      return database.Run(fmt::format(
+          "SELECT sum(id * (SELECT sum(n) FROM b WHERE {} = a.id)) FROM a WHERE {}", key, keys));
+    };
+    EXPECT_EQ(run("b.id"), run("b.id + 0")) << keys;
   }
 }
 
