@@ -46,7 +46,10 @@ void CoordinatorLink::HandleMessage(std::string_view bytes) {
     status = std::visit([this](const auto& alternative) { return Handle(alternative); }, *message);
   }
   if (status.IsOk()) return;
-  LogWarning("closing the link from {}: {}", link_->GetPeer().GetName(), status.ToString());
+  // An outdated term is normal until the coordinator has learned of the new one.
+  if (!status.HasCode(sql_state::kCannotConnectNow)) {
+    LogWarning("closing the link from {}: {}", link_->GetPeer().GetName(), status.ToString());
+  }
   HandleClose(status);
 }
 

@@ -42,8 +42,9 @@ struct LockOwner {
 struct LockHolder {
   LockOwner* owner;
   LockMode mode;
-  // For the owner's use: the key writer of the row that it has locked.
-  TransactionId key_writer_id = kInvalidTransactionId;
+  // For the owner's use: the fields of a RowWrite that follow from the row that it has locked.
+  int64_t key_writer_offset = 0;
+  uint64_t predecessor = 0;
 };
 
 enum class LockResult : uint8_t {

@@ -140,8 +140,10 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
   }
   const Snapshot& snapshot = request_.GetSnapshot();
   if (snapshot.IsVisible(newest->writer_id)) {
-    context_.transactions.GetLocks().FindHolder(key, transaction.owner)->key_writer_id =
-        newest->value ? newest->key_writer_id : kInvalidTransactionId;
+    LockHolder& holder = *context_.transactions.GetLocks().FindHolder(key, transaction.owner);
+    holder.key_writer_offset =
+        newest->value ? static_cast<int64_t>(transaction.GetId() - newest->key_writer_id) : 0;
+    holder.predecessor = RowWrite::EncodePredecessor(transaction.GetId(), *newest);
     co_return LockedRow{.value = newest->value};
   }
   if (mode != LockMode::kKeyShare || !newest->value || !snapshot.IsVisible(newest->key_writer_id)) {
@@ -172,7 +174,8 @@ Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view 
   if (CanSpill(key, *newest)) {
     context_.transactions.GetSpillQueue(transaction).Add(command_id, key, value);
   } else {
-    transaction.writes.Add({key, value}, command_id);
+    transaction.writes.Add(
+        {key, value, 0, RowWrite::EncodePredecessor(transaction.GetId(), *newest)}, command_id);
   }
   co_return true;
 }
@@ -194,9 +197,10 @@ Status RequestAccess::Write(std::string_view key, OptionalValue value) {
   LocalTransaction& transaction = *request_.GetTransaction();
   RowWrite write{key, value};
   const LockHolder* holder = context_.transactions.GetLocks().FindHolder(key, transaction.owner);
-  if (value && holder != nullptr && holder->mode != LockMode::kUpdate &&
-      holder->key_writer_id != kInvalidTransactionId) {
-    write.key_writer_offset = static_cast<int64_t>(transaction.GetId() - holder->key_writer_id);
+  if (holder != nullptr) {
+    write.predecessor = holder->predecessor;
+    if (value && holder->mode != LockMode::kUpdate)
+      write.key_writer_offset = holder->key_writer_offset;
   }
   transaction.writes.Add(write, request_.GetMessage().command_id);
   return {};

@@ -239,7 +239,12 @@ Status RowStore::AddSupersededVersions(std::span<const CommittedWrite> writes,
                                        WriteBatch& batch) const {
   const std::string_view key = writes.front().write.key;
   std::string buffer;
-  ASSIGN_OR_RETURN(RowVersion previous, ReadNewest(key, ReadMode::kBlocking, buffer));
+  RowVersion previous;
+  // Later snapshots have no lower xmax.
+  if (writes.front().write.MayReplaceRowBelow(writes.front().GetWriteSet().transaction_id,
+                                              pinned_snapshots.back().xmax)) {
+    ASSIGN_OR_RETURN(previous, ReadNewest(key, ReadMode::kBlocking, buffer));
+  }
   std::string history;
   for (const CommittedWrite& write : writes) {
     const WriteSet& write_set = write.GetWriteSet();

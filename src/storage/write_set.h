@@ -26,12 +26,30 @@ struct RowWrite {
   std::string_view key;
   std::optional<std::string_view> value;
   int64_t key_writer_offset = 0;  // The writer's ID minus the key writer's.
+  // What the writer knew of the row that it replaced. It spares write-back a read of that row.
+  uint64_t predecessor = kUnknownPredecessor;
+
+  static constexpr uint64_t kUnknownPredecessor = 0;
+  static constexpr uint64_t kNoPredecessor = 1;  // Higher values are this plus the distance of IDs.
+
+  static uint64_t EncodePredecessor(TransactionId writer_id, const RowVersion& previous) {
+    if (previous.undecided_command_id) return kUnknownPredecessor;
+    if (!previous.value) return kNoPredecessor;
+    return previous.writer_id < writer_id ? kNoPredecessor + (writer_id - previous.writer_id)
+                                          : kUnknownPredecessor;
+  }
+
+  // Whether it may replace a row whose writer is below `xmax`.
+  bool MayReplaceRowBelow(TransactionId writer_id, TransactionId xmax) const {
+    return predecessor == kUnknownPredecessor ||
+           (predecessor != kNoPredecessor && writer_id - (predecessor - kNoPredecessor) < xmax);
+  }
 
   RowVersion GetVersion(TransactionId writer_id) const {
     return {writer_id, writer_id - key_writer_offset, value};
   }
 
-  SNAPSHARD_FIELDS(key, value, key_writer_offset)
+  SNAPSHARD_FIELDS(key, value, key_writer_offset, predecessor)
 };
 
 // The writes of one transaction to one group, from their prepare until they are in the row store.
