@@ -1,4 +1,5 @@
 #include "cli/node_role.h"
+#include "cluster/machine_share.h"
 #include "cluster/secrets.h"
 #include "coordinator/session/session_server.h"
 #include "coordinator/transaction/distributed_transaction_service.h"
@@ -69,6 +70,7 @@ class CoordinatorRole final : public Role {
     for (const auto& node_loop : loops) {
       ASSIGN_OR_RETURN(SessionServerOptions options, BuildSessionOptions(config, *node_loop->loop));
       options.loop_index = loops_.size();
+      options.max_session_count = ChooseMaxSessionCount(*config.Get(), loops.size());
       loops_.push_back(std::make_unique<CoordinatorLoop>(*node_loop, process_incarnation,
                                                          session_group_, std::move(options)));
     }

@@ -10,6 +10,8 @@
 namespace snapshard::cluster {
 
 uint16_t ChooseEventLoopCount(const Config& config, NodeId coordinator);
+// For each loop. Clients must not take the descriptors that links and status requests need.
+size_t ChooseMaxSessionCount(const Config& config, uint16_t loop_count);
 // In bytes.
 size_t ChooseCacheSize(const Config& config, NodeId member);
 

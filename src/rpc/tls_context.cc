@@ -80,6 +80,9 @@ TlsContext TlsContext::CreateWithSharedKey(TlsRole role, std::string key) {
   static const std::shared_ptr<SSL_CTX> shared_context = [] {
     auto context = CreateContext(TLS1_3_VERSION);
     SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256");
+    // A failover opens hundreds of links at once. The system's OpenSSL configuration, which still
+    // governs clients' connections, may prefer a group that takes milliseconds for each.
+    SSL_CTX_set1_groups_list(context.get(), "X25519");
     return context;
   }();
   TlsContext result(role, shared_context);

@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 
+import psycopg
 import pytest
 
 from support.cluster import BINARY, reserve_cluster, run_snapshard, wait_until
@@ -122,6 +123,20 @@ def test_status_start_and_stop_handle_paused_and_dead_nodes(start_cluster):
     cluster.wait_until_recovered()
 
 
+def test_clients_cannot_exhaust_a_coordinators_descriptors(start_cluster):
+    cluster = start_cluster(groups=1, coordinators=1)
+    cluster.run("stop", "coordinator-0")
+    subprocess.run(["prlimit", "--nofile=100:200", BINARY, "cluster", "up", "--dir",
+                    cluster.directory], check=True)
+    expected_totals = create_accounts(cluster.connect())
+    with pytest.raises(psycopg.OperationalError):
+        for _ in range(200):
+            cluster.connect(sslmode="disable")
+    assert len(cluster.connections) == 100
+    cluster.run("switchover", "data-0-1")
+    assert read_totals(cluster.connections[0]) == expected_totals
+
+
 def test_a_data_directory_of_another_node_cluster_or_format_is_refused(start_cluster):
     cluster = start_cluster(groups=1, coordinators=1)
     cluster.run("stop", "data-0-1")
@@ -141,6 +156,18 @@ def test_empty_directories_do_not_become_a_new_group(start_cluster):
     result = cluster.run("up", "--timeout", 5, check=False)
     assert result.returncode == 1
     assert not cluster.get_nodes(role="data", state="primary")
+
+
+def test_one_member_restores_a_group_whose_other_directories_are_lost(start_cluster):
+    cluster = start_cluster(groups=1, coordinators=1)
+    expected_totals = create_accounts(cluster.connect())
+    primary = cluster.wait_for_primary(0)
+    cluster.run("down")
+    for node in cluster.get_nodes(role="data"):
+        if node["name"] != primary["name"]:
+            shutil.rmtree(node["data_dir"])
+    cluster.run("up")
+    assert read_totals(cluster.connect()) == expected_totals
 
 
 def test_a_cluster_on_separate_hosts_runs_from_its_configuration(tmp_path):

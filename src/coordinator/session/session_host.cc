@@ -57,7 +57,7 @@ int64_t SessionHost::GetTimestamp() const {
 }
 
 void SessionHost::AddConnection(std::unique_ptr<ByteStream> stream) {
-  if (sessions_.size() >= kMaxSessionCount) {
+  if (sessions_.size() >= std::min(kMaxSessionCount, options_.max_session_count)) {
     std::string output;
     pgwire::WriteDiagnostic(
         output, pgwire::Severity::kFatal,
