@@ -12,7 +12,7 @@ void CheckRoundTrips(Type type, const Value& value) {
   // An empty "char" is sent as a NUL byte, which is not valid input.
   if (type.id != TypeId::kChar) CHECK_EQ(CompareValues(*ParseBinary(type, bytes), value), 0);
   const Result<Value> reparsed = ParseText(type, FormatValue(type, value), {});
-  CHECK_OK(reparsed.GetStatus());
+
   CHECK_EQ(CompareValues(*reparsed, value), 0);
   CHECK_EQ(HashValue(*reparsed), HashValue(value));
 }

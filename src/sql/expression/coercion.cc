@@ -147,7 +147,8 @@ Result<ExpressionPtr> ExpressionResolver::CoerceLiteral(const Value& literal, Ty
   return MakeConstant(std::move(value), target);
 }
 
-Result<ExpressionPtr> ExpressionResolver::CoerceArgument(ExpressionPtr operand, Type target) {
+Result<ExpressionPtr> ExpressionResolver::CoerceArgument(const ExpressionPtr& operand,
+                                                         Type target) {
   // An argument of type "any" keeps an unknown literal, but a parameter needs a type.
   if (target.Is(kUnknown) && operand->kind != ExpressionKind::kConstant) target = kText;
   ASSIGN_OR_RETURN(const ExpressionPtr converted, Coerce(operand, target, kImplicit));

@@ -293,8 +293,7 @@ class Evaluator {
         record.names.emplace_back(name.AsString());
       }
     }
-    result = Value::FromRecord(std::move(record));
-    return true;
+    return Store(MakeRecord(std::move(record)), result);
   }
 
   [[gnu::noinline]] bool ComputeLet(const Expression& node, Value& result) {

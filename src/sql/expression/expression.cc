@@ -46,10 +46,13 @@ Value SortMembershipArray(const Expression& node) {
 void ComputeDerivedMembers(Expression& node) {
   unsigned properties = GetOwnProperties(node);
   node.depth = 1;
+  node.node_count = 1;
   for (const ExpressionPtr& argument : node.arguments) {
     const bool is_let_body = node.kind == kLet && &argument == &node.arguments[1];
     properties |= argument->properties & ~(is_let_body ? Expression::kUsesLetValue : 0);
     node.depth = std::max(node.depth, argument->depth + 1);
+    node.node_count =
+        std::min(node.node_count + argument->node_count, Expression::kMaxNodeCount + 1);
   }
   node.properties = properties;
   if (node.kind == kAny || node.kind == kAll) node.value = SortMembershipArray(node);

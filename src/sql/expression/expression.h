@@ -65,7 +65,7 @@ std::optional<Comparison> FindComparison(std::string_view operator_name);
 // Aggregates, window functions, set-returning functions and subqueries are not expressions: the
 // plan computes them, and an expression reads their results as columns or parameters.
 //
-// Create nodes with the functions below, which compute `properties` and `depth`, or with
+// Create nodes with the functions below, which compute the derived members, or with
 // ExpressionResolver, which also checks types.
 struct Expression {
   // Each property holds for a node if it holds for any node of its subtree.
@@ -79,8 +79,9 @@ struct Expression {
     kUsesLetValue = 64,
   };
 
-  // ExpressionResolver refuses a deeper tree with 54001.
+  // ExpressionResolver refuses a deeper or larger tree with 54001.
   static constexpr uint32_t kMaxDepth = 1000;
+  static constexpr uint32_t kMaxNodeCount = 1 << 22;
 
   ExpressionKind kind = ExpressionKind::kConstant;
   Comparison comparison = Comparison::kEqual;
@@ -93,6 +94,8 @@ struct Expression {
   std::vector<ExpressionPtr> arguments;
   BoundFunction function;
   uint32_t depth = 1;
+  // Counts a shared subtree at each use, as a traversal does. Saturates above kMaxNodeCount.
+  uint32_t node_count = 1;
 
   // Whether any of the properties in `mask` holds.
   bool Has(unsigned mask) const { return (properties & mask) != 0; }

@@ -69,6 +69,10 @@ std::vector<Type> GetTypes(std::span<const ExpressionPtr> expressions) {
 }
 
 Result<ExpressionPtr> CheckDepth(ExpressionPtr expression) {
+  if (expression->node_count > Expression::kMaxNodeCount) {
+    return MakeError(sql_state::kStatementTooComplex,
+                     "expression size exceeds the limit of {} nodes", Expression::kMaxNodeCount);
+  }
   if (expression->depth <= Expression::kMaxDepth) return expression;
   return MakeError(sql_state::kStatementTooComplex, "expression depth exceeds the limit of {}",
                    Expression::kMaxDepth);
@@ -78,7 +82,7 @@ Result<ResolvedCall> ExpressionResolver::CoerceArguments(BoundFunction function,
                                                          std::vector<ExpressionPtr> arguments) {
   for (size_t index = 0; index < arguments.size(); ++index) {
     Type& type = function.argument_types[index];
-    ASSIGN_OR_RETURN(arguments[index], CoerceArgument(std::move(arguments[index]), type));
+    ASSIGN_OR_RETURN(arguments[index], CoerceArgument(arguments[index], type));
     RETURN_IF_ERROR(CheckDepth(arguments[index]).GetStatus());
     if (type.Is(TypeId::kUnknown)) type = arguments[index]->type;
   }
@@ -167,9 +171,8 @@ Result<ExpressionPtr> ExpressionResolver::ResolveQuantified(std::string_view nam
                      "op ANY/ALL (array) requires operator to yield boolean");
   }
   if (function.argument_types[1].is_array) return MakeMultidimensionalArrayError();
-  ASSIGN_OR_RETURN(left, CoerceArgument(std::move(left), function.argument_types[0]));
-  ASSIGN_OR_RETURN(array,
-                   CoerceArgument(std::move(array), Type::ArrayOf(function.argument_types[1])));
+  ASSIGN_OR_RETURN(left, CoerceArgument(left, function.argument_types[0]));
+  ASSIGN_OR_RETURN(array, CoerceArgument(array, Type::ArrayOf(function.argument_types[1])));
   const std::optional<Comparison> comparison = FindComparison(name);
   return CheckDepth(MakeExpression({.kind = is_all ? kAll : kAny,
                                     .comparison = comparison.value_or(Comparison::kEqual),
@@ -212,10 +215,10 @@ Result<ExpressionPtr> ExpressionResolver::ResolveIsDistinct(ExpressionPtr left,
   const auto is_null_literal = [](const ExpressionPtr& node) {
     return node->kind == kConstant && node->type.Is(TypeId::kUnknown) && node->value.IsNull();
   };
-  std::vector<ExpressionPtr> operands = {left, right};
+  std::vector<ExpressionPtr> operands = {std::move(left), std::move(right)};
   // A comparison with the literal NULL needs no equality operator.
   if (std::ranges::none_of(operands, is_null_literal)) {
-    ASSIGN_OR_RETURN(const ExpressionPtr equality, ResolveOperator("=", left, right));
+    ASSIGN_OR_RETURN(const ExpressionPtr equality, ResolveOperator("=", operands[0], operands[1]));
     operands = equality->arguments;
   }
   return MakeExpression({.kind = kIsDistinct, .type = TypeId::kBool, .arguments = operands});
@@ -245,7 +248,8 @@ Result<ExpressionPtr> ExpressionResolver::ResolveCase(ExpressionPtr operand,
     shared_operand.emplace(operand);
   }
   // The ELSE result comes first because it has the most weight in the choice of a type.
-  std::vector<ExpressionPtr> results = {else_result ? else_result : MakeConstant({}, {})};
+  std::vector<ExpressionPtr> results = {else_result ? std::move(else_result)
+                                                    : MakeConstant({}, {})};
   for (size_t index = 0; index < branches.size(); index += 2) {
     ExpressionPtr& condition = branches[index];
     if (shared_operand) {
@@ -296,7 +300,7 @@ Result<ExpressionPtr> ExpressionResolver::ResolveSubscript(ExpressionPtr contain
     ASSIGN_OR_RETURN(subscript, Coerce(std::move(subscript), TypeId::kText, kAssignment));
     return ResolveSyntaxFunction("jsonb_extract_path", {container, subscript});
   }
-  return ResolveArrayAccess(kSubscriptFunctionName, {container, subscript});
+  return ResolveArrayAccess(kSubscriptFunctionName, {std::move(container), subscript});
 }
 
 Result<ExpressionPtr> ExpressionResolver::ResolveSlice(ExpressionPtr array, ExpressionPtr lower,

@@ -24,7 +24,7 @@ Result<Type> SelectCommonType(std::span<const Type> types, std::string_view cons
 
 std::vector<Type> GetTypes(std::span<const ExpressionPtr> expressions);
 
-// Returns `expression`, or 54001 if it is deeper than Expression::kMaxDepth.
+// Returns `expression`, or 54001 past Expression::kMaxDepth or Expression::kMaxNodeCount.
 Result<ExpressionPtr> CheckDepth(ExpressionPtr expression);
 
 // Builds expressions by PostgreSQL's rules for overloads and conversions, with its SQLSTATEs and
@@ -79,7 +79,7 @@ class ExpressionResolver {
   Result<ExpressionPtr> CoerceUnknown(ExpressionPtr operand, Type target);
   Result<ExpressionPtr> CoerceLiteral(const Value& literal, Type target);
   // An implicit conversion that omits a relabeling.
-  Result<ExpressionPtr> CoerceArgument(ExpressionPtr operand, Type target);
+  Result<ExpressionPtr> CoerceArgument(const ExpressionPtr& operand, Type target);
   Result<ResolvedCall> CoerceArguments(BoundFunction function,
                                        std::vector<ExpressionPtr> arguments);
   Result<ResolvedCall> ResolveTypeNameCall(Type target, ExpressionPtr operand);

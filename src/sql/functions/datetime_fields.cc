@@ -107,7 +107,7 @@ Field ExtractFromTimestamp(TimeUnit unit, int64_t timestamp, std::optional<int32
   const int64_t local_time = timestamp + offset.value_or(0) * kMicrosecondsPerSecond;
   const int64_t time = GetModulo(local_time, kMicrosecondsPerDay);
   if (unit < kDay) return ExtractFromTime(unit, time);
-  const Field field = ExtractFromDate(unit, ConvertTimestampToDate(local_time));
+  Field field = ExtractFromDate(unit, ConvertTimestampToDate(local_time));
   if (unit != kJulianDay) return field;
   return *field->Add(*Numeric(time).Divide(Numeric(kMicrosecondsPerDay)));
 }

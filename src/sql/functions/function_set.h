@@ -74,16 +74,17 @@ using Traits = SignatureTraits<decltype(std::function(kFunction))>;
 
 }  // namespace function_internal
 
-template <typename T>
-Result<Value> ToValue(T result) {
+template <typename Argument>
+Result<Value> ToValue(Argument&& result) {
   using function_internal::kIsInstance;
+  using T = std::remove_cvref_t<Argument>;
   if constexpr (kIsInstance<T, Result>) {
     if (!result.IsOk()) [[unlikely]]
       return result.GetStatus();
-    return ToValue(*std::move(result));
+    return ToValue(*std::forward<Argument>(result));
   } else if constexpr (kIsInstance<T, std::optional>) {
     if (!result) return Value();
-    return ToValue(*std::move(result));
+    return ToValue(*std::forward<Argument>(result));
   } else if constexpr (std::same_as<T, bool>) {
     return Value::FromBool(result);
   } else if constexpr (std::is_integral_v<T>) {
@@ -99,11 +100,11 @@ Result<Value> ToValue(T result) {
   } else if constexpr (std::same_as<T, Jsonb>) {
     return ToValue(result.GetView());
   } else if constexpr (std::same_as<T, Numeric>) {
-    return Value::FromNumeric(std::move(result));
+    return Value::FromNumeric(std::forward<Argument>(result));
   } else if constexpr (std::same_as<T, Interval>) {
     return Value::FromInterval(result);
   } else {
-    return result;
+    return std::forward<Argument>(result);
   }
 }
 

@@ -104,6 +104,7 @@ int64_t ReadClock() {
 Result<std::unique_ptr<RowGenerator>> ListInFlightIds(std::string_view snapshot) {
   const SnapshotFields fields = *ParseSnapshotText(snapshot);
   std::vector<Value> ids;
+  ids.reserve(fields.in_flight_ids.size());
   for (const int64_t id : fields.in_flight_ids) ids.push_back(Value::FromInteger(id));
   return MakeListGenerator(std::move(ids));
 }

@@ -108,7 +108,7 @@ std::string QuoteValue(const FunctionCall& call) {
 }  // namespace
 
 std::string QuoteLiteral(std::string_view text) {
-  const std::string quoted = QuoteText(text, '\'');
+  std::string quoted = QuoteText(text, '\'');
   if (text.find('\\') == std::string_view::npos) return quoted;
   std::string escaped = "E";
   for (const char byte : quoted) escaped.append(byte == '\\' ? 2 : 1, byte);

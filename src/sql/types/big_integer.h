@@ -24,7 +24,7 @@ ArbitraryInteger ScaleCoefficient(const Numeric& number, int64_t scale);
 // Requires: divisor != 0.
 template <typename Integer>
 Integer DivideRounding(const Integer& dividend, const Integer& divisor, Rounding rounding) {
-  const Integer quotient = dividend / divisor;
+  Integer quotient = dividend / divisor;
   const Integer remainder = dividend - quotient * divisor;
   if (remainder == 0) return quotient;
   const int sign = (dividend < 0) == (divisor < 0) ? 1 : -1;
@@ -33,7 +33,8 @@ Integer DivideRounding(const Integer& dividend, const Integer& divisor, Rounding
       rounding == Rounding::kHalfAwayFromZero
           ? get_absolute(remainder) * 2 >= get_absolute(divisor)
           : rounding == (sign > 0 ? Rounding::kCeiling : Rounding::kFloor);
-  return is_rounded_outward ? quotient + sign : quotient;
+  if (is_rounded_outward) quotient += sign;
+  return quotient;
 }
 
 }  // namespace snapshard::sql

@@ -9,6 +9,25 @@
 namespace snapshard::sql {
 namespace {
 
+constexpr int kMaxContainerDepth = 10;
+constexpr size_t kMaxContainerMemorySize = size_t{1} << 30;
+
+int GetContainerDepth(const Value& value) {
+  const bool is_array = value.GetKind() == ValueKind::kArray;
+  if (!is_array && value.GetKind() != ValueKind::kRecord) return 0;
+  int depth = 0;
+  for (const Value& item : is_array ? value.AsArray().elements : value.AsRecord().fields) {
+    depth = std::max(depth, GetContainerDepth(item));
+  }
+  return depth + 1;
+}
+
+Result<Value> CheckMemorySize(Value container) {
+  if (container.GetMemorySize() <= kMaxContainerMemorySize) return container;
+  return MakeError(sql_state::kProgramLimitExceeded, "value size exceeds the limit of {} bytes",
+                   kMaxContainerMemorySize);
+}
+
 bool IsNullKeyword(const std::string& text) { return absl::EqualsIgnoreCase(text, "null"); }
 
 class ArrayParser {
@@ -121,7 +140,14 @@ Result<Value> MakeArray(std::vector<Value> elements, int64_t lower_bound) {
     return MakeError(sql_state::kProgramLimitExceeded,
                      "array size exceeds the maximum allowed ({})", kMaxArraySize);
   }
-  return Value::FromArray(std::move(elements), lower_bound);
+  return CheckMemorySize(Value::FromArray(std::move(elements), lower_bound));
+}
+
+Result<Value> MakeRecord(Record record) {
+  ASSIGN_OR_RETURN(Value value, CheckMemorySize(Value::FromRecord(std::move(record))));
+  if (GetContainerDepth(value) <= kMaxContainerDepth) return value;
+  return MakeError(sql_state::kStatementTooComplex, "row nesting depth exceeds the limit of {}",
+                   kMaxContainerDepth);
 }
 
 Error MakeMultidimensionalArrayError() {

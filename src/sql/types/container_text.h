@@ -9,8 +9,11 @@ namespace snapshard::sql {
 // The limit on the number of elements of an array.
 inline constexpr size_t kMaxArraySize = size_t{1} << 24;
 
-// Fails with 54000 past kMaxArraySize, or if the upper bound is not an int4.
+// Fails with 54000 past kMaxArraySize or 1 GiB, or if the upper bound is not an int4.
 Result<Value> MakeArray(std::vector<Value> elements, int64_t lower_bound = 1);
+// Fails with 54001 if records and arrays are nested more than 10 deep: each level can double the
+// size of the text format.
+Result<Value> MakeRecord(Record record);
 // 0A000.
 Error MakeMultidimensionalArrayError();
 

@@ -26,7 +26,7 @@ int64_t ParseField(std::string_view digits) {
 // Returns the 1-based index of the name that `word` spells or abbreviates, or 0.
 int FindName(std::span<const std::string_view> names, const std::string& word) {
   for (size_t index = 0; index < names.size(); ++index) {
-    if (word.size() >= 3 && absl::StartsWithIgnoreCase(names[index].data(), word) &&
+    if (word.size() >= 3 && absl::StartsWithIgnoreCase(std::string(names[index]), word) &&
         (word.size() == 3 || word.size() == names[index].size() || word == "sept" ||
          word == "tues" || word == "thur" || word == "thurs")) {
       return static_cast<int>(index) + 1;
@@ -126,9 +126,9 @@ class DateTimeParser {
   Status SetTime(std::string_view hour, std::string_view minute, std::string_view second) {
     if (time_) return MakeFormatError();
     double fraction = 0;
-    if (const char* point = rest_.data(); ConsumeByte(rest_, '.')) {
+    if (const char* point = rest_.begin(); ConsumeByte(rest_, '.')) {
       ConsumeWhile(rest_, IsDigit);
-      std::from_chars(point, rest_.data(), fraction);
+      std::from_chars(point, rest_.begin(), fraction);
     }
     if (ParseField(minute) > 59 || ParseField(second) > 60) return MakeRangeError();
     time_ = ParseField(hour) * kMicrosecondsPerHour + ParseField(minute) * kMicrosecondsPerMinute +

@@ -68,9 +68,9 @@ class IntervalParser {
   Result<Quantity> ParseQuantity(int sign) {
     const std::string_view digits = ConsumeWhile(rest_, IsDigit);
     Quantity quantity;
-    if (const char* point = rest_.data(); ConsumeByte(rest_, '.')) {
+    if (const char* point = rest_.begin(); ConsumeByte(rest_, '.')) {
       ConsumeWhile(rest_, IsDigit);
-      std::from_chars(point, rest_.data(), quantity.fraction);
+      std::from_chars(point, rest_.begin(), quantity.fraction);
     } else if (digits.empty()) {
       return MakeFormatError();
     }

@@ -59,9 +59,9 @@ class JsonParser {
     std::string key;
     RETURN_IF_ERROR(ParseChildren(outline.kind, &key, [&]() -> Status {
       SkipWhitespace();
-      const char* start = rest_.data();
+      const char* start = rest_.begin();
       RETURN_IF_ERROR(SkipValue());
-      outline.children.push_back({std::exchange(key, {}), {start, rest_.data()}});
+      outline.children.push_back({std::exchange(key, {}), {start, rest_.begin()}});
       return {};
     }));
     return outline;
@@ -123,7 +123,7 @@ class JsonParser {
       rest_.remove_prefix(kind == JsonKind::kFalse ? 5 : 4);
       return {};
     }
-    const char* start = rest_.data();
+    const char* start = rest_.begin();
     const auto consume_digits = [&] { return !ConsumeWhile(rest_, IsDigit).empty(); };
     ConsumeByte(rest_, '-');
     if (!ConsumeByte(rest_, '0') && !consume_digits()) return MakeTokenError();
@@ -132,7 +132,7 @@ class JsonParser {
       ConsumeSign(rest_);
       if (!consume_digits()) return MakeTokenError();
     }
-    if (text != nullptr) text->assign(start, rest_.data());
+    if (text != nullptr) text->assign(start, rest_.begin());
     return {};
   }
 

@@ -39,3 +39,7 @@ SELECT ${inferred};
 SELECT 2::int8 = ANY ($1);
 -- parameters: ["2024-01-02 03:04:05+01", "x"]
 SELECT $1 < now(), $2 LIKE 'x%';
+-- expect: 54001
+SELECT ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(1)))))))))));
+-- expect: 54001
+SELECT ((((((((((((((((((((((((((((((((((((((((((((((((true, 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2)));
