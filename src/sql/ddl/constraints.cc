@@ -175,6 +175,11 @@ Status DdlEditor::Apply(const ast::CreateIndex& statement) {
   if (index.name.empty()) {
     index.name = ChooseName(table, fmt::to_string(fmt::join(key_names, "_")), "idx");
   }
+  if (const IndexDefinition* other = catalog_->FindRelation(table.schema_id, index.name).index;
+      other != nullptr && other->state == BuildState::kBuilding) {
+    // IF NOT EXISTS must not report success for a build that may yet fail.
+    return MakeError(sql_state::kObjectInUse, "index \"{}\" is being built", index.name);
+  }
   if (const Status status = CheckRelationNameIsFree(table.schema_id, index.name); !status.IsOk()) {
     return SkipOrFail(statement.has_if_not_exists, status.GetError());
   }

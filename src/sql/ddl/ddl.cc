@@ -79,8 +79,6 @@ Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
     if (!batch.IsEmpty() && work.make_error) {
       co_return work.make_error(batch.GetRow(0), context.evaluation.settings);
     }
-    // A cancel request reaches the session's transaction, which an online build does not use.
-    CO_RETURN_IF_ERROR(co_await context.transaction.Yield());
   }
   co_return execution->GetAffectedRowCount();
 }
@@ -190,6 +188,8 @@ Task<Status> RunSeparately(const ast::Ddl& statement, const DdlContext& context,
 Task<Status> RunOnline(const ast::Ddl& statement, const DdlContext& context, DdlResult& result) {
   const Catalog& catalog = *context.catalog;
   context.transaction.ExposeId();  // The definitions name it, so a retry must not replace it.
+  // The statement may repeat one that was just canceled.
+  CO_RETURN_IF_ERROR(co_await RemoveAbandonedBuilds(context.service, context.catalog));
   // Storing the rows in key order is better, but only possible while nobody writes to the table.
   for (int attempt = 0; attempt < kMaxRewriteAttemptCount && AddsPrimaryKey(statement); ++attempt) {
     const Status status = co_await RunSeparately(statement, context, result);
@@ -218,13 +218,11 @@ Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context
                         "CREATE INDEX CONCURRENTLY cannot run inside a transaction block");
   }
   DdlResult result{.command_tag = statement.command_tag};
-  const CatalogPointer original_catalog = context.catalog;
+
   const bool is_online = context.is_only_statement && CanRunOnline(statement);
-  const Status status =
-      co_await (is_online ? RunOnline : RunInTransaction)(statement, context, result);
-  if (status.IsOk()) co_return result;
-  context.catalog = original_catalog;
-  co_return status;
+  CO_RETURN_IF_ERROR(
+      co_await (is_online ? RunOnline : RunInTransaction)(statement, context, result));
+  co_return result;
 }
 
 Task<Status> RemoveAbandonedBuilds(TransactionService& service, CatalogPointer cached_catalog) {

@@ -17,7 +17,7 @@ struct DdlContext {
   TransactionService& service;
   Transaction& transaction;
   // The session's variable for the transaction's catalog, which CatalogHost::GetCatalog() returns.
-  // ExecuteDdl() replaces it, and restores it on an error.
+  // ExecuteDdl() replaces it, possibly even if it fails.
   std::shared_ptr<const Catalog>& catalog;
   const AccessContext& access;
   VirtualTableSource& virtual_tables;
@@ -35,7 +35,7 @@ struct DdlResult {
 
 // Runs `statement`. Before it commits, the session passes context.catalog->GetUncommittedChange()
 // to Transaction::SetCatalogChange(). After an error, it rolls back as after any statement. The
-// session refuses DDL in a READ ONLY transaction.
+// session refuses DDL in a READ ONLY transaction, and cancels a statement by destroying the task.
 Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context);
 
 // Removes the indexes and constraints of online builds whose session was lost. A coordinator calls

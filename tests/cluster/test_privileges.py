@@ -1,0 +1,103 @@
+"""Roles and privileges. The same steps run on PostgreSQL, which confirms the expected results."""
+
+import contextlib
+
+import psycopg
+import pytest
+
+SETUP = """
+CREATE ROLE readers;
+CREATE USER finance PASSWORD 'finance password' IN ROLE readers;
+CREATE ROLE teller LOGIN PASSWORD 'teller password';
+CREATE SCHEMA private;
+CREATE TABLE private.secrets (id int);
+CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+CREATE TABLE entries (id int GENERATED ALWAYS AS IDENTITY, number serial);
+CREATE VIEW totals AS SELECT count(*) FROM accounts, private.secrets;
+"""
+DENIED = "42501"
+# The role (None for the administrator), its statement, and the SQLSTATE if it fails.
+STEPS = [
+    ("finance", "SELECT count(*) FROM accounts", DENIED),
+    ("finance", "WITH c AS (TABLE accounts) SELECT (SELECT 1 FROM c)", DENIED),
+    (None, "GRANT SELECT ON ALL TABLES IN SCHEMA public, private TO readers", None),
+    ("finance", "SELECT count(*) FROM accounts", None),
+    ("finance", "TABLE private.secrets", DENIED),
+    (None, "GRANT USAGE ON SCHEMA private TO PUBLIC", None),
+    ("finance", "TABLE private.secrets", None),
+    ("finance", "TABLE accounts FOR UPDATE", DENIED),
+    ("finance", "INSERT INTO accounts VALUES (1)", DENIED),
+    ("finance", "WITH d AS (DELETE FROM accounts) SELECT 1", DENIED),
+    ("finance", "TRUNCATE accounts", DENIED),
+    ("finance", "DROP TABLE accounts", DENIED),
+    ("finance", "ALTER TABLE accounts ADD x int", DENIED),
+    ("finance", "CREATE INDEX ON accounts (balance)", DENIED),
+    ("finance", "CREATE TABLE copied AS TABLE accounts", DENIED),
+    ("finance", "CREATE SCHEMA mine", DENIED),
+    ("finance", "SELECT setval('entries_number_seq', 5)", DENIED),
+    ("finance", "CREATE ROLE other", DENIED),
+    ("finance", "ALTER ROLE finance SUPERUSER", DENIED),
+    ("finance", "ALTER ROLE teller PASSWORD 'other'", DENIED),
+    ("finance", "GRANT teller TO finance", DENIED),
+    ("finance", "ALTER ROLE finance PASSWORD 'new password'", None),
+    (None, "REVOKE readers FROM finance", None),
+    ("finance", "SELECT count(*) FROM accounts", DENIED),
+    # A view reads with the privileges of its owner.
+    (None, "GRANT SELECT ON totals TO teller", None),
+    ("teller", "TABLE totals", None),
+    (None, "ALTER VIEW totals OWNER TO teller", None),
+    ("teller", "TABLE totals", DENIED),
+    # A write that reads the row also needs SELECT.
+    (None, "GRANT INSERT, UPDATE, DELETE ON accounts, entries TO teller", None),
+    ("teller", "INSERT INTO accounts VALUES (1)", None),
+    ("teller", "UPDATE accounts SET balance = 1", None),
+    ("teller", "INSERT INTO accounts VALUES (2) RETURNING id", DENIED),
+    ("teller", "INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = 2", DENIED),
+    ("teller", "UPDATE accounts SET balance = balance + 1", DENIED),
+    ("teller", "UPDATE accounts SET balance = 1 RETURNING accounts", DENIED),
+    ("teller", "DELETE FROM accounts WHERE (SELECT id = 1)", DENIED),
+    ("teller", "INSERT INTO entries (number) VALUES (1)", None),
+    ("teller", "INSERT INTO entries DEFAULT VALUES", DENIED),
+    (None, "GRANT USAGE ON ALL SEQUENCES IN SCHEMA public TO teller", None),
+    ("teller", "INSERT INTO entries DEFAULT VALUES", None),
+    (None, "GRANT CREATE ON SCHEMA public TO teller", None),
+    ("teller", "CREATE TABLE notes (id int REFERENCES accounts)", DENIED),
+    ("teller", "CREATE TABLE notes (id serial); GRANT ALL ON notes TO finance", None),
+    ("teller", "ALTER TABLE notes OWNER TO finance", DENIED),
+    ("finance", "TRUNCATE notes", None),
+    (None, "GRANT USAGE ON accounts TO teller", "0LP01"),
+    (None, "GRANT SELECT ON accounts TO missing", "42704"),
+    (None, "GRANT readers TO teller; GRANT teller TO readers", "0LP01"),
+    (None, "CREATE ROLE teller", "42710"),
+    (None, "DROP ROLE finance", "2BP01"),
+    (None, "DROP ROLE readers", "2BP01"),
+    (None, "REVOKE ALL ON ALL TABLES IN SCHEMA public, private FROM readers; DROP ROLE readers", None),
+]
+
+
+def run_steps(url):
+    with contextlib.ExitStack() as stack:
+        connections = {None: stack.enter_context(psycopg.connect(url, autocommit=True))}
+        connections[None].execute(SETUP)
+        for role in ("finance", "teller"):
+            connection = psycopg.connect(url, user=role, password=f"{role} password", autocommit=True)
+            connections[role] = stack.enter_context(connection)
+        for role, statement, expected_sqlstate in STEPS:
+            try:
+                connections[role].execute(statement)
+                sqlstate = None
+            except psycopg.Error as error:
+                sqlstate = error.sqlstate
+            assert sqlstate == expected_sqlstate, (role, statement)
+
+
+def test_privileges(cluster):
+    url = cluster.get_urls()[0]
+    run_steps(url)
+    psycopg.connect(url, user="finance", password="new password").close()
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        psycopg.connect(url, user="finance", password="finance password")
+
+
+def test_postgresql_gives_the_expected_results(postgresql_url):
+    run_steps(postgresql_url)

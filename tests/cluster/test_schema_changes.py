@@ -1,0 +1,164 @@
+"""DDL beside concurrent writers, and when its session or its coordinator is lost."""
+
+import contextlib
+import itertools
+import os
+import random
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from support.cluster import wait_until
+
+ROW_COUNT = 2000
+WRITER_COUNT = 3
+SCHEMA = f"""
+DROP TABLE IF EXISTS t, parents;
+CREATE TABLE parents (id int PRIMARY KEY);
+CREATE TABLE t (id int, code int, parent_id int, amount int);
+CREATE INDEX ON t (id);
+INSERT INTO parents SELECT generate_series(0, 9);
+INSERT INTO t SELECT n, n, n % 10, 1 FROM generate_series(1, {ROW_COUNT}) n;
+"""
+# Each change, with a row that it must refuse afterwards and the SQLSTATE.
+CONSTRAINTS = [
+    ("CREATE UNIQUE INDEX ON t (code)", "(-1, 1, 1, 1)", "23505"),
+    ("ALTER TABLE t ADD UNIQUE (id, amount)", "(1, -1, 1, 1)", "23505"),
+    ("ALTER TABLE t ADD PRIMARY KEY (code)", "(-1, 1, 1, 1)", "23505"),
+    ("ALTER TABLE t ADD CHECK (amount > 0)", "(-1, -1, 1, 0)", "23514"),
+    ("ALTER TABLE t ALTER amount SET NOT NULL", "(-1, -1, 1, NULL)", "23502"),
+    ("ALTER TABLE t ADD FOREIGN KEY (parent_id) REFERENCES parents", "(-1, -1, 77, 1)", "23503"),
+]
+# Counts the rows that a look-up by code does not find exactly once, and all rows found by code.
+INDEX_CHECK_QUERY = """
+SELECT (SELECT count(*) FROM t x WHERE (SELECT count(*) FROM t WHERE code = x.code) <> 1),
+       (SELECT count(*) FROM t WHERE code > 0) - (SELECT count(*) FROM t)
+"""
+
+
+def get_sqlstate(connection, statement):
+    try:
+        connection.execute(statement)
+    except psycopg.Error as error:
+        return error.sqlstate
+    return None
+
+
+@contextlib.contextmanager
+def run_writers(cluster):
+    """Inserts, updates and deletes rows without violating any of CONSTRAINTS. Row 1 is left alone."""
+    codes = itertools.count(ROW_COUNT + 1)
+    stop_event = threading.Event()
+    commit_counts = [0] * WRITER_COUNT
+
+    def run_writer(index, connection):
+        generator = random.Random(index)
+        while not stop_event.is_set():
+            code, row_id = next(codes), generator.randint(2, ROW_COUNT)
+            statement = generator.choice([
+                f"INSERT INTO t VALUES ({code}, {code}, {code % 10}, 1)",
+                f"UPDATE t SET code = {code} WHERE id = {row_id}",
+                f"DELETE FROM t WHERE id = {row_id}",
+            ])
+            sqlstate = get_sqlstate(connection, statement)
+            assert sqlstate in (None, "40001"), statement
+            commit_counts[index] += sqlstate is None
+
+    with ThreadPoolExecutor(WRITER_COUNT) as pool:
+        writers = [pool.submit(run_writer, i, cluster.connect(i % 2)) for i in range(WRITER_COUNT)]
+        try:
+            wait_until(lambda: min(commit_counts) > 5)
+            yield
+        finally:
+            stop_event.set()
+        for writer in writers:
+            writer.result()
+
+
+@contextlib.contextmanager
+def pause_data_nodes(cluster):
+    """Lets a build publish its definition, which needs only the manager, but not read rows."""
+    pids = [node["pid"] for node in cluster.get_nodes(role="data")]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def has_relation(connection, name):
+    return connection.execute("SELECT to_regclass(%s) IS NOT NULL", [name]).fetchone()[0]
+
+
+@pytest.mark.parametrize(
+    "change, row, sqlstate", [*CONSTRAINTS, ("CREATE INDEX ON t (code)", "(-1, 1, 1, 1)", None)]
+)
+def test_a_change_succeeds_beside_writers(cluster, connection, change, row, sqlstate):
+    connection.execute(SCHEMA)
+    with run_writers(cluster):
+        connection.execute(change)
+    assert connection.execute(INDEX_CHECK_QUERY).fetchone() == (0, 0)
+    assert get_sqlstate(cluster.connect(1), f"INSERT INTO t VALUES {row}") == sqlstate
+
+
+@pytest.mark.parametrize("change, row, sqlstate", CONSTRAINTS)
+def test_a_failed_change_leaves_nothing_in_effect(connection, change, row, sqlstate):
+    connection.execute(SCHEMA + f"INSERT INTO t VALUES {row}")
+    assert get_sqlstate(connection, change) == sqlstate
+    connection.execute(f"INSERT INTO t VALUES {row}")
+
+
+@pytest.mark.parametrize("change, row, sqlstate", CONSTRAINTS)
+def test_a_writer_under_the_old_definition_cannot_commit(cluster, connection, change, row, sqlstate):
+    connection.execute(SCHEMA)
+    writer = cluster.connect(1)
+    writer.execute(f"BEGIN; INSERT INTO t VALUES {row}")
+    connection.execute(change)
+    assert get_sqlstate(writer, "COMMIT") == "40001"
+    assert get_sqlstate(writer, f"INSERT INTO t VALUES {row}") == sqlstate
+
+
+@pytest.mark.parametrize("change, row, sqlstate", CONSTRAINTS)
+def test_a_change_in_a_block_cannot_miss_a_committed_row(cluster, connection, change, row, sqlstate):
+    connection.execute(SCHEMA)
+    connection.execute(f"BEGIN; {change}")
+    cluster.connect(1).execute(f"INSERT INTO t VALUES {row}")
+    assert get_sqlstate(connection, "COMMIT") == "40001"
+    assert get_sqlstate(connection, f"BEGIN; {change}") == sqlstate
+    connection.execute("ROLLBACK")
+
+
+@pytest.mark.parametrize("interruption", ["cancel", "kill"])
+def test_an_interrupted_build_is_removed(start_cluster, interruption):
+    cluster = start_cluster(groups=1, coordinators=2)
+    builder, observer = cluster.connect(0), cluster.connect(1)
+    observer.execute(SCHEMA)
+    coordinator_name = cluster.get_nodes(role="coordinator")[0]["name"]
+    with ThreadPoolExecutor(1) as pool, pause_data_nodes(cluster):
+        build = pool.submit(get_sqlstate, builder, "CREATE UNIQUE INDEX by_code ON t (code)")
+        wait_until(lambda: has_relation(observer, "by_code"))
+        if interruption == "cancel":
+            builder.cancel()
+            assert build.result(timeout=60) == "57014"
+        else:
+            cluster.kill(coordinator_name)
+        wait_until(lambda: not has_relation(observer, "by_code"))
+    observer.execute("INSERT INTO t VALUES (-1, 1, 1, 1)")
+
+
+def test_sessions_draw_distinct_sequence_values(cluster, connection):
+    connection.execute("CREATE SEQUENCE numbers")
+    query = "SELECT nextval('numbers') FROM generate_series(1, %s)"
+
+    def draw_values(session):
+        return [row[0] for count in range(1, 40) for row in session.execute(query, [count])]
+
+    with ThreadPoolExecutor(4) as pool:
+        value_lists = list(pool.map(draw_values, [cluster.connect(i % 2) for i in range(4)]))
+    assert all(values == sorted(values) for values in value_lists)
+    assert len(set(itertools.chain(*value_lists))) == 4 * sum(range(40))

@@ -1,0 +1,1 @@
+snapshard_add_test(sql_ddl_test sql_ddl)

@@ -1,0 +1,222 @@
+#include "sql/ddl/ddl_editor.h"
+
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sql/catalog/format.h"
+#include "sql/parser/parser.h"
+
+namespace snapshard::sql {
+namespace {
+
+// A catalog that is edited without a cluster.
+class Database {
+ public:
+  // Applies the DDL and binds the queries of `text`, and then commits.
+  Status Run(std::string_view text, TransactionId builder_id = kInvalidTransactionId) {
+    ASSIGN_OR_RETURN(const auto statements, ParseStatements(text));
+    for (const ast::StatementPointer& statement : statements) {
+      if (const auto* rejected = statement->GetIf<ast::Rejected>()) return rejected->error;
+      if (const auto* query = statement->GetIf<ast::Query>()) {
+        RETURN_IF_ERROR(BindQuery(*query, {*catalog, access}).GetStatus());
+        continue;
+      }
+      DdlEditor editor(catalog, {access, evaluation_, next_id_, builder_id});
+      RETURN_IF_ERROR(editor.Apply(*statement->GetIf<ast::Ddl>()));
+      next_id_ += editor.GetUsedIdCount();
+      catalog = editor.GetCatalog();
+    }
+    Commit();
+    return {};
+  }
+
+  void FinishBuild(TransactionId builder_id, bool is_successful) {
+    DdlEditor editor(catalog, {access, evaluation_});
+    editor.FinishBuild(builder_id, is_successful);
+    catalog = editor.GetCatalog();
+    Commit();
+  }
+
+  Relation Find(std::string_view name) const {
+    return catalog->FindRelation(kPublicSchemaId, name);
+  }
+
+  // Returns "<distribution column>: <how each index is stored>".
+  std::string DescribeLayout(std::string_view name) const {
+    const TableDefinition& table = *Find(name).table;
+    std::string text =
+        table.IsReplicated() ? "replicated:" : table.columns[*table.distribution_column].name + ":";
+    for (const IndexDefinition& index : table.indexes) {
+      EXPECT_EQ(index.is_clustered, index.storage_id == table.storage_id);
+      text += index.is_clustered ? " clustered" : index.is_global ? " global" : " local";
+    }
+    return text;
+  }
+
+  AccessContext access{.role = "administrator", .is_administrator = true};
+  CatalogImage image;
+  std::shared_ptr<const Catalog> catalog = *Catalog::Decode(image);
+  CatalogChange last_change;
+  std::set<StorageId> live_storage_ids;  // Those that were in use and have not been dropped.
+
+ private:
+  void Commit() {
+    last_change = catalog->GetUncommittedChange();
+    for (const auto& [id, bytes] : last_change.definitions) {
+      image.definitions.erase(id);
+      if (bytes) image.definitions[id] = *bytes;
+    }
+    for (const StorageId id : last_change.dropped_storage_ids) live_storage_ids.erase(id);
+    catalog = *Catalog::Decode(image, catalog.get());
+    std::set<StorageId> used_ids;
+    for (const TableDefinition* table : catalog->List<TableDefinition>()) {
+      used_ids.insert(table->storage_id);
+      for (const IndexDefinition& index : table->indexes) used_ids.insert(index.storage_id);
+    }
+    for (const StorageId id : last_change.dropped_storage_ids) EXPECT_FALSE(used_ids.contains(id));
+    EXPECT_THAT(live_storage_ids, testing::IsSubsetOf(used_ids)) << "storage has leaked";
+    live_storage_ids = used_ids;
+  }
+
+  EvaluationContext evaluation_;
+  ObjectId next_id_ = kFirstUserObjectId;
+};
+
+TEST(DdlEditorTest, ChoosesTheLayout) {
+  const struct {
+    std::string_view definition, alteration, expected_layout;
+  } kTestCases[] = {
+      {"(a int, b int)", "", "a:"},
+      {"(a json, b int)", "", "b:"},
+      {"(a json)", "", "replicated:"},
+      {"(a int UNIQUE, b int, c int, PRIMARY KEY (b, c), UNIQUE (a, b))", "",
+       "b: clustered global local"},
+      {"(a int PRIMARY KEY, b int UNIQUE) DISTRIBUTE BY HASH (b)", "", "b: global local"},
+      {"(a int PRIMARY KEY, b int UNIQUE) DISTRIBUTE BY REPLICATION", "",
+       "replicated: clustered local"},
+      {"(a int PRIMARY KEY UNIQUE)", "CREATE UNIQUE INDEX ON t ((a % 2))", "a: clustered global"},
+      {"(a int UNIQUE, b int)", "ALTER TABLE t ADD PRIMARY KEY (b)", "b: global clustered"},
+      {"(a int, b int PRIMARY KEY)", "ALTER TABLE t DROP CONSTRAINT t_pkey", "b:"},
+      {"(a int PRIMARY KEY, b int UNIQUE)", "ALTER TABLE t DROP a", "b: local"},
+      {"(a int PRIMARY KEY, b int UNIQUE)", "ALTER TABLE t DROP b; TRUNCATE t", "a: clustered"},
+  };
+  for (const auto& [definition, alteration, expected_layout] : kTestCases) {
+    Database database;
+    CHECK_OK(database.Run(fmt::format("CREATE TABLE t {}", definition)));
+    CHECK_OK(database.Run(alteration));
+    EXPECT_EQ(database.DescribeLayout("t"), expected_layout) << definition << alteration;
+    CHECK_OK(database.Run("DROP TABLE t"));
+    EXPECT_THAT(database.image.definitions, testing::IsEmpty());
+  }
+}
+
+TEST(DdlEditorTest, RefusesAnInvalidDistributionColumn) {
+  EXPECT_TRUE(Database()
+                  .Run("CREATE TABLE t (a int) DISTRIBUTE BY HASH (b)")
+                  .HasCode(sql_state::kUndefinedColumn));
+  EXPECT_TRUE(Database()
+                  .Run("CREATE TABLE t (a json) DISTRIBUTE BY HASH (a)")
+                  .HasCode(sql_state::kUndefinedObject));
+}
+
+// A changed definition aborts the table's running writers; a scan is aborted by committed ones.
+TEST(DdlEditorTest, ConflictsOnlyWithTheWritersThatMatter) {
+  const struct {
+    std::string_view statement, expected_changed, expected_scanned;
+  } kTestCases[] = {
+      {"ALTER TABLE child ADD x int NOT NULL DEFAULT 1 CHECK (x > 0)", "child", ""},
+      {"ALTER TABLE child ADD x int DEFAULT 0 CHECK (x > 0)", "child", "child"},
+      {"ALTER TABLE child ADD x int CHECK (x > id)", "child", "child"},
+      {"ALTER TABLE child ADD x int REFERENCES parent", "parent child", ""},
+      {"ALTER TABLE child ADD x int DEFAULT 1 REFERENCES parent", "parent child", "parent child"},
+      {"ALTER TABLE child DROP CONSTRAINT child_id_fkey", "parent child", ""},
+      {"ALTER TABLE child VALIDATE CONSTRAINT positive", "child", ""},
+      {"ALTER TABLE parent ALTER id TYPE bigint", "parent", ""},
+      {"ALTER TABLE parent ADD x serial", "parent child", "parent"},
+      {"CREATE INDEX ON child (id)", "child", "child"},
+  };
+  for (const auto& [statement, expected_changed, expected_scanned] : kTestCases) {
+    Database database;
+    CHECK_OK(database.Run(
+        "CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES parent);"
+        "ALTER TABLE child ADD CONSTRAINT positive CHECK (id > 0) NOT VALID"));
+    CHECK_OK(database.Run(statement));
+    std::vector<std::string> changed;
+    std::vector<std::string> scanned;
+    for (const TableDefinition* table : database.catalog->List<TableDefinition>()) {
+      const CatalogChange& change = database.last_change;
+      if (change.definitions.contains(table->id)) changed.push_back(table->name);
+      if (std::ranges::count(change.scanned_table_ids, table->id) > 0)
+        scanned.push_back(table->name);
+    }
+    EXPECT_EQ(fmt::to_string(fmt::join(changed, " ")), expected_changed) << statement;
+    EXPECT_EQ(fmt::to_string(fmt::join(scanned, " ")), expected_scanned) << statement;
+  }
+}
+
+TEST(DdlEditorTest, FinishesEachOnlineBuildSeparately) {
+  Database database;
+  CHECK_OK(database.Run("CREATE TABLE t (a int, b int, c int)"));
+  const std::string original = database.image.definitions.begin()->second;
+  CHECK_OK(database.Run("ALTER TABLE t ADD PRIMARY KEY (b), ADD CHECK (c > 0)", 1));
+  EXPECT_THAT(database.last_change.scanned_table_ids, testing::IsEmpty());
+  database.FinishBuild(1, false);
+  EXPECT_EQ(database.image.definitions.begin()->second, original);
+
+  CHECK_OK(database.Run("ALTER TABLE t ADD PRIMARY KEY (b)", 2));
+  CHECK_OK(database.Run("ALTER TABLE t ALTER c SET NOT NULL", 3));
+  CHECK_OK(database.Run("ALTER TABLE t ADD d serial"));  // A rewrite must not cluster the key yet.
+  EXPECT_EQ(database.DescribeLayout("t"), "a: global");
+  database.FinishBuild(2, true);
+  database.FinishBuild(3, false);
+  const TableDefinition& table = *database.Find("t").table;
+  EXPECT_EQ(table.FindPrimaryKey()->state, BuildState::kValid);
+  EXPECT_TRUE(table.columns[1].is_not_null);
+  EXPECT_FALSE(table.columns[2].is_not_null);
+  EXPECT_THAT(table.checks, testing::IsEmpty());
+}
+
+TEST(DdlEditorTest, FormatsDefinitionsWithCurrentNames) {
+  Database database;
+  CHECK_OK(database.Run(R"(
+      CREATE TABLE t (a serial, b int); CREATE TABLE u (a int);
+      CREATE VIEW v AS SELECT t.*, x.a AS c FROM public . t JOIN u x USING (a), u;
+      ALTER TABLE t RENAME b TO "B"; ALTER TABLE u RENAME TO w; ALTER TABLE t_a_seq RENAME TO "S")"));
+  const TableDefinition& table = *database.Find("t").table;
+  EXPECT_EQ(FormatStoredExpression(*database.catalog, database.access, table,
+                                   table.columns[0].default_value),
+            R"(nextval('"S"'::regclass))");
+  const std::string query =
+      FormatViewQuery(*database.catalog, database.access, *database.Find("v").view);
+  EXPECT_EQ(query,
+            R"(SELECT t.*, x.a AS c FROM (SELECT a, "B" AS b FROM t) t JOIN w x USING (a), w u)");
+  EXPECT_EQ(database.Run(query).ToString(), "OK");
+}
+
+TEST(DdlEditorTest, BoundsTheExpansionOfAStatement) {
+  Database database;
+  CHECK_OK(database.Run("CREATE VIEW v0 AS SELECT 1 AS a"));
+  Status status;
+  for (int index = 1; index < 40 && status.IsOk(); ++index) {
+    status = database.Run(
+        fmt::format("CREATE VIEW v{0} AS SELECT v{1}.a FROM v{1}, v{1} x", index, index - 1));
+  }
+  EXPECT_TRUE(status.HasCode(sql_state::kStatementTooComplex));
+  EXPECT_TRUE(database.Run("CREATE OR REPLACE VIEW v0 AS SELECT a FROM v0; TABLE v0")
+                  .HasCode(sql_state::kStatementTooComplex));
+
+  std::string windows = "SELECT 1";
+  std::string chain = "WITH c0 AS (SELECT 1)";
+  for (int index = 1; index < 1000; ++index) {
+    chain += fmt::format(", c{} AS (TABLE c{})", index, index - 1);
+    if (index > 40) continue;
+    windows =
+        fmt::format("SELECT rank() OVER w + count(*) OVER w WINDOW w AS (ORDER BY ({}))", windows);
+  }
+  EXPECT_TRUE(database.Run(windows).HasCode(sql_state::kStatementTooComplex));
+  EXPECT_TRUE(database.Run(chain + " TABLE c999").HasCode(sql_state::kStatementTooComplex));
+}
+
+}  // namespace
+}  // namespace snapshard::sql

@@ -1,0 +1,1 @@
+snapshard_add_test(sql_parser_test sql_parser)
