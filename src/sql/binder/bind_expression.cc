@@ -149,6 +149,16 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Operator& node) 
   }
   ASSIGN_OR_RETURN(ExpressionPtr right, BindExpression(scope, *node.right));
   if (left != nullptr) left = RefreshParameter(left);
+  // Only two row constructors compare by field. As whole values, records treat NULLs as equal.
+  const auto is_constructor = [](const ast::ExpressionPointer& operand) {
+    return operand->GetIf<ast::RowConstructor>() != nullptr;
+  };
+  if (left != nullptr && left->kind == ExpressionKind::kRow &&
+      right->kind == ExpressionKind::kRow &&
+      !(is_constructor(node.left) && is_constructor(node.right))) {
+    left = MakeExpression(
+        {.kind = ExpressionKind::kCoalesce, .type = left->type, .arguments = {left}});
+  }
   return resolver_.ResolveOperator(node.name, std::move(left), std::move(right));
 }
 

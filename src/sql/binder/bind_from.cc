@@ -26,6 +26,16 @@ Status ApplyAlias(const ast::Alias& alias, Range& range) {
   return {};
 }
 
+// A sequence reads as a view of one row.
+std::string GetQueryText(const Relation& relation) {
+  if (relation.view != nullptr) return relation.view->query_text;
+  if (relation.virtual_table != nullptr) return relation.virtual_table->query_text;
+  return fmt::format(
+      "SELECT coalesce(v, '{}') AS last_value, 0::int8 AS log_cnt, v IS NOT NULL AS is_called FROM "
+      "pg_sequence_last_value('{}') v",
+      relation.sequence->origin, relation.GetId());
+}
+
 const ViewReference* FindViewReference(const ViewDefinition* view, ast::Position position) {
   if (view == nullptr) return nullptr;
   const auto reference =
@@ -118,10 +128,6 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
   if (relation.index != nullptr) {
     return MakeError(sql_state::kWrongObjectType, "\"{}\" is an index", relation.GetName());
   }
-  if (relation.sequence != nullptr) {
-    return MakeError(sql_state::kFeatureNotSupported,
-                     "reading sequence \"{}\" as a table is not supported", relation.GetName());
-  }
   const OwnedObject& object = relation.GetOwnedObject();
   RETURN_IF_ERROR(
       CheckPrivilege(catalog_, *access_, object, kSelectPrivilege, relation.GetKindName()));
@@ -136,7 +142,7 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
     output.lock_info.tables = {{table, false, true}};
     scope.tables.push_back(table);
     output.plan.operation = TableScan{std::move(table)};
-  } else if (relation.view != nullptr || !relation.virtual_table->query_text.empty()) {
+  } else if (relation.virtual_table == nullptr || !relation.virtual_table->query_text.empty()) {
     RETURN_IF_ERROR(ExpandView(scope, relation, output));
   } else {
     VirtualTableScan scan{.name = object.name};
@@ -164,8 +170,7 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
                      kMaxViewExpansionCount);
   }
   const ViewDefinition* view = relation.view;
-  ASSIGN_OR_RETURN(const auto statements,
-                   ParseStatements(view ? view->query_text : relation.virtual_table->query_text));
+  ASSIGN_OR_RETURN(const auto statements, ParseStatements(GetQueryText(relation)));
   const auto* query = statements.size() == 1 ? statements[0]->GetIf<ast::Query>() : nullptr;
   if (query == nullptr) {
     return MakeError(sql_state::kDataCorrupted, "view \"{}\" has an invalid query",
@@ -186,6 +191,7 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
     return error;
   }
   RETURN_IF_ERROR(Materialize(scope, output));
+  if (relation.sequence != nullptr) return {};
   const auto& columns = view != nullptr ? view->columns : relation.virtual_table->columns;
   for (size_t index = 0; index < std::min(columns.size(), output.columns.size()); ++index) {
     output.columns[index].name = columns[index].name;

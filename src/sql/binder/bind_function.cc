@@ -79,7 +79,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FunctionCall& no
   const size_t first_reference = references_.size();
   ASSIGN_OR_RETURN(const Expressions arguments, BindArguments(scope, node));
   if (const auto type = FindCastFunctionType(node);
-      type &&
+      type && !arguments[0]->type.Is(TypeId::kRecord) &&
       ExpressionResolver::CanCoerce(arguments[0]->type, *type, CoercionContext::kExplicit)) {
     return resolver_.Coerce(arguments[0], *type, CoercionContext::kExplicit);
   }

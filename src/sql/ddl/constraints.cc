@@ -38,6 +38,15 @@ std::vector<ColumnPosition> GetKeyColumns(const IndexDefinition& index) {
   return positions;
 }
 
+std::string GetKeyName(const TableDefinition& table, const Expression& key) {
+  if (key.kind == ExpressionKind::kColumn) return table.columns[key.index].name;
+  if (key.kind == ExpressionKind::kCast) return GetKeyName(table, *key.arguments[0]);
+  if (key.kind == ExpressionKind::kCoalesce) return "coalesce";
+  const bool is_named_call =
+      key.kind == ExpressionKind::kCall && std::isalpha(key.function.definition->name[0]) != 0;
+  return is_named_call ? key.function.definition->name : "expr";
+}
+
 Result<const IndexDefinition*> FindReferencedIndex(const TableDefinition& parent,
                                                    const std::vector<ColumnPosition>& columns) {
   const IndexDefinition* match = nullptr;
@@ -142,11 +151,15 @@ Result<ExpressionPtr> DdlEditor::BindRowExpression(const TableDefinition& table,
 
 Result<IndexKey> DdlEditor::BindIndexKey(const TableDefinition& table,
                                          const ast::IndexElement& element) const {
-  const ast::Expression column{ast::ColumnReference{.names = {element.column}}};
-  ASSIGN_OR_RETURN(ExpressionPtr value,
-                   BindRowExpression(table, element.expression ? *element.expression : column,
-                                     StoredExpressionKind::kIndexKey));
-  return IndexKey{std::move(value), {element.is_descending, element.is_nulls_first}};
+  IndexKey key{.order = {element.is_descending, element.is_nulls_first}};
+  if (element.expression != nullptr) {
+    ASSIGN_OR_RETURN(key.expression, BindRowExpression(table, *element.expression,
+                                                       StoredExpressionKind::kIndexKey));
+  } else {
+    ASSIGN_OR_RETURN(const auto positions, ResolveColumns(table, {element.column}, ""));
+    key.expression = MakeColumn(positions[0], table.columns[positions[0]].type);
+  }
+  return key;
 }
 
 Status DdlEditor::Apply(const ast::CreateIndex& statement) {
@@ -158,23 +171,18 @@ Status DdlEditor::Apply(const ast::CreateIndex& statement) {
   IndexDefinition index{.name = statement.name,
                         .is_unique = statement.is_unique,
                         .is_nulls_not_distinct = statement.is_nulls_not_distinct};
-  ast::NameList key_names;
+
   for (const ast::IndexElement& element : statement.elements) {
     ASSIGN_OR_RETURN(index.keys.emplace_back(), BindIndexKey(table, element));
-    const auto* call =
-        element.expression ? element.expression->GetIf<ast::FunctionCall>() : nullptr;
-    key_names.push_back(call ? call->name.name : element.expression ? "expr" : element.column);
   }
   RETURN_IF_ERROR(CheckIndexKeys(index.keys));
   ASSIGN_OR_RETURN(index.included_columns, ResolveColumns(table, statement.included_columns, ""));
-  std::ranges::copy(statement.included_columns, std::back_inserter(key_names));
+
   if (statement.predicate != nullptr) {
     ASSIGN_OR_RETURN(index.predicate, BindRowExpression(table, *statement.predicate,
                                                         StoredExpressionKind::kIndexPredicate));
   }
-  if (index.name.empty()) {
-    index.name = ChooseName(table, fmt::to_string(fmt::join(key_names, "_")), "idx");
-  }
+  if (index.name.empty()) index.name = ChooseIndexName(table, index);
   if (const IndexDefinition* other = catalog_->FindRelation(table.schema_id, index.name).index;
       other != nullptr && other->state == BuildState::kBuilding) {
     // IF NOT EXISTS must not report success for a build that may yet fail.
@@ -185,6 +193,17 @@ Status DdlEditor::Apply(const ast::CreateIndex& statement) {
   }
   AddIndex(table, std::move(index));
   return {};
+}
+
+std::string DdlEditor::ChooseIndexName(const TableDefinition& table,
+                                       const IndexDefinition& index) const {
+  if (index.constraint == IndexConstraint::kPrimaryKey) return ChooseName(table, "", "pkey");
+  ast::NameList names;
+  for (const IndexKey& key : index.keys) names.push_back(GetKeyName(table, *key.expression));
+  for (const ColumnPosition position : index.included_columns)
+    names.push_back(table.columns[position].name);
+  return ChooseName(table, fmt::to_string(fmt::join(names, "_")),
+                    index.constraint == IndexConstraint::kUnique ? "key" : "idx");
 }
 
 void DdlEditor::AddIndex(TableDefinition table, IndexDefinition index) {
@@ -270,9 +289,8 @@ Status DdlEditor::AddKey(TableDefinition table, const ast::Constraint& constrain
     return {};
   }
   RETURN_IF_ERROR(CheckRelationNameIsFree(table.schema_id, constraint.name));
-  const std::string detail = is_primary ? "" : fmt::to_string(fmt::join(constraint.columns, "_"));
-  ASSIGN_OR_RETURN(index.name,
-                   GetConstraintName(table, constraint, detail, is_primary ? "pkey" : "key"));
+  RETURN_IF_ERROR(CheckConstraintNameIsFree(table, constraint.name));
+  index.name = constraint.name.empty() ? ChooseIndexName(table, index) : constraint.name;
   index.constraint_id = AllocateId();
   AddIndex(table, std::move(index));
   for (size_t key = 0; key < positions.size() && is_primary; ++key) {

@@ -95,12 +95,20 @@ class DdlEditor {
   void RewriteTable(TableDefinition table,
                     const std::map<ColumnPosition, ExpressionPtr>& values = {});
 
+  // table_like.cc
+  // Returns the source table.
+  Result<const TableDefinition*> CopyColumns(const ast::TableLike& like,
+                                             TableDefinition& table) const;
+  Status CopyMembers(const ast::TableLike& like, const TableDefinition& source, ObjectId table_id);
+  Status CopyIdentity(const TableDefinition& source, ColumnPosition position, ObjectId table_id);
+
   // constraints.cc
   Status Apply(const ast::CreateIndex& statement);
   Status AddConstraints(ObjectId table_id, const std::vector<ast::Constraint>& constraints);
   Status AddKey(TableDefinition table, const ast::Constraint& constraint);
   Status AddCheck(TableDefinition table, const ast::Constraint& constraint);
   Status AddForeignKey(TableDefinition table, const ast::Constraint& constraint);
+  std::string ChooseIndexName(const TableDefinition& table, const IndexDefinition& index) const;
   void AddIndex(TableDefinition table, IndexDefinition index);
   Result<IndexKey> BindIndexKey(const TableDefinition& table,
                                 const ast::IndexElement& element) const;

@@ -195,14 +195,20 @@ Status DdlEditor::Apply(const ast::CreateTable& statement) {
   if (!header) return {};
   TableDefinition table{*header};
   new_table_id_ = table.storage_id = table.id;
-  for (const ast::ColumnDefinition& column : statement.columns) {
-    RETURN_IF_ERROR(DeclareColumn(table, column));
+  const TableDefinition* source = nullptr;
+  for (size_t index = 0; index <= statement.columns.size(); ++index) {
+    if (statement.like && statement.like->column_index == index) {
+      ASSIGN_OR_RETURN(source, CopyColumns(*statement.like, table));
+    }
+    if (index < statement.columns.size())
+      RETURN_IF_ERROR(DeclareColumn(table, statement.columns[index]));
   }
   RETURN_IF_ERROR(SetDistribution(table, statement.distribution));
   StoreTable(std::move(table));
   for (const ast::ColumnDefinition& column : statement.columns) {
     RETURN_IF_ERROR(DefineColumn(header->id, column));
   }
+  if (source != nullptr) RETURN_IF_ERROR(CopyMembers(*statement.like, *source, header->id));
   return AddConstraints(header->id, statement.constraints);
 }
 

@@ -72,10 +72,23 @@ struct Distribution {
   Identifier column;
 };
 
+// LIKE source INCLUDING ...
+struct TableLike {
+  QualifiedName source;
+  size_t column_index = 0;  // How many column definitions precede it.
+  bool includes_comments = false;
+  bool includes_checks = false;
+  bool includes_defaults = false;
+  bool includes_generation = false;
+  bool includes_identity = false;
+  bool includes_indexes = false;
+};
+
 struct CreateTable {
   QualifiedName name;
   bool has_if_not_exists = false;
   std::vector<ColumnDefinition> columns;
+  std::optional<TableLike> like;
   std::vector<Constraint> constraints;
   std::optional<Distribution> distribution;
 };

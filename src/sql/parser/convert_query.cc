@@ -5,6 +5,9 @@
 namespace snapshard::sql {
 namespace {
 
+// libpg_query reorders LimitOption, so the value in PostgreSQL's header means a plain LIMIT.
+constexpr int kLimitWithTies = 2;
+
 ast::Alias ConvertAlias(const Alias* node) {
   if (node == nullptr) return {};
   return {.name = node->aliasname, .column_names = ConvertNames(node->colnames)};
@@ -59,7 +62,7 @@ void TreeConverter::ConvertSelectStatement(const SelectStmt& node, ast::Query& o
   output.order_by = ConvertSortItems(node.sortClause);
   output.limit = ConvertExpression(node.limitCount);
   output.offset = ConvertExpression(node.limitOffset);
-  output.is_with_ties = node.limitOption == LIMIT_OPTION_WITH_TIES;
+  output.is_with_ties = static_cast<int>(node.limitOption) == kLimitWithTies;
   for (const LockingClause* clause : GetElements<LockingClause>(node.lockingClause)) {
     output.locking.push_back(ConvertLocking(*clause));
   }

@@ -62,12 +62,23 @@ ast::Ddl TreeConverter::ConvertCreateTable(const CreateStmt& node) {
   RefuseIf(node.oncommit != ONCOMMIT_NOOP, "ON COMMIT");
   CheckStorageOptions(node.options, node.tablespacename);
   for (const Node* element : GetElements(node.tableElts)) {
-    if (element->type == T_ColumnDef && !HasFailed()) {
+    if (HasFailed()) break;
+    if (element->type == T_ColumnDef) {
       table.columns.push_back(ConvertColumn(CastNode<ColumnDef>(element), table.constraints));
     } else if (element->type == T_Constraint) {
       table.constraints.push_back(ConvertConstraint(CastNode<Constraint>(element)));
     } else {
-      Refuse("CREATE TABLE with LIKE");
+      RefuseIf(table.like.has_value(), "more than one LIKE clause");
+      const auto& like = CastNode<TableLikeClause>(element);
+      const auto includes = [&](unsigned option) { return (like.options & option) != 0; };
+      table.like = {.source = ConvertRelationName(*like.relation),
+                    .column_index = table.columns.size(),
+                    .includes_comments = includes(CREATE_TABLE_LIKE_COMMENTS),
+                    .includes_checks = includes(CREATE_TABLE_LIKE_CONSTRAINTS),
+                    .includes_defaults = includes(CREATE_TABLE_LIKE_DEFAULTS),
+                    .includes_generation = includes(CREATE_TABLE_LIKE_GENERATED),
+                    .includes_identity = includes(CREATE_TABLE_LIKE_IDENTITY),
+                    .includes_indexes = includes(CREATE_TABLE_LIKE_INDEXES)};
     }
   }
   return {std::move(table), "CREATE TABLE"};

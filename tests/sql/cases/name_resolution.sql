@@ -28,6 +28,7 @@ SELECT (a).name, (ROW(1, 'x'::text)).f2 FROM a;
 SELECT to_json(t), row_to_json(t.*) FROM (SELECT id, name FROM a) t;
 SELECT a.id, to_json(t) FROM a LEFT JOIN (SELECT id, note FROM b) t USING (id);
 SELECT count(a.*) FROM a;
+SELECT p.id, q.id, p = q, p < q, p IS DISTINCT FROM q, ROW(p.*) = ROW(q.*) FROM a p, a q;
 SELECT (id).x FROM a;
 
 -- Joins.

@@ -2,6 +2,7 @@
 CREATE SEQUENCE invalid ${options};
 
 CREATE SEQUENCE s;
+SELECT last_value, is_called FROM s;
 SELECT currval('s');
 SELECT lastval();
 SELECT nextval('s'), nextval('s'::text), currval('s'), lastval();
@@ -20,7 +21,7 @@ SELECT nextval('s');
 ALTER SEQUENCE s RESTART;
 ALTER SEQUENCE s INCREMENT 2;
 SELECT nextval('s');
-SELECT pg_sequence_last_value('s');
+SELECT pg_sequence_last_value('s'), last_value, is_called FROM s;
 ALTER SEQUENCE s MINVALUE 50 START 50;
 BEGIN READ ONLY;
 SELECT nextval('s');

@@ -58,6 +58,19 @@ CREATE TABLE invalid AS SELECT 1, 2;
 CREATE TABLE invalid AS SELECT 1 / (id - 1) FROM entries;
 SELECT * FROM invalid;
 
+-- LIKE.
+CREATE TABLE model (gone int, id int GENERATED ALWAYS AS IDENTITY (START 5) PRIMARY KEY, n int DEFAULT 2 CHECK (n > 0) UNIQUE, twice int GENERATED ALWAYS AS (n * 2) STORED);
+ALTER TABLE model DROP gone;
+CREATE TABLE full_copy (before text, LIKE model INCLUDING ALL, after text);
+INSERT INTO full_copy DEFAULT VALUES RETURNING *;
+INSERT INTO full_copy DEFAULT VALUES;
+INSERT INTO full_copy (n) VALUES (0);
+ALTER TABLE full_copy DROP CONSTRAINT full_copy_pkey, DROP CONSTRAINT full_copy_n_key, DROP CONSTRAINT model_n_check;
+CREATE TABLE bare_copy (LIKE model);
+INSERT INTO bare_copy (id) VALUES (1), (1) RETURNING *;
+INSERT INTO bare_copy DEFAULT VALUES;
+CREATE TABLE invalid (id int, LIKE model);
+
 -- TRUNCATE and DROP with foreign keys.
 CREATE TABLE parent (id serial PRIMARY KEY, code text UNIQUE, up int REFERENCES parent);
 CREATE TABLE child (id bigint REFERENCES parent, code varchar(5) REFERENCES parent (code));

@@ -1,0 +1,88 @@
+// CREATE TABLE (LIKE source).
+
+#include "sql/ddl/ddl_editor.h"
+
+namespace snapshard::sql {
+
+Result<const TableDefinition*> DdlEditor::CopyColumns(const ast::TableLike& like,
+                                                      TableDefinition& table) const {
+  ASSIGN_OR_RETURN(const Relation relation,
+                   ResolveRelation(*catalog_, options_.access, like.source));
+  if (!relation.IsTable()) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "LIKE with \"{}\", which is not a user table, is not supported",
+                     relation.GetName());
+  }
+  RETURN_IF_ERROR(
+      CheckPrivilege(*catalog_, options_.access, *relation.table, kSelectPrivilege, "table"));
+  for (const ColumnDefinition& column : relation.table->columns) {
+    if (column.is_dropped) continue;
+    RETURN_IF_ERROR(AppendColumn(table, column.name, column.type));
+    table.columns.back().is_not_null = column.is_not_null;
+    table.columns.back().is_generated = column.is_generated && like.includes_generation;
+    if (like.includes_comments) table.columns.back().comment = column.comment;
+  }
+  return relation.table;
+}
+
+Status DdlEditor::CopyMembers(const ast::TableLike& like, const TableDefinition& source,
+                              ObjectId table_id) {
+  TableDefinition table = CopyTable(table_id);
+  std::vector<ExpressionPtr> columns;  // The copy of each column of `source`.
+  for (const ColumnDefinition& column : source.columns) {
+    columns.push_back(column.is_dropped ? nullptr
+                                        : MakeColumn(*table.FindColumn(column.name), column.type));
+  }
+  const auto translate = [&](const ExpressionPtr& expression) {
+    return expression == nullptr ? nullptr : SubstituteColumns(expression, columns);
+  };
+  for (const ColumnDefinition& column : source.columns) {
+    if (column.is_dropped || column.identity != IdentityKind::kNone) continue;
+    if (column.is_generated ? like.includes_generation : like.includes_defaults) {
+      table.columns[*table.FindColumn(column.name)].default_value = translate(column.default_value);
+    }
+  }
+  for (const CheckDefinition& check : source.checks) {
+    if (!like.includes_checks || check.state == BuildState::kBuilding) continue;
+    table.checks.push_back({.id = AllocateId(),
+                            .name = check.name,
+                            .condition = translate(check.condition),
+                            .comment = like.includes_comments ? check.comment : ""});
+  }
+  StoreTable(std::move(table));
+  for (IndexDefinition index : source.indexes) {
+    if (!like.includes_indexes || index.state != BuildState::kValid) continue;
+    for (IndexKey& key : index.keys) key.expression = translate(key.expression);
+    for (ColumnPosition& position : index.included_columns) position = columns[position]->index;
+    index.predicate = translate(index.predicate);
+    index.is_clustered = false;
+    index.name = ChooseIndexName(*catalog_->GetTable(table_id), index);
+    if (index.constraint != IndexConstraint::kNone) index.constraint_id = AllocateId();
+    if (!like.includes_comments) index.comment.clear();
+    AddIndex(CopyTable(table_id), std::move(index));
+  }
+  for (ColumnPosition position = 0; position < columns.size() && like.includes_identity;
+       ++position) {
+    RETURN_IF_ERROR(CopyIdentity(source, position, table_id));
+  }
+  return {};
+}
+
+Status DdlEditor::CopyIdentity(const TableDefinition& source, ColumnPosition position,
+                               ObjectId table_id) {
+  const ColumnDefinition& column = source.columns[position];
+  if (column.identity == IdentityKind::kNone) return {};
+  const auto& sequence =
+      *catalog_->Find<SequenceDefinition>(ListOwnedSequences(source.id, position).front());
+  const ast::Identity identity{.is_always = column.identity == IdentityKind::kAlways,
+                               .options = {.increment = sequence.increment,
+                                           .minimum = sequence.minimum,
+                                           .maximum = sequence.maximum,
+                                           .start = sequence.start,
+                                           .cache = sequence.cache_size,
+                                           .is_cyclic = sequence.is_cyclic}};
+  return AddColumnSequence(table_id, *catalog_->GetTable(table_id)->FindColumn(column.name),
+                           &identity);
+}
+
+}  // namespace snapshard::sql
