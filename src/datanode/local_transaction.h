@@ -53,6 +53,8 @@ struct LocalTransaction {
   std::unique_ptr<SpillQueue> spills;                   // Null unless it has spilled rows.
   absl::InlinedVector<CommandStart, 4> command_starts;  // In increasing order of command.
 
+  std::optional<CommandStart> rollback_target;  // While a large rollback is in progress.
+
   uint64_t link_id = 0;  // 0 if an earlier primary prepared it.
   TimePoint start_time;
   TimePoint prepare_time = start_time;
@@ -72,7 +74,8 @@ struct LocalTransaction {
   size_t next_acquisition_index = 0;
 
   boost::intrusive::list<TransactionUser, boost::intrusive::constant_time_size<false>> users;
-  // Notified when next_request_index, the phase, lock_request or spills changes, and at the end.
+  // Notified when next_request_index, the phase, lock_request, spills or rollback_target changes,
+  // and at the end.
   Condition changed;
 };
 

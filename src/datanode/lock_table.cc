@@ -1,5 +1,7 @@
 #include "datanode/lock_table.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 namespace snapshard::datanode {
@@ -9,6 +11,11 @@ namespace {
 bool AreConflicting(LockMode left, LockMode right) {
   return static_cast<int>(left) + static_cast<int>(right) >= static_cast<int>(LockMode::kUpdate);
 }
+
+// A table that has grown beyond this shrinks when it is nearly empty.
+constexpr size_t kMaxIdleBucketCount = size_t{1} << 17;
+
+size_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
 bool IsReservation(const LockOwner& owner) { return owner.transaction_id == kInvalidTransactionId; }
 
@@ -67,13 +74,13 @@ void LockTable::TransferLastLock(LockOwner& source, LockOwner& target) {
 }
 
 const LockOwner* LockTable::FindFirstOwner(std::string_view key) const {
-  const auto entry = locks_.find(key);
-  return entry == locks_.end() ? nullptr : entry->second->holders.front().owner;
+  const RowLock* lock = FindLock({HashKey(key), key});
+  return lock == nullptr ? nullptr : lock->holders.front().owner;
 }
 
 LockHolder* LockTable::FindHolder(std::string_view key, const LockOwner& owner) {
-  const auto entry = locks_.find(key);
-  return entry == locks_.end() ? nullptr : FindHolder(*entry->second, owner);
+  RowLock* lock = FindLock({HashKey(key), key});
+  return lock == nullptr ? nullptr : FindHolder(*lock, owner);
 }
 
 LockHolder* LockTable::FindHolder(RowLock& lock, const LockOwner& owner) {
@@ -81,12 +88,18 @@ LockHolder* LockTable::FindHolder(RowLock& lock, const LockOwner& owner) {
   return holder == lock.holders.end() ? nullptr : holder;
 }
 
+RowLock* LockTable::FindLock(const SearchKey& key) const {
+  const auto slot = locks_.find(key);
+  return slot == locks_.end() ? nullptr : slot->lock.get();
+}
+
 RowLock& LockTable::GetOrCreateLock(std::string_view key) {
-  if (const auto entry = locks_.find(key); entry != locks_.end()) return *entry->second;
+  const size_t hash = HashKey(key);
+  if (RowLock* lock = FindLock({hash, key})) return *lock;
   auto lock = std::make_unique<RowLock>();
   lock->key = key;
-  const std::string_view stored_key = lock->key;
-  return *locks_.emplace(stored_key, std::move(lock)).first->second;
+  lock->hash = hash;
+  return *locks_.insert(Slot{hash, std::move(lock)}).first->lock;
 }
 
 void LockTable::RemoveReservation(RowLock& lock, TransactionId age) {
@@ -150,7 +163,11 @@ void LockTable::ServeWaiters(RowLock& lock) {
       CompleteRequest(request, verdict);
     }
   }
-  if (lock.holders.empty()) locks_.erase(locks_.find(lock.key));
+  if (!lock.holders.empty()) return;
+  locks_.erase(locks_.find(SearchKey{lock.hash, lock.key}));
+  if (locks_.bucket_count() > kMaxIdleBucketCount && locks_.size() < locks_.bucket_count() / 256) {
+    locks_.rehash(0);
+  }
 }
 
 }  // namespace snapshard::datanode

@@ -74,6 +74,7 @@ struct LockRequest
 
 struct RowLock {
   std::string key;
+  size_t hash = 0;
   absl::InlinedVector<LockHolder, 1> holders;  // Never empty.
   boost::intrusive::list<LockRequest, boost::intrusive::constant_time_size<false>> waiters;
 };
@@ -113,6 +114,29 @@ class LockTable {
   size_t GetLockCount() const { return locks_.size(); }
 
  private:
+  // Has the hash inline, so that growing the table reads no key.
+  struct Slot {
+    size_t hash;
+    std::unique_ptr<RowLock> lock;
+  };
+
+  struct SearchKey {
+    size_t hash;
+    std::string_view key;
+  };
+
+  struct SlotTraits {
+    using is_transparent = void;
+    size_t operator()(const auto& value) const { return value.hash; }
+    bool operator()(const SearchKey& left, const Slot& right) const {
+      return left.hash == right.hash && left.key == right.lock->key;
+    }
+    bool operator()(const Slot& left, const Slot& right) const {
+      return (*this)(SearchKey{left.hash, left.lock->key}, right);
+    }
+  };
+
+  RowLock* FindLock(const SearchKey& key) const;
   RowLock& GetOrCreateLock(std::string_view key);
   void RemoveReservation(RowLock& lock, TransactionId age);
   LockResult JudgeRequest(const RowLock& lock, const LockRequest& request) const;
@@ -121,8 +145,8 @@ class LockTable {
   // Also removes `lock` if it is no longer held.
   void ServeWaiters(RowLock& lock);
 
-  HashMap<std::string_view, std::unique_ptr<RowLock>, StringHash> locks_;  // By RowLock::key.
-  HashMap<TransactionId, uint32_t> reservation_counts_;                    // By age.
+  boost::unordered_flat_set<Slot, SlotTraits, SlotTraits> locks_;
+  HashMap<TransactionId, uint32_t> reservation_counts_;  // By age.
 };
 
 }  // namespace snapshard::datanode

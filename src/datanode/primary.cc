@@ -78,7 +78,8 @@ void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {
   CleanupRecord record{std::move(reply.retention), reply.dropped_through_version,
                        std::move(reply.dropped_storage_ids)};
   // A version that is written back after the removal of its storage would stay there forever.
-  if (std::ranges::any_of(record.dropped_storage_ids, [&](StorageId storage_id) {
+  if (!transactions_.IsReady() ||
+      std::ranges::any_of(record.dropped_storage_ids, [&](StorageId storage_id) {
         return transactions_.GetOverlay().HasVersionIn(GetStorageRange(storage_id));
       })) {
     record.dropped_through_version = 0;

@@ -73,7 +73,8 @@ Status Request::JoinTransaction(uint64_t link_id) {
 
 bool Request::HasTurn() const {
   return transaction_ == nullptr ||
-         transaction_->next_request_index >= message_.locking_request_count;
+         (transaction_->next_request_index >= message_.locking_request_count &&
+          !transaction_->rollback_target);
 }
 
 bool Request::MustDrainSpills() const {

@@ -85,7 +85,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
 
   void SubmitTo(Worker& worker, std::coroutine_handle<> handle);
   Status JoinTransaction(uint64_t link_id);
-  // Whether the earlier locking requests of the transaction have ended.
+  // Whether the earlier locking requests and rollbacks of the transaction have ended.
   bool HasTurn() const;
   bool MustDrainSpills() const;
   void EndLocking(const Status& status);

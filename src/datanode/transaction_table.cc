@@ -14,9 +14,21 @@ constexpr Duration kUnresolvedAge = 400ms;
 // The bytes of write sets that one turn removes from the overlay.
 constexpr size_t kRemovalSliceSize = size_t{32} << 10;
 
+// Returns `count` lowered by at most `step`, but not below `target`.
+size_t ApproachCount(size_t count, size_t target, size_t step) {
+  return std::max(target, count - std::min(count, step));
+}
+
 bool HasMoreToPrepare(const LocalTransaction& transaction) {
   return transaction.next_write_key ||
          transaction.next_acquisition_index < transaction.owner.acquisitions.size();
+}
+
+void RestoreWriteLocks(std::string_view segment, LockOwner& owner, LockTable& locks) {
+  VisitRecords<RowWrite>(segment, [&](const RowWrite& write) {
+    locks.Restore(write.key, owner,
+                  write.key_writer_offset == 0 ? LockMode::kUpdate : LockMode::kNoKeyUpdate);
+  });
 }
 
 }  // namespace
@@ -33,47 +45,59 @@ TransactionTable::TransactionTable(EventLoop& loop, const DataNodeOptions& optio
       bulk_load_decided_(loop),
       late_decision_timer_(loop.CreateTimer([this] { CheckAwaitedDecisions(); })),
       cleanup_timer_(loop.CreateTimer([this] { RunCleanupSlice(); })) {
-  for (const auto& logged : state.GetCommittedTransactions()) {
-    for (const std::string& segment : logged->write_set.segments) {
-      overlay_.AddSegment(logged->write_set, segment);
-    }
-  }
+  for (const auto& logged : state.GetCommittedTransactions()) InheritParts(*logged);
   for (const auto& [transaction_id, logged] : state.GetPreparedTransactions()) {
-    RestorePrepared(*logged);
+    // This member may have seen the outcome as an earlier primary, without logging it.
+    logged->write_set.outcome = TransactionOutcome::kInProgress;
+    InheritTransaction(transaction_id, logged->age);
+    InheritParts(*logged);
+    if (!logged->locks.empty())
+      inherited_parts_.push_back({nullptr, transaction_id, logged->locks});
   }
   for (const auto& [transaction_id, load] : state.GetBulkLoads().ExportLoads()) {
     if (load.outcome == TransactionOutcome::kInProgress && Find(transaction_id) == nullptr) {
-      Inherit(transaction_id, load.age);
+      InheritTransaction(transaction_id, load.age);
     }
   }
   state.SetListener(this);
+  RunCleanupSlice();
 }
 
 TransactionTable::~TransactionTable() { state_.SetListener(nullptr); }
 
 // It may not have voted, in which case the manager aborts it.
-LocalTransaction& TransactionTable::Inherit(TransactionId transaction_id, TransactionId age) {
+void TransactionTable::InheritTransaction(TransactionId transaction_id, TransactionId age) {
   LocalTransaction& transaction = Create(transaction_id, age, /*link_id=*/0);
   transaction.phase = TransactionPhase::kPrepared;
   transaction.is_awaited = true;
-  return transaction;
 }
 
-void TransactionTable::RestorePrepared(LoggedTransaction& logged) {
-  WriteSet& write_set = logged.write_set;
-  // This member may have seen the outcome as an earlier primary, without logging it.
-  write_set.outcome = TransactionOutcome::kInProgress;
-  LocalTransaction& transaction = Inherit(write_set.transaction_id, logged.age);
-  for (const std::string& segment : write_set.segments) {
-    overlay_.AddSegment(write_set, segment);
-    VisitRecords<RowWrite>(segment, [&](const RowWrite& write) {
-      locks_.Restore(write.key, transaction.owner,
-                     write.key_writer_offset == 0 ? LockMode::kUpdate : LockMode::kNoKeyUpdate);
-    });
+void TransactionTable::InheritParts(const LoggedTransaction& logged) {
+  for (const std::string& segment : logged.write_set.segments) {
+    inherited_parts_.push_back({&logged.write_set, logged.write_set.transaction_id, segment});
   }
-  VisitRecords<LoggedLock>(logged.locks, [&](const LoggedLock& lock) {
-    locks_.Restore(lock.key, transaction.owner, lock.mode);
-  });
+}
+
+// The write sets stay valid, because their removal waits for the restoration. The logged locks are
+// valid while their transaction has not ended.
+void TransactionTable::RestoreSlice() {
+  for (size_t size = 0; size < options_.prepare_part_size && !inherited_parts_.empty();) {
+    auto& [write_set, transaction_id, records] = inherited_parts_.front();
+    LocalTransaction* transaction = Find(transaction_id);
+    if (write_set == nullptr && transaction != nullptr) {
+      Decoder decoder(records);
+      const auto lock = decoder.Read<LoggedLock>();
+      locks_.Restore(lock.key, transaction->owner, lock.mode);
+      size += lock.key.size();
+      records = decoder.GetRemainingBytes();
+      if (!records.empty()) continue;
+    } else if (write_set != nullptr) {
+      size += records.size();
+      overlay_.AddSegment(*write_set, records);
+      if (transaction != nullptr) RestoreWriteLocks(records, transaction->owner, locks_);
+    }
+    inherited_parts_.pop_front();
+  }
 }
 
 LocalTransaction* TransactionTable::Find(TransactionId transaction_id) {
@@ -126,9 +150,28 @@ void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandI
   auto* start =
       std::ranges::lower_bound(starts, command_id, {}, &LocalTransaction::CommandStart::command_id);
   if (start == starts.end()) return;
-  transaction.writes.Truncate(start->write_count);
-  locks_.ReleaseAfter(transaction.owner, start->acquisition_count);
+  transaction.rollback_target = *start;
   starts.erase(start, starts.end());
+  if (RollBackSlice(transaction)) return;
+  rolling_back_ids_.push_back(transaction.GetId());
+  cleanup_timer_->Start(0s);
+}
+
+bool TransactionTable::RollBackSlice(LocalTransaction& transaction) {
+  if (!transaction.rollback_target) return true;
+  const auto [command_id, write_count, acquisition_count] = *transaction.rollback_target;
+  WriteBuffer& writes = transaction.writes;
+  writes.Truncate(ApproachCount(writes.GetWriteCount(), write_count, options_.lock_slice_count));
+  const size_t held_count = transaction.owner.acquisitions.size();
+  locks_.ReleaseAfter(transaction.owner,
+                      ApproachCount(held_count, acquisition_count, options_.lock_slice_count));
+  if (writes.GetWriteCount() > write_count ||
+      transaction.owner.acquisitions.size() > acquisition_count) {
+    return false;
+  }
+  transaction.rollback_target.reset();
+  transaction.changed.NotifyAll();
+  return true;
 }
 
 SpillQueue& TransactionTable::GetSpillQueue(LocalTransaction& transaction) {
@@ -315,12 +358,19 @@ void TransactionTable::HandleRemoval(std::unique_ptr<LoggedTransaction> logged) 
 
 bool TransactionTable::ReleaseLockSlice(LocalTransaction& transaction) {
   const size_t held_count = transaction.owner.acquisitions.size();
-  locks_.ReleaseAfter(transaction.owner,
-                      held_count - std::min(held_count, options_.lock_slice_count));
+  locks_.ReleaseAfter(transaction.owner, ApproachCount(held_count, 0, options_.lock_slice_count));
   return held_count <= options_.lock_slice_count;
 }
 
 void TransactionTable::RunCleanupSlice() {
+  if (!inherited_parts_.empty()) {
+    RestoreSlice();
+    return cleanup_timer_->Start(0s);
+  }
+  if (!rolling_back_ids_.empty()) {
+    LocalTransaction* transaction = Find(rolling_back_ids_.front());
+    if (transaction == nullptr || RollBackSlice(*transaction)) rolling_back_ids_.pop_front();
+  }
   if (!releasing_transactions_.empty() && ReleaseLockSlice(*releasing_transactions_.front())) {
     releasing_transactions_.pop_front();
   }
@@ -331,7 +381,9 @@ void TransactionTable::RunCleanupSlice() {
     write_set.segments.pop_front();
     if (write_set.segments.empty()) removed_transactions_.pop_front();
   }
-  if (!releasing_transactions_.empty() || !removed_transactions_.empty()) cleanup_timer_->Start(0s);
+  if (!rolling_back_ids_.empty() || !releasing_transactions_.empty() ||
+      !removed_transactions_.empty())
+    cleanup_timer_->Start(0s);
 }
 
 }  // namespace snapshard::datanode

@@ -71,18 +71,27 @@ class TransactionTable final : private GroupStateListener {
   // Returns the transactions whose outcome the manager should be asked for.
   std::vector<TransactionId> ListUnresolvedIds() const;
 
-  // False until the rows that earlier primaries have spilled are in the row store.
-  bool IsReady() const { return inherited_spill_count_ == 0; }
+  // False until the work of earlier primaries is in the overlay, the locks and the row store.
+  bool IsReady() const { return inherited_spill_count_ == 0 && inherited_parts_.empty(); }
   TransactionStatistics CollectStatistics() const;
 
  private:
+  struct InheritedPart {
+    const WriteSet* write_set;  // Null for a part with locks.
+    TransactionId transaction_id;
+    std::string_view records;
+  };
+
   void HandlePreparePart(LoggedTransaction& logged, std::string_view segment) override;
   void HandleRemoval(std::unique_ptr<LoggedTransaction> logged) override;
   void HandleSpillStored(TransactionId transaction_id) override;
   void HandleBulkLoadDecision() override { bulk_load_decided_.NotifyAll(); }
 
-  LocalTransaction& Inherit(TransactionId transaction_id, TransactionId age);
-  void RestorePrepared(LoggedTransaction& logged);
+  void InheritTransaction(TransactionId transaction_id, TransactionId age);
+  void InheritParts(const LoggedTransaction& logged);
+  void RestoreSlice();
+  // Returns whether the rollback is complete.
+  bool RollBackSlice(LocalTransaction& transaction);
   void ProposePreparePart(LocalTransaction& transaction);
   void EndTransaction(const DecisionRecord& decision, const Status& reason);
   void CheckAwaitedDecisions();
@@ -107,7 +116,9 @@ class TransactionTable final : private GroupStateListener {
   std::deque<std::pair<TimePoint, TransactionId>> awaited_decisions_;  // With their deadlines.
   std::unique_ptr<Timer> late_decision_timer_;
 
-  // Large amounts of locks and versions are released over several turns.
+  // Large amounts of locks and versions are restored and released over several turns.
+  std::deque<InheritedPart> inherited_parts_;
+  std::deque<TransactionId> rolling_back_ids_;
   std::deque<std::unique_ptr<LocalTransaction>> releasing_transactions_;
   std::deque<std::unique_ptr<LoggedTransaction>> removed_transactions_;
   std::unique_ptr<Timer> cleanup_timer_;

@@ -164,7 +164,7 @@ class RandomHistory {
     }
     group_.SendMessage(protocol::RollBackToCommand{model.transaction.id, model.savepoint->first});
     model.state = std::exchange(model.savepoint, std::nullopt)->second;
-    // A read returns only after the rollback of spilled rows has been stored.
+    // A read returns only once the rollback is complete.
     CheckRead(model);
   }
 
