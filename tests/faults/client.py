@@ -1,6 +1,7 @@
 """A connection to one coordinator that records each transaction and its outcome."""
 
 import asyncio
+import socket
 
 import asyncpg
 
@@ -26,6 +27,14 @@ def is_definite_failure(error):
     return getattr(error, "severity", None) == "ERROR" and error.sqlstate != "08007"
 
 
+def enable_keepalive(connection):
+    """A machine that loses power closes no connection. After its restart it resets a probe."""
+    client_socket = connection._transport.get_extra_info("socket")  # asyncpg has no such option.
+    client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    client_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+    client_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+
+
 class Client:
     def __init__(self, recorder, coordinator, timeout=RESPONSE_TIMEOUT):
         self.recorder = recorder
@@ -41,6 +50,7 @@ class Client:
             try:
                 self.connection = await asyncpg.connect(self.recorder.urls[self.coordinator],
                                                         timeout=CONNECT_TIMEOUT)
+                enable_keepalive(self.connection)
             except REQUEST_ERRORS:
                 self.connection = None
                 await asyncio.sleep(0.05)
