@@ -273,13 +273,15 @@ class UtilityRunner {
     block_.GetTransaction().SetLockTimeout(session_.variables.GetValues().lock_timeout);
     const sql::AccessContext access = session_.GetAccessContext();
     const sql::EvaluationContext evaluation = session_.GetEvaluationContext();
+    // An online build runs in transactions of its own, which Transaction::Interrupt() does not
+    // reach.
     const bool is_only_statement =
         position_.is_last && !position_.has_other_statements && !block_.IsInBlock();
     CO_ASSIGN_OR_RETURN(
         sql::DdlResult result,
-        co_await sql::ExecuteDdl(
+        co_await session_.interrupter.RunInterruptibly(sql::ExecuteDdl(
             statement, {session_.host.GetTransactionService(), block_.GetTransaction(),
-                        block_.GetCatalog(), access, session_, evaluation, is_only_statement}));
+                        block_.GetCatalog(), access, session_, evaluation, is_only_statement})));
     for (const Error& notice : result.notices)
       session_.SendNotice(pgwire::Severity::kNotice, notice);
     portal_.command_tag = std::move(result.command_tag);
