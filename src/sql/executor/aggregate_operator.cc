@@ -51,78 +51,91 @@ class SortedAggregateOperator final : public AggregateOperator {
 
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
     batch.Reset(GetColumnCount());
-    const Positions keys = operation_.keys;
-    if (!has_group_ && keys.empty()) StartGroup({});
+    if (!has_group_ && operation_.keys.empty()) StartGroup({});
     do {
       if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch());
-      while (input_.HasRow() && batch.GetRowCount() < row_count_hint) {
-        const RowView row = input_.TakeRow();
-        if (has_group_ && !HasKeyValues(row, keys, key_)) CO_RETURN_IF_ERROR(FinishGroup(batch));
-        if (!has_group_) StartGroup(row);
-        CO_RETURN_IF_ERROR(AddRow(row));
-      }
-    } while (!input_.IsAtEnd() && batch.GetRowCount() < row_count_hint && !state_.ShouldPause());
-    is_finished_ = input_.IsAtEnd();
-    co_return is_finished_&& has_group_ ? FinishGroup(batch) : Status();
+      CO_RETURN_IF_ERROR(ReadGroupRows());
+      if (has_group_ && !input_.NeedsFetch()) CO_RETURN_IF_ERROR(FinishGroup(batch));
+      is_finished_ = input_.IsAtEnd() && !has_group_;
+    } while (!is_finished_ && batch.GetRowCount() < row_count_hint && !state_.ShouldPause());
+    co_return {};
   }
 
  private:
+  // Stops at the first row of the next group.
+  Status ReadGroupRows() {
+    if (!has_group_ && input_.HasRow()) StartGroup(input_.GetRow());
+    while (input_.HasRow() && HasKeyValues(input_.GetRow(), operation_.keys, key_)) {
+      RETURN_IF_ERROR(AddRow(input_.TakeRow()));
+    }
+    return {};
+  }
+
   void StartGroup(RowView row) {
     has_group_ = true;
+    next_call_ = 0;
     key_.clear();
     for (const Position position : operation_.keys) key_.push_back(row[position]);
     accumulators_.clear();
     AddAccumulators(accumulators_);
-    sorters_.clear();
-    for (const Call& call : operation_.calls) {
-      if (!call.order.empty()) sorters_.emplace_back(call.order, state_.memory_budget_bytes);
+    sorters_.resize(operation_.calls.size());
+    for (size_t index = 0; index < sorters_.size(); ++index) {
+      const Call& call = operation_.calls[index];
+      if (!call.order.empty()) sorters_[index].emplace(call.order, state_.memory_budget_bytes);
     }
   }
 
   Status AddRow(RowView row) {
-    auto sorter = sorters_.begin();
-    auto accumulator = accumulators_.begin();
-    for (const Call& call : operation_.calls) {
-      if (PassesFilter(call, row)) {
-        RETURN_IF_ERROR(call.order.empty() ? Accumulate(call, row, **accumulator)
-                                           : sorter->AddRow(row));
-      }
-      sorter += call.order.empty() ? 0 : 1;
-      ++accumulator;
-    }
-    return {};
-  }
-
-  Status AccumulateSortedRows(const Call& call, Sorter& sorter, Accumulator& accumulator) {
-    RETURN_IF_ERROR(sorter.Sort());
-    row_.resize(GetInputColumnCount());
-    previous_row_.resize(row_.size());
-    for (bool is_first = true; !sorter.IsAtEnd(); is_first = false) {
-      RETURN_IF_ERROR(sorter.ReadRow(row_));
-      if (call.is_distinct && !is_first && CompareRows(row_, previous_row_, call.order) == 0) {
-        continue;
-      }
-      RETURN_IF_ERROR(Accumulate(call, row_, accumulator));
-      row_.swap(previous_row_);
-    }
-    return {};
-  }
-
-  Status FinishGroup(RowBatch& batch) {
-    has_group_ = false;
-    auto sorter = sorters_.begin();
     for (size_t index = 0; index < accumulators_.size(); ++index) {
       const Call& call = operation_.calls[index];
-      if (call.order.empty()) continue;
-      RETURN_IF_ERROR(AccumulateSortedRows(call, *sorter++, *accumulators_[index]));
+      if (!PassesFilter(call, row)) continue;
+      RETURN_IF_ERROR(call.order.empty() ? Accumulate(call, row, *accumulators_[index])
+                                         : sorters_[index]->AddRow(row));
     }
+    return {};
+  }
+
+  // Returns false if it has paused.
+  Result<bool> AccumulateSortedRows(const Call& call, Sorter& sorter, Accumulator& accumulator) {
+    if (!std::exchange(is_call_sorted_, true)) {
+      RETURN_IF_ERROR(sorter.Sort());
+      previous_row_.clear();
+    }
+    while (!sorter.IsAtEnd()) {
+      row_.resize(GetInputColumnCount());
+      RETURN_IF_ERROR(sorter.ReadRow(row_));
+      if (!call.is_distinct || previous_row_.empty() ||
+          CompareRows(row_, previous_row_, call.order) != 0) {
+        RETURN_IF_ERROR(Accumulate(call, row_, accumulator));
+        row_.swap(previous_row_);
+      }
+      state_.AddWork(1);
+      if (state_.ShouldPause()) return false;
+    }
+    is_call_sorted_ = false;
+    return true;
+  }
+
+  // Keeps the group if it has to pause.
+  Status FinishGroup(RowBatch& batch) {
+    for (; next_call_ < accumulators_.size(); ++next_call_) {
+      if (!sorters_[next_call_]) continue;
+      ASSIGN_OR_RETURN(const bool is_done,
+                       AccumulateSortedRows(operation_.calls[next_call_], *sorters_[next_call_],
+                                            *accumulators_[next_call_]));
+      if (!is_done) return {};
+      sorters_[next_call_].reset();
+    }
+    has_group_ = false;
     return EmitGroup(key_, accumulators_, batch);
   }
 
   bool has_group_ = false;
   Row key_;
   std::vector<AccumulatorPtr> accumulators_;
-  std::vector<Sorter> sorters_;  // One per call that has an order.
+  std::vector<std::optional<Sorter>> sorters_;  // For the calls that have an order.
+  size_t next_call_ = 0;                        // That FinishGroup() has to complete.
+  bool is_call_sorted_ = false;
   Row row_;
   Row previous_row_;
 };

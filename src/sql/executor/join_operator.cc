@@ -15,7 +15,9 @@ class JoinOperator : public ReadingOperator<physical::Join> {
         right_column_count_(setup.node.children[1].columns.size()) {
     for (const Position key : operation.right_keys)
       right_keys_.emplace_back(key - left_column_count_);
-    if (operation.condition) joined_row_.resize(left_column_count_ + right_column_count_);
+    if (!operation.condition) return;
+    condition_.emplace(*operation.condition);
+    joined_row_.resize(left_column_count_ + right_column_count_);
   }
 
  protected:
@@ -30,8 +32,8 @@ class JoinOperator : public ReadingOperator<physical::Join> {
     state_.AddWork(1);
     if (operation_.condition) {
       std::ranges::copy(right_row, joined_row_.begin() + left_column_count_);
-      ASSIGN_OR_RETURN(const bool is_match,
-                       EvaluatePredicate(**operation_.condition, joined_row_, state_.context));
+      ASSIGN_OR_RETURN(const bool is_match, EvaluatePredicate(condition_->Get(1, state_.context),
+                                                              joined_row_, state_.context));
       if (!is_match) return false;
     }
     is_left_row_matched_ = true;
@@ -77,6 +79,7 @@ class JoinOperator : public ReadingOperator<physical::Join> {
   }
 
   bool is_left_row_matched_ = false;
+  std::optional<FoldingExpression> condition_;
   Row joined_row_;
 };
 

@@ -12,6 +12,7 @@
 #include "sql/executor/row_batch.h"
 #include "sql/executor/row_buffer.h"
 #include "sql/executor/row_keys.h"
+#include "sql/expression/evaluator.h"
 #include "txn/shard_access.h"
 
 namespace snapshard::sql {
@@ -128,6 +129,27 @@ OperatorPtr CreateReaderOperator(RowReader& reader, size_t column_count,
 
 // Returns an operator that yields the rows of `buffer`, which outlives it.
 OperatorPtr CreateBufferOperator(SharedBuffer& buffer, size_t column_count);
+
+// An expression whose parameters and stable functions are evaluated in advance, once it has been
+// used often enough to pay for that.
+class FoldingExpression {
+ public:
+  explicit FoldingExpression(const ExpressionPtr& expression) : expression_(expression) {}
+
+  // Returns the expression to evaluate for the next `row_count` rows.
+  const Expression& Get(size_t row_count, const EvaluationContext& context) {
+    if (!folded_ && (row_count_ += row_count) >= kMinRowCount)
+      folded_ = FoldConstants(expression_, context);
+    return folded_ ? *folded_ : *expression_;
+  }
+
+  static constexpr size_t kMinRowCount = 64;
+
+ private:
+  const ExpressionPtr& expression_;
+  ExpressionPtr folded_;
+  size_t row_count_ = 0;
+};
 
 struct EvaluatedLimit {
   uint64_t count = UINT64_MAX;

@@ -63,10 +63,7 @@ class FilterOperator final : public NodeOperator<physical::Filter> {
     CO_RETURN_IF_ERROR(co_await input_->Produce(batch, row_count_hint));
     is_finished_ = input_->IsFinished();
     state_.AddWork(batch.GetRowCount());
-    if (!folded_condition_ && batch.GetRowCount() >= kMinRowCountToFold) {
-      folded_condition_ = FoldConstants(operation_.condition, state_.context);
-    }
-    const Expression& condition = folded_condition_ ? *folded_condition_ : *operation_.condition;
+    const Expression& condition = condition_.Get(batch.GetRowCount(), state_.context);
     size_t kept_row_count = 0;
     Value result;
     for (size_t index = 0; index < batch.GetRowCount(); ++index) {
@@ -85,10 +82,8 @@ class FilterOperator final : public NodeOperator<physical::Filter> {
   }
 
  private:
-  static constexpr size_t kMinRowCountToFold = 64;
-
   OperatorPtr input_;
-  ExpressionPtr folded_condition_;
+  FoldingExpression condition_{operation_.condition};
 };
 
 class ProjectOperator final : public ReadingOperator<physical::Project> {
@@ -96,9 +91,14 @@ class ProjectOperator final : public ReadingOperator<physical::Project> {
   using ReadingOperator::ReadingOperator;
 
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
-    const std::vector<ExpressionPtr>& expressions = operation_.expressions;
-    batch.Reset(expressions.size());
+    batch.Reset(GetColumnCount());
     if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count_hint));
+    if (row_count_ >= FoldingExpression::kMinRowCount && folded_expressions_.empty()) {
+      for (const ExpressionPtr& expression : operation_.expressions)
+        folded_expressions_.push_back(FoldConstants(expression, state_.context));
+    }
+    const auto& expressions =
+        folded_expressions_.empty() ? operation_.expressions : folded_expressions_;
     const bool is_async = HasAsyncExpression(expressions);
     // The hint is honored exactly, so that a LIMIT above prevents errors and side effects.
     while (input_.HasRow() && batch.GetRowCount() < row_count_hint) {
@@ -110,9 +110,14 @@ class ProjectOperator final : public ReadingOperator<physical::Project> {
         CO_RETURN_IF_ERROR(EvaluateRow(expressions, row, state_.context, batch.AddRow()));
       }
     }
+    row_count_ += batch.GetRowCount();
     is_finished_ = input_.IsAtEnd();
     co_return {};
   }
+
+ private:
+  size_t row_count_ = 0;
+  std::vector<ExpressionPtr> folded_expressions_;
 };
 
 class FunctionScanOperator final : public ReadingOperator<physical::FunctionScan> {

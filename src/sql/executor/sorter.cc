@@ -1,7 +1,6 @@
 #include "sql/executor/sorter.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "sql/types/key_encoding.h"
 #include "sql/types/row_encoding.h"
@@ -9,13 +8,9 @@
 namespace snapshard::sql {
 namespace {
 
+constexpr size_t kRunSizeBytes = 512 << 10;
 constexpr size_t kBlockSizeBytes = 64 << 10;
 constexpr size_t kMinExcessRowCount = 256;
-
-struct RecordHeader {
-  uint32_t key_size = 0;
-  uint32_t row_size = 0;
-};
 
 std::pair<uint64_t, uint64_t> GetKeyPrefix(std::string_view key) {
   constexpr size_t kPrefixSize = 15;
@@ -33,47 +28,35 @@ Sorter::Sorter(std::vector<OrderedPosition> keys, size_t memory_budget_bytes,
       memory_budget_bytes_(memory_budget_bytes),
       max_row_count_(std::max<uint64_t>(max_row_count, 1)) {}
 
-Sorter::Record Sorter::ParseRecord(const char* start) {
-  RecordHeader header;
-  std::memcpy(&header, start, sizeof(header));
-  const char* key = start + sizeof(header);
-  return {.key = {key, header.key_size},
-          .row = {key + header.key_size, header.row_size},
-          .bytes = {start, sizeof(header) + header.key_size + header.row_size}};
-}
-
 Status Sorter::AddRow(RowView row) {
   const size_t offset = records_.size();
-  const size_t key_offset = offset + sizeof(RecordHeader);
+  const size_t key_offset = offset + sizeof(SortRecord::Header);
   records_.resize(key_offset);
   for (const OrderedPosition& key : keys_) AppendKey(row[key.position], key.order, records_);
-  const std::string_view key = std::string_view(records_).substr(key_offset);
+  const size_t key_size = records_.size() - key_offset;
+  const std::string_view key(records_.data() + key_offset, key_size);
   if (cutoff_key_ && key >= *cutoff_key_) {
     records_.resize(offset);
     return {};
   }
   entries_.push_back({GetKeyPrefix(key), offset});
   AppendRow(row, records_);
-  if (records_.size() - key_offset > UINT32_MAX) {
+  const size_t size = records_.size() - key_offset;
+  if (size > UINT32_MAX)
     return MakeError(sql_state::kProgramLimitExceeded, "row of {} bytes is too large to sort",
-                     records_.size() - key_offset);
-  }
-  const RecordHeader header{static_cast<uint32_t>(key.size()),
-                            static_cast<uint32_t>(records_.size() - key_offset - key.size())};
+                     size);
+  const SortRecord::Header header{static_cast<uint32_t>(key_size),
+                                  static_cast<uint32_t>(size - key_size)};
   std::memcpy(records_.data() + offset, &header, sizeof(header));
 
   if (entries_.size() / 2 >= std::max<uint64_t>(max_row_count_, kMinExcessRowCount)) {
-    DiscardExcessRows();
+    SortEntries();
+    entries_.resize(max_row_count_);
+    cutoff_key_ = GetRecord(entries_.back()).key;
+    records_ = CopyRecords();
   }
-  const size_t size_bytes = records_.size() + entries_.size() * sizeof(Entry);
-  return size_bytes > memory_budget_bytes_ ? WriteRun() : Status();
-}
-
-Sorter::Record Sorter::GetSortedRecord(size_t index) const {
-  constexpr size_t kPrefetchDistance = 16;
-  if (index + kPrefetchDistance < entries_.size())
-    __builtin_prefetch(records_.data() + entries_[index + kPrefetchDistance].offset);
-  return GetRecord(entries_[index]);
+  return records_.size() >= std::min(kRunSizeBytes, memory_budget_bytes_ / 4) ? FinishRun()
+                                                                              : Status();
 }
 
 void Sorter::SortEntries() {
@@ -85,83 +68,64 @@ void Sorter::SortEntries() {
   });
 }
 
-void Sorter::DiscardExcessRows() {
-  SortEntries();
-  entries_.resize(max_row_count_);
-  cutoff_key_ = GetRecord(entries_.back()).key;
+std::string Sorter::CopyRecords() {
   std::string records;
+  records.reserve(records_.size());
   for (Entry& entry : entries_) {
     const std::string_view bytes = GetRecord(entry).bytes;
     entry.offset = records.size();
     records += bytes;
   }
-  records_ = std::move(records);
+  return records;
 }
 
-Status Sorter::WriteRun() {
+Status Sorter::FinishRun() {
   SortEntries();
-  if (!file_) file_ = std::make_unique<SpillFile>();
-  Run& run = runs_.emplace_back();
-  std::string block;
-  for (size_t index = 0; index < entries_.size(); ++index) {
-    block += GetSortedRecord(index).bytes;
-    if (block.size() < kBlockSizeBytes && index + 1 < entries_.size()) continue;
-    ASSIGN_OR_RETURN(run.blocks.emplace_back(), file_->Append(block));
-    block.clear();
-  }
+  memory_runs_.push_back({.bytes = CopyRecords()});
+  const size_t size_bytes = records_.size();
+  memory_runs_size_bytes_ += size_bytes;
   entries_.clear();
   records_.clear();
-  return {};
+  if (memory_runs_size_bytes_ <= memory_budget_bytes_ / 2) return SpillRecords(2 * size_bytes);
+
+  RETURN_IF_ERROR(SpillRecords(SIZE_MAX));
+  if (!file_) file_ = std::make_unique<SpillFile>();
+  disk_runs_.emplace_back();
+  memory_runs_size_bytes_ = 0;
+  return merger_.Start(std::exchange(memory_runs_, {}), nullptr);
 }
 
-Result<bool> Sorter::AdvanceRun(Run& run) {
-  const char* next = run.head.bytes.data() + run.head.bytes.size();
-  if (run.next_block == 0 || next == run.bytes.data() + run.bytes.size()) {
-    if (run.next_block == run.blocks.size()) return false;
-    RETURN_IF_ERROR(file_->Read(run.blocks[run.next_block++], run.bytes));
-    next = run.bytes.data();
+Status Sorter::SpillRecords(size_t size_bytes) {
+  std::string block;
+  for (size_t written_size = 0; written_size < size_bytes && !merger_.IsAtEnd();
+       written_size += block.size()) {
+    block.clear();
+    while (block.size() < kBlockSizeBytes && !merger_.IsAtEnd()) {
+      block += merger_.GetFirstRecord().bytes;
+      RETURN_IF_ERROR(merger_.Advance());
+    }
+    ASSIGN_OR_RETURN(disk_runs_.back().blocks.emplace_back(), file_->Append(block));
   }
-  run.head = ParseRecord(next);
-  return true;
-}
-
-bool Sorter::IsRunAfter(size_t left, size_t right) const {
-  const int order = runs_[left].head.key.compare(runs_[right].head.key);
-  return order != 0 ? order > 0 : left > right;
+  return {};
 }
 
 Status Sorter::Sort() {
-  if (runs_.empty()) {
-    SortEntries();
-    return {};
-  }
-  RETURN_IF_ERROR(WriteRun());
-  records_.shrink_to_fit();
-  entries_.shrink_to_fit();
-  for (size_t index = 0; index < runs_.size(); ++index) {
-    ASSIGN_OR_RETURN(const bool has_head, AdvanceRun(runs_[index]));
-    if (has_head) heap_.push_back(index);
-  }
-  std::ranges::make_heap(heap_, std::bind_front(&Sorter::IsRunAfter, this));
-  return {};
+  SortEntries();
+  if (disk_runs_.empty() && memory_runs_.empty()) return {};
+  std::vector<SortedRun> runs = std::move(disk_runs_);
+  std::ranges::move(merger_.TakeRuns(), std::back_inserter(runs));
+  std::ranges::move(memory_runs_, std::back_inserter(runs));
+  runs.push_back({.bytes = CopyRecords()});
+  entries_.clear();
+  return merger_.Start(std::move(runs), file_.get());
 }
 
 Status Sorter::ReadRow(std::span<Value> row) {
-  if (runs_.empty()) {
-    std::string_view bytes = GetSortedRecord(next_entry_++).row;
-    return sql::ReadRow(bytes, row);
-  }
-  const auto is_after = [this](size_t left, size_t right) { return IsRunAfter(left, right); };
-  std::ranges::pop_heap(heap_, is_after);
-  Run& run = runs_[heap_.back()];
-  RETURN_IF_ERROR(sql::ReadRow(run.head.row, row));
-  ASSIGN_OR_RETURN(const bool has_head, AdvanceRun(run));
-  if (has_head) {
-    std::ranges::push_heap(heap_, is_after);
-  } else {
-    heap_.pop_back();
-  }
-  return {};
+  const bool is_merging = entries_.empty();
+  std::string_view bytes =
+      (is_merging ? merger_.GetFirstRecord() : GetRecord(entries_[next_entry_++])).row;
+  RETURN_IF_ERROR(sql::ReadRow(bytes, row));
+  return is_merging ? merger_.Advance() : Status();
 }
 
 }  // namespace snapshard::sql

@@ -48,14 +48,21 @@ class WindowOperator final : public ReadingOperator<physical::Window> {
     return {};
   }
 
+  // Keeps its progress in `row_` if an evaluator pauses.
   Status EmitRow(RowBatch& batch) {
-    ASSIGN_OR_RETURN(const RowView input_row, partition_.rows.GetRow(current_.index));
-    const std::span<Value> row = batch.CopyRow(input_row);
-    current_.values = row;
-    size_t column = GetInputColumnCount();
-    for (WindowEvaluator& evaluator : evaluators_) {
-      ASSIGN_OR_RETURN(row[column++], evaluator.Evaluate(current_));
+    if (row_.empty()) {
+      ASSIGN_OR_RETURN(const RowView input_row, partition_.rows.GetRow(current_.index));
+      row_.assign(input_row.begin(), input_row.end());
     }
+    while (row_.size() < GetColumnCount()) {
+      current_.values = row_;
+      ASSIGN_OR_RETURN(std::optional<Value> result,
+                       evaluators_[row_.size() - GetInputColumnCount()].Evaluate(current_));
+      if (!result) return {};
+      row_.push_back(*std::move(result));
+    }
+    batch.MoveRow(row_);
+    row_.clear();
     if (++current_.index == partition_.GetGroupStart(current_.group_index + 1)) {
       ++current_.group_index;
     }
@@ -71,6 +78,7 @@ class WindowOperator final : public ReadingOperator<physical::Window> {
   Row group_row_;  // The first row of the last peer group that was read.
   std::vector<WindowEvaluator> evaluators_;
   CurrentWindowRow current_;
+  Row row_;
 };
 
 }  // namespace

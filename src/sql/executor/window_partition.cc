@@ -19,9 +19,11 @@ Value MakeCount(size_t count) { return Value::FromInteger(static_cast<int64_t>(c
 
 }  // namespace
 
-Result<Value> WindowEvaluator::Evaluate(const CurrentWindowRow& current) {
+Result<std::optional<Value>> WindowEvaluator::Evaluate(const CurrentWindowRow& current) {
   const auto* function = std::get_if<WindowFunction>(&call_.function.definition->implementation);
-  return function != nullptr ? EvaluateFunction(*function, current) : EvaluateAggregate(current);
+  if (function == nullptr) return EvaluateAggregate(current);
+  ASSIGN_OR_RETURN(Value result, EvaluateFunction(*function, current));
+  return result;
 }
 
 Result<RowRange> WindowEvaluator::FindFrame(const CurrentWindowRow& current) {
@@ -180,66 +182,78 @@ Result<Value> WindowEvaluator::GetFirstArgument(size_t row_index) {
   return row[call_.arguments[0]];
 }
 
-Status WindowEvaluator::AddRows(RowRange range, Accumulator& accumulator) {
-  state_.AddWork(range.end - range.begin);
-  for (size_t index = range.begin; index < range.end; ++index) {
-    ASSIGN_OR_RETURN(const RowView row, partition_.rows.GetRow(index));
-    if (call_.filter && !row[*call_.filter].IsTrue()) continue;
-    RETURN_IF_ERROR(accumulator.Add(GatherValues(row, call_.arguments, arguments_)));
-  }
-  return {};
+Status WindowEvaluator::AddRow(size_t row_index, Accumulator& accumulator) {
+  state_.AddWork(1);
+  ASSIGN_OR_RETURN(const RowView row, partition_.rows.GetRow(row_index));
+  if (call_.filter && !row[*call_.filter].IsTrue()) return {};
+  return accumulator.Add(GatherValues(row, call_.arguments, arguments_));
 }
 
-Result<Value> WindowEvaluator::EvaluateAggregate(const CurrentWindowRow& current) {
+void WindowEvaluator::RestartAccumulator(size_t row_index) {
+  accumulator_ = call_.function.CreateAccumulator(state_.context);
+  accumulated_ = {row_index, row_index};
+  accumulated_result_.reset();
+  suffix_states_.clear();
+}
+
+Result<bool> WindowEvaluator::ExtendAccumulator(size_t end) {
+  while (accumulated_.end < end) {
+    accumulated_result_.reset();
+    RETURN_IF_ERROR(AddRow(accumulated_.end++, *accumulator_));
+    if (state_.ShouldPause()) break;
+  }
+  return accumulated_.end >= end;
+}
+
+Result<std::optional<Value>> WindowEvaluator::EvaluateAggregate(const CurrentWindowRow& current) {
   ASSIGN_OR_RETURN(const RowRange frame, FindFrame(current));
-  if (call_.exclusion != FrameExclusion::kNone) {
-    const auto accumulator = call_.function.CreateAccumulator(state_.context);
-    for (const RowRange& part : ApplyExclusion(frame, current)) {
-      RETURN_IF_ERROR(AddRows(part, *accumulator));
-    }
-    return accumulator->GetResult();
-  }
-  const bool is_extension =
-      accumulator_ && frame.begin == accumulated_.begin && frame.end >= accumulated_.end;
-  if (is_extension && frame.end == accumulated_.end && accumulated_result_) {
-    return *accumulated_result_;
-  }
-  if (!is_extension) {
+  if (call_.exclusion != FrameExclusion::kNone) return AggregateWithExclusion(frame, current);
+  if (!accumulator_ || frame.begin != accumulated_.begin || frame.end < accumulated_.end) {
     if (accumulator_ && frame.end - frame.begin >= kMinMovingFrameRowCount &&
         HasSmallState(call_.function)) {
       return AggregateMovingFrame(frame);
     }
-    accumulator_ = call_.function.CreateAccumulator(state_.context);
-    accumulated_ = {frame.begin, frame.begin};
-    suffix_states_.clear();
+    RestartAccumulator(frame.begin);
   }
-  RETURN_IF_ERROR(AddRows({std::exchange(accumulated_.end, frame.end), frame.end}, *accumulator_));
-  ASSIGN_OR_RETURN(accumulated_result_, accumulator_->GetResult());
-  return *accumulated_result_;
+  ASSIGN_OR_RETURN(const bool is_complete, ExtendAccumulator(frame.end));
+  if (is_complete && !accumulated_result_) {
+    ASSIGN_OR_RETURN(accumulated_result_, accumulator_->GetResult());
+  }
+  return accumulated_result_;
+}
+
+Result<std::optional<Value>> WindowEvaluator::AggregateWithExclusion(
+    RowRange frame, const CurrentWindowRow& current) {
+  if (!accumulator_) RestartAccumulator(0);
+  for (const RowRange& part : ApplyExclusion(frame, current)) {
+    accumulated_.end = std::max(accumulated_.end, part.begin);
+    ASSIGN_OR_RETURN(const bool is_complete, ExtendAccumulator(part.end));
+    if (!is_complete) return std::nullopt;
+  }
+  ASSIGN_OR_RETURN(Value result, std::exchange(accumulator_, nullptr)->GetResult());
+  return result;
 }
 
 // The frame is a suffix of the rows before `accumulated_`, followed by `accumulated_`. When it has
 // moved past that split, the split moves to its end, so each row is added twice in all.
-Result<Value> WindowEvaluator::AggregateMovingFrame(RowRange frame) {
-  accumulated_result_.reset();
-  if (frame.begin >= accumulated_.begin || frame.end < accumulated_.end) {
-    accumulator_ = call_.function.CreateAccumulator(state_.context);
-    accumulated_ = {frame.end, frame.end};
-    suffix_states_.clear();
-  }
+Result<std::optional<Value>> WindowEvaluator::AggregateMovingFrame(RowRange frame) {
+  if (frame.begin >= accumulated_.begin || frame.end < accumulated_.end)
+    RestartAccumulator(frame.end);
   const size_t suffix_size = accumulated_.begin - frame.begin;
   while (suffix_states_.size() < suffix_size) {
-    const size_t index = accumulated_.begin - suffix_states_.size() - 1;
     const auto suffix = call_.function.CreateAccumulator(state_.context);
-    RETURN_IF_ERROR(AddRows({index, index + 1}, *suffix));
+    RETURN_IF_ERROR(AddRow(accumulated_.begin - suffix_states_.size() - 1, *suffix));
     if (!suffix_states_.empty()) RETURN_IF_ERROR(suffix->Merge(suffix_states_.back()));
     suffix_states_.push_back(suffix->GetPartialState());
+    if (state_.ShouldPause()) return std::nullopt;
   }
-  RETURN_IF_ERROR(AddRows({std::exchange(accumulated_.end, frame.end), frame.end}, *accumulator_));
+  ASSIGN_OR_RETURN(const bool is_complete, ExtendAccumulator(frame.end));
+  if (!is_complete) return std::nullopt;
   const auto total = call_.function.CreateAccumulator(state_.context);
   RETURN_IF_ERROR(total->Merge(suffix_states_[suffix_size - 1]));
   RETURN_IF_ERROR(total->Merge(accumulator_->GetPartialState()));
-  return total->GetResult();
+  ASSIGN_OR_RETURN(Value result, total->GetResult());
+  return result;
 }
 
 }  // namespace snapshard::sql

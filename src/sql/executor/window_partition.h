@@ -40,7 +40,8 @@ class WindowEvaluator {
                   WindowPartition& partition, ExecutionState& state)
       : window_(window), call_(call), partition_(partition), state_(state) {}
 
-  Result<Value> Evaluate(const CurrentWindowRow& current);
+  // Returns nothing if it has paused. It must then be called again for the same row.
+  Result<std::optional<Value>> Evaluate(const CurrentWindowRow& current);
 
  private:
   Result<RowRange> FindFrame(const CurrentWindowRow& current);
@@ -57,9 +58,14 @@ class WindowEvaluator {
   Result<Value> EvaluateFrameValue(WindowFunction function, const CurrentWindowRow& current);
   Result<Value> GetFirstArgument(size_t row_index);
 
-  Result<Value> EvaluateAggregate(const CurrentWindowRow& current);
-  Result<Value> AggregateMovingFrame(RowRange frame);
-  Status AddRows(RowRange range, Accumulator& accumulator);
+  Result<std::optional<Value>> EvaluateAggregate(const CurrentWindowRow& current);
+  Result<std::optional<Value>> AggregateWithExclusion(RowRange frame,
+                                                      const CurrentWindowRow& current);
+  Result<std::optional<Value>> AggregateMovingFrame(RowRange frame);
+  void RestartAccumulator(size_t row_index);
+  // Adds the rows up to `end` to `accumulator_`. Returns false if it has paused.
+  Result<bool> ExtendAccumulator(size_t end);
+  Status AddRow(size_t row_index, Accumulator& accumulator);
 
   const physical::Window& window_;
   const physical::Window::Call& call_;

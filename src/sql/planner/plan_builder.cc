@@ -11,6 +11,9 @@ namespace {
 constexpr size_t kMaxDepth = 1100;
 constexpr size_t kMaxNodeCount = 100'000;
 
+// Later branches of a longer CASE evaluate their subqueries for every row.
+constexpr size_t kMaxGuardConditionCount = 100;
+
 ColumnId GetReferenceId(const TableReference& reference) {
   return reference.columns.empty() ? UINT32_MAX : reference.columns[0];
 }
@@ -249,7 +252,9 @@ void PlanBuilder::AddGuardedSubqueries(Subplan& plan, const ExpressionPtr& expre
   const bool is_case = expression->kind == ExpressionKind::kCase;
   const bool is_coalesce = expression->kind == ExpressionKind::kCoalesce;
   Conjuncts reached = SplitConjuncts(guard);
-  const auto make_guard = [&] { return reached.empty() ? nullptr : MakeAnd(reached); };
+  const auto make_guard = [&] {
+    return reached.empty() || reached.size() > kMaxGuardConditionCount ? guard : MakeAnd(reached);
+  };
   const std::vector<ExpressionPtr>& arguments = expression->arguments;
   for (size_t index = 0; index < arguments.size(); ++index) {
     const ExpressionPtr& argument = arguments[index];

@@ -1,5 +1,7 @@
 #include "sql/planner/predicate_pushdown.h"
 
+#include <map>
+
 #include "sql/planner/join_ordering.h"
 #include "sql/types/key_encoding.h"
 
@@ -247,6 +249,17 @@ PlanNode PushDownPredicates(PlanNode node, Conjuncts conjuncts, StatementAnalysi
 void DeriveConstantConditions(const Conjuncts& conjuncts, const Conjuncts& equalities,
                               const ColumnSet& columns, StatementAnalysis& analysis,
                               Conjuncts& derived) {
+  std::multimap<ColumnId, ExpressionPtr> equal_operands;
+  for (const ExpressionPtr& equality : equalities) {
+    if (equality->kind != kComparison || equality->comparison != Comparison::kEqual) continue;
+    const std::optional<ColumnId> left = GetColumn(equality->arguments[0]);
+    const std::optional<ColumnId> right = GetColumn(equality->arguments[1]);
+    if (!left || !right || !columns.contains(*left) || !columns.contains(*right)) continue;
+    equal_operands.emplace(*left, equality->arguments[1]);
+    equal_operands.emplace(*right, equality->arguments[0]);
+  }
+  // One value per column suffices to find its rows.
+  ColumnSet restricted_columns;
   for (const ExpressionPtr& conjunct : conjuncts) {
     const bool is_list = conjunct->kind == kAny && conjunct->function.definition == nullptr;
     if ((conjunct->kind != kComparison && !is_list) || conjunct->comparison != Comparison::kEqual ||
@@ -259,20 +272,15 @@ void DeriveConstantConditions(const Conjuncts& conjuncts, const Conjuncts& equal
     const ExpressionPtr& value = conjunct->arguments[1 - side];
     if (!column || Intersects(analysis.GetReferences(value), columns)) continue;
 
-    std::vector<ColumnId> equal_columns = {*column};
-    for (size_t index = 0; index < equal_columns.size(); ++index) {
-      for (const ExpressionPtr& equality : equalities) {
-        if (equality->kind != kComparison || equality->comparison != Comparison::kEqual) continue;
-        const size_t known_side = GetColumn(equality->arguments[0]) == equal_columns[index] ? 0 : 1;
-        const ExpressionPtr& other = equality->arguments[1 - known_side];
-        const std::optional<ColumnId> other_column = GetColumn(other);
-        if (GetColumn(equality->arguments[known_side]) != equal_columns[index] || !other_column ||
-            !columns.contains(*other_column) ||
-            std::ranges::count(equal_columns, *other_column) > 0) {
-          continue;
-        }
-        equal_columns.push_back(*other_column);
-        derived.push_back(ReplaceArguments(conjunct, {other, value}));
+    if (!restricted_columns.insert(*column).second) continue;
+    for (std::vector<ColumnId> pending = {*column}; !pending.empty();) {
+      const auto [begin, end] = equal_operands.equal_range(pending.back());
+      pending.pop_back();
+      for (auto entry = begin; entry != end; ++entry) {
+        const ColumnId other = *GetColumn(entry->second);
+        if (!restricted_columns.insert(other).second) continue;
+        pending.push_back(other);
+        derived.push_back(ReplaceArguments(conjunct, {entry->second, value}));
       }
     }
   }

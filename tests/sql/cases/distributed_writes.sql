@@ -83,3 +83,8 @@ insert into users values (92, 'w'), (93, 'u2'), (94, null), (95, null) on confli
 update users set visits = v.visits, id = users.id + 100 from (values (2, 7), (3, 8), (999, 9)) v (id, visits) where users.id = v.id returning users.*, v.id;
 delete from users using (values (4), (4), (5)) v (id) where users.id = v.id returning *;
 select * from users;
+
+-- Volatile functions run after the sort, and only for the rows that are returned.
+create sequence numbers;
+select id, nextval('numbers') from users order by email desc, id limit 3;
+select nextval('numbers');

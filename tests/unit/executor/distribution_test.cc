@@ -100,6 +100,13 @@ TEST(DistributionTest, OrderedReadsStopAtTheirLimit) {
        8,
        24,
        16},
+      {"SELECT (SELECT count(*) FROM entries WHERE account_id = id) FROM accounts ORDER BY -id "
+       "LIMIT 1",
+       {},
+       "5",
+       9,
+       2005,
+       9},
       {"SELECT max(id) FROM accounts", {}, "2000", 8, 8, 8},
       {"SELECT id FROM accounts ORDER BY id % 1000, id LIMIT 2", {}, "1000\n2000", 8, 2000, 16},
       {"SELECT a.id, name FROM accounts a JOIN regions r ON r.id = region ORDER BY a.id LIMIT 1",

@@ -79,6 +79,34 @@ TEST(EquivalenceTest, ResultsDoNotDependOnMemoryGroupsOrResends) {
   }
 }
 
+// These inputs are longer than a slice, so the operators pause and resume.
+TEST(EquivalenceTest, PausesDoNotChangeResults) {
+  const struct {
+    std::string_view expression, expected_result;
+  } kTestCases[] = {
+      {"count(DISTINCT g / 2) || ' ' || sum(DISTINCT g % 10) FROM series", "25001 45"},
+      {"min(s) || ' ' || max(s) FROM (SELECT sum(g) OVER () s FROM series) w",
+       "1250025000 1250025000"},
+      {"sum(c) FROM (SELECT count(g) OVER (ORDER BY g ROWS 19999 PRECEDING) c FROM series) w",
+       "800010000"},
+      {"count(g) OVER (ORDER BY g ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE "
+       "CURRENT ROW) FROM series LIMIT 2",
+       "49999\n49999"},
+      {"md5(string_agg(g::text, '' ORDER BY -g / 100)) = (SELECT md5(string_agg(g::text, '' ORDER "
+       "BY -g / 100, g)) FROM series) FROM series",
+       "t"},
+  };
+  for (const size_t memory_budget_bytes : {size_t{300} << 10, size_t{64} << 20}) {
+    TestDatabase database(1, memory_budget_bytes);
+    for (const auto& test_case : kTestCases) {
+      EXPECT_EQ(
+          database.Run(fmt::format("WITH series AS (SELECT generate_series(1, 50000) g) SELECT {}",
+                                   test_case.expression)),
+          test_case.expected_result);
+    }
+  }
+}
+
 TEST(EquivalenceTest, RangesThatShareACursorAreComplete) {
   TestDatabase database(2);
   ASSERT_EQ(database.Run(kSchema), "2500");

@@ -123,6 +123,15 @@ class MemoryStream final : public ResultStream {
   std::optional<Result<ResultChunk>> next_chunk_;
 };
 
+class RecordedStream final : public ResultStream {
+ public:
+  explicit RecordedStream(const ResultChunk& reply) : reply_(reply) {}
+  Task<Result<ResultChunk>> ReadChunk() override { co_return reply_; }
+
+ private:
+  const ResultChunk& reply_;
+};
+
 }  // namespace
 
 class MemoryTransaction final : public Transaction {
@@ -142,6 +151,7 @@ class MemoryTransaction final : public Transaction {
   void SetCatalogChange(CatalogChange change) override { change_ = std::move(change); }
 
   std::unique_ptr<ResultStream> Execute(FragmentRequest request) override {
+    if (cluster_.recorded_reply) return std::make_unique<RecordedStream>(*cluster_.recorded_reply);
     MemoryCluster::Group& group = cluster_.groups[request.group];
     CHECK(!group.has_final_request);
     // On a real group, this request would wait for a result that nobody is reading.

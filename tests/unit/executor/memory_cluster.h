@@ -44,6 +44,8 @@ class MemoryCluster final : public TransactionService {
   std::vector<Group> groups;
   // Restarts each read after every chunk, as a failover does.
   bool restarts_reads = false;
+  // If it is set, it answers every request, and no fragment runs.
+  std::optional<ResultChunk> recorded_reply;
 
   // These describe the latest transaction.
   std::vector<RequestRecord> requests;

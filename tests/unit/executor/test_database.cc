@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "sql/binder/binder.h"
 #include "sql/ddl/ddl.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
@@ -42,29 +41,43 @@ Result<std::string> TestDatabase::RunStatement(const ast::Statement& statement,
                          *ddl, {cluster_, *transaction, catalog_, access_, *this, context})));
     transaction->SetCatalogChange(catalog_->GetUncommittedChange());
   } else {
-    ASSIGN_OR_RETURN(output,
-                     RunQuery(std::get<ast::Query>(statement.node), parameters, *transaction));
+    ASSIGN_OR_RETURN(const PreparedQuery query, PrepareQuery(statement, parameters));
+    ASSIGN_OR_RETURN(output, RunQuery(query, *transaction));
   }
   RETURN_IF_ERROR(RunSynchronously(transaction->Commit()));
   return output;
 }
 
-Result<std::string> TestDatabase::RunQuery(const ast::Query& query,
-                                           const std::vector<std::string>& parameters,
-                                           Transaction& transaction) {
-  ASSIGN_OR_RETURN(BindResult bound, BindQuery(query, {.catalog = *catalog_, .access = access_}));
-  Row values;
+Result<PreparedQuery> TestDatabase::Prepare(std::string_view text,
+                                            const std::vector<std::string>& parameters) {
+  ASSIGN_OR_RETURN(const auto statements, ParseStatements(text));
+  return PrepareQuery(*statements.at(0), parameters);
+}
+
+Result<PreparedQuery> TestDatabase::PrepareQuery(const ast::Statement& statement,
+                                                 const std::vector<std::string>& parameters) {
+  ASSIGN_OR_RETURN(BindResult bound, BindQuery(std::get<ast::Query>(statement.node),
+                                               {.catalog = *catalog_, .access = access_}));
+  PreparedQuery query{.columns = std::move(bound.columns), .returns_rows = bound.returns_rows};
   for (size_t index = 0; index < parameters.size(); ++index) {
-    ASSIGN_OR_RETURN(values.emplace_back(),
+    ASSIGN_OR_RETURN(query.parameters.emplace_back(),
                      ParseText(bound.statement.parameter_types[index], parameters[index], {}));
   }
-  ASSIGN_OR_RETURN(const auto plan, PlanStatement(std::move(bound.statement), *catalog_));
-  const EvaluationContext context{.parameters = values};
-  const auto execution = Execution::Start(plan, {.transaction = transaction,
-                                                 .virtual_tables = *this,
-                                                 .context = context,
-                                                 .is_last_statement = true,
-                                                 .memory_budget_bytes = memory_budget_bytes_});
+  ASSIGN_OR_RETURN(query.plan, PlanStatement(std::move(bound.statement), *catalog_));
+  return query;
+}
+
+std::unique_ptr<Execution> TestDatabase::Start(const PreparedQuery& query,
+                                               Transaction& transaction) {
+  return Execution::Start(query.plan, {.transaction = transaction,
+                                       .virtual_tables = *this,
+                                       .context = {.parameters = query.parameters},
+                                       .is_last_statement = true,
+                                       .memory_budget_bytes = memory_budget_bytes_});
+}
+
+Result<std::string> TestDatabase::RunQuery(const PreparedQuery& query, Transaction& transaction) {
+  const std::unique_ptr<Execution> execution = Start(query, transaction);
   last_plan_ = fmt::to_string(fmt::join(execution->Explain(), "\n"));
   std::vector<std::string> lines;
   for (RowBatch batch; !execution->IsFinished();) {
@@ -72,11 +85,11 @@ Result<std::string> TestDatabase::RunQuery(const ast::Query& query,
     for (size_t index = 0; index < batch.GetRowCount(); ++index) {
       std::vector<std::string> texts;
       for (const Value& value : batch.GetRow(index))
-        texts.push_back(FormatValue(bound.columns[texts.size()].type, value));
+        texts.push_back(FormatValue(query.columns[texts.size()].type, value));
       lines.push_back(fmt::to_string(fmt::join(texts, "|")));
     }
   }
-  return bound.returns_rows ? fmt::to_string(fmt::join(lines, "\n"))
+  return query.returns_rows ? fmt::to_string(fmt::join(lines, "\n"))
                             : std::to_string(execution->GetAffectedRowCount());
 }
 

@@ -5,12 +5,19 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/catalog/access.h"
+#include "sql/binder/binder.h"
 #include "sql/executor/execution.h"
 #include "sql/parser/ast.h"
 #include "unit/executor/memory_cluster.h"
 
 namespace snapshard::sql {
+
+struct PreparedQuery {
+  std::shared_ptr<const ExecutablePlan> plan;
+  Row parameters;
+  std::vector<ResultColumn> columns;
+  bool returns_rows = false;
+};
 
 // Runs SQL text on a MemoryCluster, each statement as a transaction of its own.
 class TestDatabase final : private VirtualTableSource {
@@ -20,6 +27,10 @@ class TestDatabase final : private VirtualTableSource {
   // Returns the result of the last statement: one line per row with "|" between the values, or the
   // affected row count, or the first error. `parameters` are in text format.
   std::string Run(std::string_view text, const std::vector<std::string>& parameters = {});
+  // Uses the catalog of the last Run().
+  Result<PreparedQuery> Prepare(std::string_view text, const std::vector<std::string>& parameters);
+  std::unique_ptr<Execution> Start(const PreparedQuery& query, Transaction& transaction);
+
   MemoryCluster& GetCluster() { return cluster_; }
   // The output of EXPLAIN for the last statement.
   const std::string& GetLastPlan() const { return last_plan_; }
@@ -28,8 +39,9 @@ class TestDatabase final : private VirtualTableSource {
   Task<Result<std::vector<Row>>> ReadVirtualTable(std::string_view name) override;
   Result<std::string> RunStatement(const ast::Statement& statement,
                                    const std::vector<std::string>& parameters);
-  Result<std::string> RunQuery(const ast::Query& query, const std::vector<std::string>& parameters,
-                               Transaction& transaction);
+  Result<PreparedQuery> PrepareQuery(const ast::Statement& statement,
+                                     const std::vector<std::string>& parameters);
+  Result<std::string> RunQuery(const PreparedQuery& query, Transaction& transaction);
 
   MemoryCluster cluster_;
   size_t memory_budget_bytes_;

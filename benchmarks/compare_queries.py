@@ -1,0 +1,71 @@
+"""Times each statement of query_families.sql on two servers, and checks that the results agree."""
+
+import argparse
+import re
+import statistics
+import time
+from pathlib import Path
+
+import psycopg
+
+SCHEMA = "query_families"
+MIN_RUN_COUNT = 3
+MAX_RUN_COUNT = 100
+SECONDS_PER_STATEMENT = 0.5
+
+
+def time_statement(connection: psycopg.Connection, statement: str) -> tuple[float, object]:
+    """Returns the seconds and the result of one run, which is rolled back."""
+    with connection.transaction(force_rollback=True):
+        start = time.perf_counter()
+        cursor = connection.execute(statement, prepare=True)
+        seconds = time.perf_counter() - start
+        return seconds, sorted(cursor.fetchall()) if cursor.description else cursor.rowcount
+
+
+def compare_statement(connections: list[psycopg.Connection], statement: str) -> list[float]:
+    """Runs on the servers alternately, and returns the median seconds of each."""
+    samples: list[tuple[float, ...]] = []
+    while len(samples) < MIN_RUN_COUNT or (
+        len(samples) < MAX_RUN_COUNT and sum(map(sum, samples)) < SECONDS_PER_STATEMENT
+    ):
+        seconds, results = zip(*(time_statement(server, statement) for server in connections))
+        if results[0] != results[1]:
+            raise SystemExit(f"the results of {statement} differ: {results}")
+        samples.append(seconds)
+    return [statistics.median(column) for column in zip(*samples)]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("snapshard_url")
+    parser.add_argument("postgresql_url")
+    parser.add_argument("--accounts", type=int, default=1000)
+    parser.add_argument("--skip-load", action="store_true", help="use the tables of the last run")
+    parser.add_argument("--filter", default="", help="a pattern for the names of the statements")
+    options = parser.parse_args()
+    text = Path(__file__).with_name("query_families.sql").read_text()
+    blocks = re.findall(r"^-- (.*)\n([^-](?:.|\n(?!--))*)", text, re.MULTILINE)
+    (_, setup), *statements = [
+        (name, block.replace(":count", str(options.accounts))) for name, block in blocks
+    ]
+    connections = [
+        psycopg.connect(url, autocommit=True)
+        for url in (options.snapshard_url, options.postgresql_url)
+    ]
+    portable_setup = setup.replace("DISTRIBUTE BY REPLICATION", "")
+    for connection, script in zip(connections, (setup, portable_setup)):
+        connection.execute(f"SET search_path = {SCHEMA}; SET work_mem = '64MB'")
+        if not options.skip_load:
+            connection.execute(f"DROP SCHEMA IF EXISTS {SCHEMA} CASCADE; CREATE SCHEMA {SCHEMA}")
+            for statement in script.splitlines():
+                connection.execute(statement)
+    print("| Statement | Snapshard, ms | PostgreSQL, ms | Ratio |\n|---|---:|---:|---:|")
+    for name, statement in statements:
+        if re.search(options.filter, name):
+            ours, theirs = compare_statement(connections, statement)
+            print(f"| {name} | {ours * 1e3:.2f} | {theirs * 1e3:.2f} | {ours / theirs:.1f} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()
