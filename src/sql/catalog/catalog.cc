@@ -5,6 +5,7 @@
 #include "common/codec.h"
 #include "common/functional.h"
 #include "sql/catalog/catalog_functions.h"
+#include "sql/catalog/format.h"
 #include "sql/catalog/virtual_table.h"
 
 namespace snapshard::sql {
@@ -24,6 +25,20 @@ const std::map<ObjectId, std::string>& GetBuiltInDefinitions() {
       {kPublicSchemaId, EncodeBuiltInSchema(kPublicSchemaId, "public")},
       {kInformationSchemaId, EncodeBuiltInSchema(kInformationSchemaId, "information_schema")}};
   return kDefinitions;
+}
+
+std::vector<ObjectId> ListReferencedIds(const CatalogObject& object) {
+  std::vector<ObjectId> ids;
+  if (const auto* view = std::get_if<ViewDefinition>(&object)) {
+    for (const ViewReference& reference : view->references) ids.push_back(reference.relation_id);
+  } else if (const auto* sequence = std::get_if<SequenceDefinition>(&object)) {
+    if (sequence->owning_table_id != 0) ids.push_back(sequence->owning_table_id);
+  } else if (const auto* table = std::get_if<TableDefinition>(&object)) {
+    for (const ColumnDefinition& column : table->columns) {
+      std::ranges::copy(ListNamedRelations(column.default_value), std::back_inserter(ids));
+    }
+  }
+  return ids;
 }
 
 template <typename Map, typename Key>
@@ -63,36 +78,30 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
   for (const auto* definitions : {&GetBuiltInDefinitions(), &image.definitions}) {
     for (const auto& [id, bytes] : *definitions) {
       auto entry = previous == nullptr ? nullptr : FindOrDefault(previous->entries_, id);
-      if (entry != nullptr && entry->bytes == bytes) {
-        catalog->entries_[id] = std::move(entry);
-      } else {
-        RETURN_IF_ERROR(catalog->AddEntry(id, bytes));
+      if (entry == nullptr || entry->bytes != bytes) {
+        ASSIGN_OR_RETURN(entry, DecodeEntry(bytes));
       }
+      catalog->SetEntry(id, std::move(entry));
     }
   }
-  catalog->IndexEntries();
   return catalog;
 }
 
-Result<std::shared_ptr<const Catalog>> Catalog::Apply(const CatalogChange& change) const {
-  auto catalog = std::make_shared<Catalog>();
-  catalog->version_ = version_;
-  catalog->entries_ = entries_;
-  CatalogChange& total = catalog->uncommitted_change_ = uncommitted_change_;
+Status Catalog::Apply(const CatalogChange& change) {
+  CatalogChange& total = uncommitted_change_;
   for (const auto& [id, bytes] : change.definitions) {
     total.definitions[id] = bytes;
+    std::shared_ptr<const Entry> entry;
     if (bytes) {
-      RETURN_IF_ERROR(catalog->AddEntry(id, *bytes));
-    } else {
-      catalog->entries_.erase(id);
+      ASSIGN_OR_RETURN(entry, DecodeEntry(*bytes));
     }
+    SetEntry(id, std::move(entry));
   }
   std::ranges::copy(change.dropped_storage_ids, std::back_inserter(total.dropped_storage_ids));
   for (const ObjectId id : change.scanned_table_ids) {
     if (std::ranges::count(total.scanned_table_ids, id) == 0) total.scanned_table_ids.push_back(id);
   }
-  catalog->IndexEntries();
-  return catalog;
+  return {};
 }
 
 bool Catalog::HasUncommittedChange() const { return !uncommitted_change_.definitions.empty(); }
@@ -127,31 +136,47 @@ Relation Catalog::FindRelation(ObjectId schema_id, std::string_view name) const 
   return FindOrDefault(relations_by_name_, std::pair(schema_id, name));
 }
 
-Status Catalog::AddEntry(ObjectId id, const std::string& bytes) {
+Result<std::shared_ptr<const Catalog::Entry>> Catalog::DecodeEntry(const std::string& bytes) {
   ASSIGN_OR_RETURN(CatalogObject object, snapshard::Decode<CatalogObject>(bytes));
-  entries_[id] = std::make_shared<const Entry>(Entry{bytes, std::move(object)});
-  return {};
+  std::vector<ObjectId> referenced_ids = ListReferencedIds(object);
+  return std::make_shared<const Entry>(Entry{bytes, std::move(object), std::move(referenced_ids)});
 }
 
-void Catalog::IndexEntries() {
-  const auto add_relation = [&](Relation relation) {
-    relations_by_id_[relation.GetId()] = relation;
-    relations_by_name_[{relation.GetOwnedObject().schema_id, relation.GetName()}] = relation;
+void Catalog::SetEntry(ObjectId id, std::shared_ptr<const Entry> entry) {
+  if (const auto previous = entries_.extract(id)) UpdateIndexes(id, *previous.mapped(), false);
+  if (entry == nullptr) return;
+  UpdateIndexes(id, *entry, true);
+  entries_.emplace(id, std::move(entry));
+}
+
+void Catalog::UpdateIndexes(ObjectId id, const Entry& entry, bool is_added) {
+  const auto update = [&](auto& container, const auto& key, const auto&... value) {
+    if (is_added) {
+      container.emplace(key, value...);
+    } else {
+      container.erase(key);
+    }
   };
-  for (const auto& [id, entry] : entries_) {
-    std::visit(Overloaded{[](std::monostate) {},
-                          [&](const SchemaDefinition& schema) { schemas_[schema.name] = &schema; },
-                          [&](const RoleDefinition& role) { roles_[role.name] = &role; },
-                          [&](const ViewDefinition& view) { add_relation({.view = &view}); },
-                          [&](const SequenceDefinition& sequence) {
-                            add_relation({.sequence = &sequence});
-                          },
-                          [&](const TableDefinition& table) {
-                            add_relation({.table = &table});
-                            for (const auto& index : table.indexes) add_relation({&table, &index});
-                          }},
-               entry->object);
-  }
+  const auto update_relation = [&](Relation relation) {
+    update(relations_by_id_, relation.GetId(), relation);
+    update(relations_by_name_,
+           std::pair(relation.GetOwnedObject().schema_id, std::string_view(relation.GetName())),
+           relation);
+  };
+  for (const ObjectId referenced_id : entry.referenced_ids)
+    update(dependencies_, std::pair(referenced_id, id));
+  std::visit(
+      Overloaded{
+          [](std::monostate) {},
+          [&](const SchemaDefinition& schema) { update(schemas_, schema.name, &schema); },
+          [&](const RoleDefinition& role) { update(roles_, role.name, &role); },
+          [&](const ViewDefinition& view) { update_relation({.view = &view}); },
+          [&](const SequenceDefinition& sequence) { update_relation({.sequence = &sequence}); },
+          [&](const TableDefinition& table) {
+            update_relation({.table = &table});
+            for (const auto& index : table.indexes) update_relation({&table, &index});
+          }},
+      entry.object);
 }
 
 }  // namespace snapshard::sql

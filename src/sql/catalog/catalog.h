@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -45,7 +46,8 @@ struct Relation {
   const OwnedObject& GetOwnedObject() const;
 };
 
-// The decoded catalog of one snapshot, possibly with a transaction's uncommitted DDL. Immutable.
+// The decoded catalog of one snapshot, possibly with a transaction's uncommitted DDL. A shared
+// Catalog is immutable.
 // Returned pointers live as long as the Catalog, and are null if there is no such object.
 class Catalog {
  public:
@@ -53,8 +55,9 @@ class Catalog {
   static Result<std::shared_ptr<const Catalog>> Decode(const CatalogImage& image,
                                                        const Catalog* previous = nullptr);
 
-  // Returns this catalog with `change` applied and added to the uncommitted change.
-  Result<std::shared_ptr<const Catalog>> Apply(const CatalogChange& change) const;
+  // Applies `change`, and adds it to the uncommitted change. For DDL, on a private copy: it
+  // invalidates the pointers to the changed objects. The time depends only on the size of `change`.
+  Status Apply(const CatalogChange& change);
 
   // CatalogImage::version. It identifies the contents only if !HasUncommittedChange().
   SnapshotVersion GetVersion() const { return version_; }
@@ -86,14 +89,29 @@ class Catalog {
   Relation FindRelation(ObjectId id) const;
   Relation FindRelation(ObjectId schema_id, std::string_view name) const;
 
+  // The views that read the relation `id`, the sequences that it owns, and the tables whose
+  // defaults name it, in order of ID.
+  template <typename Definition>
+  std::vector<const Definition*> ListDependents(ObjectId id) const {
+    std::vector<const Definition*> definitions;
+    for (auto edge = dependencies_.lower_bound({id, 0});
+         edge != dependencies_.end() && edge->first == id; ++edge) {
+      if (const auto* found = Find<Definition>(edge->second)) definitions.push_back(found);
+    }
+    return definitions;
+  }
+
  private:
   struct Entry {
     std::string bytes;
     CatalogObject object;
+    std::vector<ObjectId> referenced_ids;  // The objects of which it is a dependent.
   };
 
-  Status AddEntry(ObjectId id, const std::string& bytes);
-  void IndexEntries();
+  static Result<std::shared_ptr<const Entry>> DecodeEntry(const std::string& bytes);
+  // A null `entry` removes the object.
+  void SetEntry(ObjectId id, std::shared_ptr<const Entry> entry);
+  void UpdateIndexes(ObjectId id, const Entry& entry, bool is_added);
 
   SnapshotVersion version_ = 0;
   CatalogChange uncommitted_change_;
@@ -103,6 +121,7 @@ class Catalog {
   std::map<std::string_view, const RoleDefinition*> roles_;
   std::map<std::pair<ObjectId, std::string_view>, Relation> relations_by_name_;
   std::map<ObjectId, Relation> relations_by_id_;
+  std::set<std::pair<ObjectId, ObjectId>> dependencies_;  // Referenced object, then dependent.
 };
 
 }  // namespace snapshard::sql

@@ -196,8 +196,9 @@ Result<Value> GetSerialSequence(const FunctionCall& call) {
     return MakeError(sql_state::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
                      call[1].AsString(), relation.GetName());
   }
-  for (const auto* sequence : host.GetCatalog().List<SequenceDefinition>()) {
-    if (sequence->owning_table_id == relation.GetId() && sequence->owning_column == *position) {
+  for (const auto* sequence :
+       host.GetCatalog().ListDependents<SequenceDefinition>(relation.GetId())) {
+    if (sequence->owning_column == *position) {
       return Value::FromString(
           FormatRelationName(host.GetCatalog(), {.search_path = {}}, {.sequence = sequence}));
     }

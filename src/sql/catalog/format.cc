@@ -15,14 +15,6 @@ bool IsRelationConstant(const Expression& node) {
          !node.value.IsNull();
 }
 
-bool ContainsNode(const ExpressionPtr& expression,
-                  absl::FunctionRef<bool(const Expression&)> is_match) {
-  bool is_found = false;
-  if (expression == nullptr) return false;
-  VisitExpression(*expression, [&](const Expression& node) { is_found |= is_match(node); });
-  return is_found;
-}
-
 // Returns a select list that presents the relation's columns as the view knows them, or an empty
 // string if they are unchanged.
 std::string FormatOriginalColumns(const Relation& relation, const ViewReference& reference) {
@@ -92,15 +84,21 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
 }
 
 bool UsesColumn(const ExpressionPtr& expression, ColumnPosition position) {
-  return ContainsNode(expression, [&](const Expression& node) {
-    return node.kind == ExpressionKind::kColumn && node.index == position;
+  if (expression == nullptr) return false;
+  bool is_found = false;
+  VisitExpression(*expression, [&](const Expression& node) {
+    is_found |= node.kind == ExpressionKind::kColumn && node.index == position;
   });
+  return is_found;
 }
 
-bool UsesRelation(const ExpressionPtr& expression, ObjectId relation_id) {
-  return ContainsNode(expression, [&](const Expression& node) {
-    return IsRelationConstant(node) && node.value.AsInteger() == relation_id;
+std::vector<ObjectId> ListNamedRelations(const ExpressionPtr& expression) {
+  std::vector<ObjectId> ids;
+  if (expression == nullptr) return ids;
+  VisitExpression(*expression, [&](const Expression& node) {
+    if (IsRelationConstant(node)) ids.push_back(static_cast<ObjectId>(node.value.AsInteger()));
   });
+  return ids;
 }
 
 }  // namespace snapshard::sql

@@ -17,8 +17,9 @@ std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& 
 std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
                             const ViewDefinition& view);
 
-// Whether `expression`, which may be null, reads the column or names the relation.
+// In these, `expression` may be null.
 bool UsesColumn(const ExpressionPtr& expression, ColumnPosition position);
-bool UsesRelation(const ExpressionPtr& expression, ObjectId relation_id);
+// The values of its regclass constants.
+std::vector<ObjectId> ListNamedRelations(const ExpressionPtr& expression);
 
 }  // namespace snapshard::sql

@@ -122,7 +122,7 @@ void DdlEditor::AddRowWork(RowWork work) {
 
 void DdlEditor::AddValidation(ObjectId table_id, ObjectId member_id) {
   if (table_id == new_table_id_ || IsOnline()) return;
-  AddRowWork(PlanValidation(catalog_, table_id, member_id));
+  AddRowWork(PlanValidation(CopyCatalog(), table_id, member_id));
 }
 
 Result<ExpressionPtr> DdlEditor::BindRowExpression(const TableDefinition& table,

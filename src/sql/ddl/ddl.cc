@@ -51,7 +51,7 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
     CO_ASSIGN_OR_RETURN(options.sequence_counter,
                         co_await context.service.AdvanceCounter(sequence->counter_id, 0));
   }
-  DdlEditor trial(catalog, options);
+  DdlEditor trial(*catalog, options);
   CO_RETURN_IF_ERROR(trial.Apply(statement));
   const uint32_t id_count = trial.GetUsedIdCount();
   if (id_count == 0) co_return trial;
@@ -61,7 +61,7 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
     co_return MakeError(sql_state::kProgramLimitExceeded, "the cluster has used all object IDs");
   }
   options.first_id = static_cast<ObjectId>(kFirstUserObjectId + counter);
-  DdlEditor editor(std::move(catalog), options);
+  DdlEditor editor(*catalog, options);
   CO_RETURN_IF_ERROR(editor.Apply(statement));
   CHECK_EQ(editor.GetUsedIdCount(), id_count);
   co_return editor;
@@ -138,7 +138,7 @@ Task<Status> EndBuild(Transaction& transaction, CatalogPointer catalog, Transact
   }
   const AccessContext access;
   const EvaluationContext evaluation;
-  DdlEditor editor(std::move(catalog), {access, evaluation});
+  DdlEditor editor(*catalog, {access, evaluation});
   editor.FinishBuild(builder_id, is_successful);
   SetChange(transaction, *editor.GetCatalog());
   co_return Status();

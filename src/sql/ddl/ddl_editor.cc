@@ -44,7 +44,7 @@ void DdlEditor::ApplyChange(const CatalogChange& change) {
   for (const auto& [id, bytes] : change.definitions) {
     replaced_definitions_.push_back(catalog_->Retain(id));
   }
-  catalog_ = *catalog_->Apply(change);  // It decodes only what this class has just encoded.
+  CHECK_OK(catalog_->Apply(change));  // It decodes only what this class has just encoded.
 }
 
 void DdlEditor::Store(ObjectId id, const CatalogObject& object) {

@@ -28,14 +28,17 @@ class DdlEditor {
     uint64_t sequence_counter = 0;  // For ALTER SEQUENCE: the current value of its counter.
   };
 
-  DdlEditor(std::shared_ptr<const Catalog> catalog, const Options& options)
-      : catalog_(std::move(catalog)), options_(options), next_id_(options.first_id) {}
+  DdlEditor(const Catalog& catalog, const Options& options)
+      : catalog_(std::make_shared<Catalog>(catalog)),
+        options_(options),
+        next_id_(options.first_id) {}
 
   Status Apply(const ast::Ddl& statement);
   // Makes the indexes and constraints of `builder_id` valid, or removes them.
   void FinishBuild(TransactionId builder_id, bool is_successful);
 
-  const std::shared_ptr<const Catalog>& GetCatalog() const { return catalog_; }
+  // The editor must not be used to make a change afterwards.
+  std::shared_ptr<const Catalog> GetCatalog() const { return catalog_; }
   uint32_t GetUsedIdCount() const { return next_id_ - options_.first_id; }
   std::vector<RowWork>& GetRowWork() { return row_work_; }
   std::vector<Error>& GetNotices() { return notices_; }
@@ -50,6 +53,9 @@ class DdlEditor {
   void StoreObject(const Relation& relation, const OwnedObject& header);
   void ApplyChange(const CatalogChange& change);
   TableDefinition CopyTable(ObjectId id) const { return *catalog_->Find<TableDefinition>(id); }
+  std::shared_ptr<const Catalog> CopyCatalog() const {
+    return std::make_shared<Catalog>(*catalog_);
+  }
   void AddNotice(SqlState code, std::string message);
   // Turns `error` into a notice if `is_skipped`, as IF [NOT] EXISTS does.
   Status SkipOrFail(bool is_skipped, Error error);
@@ -205,7 +211,7 @@ class DdlEditor {
   Result<RoleDefinition> CopyRole(const std::string& name) const;
   Result<std::vector<ObjectId>> ResolveGrantObjects(const ast::GrantPrivileges& statement) const;
 
-  std::shared_ptr<const Catalog> catalog_;
+  std::shared_ptr<Catalog> catalog_;
   // Keeps the definitions that were replaced alive, so that no pointer dangles during a statement.
   std::vector<std::shared_ptr<const void>> replaced_definitions_;
   bool had_uncommitted_change_ = catalog_->HasUncommittedChange();  // Before the statement.

@@ -154,11 +154,10 @@ void DdlEditor::RemoveSequence(ObjectId id) {
   ApplyChange(
       {.definitions = {{catalog_->Find<SequenceDefinition>(id)->counter_id, std::nullopt}}});
   const auto uses_sequence = [&](const ColumnDefinition& column) {
-    return UsesRelation(column.default_value, id);
+    return std::ranges::count(ListNamedRelations(column.default_value), id) > 0;
   };
-  for (const TableDefinition* listed : catalog_->List<TableDefinition>()) {
-    if (drop_targets_.contains(listed->id) || std::ranges::none_of(listed->columns, uses_sequence))
-      continue;
+  for (const TableDefinition* listed : catalog_->ListDependents<TableDefinition>(id)) {
+    if (drop_targets_.contains(listed->id)) continue;
     TableDefinition table = CopyTable(listed->id);
     for (ColumnDefinition& column : table.columns) {
       if (!uses_sequence(column)) continue;
@@ -202,11 +201,9 @@ void DdlEditor::RemoveOwnedSequences(ObjectId table_id, std::optional<ColumnPosi
 std::vector<ObjectId> DdlEditor::ListOwnedSequences(ObjectId table_id,
                                                     std::optional<ColumnPosition> position) const {
   std::vector<ObjectId> ids;
-  for (const SequenceDefinition* sequence : catalog_->List<SequenceDefinition>()) {
-    if (sequence->owning_table_id == table_id &&
-        (!position || sequence->owning_column == position)) {
-      ids.push_back(sequence->id);
-    }
+  for (const SequenceDefinition* sequence :
+       catalog_->ListDependents<SequenceDefinition>(table_id)) {
+    if (!position || sequence->owning_column == position) ids.push_back(sequence->id);
   }
   return ids;
 }
@@ -218,7 +215,7 @@ std::vector<ObjectId> DdlEditor::ListDependentViews(ObjectId relation_id,
            (!position || std::ranges::count(reference.used_columns, *position) > 0);
   };
   std::vector<ObjectId> ids;
-  for (const ViewDefinition* view : catalog_->List<ViewDefinition>()) {
+  for (const ViewDefinition* view : catalog_->ListDependents<ViewDefinition>(relation_id)) {
     if (std::ranges::any_of(view->references, is_use)) ids.push_back(view->id);
   }
   return ids;

@@ -294,7 +294,7 @@ Status DdlEditor::ValidateConstraint(TableDefinition table, const std::string& n
   });
   if (member_id == 0) return {};
   StoreTable(table);
-  RowWork work = PlanValidation(catalog_, table.id, member_id);
+  RowWork work = PlanValidation(CopyCatalog(), table.id, member_id);
   // Other writers enforce a constraint that was committed before the snapshot.
   if (!had_uncommitted_change_) work.scanned_table_ids.clear();
   AddRowWork(std::move(work));

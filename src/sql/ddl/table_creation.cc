@@ -187,7 +187,8 @@ void DdlEditor::RewriteTable(TableDefinition table,
   for (const ForeignKeyDefinition& key : old_table->incoming_foreign_keys) {
     Store(key.table_id, CopyTable(key.table_id));
   }
-  if (old_table->id != new_table_id_) AddRowWork(PlanRewrite(catalog_, std::move(old_table), row));
+  if (old_table->id != new_table_id_)
+    AddRowWork(PlanRewrite(CopyCatalog(), std::move(old_table), row));
 }
 
 Status DdlEditor::Apply(const ast::CreateTable& statement) {
@@ -230,7 +231,7 @@ Status DdlEditor::Apply(const ast::CreateTableAs& statement) {
   RETURN_IF_ERROR(SetDistribution(table, statement.distribution));
   StoreTable(std::move(table));
   if (!statement.is_without_data)
-    AddRowWork(PlanFill(catalog_, header->id, std::move(query.statement)));
+    AddRowWork(PlanFill(CopyCatalog(), header->id, std::move(query.statement)));
   return {};
 }
 

@@ -22,7 +22,7 @@ class Database {
         RETURN_IF_ERROR(BindQuery(*query, {*catalog, access}).GetStatus());
         continue;
       }
-      DdlEditor editor(catalog, {access, evaluation_, next_id_, builder_id});
+      DdlEditor editor(*catalog, {access, evaluation_, next_id_, builder_id});
       RETURN_IF_ERROR(editor.Apply(*statement->GetIf<ast::Ddl>()));
       next_id_ += editor.GetUsedIdCount();
       catalog = editor.GetCatalog();
@@ -32,7 +32,7 @@ class Database {
   }
 
   void FinishBuild(TransactionId builder_id, bool is_successful) {
-    DdlEditor editor(catalog, {access, evaluation_});
+    DdlEditor editor(*catalog, {access, evaluation_});
     editor.FinishBuild(builder_id, is_successful);
     catalog = editor.GetCatalog();
     Commit();
