@@ -11,6 +11,9 @@ namespace snapshard {
 namespace {
 
 constexpr size_t kMaxSessionCount = 65000;
+// Of a coordinator. At 2 ms per statement it allows 500,000 statements a second.
+constexpr size_t kMaxRunningStatementCount = 1024;
+constexpr size_t kMinRunningStatementsPerLoop = 128;
 
 Gauge connection_gauge("coordinator_connections", "Open client connections.");
 Counter authentication_failure_counter("coordinator_authentication_failures_total",
@@ -32,6 +35,9 @@ SessionHost::SessionHost(NodeEnvironment& environment, TransactionService& trans
       group_(group),
       options_(std::move(options)),
       superuser_verifier_(CreateSuperuserVerifier(options_, environment.cluster_id)),
+      admission_control_(
+          environment.loop,
+          std::max(kMaxRunningStatementCount / group.GetLoopCount(), kMinRunningStatementsPerLoop)),
       directory_(*this),
       removal_call_(environment.loop, TurnPhase::kResume, [this] { RemoveSessions(); }) {
   CHECK_LT(environment.node_id.index, SessionServerOptions::kMaxCoordinatorCount);

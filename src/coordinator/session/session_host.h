@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/hash_map.h"
+#include "coordinator/session/admission_control.h"
 #include "coordinator/session/catalog_cache.h"
 #include "coordinator/session/literal_extractor.h"
 #include "coordinator/session/session_directory.h"
@@ -33,6 +34,7 @@ class SessionHost {
   StatementCache& GetStatementCache() { return statement_cache_; }
   LiteralExtractor& GetLiteralExtractor() { return literal_extractor_; }
   CatalogCache& GetCatalogCache() { return catalog_cache_; }
+  AdmissionControl& GetAdmissionControl() { return admission_control_; }
   SessionDirectory& GetDirectory() { return directory_; }
   // The wall time as a timestamptz value.
   int64_t GetTimestamp() const;
@@ -62,6 +64,7 @@ class SessionHost {
   StatementCache statement_cache_;
   LiteralExtractor literal_extractor_;
   CatalogCache catalog_cache_;
+  AdmissionControl admission_control_;
   SessionDirectory directory_;
   HashMap<int32_t, std::unique_ptr<Session>> sessions_;
   uint16_t last_session_number_ = 0;

@@ -36,8 +36,9 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
                .start_timestamp = host.GetTimestamp()},
       connection(host.GetLoop(), std::move(stream), [this] { Close(); }),
       interrupter(host.GetLoop()),
+      admission(host.GetAdmissionControl()),
       variables(VariableValues::GetDefaults()),
-      block(host, variables, portals, interrupter),
+      block(host, variables, portals, interrupter, admission),
       sequences_(host.GetTransactionService()),
       statement_end_timestamp_(identity.start_timestamp),
       statement_deadline_(host.GetLoop(),
@@ -68,6 +69,7 @@ void SessionState::BeginStatement() {
   if (!std::exchange(is_in_statement_, true)) {
     statement_timestamp_ = host.GetTimestamp();
     statement_deadline_.Set(variables.GetValues().statement_timeout);
+    if (block.HasSnapshot()) admission.Acquire();
   }
   if (block.GetState() == TransactionBlock::State::kIdle) block.StartImplicit(statement_timestamp_);
 }
@@ -75,6 +77,7 @@ void SessionState::BeginStatement() {
 void SessionState::EndStatement() {
   if (!std::exchange(is_in_statement_, false)) return;
   statement_deadline_.Clear();
+  admission.Release();
   if (!interrupter.GetReason().IsOk()) [[unlikely]] {
     interrupter.Clear();
     if (Transaction* transaction = block.FindTransaction()) transaction->ClearInterrupt();

@@ -80,6 +80,7 @@ class SessionState final : public sql::FunctionHost,
   SessionIdentity identity;
   ClientConnection connection;
   Interrupter interrupter;
+  AdmissionControl::Ticket admission;
   SessionVariables variables;
   PreparedStatements prepared_statements;
   Portals portals;

@@ -41,6 +41,8 @@ Status TransactionBlock::SetModes(const sql::ast::TransactionModes& modes) {
 
 Task<Status> TransactionBlock::TakeSnapshot() {
   if (transaction_ == nullptr) {
+    if (!admission_.TryAcquire())
+      CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(admission_.WaitForAdmission()));
     CO_ASSIGN_OR_RETURN(transaction_, co_await interrupter_.RunInterruptibly(
                                           host_.GetTransactionService().Begin()));
   }

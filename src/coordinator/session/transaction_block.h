@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "coordinator/session/admission_control.h"
 #include "coordinator/session/interrupter.h"
 #include "coordinator/session/portal.h"
 #include "coordinator/session/variables.h"
@@ -34,8 +35,12 @@ class TransactionBlock {
   };
 
   TransactionBlock(SessionHost& host, SessionVariables& variables, Portals& portals,
-                   Interrupter& interrupter)
-      : host_(host), variables_(variables), portals_(portals), interrupter_(interrupter) {}
+                   Interrupter& interrupter, AdmissionControl::Ticket& admission)
+      : host_(host),
+        variables_(variables),
+        portals_(portals),
+        interrupter_(interrupter),
+        admission_(admission) {}
   ~TransactionBlock() { portals_.RollBackTo(0); }
 
   State GetState() const { return state_; }
@@ -99,6 +104,7 @@ class TransactionBlock {
   SessionVariables& variables_;
   Portals& portals_;
   Interrupter& interrupter_;
+  AdmissionControl::Ticket& admission_;
   std::unique_ptr<Transaction> transaction_;
   std::shared_ptr<const sql::Catalog> catalog_;
   std::vector<Savepoint> savepoints_;

@@ -1,0 +1,81 @@
+#include "coordinator/session/admission_control.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "simulation/environment/simulation.h"
+
+namespace snapshard::simulation {
+namespace {
+
+using std::chrono::milliseconds;
+using testing::ElementsAre;
+
+class AdmissionControlTest : public testing::Test {
+ protected:
+  void CreateControl(size_t max_running_count) {
+    SimulatedNode& node =
+        simulation_.AddNode({}, [](NodeEnvironment&) { return std::make_unique<int>(); });
+    CHECK_OK(node.Start());
+    control_.emplace(node.GetLoop(), max_running_count);
+  }
+
+  void BeginTransactions(size_t count) {
+    for (; count > 0; --count) tasks_.emplace_back(BeginTransaction(tickets_.size())).Start();
+  }
+
+  Task<> BeginTransaction(size_t index) {
+    AdmissionControl::Ticket& ticket = tickets_.emplace_back(*control_);
+    if (!ticket.TryAcquire()) co_await ticket.WaitForAdmission();
+    admitted_indexes_.push_back(index);
+  }
+
+  Simulation simulation_{{}};
+  std::optional<AdmissionControl> control_;
+  std::deque<AdmissionControl::Ticket> tickets_;
+  std::deque<Task<>> tasks_;
+  std::vector<size_t> admitted_indexes_;
+};
+
+TEST_F(AdmissionControlTest, AdmitsInOrderAsStatementsEnd) {
+  CreateControl(2);
+  BeginTransactions(5);
+  tickets_[0].Release();
+  BeginTransactions(1);
+  tasks_[3] = {};
+  tickets_[3].Release();
+  simulation_.RunFor(milliseconds(10));
+  EXPECT_THAT(admitted_indexes_, ElementsAre(0, 1, 2));
+
+  // The next statement of an open transaction does not queue, but counts.
+  tickets_[0].Acquire();
+  tickets_[1].Release();
+  simulation_.RunFor(milliseconds(10));
+  EXPECT_THAT(admitted_indexes_, ElementsAre(0, 1, 2));
+  tickets_[2].Release();
+  simulation_.RunFor(milliseconds(10));
+  EXPECT_THAT(admitted_indexes_, ElementsAre(0, 1, 2, 4));
+}
+
+TEST_F(AdmissionControlTest, BlockedStatementsStopCounting) {
+  CreateControl(2);
+  BeginTransactions(7);
+  simulation_.RunFor(AdmissionControl::kMaxCountedDuration / 2);
+  for (const size_t expected_count : {2, 4, 6, 7}) {
+    EXPECT_EQ(admitted_indexes_.size(), expected_count);
+    simulation_.RunFor(AdmissionControl::kMaxCountedDuration);
+  }
+}
+
+TEST_F(AdmissionControlTest, SpreadsABurstOverSeveralTurns) {
+  CreateControl(10000);
+  BeginTransactions(1000);
+  EXPECT_EQ(admitted_indexes_.size(), AdmissionControl::kMaxAdmissionsPerTurn);
+  simulation_.RunFor(milliseconds(50));
+  EXPECT_EQ(admitted_indexes_.size(), 1000);
+}
+
+}  // namespace
+}  // namespace snapshard::simulation
