@@ -66,6 +66,11 @@ void DdlEditor::StoreTable(TableDefinition table) {
     std::erase_if(keys, [&](const ForeignKeyDefinition& key) { return key.table_id == table.id; });
     std::ranges::copy_if(table.foreign_keys, std::back_inserter(keys),
                          [&](const auto& key) { return key.referenced_table_id == parent_id; });
+    for (ForeignKeyDefinition& key : keys) {
+      // A key that may yet fail its validation must not delete or change rows.
+      if (key.state == BuildState::kBuilding)
+        key.on_update = key.on_delete = ReferentialAction::kNoAction;
+    }
     std::ranges::sort(keys, {}, &ForeignKeyDefinition::id);
     // A needless change would abort the parent's writers.
     if (Encode(keys) != previous_keys) Store(parent_id, parent);

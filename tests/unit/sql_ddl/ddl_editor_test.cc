@@ -177,6 +177,19 @@ TEST(DdlEditorTest, FinishesEachOnlineBuildSeparately) {
   EXPECT_THAT(table.checks, testing::IsEmpty());
 }
 
+TEST(DdlEditorTest, StartsCascadingOnlyAfterTheBuild) {
+  Database database;
+  CHECK_OK(database.Run("CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int)"));
+  CHECK_OK(database.Run(
+      "ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES parent ON DELETE CASCADE", 1));
+  const auto get_action = [&] {
+    return database.Find("parent").table->incoming_foreign_keys.at(0).on_delete;
+  };
+  EXPECT_EQ(get_action(), ReferentialAction::kNoAction);
+  database.FinishBuild(1, true);
+  EXPECT_EQ(get_action(), ReferentialAction::kCascade);
+}
+
 TEST(DdlEditorTest, FormatsDefinitionsWithCurrentNames) {
   Database database;
   CHECK_OK(database.Run(R"(

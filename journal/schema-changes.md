@@ -1,0 +1,63 @@
+# Schema changes and sequences
+
+## No table locks
+
+PostgreSQL's DDL locks the table. Here a table lock would be a request from every writer to one place, or from the DDL to every group.
+The manager's commit step already orders all transactions, so DDL is optimistic: the commit step aborts writers that used an old
+definition, and aborts DDL whose scan missed a write.
+
+The second rule starves on a busy table, so a lone `CREATE INDEX` or `ADD CONSTRAINT` publishes its definition first and reads the rows
+afterwards. That leaves a half-built object if the coordinator dies, and a half-built unique index refuses rows.
+
+| Option for cleaning up | Verdict |
+|---|---|
+| Leave it marked invalid, as `CREATE INDEX CONCURRENTLY` does | The operator must notice it, while it rejects writes |
+| Remove it after a timeout | Depends on a clock, and a long build looks dead |
+| Ignore it in snapshots where its builder has ended | Plans would depend on the snapshot, and could not be cached by catalog version |
+| **Record the session's open transaction in it; any coordinator removes it once that has ended** | Chosen: the manager already detects lost coordinators |
+
+Review of that design found three ways in which an unfinished object could do harm: `IF NOT EXISTS` reported success for an index
+whose build then failed; `ON DELETE CASCADE` deleted rows for a key that was never validated; and a concurrent rewrite could cluster
+the rows by an unfinished primary key, whose removal would then have dropped the table's storage. Each is now excluded. The cluster
+test found a fourth defect: a cancel request did not reach the build's own transactions.
+
+## Adding a primary key
+
+`pgbench -i` adds its keys after loading. As an index over hidden row IDs, each later look-up would read twice, and often on two
+groups. So the table is rewritten in key order. A rewrite cannot run beside writers; fencing them off for its duration would trade a
+failed migration for an outage. After three conflicts the key is built online as an index instead.
+
+## Editing the catalog
+
+The editor first treated the catalog as a persistent value and copied its maps for each small change. That was simple, and quadratic:
+`DROP SCHEMA CASCADE` over 1,000 tables blocked the event loop until the coordinator's manager session expired. It now copies once per
+run, updates the indexes in place, and keeps reverse dependencies. The two changes were made together.
+
+One run each, 3 groups, on a 32-core machine with a load average near 60 and 70. PostgreSQL 15 ran on the same machine without
+`fsync` or standbys, so its figures are a lower bound.
+
+| Statement | Before | After | PostgreSQL |
+|---|--:|--:|--:|
+| 1,000 times `CREATE TABLE` with a serial key and a unique column | 17.5 s | 8.8 s | 1.9 s |
+| `DROP SCHEMA CASCADE` of those tables | failed | 0.013 s | 0.89 s |
+| On 1 million rows: `ADD PRIMARY KEY` | | 2.5 s | 0.62 s |
+| `CREATE INDEX` | | 1.4 s | 0.71 s |
+| `CREATE UNIQUE INDEX`, global | | 1.9 s | 0.51 s |
+| `ADD CHECK` | | 0.047 s | 0.080 s |
+| `ADD FOREIGN KEY` | | 0.18 s | 0.18 s |
+| Inserting 200,000 rows with a serial column | | 0.41 s | 0.38 s |
+
+Each DDL statement still takes time in proportion to the size of the catalog, to copy it and to decode the next version.
+
+## Sequences
+
+A round trip to the manager per value is too slow for a bulk insert. A block per coordinator makes values jump between connections,
+and survives `setval()`, which then gives duplicates after the usual "load, then set the sequence to the maximum". A block that is
+discarded after each statement leaves gaps in a freshly loaded table, where sysbench expects the IDs 1 to N.
+
+So a statement reserves blocks that double in size, and returns the unused end by compare-and-set. A single-row insert costs one
+round trip; 200,000 values cost about 30.
+
+The counter stores a distance, not a value, because the manager's only operation is an addition. The differential test showed that it
+already includes the next step: after `ALTER SEQUENCE ... INCREMENT 10` the next value was 6 instead of 15. The origin is now shifted
+by the difference of the increments.
