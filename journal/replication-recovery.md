@@ -53,3 +53,9 @@ also absorbs jumps of the clock.
    committed entry, so it now uses any.
 3. Found by reading: a member with a full disk fetched a checkpoint again after every heartbeat, and each
    attempt made the primary flush and verify its whole store. It now stops, as for a failed log write.
+4. **A slow disk kept its primary** (found by the fault tests on separate machines). With one host's disk
+   capped at 10 operations per second, flushes took 0.5 to 1 s, below the 1.5 s limit for a hung flush,
+   and the cluster fell from 10,000 to 1,000 transactions per second. The primary now adds up how long
+   each flush ends after a standby's, starts again from zero at a lag below 50 ms, and hands over at 1.5 s.
+   Committing on the two standbys alone was the other option. It would let the state get ahead of the
+   log in normal operation, and would leave the primary's reads on the slow disk.

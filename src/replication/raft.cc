@@ -76,7 +76,10 @@ void Raft::HandleLinkClosed(MemberIndex member_index) {
 }
 
 void Raft::HandleLogFlushed() {
-  flush_start_time_.reset();
+  is_flushing_ = false;
+  const Duration lag = GetFlushLag();
+  total_flush_lag_ = lag >= kSlowFlushLag ? total_flush_lag_ + lag : Duration::zero();
+  flush_lag_start_time_.reset();
   if (needs_reset_write_) return;
   flushed_index_ = written_index_;
   if (IsPrimary()) return AdvanceCommitIndex();
@@ -186,6 +189,8 @@ void Raft::BecomeStandby() {
   role_ = Role::kStandby;
   primary_index_.reset();
   unwritten_size_ = 0;
+  flush_lag_start_time_.reset();
+  total_flush_lag_ = {};
   pending_commit_.reset();
   transfer_.reset();
 }
@@ -193,7 +198,7 @@ void Raft::BecomeStandby() {
 // Only full batches are pipelined. Pipelining smaller ones divides the same entries among more
 // messages and flushes, for no gain in latency (journal/replication-hot-path.md).
 bool Raft::CanStartFlush() const {
-  if (flush_start_time_) return false;
+  if (is_flushing_) return false;
   if (IsPrimary() && written_index_ >= first_index_of_term_ && written_index_ > commit_index_) {
     return unwritten_size_ >= max_batch_size_;
   }
@@ -207,7 +212,7 @@ void Raft::StartFlush() {
       .entries = log_.GetEntries(written_index_ + 1, log_.GetLast().index, max_batch_size_)};
   written_index_ = write.GetLastIndex();
   write.commit_index = std::min(commit_index_, written_index_);
-  flush_start_time_ = now_;
+  is_flushing_ = true;
   unwritten_size_ -= std::min(unwritten_size_, GetTotalSize(write.entries));
   host_.WriteLog(write);
 }

@@ -19,8 +19,11 @@ inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
 inline constexpr Duration kElectionTimeout = std::chrono::milliseconds(1400);
 // A commit waits this long for the slower standby.
 inline constexpr Duration kSynchronousTimeout = std::chrono::milliseconds(10);
-// A primary hands over when its flush takes this long and a standby has completed the same one.
-inline constexpr Duration kFlushTimeout = std::chrono::milliseconds(1500);
+// A primary's flush is slow if it ends this long after a standby's. If all disks are slow, a
+// handover cannot help.
+inline constexpr Duration kSlowFlushLag = std::chrono::milliseconds(50);
+// A primary hands over when the lags of consecutive slow flushes add up to this.
+inline constexpr Duration kMaxTotalFlushLag = std::chrono::milliseconds(1500);
 
 // What a member stores besides its log. The vote is not part of it, because a restarted member
 // counts itself as having voted.
@@ -194,7 +197,7 @@ class Raft {
   void UpdateSynchronous(Progress& progress) const;
   void AdvanceCommitIndex();
   void LeaveOutSlowStandbys();
-  bool IsFlushHung() const;
+  Duration GetFlushLag() const;
   void AttemptTransfer();
 
   // raft_standby.cc
@@ -227,7 +230,7 @@ class Raft {
   // The same once the outstanding write has completed.
   LogIndex written_index_;
   bool needs_reset_write_ = false;
-  std::optional<Duration> flush_start_time_;
+  bool is_flushing_ = false;
 
   // Of a standby, within one term: its log equals the primary's up to this index.
   LogIndex matched_index_ = 0;
@@ -238,6 +241,9 @@ class Raft {
   LogIndex first_index_of_term_ = 0;
   uint64_t probe_count_ = 0;
   size_t unwritten_size_ = 0;
+  // When a standby completed the flush that is still outstanding here.
+  std::optional<Duration> flush_lag_start_time_;
+  Duration total_flush_lag_{};
   std::optional<PendingCommit> pending_commit_;
   std::optional<Transfer> transfer_;
 };

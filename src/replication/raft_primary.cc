@@ -51,7 +51,7 @@ void Raft::ProducePrimaryBatch() {
   if (now_ >= contact_time_ + kElectionTimeout) return BecomeStandby();
   if (pending_commit_ && now_ >= pending_commit_->deadline) LeaveOutSlowStandbys();
   if (CanStartFlush()) StartFlush();
-  if (IsFlushHung()) TransferPrimary(std::nullopt);
+  if (total_flush_lag_ + GetFlushLag() >= kMaxTotalFlushLag) TransferPrimary(std::nullopt);
   for (Peer& peer : peers_) {
     SendEntries(peer);
     if (now_ >= peer.progress.heartbeat_deadline) SendAppend(peer, {});
@@ -124,6 +124,9 @@ void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
        batches.pop_front()) {
     progress.unacknowledged_size -= batches.front().size;
   }
+  if (is_flushing_ && progress.flushed_index > flushed_index_ && !flush_lag_start_time_) {
+    flush_lag_start_time_ = now_;
+  }
   if (!progress.is_synchronous) UpdateSynchronous(progress);
   AdvanceCommitIndex();
 }
@@ -174,13 +177,7 @@ void Raft::LeaveOutSlowStandbys() {
   AdvanceCommitIndex();
 }
 
-// If no standby has completed the flush either, the disks are all slow and a handover cannot help.
-bool Raft::IsFlushHung() const {
-  return flush_start_time_ && now_ - *flush_start_time_ >= kFlushTimeout &&
-         std::ranges::any_of(peers_, [&](const Peer& peer) {
-           return peer.progress.flushed_index > flushed_index_;
-         });
-}
+Duration Raft::GetFlushLag() const { return now_ - flush_lag_start_time_.value_or(now_); }
 
 void Raft::AttemptTransfer() {
   const Peer* successor = nullptr;

@@ -41,6 +41,7 @@ FaultInjector::FaultInjector(Deployment& deployment)
       {"break links", &FaultInjector::BreakLinks},
       {"fail flushes", &FaultInjector::FailFlushes},
       {"hang flushes", &FaultInjector::HangFlushes},
+      {"delay flushes", &FaultInjector::DelayFlushes},
       {"fill the disk", &FaultInjector::FillDisk},
       {"erase the disk", &FaultInjector::EraseDisk},
       {"revert the disk", &FaultInjector::RevertDisk},
@@ -148,6 +149,7 @@ void FaultInjector::EndFaults() {
     disk.SetFull(false);
     disk.SetFlushesFailing(false);
     disk.HangFlushes({});
+    disk.SetExtraFlushDelay({});
     node.Resume();
   }
   // A node may not have noticed an earlier disk fault yet.
@@ -282,6 +284,11 @@ void FaultInjector::FailFlushes(SimulatedNode& node) {
 
 void FaultInjector::HangFlushes(SimulatedNode& node) {
   node.GetDisk().HangFlushes(GenerateDuration());
+}
+
+void FaultInjector::DelayFlushes(SimulatedNode& node) {
+  node.GetDisk().SetExtraFlushDelay(GenerateDuration() / 8);
+  ScheduleUndo([&node] { node.GetDisk().SetExtraFlushDelay({}); });
 }
 
 void FaultInjector::FillDisk(SimulatedNode& node) {

@@ -64,6 +64,7 @@ class FaultInjector {
 
   void FailFlushes(SimulatedNode& node);
   void HangFlushes(SimulatedNode& node);
+  void DelayFlushes(SimulatedNode& node);
   void FillDisk(SimulatedNode& node);
   void EraseDisk(SimulatedNode& node);
   void RevertDisk(SimulatedNode& node);

@@ -266,7 +266,7 @@ Status SimulatedDisk::BeginChange(const Process& process) {
 
 Status SimulatedDisk::BeginFlush(const Process& process) {
   RETURN_IF_ERROR(BeginChange(process));
-  flush_time_ = std::max(flush_time_, hang_end_time_ - scheduler_.GetTime()) +
+  flush_time_ = std::max(flush_time_, hang_end_time_ - scheduler_.GetTime()) + extra_flush_delay_ +
                 flush_delay_.Generate(scheduler_.GetRandom());
   return are_flushes_failing_ ? MakeError(sql_state::kIoError, "the flush failed") : Status();
 }

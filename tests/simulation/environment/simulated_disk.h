@@ -45,6 +45,7 @@ class SimulatedDisk {
   void SetFlushesFailing(bool are_failing) { are_flushes_failing_ = are_failing; }
   // A worker job that flushes within `duration` from now does not complete before then.
   void HangFlushes(Duration duration) { hang_end_time_ = scheduler_.GetTime() + duration; }
+  void SetExtraFlushDelay(Duration delay) { extra_flush_delay_ = delay; }
   // Calls `crash` instead of the change that follows the next `change_count` ones.
   void ScheduleCrash(uint64_t change_count, Function<void()> crash);
   void CancelCrash() { crash_ = nullptr; }
@@ -66,6 +67,7 @@ class SimulatedDisk {
   bool is_full_ = false;
   bool are_flushes_failing_ = false;
   Duration hang_end_time_{};
+  Duration extra_flush_delay_{};
   Duration flush_time_{};
   uint64_t change_count_until_crash_ = 0;
   Function<void()> crash_;

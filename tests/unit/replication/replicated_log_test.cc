@@ -14,9 +14,7 @@ using std::chrono::seconds;
 
 class ReplicatedLogTest : public testing::Test {
  protected:
-ReplicatedLogTest() {
-    CHECK(group_.Commit(20) && group_.WaitUntilConverged());
-  }
+  ReplicatedLogTest() { CHECK(group_.Commit(20) && group_.WaitUntilConverged()); }
 
   std::vector<Path> ListSegments(uint16_t member) {
     std::vector<Path> paths = group_.GetNode(member).GetDisk().ListFiles();
@@ -81,6 +79,25 @@ TEST_F(ReplicatedLogTest, KeepsItsPrimaryWhenAllDisksHang) {
   for (SimulatedNode& node : group_.simulation.GetNodes()) node.GetDisk().HangFlushes(seconds(5));
   EXPECT_TRUE(group_.Commit(10));
   EXPECT_EQ(group_.history.promoted_terms.size(), 1);
+}
+
+TEST(SlowDiskTest, PrimaryHandsOverOnlyIfAStandbyIsMuchFaster) {
+  const struct {
+    std::array<int, kMemberCount> flush_delays_ms;
+    uint16_t expected_primary;
+  } kTestCases[] = {
+      {{700, 0, 0}, 1}, {{100, 100, 0}, 2}, {{20, 0, 0}, 0}, {{300, 300, 300}, 0}, {{0, 700, 0}, 0},
+  };
+  for (const auto& [flush_delays_ms, expected_primary] : kTestCases) {
+    TestGroup group({}, {});
+    ASSERT_TRUE(group.Commit(5) && group.WaitUntilConverged());
+    for (uint16_t index = 0; index < kMemberCount; ++index) {
+      group.GetNode(index).GetDisk().SetExtraFlushDelay(milliseconds(flush_delays_ms[index]));
+    }
+    const Duration end_time = group.simulation.GetTime() + seconds(3);
+    while (group.simulation.GetTime() < end_time) ASSERT_TRUE(group.Commit(1));
+    EXPECT_EQ(group.FindPrimary(), expected_primary) << "primary's delay " << flush_delays_ms[0];
+  }
 }
 
 TEST_F(ReplicatedLogTest, MemberZeroWinsAfterTheWholeGroupLosesPower) {
