@@ -180,6 +180,15 @@ def hang_disk(injection):
         injection.wait_for_failover()
 
 
+def slow_disk(injection):
+    """Each flush takes about 0.5 s. The group must move to a primary with a fast disk."""
+    for _ in range(12):
+        with injection.node.disk.block_writes():
+            time.sleep(0.5)
+    injection.expect(injection.testbed.get_primary(injection.node.group) is not injection.node,
+                     "the member is still the primary")
+
+
 def fail_disk(injection):
     injection.may_exit = True
     injection.node.disk.shut_down()

@@ -11,20 +11,20 @@ COLUMNS = ["outage", "other groups", "p99 < 50 ms", "settled", "IDs released"]
 
 
 def measure_p99_recovery(history, fault, outage_end):
-    """Returns the time to the first two consecutive fast seconds of transfers after outage_end.
+    """Returns the time to the first second after outage_end in which transfers were fast.
 
-    A second is fast only if it has at least half of the load generator's median throughput.
+    It must have at least half of the load generator's median throughput, and start before the
+    next fault can.
     """
     for run in history.records["bench"]:
         series = [entry for entry in run["series"] if entry["phase"] == "measured"]
         minimum_tps = sorted(entry["tps"] for entry in series)[len(series) // 2] / 2
         run_start = run["settings"]["start_time_ms"] / 1000
-        fast_seconds = {entry["second"] for entry in series if entry["tps"] >= minimum_tps
-                        and (entry["transfer_p99_ms"] or P99_LIMIT_MS) < P99_LIMIT_MS}
-        for second in sorted(fast_seconds):
-            if run_start < fault.start and outage_end < run_start + second + 1 \
-                    and second + 1 in fast_seconds:
-                return max(0, run_start + second - fault.start)
+        for entry in series:
+            time = run_start + entry["second"]
+            if (outage_end - 1 < time < fault.recovered and entry["tps"] >= minimum_tps
+                    and (entry["transfer_p99_ms"] or P99_LIMIT_MS) < P99_LIMIT_MS):
+                return time - fault.start
     return None
 
 
@@ -37,22 +37,22 @@ def measure_faults(history):
     for fault in history.faults:
         affected, unaffected = [], []
         for gap in all_gaps:
-            if fault.overlaps(gap.start, gap.end) and (
+            middle = (gap.start + gap.end) / 2
+            if fault.overlaps(middle, middle) and (
                     gap.coordinator not in fault.coordinators or fault.loses_majority):
                 is_on_path = is_affected(fault, gap.group, gap.coordinator)
                 (affected if is_on_path else unaffected).append((history.measure_delay(*gap), gap))
         outage, longest_gap = max(affected, default=(None, None))
-        is_during_fault = longest_gap and longest_gap.start < fault.start + 1
+        outage_end = max(fault.start + 1, longest_gap.end if longest_gap and outage > 0.5 else 0)
         yield fault, [
             outage,
             max((delay for delay, _ in unaffected), default=None),
-            measure_p99_recovery(history, fault,
-                                 longest_gap.end if is_during_fault else fault.start + 1),
+            measure_p99_recovery(history, fault, outage_end),
             max((seconds for transaction, seconds in settle_times
                  if fault.overlaps(transaction["end"], transaction["end"])), default=None),
             max((history.measure_delay(fault.start, last) for first, last in periods
-                 if fault.coordinators and first < fault.end and fault.start < last
-                 and first < fault.start + 0.5), default=None),
+                 if fault.coordinators and first < fault.start + 0.5 and fault.start < last),
+                default=None),
         ]
 
 

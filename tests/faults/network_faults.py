@@ -1,5 +1,8 @@
 """Partitions, loss and delay between the nodes. Clients reach every coordinator throughout."""
 
+import signal
+import time
+
 from testbed import MANAGER
 
 
@@ -79,6 +82,23 @@ def keep_coordinator_on_old_primary(injection):
     testbed.partition(injection.nodes, injection.get_other_nodes())
     testbed.cut_input([coordinator], peers)
     hold_and_heal(injection)
+
+
+def overlap_faults(injection):
+    """Restarts, pauses and one-way partitions in quick succession, so that failovers overlap."""
+    testbed, generator = injection.testbed, injection.generator
+    injection.fault.loses_majority = True
+    for _ in range(10 + int(5 * injection.duration)):
+        restarted_nodes = generator.sample(testbed.nodes, 2)
+        testbed.stop(restarted_nodes)
+        testbed.start(restarted_nodes)
+        testbed.send_signal(testbed.nodes, signal.SIGCONT)
+        testbed.send_signal(generator.sample(testbed.nodes, 2), signal.SIGSTOP)
+        testbed.cut_input(generator.sample(testbed.nodes, 3), generator.sample(testbed.nodes, 5))
+        testbed.cut_input(generator.sample(testbed.nodes, 8), [])
+        time.sleep(generator.uniform(0, 1.6))
+    testbed.send_signal(testbed.nodes, signal.SIGCONT)
+    testbed.heal_network()
 
 
 def lose_packets(injection):

@@ -9,6 +9,7 @@ import argparse
 import asyncio
 import functools
 import itertools
+import logging
 import multiprocessing
 import random
 import signal
@@ -103,6 +104,7 @@ class Recorder:
 
 
 def run_process(*arguments):
+    logging.disable()  # asyncio reports every request that was abandoned after a timeout.
     asyncio.run(Recorder(*arguments).run_clients())
 
 

@@ -261,13 +261,13 @@ def test_every_check_has_a_valid_and_a_bad_history():
 
 def test_measurements():
     series = [{"second": second, "phase": "measured", "tps": 100, "transfer_p99_ms": p99}
-              for second, p99 in enumerate([5, 5, 5, 900, 5, 60, 5, 5])]
+              for second, p99 in enumerate([5, 5, 5, 900, 70, 60, 5, 5])]
     history = build_history([
         make_fault(start=1, groups=[0], coordinators=[1]),
-        make_probe(0, 1), make_probe(1, 3), {**make_probe(0, 0.5), "group": 1},
+        make_probe(0, 1), make_probe(1, 3), {**make_probe(0, 1), "group": 1},
         {**make_probe(1, 1.25), "group": 1},
         make_transfer("unknown", id=7, snapshot="7:8:"), make_status("aborted", time=2.5),
         make_snapshot(9, "7:10:7", start=3),
         {"type": "bench", "series": series, "settings": {"start_time_ms": 0}},
     ])
-    assert [row for _, row in measure_faults(history)] == [[2, 0.75, 5, 1.5, 2]]
+    assert [row for _, row in measure_faults(history)] == [[2, 0.25, 5, 1.5, 2]]
