@@ -12,6 +12,7 @@ constexpr size_t kChunkSizeBytes = 64 << 10;
 // A chunk ends after this many slices of work even without rows, so that the request can be
 // cancelled and does not hold its thread.
 constexpr size_t kSliceCountPerChunk = 2;
+constexpr size_t kSliceCountPerPipelinedChunk = 16;
 constexpr size_t kSliceCountPerScanChunk = 64;
 
 Error MakeArgumentsError() {
@@ -41,9 +42,11 @@ class PlanExecution final : public FragmentExecution {
 
   Task<Result<ResultChunk>> ProduceChunk() override {
     ResultChunk chunk;
-    size_t slice_count = plan_.is_large_scan ? kSliceCountPerScanChunk : kSliceCountPerChunk;
-    // The coordinator does not read these results until later requests have been answered.
-    if (plan_.is_batched && plan_.result == FragmentResult::kNoRows) slice_count = SIZE_MAX;
+    // A pipelined write stalls between chunks until the coordinator reads it.
+    const bool is_pipelined = plan_.is_batched && plan_.result == FragmentResult::kNoRows;
+    size_t slice_count = plan_.is_large_scan ? kSliceCountPerScanChunk
+                         : is_pipelined      ? kSliceCountPerPipelinedChunk
+                                             : kSliceCountPerChunk;
     while (root_ && !IsFull(chunk) && slice_count > 0) {
       if (Status status = co_await root_->Produce(rows_, GetRowCountHint(chunk)); !status.IsOk()) {
         co_return AddOrdinal(status);

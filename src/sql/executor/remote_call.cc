@@ -121,6 +121,9 @@ Status GroupStream::ReadRow(std::span<Value> row) {
 
 Task<Status> GroupStream::ReceiveAll(std::span<GroupStream> streams,
                                      std::unique_ptr<SpillFile>& file, ExecutionState& state) {
+  // The groups run these first, and may be waiting for their chunks to be read.
+  if (!state.coordinator->pending_writes.empty())
+    CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state, 0));
   // In turn, so that all groups keep working.
   for (bool is_receiving = true; std::exchange(is_receiving, false);) {
     for (GroupStream& stream : streams) {

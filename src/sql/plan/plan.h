@@ -281,6 +281,7 @@ struct PlanNode {
                Delete, BuildIndex, Join, SetOperation>
       operation;
   std::vector<PlanNode> children;
+  bool is_optimized = false;  // Set by the planner, so that it visits a subtree once.
 };
 
 enum class SubqueryKind : uint8_t {

@@ -4,12 +4,16 @@ namespace snapshard::sql {
 namespace {
 
 constexpr double kUnknownRowCount = 100;
+constexpr double kLargeRowCount = 1e6;
 constexpr double kMaxRowCount = 1e15;
+// Every node of a plan is estimated, so an unlimited depth would take cubic time.
+constexpr size_t kMaxDepth = 16;
 
 class Estimator {
  public:
-  Estimator(const PlanNode& node, const Conjuncts& conjuncts, StatementAnalysis& analysis)
-      : node_(node), conjuncts_(conjuncts), analysis_(analysis) {}
+  Estimator(const PlanNode& node, const Conjuncts& conjuncts, StatementAnalysis& analysis,
+            size_t depth)
+      : node_(node), conjuncts_(conjuncts), analysis_(analysis), depth_(depth) {}
 
   Estimate operator()(const TableScan& scan) const {
     return ChooseAccessPath(scan.source, conjuncts_, {}, analysis_).estimate;
@@ -31,7 +35,7 @@ class Estimator {
   Estimate operator()(const Filter& filter) const {
     Conjuncts conjuncts = SplitConjuncts(filter.condition);
     conjuncts.insert(conjuncts.end(), conjuncts_.begin(), conjuncts_.end());
-    return EstimatePlan(node_.children[0], conjuncts, analysis_);
+    return EstimateSubtree(node_.children[0], conjuncts);
   }
 
   Estimate operator()(const FunctionScan&) const {
@@ -47,7 +51,7 @@ class Estimator {
   }
 
   Estimate operator()(const Limit& limit) const {
-    Estimate result = EstimatePlan(node_.children[0], {}, analysis_);
+    Estimate result = EstimateSubtree(node_.children[0], {});
     if (!limit.count || !limit.tie_keys.empty()) return result;
     if (limit.count->kind != ExpressionKind::kConstant) {
       result.row_count = std::min(result.row_count, kUnknownRowCount);
@@ -58,18 +62,17 @@ class Estimator {
     return result;
   }
 
-  Estimate operator()(const Window&) const {
-    return EstimatePlan(node_.children[0], {}, analysis_);
-  }
+  Estimate operator()(const Window&) const { return EstimateSubtree(node_.children[0], {}); }
 
   Estimate operator()(const Join& join) const {
     if (join.kind == JoinKind::kFull) return EstimateBothChildren({}, {});
     const Estimate left = EstimateChild(0);
     Conjuncts conjuncts = SplitConjuncts(join.condition);
     const bool has_condition = !conjuncts.empty();
-    const Estimate lookup = EstimatePlan(node_.children[1], conjuncts, analysis_);
+    const Estimate lookup = EstimateSubtree(node_.children[1], conjuncts);
     // The right side is estimated only once, which keeps nested joins from taking exponential time.
-    const Estimate whole{std::max(lookup.row_count, left.row_count), std::max(lookup.cost, 1e6)};
+    const Estimate whole{std::max(lookup.row_count, left.row_count),
+                         std::max(lookup.cost, kLargeRowCount)};
     Estimate result = EstimateJoin(left, whole, lookup, has_condition);
     if (join.kind == JoinKind::kSemi || join.kind == JoinKind::kAnti)
       result.row_count = left.row_count;
@@ -94,10 +97,15 @@ class Estimator {
   }
 
  private:
+  Estimate EstimateSubtree(const PlanNode& node, const Conjuncts& conjuncts) const {
+    if (depth_ == kMaxDepth) return {kLargeRowCount, kLargeRowCount};
+    return std::visit(Estimator(node, conjuncts, analysis_, depth_ + 1), node.operation);
+  }
+
   // Uses the conjuncts that reference only the child and outer columns.
   Estimate EstimateChild(size_t index) const {
     const PlanNode& child = node_.children[index];
-    if (conjuncts_.empty()) return EstimatePlan(child, {}, analysis_);
+    if (conjuncts_.empty()) return EstimateSubtree(child, {});
     ColumnSet other_columns = GetDefinedColumns(node_);
     for (const ColumnId column : GetDefinedColumns(child)) other_columns.erase(column);
     Conjuncts usable;
@@ -106,27 +114,28 @@ class Estimator {
       (Intersects(analysis_.GetReferences(conjunct), other_columns) ? others : usable)
           .push_back(conjunct);
     }
-    const Estimate result = EstimatePlan(child, usable, analysis_);
+    const Estimate result = EstimateSubtree(child, usable);
     return {ApplySelectivity(result.row_count, others), result.cost};
   }
 
   Estimate EstimateBothChildren(const Conjuncts& left_conjuncts,
                                 const Conjuncts& right_conjuncts) const {
-    const Estimate left = EstimatePlan(node_.children[0], left_conjuncts, analysis_);
-    const Estimate right = EstimatePlan(node_.children[1], right_conjuncts, analysis_);
+    const Estimate left = EstimateSubtree(node_.children[0], left_conjuncts);
+    const Estimate right = EstimateSubtree(node_.children[1], right_conjuncts);
     return {left.row_count + right.row_count, left.cost + right.cost};
   }
 
   const PlanNode& node_;
   const Conjuncts& conjuncts_;
   StatementAnalysis& analysis_;
+  size_t depth_;
 };
 
 }  // namespace
 
 Estimate EstimatePlan(const PlanNode& node, const Conjuncts& conjuncts,
                       StatementAnalysis& analysis) {
-  return std::visit(Estimator(node, conjuncts, analysis), node.operation);
+  return std::visit(Estimator(node, conjuncts, analysis, 0), node.operation);
 }
 
 Estimate EstimateJoin(Estimate left, Estimate whole, Estimate lookup, bool has_condition) {

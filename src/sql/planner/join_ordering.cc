@@ -86,6 +86,7 @@ class JoinOrderer {
     ColumnSet columns;
     ColumnSet lateral_columns;  // Of other relations.
     Estimate estimate;
+    std::vector<size_t> condition_indexes;  // Of the conditions that reference it.
   };
   struct Condition {
     ExpressionPtr conjunct;
@@ -175,11 +176,13 @@ class JoinOrderer {
   }
 
   Estimate EstimateStep(Estimate left, const ColumnSet& left_columns, const Relation& right) {
-    ColumnSet columns = left_columns;
-    AddColumns(right.columns, columns);
+    const auto is_available = [&](ColumnId column) {
+      return left_columns.contains(column) || right.columns.contains(column);
+    };
     Conjuncts conjuncts;
-    for (const Condition& condition : conditions_) {
-      if (Intersects(condition.columns, right.columns) && IsSubset(condition.columns, columns)) {
+    for (const size_t index : right.condition_indexes) {
+      const Condition& condition = conditions_[index];
+      if (std::ranges::all_of(condition.columns, is_available)) {
         conjuncts.push_back(condition.conjunct);
       }
     }
@@ -212,6 +215,12 @@ class JoinOrderer {
   }
 
   std::vector<size_t> ChooseOrder() {
+    for (Relation& relation : relations_) {
+      for (size_t index = 0; index < conditions_.size(); ++index) {
+        if (Intersects(conditions_[index].columns, relation.columns))
+          relation.condition_indexes.push_back(index);
+      }
+    }
     std::vector<size_t> starts;
     for (size_t index = 0; index < relations_.size(); ++index) {
       if (relations_[index].lateral_columns.empty()) starts.push_back(index);

@@ -6,11 +6,27 @@
 #include "sql/planner/predicate_pushdown.h"
 
 namespace snapshard::sql {
+namespace {
+
+// Each of these subqueries adds levels to the plan, above those that NormalizeStatement() checks.
+Status CheckSubqueryCount(StatementAnalysis& analysis) {
+  constexpr int kMaxCount = 500;
+  const auto adds_levels = [&](const Subquery& subquery) {
+    return subquery.kind == SubqueryKind::kAny || !analysis.GetOuterColumns(subquery).empty();
+  };
+  if (std::ranges::count_if(analysis.GetStatement().subqueries, adds_levels) <= kMaxCount)
+    return {};
+  return MakeError(sql_state::kStatementTooComplex,
+                   "statement has more than {} correlated or IN subqueries", kMaxCount);
+}
+
+}  // namespace
 
 Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
                                                             const Catalog& catalog) {
   RETURN_IF_ERROR(NormalizeStatement(statement));
   StatementAnalysis analysis(statement);
+  RETURN_IF_ERROR(CheckSubqueryCount(analysis));
   const auto optimize = [&](PlanNode& root) {
     root = PushDownPredicates(std::move(root), {}, analysis);
   };

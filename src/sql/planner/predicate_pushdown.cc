@@ -220,6 +220,7 @@ void SimplifyOuterJoin(Join& join, PlanNode& node, const Conjuncts& conjuncts) {
 
 PlanNode PushDownPredicates(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis,
                             const ColumnSet& order_columns) {
+  if (conjuncts.empty() && node.is_optimized) return node;
   while (const auto* filter = std::get_if<Filter>(&node.operation)) {
     const Conjuncts own_conjuncts = SplitConjuncts(filter->condition);
     conjuncts.insert(conjuncts.begin(), own_conjuncts.begin(), own_conjuncts.end());
@@ -243,7 +244,9 @@ PlanNode PushDownPredicates(PlanNode node, Conjuncts conjuncts, StatementAnalysi
     std::visit(pusher, node.operation);
     node = MakeFilter(pusher.TakeRemainingConjuncts(), std::move(node));
   }
-  return MakeFilter(std::move(volatile_conjuncts), std::move(node));
+  node = MakeFilter(std::move(volatile_conjuncts), std::move(node));
+  node.is_optimized = true;
+  return node;
 }
 
 void DeriveConstantConditions(const Conjuncts& conjuncts, const Conjuncts& equalities,

@@ -154,7 +154,7 @@ class MemoryTransaction final : public Transaction {
     if (cluster_.recorded_reply) return std::make_unique<RecordedStream>(*cluster_.recorded_reply);
     MemoryCluster::Group& group = cluster_.groups[request.group];
     CHECK(!group.has_final_request);
-    // On a real group, this request would wait for a result that nobody is reading.
+    // On a real group, this request would wait until that result has been read.
     CHECK(!request.acquires_locks || !group.has_unfinished_locking_request);
     CHECK(!request.acquires_locks || !request.uses_latest_snapshot);
     group.has_final_request = request.is_final;
