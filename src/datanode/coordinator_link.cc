@@ -192,6 +192,13 @@ Status CoordinatorLink::Handle(const protocol::ReleaseRow& message) {
   return {};
 }
 
+Status CoordinatorLink::Handle(const protocol::GetActivity& message) {
+  SendReply(
+      protocol::Response{.request_id = message.request_id,
+                         .chunk = {.bytes = Encode(context_.transactions.CollectActivity())}});
+  return {};
+}
+
 void CoordinatorLink::RemoveRowWait(TransactionId age) {
   const auto entry = row_waits_.find(age);
   if (entry == row_waits_.end()) return;

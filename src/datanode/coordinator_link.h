@@ -49,6 +49,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   Status Handle(const data_protocol::WaitForRow& message);
   Status Handle(const data_protocol::ReleaseRow& message);
   Status Handle(const data_protocol::DeclareOtherLocks& message);
+  Status Handle(const data_protocol::GetActivity& message);
 
   Result<std::shared_ptr<Request>> CreateRequest(data_protocol::RequestId request_id);
   void RemoveRowWait(TransactionId age);

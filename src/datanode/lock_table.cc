@@ -1,5 +1,6 @@
 #include "datanode/lock_table.h"
 
+#include <boost/endian/conversion.hpp>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -168,6 +169,24 @@ void LockTable::ServeWaiters(RowLock& lock) {
   if (locks_.bucket_count() > kMaxIdleBucketCount && locks_.size() < locks_.bucket_count() / 256) {
     locks_.rehash(0);
   }
+}
+
+std::vector<GroupActivity::LockWait> LockTable::ListWaits() const {
+  const auto get_id = [](const LockOwner& owner) {
+    return owner.transaction_id != kInvalidTransactionId ? owner.transaction_id : owner.age;
+  };
+  std::vector<GroupActivity::LockWait> waits;
+  for (const Slot& slot : locks_) {
+    for (const LockRequest& waiter : slot.lock->waiters) {
+      const StorageId storage_id = boost::endian::load_big_u32(
+          reinterpret_cast<const unsigned char*>(slot.lock->key.data()));
+      for (const LockHolder& holder : slot.lock->holders) {
+        if (holder.owner == waiter.owner) continue;
+        waits.push_back({get_id(*waiter.owner), get_id(*holder.owner), storage_id});
+      }
+    }
+  }
+  return waits;
 }
 
 }  // namespace snapshard::datanode

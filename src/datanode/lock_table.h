@@ -12,6 +12,7 @@
 
 #include "common/functional.h"
 #include "common/hash_map.h"
+#include "txn/group_activity.h"
 #include "txn/identifiers.h"
 #include "txn/shard_access.h"
 #include "txn/snapshot.h"
@@ -112,6 +113,8 @@ class LockTable {
   static LockHolder* FindHolder(RowLock& lock, const LockOwner& owner);
 
   size_t GetLockCount() const { return locks_.size(); }
+  // Visits every lock.
+  std::vector<GroupActivity::LockWait> ListWaits() const;
 
  private:
   // Has the hash inline, so that growing the table reads no key.

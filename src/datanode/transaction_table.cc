@@ -350,6 +350,16 @@ TransactionStatistics TransactionTable::CollectStatistics() const {
   return statistics;
 }
 
+GroupActivity TransactionTable::CollectActivity() const {
+  GroupActivity activity{.lock_waits = locks_.ListWaits()};
+  for (const auto& [transaction_id, transaction] : transactions_) {
+    if (transaction->phase == TransactionPhase::kActive) continue;
+    const uint64_t age_ms = (loop_.GetTime() - transaction->prepare_time) / 1ms;
+    activity.prepared_transactions.push_back({transaction_id, age_ms});
+  }
+  return activity;
+}
+
 void TransactionTable::HandleRemoval(std::unique_ptr<LoggedTransaction> logged) {
   if (logged->write_set.segments.empty()) return;
   if (removed_transactions_.empty()) cleanup_timer_->Start(0s);

@@ -74,6 +74,7 @@ class TransactionTable final : private GroupStateListener {
   // False until the work of earlier primaries is in the overlay, the locks and the row store.
   bool IsReady() const { return inherited_spill_count_ == 0 && inherited_parts_.empty(); }
   TransactionStatistics CollectStatistics() const;
+  GroupActivity CollectActivity() const;
 
  private:
   struct InheritedPart {

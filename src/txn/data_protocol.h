@@ -140,9 +140,15 @@ struct ReleaseRow {
   SNAPSHARD_FIELDS(age)
 };
 
+// Answered by a Response whose chunk holds an encoded GroupActivity.
+struct GetActivity {
+  RequestId request_id = 0;
+  SNAPSHARD_FIELDS(request_id)
+};
+
 using Request = std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute,
                              Fetch, Cancel, RollBackToCommand, Prepare, Decide, WaitForRow,
-                             ReleaseRow, DeclareOtherLocks>;
+                             ReleaseRow, DeclareOtherLocks, GetActivity>;
 
 struct Response {
   RequestId request_id = 0;

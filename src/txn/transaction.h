@@ -12,6 +12,7 @@
 #include "common/status.h"
 #include "common/task.h"
 #include "txn/catalog_image.h"
+#include "txn/group_activity.h"
 #include "txn/identifiers.h"
 #include "txn/shard_access.h"
 #include "txn/snapshot.h"
@@ -76,6 +77,9 @@ class Transaction {
   // Takes a second snapshot, with every commit that was recorded before this call, for integrity
   // checks that must also see rows committed since the transaction began.
   virtual Task<Status> TakeLatestSnapshot() = 0;
+  // Replaces the snapshot by an older one with the same catalog, which another transaction keeps
+  // from cleanup. Also calls ExposeId(). Requires: no request so far, and none that acquires locks.
+  virtual void ImportSnapshot(Snapshot snapshot) = 0;
   // Undoes the writes and locks of `command_id` and all later commands. Fails if the transaction
   // was aborted as a whole: by wait-die, or because a participant was lost.
   virtual Status RollBackToCommand(CommandId command_id) = 0;
@@ -125,6 +129,8 @@ class TransactionService {
   // The newest catalog that this loop has received, which may be outdated.
   virtual const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const = 0;
   virtual Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) = 0;
+  // Fails at once if the group has no reachable primary.
+  virtual Task<Result<GroupActivity>> GetGroupActivity(GroupId group) = 0;
 
   // Adds `amount` (modulo 2^64) to a durable counter, initially 0, and returns its previous value.
   // Counters are not transactional. A counter is removed with the catalog object of its ID.

@@ -1,5 +1,7 @@
 #include "coordinator/session/copy_options.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <map>
 
@@ -85,7 +87,7 @@ Status ApplyColumnOption(const Option& option, bool is_from, CopyFormat& format)
 Status ApplyOption(const Option& option, bool is_from, CopyFormat& format) {
   const std::string& name = option.name;
   // FREEZE only affects PostgreSQL's vacuum.
-  if (name == "format" || name == "freeze") return {};
+  if (name == "format" || name == "freeze" || name == "shard") return {};
   if (name == "header") return ApplyHeaderOption(option, is_from, format);
   if (name == "encoding")
     return VariableValues().SetText("client_encoding", option.value.value_or(""));
@@ -152,6 +154,18 @@ Result<CopyFormat> ParseCopyOptions(const sql::ast::Copy& copy,
   if (!options.contains("escape")) format.escape = format.quote;
   RETURN_IF_ERROR(CheckUnambiguous(format));
   return format;
+}
+
+Result<std::optional<GroupId>> ParseShardOption(const sql::ast::Copy& copy, GroupId group_count) {
+  const auto option = std::ranges::find(copy.options, "shard", &Option::name);
+  if (option == copy.options.end()) return std::nullopt;
+  if (copy.is_from || copy.query != nullptr) {
+    return MakeUnsupportedError("COPY shard available only using COPY table TO");
+  }
+  uint32_t group = 0;
+  if (absl::SimpleAtoi(option->value.value_or(""), &group) && group < group_count) return group;
+  return MakeError(sql_state::kInvalidParameterValue, "COPY shard must be from 0 to {}",
+                   group_count - 1);
 }
 
 }  // namespace snapshard

@@ -199,8 +199,9 @@ class CopyOutput {
 };
 
 Task<Result<uint64_t>> RunCopyTo(SessionState& session, PreparedStatement& prepared,
-                                 const CopyFormat& format) {
-  CO_ASSIGN_OR_RETURN(const auto execution, StartExecution(session, prepared, {}));
+                                 const CopyFormat& format, std::optional<GroupId> only_group) {
+  CO_ASSIGN_OR_RETURN(const auto execution,
+                      StartExecution(session, prepared, {.only_group = only_group}));
   CopyOutput encoder(format, prepared.plan->result->types, session.GetSettings());
   std::string& output = session.connection.GetOutput();
   pgwire::WriteCopyResponse(output, pgwire::backend::kCopyOutResponse, GetValueFormat(format),
@@ -230,8 +231,10 @@ Task<Result<uint64_t>> RunCopy(SessionState& session, std::shared_ptr<ParsedStat
                                                    .allows_parameters = false}));
   CO_ASSIGN_OR_RETURN(const CopyFormat format,
                       ParseCopyOptions(copy, prepared.plan->result->fields));
+  CO_ASSIGN_OR_RETURN(const auto only_group,
+                      ParseShardOption(copy, session.block.GetTransaction().GetGroupCount()));
   if (copy.is_from) co_return co_await RunCopyFrom(session, prepared, format, copy.table.name);
-  co_return co_await RunCopyTo(session, prepared, format);
+  co_return co_await RunCopyTo(session, prepared, format, only_group);
 }
 
 }  // namespace snapshard

@@ -109,6 +109,7 @@ void SessionDirectory::AddReply(uint64_t call_id, SessionReply reply) {
   Call& call = calls_.at(call_id);
   call.reply.is_signaled |= reply.is_signaled;
   call.reply.is_denied |= reply.is_denied;
+  if (reply.snapshot) call.reply.snapshot = std::move(reply.snapshot);
   std::ranges::move(reply.sessions, std::back_inserter(call.reply.sessions));
   std::ranges::copy(reply.unreachable_coordinators,
                     std::back_inserter(call.reply.unreachable_coordinators));

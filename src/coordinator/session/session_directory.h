@@ -56,7 +56,7 @@ struct SessionActivity {
 };
 
 struct SessionRequest {
-  enum class Kind : uint8_t { kCancelWithSecret, kCancel, kTerminate, kList };
+  enum class Kind : uint8_t { kCancelWithSecret, kCancel, kTerminate, kList, kGetSnapshot };
 
   Kind kind = Kind::kList;
   int32_t process_id = 0;  // Unless kList.
@@ -68,13 +68,22 @@ struct SessionRequest {
   SNAPSHARD_FIELDS(kind, process_id, secret, role, is_superuser)
 };
 
+struct SessionSnapshot {
+  TransactionId transaction_id = kInvalidTransactionId;
+  SnapshotVersion catalog_version = 0;
+  std::string bytes;  // Encoded, because a Snapshot shares memory with its loop's mirror.
+
+  SNAPSHARD_FIELDS(transaction_id, catalog_version, bytes)
+};
+
 struct SessionReply {
   bool is_signaled = false;
   bool is_denied = false;
   std::vector<SessionActivity> sessions;
   std::vector<uint16_t> unreachable_coordinators;
+  std::optional<SessionSnapshot> snapshot;
 
-  SNAPSHARD_FIELDS(is_signaled, is_denied, sessions, unreachable_coordinators)
+  SNAPSHARD_FIELDS(is_signaled, is_denied, sessions, unreachable_coordinators, snapshot)
 };
 
 // One per loop. A request to another coordinator uses a link of its own, since requests are rare.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/session/session_host.h"
+#include "coordinator/session/snapshot_sharing.h"
 #include "coordinator/session/variable_access.h"
 #include "sql/functions/registry.h"
 
@@ -27,6 +28,10 @@ Result<Value> GetCurrentSnapshot(const FunctionCall& call) {
   const Snapshot& snapshot = GetSession(call).block.GetTransaction().GetSnapshot();
   return Value::FromString(fmt::format("{}:{}:{}", snapshot.GetXmin(), snapshot.GetXmax(),
                                        fmt::join(snapshot.ListInFlightIds(), ",")));
+}
+
+Result<Value> ExportCurrentSnapshot(const FunctionCall& call) {
+  return Value::FromString(ExportSnapshot(GetSession(call)));
 }
 
 Task<Result<Value>> GetTransactionStatus(const FunctionCall& call) {
@@ -127,6 +132,7 @@ void RegisterSessionFunctions() {
       {"txid_current", {}, TypeId::kInt8, GetCurrentTransactionId, kStable},
       {"pg_current_snapshot", {}, TypeId::kPgSnapshot, GetCurrentSnapshot, kStable},
       {"txid_current_snapshot", {}, TypeId::kPgSnapshot, GetCurrentSnapshot, kStable},
+      {"pg_export_snapshot", {}, TypeId::kText, ExportCurrentSnapshot, kVolatile},
       {"pg_xact_status", {TypeId::kXid8}, TypeId::kText, GetTransactionStatus, kVolatile},
       {"txid_status", {TypeId::kInt8}, TypeId::kText, GetTransactionStatus, kVolatile},
       {"current_user", {}, TypeId::kName, GetCurrentUser, kStable},

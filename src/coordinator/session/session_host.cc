@@ -116,6 +116,12 @@ SessionReply SessionHost::HandleRequest(const SessionRequest& request) {
   if (entry == sessions_.end()) return reply;
   SessionState& state = entry->second->GetState();
   if (!state.identity.is_authenticated) return reply;
+  if (request.kind == Kind::kGetSnapshot) {
+    if (!is_permitted(state.identity) || !state.block.HasSnapshot()) return reply;
+    const Transaction& transaction = state.block.GetTransaction();
+    return {.snapshot = {{transaction.GetId(), transaction.GetCatalog()->version,
+                          Encode(transaction.GetSnapshot())}}};
+  }
   reply.is_signaled = request.kind == Kind::kCancelWithSecret
                           ? request.secret == state.identity.cancel_secret
                           : is_permitted(state.identity);

@@ -135,7 +135,8 @@ Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
                                 .row_source = options.row_source,
                                 .is_last_statement = options.is_last_statement,
                                 .collects_statistics = options.collects_statistics,
-                                .memory_budget_bytes = variables.work_memory_bytes});
+                                .memory_budget_bytes = variables.work_memory_bytes,
+                                .only_group = options.only_group});
 }
 
 Status StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,

@@ -47,6 +47,7 @@ struct ExecutionOptions {
   bool is_explained_only = false;
   bool collects_statistics = false;
   sql::RowSource* row_source = nullptr;
+  std::optional<GroupId> only_group;
 };
 
 // Starts the query of `prepared`, planning it again if the catalog, the role or the search path has

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/session/session_host.h"
+#include "coordinator/session/operator_views.h"
 #include "coordinator/session/variable_access.h"
 #include "rpc/address.h"
 #include "sql/catalog/virtual_table.h"
@@ -57,29 +57,8 @@ Task<Result<Rows>> ReadSettings(SessionState& session) {
   co_return rows;
 }
 
-Task<Result<Rows>> ReadNodes(SessionState& session) {
-  Rows rows;
-  const auto& describe_nodes = session.host.GetOptions().describe_nodes;
-  if (!describe_nodes) co_return rows;
-  const std::vector<NodeDescription> nodes = co_await describe_nodes();
-  for (const NodeDescription& node : nodes) {
-    const bool has_group = node.node_id.role == NodeRole::kData;
-    rows.push_back({Value::FromString(node.node_id.GetName()), Value::FromString(node.role),
-                    has_group ? Value::FromInteger(node.node_id.group) : Value(),
-                    Value::FromString(node.state), Value::FromString(node.address)});
-  }
-  co_return rows;
-}
-
-struct SystemView {
-  ObjectId id = 0;
-  std::string name;
-  std::vector<sql::NamedColumn> columns;
-  Task<Result<Rows>> (*read_rows)(SessionState& session) = nullptr;
-};
-
-const std::vector<SystemView>& GetSystemViews() {
-  static const std::vector<SystemView> kViews = {
+std::vector<SystemView> DefineSystemViews() {
+  std::vector<SystemView> views = {
       {12200,
        "pg_stat_activity",
        {{"datname", TypeId::kName},
@@ -100,15 +79,13 @@ const std::vector<SystemView>& GetSystemViews() {
         {"coordinator", TypeId::kText}},
        ReadActivity},
       {12201, "pg_settings", {{"name", TypeId::kText}, {"setting", TypeId::kText}}, ReadSettings},
-      {12210,
-       "snapshard_nodes",
-       {{"name", TypeId::kText},
-        {"role", TypeId::kText},
-        {"group_id", TypeId::kInt4},
-        {"state", TypeId::kText},
-        {"address", TypeId::kText}},
-       ReadNodes},
   };
+  std::ranges::move(DefineOperatorViews(), std::back_inserter(views));
+  return views;
+}
+
+const std::vector<SystemView>& GetSystemViews() {
+  static const std::vector<SystemView> kViews = DefineSystemViews();
   return kViews;
 }
 

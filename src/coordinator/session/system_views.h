@@ -9,6 +9,13 @@
 
 namespace snapshard {
 
+struct SystemView {
+  ObjectId id = 0;
+  std::string name;
+  std::vector<sql::NamedColumn> columns;
+  Task<Result<std::vector<sql::Row>>> (*read_rows)(SessionState& session) = nullptr;
+};
+
 // Idempotent and thread-safe.
 void RegisterSystemViews();
 

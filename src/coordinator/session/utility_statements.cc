@@ -2,6 +2,7 @@
 
 #include "coordinator/session/copy_statement.h"
 #include "coordinator/session/session_host.h"
+#include "coordinator/session/snapshot_sharing.h"
 #include "coordinator/session/variable_access.h"
 #include "sql/ddl/ddl.h"
 #include "sql/expression/evaluator.h"
@@ -77,6 +78,8 @@ class UtilityRunner {
     portal_.command_tag = "SET";
     if (statement.is_session_default) co_return SetDefaultModes(statement.modes);
     WarnIfAlone("SET TRANSACTION");
+    if (statement.snapshot_identifier)
+      co_return co_await ImportSnapshot(session_, *statement.snapshot_identifier);
     co_return block_.SetModes(statement.modes);
   }
 

@@ -18,6 +18,7 @@ void ControlCall::SendRequest() {
 
 void ControlCall::HandleResponse(data_protocol::Response& response) {
   Finish();
+  result_bytes_ = std::move(response.chunk.bytes);
   Complete(response.status);
 }
 

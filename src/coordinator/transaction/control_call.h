@@ -8,10 +8,11 @@
 
 namespace snapshard::coordinator {
 
-// A Prepare or a WaitForRow: answered by a status alone, and never resent.
+// A request that one Response answers, and that is never resent.
 class ControlCall final : private GroupCall {
  public:
-  using Message = std::variant<data_protocol::Prepare, data_protocol::WaitForRow>;
+  using Message =
+      std::variant<data_protocol::Prepare, data_protocol::WaitForRow, data_protocol::GetActivity>;
 
   // Sends `message`, and sets its request ID. `context` outlives the call.
   ControlCall(GroupClient& client, Message message, WaitContext& context)
@@ -23,6 +24,7 @@ class ControlCall final : private GroupCall {
   Task<Status> Wait();
   // Cancels the call if it is outstanding, and makes Wait() return `status`.
   void Complete(const Status& status);
+  const std::string& GetResultBytes() const { return result_bytes_; }
 
  private:
   void SendRequest() override;
@@ -32,6 +34,7 @@ class ControlCall final : private GroupCall {
   Message message_;
   WaitContext& context_;
   std::optional<Status> status_;
+  std::string result_bytes_;
 };
 
 }  // namespace snapshard::coordinator

@@ -47,6 +47,14 @@ Task<Status> DistributedTransaction::TakeLatestSnapshot() {
   co_return CheckAlive();
 }
 
+void DistributedTransaction::ImportSnapshot(Snapshot snapshot) {
+  ExposeId();
+  auto imported = std::make_shared<SharedSnapshot>();
+  imported->snapshot = std::move(snapshot);
+  imported->catalog = GetCatalog();
+  attempt_.start.shared_snapshot = std::move(imported);
+}
+
 Status DistributedTransaction::CheckAlive() {
   if (attempt_.fatal_status.IsOk() && cluster_.snapshots.GetLatest().IsVisible(GetId())) {
     attempt_.fatal_status = MakeError(

@@ -37,6 +37,7 @@ class DistributedTransaction final : public Transaction {
   CommandId StartCommand() override { return ++last_command_id_; }
   std::unique_ptr<ResultStream> Execute(FragmentRequest request) override;
   Task<Status> TakeLatestSnapshot() override;
+  void ImportSnapshot(Snapshot snapshot) override;
   Status RollBackToCommand(CommandId command_id) override;
 
   void RecordTableWrite(ObjectId table_id) override;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/transaction/control_call.h"
+
 namespace snapshard {
 
 DistributedTransactionService::DistributedTransactionService(NodeEnvironment& environment,
@@ -41,6 +43,17 @@ Task<Status> DistributedTransactionService::SetCounter(ObjectId counter_id, uint
                                             .is_assignment = true,
                                             .expected_value = expected_value}))
       .GetStatus();
+}
+
+Task<Result<GroupActivity>> DistributedTransactionService::GetGroupActivity(GroupId group) {
+  coordinator::GroupClient& client = *groups_.at(group);
+  if (!client.IsOpen()) {
+    co_return MakeError(sql_state::kCannotConnectNow, "group {} has no reachable primary", group);
+  }
+  coordinator::WaitContext context(cluster_.loop);
+  coordinator::ControlCall call(client, data_protocol::GetActivity(), context);
+  CO_RETURN_IF_ERROR(co_await call.Wait());
+  co_return Decode<GroupActivity>(call.GetResultBytes());
 }
 
 void DistributedTransactionService::HandleRoute(const session_protocol::Route& route) {

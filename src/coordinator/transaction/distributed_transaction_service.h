@@ -33,6 +33,7 @@ class DistributedTransactionService final : public TransactionService,
     return snapshots_.GetCatalog();
   }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
+  Task<Result<GroupActivity>> GetGroupActivity(GroupId group) override;
   Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) override;
   Task<Status> SetCounter(ObjectId counter_id, uint64_t value,
                           std::optional<uint64_t> expected_value) override;

@@ -5,6 +5,7 @@
 // A "position" is an index into TableDefinition::columns. It never changes, and it is one less than
 // PostgreSQL's attnum. In a stored expression, a column reference holds a position.
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -33,6 +34,9 @@ enum Privilege : uint16_t {
   kCreatePrivilege = 1 << 8,
 };
 using PrivilegeMask = uint16_t;
+// In the order of the bits of Privilege.
+inline constexpr std::array<std::string_view, 9> kPrivilegeNames = {
+    "select", "insert", "update", "delete", "truncate", "references", "trigger", "usage", "create"};
 
 // The grantee that stands for every role.
 inline constexpr std::string_view kPublicRole = "public";

@@ -18,14 +18,10 @@ constexpr PrivilegeMask kTablePrivileges = kUsagePrivilege - 1;
 
 Result<PrivilegeMask> ResolvePrivileges(const ast::NameList& names, PrivilegeMask applicable,
                                         std::string_view kind) {
-  // In the order of the bits of Privilege.
-  static constexpr std::string_view kNames[] = {"select",  "insert",   "update",
-                                                "delete",  "truncate", "references",
-                                                "trigger", "usage",    "create"};
   PrivilegeMask privileges = names.empty() ? applicable : 0;
   for (const std::string& name : names) {
-    const size_t bit = std::ranges::find(kNames, name) - kNames;
-    if (bit == std::size(kNames)) {
+    const size_t bit = std::ranges::find(kPrivilegeNames, name) - kPrivilegeNames.begin();
+    if (bit == kPrivilegeNames.size()) {
       return MakeError(sql_state::kSyntaxError, "unrecognized privilege type \"{}\"", name);
     }
     privileges |= 1 << bit;

@@ -35,6 +35,7 @@ struct CoordinatorState {
   VirtualTableSource& virtual_tables;
   RowSource* row_source = nullptr;
   bool is_last_statement = false;
+  std::optional<GroupId> only_group;
 
   CommandId command_id = 0;
   bool uses_latest_snapshot = false;

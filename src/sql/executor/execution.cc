@@ -16,6 +16,7 @@ class StatementExecution final : public Execution {
                      .virtual_tables = arguments.virtual_tables,
                      .row_source = arguments.row_source,
                      .is_last_statement = arguments.is_last_statement,
+                     .only_group = arguments.only_group,
                      .command_id = arguments.transaction.StartCommand()} {
     const RowView parameters = arguments.context.parameters;
     state_.parameters.resize(plan_->parameter_names.size());

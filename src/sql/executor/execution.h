@@ -55,6 +55,8 @@ struct ExecutionArguments {
   bool collects_statistics = false;  // EXPLAIN ANALYZE.
   // What one sort, join or aggregate may hold in memory before it spills to disk.
   size_t memory_budget_bytes = size_t{64} << 20;
+  // Restricts a scan of all groups to this one. Only for a plan that reads one whole table.
+  std::optional<GroupId> only_group;
 };
 
 // One run of a plan. It calls Transaction::StartCommand() and RecordTableWrite() itself. After an

@@ -46,6 +46,10 @@ class RemoteOperator : public NodeOperator<physical::Remote> {
     // A caller that needs few rows should not wait for a full chunk of each group.
     first_chunk_row_count_ = row_count_hint < kBatchRowCount ? row_count_hint : 0;
     if (call.route.kind == RouteKind::kKeyArray) return SendKeyArrayRequests();
+    if (state_.coordinator->only_group && call.route.kind == RouteKind::kAllGroups) {
+      Send(*state_.coordinator->only_group);
+      return {};
+    }
     ASSIGN_OR_RETURN(const GroupRange groups, EvaluateRoute(call.route, state_));
     for (GroupId group = groups.begin; group < groups.end; ++group) Send(group);
     return {};

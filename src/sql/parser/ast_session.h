@@ -44,6 +44,7 @@ struct TransactionControl {
 struct SetTransaction {
   TransactionModes modes;
   bool is_session_default = false;
+  std::optional<std::string> snapshot_identifier;  // SET TRANSACTION SNAPSHOT, which has no modes.
 };
 
 // SET and RESET. Special forms use their variable: SET TIME ZONE sets "timezone", SET SCHEMA

@@ -135,7 +135,7 @@ TreeConverter::StatementNode TreeConverter::ConvertSet(const VariableSetStmt& no
     if (set.name != "TRANSACTION SNAPSHOT") {
       return ast::SetTransaction{ConvertTransactionModes(node.args), set.name != "TRANSACTION"};
     }
-    Refuse("SET TRANSACTION SNAPSHOT");
+    return ast::SetTransaction{.snapshot_identifier = ConvertScalar(GetElements(node.args)[0])};
   }
   if (node.kind == VAR_SET_DEFAULT) set.kind = kSetDefault;
   if (node.kind == VAR_RESET) set.kind = kReset;

@@ -190,6 +190,7 @@ class MemoryTransaction final : public Transaction {
   Task<Status> TakeLatestSnapshot() override { co_return {}; }
   Task<Status> Yield() override { co_return {}; }
   void ExposeId() override {}
+  void ImportSnapshot(Snapshot) override {}
   void RecordTableWrite(ObjectId) override {}
   bool CanRetry(const Status&) const override { return false; }
 

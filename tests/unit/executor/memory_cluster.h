@@ -37,6 +37,7 @@ class MemoryCluster final : public TransactionService {
   Task<Result<std::unique_ptr<Transaction>>> Begin() override;
   const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const override { return catalog_; }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
+  Task<Result<GroupActivity>> GetGroupActivity(GroupId) override { co_return GroupActivity(); }
   Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) override;
   Task<Status> SetCounter(ObjectId counter_id, uint64_t value,
                           std::optional<uint64_t> expected_value) override;

@@ -1,0 +1,191 @@
+#include "sql/dump/table_dump.h"
+
+#include <array>
+
+#include "sql/catalog/format.h"
+#include "sql/dump/schema_dump.h"
+#include "sql/functions/string_functions.h"
+#include "sql/parser/parser.h"
+
+namespace snapshard::sql {
+namespace {
+
+std::string FormatColumns(const TableDefinition& table,
+                          const std::vector<ColumnPosition>& positions) {
+  std::vector<std::string> names;
+  names.reserve(positions.size());
+  for (const ColumnPosition position : positions) {
+    names.push_back(QuoteIdentifier(table.columns[position].name));
+  }
+  return FormatColumnList(names);
+}
+
+std::string_view GetActionName(ReferentialAction action) {
+  constexpr std::array<std::string_view, 5> kNames = {"NO ACTION", "RESTRICT", "CASCADE",
+                                                      "SET NULL", "SET DEFAULT"};
+  return kNames[static_cast<size_t>(action)];
+}
+
+class TableDumper {
+ public:
+  TableDumper(const Catalog& catalog, const TableDefinition& table, TableStatements statements)
+      : catalog_(catalog),
+        table_(table),
+        name_(FormatQualifiedName(catalog, table)),
+        statements_(statements) {}
+
+  void Run() {
+    for (ColumnPosition position = 0; position < table_.columns.size(); ++position) {
+      if (!table_.columns[position].is_dropped) AddColumn(position);
+    }
+    // Indexes exist while the rows load, which spreads their cost over all connections.
+    std::vector<std::string> index_statements;
+    for (const IndexDefinition& index : table_.indexes) {
+      if (index.state == BuildState::kValid) AddIndex(index, index_statements);
+    }
+    for (const CheckDefinition& check : table_.checks) {
+      AddConstraint(check, fmt::format("CHECK ({})", Format(check.condition)),
+                    statements_.defaults);
+    }
+    for (const ForeignKeyDefinition& key : table_.foreign_keys) {
+      AddConstraint(key, FormatForeignKey(key), statements_.after_data);
+    }
+    statements_.creation.push_back(fmt::format("CREATE TABLE {} ({}){}", name_,
+                                               fmt::join(elements_, ", "), FormatDistribution()));
+    std::ranges::move(index_statements, std::back_inserter(statements_.creation));
+  }
+
+ private:
+  std::string Format(const ExpressionPtr& expression) const {
+    return FormatStoredExpression(catalog_, {.search_path = {}}, table_, expression);
+  }
+
+  void AddColumn(ColumnPosition position) {
+    const ColumnDefinition& column = table_.columns[position];
+    const std::string name = QuoteIdentifier(column.name);
+    std::string text =
+        fmt::format("{} {}{}", name, column.type.ToString(), column.is_not_null ? " NOT NULL" : "");
+    if (column.identity != IdentityKind::kNone) {
+      text += FormatIdentity(position);
+    } else if (column.is_generated) {
+      text += fmt::format(" GENERATED ALWAYS AS ({}) STORED", Format(column.default_value));
+    } else if (column.default_value != nullptr) {
+      statements_.defaults.push_back(fmt::format("ALTER TABLE {} ALTER {} SET DEFAULT {}", name_,
+                                                 name, Format(column.default_value)));
+    }
+    elements_.push_back(std::move(text));
+    AddComment("COLUMN", name_ + "." + name, column.comment, statements_.after_data);
+  }
+
+  std::string FormatIdentity(ColumnPosition position) const {
+    for (const SequenceDefinition* sequence : catalog_.List<SequenceDefinition>()) {
+      if (sequence->owning_table_id != table_.id || sequence->owning_column != position ||
+          !IsIdentitySequence(catalog_, *sequence))
+        continue;
+      const bool is_always = table_.columns[position].identity == IdentityKind::kAlways;
+      return fmt::format(
+          " GENERATED {} AS IDENTITY (SEQUENCE NAME {} {})", is_always ? "ALWAYS" : "BY DEFAULT",
+          FormatQualifiedName(catalog_, *sequence), FormatSequenceOptions(*sequence));
+    }
+    Panic(fmt::format("identity column {} of table {} has no sequence", position, table_.id));
+  }
+
+  std::string FormatKeys(const IndexDefinition& index) const {
+    std::vector<std::string> keys;
+    for (const IndexKey& key : index.keys) {
+      std::string text = Format(key.expression);
+      if (!key.GetColumn()) text = fmt::format("({})", text);
+      if (key.order.is_descending) text += " DESC";
+      if (key.order.is_nulls_first != key.order.is_descending) {
+        text += key.order.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
+      }
+      keys.push_back(std::move(text));
+    }
+    const std::string included_columns = FormatColumns(table_, index.included_columns);
+    return FormatColumnList(keys) + (included_columns.empty() ? "" : " INCLUDE" + included_columns);
+  }
+
+  void AddIndex(const IndexDefinition& index, std::vector<std::string>& index_statements) {
+    const std::string name = QuoteIdentifier(index.name);
+    const std::string_view nulls = index.is_nulls_not_distinct ? " NULLS NOT DISTINCT" : "";
+    if (index.constraint == IndexConstraint::kNone) {
+      index_statements.push_back(fmt::format(
+          "CREATE {}INDEX {} ON {}{}{}{}", index.is_unique ? "UNIQUE " : "", name, name_,
+          FormatKeys(index), nulls, index.predicate ? " WHERE " + Format(index.predicate) : ""));
+    } else {
+      const bool is_primary_key = index.constraint == IndexConstraint::kPrimaryKey;
+      const std::string text =
+          fmt::format("CONSTRAINT {} {}{}{}", name, is_primary_key ? "PRIMARY KEY" : "UNIQUE",
+                      nulls, FormatKeys(index));
+      // CREATE TABLE would merge unique constraints on the same columns.
+      (is_primary_key ? elements_ : index_statements)
+          .push_back(is_primary_key ? text : fmt::format("ALTER TABLE {} ADD {}", name_, text));
+    }
+    AddComment("INDEX",
+               FormatQualifiedName(catalog_, {.schema_id = table_.schema_id, .name = index.name}),
+               index.comment, statements_.after_data);
+  }
+
+  std::string FormatForeignKey(const ForeignKeyDefinition& key) const {
+    const TableDefinition& referenced = *catalog_.Find<TableDefinition>(key.referenced_table_id);
+    return fmt::format(
+        "FOREIGN KEY{} REFERENCES {}{}{} ON UPDATE {} ON DELETE {}",
+        FormatColumns(table_, key.columns), FormatQualifiedName(catalog_, referenced),
+        FormatColumns(referenced, key.referenced_columns), key.is_match_full ? " MATCH FULL" : "",
+        GetActionName(key.on_update), GetActionName(key.on_delete));
+  }
+
+  void AddConstraint(const auto& constraint, const std::string& text,
+                     std::vector<std::string>& statements_if_valid) {
+    if (constraint.state == BuildState::kBuilding) return;
+    const bool is_valid = constraint.state == BuildState::kValid;
+    const std::string name = QuoteIdentifier(constraint.name);
+    (is_valid ? statements_if_valid : statements_.after_data)
+        .push_back(fmt::format("ALTER TABLE {} ADD CONSTRAINT {} {}{}", name_, name, text,
+                               is_valid ? "" : " NOT VALID"));
+    AddComment("CONSTRAINT", name + " ON " + name_, constraint.comment, statements_.after_data);
+  }
+
+  std::string FormatDistribution() const {
+    if (table_.IsReplicated()) return " DISTRIBUTE BY REPLICATION";
+    if (!table_.is_distribution_explicit) return "";
+    return " DISTRIBUTE BY HASH" + FormatColumns(table_, {*table_.distribution_column});
+  }
+
+  const Catalog& catalog_;
+  const TableDefinition& table_;
+  std::string name_;
+  TableStatements statements_;
+  std::vector<std::string> elements_;  // Of CREATE TABLE.
+};
+
+}  // namespace
+
+void DumpTable(const Catalog& catalog, const TableDefinition& table, TableStatements statements) {
+  TableDumper(catalog, table, statements).Run();
+}
+
+bool IsIdentitySequence(const Catalog& catalog, const SequenceDefinition& sequence) {
+  const auto* table = catalog.Find<TableDefinition>(sequence.owning_table_id);
+  if (table == nullptr) return false;
+  const ColumnDefinition& column = table->columns[sequence.owning_column];
+  return column.identity != IdentityKind::kNone && UsesRelation(column.default_value, sequence.id);
+}
+
+std::string FormatSequenceOptions(const SequenceDefinition& sequence) {
+  return fmt::format("INCREMENT {} MINVALUE {} MAXVALUE {} START {} CACHE {} {}",
+                     sequence.increment, sequence.minimum, sequence.maximum, sequence.start,
+                     sequence.cache_size, sequence.is_cyclic ? "CYCLE" : "NO CYCLE");
+}
+
+std::string FormatColumnList(const std::vector<std::string>& quoted_names) {
+  return quoted_names.empty() ? "" : fmt::format(" ({})", fmt::join(quoted_names, ", "));
+}
+
+void AddComment(std::string_view kind, std::string_view name, std::string_view comment,
+                std::vector<std::string>& statements) {
+  if (comment.empty()) return;
+  statements.push_back(fmt::format("COMMENT ON {} {} IS {}", kind, name, QuoteLiteral(comment)));
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+
+namespace snapshard::sql {
+
+// The lists to which DumpTable() appends, in the order in which they must run.
+struct TableStatements {
+  std::vector<std::string>& creation;
+  std::vector<std::string>& defaults;
+  std::vector<std::string>& after_data;
+};
+
+// Dumps the table with its identity sequences, indexes and constraints, but not its own comment,
+// owner or grants.
+void DumpTable(const Catalog& catalog, const TableDefinition& table, TableStatements statements);
+
+bool IsIdentitySequence(const Catalog& catalog, const SequenceDefinition& sequence);
+// Without the type and the owning column.
+std::string FormatSequenceOptions(const SequenceDefinition& sequence);
+// Returns " (a, b)", or nothing for no names.
+std::string FormatColumnList(const std::vector<std::string>& quoted_names);
+// Adds nothing for an empty comment.
+void AddComment(std::string_view kind, std::string_view name, std::string_view comment,
+                std::vector<std::string>& statements);
+
+}  // namespace snapshard::sql

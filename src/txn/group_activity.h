@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/fields.h"
+#include "txn/identifiers.h"
+
+namespace snapshard {
+
+// What a data primary reports for an operator's views.
+struct GroupActivity {
+  // A transaction that is between attempts appears under the ID of its first one.
+  struct LockWait {
+    TransactionId waiter_id = kInvalidTransactionId;
+    TransactionId holder_id = kInvalidTransactionId;
+    StorageId storage_id = 0;
+    SNAPSHARD_FIELDS(waiter_id, holder_id, storage_id)
+  };
+
+  struct PreparedTransaction {
+    TransactionId id = kInvalidTransactionId;
+    uint64_t age_ms = 0;
+    SNAPSHARD_FIELDS(id, age_ms)
+  };
+
+  std::vector<LockWait> lock_waits;  // One for each pair of a waiter and a holder of its row.
+  std::vector<PreparedTransaction> prepared_transactions;
+
+  SNAPSHARD_FIELDS(lock_waits, prepared_transactions)
+};
+
+}  // namespace snapshard
