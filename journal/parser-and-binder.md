@@ -45,7 +45,7 @@ aggregated once per set.
 
 ## What testing found
 
-About 700 written statements were compared with PostgreSQL on six topologies. The first run had five mismatches: the `LIMIT` bug,
+About 700 written statements are compared with PostgreSQL on six topologies. The first run, on one, had five mismatches: the `LIMIT` bug,
 two from a sequence whose increment was altered, and two that are now documented differences.
 
 Then each statement was mutated by a few tokens, 80 times, and both servers ran the result. That found the real shape of the `LIMIT`

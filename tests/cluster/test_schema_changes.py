@@ -162,3 +162,17 @@ def test_sessions_draw_distinct_sequence_values(cluster, connection):
         value_lists = list(pool.map(draw_values, [cluster.connect(i % 2) for i in range(4)]))
     assert all(values == sorted(values) for values in value_lists)
     assert len(set(itertools.chain(*value_lists))) == 4 * sum(range(40))
+
+
+def test_concurrent_ddl_statements_are_retried(cluster, connection):
+    def create_tables(index):
+        session = cluster.connect(index % 2)
+        for number in range(10):
+            session.execute(f"CREATE TABLE t_{index}_{number} (id serial, v int)")
+            session.execute(f"CREATE UNIQUE INDEX t_{index}_{number}_v ON t_{index}_{number} (v)")
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(create_tables, range(4)))
+    for index, number in itertools.product(range(4), range(10)):
+        statement = f"INSERT INTO t_{index}_{number} (v) VALUES (1), (1)"
+        assert get_sqlstate(connection, statement) == "23505"

@@ -20,7 +20,7 @@ ExpressionResult CoerceToColumn(ExpressionResolver& resolver, ExpressionPtr valu
                .hint = "You will need to rewrite or cast the expression."};
 }
 
-ExpressionResult StatementBinder::PrepareStoredValue(ExpressionPtr value,
+ExpressionResult StatementBinder::PrepareStoredValue(const ExpressionPtr& value,
                                                      const ColumnDefinition& column,
                                                      ast::Position position) {
   if (value == nullptr) {

@@ -38,8 +38,7 @@ template <typename Operation>
 void AddParent(PlanNode& node, Operation operation) {
   std::vector<PlanNode> children;
   children.push_back(std::move(node));
-  node.operation = std::move(operation);
-  node.children = std::move(children);
+  node = {std::move(operation), std::move(children)};
 }
 
 // Makes `left` and `right` the children of a new node, which replaces `left`.

@@ -263,7 +263,7 @@ class StatementBinder {
   // Reading a column of the target requires SELECT.
   Status CheckTargetReads(const TableDefinition& table, std::span<const ColumnId> columns) const;
   // `value` is null for DEFAULT.
-  ExpressionResult PrepareStoredValue(ExpressionPtr value, const ColumnDefinition& column,
+  ExpressionResult PrepareStoredValue(const ExpressionPtr& value, const ColumnDefinition& column,
                                       ast::Position position);
   static Result<ColumnPosition> ResolveTargetColumn(const TableDefinition& table,
                                                     const ast::Identifier& name);

@@ -277,7 +277,7 @@ Status DdlEditor::RebindExpressions(const TableDefinition& old_table, TableDefin
     }
     return {};
   };
-  const Status status = rebind_all();
+  Status status = rebind_all();
   if (status.IsOk()) return status;
   Error error = status.GetError();
   error.position = 0;  // It refers to the generated text.

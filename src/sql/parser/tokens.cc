@@ -3,9 +3,10 @@
 #include <absl/strings/ascii.h>
 #include <pg_query.h>
 #include <pg_query/pg_query.pb-c.h>
-#include <strings.h>
+
 
 #include <algorithm>
+#include <cstring>
 #include <span>
 
 #include "sql/parser/parser.h"
@@ -19,7 +20,7 @@ struct Token {
   int parenthesis_depth = 0;  // A parenthesis has the depth outside it.
 
   bool Is(std::string_view word) const {
-    return text.size() == word.size() && strncasecmp(text.data(), word.data(), word.size()) == 0;
+    return std::ranges::equal(text, word, {}, [](char character) { return absl::ascii_tolower(character); });
   }
 };
 
