@@ -26,6 +26,19 @@ CREATE TABLE items (id bigint PRIMARY KEY, amount integer CHECK (amount >= 0), l
 INSERT INTO items VALUES (1, 10, 'one'), (2, 20, NULL), (3, 30, 'three');
 """
 ALL_ITEMS = "SELECT * FROM items ORDER BY id"
+DEPENDENT_WRITES = [
+    statement
+    for id in range(10, 30)
+    for statement in [
+        f"INSERT INTO items VALUES ({id}, 1)",
+        f"UPDATE items SET amount = amount * 2 + {id} WHERE id = {id} RETURNING amount",
+        f"SELECT amount FROM items WHERE id = {id - 1} FOR UPDATE",
+        "UPDATE items SET amount = amount + 1",
+        f"INSERT INTO items VALUES ({id}, 0), ({id + 100}, 0) ON CONFLICT DO NOTHING"
+        if id % 15 == 0
+        else f"DELETE FROM items WHERE id = {id - 2} RETURNING *",
+    ]
+]
 BINARY_HEADER = b"PGCOPY\n\377\r\n\0" + bytes(8)
 
 # A step is a simple query, or messages whose replies end with ReadyForQuery, or a pair of messages
@@ -218,6 +231,19 @@ FLOWS = {
         + encode_statement("COMMIT") + encode_statement("DELETE FROM items")
         + encode_statement("ROLLBACK") + SYNC,
         encode_statement("INSERT INTO items VALUES (6, 6)") + encode_query("SELECT missing"),
+    ],
+    "pipelined writes that depend on each other": [
+        encode(statements) + ending
+        for encode, ending in [
+            (lambda statements: b"".join(map(encode_statement, statements)), SYNC),
+            (lambda statements: encode_query(";".join(statements)), b""),
+        ]
+        for statements in [
+            [*DEPENDENT_WRITES, ALL_ITEMS, "DELETE FROM items WHERE id > 3"],
+            [*DEPENDENT_WRITES[:9], "INSERT INTO items VALUES (1)", *DEPENDENT_WRITES[9:]],
+            [*DEPENDENT_WRITES, "UPDATE items SET amount = -1 WHERE id = 2", "DELETE FROM missing"],
+            ["BEGIN", *DEPENDENT_WRITES, "DELETE FROM items WHERE id > 3", "COMMIT", ALL_ITEMS],
+        ]
     ],
     "changed result type": [
         encode_parse(ALL_ITEMS, "all") + encode_parse("SELECT count(*) FROM items", "count") + SYNC,

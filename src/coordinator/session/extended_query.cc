@@ -1,6 +1,7 @@
 // The members of Session that implement the extended query protocol.
 
 #include "coordinator/session/session.h"
+#include "coordinator/session/session_host.h"
 #include "coordinator/session/value_formats.h"
 
 namespace snapshard {
@@ -43,6 +44,18 @@ Status ParseParameters(const pgwire::BindMessage& message, const sql::SessionSet
   return {};
 }
 
+bool IsSyncNext(const ClientConnection& connection) {
+  return connection.GetInput().starts_with(pgwire::frontend::kSync);
+}
+
+// Removes the first message from `input` and returns its body, if it is complete and of `type`.
+std::optional<std::string_view> ConsumeMessage(char type, std::string_view& input) {
+  const auto message = pgwire::PeekMessage(input, pgwire::kMaxMessageSize);
+  if (!message.IsOk() || !*message || (*message)->type != type) return std::nullopt;
+  input.remove_prefix((*message)->GetFramedSize());
+  return (*message)->body;
+}
+
 void WriteResultDescription(const ResultDescription* result,
                             std::span<const pgwire::Format> formats, std::string& output) {
   if (result == nullptr) return pgwire::WriteEmptyMessage(output, backend::kNoData);
@@ -58,24 +71,26 @@ Task<Status> Session::HandleParse(std::string_view body) {
   // A failed Parse must not leave the previous unnamed statement to a later Bind.
   if (message.statement_name.empty()) state_.prepared_statements.Remove("");
   CO_ASSIGN_OR_RETURN(const auto parsed, ParseText(message.text));
-  if (parsed->statements.size() > 1) {
-    co_return MakeError(sql_state::kSyntaxError,
-                        "cannot insert multiple commands into a prepared statement");
-  }
-  CO_ASSIGN_OR_RETURN(std::vector<sql::Type> types,
-                      ResolveParameterTypes(message.parameter_type_oids));
-  std::shared_ptr<PreparedStatement> prepared;
-  if (parsed->statements.empty()) {
-    prepared =
-        std::make_shared<PreparedStatement>(PreparedStatement{.parameter_types = std::move(types)});
-  } else {
-    CO_ASSIGN_OR_RETURN(prepared,
-                        co_await PrepareStatement(state_, parsed->statements[0], std::move(types),
-                                                  /*allows_parameters=*/true));
-  }
+  CO_ASSIGN_OR_RETURN(auto prepared,
+                      co_await PrepareParsedText(*parsed, message.parameter_type_oids));
   CO_RETURN_IF_ERROR(state_.prepared_statements.Add(message.statement_name, std::move(prepared)));
   pgwire::WriteEmptyMessage(GetOutput(), backend::kParseComplete);
   co_return Status();
+}
+
+Task<Result<std::shared_ptr<PreparedStatement>>> Session::PrepareParsedText(
+    const ParsedText& parsed, std::span<const uint32_t> type_oids) {
+  if (parsed.statements.size() > 1) {
+    co_return MakeError(sql_state::kSyntaxError,
+                        "cannot insert multiple commands into a prepared statement");
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<sql::Type> types, ResolveParameterTypes(type_oids));
+  if (parsed.statements.empty()) {
+    co_return std::make_shared<PreparedStatement>(
+        PreparedStatement{.parameter_types = std::move(types)});
+  }
+  co_return co_await PrepareStatement(state_, parsed.statements[0], std::move(types),
+                                      /*allows_parameters=*/true);
 }
 
 Result<std::shared_ptr<Portal>> Session::HandleBind(std::string_view body) {
@@ -143,13 +158,17 @@ Task<Status> Session::HandleExecute(std::string_view body) {
   CO_RETURN_IF_ERROR(CheckTransactionIsUsable(state_, *prepared.statement));
   if (portal->is_held) state_.connection.RemoveCheckpoint();
 
-  if (!portal->is_started) {
+  if (!early_statements_.IsEmpty()) {
+    early_statements_.AdoptExecution(*portal);
+  } else if (!portal->is_started) {
     // A row limit can leave a read unfinished, but not a write.
     const bool runs_to_end = message.row_limit == 0 || portal->result == nullptr ||
                              (prepared.plan != nullptr && prepared.plan->acquires_locks);
     const bool is_last = runs_to_end && CanMarkLastStatement() && Lookahead(state_).IsCommitNext();
     CO_RETURN_IF_ERROR(
         co_await StartPortal(state_, *portal, {is_last, executed_statement_count_ > 0}));
+    if (!is_last && !IsSyncNext(state_.connection) && early_statements_.SendRequests(*portal))
+      StartExecutesEarly();
   } else if (portal->result == nullptr) {
     co_return MakeError(sql_state::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)",
                         message.portal_name);
@@ -166,11 +185,52 @@ Task<Status> Session::HandleExecute(std::string_view body) {
   }
   // If Sync is next, a failed commit replaces the completion instead of following it.
   if (state_.block.GetState() == TransactionBlock::State::kImplicit &&
-      state_.connection.GetInput().starts_with(pgwire::frontend::kSync)) {
+      IsSyncNext(state_.connection)) {
     CO_RETURN_IF_ERROR(co_await state_.block.Commit());
   }
   SendCompletion(*completion);
   co_return Status();
+}
+
+void Session::StartExecutesEarly() {
+  std::string_view input = state_.connection.GetInput();
+  std::shared_ptr<PreparedStatement> unnamed_statement;
+  while (std::optional<Portal> portal = ReadNextPortal(input, unnamed_statement)) {
+    const bool is_last =
+        CanMarkLastStatement() && Lookahead(state_, input, unnamed_statement.get()).IsCommitNext();
+    if (!early_statements_.StartEarly(*std::move(portal), is_last)) return;
+  }
+}
+
+std::optional<Portal> Session::ReadNextPortal(
+    std::string_view& input, std::shared_ptr<PreparedStatement>& unnamed_statement) {
+  namespace frontend = pgwire::frontend;
+  if (const auto body = ConsumeMessage(frontend::kParse, input)) {
+    pgwire::ParseMessage message;
+    if (!pgwire::DecodeParse(*body, message).IsOk() || !message.statement_name.empty())
+      return std::nullopt;
+    const auto parsed = state_.host.GetStatementCache().Parse(message.text);
+    if (!parsed.IsOk()) return std::nullopt;
+    // The snapshot has been taken, so preparing does not wait.
+    auto prepared = RunSynchronously(PrepareParsedText(**parsed, message.parameter_type_oids));
+    if (!prepared.IsOk()) return std::nullopt;
+    unnamed_statement = *std::move(prepared);
+  }
+  const auto bind_body = ConsumeMessage(frontend::kBind, input);
+  ConsumeMessage(frontend::kDescribe, input);
+  const auto execute_body = ConsumeMessage(frontend::kExecute, input);
+  const pgwire::BindMessage& bind = bind_message_;
+  if (!bind_body || !execute_body || !execute_body->starts_with('\0') ||
+      !pgwire::DecodeBind(*bind_body, bind_message_).IsOk() || !bind.portal_name.empty()) {
+    return std::nullopt;
+  }
+  const auto* prepared = bind.statement_name.empty() && unnamed_statement != nullptr
+                             ? &unnamed_statement
+                             : state_.prepared_statements.Find(bind.statement_name);
+  if (prepared == nullptr || (*prepared)->statement == nullptr) return std::nullopt;
+  Portal portal{.prepared = *prepared};
+  if (!ParseParameters(bind, state_.GetSettings(), portal).IsOk()) return std::nullopt;
+  return portal;
 }
 
 Status Session::HandleClose(std::string_view body) {

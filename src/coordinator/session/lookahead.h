@@ -20,6 +20,13 @@ class Lookahead {
   // Reads the extended-protocol messages after the current one.
   explicit Lookahead(SessionState& session)
       : session_(session), input_(session.connection.GetInput()) {}
+  // Reads the messages from `input` on. `unnamed_statement` is the one at that point, or null.
+  Lookahead(SessionState& session, std::string_view input,
+            const PreparedStatement* unnamed_statement)
+      : session_(session), input_(input) {
+    if (unnamed_statement != nullptr)
+      statement_steps_[""] = ClassifyStatement(unnamed_statement->statement.get());
+  }
   // Reads the rest of a simple query.
   Lookahead(SessionState& session, Statements remaining_statements)
       : session_(session), remaining_statements_(remaining_statements) {}

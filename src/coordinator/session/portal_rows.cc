@@ -15,8 +15,26 @@ Error MakeFailedCursorError() {
 Task<Status> PortalRows::Refill() {
   if (has_failed_) co_return MakeFailedCursorError();
   next_row_index_ = 0;
+  if (started_refill_ != nullptr) {
+    while (!started_refill_->task.IsDone()) co_await started_refill_->is_done.Wait();
+    const std::unique_ptr<StartedRefill> refill = std::move(started_refill_);
+    batch_ = std::move(refill->batch);
+    co_return FinishRead(refill->task.TakeResult());
+  }
   if (execution_ != nullptr) co_return FinishRead(co_await execution_->ReadBatch(batch_));
   co_return LoadStoredRow();
+}
+
+void PortalRows::StartRefill(EventLoop& loop) {
+  started_refill_ = std::make_unique<StartedRefill>(loop);
+  started_refill_->task = RunStartedRefill();
+  started_refill_->task.Start();
+}
+
+Task<Status> PortalRows::RunStartedRefill() {
+  Status status = co_await execution_->ReadBatch(started_refill_->batch);
+  started_refill_->is_done.NotifyAll();
+  co_return status;
 }
 
 Status PortalRows::LoadStoredRow() {

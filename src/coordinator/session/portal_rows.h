@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "rpc/event_loop.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/row_buffer.h"
 
@@ -25,6 +26,8 @@ class PortalRows {
   bool CanRefill() const { return execution_ != nullptr || stored_rows_ != nullptr || has_failed_; }
   // Requires: !HasBufferedRow() && CanRefill(). After an error, every later call fails.
   Task<Status> Refill();
+  // Starts the first Refill() now; the next call of Refill() awaits it. Requires: nothing was read.
+  void StartRefill(EventLoop& loop);
   Task<Status> SkipRows(uint64_t row_count);
   // Reads all remaining rows, so that the cursor can outlive its transaction.
   Task<Status> Materialize(size_t column_count, size_t memory_budget_bytes);
@@ -34,10 +37,20 @@ class PortalRows {
   uint64_t GetAffectedRowCount() const { return affected_row_count_; }
 
  private:
+  struct StartedRefill {
+    explicit StartedRefill(EventLoop& loop) : is_done(loop) {}
+
+    sql::RowBatch batch;
+    Condition is_done;
+    Task<Status> task;
+  };
+
+  Task<Status> RunStartedRefill();
   Status FinishRead(Status status);
   Status LoadStoredRow();
 
   std::unique_ptr<sql::Execution> execution_;
+  std::unique_ptr<StartedRefill> started_refill_;
   sql::RowBatch batch_;
   std::unique_ptr<sql::RowBuffer> stored_rows_;
   size_t next_stored_row_index_ = 0;

@@ -163,6 +163,7 @@ bool Session::ShouldRetry(const Status& error, const Lookahead::Statements* rema
 
 Task<bool> Session::RecoverFromError(Status error,
                                      const Lookahead::Statements* remaining_statements) {
+  early_statements_.Clear();
   if (state_.GetSequenceState().NeedsFinishStatement()) {
     co_await state_.GetSequenceState().FinishStatement();
   }

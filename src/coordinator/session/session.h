@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "coordinator/session/early_statements.h"
 #include "coordinator/session/literal_extractor.h"
 #include "coordinator/session/lookahead.h"
 #include "coordinator/session/statement_runner.h"
@@ -47,12 +48,23 @@ class Session {
                                       Portal& portal);
   Task<Status> RunSimpleStatement(const SimpleQuery& query, size_t statement_index);
 
+  void StartSimpleStatementsEarly(const SimpleQuery& query, size_t first_index);
+  bool IsLastSimpleStatement(const SimpleQuery& query, size_t statement_index);
+
   Task<Status> HandleParse(std::string_view body);
+  Task<Result<std::shared_ptr<PreparedStatement>>> PrepareParsedText(
+      const ParsedText& parsed, std::span<const uint32_t> type_oids);
   // Returns the portal if StartBoundPortal() has to finish the message, and otherwise null.
   Result<std::shared_ptr<Portal>> HandleBind(std::string_view body);
   Task<Status> StartBoundPortal(Portal& portal);
   Status HandleDescribe(std::string_view body);
   Task<Status> HandleExecute(std::string_view body);
+  void StartExecutesEarly();
+  // Removes the messages of the next statement from `input`: an optional Parse of the unnamed
+  // statement, which replaces `unnamed_statement`, then Bind, Describe and Execute of the unnamed
+  // portal. Returns nullopt for anything else, and for a statement that fails.
+  std::optional<Portal> ReadNextPortal(std::string_view& input,
+                                       std::shared_ptr<PreparedStatement>& unnamed_statement);
   Status HandleClose(std::string_view body);
   Task<> HandleSync();
 
@@ -62,6 +74,7 @@ class Session {
   std::string& GetOutput() { return state_.connection.GetOutput(); }
 
   SessionState state_;
+  EarlyStatements early_statements_{state_};
   pgwire::BindMessage bind_message_;
   uint64_t message_position_ = 0;
   // The statements that the current transaction has executed.

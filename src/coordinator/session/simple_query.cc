@@ -81,6 +81,23 @@ Task<Status> Session::PrepareSimpleStatement(const SimpleQuery& query, size_t st
   co_return Status();
 }
 
+bool Session::IsLastSimpleStatement(const SimpleQuery& query, size_t statement_index) {
+  const Lookahead::Statements statements = query.parsed->statements;
+  return CanMarkLastStatement() &&
+         Lookahead(state_, statements.subspan(statement_index + 1)).IsCommitNext();
+}
+
+void Session::StartSimpleStatementsEarly(const SimpleQuery& query, size_t first_index) {
+  for (size_t index = first_index; index < query.parsed->statements.size(); ++index) {
+    Portal portal;
+    // The snapshot has been taken, so preparing does not wait.
+    if (!RunSynchronously(PrepareSimpleStatement(query, index, portal)).IsOk() ||
+        !early_statements_.StartEarly(std::move(portal), IsLastSimpleStatement(query, index))) {
+      return;
+    }
+  }
+}
+
 Task<Status> Session::RunSimpleStatement(const SimpleQuery& query, size_t statement_index) {
   if (state_.connection.IsOutputFull()) CO_RETURN_IF_ERROR(co_await state_.DrainOutput());
   BeginStatement(statement_index);
@@ -90,11 +107,16 @@ Task<Status> Session::RunSimpleStatement(const SimpleQuery& query, size_t statem
   Portal portal;
   CO_RETURN_IF_ERROR(co_await PrepareSimpleStatement(query, statement_index, portal));
   portal.result = DescribeResult(state_, *portal.prepared);
-  const StatementPosition position{
-      .is_last = CanMarkLastStatement() &&
-                 Lookahead(state_, statements.subspan(statement_index + 1)).IsCommitNext(),
-      .has_other_statements = statements.size() > 1 || executed_statement_count_ > 0};
-  CO_RETURN_IF_ERROR(co_await StartPortal(state_, portal, position));
+  if (early_statements_.IsEmpty()) {
+    const bool has_other_statements = statements.size() > 1 || executed_statement_count_ > 0;
+    CO_RETURN_IF_ERROR(co_await StartPortal(
+        state_, portal, {IsLastSimpleStatement(query, statement_index), has_other_statements}));
+    if (statement_index + 1 < statements.size() && early_statements_.SendRequests(portal)) {
+      StartSimpleStatementsEarly(query, statement_index + 1);
+    }
+  } else {
+    early_statements_.AdoptExecution(portal);
+  }
   if (portal.result != nullptr) {
     if (const auto* fetch = statement->GetNode().GetIf<sql::ast::Fetch>()) {
       portal.result_formats = (*state_.portals.Get(fetch->cursor_name, "cursor"))->result_formats;

@@ -13,7 +13,7 @@
 #include "common/hash_map.h"
 #include "pgwire/backend_messages.h"
 #include "sql/binder/binder.h"
-#include "sql/executor/execution.h"
+#include "sql/executor/request_pattern.h"
 
 namespace snapshard {
 
@@ -54,6 +54,7 @@ struct PlannedStatement {
   std::shared_ptr<const ResultDescription> result;
   sql::CommandKind command = sql::CommandKind::kSelect;
   bool acquires_locks = false;
+  sql::RequestPattern request_pattern = sql::RequestPattern::kOther;
   // It reads a table with a partial or an expression index, which only literals can match.
   bool benefits_from_literals = false;
 };

@@ -16,21 +16,6 @@ std::string_view GetCommandName(sql::CommandKind command) {
   return kNames[static_cast<size_t>(command)];
 }
 
-Status RefreshPlan(SessionState& session, PreparedStatement& prepared) {
-  const std::shared_ptr<const sql::Catalog>& catalog = session.block.GetCatalog();
-  const sql::AccessContext& access = session.GetAccessContext();
-  if (prepared.plan != nullptr && prepared.plan->IsValidFor(catalog, access)) [[likely]]
-    return {};
-  ASSIGN_OR_RETURN(auto plan,
-                   prepared.statement->GetPlan({catalog, access, prepared.parameter_types}));
-  const ResultDescription* old_result = prepared.plan ? prepared.plan->result.get() : nullptr;
-  if (old_result != nullptr && !old_result->HasSameNamesAndTypes(*plan->result)) {
-    return MakeError(sql_state::kFeatureNotSupported, "{}", pgwire::kChangedResultTypeMessage);
-  }
-  prepared.plan = std::move(plan);
-  return {};
-}
-
 Status WriteDataRow(const Portal& portal, sql::RowView row, const sql::SessionSettings& settings,
                     std::string& output) {
   const size_t start_size = output.size();
@@ -112,6 +97,21 @@ std::shared_ptr<const ResultDescription> DescribeResult(const SessionState& sess
   if (prepared.statement == nullptr) return nullptr;
   const ast::Statement& node = prepared.statement->GetNode();
   return node.GetIf<ast::Query>() ? prepared.plan->result : DescribeUtilityResult(session, node);
+}
+
+Status RefreshPlan(SessionState& session, PreparedStatement& prepared) {
+  const std::shared_ptr<const sql::Catalog>& catalog = session.block.GetCatalog();
+  const sql::AccessContext& access = session.GetAccessContext();
+  if (prepared.plan != nullptr && prepared.plan->IsValidFor(catalog, access)) [[likely]]
+    return {};
+  ASSIGN_OR_RETURN(auto plan,
+                   prepared.statement->GetPlan({catalog, access, prepared.parameter_types}));
+  const ResultDescription* old_result = prepared.plan ? prepared.plan->result.get() : nullptr;
+  if (old_result != nullptr && !old_result->HasSameNamesAndTypes(*plan->result)) {
+    return MakeError(sql_state::kFeatureNotSupported, "{}", pgwire::kChangedResultTypeMessage);
+  }
+  prepared.plan = std::move(plan);
+  return {};
 }
 
 Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,

@@ -50,8 +50,10 @@ struct ExecutionOptions {
   std::optional<GroupId> only_group;
 };
 
-// Starts the query of `prepared`, planning it again if the catalog, the role or the search path has
-// changed. Requires: session.block.HasSnapshot().
+// Plans the query again if the catalog, the role or the search path has changed. This and the next
+// two functions require session.block.HasSnapshot().
+Status RefreshPlan(SessionState& session, PreparedStatement& prepared);
+// Refreshes the plan and starts it.
 Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
                                                        PreparedStatement& prepared,
                                                        const ExecutionOptions& options);

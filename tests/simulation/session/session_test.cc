@@ -71,6 +71,21 @@ TEST(SessionTest, TimeoutNeverReportsACommittedStatementAsCanceled) {
             fmt::format("{0} {0};SELECT 1;Z;", commit_count));
 }
 
+TEST(SessionTest, WritesOfOneQueryShareRoundTrips) {
+  SqlCluster cluster(/*seed=*/1);
+  const auto client = cluster.LogIn();
+  ASSERT_EQ(client->RunQuery(kSetup), "CREATE TABLE;INSERT 0 8;Z;");
+  std::string query;
+  for (int index = 0; index < 200; ++index)
+    query += fmt::format("UPDATE t SET n = n + 1 WHERE id = {};", 1 + index % 8);
+  const Duration start_time = cluster.simulation.GetTime();
+  client->RunQuery(query);
+  // In simulated time, 200 round trips take at least 400 packet delays.
+  EXPECT_LT(cluster.simulation.GetTime() - start_time,
+            200 * cluster.simulation.GetOptions().packet_delay.typical);
+  EXPECT_EQ(client->RunQuery("SELECT min(n), max(n) FROM t"), "25 25;SELECT 1;Z;");
+}
+
 TEST(SessionTest, SilentConnectionIsClosedBeforeLogin) {
   SqlCluster cluster(/*seed=*/1);
   const auto silent_client = cluster.Connect();
