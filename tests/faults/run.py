@@ -52,7 +52,7 @@ class LoadGenerator:
         if get_time() > self.deadline - FAULT_TIME_RESERVE:
             self.finish_run()
             self.process = subprocess.Popen(self.command + self.load_arguments,
-                                            stdout=subprocess.PIPE)
+                                            stdout=subprocess.PIPE, start_new_session=True)
             self.deadline = get_time() + self.run_duration
             time.sleep(3)
 
@@ -122,7 +122,8 @@ def record_history(options, testbed):
     load_generator = LoadGenerator(options, testbed, writer)
     recorder = subprocess.Popen(
         [DIRECTORY / "record.py", *testbed.urls, "--output", history_directory,
-         "--duration", str(RECORDING_LIMIT), "--pause", str(options.pause)], stdout=subprocess.PIPE)
+         "--duration", str(RECORDING_LIMIT), "--pause", str(options.pause)],
+        stdout=subprocess.PIPE, start_new_session=True)
     try:
         assert recorder.stdout.readline(), "the recorder did not start"
         with testbed.connect(testbed.coordinators[0]) as connection:

@@ -89,11 +89,13 @@ class Testbed:
         threading.Thread(target=self.restart_exited_nodes, daemon=True).start()
 
     def spawn(self, node, directory, environment=None):
+        # As under `cluster up`, each node has its own session, and so its own scheduler group.
         with open(node.log_file, "a") as log_file:
             return subprocess.Popen(
                 [*(node.host.command_prefix if node.host else []), self.binary, "node",
                  "--config", directory / "cluster.toml", "--name", node.name],
-                stdout=log_file, stderr=log_file, env={**os.environ, **(environment or {})})
+                stdout=log_file, stderr=log_file, start_new_session=True,
+                env={**os.environ, **(environment or {})})
 
     def start(self, nodes, environment=None):
         with self.lock:
