@@ -58,9 +58,9 @@ Status ValidateRequest(const ChunkRequest& request, const CheckpointManifest& ma
                    request.size, request.file_index);
 }
 
-const Status& GetStatusOf(const Status& status) { return status; }
+Status GetStatusOf(const Status& status) { return status; }
 template <typename T>
-const Status& GetStatusOf(const Result<T>& result) {
+Status GetStatusOf(const Result<T>& result) {
   return result.GetStatus();
 }
 
@@ -82,9 +82,9 @@ void CheckpointEndpoint::RunFileJob(Job job, Next next) {
       [&file_system = file_system_, directory = directory_, job = std::move(job)] {
         return job(file_system, directory);
       },
-      lifetime_.Guard([this, next = std::move(next)](auto result) {
+      lifetime_.Guard([this, next = std::move(next)](const auto& result) {
         if (!GetStatusOf(result).IsOk()) return Finish(GetStatusOf(result));
-        next(std::move(result));
+        next(result);
       }));
 }
 
@@ -96,8 +96,8 @@ CheckpointSender::CheckpointSender(NodeEnvironment& environment, Worker& worker,
 }
 
 void CheckpointSender::Start(LogPosition position) {
-  RunFileJob(&ListFiles, [this, position](Result<FileEntries> files) {
-    manifest_ = {position, *std::move(files)};
+  RunFileJob(&ListFiles, [this, position](const Result<FileEntries>& files) {
+    manifest_ = {position, *files};
     link_->Send(manifest_);
   });
 }

@@ -59,9 +59,9 @@ TEST_P(CommitStepTest, IsAllOrNothingAndReleasesItsLocks) {
   const auto [step, failure] = GetParam();
   RecordedTransaction& transaction = cluster_.Begin(0);
   AttemptRecord& record = transaction.GetRecord();
-  std::vector<Operation> transfer;
+  std::vector<Operation> transfer(kGroupCount);
   for (GroupId group = 0; group < kGroupCount; ++group) {
-    transfer.push_back({OperationType::kAdd, {group, 0}, group == 0 ? 1 - kGroupCount : 1});
+    transfer[group] = {OperationType::kAdd, {group, 0}, group == 0 ? 1 - kGroupCount : 1};
   }
   ASSERT_TRUE(cluster_.Run(0, transaction.Execute(transfer)).IsOk());
   const Future commit = CommitUpTo(transaction, step);

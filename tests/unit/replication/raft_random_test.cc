@@ -43,7 +43,7 @@ class RandomWalk {
     if (packets.empty()) return;
     const auto next =
         packets.begin() + (random_.IsOneIn(3) ? random_.GenerateBelow(packets.size()) : 0);
-    const RaftModel::Packet packet = *next;
+    const RaftModel::Packet packet = std::move(*next);
     packets.erase(next);
     if (random_.IsOneIn(8)) delayed_packets_.push_back(packet);
     if (delayed_packets_.size() > 10) delayed_packets_.pop_front();
