@@ -21,6 +21,15 @@ whose build then failed; `ON DELETE CASCADE` deleted rows for a key that was nev
 the rows by an unfinished primary key, whose removal would then have dropped the table's storage. Each is now excluded. The cluster
 test found a fourth defect: a cancel request did not reach the build's own transactions.
 
+## A unique index beside writers
+
+The backfill of a unique index cannot tell whether a key that changed since its snapshot was changed for the row at hand or for a
+duplicate, so it failed with 40001 and was retried. The test passed with 2,000 rows. With 200,000 rows and three writers that change
+keys, all 20 attempts failed in all three unique builds: a longer scan always meets a changed key, and nothing carried over.
+
+Now a pass skips such keys and commits the rest. The next pass leaves alone every row whose entry is in its snapshot, so only the few
+skipped rows can conflict again, and most of them are gone or were given an entry by their writer. The test now uses 50,000 rows.
+
 ## Adding a primary key
 
 `pgbench -i` adds its keys after loading. As an index over hidden row IDs, each later look-up would read twice, and often on two

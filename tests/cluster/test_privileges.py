@@ -52,7 +52,11 @@ STEPS = [
     ("teller", "INSERT INTO accounts VALUES (1)", None),
     ("teller", "UPDATE accounts SET balance = 1", None),
     ("teller", "INSERT INTO accounts VALUES (2) RETURNING id", DENIED),
-    ("teller", "INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = 2", DENIED),
+    (
+        "teller",
+        "INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = 2",
+        DENIED,
+    ),
     ("teller", "UPDATE accounts SET balance = balance + 1", DENIED),
     ("teller", "UPDATE accounts SET balance = 1 RETURNING accounts", DENIED),
     ("teller", "DELETE FROM accounts WHERE (SELECT id = 1)", DENIED),
@@ -71,7 +75,11 @@ STEPS = [
     (None, "CREATE ROLE teller", "42710"),
     (None, "DROP ROLE finance", "2BP01"),
     (None, "DROP ROLE readers", "2BP01"),
-    (None, "REVOKE ALL ON ALL TABLES IN SCHEMA public, private FROM readers; DROP ROLE readers", None),
+    (
+        None,
+        "REVOKE ALL ON ALL TABLES IN SCHEMA public, private FROM readers; DROP ROLE readers",
+        None,
+    ),
 ]
 
 
@@ -80,7 +88,9 @@ def run_steps(url):
         connections = {None: stack.enter_context(psycopg.connect(url, autocommit=True))}
         connections[None].execute(SETUP)
         for role in ("finance", "teller"):
-            connection = psycopg.connect(url, user=role, password=f"{role} password", autocommit=True)
+            connection = psycopg.connect(
+                url, user=role, password=f"{role} password", autocommit=True
+            )
             connections[role] = stack.enter_context(connection)
         for role, statement, expected_sqlstate in STEPS:
             try:

@@ -14,6 +14,7 @@ import pytest
 from support.cluster import wait_until
 
 ROW_COUNT = 2000
+LARGE_ROW_COUNT = 50_000
 WRITER_COUNT = 3
 SCHEMA = f"""
 DROP TABLE IF EXISTS t, parents;
@@ -32,10 +33,11 @@ CONSTRAINTS = [
     ("ALTER TABLE t ALTER amount SET NOT NULL", "(-1, -1, 1, NULL)", "23502"),
     ("ALTER TABLE t ADD FOREIGN KEY (parent_id) REFERENCES parents", "(-1, -1, 77, 1)", "23503"),
 ]
-# Counts the rows that a look-up by code does not find exactly once, and all rows found by code.
+# Counts the rows that are only in the index on code, and those that are only in the table.
 INDEX_CHECK_QUERY = """
-SELECT (SELECT count(*) FROM t x WHERE (SELECT count(*) FROM t WHERE code = x.code) <> 1),
-       (SELECT count(*) FROM t WHERE code > 0) - (SELECT count(*) FROM t)
+WITH indexed AS MATERIALIZED (SELECT id, code FROM t WHERE code BETWEEN 1 AND 100000000)
+SELECT (SELECT count(*) FROM (TABLE indexed EXCEPT ALL SELECT id, code FROM t) extra),
+       (SELECT count(*) FROM (SELECT id, code FROM t EXCEPT ALL TABLE indexed) missing)
 """
 
 
@@ -49,20 +51,22 @@ def get_sqlstate(connection, statement):
 
 @contextlib.contextmanager
 def run_writers(cluster):
-    """Inserts, updates and deletes rows without violating any of CONSTRAINTS. Row 1 is left alone."""
-    codes = itertools.count(ROW_COUNT + 1)
+    """Changes rows other than row 1, without violating any of CONSTRAINTS."""
+    codes = itertools.count(LARGE_ROW_COUNT + 1)
     stop_event = threading.Event()
     commit_counts = [0] * WRITER_COUNT
 
     def run_writer(index, connection):
         generator = random.Random(index)
         while not stop_event.is_set():
-            code, row_id = next(codes), generator.randint(2, ROW_COUNT)
-            statement = generator.choice([
-                f"INSERT INTO t VALUES ({code}, {code}, {code % 10}, 1)",
-                f"UPDATE t SET code = {code} WHERE id = {row_id}",
-                f"DELETE FROM t WHERE id = {row_id}",
-            ])
+            code, row_id = next(codes), generator.randint(2, LARGE_ROW_COUNT)
+            statement = generator.choice(
+                [
+                    f"INSERT INTO t VALUES ({code}, {code}, {code % 10}, 1)",
+                    f"UPDATE t SET code = {code} WHERE id = {row_id}",
+                    f"DELETE FROM t WHERE id = {row_id}",
+                ]
+            )
             sqlstate = get_sqlstate(connection, statement)
             assert sqlstate in (None, "40001"), statement
             commit_counts[index] += sqlstate is None
@@ -100,6 +104,11 @@ def has_relation(connection, name):
 )
 def test_a_change_succeeds_beside_writers(cluster, connection, change, row, sqlstate):
     connection.execute(SCHEMA)
+    # With this many rows, writers change keys during every scan of the table.
+    connection.execute(
+        "INSERT INTO t SELECT n, n, 0, 1 FROM generate_series(%s::int, %s) n",
+        [ROW_COUNT + 1, LARGE_ROW_COUNT],
+    )
     with run_writers(cluster):
         connection.execute(change)
     assert connection.execute(INDEX_CHECK_QUERY).fetchone() == (0, 0)
@@ -114,7 +123,9 @@ def test_a_failed_change_leaves_nothing_in_effect(connection, change, row, sqlst
 
 
 @pytest.mark.parametrize("change, row, sqlstate", CONSTRAINTS)
-def test_a_writer_under_the_old_definition_cannot_commit(cluster, connection, change, row, sqlstate):
+def test_a_writer_under_the_old_definition_cannot_commit(
+    cluster, connection, change, row, sqlstate
+):
     connection.execute(SCHEMA)
     writer = cluster.connect(1)
     writer.execute(f"BEGIN; INSERT INTO t VALUES {row}")
@@ -124,7 +135,9 @@ def test_a_writer_under_the_old_definition_cannot_commit(cluster, connection, ch
 
 
 @pytest.mark.parametrize("change, row, sqlstate", CONSTRAINTS)
-def test_a_change_in_a_block_cannot_miss_a_committed_row(cluster, connection, change, row, sqlstate):
+def test_a_change_in_a_block_cannot_miss_a_committed_row(
+    cluster, connection, change, row, sqlstate
+):
     connection.execute(SCHEMA)
     connection.execute(f"BEGIN; {change}")
     cluster.connect(1).execute(f"INSERT INTO t VALUES {row}")

@@ -11,8 +11,15 @@ import pytest
 from case_file import Case, read_cases
 from differential import execute_case
 
-FILE_NAMES = ["name_resolution", "select_clauses", "modification_clauses", "table_definitions",
-              "table_alterations", "views_and_schemas", "sequences"]
+FILE_NAMES = [
+    "name_resolution",
+    "select_clauses",
+    "modification_clauses",
+    "table_definitions",
+    "table_alterations",
+    "views_and_schemas",
+    "sequences",
+]
 SEED_COUNT = int(os.environ.get("SNAPSHARD_MUTATION_SEEDS", 1))
 MUTATIONS_PER_STATEMENT = 10
 TOKEN = re.compile(r"'[^']*'|\"[^\"]*\"|\w+|::|<>|>=|\|\||\S")
@@ -21,7 +28,11 @@ EXCLUDED = re.compile(r"RECURSIVE|COPY", re.IGNORECASE)
 
 
 def get_token_class(token):
-    return "operand" if token[0] in "'\"" or token[0].isalnum() and not token.isupper() else token.isupper()
+    return (
+        "operand"
+        if token[0] in "'\"" or token[0].isalnum() and not token.isupper()
+        else token.isupper()
+    )
 
 
 def mutate(generator, statement, corpus):
@@ -30,12 +41,18 @@ def mutate(generator, statement, corpus):
     donor = TOKEN.findall(generator.choice(corpus).rstrip(";"))
     for _ in range(generator.randint(1, 2)):
         index = generator.randrange(len(tokens))
-        similar = [token for token in tokens + donor if get_token_class(token) == get_token_class(tokens[index])]
+        similar = [
+            token
+            for token in tokens + donor
+            if get_token_class(token) == get_token_class(tokens[index])
+        ]
         start = generator.randrange(len(donor))
         if generator.random() < 0.6:
             tokens[index] = generator.choice(similar)
         else:
-            tokens[index : index + generator.randint(0, 3)] = donor[start : start + generator.randint(1, 8)]
+            tokens[index : index + generator.randint(0, 3)] = donor[
+                start : start + generator.randint(1, 8)
+            ]
     return " ".join(tokens)
 
 
@@ -46,7 +63,9 @@ def generate_steps(file_name, seed):
     cases = [case for case in cases if not EXCLUDED.search(case.statement)]
     corpus = [case.statement for case in cases]
     for case in cases:
-        yield case, [mutate(generator, case.statement, corpus) for _ in range(MUTATIONS_PER_STATEMENT)]
+        yield case, [
+            mutate(generator, case.statement, corpus) for _ in range(MUTATIONS_PER_STATEMENT)
+        ]
 
 
 @pytest.mark.parametrize("file_name", FILE_NAMES)

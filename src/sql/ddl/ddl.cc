@@ -67,7 +67,7 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
   co_return editor;
 }
 
-// Returns the number of rows written.
+// Returns the affected row count.
 Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
                                   const DdlContext& context) {
   CO_ASSIGN_OR_RETURN(auto plan, PlanStatement(std::move(work.statement), *work.catalog));
@@ -112,18 +112,38 @@ Task<Status> PublishBuild(const ast::Ddl& statement, const DdlContext& context,
   co_return Status();
 }
 
-Task<Status> ValidateBuild(const DdlContext& context, Transaction& transaction,
-                           CatalogPointer catalog) {
-  std::vector<RowWork> works;
+// Makes one pass over the rows for the first member of the build whose ID is above `finished_id`.
+// Sets `next_finished_id` to its ID unless it needs another pass, and to nothing if there is none.
+Task<Status> RunBuildPass(const DdlContext& context, Transaction& transaction,
+                          CatalogPointer catalog, ObjectId finished_id,
+                          std::optional<ObjectId>& next_finished_id) {
+  std::map<ObjectId, ObjectId> table_ids;  // By member ID.
   for (const TableDefinition* table : catalog->List<TableDefinition>()) {
     VisitMembers(*table, [&](const auto& member) {
-      if (member.builder_id != context.transaction.GetId() || member.state != BuildState::kBuilding)
-        return;
-      works.push_back(PlanValidation(catalog, table->id, member.id));
+      if (member.builder_id == context.transaction.GetId() &&
+          member.state == BuildState::kBuilding && member.id > finished_id) {
+        table_ids[member.id] = table->id;
+      }
     });
   }
-  for (RowWork& work : works) {
-    CO_RETURN_IF_ERROR((co_await RunRowWork(std::move(work), transaction, context)).GetStatus());
+  next_finished_id.reset();
+  if (table_ids.empty()) co_return Status();
+  const auto [member_id, table_id] = *table_ids.begin();
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t skipped_row_count,
+      co_await RunRowWork(PlanValidation(catalog, table_id, member_id), transaction, context));
+  next_finished_id = skipped_row_count == 0 ? member_id : finished_id;
+  co_return Status();
+}
+
+// A pass commits its entries, and later passes skip only rows that still have none.
+Task<Status> ValidateBuild(const DdlContext& context) {
+  for (std::optional<ObjectId> progress = 0; progress;) {
+    const ObjectId finished_id = *progress;
+    CO_RETURN_IF_ERROR(co_await RunTransaction(
+        context.service, *context.catalog, [&](Transaction& transaction, CatalogPointer current) {
+          return RunBuildPass(context, transaction, std::move(current), finished_id, progress);
+        }));
   }
   co_return Status();
 }
@@ -199,10 +219,7 @@ Task<Status> RunOnline(const ast::Ddl& statement, const DdlContext& context, Ddl
       context.service, catalog, [&](Transaction& transaction, CatalogPointer current) {
         return PublishBuild(statement, context, transaction, std::move(current), result);
       }));
-  const Status status = co_await RunTransaction(
-      context.service, catalog, [&](Transaction& transaction, CatalogPointer current) {
-        return ValidateBuild(context, transaction, std::move(current));
-      });
+  const Status status = co_await ValidateBuild(context);
   // If this fails, RemoveAbandonedBuilds() removes the definitions.
   const Status finish_status =
       co_await FinishBuild(context.service, catalog, context.transaction.GetId(), status.IsOk());

@@ -30,7 +30,8 @@ Status DdlEditor::CopyMembers(const ast::TableLike& like, const TableDefinition&
   TableDefinition table = CopyTable(table_id);
   std::vector<ExpressionPtr> columns;  // The copy of each column of `source`.
   columns.reserve(source.columns.size());
- for (const ColumnDefinition& column : source.columns) { columns.push_back(column.is_dropped ? nullptr
+  for (const ColumnDefinition& column : source.columns) {
+    columns.push_back(column.is_dropped ? nullptr
                                         : MakeColumn(*table.FindColumn(column.name), column.type));
   }
   const auto translate = [&](const ExpressionPtr& expression) {

@@ -36,22 +36,31 @@ class EntryWriter {
   }
 
   Task<Status> Backfill(const IndexEntry& entry, RowView row) const {
-    const Result<bool> is_inserted = co_await shard_.Insert(entry.key, entry.value);
-    if (is_inserted.IsOk() && (*is_inserted || !entry.is_unique)) co_return {};
-    if (!is_inserted.IsOk()) {
-      if (entry.is_unique) co_return is_inserted.GetStatus();
-      // A lock that never waits fails only because the entry changed since the snapshot. As the key
-      // includes the row key, a writer of this row has then removed the entry.
-      const Result<LockedRow> locked = co_await LockEntry(entry, LockWaitPolicy::kSkip);
-      const bool is_removed = locked.GetStatus().HasCode(sql_state::kSerializationFailure);
-      co_return is_removed ? Status() : is_inserted.GetStatus();
+    if (index_.is_unique && index_.state == BuildState::kBuilding) {
+      // An entry in the snapshot is maintained by the writers, whatever they have done since.
+      CO_ASSIGN_OR_RETURN(const auto existing, co_await shard_.Read(entry.key));
+      if (existing && NameSameRow(*existing, entry.value)) co_return {};
     }
+    const Status status = co_await InsertUnlessPresent(entry, row);
+    if (!status.HasCode(sql_state::kSerializationFailure)) co_return status;
+    // A lock that never waits fails only because the entry changed since the snapshot.
+    const Result<LockedRow> locked = co_await LockEntry(entry, LockWaitPolicy::kSkip);
+    if (!locked.GetStatus().HasCode(sql_state::kSerializationFailure)) co_return status;
+    // If the key includes the row key, a writer of this row has removed the entry. A unique key may
+    // have been changed for a duplicate instead, so the row is left to the next pass.
+    if (entry.is_unique) ++state_.affected_row_count;
+    co_return {};
+  }
+
+ private:
+  Task<Status> InsertUnlessPresent(const IndexEntry& entry, RowView row) const {
+    CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await shard_.Insert(entry.key, entry.value));
+    if (is_inserted || !entry.is_unique) co_return {};
     CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(entry, LockWaitPolicy::kWait));
     if (locked.value && NameSameRow(*locked.value, entry.value)) co_return {};
     co_return table_.MakeDuplicateError(index_, row, true, state_.context);
   }
 
- private:
   static bool NameSameRow(std::string_view left_value, std::string_view right_value) {
     return Decoder(left_value).Read<Value>() == Decoder(right_value).Read<Value>();
   }

@@ -4,7 +4,6 @@
 #include <pg_query.h>
 #include <pg_query/pg_query.pb-c.h>
 
-
 #include <algorithm>
 #include <cstring>
 #include <span>
@@ -20,7 +19,8 @@ struct Token {
   int parenthesis_depth = 0;  // A parenthesis has the depth outside it.
 
   bool Is(std::string_view word) const {
-    return std::ranges::equal(text, word, {}, [](char character) { return absl::ascii_tolower(character); });
+    return std::ranges::equal(text, word, {},
+                              [](char character) { return absl::ascii_tolower(character); });
   }
 };
 

@@ -246,7 +246,8 @@ struct Delete {
 };
 
 // Writes the missing entries of an index for the rows of its child, a TableScan of `target`. Fails
-// with 23505 on a duplicate in a unique index.
+// with 23505 on a duplicate in a unique index. The affected row count is the number of rows that it
+// skipped because their unique key changed since the snapshot; they need another run.
 struct BuildIndex {
   TableReference target;
   ObjectId index_id = 0;
