@@ -169,7 +169,8 @@ bool IsIdentitySequence(const Catalog& catalog, const SequenceDefinition& sequen
   const auto* table = catalog.Find<TableDefinition>(sequence.owning_table_id);
   if (table == nullptr) return false;
   const ColumnDefinition& column = table->columns[sequence.owning_column];
-  return column.identity != IdentityKind::kNone && UsesRelation(column.default_value, sequence.id);
+  return column.identity != IdentityKind::kNone &&
+         std::ranges::count(ListNamedRelations(column.default_value), sequence.id) > 0;
 }
 
 std::string FormatSequenceOptions(const SequenceDefinition& sequence) {
