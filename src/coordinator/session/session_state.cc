@@ -61,6 +61,8 @@ const sql::AccessContext& SessionState::GetAccessContext() {
   return access_;
 }
 
+std::string_view SessionState::GetAdministratorName() { return host.GetOptions().superuser_name; }
+
 Task<Result<std::vector<sql::Row>>> SessionState::ReadVirtualTable(std::string_view name) {
   return ReadSystemView(*this, name);
 }

@@ -10,7 +10,7 @@
 #include "coordinator/session/session_directory.h"
 #include "coordinator/session/transaction_block.h"
 #include "pgwire/message_reader.h"
-#include "sql/catalog/catalog_functions.h"
+#include "sql/system_catalog/system_catalog.h"
 
 namespace snapshard {
 
@@ -26,7 +26,7 @@ struct SessionIdentity {
 
 // Everything that a statement can read or change in its session.
 class SessionState final : public sql::FunctionHost,
-                           public sql::CatalogHost,
+                           public sql::SystemCatalogHost,
                            public sql::VirtualTableSource {
  public:
   SessionState(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream);
@@ -35,6 +35,8 @@ class SessionState final : public sql::FunctionHost,
   const sql::AccessContext& GetAccessContext() override;
   sql::SequenceState& GetSequenceState() override { return sequences_; }
   bool IsReadOnly() override { return block.GetModes().is_read_only; }
+  std::string_view GetAdministratorName() override;
+  std::string_view GetDatabaseName() override { return identity.database; }
   Task<Result<std::vector<sql::Row>>> ReadVirtualTable(std::string_view name) override;
 
   sql::SessionSettings GetSettings() const {

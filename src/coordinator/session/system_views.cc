@@ -101,12 +101,13 @@ void RegisterSystemViews() {
                       view.columns});
   }
   sql::RegisterVirtualTables(std::move(tables));
+  sql::RegisterSystemCatalog();
 }
 
 Task<Result<Rows>> ReadSystemView(SessionState& session, std::string_view name) {
   const auto view = std::ranges::find(GetSystemViews(), name, &SystemView::name);
   if (view != GetSystemViews().end()) co_return co_await view->read_rows(session);
-  co_return MakeError(sql_state::kInternalError, R"(virtual table "{}" has no reader)", name);
+  co_return sql::ReadSystemTable(session, name);
 }
 
 }  // namespace snapshard

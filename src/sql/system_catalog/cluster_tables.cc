@@ -1,0 +1,129 @@
+// The system tables that do not describe relations.
+
+#include "sql/parser/parser.h"
+#include "sql/system_catalog/system_tables.h"
+
+namespace snapshard::sql {
+namespace {
+
+constexpr ObjectId kDatabaseId = 5;
+constexpr ObjectId kDefaultTablespaceId = 1663;
+constexpr ObjectId kDefaultCollationId = 100;
+constexpr ObjectId kCCollationId = 950;
+
+std::string FormatPrivilegeLetters(PrivilegeMask privileges) {
+  static constexpr std::pair<Privilege, char> kLetters[] = {
+      {kInsertPrivilege, 'a'},  {kSelectPrivilege, 'r'},   {kUpdatePrivilege, 'w'},
+      {kDeletePrivilege, 'd'},  {kTruncatePrivilege, 'D'}, {kReferencesPrivilege, 'x'},
+      {kTriggerPrivilege, 't'}, {kUsagePrivilege, 'U'},    {kCreatePrivilege, 'C'}};
+  std::string letters;
+  for (const auto& [privilege, letter] : kLetters)
+    letters.append((privileges & privilege) != 0, letter);
+  return letters;
+}
+
+void WriteType(RowWriter& writer, Type type) {
+  const TypeDefinition& definition = type.GetDefinition();
+  const bool is_pseudo =
+      definition.category == TypeCategory::kPseudo || type.id == TypeId::kUnknown;
+  const int size = type.GetSize();
+  writer.AddRow({{"oid", type.GetOid()},
+                 {"typname", fmt::format("{}{}", type.is_array ? "_" : "", definition.name)},
+                 {"typlen", size},
+                 {"typbyval", size > 0 && size <= 8},
+                 {"typtype", is_pseudo ? "p" : "b"},
+                 {"typcategory", std::string(1, static_cast<char>(type.GetCategory()))},
+                 {"typispreferred", definition.is_preferred && !type.is_array},
+                 {"typelem", type.is_array ? type.GetElementType().GetOid() : 0},
+                 {"typarray", type.is_array ? 0 : definition.array_oid},
+                 // Drivers recognize an array type by this function.
+                 {"typinput", type.is_array ? Value::FromNamedOid(kArrayInputFunctionId, "array_in")
+                                            : Value::FromNamedOid(0, "-")},
+                 {"typcollation", GetCollationId(type)}});
+}
+
+}  // namespace
+
+ObjectId GetRoleId(const Catalog& catalog, std::string_view name) {
+  const RoleDefinition* role = catalog.FindRole(name);
+  return role != nullptr ? role->id : kAdministratorId;
+}
+
+Value FormatAccessList(SystemCatalogHost& host, const OwnedObject& object,
+                       PrivilegeMask owner_privileges) {
+  if (object.grants.empty()) return {};
+  const std::string owner =
+      QuoteIdentifier(object.owner.empty() ? host.GetAdministratorName() : object.owner);
+  Row items;
+  const auto add_item = [&](std::string_view grantee, PrivilegeMask privileges) {
+    items.push_back(Value::FromString(
+        fmt::format("{}={}/{}", grantee, FormatPrivilegeLetters(privileges), owner)));
+  };
+  add_item(owner, owner_privileges);
+  for (const auto& [role, privileges] : object.grants) {
+    if (privileges != 0) add_item(role == kPublicRole ? "" : QuoteIdentifier(role), privileges);
+  }
+  return Value::FromArray(std::move(items));
+}
+
+ObjectId GetCollationId(Type type) {
+  if (type.GetDefinition().category != TypeCategory::kString) return 0;
+  return type.id == TypeId::kName ? kCCollationId : kDefaultCollationId;
+}
+
+void WriteAccessMethods(RowWriter& writer) {
+  writer.AddRow({{"oid", kHeapMethodId}, {"amname", "heap"}, {"amtype", "t"}});
+  writer.AddRow({{"oid", kBtreeMethodId}, {"amname", "btree"}});
+}
+
+void WriteCollations(RowWriter& writer) {
+  writer.AddRow({{"oid", kDefaultCollationId}, {"collname", "default"}, {"collprovider", "d"}});
+  writer.AddRow(
+      {{"oid", kCCollationId}, {"collname", "C"}, {"collcollate", "C"}, {"collctype", "C"}});
+}
+
+void WriteDatabases(RowWriter& writer) {
+  writer.AddRow({{"oid", kDatabaseId}, {"datname", writer.GetHost().GetDatabaseName()}});
+}
+
+void WriteNamespaces(RowWriter& writer) {
+  for (const auto* schema : writer.GetCatalog().List<SchemaDefinition>()) {
+    writer.AddRow({{"oid", schema->id},
+                   {"nspname", schema->name},
+                   {"nspowner", GetRoleId(writer.GetCatalog(), schema->owner)},
+                   {"nspacl", FormatAccessList(writer.GetHost(), *schema,
+                                               kUsagePrivilege | kCreatePrivilege)}});
+  }
+}
+
+void WriteRoleMembers(RowWriter& writer) {
+  for (const auto* role : writer.GetCatalog().List<RoleDefinition>()) {
+    for (const std::string& parent : role->parent_roles) {
+      writer.AddRow({{"roleid", GetRoleId(writer.GetCatalog(), parent)}, {"member", role->id}});
+    }
+  }
+}
+
+void WriteRoles(RowWriter& writer) {
+  const auto add_role = [&](ObjectId id, std::string_view name, bool is_superuser, bool can_login) {
+    writer.AddRow(
+        {{"oid", id}, {"rolname", name}, {"rolsuper", is_superuser}, {"rolcanlogin", can_login}});
+  };
+  add_role(kAdministratorId, writer.GetHost().GetAdministratorName(), true, true);
+  for (const auto* role : writer.GetCatalog().List<RoleDefinition>()) {
+    add_role(role->id, role->name, role->is_superuser, role->can_login);
+  }
+}
+
+void WriteTablespaces(RowWriter& writer) {
+  writer.AddRow({{"oid", kDefaultTablespaceId}, {"spcname", "pg_default"}});
+}
+
+void WriteTypes(RowWriter& writer) {
+  for (const TypeDefinition& definition : GetTypeDefinitions()) {
+    WriteType(writer, definition.id);
+    if (definition.array_oid != 0) WriteType(writer, Type::ArrayOf(definition.id));
+  }
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,262 @@
+#include "sql/system_catalog/description_functions.h"
+
+#include "sql/catalog/format.h"
+#include "sql/functions/function_set.h"
+#include "sql/functions/registry.h"
+#include "sql/functions/string_functions.h"
+#include "sql/system_catalog/definition_text.h"
+#include "sql/system_catalog/system_tables.h"
+
+namespace snapshard::sql {
+namespace {
+
+using enum TypeId;
+using OptionalText = std::optional<std::string>;
+
+constexpr int64_t kUtf8EncodingId = 6;
+
+SystemCatalogHost& GetHost(const FunctionCall& call) { return call.GetHost<SystemCatalogHost>(); }
+
+Relation FindRelation(const FunctionCall& call, int64_t id) {
+  return GetHost(call).GetCatalog().FindRelation(static_cast<ObjectId>(id));
+}
+
+DefinitionFormatter MakeFormatter(const FunctionCall& call, const TableDefinition& table,
+                                  bool is_pretty) {
+  return {GetHost(call).GetCatalog(), GetHost(call).GetAccessContext(), table, is_pretty};
+}
+
+OptionalText FormatTypeName(const Value& oid, const Value& modifier) {
+  if (oid.IsNull()) return std::nullopt;
+  std::optional<Type> type = Type::FromOid(oid.AsInteger());
+  if (!type) return oid.AsInteger() == 0 ? "-" : "???";
+  if (modifier.IsNull()) return type->ToString();
+  type->modifier = static_cast<int32_t>(std::max<int64_t>(modifier.AsInteger(), Type::kNoModifier));
+  // "character" alone would mean character(1).
+  if (type->id == kBpchar && type->modifier == Type::kNoModifier)
+    return type->is_array ? "bpchar[]" : "bpchar";
+  return type->ToString();
+}
+
+OptionalText DescribeIndex(const FunctionCall& call) {
+  const Relation relation = FindRelation(call, call[0].AsInteger());
+  if (relation.index == nullptr) return std::nullopt;
+  const bool has_options = call.arguments.size() == 3;
+  const DefinitionFormatter formatter =
+      MakeFormatter(call, *relation.table, has_options && call[2].AsBool());
+  if (!has_options || call[1].AsInteger() == 0) return formatter.FormatIndex(*relation.index);
+  return formatter.FormatIndexColumn(*relation.index, call[1].AsInteger() - 1);
+}
+
+// Returns describe(table, constraint) for the constraint `id`.
+template <typename Function>
+OptionalText VisitConstraint(const Catalog& catalog, int64_t id, Function describe) {
+  for (const auto* table : catalog.List<TableDefinition>()) {
+    for (const IndexDefinition& index : table->indexes) {
+      if (index.constraint != IndexConstraint::kNone && index.constraint_id == id)
+        return describe(*table, index);
+    }
+    for (const CheckDefinition& check : table->checks) {
+      if (check.id == id) return describe(*table, check);
+    }
+    for (const ForeignKeyDefinition& key : table->foreign_keys) {
+      if (key.id == id) return describe(*table, key);
+    }
+  }
+  return std::nullopt;
+}
+
+OptionalText DescribeConstraint(int64_t id, std::optional<bool> is_pretty,
+                                const FunctionCall& call) {
+  return VisitConstraint(
+      GetHost(call).GetCatalog(), id, [&](const TableDefinition& table, const auto& constraint) {
+        return MakeFormatter(call, table, is_pretty.value_or(false)).FormatConstraint(constraint);
+      });
+}
+
+OptionalText DescribeView(int64_t id, std::optional<bool> /*is_pretty*/, const FunctionCall& call) {
+  const Relation relation = FindRelation(call, id);
+  if (relation.view == nullptr) return std::nullopt;
+  return fmt::format(" {};", FormatViewQuery(GetHost(call).GetCatalog(),
+                                             GetHost(call).GetAccessContext(), *relation.view));
+}
+
+std::string GetRoleName(int64_t id, const FunctionCall& call) {
+  if (id == kAdministratorId) return std::string(GetHost(call).GetAdministratorName());
+  const auto* role = GetHost(call).GetCatalog().Find<RoleDefinition>(id);
+  return role != nullptr ? role->name : fmt::format("unknown (OID={})", id);
+}
+
+std::optional<bool> IsRelationVisible(int64_t id, const FunctionCall& call) {
+  const Relation relation = FindRelation(call, id);
+  if (!relation.Exists()) return std::nullopt;
+  const Result<Relation> found = LookUpRelation(
+      GetHost(call).GetCatalog(), GetHost(call).GetAccessContext(), {.name = relation.GetName()});
+  return found.IsOk() && found->Exists() && found->GetId() == id;
+}
+
+OptionalText OmitEmpty(const std::string& text) { return text.empty() ? OptionalText() : text; }
+
+// Objects of all kinds share one range of IDs, so the name of the system table is not needed.
+OptionalText GetComment(int64_t id, std::optional<std::string_view> /*table_name*/,
+                        const FunctionCall& call) {
+  const Catalog& catalog = GetHost(call).GetCatalog();
+  if (const auto* schema = catalog.Find<SchemaDefinition>(id)) return OmitEmpty(schema->comment);
+  if (const Relation relation = FindRelation(call, id); relation.Exists()) {
+    return OmitEmpty(relation.index != nullptr ? relation.index->comment
+                                               : relation.GetOwnedObject().comment);
+  }
+  return VisitConstraint(catalog, id, [](const TableDefinition&, const auto& constraint) {
+    return OmitEmpty(constraint.comment);
+  });
+}
+
+OptionalText GetColumnComment(int64_t id, int64_t number, const FunctionCall& call) {
+  const Relation relation = FindRelation(call, id);
+  if (!relation.IsTable() || number < 1 || number > std::ssize(relation.table->columns))
+    return std::nullopt;
+  return OmitEmpty(relation.table->columns[number - 1].comment);
+}
+
+Result<PrivilegeMask> ParsePrivileges(std::string_view text) {
+  PrivilegeMask privileges = 0;
+  for (const std::string_view word : SplitText(text, ",")) {
+    const auto* name = std::ranges::find(kPrivilegeNames, ConvertToLowercase(TrimWhitespace(word)));
+    if (name == kPrivilegeNames.end()) {
+      return MakeError(sql_state::kInvalidParameterValue, "unrecognized privilege type: \"{}\"",
+                       word);
+    }
+    privileges |= 1 << (name - kPrivilegeNames.begin());
+  }
+  return privileges;
+}
+
+// The arguments are an optional role name, the name or OID of an object of the reg* type `kType`,
+// and a list of privileges.
+template <TypeId kType>
+Result<Value> TestPrivilege(const FunctionCall& call) {
+  SystemCatalogHost& host = GetHost(call);
+  const Catalog& catalog = host.GetCatalog();
+  AccessContext access = host.GetAccessContext();
+  if (call.arguments.size() == 3) {
+    access.role = call[0].AsString();
+    access.is_administrator = access.role == host.GetAdministratorName();
+    if (!access.is_administrator && access.role != kPublicRole &&
+        catalog.FindRole(access.role) == nullptr) {
+      return MakeError(sql_state::kUndefinedObject, "role \"{}\" does not exist", access.role);
+    }
+  }
+  Value id = call.arguments.end()[-2];
+  if (id.GetKind() == ValueKind::kString) {
+    const Type source = kText;
+    ASSIGN_OR_RETURN(id,
+                     std::get<ScalarFunction>(FindCast(source, kType)->function->implementation)(
+                         {{&id, 1}, {&source, 1}, kType, call.context}));
+  }
+  ASSIGN_OR_RETURN(const PrivilegeMask privileges,
+                   ParsePrivileges(call.arguments.back().AsString()));
+  const OwnedObject* object = catalog.Find<SchemaDefinition>(id.AsInteger());
+  if (kType == kRegclass) {
+    const Relation relation = FindRelation(call, id.AsInteger());
+    object = relation.Exists() ? &relation.GetOwnedObject() : nullptr;
+  }
+  return object == nullptr ? Value()
+                           : Value::FromBool(HasPrivilege(catalog, access, *object, privileges));
+}
+
+Value ReturnNull() { return {}; }
+
+Result<std::unique_ptr<RowGenerator>> ListNothing() { return MakeListGenerator({}); }
+
+std::string FormatByteCount(int64_t count) {
+  static constexpr std::string_view kUnits[] = {"bytes", "kB", "MB", "GB", "TB", "PB"};
+  if (count > -10240 && count < 10240) return fmt::format("{} bytes", count);
+  // `halves` keeps one more bit than the unit, for rounding.
+  int64_t halves = count / 512;
+  size_t unit = 1;
+  for (; std::abs(halves) >= 20479 && unit + 1 < std::size(kUnits); ++unit) halves /= 1024;
+  return fmt::format("{} {}", (halves + (halves < 0 ? -1 : 1)) / 2, kUnits[unit]);
+}
+
+Result<Value> ConvertNameToFunction(std::string_view name) {
+  if (name == "array_in" || name == "pg_catalog.array_in")
+    return Value::FromNamedOid(kArrayInputFunctionId, "array_in");
+  return MakeError(sql_state::kFeatureNotSupported, "regproc value \"{}\" is not supported", name);
+}
+
+void AddCatalogReaders(FunctionSet& set) {
+  set.Add<DescribeIndex>("pg_get_indexdef", {kOid}, kText);
+  set.Add<DescribeIndex>("pg_get_indexdef", {kOid, kInt4, kBool}, kText);
+  set.Add<DescribeConstraint>("pg_get_constraintdef", {kOid, kBool}, kText);
+  set.Add<DescribeView>("pg_get_viewdef", {kRegclass, kBool}, kText);
+  set.Add<GetRoleName>("pg_get_userbyid", {kOid}, kName);
+  set.Add<IsRelationVisible>("pg_table_is_visible", {kOid}, kBool);
+  set.Add<GetComment>("obj_description", {kOid, kName}, kText);
+  set.Add<GetColumnComment>("col_description", {kOid, kInt4}, kText);
+  for (const TypeId object : {kText, kOid}) {
+    for (const auto& [name, function] :
+         {std::pair("has_table_privilege", &TestPrivilege<kRegclass>),
+          std::pair("has_sequence_privilege", &TestPrivilege<kRegclass>),
+          std::pair("has_schema_privilege", &TestPrivilege<kRegnamespace>)}) {
+      set.AddDefinition(name, {object, kText}, kBool, function);
+      set.AddDefinition(name, {kName, object, kText}, kBool, function);
+    }
+  }
+}
+
+void AddFormatters(FunctionSet& set) {
+  set.Add<FormatTypeName>("format_type", {kOid, kInt4}, kText).AcceptNulls();
+  set.Add("pg_get_expr", {kPgNodeTree, kOid, kBool}, kText,
+          [](std::string_view text, int64_t /*table_id*/, std::optional<bool> is_pretty) {
+            return is_pretty.value_or(false) ? RemoveOuterParentheses(text) : text;
+          });
+  set.Add("pg_type_is_visible", {kOid}, kBool,
+          [](int64_t oid) { return Type::FromOid(oid) ? Value::FromBool(true) : Value(); });
+  set.Add("pg_encoding_to_char", {kInt4}, kName,
+          [](int64_t id) { return std::string_view(id == kUtf8EncodingId ? "UTF8" : ""); });
+  set.Add<FormatByteCount>("pg_size_pretty", {kInt8}, kText);
+}
+
+// psql's queries name these. No such object exists, and PostgreSQL too returns NULL for a missing
+// one. A size is NULL because it is not tracked.
+void AddFunctionsOfAbsentObjects(FunctionSet& set) {
+  for (const char* name : {"pg_get_statisticsobjdef_columns", "pg_get_function_result",
+                           "pg_get_function_arguments", "pg_get_partkeydef"}) {
+    set.Add<ReturnNull>(name, {kOid}, kText);
+  }
+  for (const char* name : {"pg_get_triggerdef", "pg_get_ruledef"}) {
+    set.AddDefinition(name, {kOid, kBool}, kText, CallScalar<ReturnNull>, /*optional_count=*/1);
+  }
+  for (const char* name :
+       {"pg_table_size", "pg_relation_size", "pg_total_relation_size", "pg_indexes_size"}) {
+    set.Add<ReturnNull>(name, {kRegclass}, kInt8);
+  }
+  set.Add<ReturnNull>("shobj_description", {kOid, kName}, kText);
+  set.Add<ReturnNull>("pg_function_is_visible", {kOid}, kBool);
+  set.Add("pg_relation_is_publishable", {kRegclass}, kBool, [] { return false; });
+  set.AddSetReturning<ListNothing>("pg_partition_ancestors", {kRegclass}, kRegclass)
+      .SetColumns({{"relid", kRegclass}});
+}
+
+}  // namespace
+
+void RegisterDescriptionFunctions() {
+  FunctionSet readers;
+  AddCatalogReaders(readers);
+  std::vector<FunctionDefinition> definitions(readers.GetFunctions().begin(),
+                                              readers.GetFunctions().end());
+  for (FunctionDefinition& definition : definitions) {
+    definition.volatility = Volatility::kStable;
+    definition.is_coordinator_only = true;
+  }
+  FunctionSet others;
+  AddFormatters(others);
+  AddFunctionsOfAbsentObjects(others);
+  definitions.insert(definitions.end(), others.GetFunctions().begin(), others.GetFunctions().end());
+  RegisterFunctions(std::move(definitions));
+  RegisterCast(CoercionContext::kExplicit, {.argument_types = {kText},
+                                            .result_type = kRegproc,
+                                            .implementation = CallScalar<ConvertNameToFunction>});
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,334 @@
+// The system tables that describe tables, indexes, views and sequences.
+
+#include <fmt/ranges.h>
+
+#include "sql/catalog/format.h"
+#include "sql/catalog/virtual_table.h"
+#include "sql/parser/parser.h"
+#include "sql/system_catalog/system_tables.h"
+
+namespace snapshard::sql {
+namespace {
+
+constexpr PrivilegeMask kTablePrivileges = kUsagePrivilege - 1;
+constexpr PrivilegeMask kSequencePrivileges = kSelectPrivilege | kUpdatePrivilege | kUsagePrivilege;
+
+std::vector<Relation> ListRelations(const Catalog& catalog) {
+  std::vector<Relation> relations;
+  for (const VirtualTable* table : ListVirtualTables())
+    relations.push_back({.virtual_table = table});
+  for (const auto* table : catalog.List<TableDefinition>()) {
+    relations.push_back({.table = table});
+    for (const IndexDefinition& index : table->indexes)
+      relations.push_back({.table = table, .index = &index});
+  }
+  for (const auto* view : catalog.List<ViewDefinition>()) relations.push_back({.view = view});
+  for (const auto* sequence : catalog.List<SequenceDefinition>())
+    relations.push_back({.sequence = sequence});
+  return relations;
+}
+
+std::string_view GetKindLetter(const Relation& relation) {
+  if (relation.index != nullptr) return "i";
+  if (relation.sequence != nullptr) return "S";
+  const bool is_system_view =
+      relation.virtual_table != nullptr && !relation.virtual_table->query_text.empty();
+  return relation.view != nullptr || is_system_view ? "v" : "r";
+}
+
+std::vector<ColumnDefinition> ListIndexColumns(const TableDefinition& table,
+                                               const IndexDefinition& index) {
+  std::vector<ColumnDefinition> columns;
+  for (const IndexKey& key : index.keys) {
+    const std::optional<ColumnPosition> position = key.GetColumn();
+    const FunctionDefinition* function = key.expression->function.definition;
+    const bool is_named = key.expression->kind == ExpressionKind::kCall &&
+                          function->name[0] >= 'a' && function->name[0] <= 'z';
+    columns.push_back({position   ? table.columns[*position].name
+                       : is_named ? function->name
+                                  : "expr",
+                       key.expression->type});
+  }
+  for (const ColumnPosition position : index.included_columns) {
+    columns.push_back({table.columns[position].name, table.columns[position].type});
+  }
+  return columns;
+}
+
+std::vector<ColumnDefinition> ListColumns(const Relation& relation) {
+  if (relation.index != nullptr) return ListIndexColumns(*relation.table, *relation.index);
+  if (relation.table != nullptr) return relation.table->columns;
+  if (relation.sequence != nullptr) {
+    return {{"last_value", TypeId::kInt8, true},
+            {"log_cnt", TypeId::kInt8, true},
+            {"is_called", TypeId::kBool, true}};
+  }
+  std::vector<ColumnDefinition> columns;
+  for (const auto& [name, type] :
+       relation.view != nullptr ? relation.view->columns : relation.virtual_table->columns) {
+    columns.push_back({name, type});
+  }
+  return columns;
+}
+
+bool HasDefault(const ColumnDefinition& column) {
+  return column.default_value != nullptr && column.identity == IdentityKind::kNone &&
+         !column.is_dropped;
+}
+
+// psql's \d+ shows the options of a table.
+Value FormatOptions(const TableDefinition& table) {
+  const std::string distribution =
+      table.IsReplicated()
+          ? "replication"
+          : fmt::format("hash({})",
+                        QuoteIdentifier(table.columns[*table.distribution_column].name));
+  return Value::FromArray({Value::FromString("distribute_by=" + distribution)});
+}
+
+// Stands in for a pg_node_tree: pg_get_expr() only has to return it.
+Value FormatTree(const RowWriter& writer, const TableDefinition& table,
+                 const ExpressionPtr& expression) {
+  if (expression == nullptr) return {};
+  return Value::FromString(FormatStoredExpression(
+      writer.GetCatalog(), writer.GetHost().GetAccessContext(), table, expression));
+}
+
+Value ListColumnNumbers(const std::vector<ColumnPosition>& positions) {
+  Row numbers;
+  for (const ColumnPosition position : positions)
+    numbers.push_back(Value::FromInteger(position + 1));
+  return numbers.empty() ? Value() : Value::FromArray(std::move(numbers));
+}
+
+// 0 stands for an expression.
+Row ListKeyNumbers(const IndexDefinition& index) {
+  Row numbers;
+  for (const IndexKey& key : index.keys) {
+    numbers.push_back(Value::FromInteger(key.GetColumn() ? *key.GetColumn() + 1 : 0));
+  }
+  return numbers;
+}
+
+void WriteIndex(RowWriter& writer, const TableDefinition& table, const IndexDefinition& index) {
+  Row numbers = ListKeyNumbers(index);
+  for (const ColumnPosition position : index.included_columns)
+    numbers.push_back(Value::FromInteger(position + 1));
+  Row options;
+  Row collations;
+  std::vector<std::string> expressions;
+  for (const IndexKey& key : index.keys) {
+    options.push_back(
+        Value::FromInteger((key.order.is_descending ? 1 : 0) | (key.order.is_nulls_first ? 2 : 0)));
+    collations.push_back(Value::FromInteger(GetCollationId(key.expression->type)));
+    if (!key.GetColumn())
+      expressions.emplace_back(FormatTree(writer, table, key.expression).AsString());
+  }
+  writer.AddRow({{"indexrelid", index.id},
+                 {"indrelid", table.id},
+                 {"indnatts", numbers.size()},
+                 {"indnkeyatts", index.keys.size()},
+                 {"indisunique", index.is_unique},
+                 {"indnullsnotdistinct", index.is_nulls_not_distinct},
+                 {"indisprimary", index.constraint == IndexConstraint::kPrimaryKey},
+                 {"indisvalid", index.state == BuildState::kValid},
+                 {"indkey", Value::FromArray(numbers, 0)},
+                 {"indcollation", Value::FromArray(collations, 0)},
+                 {"indclass", Value::FromArray(Row(index.keys.size(), Value::FromInteger(0)), 0)},
+                 {"indoption", Value::FromArray(options, 0)},
+                 {"indexprs", expressions.empty() ? Value()
+                                                  : Value::FromString(fmt::to_string(
+                                                        fmt::join(expressions, ", ")))},
+                 {"indpred", FormatTree(writer, table, index.predicate)}});
+}
+
+void WriteKeyConstraint(RowWriter& writer, const TableDefinition& table,
+                        const IndexDefinition& index) {
+  writer.AddRow({{"oid", index.constraint_id},
+                 {"conname", index.name},
+                 {"connamespace", table.schema_id},
+                 {"contype", index.constraint == IndexConstraint::kPrimaryKey ? "p" : "u"},
+                 {"convalidated", index.state == BuildState::kValid},
+                 {"conrelid", table.id},
+                 {"conindid", index.id},
+                 {"connoinherit", true},
+                 {"conkey", Value::FromArray(ListKeyNumbers(index))}});
+}
+
+void WriteCheck(RowWriter& writer, const TableDefinition& table, const CheckDefinition& check) {
+  std::vector<ColumnPosition> positions;
+  VisitExpression(*check.condition, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::kColumn && std::ranges::count(positions, node.index) == 0)
+      positions.push_back(node.index);
+  });
+  writer.AddRow({{"oid", check.id},
+                 {"conname", check.name},
+                 {"connamespace", table.schema_id},
+                 {"contype", "c"},
+                 {"convalidated", check.state == BuildState::kValid},
+                 {"conrelid", table.id},
+                 {"conkey", ListColumnNumbers(positions)},
+                 {"conbin", FormatTree(writer, table, check.condition)}});
+}
+
+void WriteForeignKey(RowWriter& writer, const TableDefinition& table,
+                     const ForeignKeyDefinition& key) {
+  const auto get_letter = [](ReferentialAction action) {
+    return std::string_view("arcnd").substr(static_cast<size_t>(action), 1);
+  };
+  writer.AddRow({{"oid", key.id},
+                 {"conname", key.name},
+                 {"connamespace", table.schema_id},
+                 {"contype", "f"},
+                 {"convalidated", key.state == BuildState::kValid},
+                 {"conrelid", table.id},
+                 {"conindid", key.referenced_index_id},
+                 {"confrelid", key.referenced_table_id},
+                 {"confupdtype", get_letter(key.on_update)},
+                 {"confdeltype", get_letter(key.on_delete)},
+                 {"confmatchtype", key.is_match_full ? "f" : "s"},
+                 {"connoinherit", true},
+                 {"conkey", ListColumnNumbers(key.columns)},
+                 {"confkey", ListColumnNumbers(key.referenced_columns)}});
+}
+
+}  // namespace
+
+void WriteClasses(RowWriter& writer) {
+  for (const Relation& relation : ListRelations(writer.GetCatalog())) {
+    const OwnedObject& object = relation.GetOwnedObject();
+    const TableDefinition* table = relation.IsTable() ? relation.table : nullptr;
+    const std::string_view kind = GetKindLetter(relation);
+    writer.AddRow({{"oid", relation.GetId()},
+                   {"relname", relation.GetName()},
+                   {"relnamespace", object.schema_id},
+                   {"relowner", GetRoleId(writer.GetCatalog(), object.owner)},
+                   {"relam", kind == "i"   ? kBtreeMethodId
+                             : kind == "r" ? kHeapMethodId
+                                           : 0},
+                   {"relhasindex", table != nullptr && !table->indexes.empty()},
+                   {"relkind", kind},
+                   {"relnatts", ListColumns(relation).size()},
+                   {"relchecks", table != nullptr ? table->checks.size() : 0},
+                   // psql looks for foreign keys only if a table has triggers.
+                   {"relhastriggers", table != nullptr && !(table->foreign_keys.empty() &&
+                                                            table->incoming_foreign_keys.empty())},
+                   {"relacl", kind == "i" ? Value()
+                                          : FormatAccessList(writer.GetHost(), object,
+                                                             kind == "S" ? kSequencePrivileges
+                                                                         : kTablePrivileges)},
+                   {"reloptions", table != nullptr ? FormatOptions(*table) : Value()}});
+  }
+}
+
+void WriteAttributes(RowWriter& writer) {
+  for (const Relation& relation : ListRelations(writer.GetCatalog())) {
+    int number = 0;
+    for (const ColumnDefinition& column : ListColumns(relation)) {
+      ++number;
+      writer.AddRow(
+          {{"attrelid", relation.GetId()},
+           {"attname",
+            column.is_dropped ? fmt::format("........pg.dropped.{}........", number) : column.name},
+           {"atttypid", column.is_dropped ? 0 : column.type.GetOid()},
+           {"attlen", column.type.GetSize()},
+           {"attnum", number},
+           {"attndims", column.type.is_array ? 1 : 0},
+           {"atttypmod", column.type.modifier},
+           {"attnotnull", column.is_not_null && !column.is_dropped},
+           {"atthasdef", HasDefault(column)},
+           {"attidentity", column.identity == IdentityKind::kNone     ? ""
+                           : column.identity == IdentityKind::kAlways ? "a"
+                                                                      : "d"},
+           {"attgenerated", column.is_generated ? "s" : ""},
+           {"attisdropped", column.is_dropped},
+           {"attcollation", GetCollationId(column.type)}});
+    }
+  }
+}
+
+void WriteDefaults(RowWriter& writer) {
+  for (const auto* table : writer.GetCatalog().List<TableDefinition>()) {
+    for (ColumnPosition position = 0; position < table->columns.size(); ++position) {
+      const ColumnDefinition& column = table->columns[position];
+      if (!HasDefault(column)) continue;
+      writer.AddRow({{"adrelid", table->id},
+                     {"adnum", position + 1},
+                     {"adbin", FormatTree(writer, *table, column.default_value)}});
+    }
+  }
+}
+
+void WriteIndexes(RowWriter& writer) {
+  for (const auto* table : writer.GetCatalog().List<TableDefinition>()) {
+    for (const IndexDefinition& index : table->indexes) WriteIndex(writer, *table, index);
+  }
+}
+
+void WriteConstraints(RowWriter& writer) {
+  for (const auto* table : writer.GetCatalog().List<TableDefinition>()) {
+    for (const IndexDefinition& index : table->indexes) {
+      if (index.constraint != IndexConstraint::kNone) WriteKeyConstraint(writer, *table, index);
+    }
+    for (const CheckDefinition& check : table->checks) WriteCheck(writer, *table, check);
+    for (const ForeignKeyDefinition& key : table->foreign_keys)
+      WriteForeignKey(writer, *table, key);
+  }
+}
+
+void WriteSequences(RowWriter& writer) {
+  for (const auto* sequence : writer.GetCatalog().List<SequenceDefinition>()) {
+    writer.AddRow({{"seqrelid", sequence->id},
+                   {"seqtypid", sequence->type.GetOid()},
+                   {"seqstart", sequence->start},
+                   {"seqincrement", sequence->increment},
+                   {"seqmax", sequence->maximum},
+                   {"seqmin", sequence->minimum},
+                   {"seqcache", sequence->cache_size},
+                   {"seqcycle", sequence->is_cyclic}});
+  }
+}
+
+// Only the dependency of a sequence on the column that owns it.
+void WriteDependencies(RowWriter& writer) {
+  for (const auto* sequence : writer.GetCatalog().List<SequenceDefinition>()) {
+    const auto* table = writer.GetCatalog().Find<TableDefinition>(sequence->owning_table_id);
+    if (table == nullptr) continue;
+    const bool is_identity =
+        table->columns[sequence->owning_column].identity != IdentityKind::kNone;
+    writer.AddRow({{"classid", kClassTableId},
+                   {"objid", sequence->id},
+                   {"refclassid", kClassTableId},
+                   {"refobjid", table->id},
+                   {"refobjsubid", sequence->owning_column + 1},
+                   {"deptype", is_identity ? "i" : "a"}});
+  }
+}
+
+void WriteDescriptions(RowWriter& writer) {
+  const auto add_comment = [&](ObjectId class_id, ObjectId id, size_t column_number,
+                               const std::string& comment) {
+    if (comment.empty()) return;
+    writer.AddRow({{"objoid", id},
+                   {"classoid", class_id},
+                   {"objsubid", column_number},
+                   {"description", comment}});
+  };
+  for (const auto* schema : writer.GetCatalog().List<SchemaDefinition>())
+    add_comment(kNamespaceTableId, schema->id, 0, schema->comment);
+  for (const Relation& relation : ListRelations(writer.GetCatalog())) {
+    add_comment(
+        kClassTableId, relation.GetId(), 0,
+        relation.index != nullptr ? relation.index->comment : relation.GetOwnedObject().comment);
+    if (!relation.IsTable()) continue;
+    const TableDefinition& table = *relation.table;
+    for (size_t index = 0; index < table.columns.size(); ++index)
+      add_comment(kClassTableId, table.id, index + 1, table.columns[index].comment);
+    for (const CheckDefinition& check : table.checks)
+      add_comment(kConstraintTableId, check.id, 0, check.comment);
+    for (const ForeignKeyDefinition& key : table.foreign_keys)
+      add_comment(kConstraintTableId, key.id, 0, key.comment);
+  }
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <initializer_list>
+#include <span>
+#include <string_view>
+
+#include "sql/system_catalog/system_catalog.h"
+
+namespace snapshard::sql {
+
+// PostgreSQL's OIDs.
+inline constexpr ObjectId kAdministratorId = 10;
+inline constexpr ObjectId kClassTableId = 1259;
+inline constexpr ObjectId kConstraintTableId = 2606;
+inline constexpr ObjectId kNamespaceTableId = 2615;
+inline constexpr ObjectId kHeapMethodId = 2;
+inline constexpr ObjectId kBtreeMethodId = 403;
+inline constexpr ObjectId kArrayInputFunctionId = 750;
+
+// The value of one column, by name.
+struct Cell {
+  Cell(std::string_view column, Value value) : column(column), value(std::move(value)) {}
+  Cell(std::string_view column, std::string_view text) : Cell(column, Value::FromString(text)) {}
+  template <std::integral Integer>
+  Cell(std::string_view column, Integer number)
+      : Cell(column, std::same_as<Integer, bool>
+                         ? Value::FromBool(number != 0)
+                         : Value::FromInteger(static_cast<int64_t>(number))) {}
+
+  std::string_view column;
+  Value value;
+};
+
+// Collects the rows of one system table.
+class RowWriter {
+ public:
+  RowWriter(SystemCatalogHost& host, std::span<const NamedColumn> columns, const Row& defaults)
+      : host_(host), columns_(columns), defaults_(defaults) {}
+
+  SystemCatalogHost& GetHost() const { return host_; }
+  const Catalog& GetCatalog() const { return host_.GetCatalog(); }
+
+  // The other columns get their defaults. Requires: the table has each named column.
+  void AddRow(std::initializer_list<Cell> cells);
+  std::vector<Row> TakeRows() { return std::move(rows_); }
+
+ private:
+  SystemCatalogHost& host_;
+  std::span<const NamedColumn> columns_;
+  const Row& defaults_;
+  std::vector<Row> rows_;
+};
+
+struct SystemTable {
+  ObjectId id;
+  std::string_view name;
+  void (*write_rows)(RowWriter& writer);  // Null for a feature that does not exist: no rows.
+  // Words of the form name:type or name:type=default. Without a default, an integer is 0, a boolean
+  // is false, a name or "char" is empty, and anything else is NULL.
+  std::string_view columns;
+};
+
+std::span<const SystemTable> GetSystemTables();
+
+// A name that is not in the catalog is the administrator's.
+ObjectId GetRoleId(const Catalog& catalog, std::string_view name);
+// An aclitem[], which is NULL while there are no grants.
+Value FormatAccessList(SystemCatalogHost& host, const OwnedObject& object,
+                       PrivilegeMask owner_privileges);
+ObjectId GetCollationId(Type type);
+
+// In relation_tables.cc.
+void WriteAttributes(RowWriter& writer);
+void WriteClasses(RowWriter& writer);
+void WriteConstraints(RowWriter& writer);
+void WriteDefaults(RowWriter& writer);
+void WriteDependencies(RowWriter& writer);
+void WriteDescriptions(RowWriter& writer);
+void WriteIndexes(RowWriter& writer);
+void WriteSequences(RowWriter& writer);
+
+// In cluster_tables.cc.
+void WriteAccessMethods(RowWriter& writer);
+void WriteCollations(RowWriter& writer);
+void WriteDatabases(RowWriter& writer);
+void WriteNamespaces(RowWriter& writer);
+void WriteRoleMembers(RowWriter& writer);
+void WriteRoles(RowWriter& writer);
+void WriteTablespaces(RowWriter& writer);
+void WriteTypes(RowWriter& writer);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,148 @@
+#include "sql/system_catalog/system_views.h"
+
+#include "sql/catalog/catalog.h"
+
+namespace snapshard::sql {
+namespace {
+
+// The views of information_schema show only what the current role has a privilege on.
+#define ANY_PRIVILEGE "'select, insert, update, delete, truncate, references, trigger'"
+#define ACCESSIBLE_RELATIONS                                                              \
+  "(SELECT c.*, n.nspname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace " \
+  "WHERE has_table_privilege(c.oid, " ANY_PRIVILEGE "))"
+
+constexpr SystemViewDefinition kViews[] = {
+    {kSystemSchemaId, "pg_tables", R"(
+       SELECT n.nspname AS schemaname, c.relname AS tablename,
+              pg_get_userbyid(c.relowner) AS tableowner, NULL::name AS tablespace,
+              c.relhasindex AS hasindexes, c.relhasrules AS hasrules,
+              c.relhastriggers AS hastriggers, c.relrowsecurity AS rowsecurity
+       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'r')"},
+    {kSystemSchemaId, "pg_views", R"(
+       SELECT n.nspname AS schemaname, c.relname AS viewname,
+              pg_get_userbyid(c.relowner) AS viewowner, pg_get_viewdef(c.oid) AS definition
+       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'v')"},
+    {kSystemSchemaId, "pg_indexes", R"(
+       SELECT n.nspname AS schemaname, t.relname AS tablename, c.relname AS indexname,
+              NULL::name AS tablespace, pg_get_indexdef(c.oid) AS indexdef
+       FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid
+       JOIN pg_class t ON t.oid = i.indrelid JOIN pg_namespace n ON n.oid = t.relnamespace)"},
+    {kSystemSchemaId, "pg_sequences", R"(
+       SELECT n.nspname AS schemaname, c.relname AS sequencename,
+              pg_get_userbyid(c.relowner) AS sequenceowner, s.seqtypid::regtype AS data_type,
+              s.seqstart AS start_value, s.seqmin AS min_value, s.seqmax AS max_value,
+              s.seqincrement AS increment_by, s.seqcycle AS cycle, s.seqcache AS cache_size,
+              CASE WHEN has_sequence_privilege(c.oid, 'select, usage')
+                   THEN pg_sequence_last_value(c.oid) END AS last_value
+       FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid
+       JOIN pg_namespace n ON n.oid = c.relnamespace)"},
+    {kSystemSchemaId, "pg_user", R"(
+       SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
+              rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd,
+              rolvaliduntil AS valuntil, rolconfig AS useconfig
+       FROM pg_roles WHERE rolcanlogin)"},
+    {kInformationSchemaId, "schemata", R"(
+       SELECT current_database() AS catalog_name, nspname AS schema_name,
+              pg_get_userbyid(nspowner) AS schema_owner
+       FROM pg_namespace WHERE has_schema_privilege(oid, 'usage, create'))"},
+    {kInformationSchemaId, "tables", R"(
+       SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
+              (CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END)::varchar AS table_type
+       FROM )" ACCESSIBLE_RELATIONS R"( r WHERE relkind IN ('r', 'v'))"},
+    {kInformationSchemaId, "views", R"(
+       SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
+              pg_get_viewdef(oid)::varchar AS view_definition
+       FROM )" ACCESSIBLE_RELATIONS R"( r WHERE relkind = 'v')"},
+    {kInformationSchemaId, "columns", R"(
+       SELECT current_database() AS table_catalog, r.nspname AS table_schema,
+              r.relname AS table_name, a.attname AS column_name, a.attnum::int AS ordinal_position,
+              (CASE WHEN a.attgenerated = '' THEN d.adbin::text END)::varchar AS column_default,
+              (CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END)::varchar(3) AS is_nullable,
+              (CASE WHEN t.typelem <> 0 THEN 'ARRAY' ELSE format_type(t.oid, NULL) END)::varchar
+                AS data_type,
+              CASE WHEN t.typname IN ('bpchar', 'varchar') THEN nullif(a.atttypmod, -1) - 4 END
+                AS character_maximum_length,
+              CASE t.typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64
+                   WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
+                   WHEN 'numeric' THEN (nullif(a.atttypmod, -1) - 4) >> 16 END AS numeric_precision,
+              CASE WHEN t.typname IN ('int2', 'int4', 'int8', 'float4', 'float8') THEN 2
+                   WHEN t.typname = 'numeric' THEN 10 END AS numeric_precision_radix,
+              CASE WHEN t.typname IN ('int2', 'int4', 'int8') THEN 0
+                   WHEN t.typname = 'numeric' THEN (nullif(a.atttypmod, -1) - 4) & 65535 END
+                AS numeric_scale,
+              CASE WHEN t.typname = 'date' THEN 0
+                   WHEN t.typcategory IN ('D', 'T') THEN least(a.atttypmod & 65535, 6) END
+                AS datetime_precision,
+              NULL::name AS collation_name, NULL::name AS domain_name,
+              current_database() AS udt_catalog, 'pg_catalog'::name AS udt_schema,
+              t.typname AS udt_name,
+              (CASE a.attidentity WHEN '' THEN 'NO' ELSE 'YES' END)::varchar(3) AS is_identity,
+              (CASE a.attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END)::varchar
+                AS identity_generation,
+              (CASE a.attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END)::varchar AS is_generated,
+              (CASE WHEN a.attgenerated <> '' THEN d.adbin::text END)::varchar
+                AS generation_expression
+       FROM )" ACCESSIBLE_RELATIONS R"( r JOIN pg_attribute a ON a.attrelid = r.oid
+       JOIN pg_type t ON t.oid = a.atttypid
+       LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
+       WHERE r.relkind IN ('r', 'v'))"},
+    {kInformationSchemaId, "table_constraints", R"(
+       SELECT current_database() AS constraint_catalog, r.nspname AS constraint_schema,
+              k.conname AS constraint_name, current_database() AS table_catalog,
+              r.nspname AS table_schema, r.relname AS table_name,
+              (CASE k.contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE'
+                    WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END)::varchar AS constraint_type,
+              'NO'::varchar(3) AS is_deferrable, 'NO'::varchar(3) AS initially_deferred
+       FROM )" ACCESSIBLE_RELATIONS R"( r JOIN pg_constraint k ON k.conrelid = r.oid)"},
+    {kInformationSchemaId, "check_constraints", R"(
+       SELECT current_database() AS constraint_catalog, r.nspname AS constraint_schema,
+              k.conname AS constraint_name, ('(' || k.conbin::text || ')')::varchar AS check_clause
+       FROM )" ACCESSIBLE_RELATIONS R"( r JOIN pg_constraint k ON k.conrelid = r.oid
+       WHERE k.contype = 'c')"},
+    {kInformationSchemaId, "key_column_usage", R"(
+       SELECT current_database() AS constraint_catalog, r.nspname AS constraint_schema,
+              k.conname AS constraint_name, current_database() AS table_catalog,
+              r.nspname AS table_schema, r.relname AS table_name, a.attname AS column_name,
+              array_position(k.conkey, a.attnum) AS ordinal_position,
+              array_position(i.indkey::int2[], k.confkey[array_position(k.conkey, a.attnum)]) + 1
+                AS position_in_unique_constraint
+       FROM )" ACCESSIBLE_RELATIONS R"( r JOIN pg_constraint k ON k.conrelid = r.oid
+       JOIN pg_index i ON i.indexrelid = k.conindid
+       JOIN pg_attribute a ON a.attrelid = r.oid AND a.attnum = ANY (k.conkey))"},
+    {kInformationSchemaId, "constraint_column_usage", R"(
+       SELECT current_database() AS table_catalog, r.nspname AS table_schema,
+              r.relname AS table_name, a.attname AS column_name,
+              current_database() AS constraint_catalog, n.nspname AS constraint_schema,
+              k.conname AS constraint_name
+       FROM pg_constraint k JOIN pg_namespace n ON n.oid = k.connamespace
+       JOIN )" ACCESSIBLE_RELATIONS R"( r ON r.oid = coalesce(nullif(k.confrelid, 0), k.conrelid)
+       JOIN pg_attribute a ON a.attrelid = r.oid AND a.attnum = ANY (coalesce(k.confkey, k.conkey)))"},
+    {kInformationSchemaId, "referential_constraints", R"(
+       WITH action (letter, rule) AS (VALUES ('a', 'NO ACTION'), ('r', 'RESTRICT'),
+         ('c', 'CASCADE'), ('n', 'SET NULL'), ('d', 'SET DEFAULT'))
+       SELECT current_database() AS constraint_catalog, r.nspname AS constraint_schema,
+              k.conname AS constraint_name, current_database() AS unique_constraint_catalog,
+              n.nspname AS unique_constraint_schema, i.relname AS unique_constraint_name,
+              (CASE k.confmatchtype WHEN 'f' THEN 'FULL' ELSE 'NONE' END)::varchar AS match_option,
+              u.rule::varchar AS update_rule, d.rule::varchar AS delete_rule
+       FROM )" ACCESSIBLE_RELATIONS R"( r JOIN pg_constraint k ON k.conrelid = r.oid
+       JOIN pg_class i ON i.oid = k.conindid JOIN pg_namespace n ON n.oid = i.relnamespace
+       JOIN action u ON u.letter = k.confupdtype::text
+       JOIN action d ON d.letter = k.confdeltype::text)"},
+    {kInformationSchemaId, "sequences", R"(
+       SELECT current_database() AS sequence_catalog, n.nspname AS sequence_schema,
+              c.relname AS sequence_name, format_type(s.seqtypid, NULL)::varchar AS data_type,
+              s.seqstart::varchar AS start_value, s.seqmin::varchar AS minimum_value,
+              s.seqmax::varchar AS maximum_value, s.seqincrement::varchar AS increment,
+              (CASE WHEN s.seqcycle THEN 'YES' ELSE 'NO' END)::varchar(3) AS cycle_option
+       FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid
+       JOIN pg_namespace n ON n.oid = c.relnamespace
+       WHERE has_sequence_privilege(c.oid, 'select, update, usage')
+         AND c.oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'i'))"},
+};
+
+}  // namespace
+
+std::span<const SystemViewDefinition> GetSystemViewDefinitions() { return kViews; }
+
+}  // namespace snapshard::sql
