@@ -1,5 +1,7 @@
 #include "simulation/cluster/recorded_transaction.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <map>
 #include <utility>
@@ -51,6 +53,10 @@ Task<Status> RecordedTransaction::Execute(std::vector<Operation> operations, boo
   PointArguments arguments{record_->id, transaction_->StartCommand(), item_storage_id_};
   std::ranges::sort(operations, {}, &Operation::key);
   std::vector<std::unique_ptr<ResultStream>> streams;
+  // After an error, half of the transactions cancel their last request first.
+  const absl::Cleanup order_cancellations = [&] {
+    if (arguments.transaction_id % 2 == 0) std::ranges::reverse(streams);
+  };
   for (size_t index = 0; index < operations.size(); ++index) {
     arguments.operations.push_back(operations[index]);
     const bool is_last_of_group = index + 1 == operations.size() ||
