@@ -1,5 +1,7 @@
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <optional>
 
@@ -13,6 +15,8 @@ namespace {
 
 // A larger buffer is freed once it is empty, so that idle connections hold little memory.
 constexpr size_t kMaxRetainedCapacity = size_t{512} << 10;
+
+constexpr Duration kDeliveryCheckInterval = std::chrono::seconds(15);
 
 void ClearBuffer(std::string& buffer) {
   buffer.clear();
@@ -28,9 +32,24 @@ void ConfigureSocket(int socket) {
   SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
 }
 
+// Keepalive does not run while output is unacknowledged, and the kernel retransmits for 15 minutes.
+// TCP_USER_TIMEOUT would bound that, but it also closes a live client that reads a result slowly.
+// Such a client answers window probes, so this asks for repeated attempts without an answer.
+bool HasPeerVanished(int socket) {
+  constexpr uint32_t kSilenceLimitMs = 45'000;
+  tcp_info info = {};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_last_ack_recv > kSilenceLimitMs &&
+         std::max(info.tcpi_retransmits, info.tcpi_probes) >= 3;
+}
+
 class TcpStream final : public ByteStream, private ScheduledCall, private WatchedSocket {
  public:
-  explicit TcpStream(EpollEventLoop& loop) : WatchedSocket(loop), loop_(loop) {}
+  explicit TcpStream(EpollEventLoop& loop)
+      : WatchedSocket(loop),
+        loop_(loop),
+        delivery_timer_(loop.CreateTimer([this] { CheckDelivery(); })) {}
 
   ~TcpStream() override {
     if (state_ != State::kOpen) return;
@@ -199,6 +218,8 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   // Writes the output of the turn.
   void Run() override {
     if (state_ != State::kOpen) return;
+    if (!std::exchange(is_delivery_check_pending_, true))
+      delivery_timer_->Start(kDeliveryCheckInterval);
     EncryptOutput();
     if (const int error = SendOutput()) {
       // The peer's last bytes may explain the failure, so a reader sees them before the close.
@@ -214,6 +235,15 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
         if (state_ == State::kOpen && handler_ != nullptr) handler_->HandleDrain();
       });
     }
+  }
+
+  void CheckDelivery() {
+    int undelivered_size = 0;
+    if (state_ == State::kOpen) ioctl(GetSocket(), SIOCOUTQ, &undelivered_size);
+    is_delivery_check_pending_ = undelivered_size > 0;
+    if (!is_delivery_check_pending_) return;
+    HasPeerVanished(GetSocket()) ? Close(ETIMEDOUT)
+                                 : delivery_timer_->Start(kDeliveryCheckInterval);
   }
 
   void Close(int error) { Close(std::generic_category().message(error)); }
@@ -234,6 +264,7 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
 
   EpollEventLoop& loop_;
   Lifetime lifetime_;
+  std::unique_ptr<Timer> delivery_timer_;
   std::vector<SocketAddress> untried_addresses_;
   ByteStreamHandler* handler_ = nullptr;
   std::string peer_address_;
@@ -246,6 +277,7 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   bool is_peer_loopback_ = false;
   bool is_input_paused_ = false;
   bool is_drain_expected_ = false;
+  bool is_delivery_check_pending_ = false;
   bool has_write_failed_ = false;
 };
 
