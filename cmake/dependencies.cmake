@@ -26,5 +26,6 @@ snapshard_import_library(pg_query pg_query)
 snapshard_import_library(rapidcheck rapidcheck)
 snapshard_import_library(re2 re2)
 snapshard_import_library(rocksdb rocksdb snappy lz4 zstd bz2 z)
+snapshard_import_library(zstd zstd)
 
 add_compile_definitions(FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL XXH_INLINE_ALL)

@@ -2,6 +2,7 @@
 #include <absl/debugging/failure_signal_handler.h>
 #include <absl/debugging/symbolize.h>
 
+#include "backup/backup.h"
 #include "bench/command.h"
 #include "cli/cluster_commands.h"
 #include "cli/node_process.h"
@@ -147,6 +148,20 @@ void AddNodeCommand(CLI::App& parent) {
       [options] { ExitOnError(RunNode(options->config_file, options->name, options->log_file)); });
 }
 
+void AddBackupCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                      Status (*run)(const backup::Options&)) {
+  const auto options = std::make_shared<backup::Options>();
+  CLI::App& app = *parent.add_subcommand(name, description);
+  app.add_option("--url", options->urls, "A superuser's URL; repeat it to use several coordinators")
+      ->required()
+      ->allow_extra_args(false)
+      ->delimiter('\n');
+  app.add_option("--jobs", options->job_count, "Parallel connections (default 8)")
+      ->check(CLI::Range(1, 256));
+  app.add_option("DIRECTORY", options->directory, "The backup's directory")->required();
+  app.callback([run, options] { ExitOnError(run(*options)); });
+}
+
 }  // namespace
 }  // namespace snapshard::cli
 
@@ -164,6 +179,10 @@ int main(int argument_count, char** arguments) {
   snapshard::cli::AddInspectionCommands(cluster);
   snapshard::cli::AddMaintenanceCommands(cluster);
   snapshard::cli::AddNodeCommand(app);
+  snapshard::cli::AddBackupCommand(app, "backup", "Write the schema and all rows of one snapshot",
+                                   snapshard::backup::BackUp);
+  snapshard::cli::AddBackupCommand(app, "restore", "Load a backup into an empty cluster",
+                                   snapshard::backup::Restore);
   snapshard::bench::AddBenchCommand(app);
   CLI11_PARSE(app, argument_count, arguments);
   return EXIT_SUCCESS;

@@ -246,7 +246,7 @@ std::string FormatConfig(const Config& config) {
 }
 
 Result<Config> LoadConfig(const Path& file) {
-  ASSIGN_OR_RETURN(const std::string text, ReadSmallFile(file));
+  ASSIGN_OR_RETURN(const std::string text, ReadFile(file));
   return ParseConfig(text, MakeAbsolute(file));
 }
 

@@ -40,7 +40,7 @@ boost::json::object MakeIdentity(const Config& config, NodeId node_id) {
 }
 
 Status CheckIdentity(const Path& path, const boost::json::object& expected_identity) {
-  ASSIGN_OR_RETURN(const std::string text, ReadSmallFile(path / kIdentityFileName));
+  ASSIGN_OR_RETURN(const std::string text, ReadFile(path / kIdentityFileName));
   boost::json::error_code error;
   boost::json::value identity = boost::json::parse(text, error);
   if (!identity.is_object()) {

@@ -19,15 +19,14 @@ Path MakeAbsolute(const Path& path) {
 
 bool DoesFileExist(const Path& path) { return access(path.c_str(), F_OK) == 0 || errno != ENOENT; }
 
-Result<std::string> ReadSmallFile(const Path& path) {
-  constexpr size_t kMaxSize = size_t{4} << 20;
+Result<std::string> ReadFile(const Path& path, size_t max_size) {
   ASSIGN_OR_RETURN(const FileDescriptor file, OpenDescriptor(path, O_RDONLY));
   std::string contents;
   std::array<char, 16384> buffer{};
   while (const ssize_t size = read(file.Get(), buffer.data(), buffer.size())) {
     if (size < 0) return MakeFileError("read", path);
     contents.append(buffer.data(), size);
-    if (contents.size() > kMaxSize) return MakeFileError("read", path, EFBIG);
+    if (contents.size() > max_size) return MakeFileError("read", path, EFBIG);
   }
   return contents;
 }

@@ -21,7 +21,7 @@ Status GenerateSecretFile(const Path& path, size_t entropy_size) {
 }
 
 Result<std::string> ReadSecretFile(const Path& path, size_t min_size) {
-  ASSIGN_OR_RETURN(std::string text, ReadSmallFile(path));
+  ASSIGN_OR_RETURN(std::string text, ReadFile(path));
   struct stat attributes = {};
   if (stat(path.c_str(), &attributes) != 0 || (attributes.st_mode & S_IRWXO) != 0) {
     return MakeError(sql_state::kConfigFileError,

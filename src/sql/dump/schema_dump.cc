@@ -24,6 +24,18 @@ class SchemaDumper {
  public:
   explicit SchemaDumper(const Catalog& catalog) : catalog_(catalog) {}
 
+  void AddRoles() {
+    for (const RoleDefinition* role : catalog_.List<RoleDefinition>()) {
+      const std::string name = QuoteIdentifier(role->name);
+      before_.push_back(fmt::format(
+          "CREATE ROLE {}{} PASSWORD {}", name, role->is_superuser ? " SUPERUSER" : "",
+          role->password_verifier.empty() ? "NULL" : QuoteLiteral(role->password_verifier)));
+      for (const std::string& parent : role->parent_roles) {
+        after_.push_back(fmt::format("GRANT {} TO {}", QuoteIdentifier(parent), name));
+      }
+    }
+  }
+
   void AddSchemas() {
     const auto* public_schema = catalog_.Find<SchemaDefinition>(kPublicSchemaId);
     const bool has_public_schema = public_schema != nullptr && public_schema->name == "public";
@@ -34,8 +46,11 @@ class SchemaDumper {
       if (schema == public_schema && has_public_schema) {
         SubtractInitialGrant(object);
       } else {
-        before_.push_back("CREATE SCHEMA " + QuoteIdentifier(schema->name));
+        const bool has_role = catalog_.FindRole(schema->owner) != nullptr;
+        before_.push_back("CREATE SCHEMA " + QuoteIdentifier(schema->name) +
+                          (has_role ? " AUTHORIZATION " + QuoteIdentifier(schema->owner) : ""));
       }
+      object.owner.clear();
       AddAttributes("SCHEMA", QuoteIdentifier(schema->name), object);
     }
   }
@@ -76,16 +91,9 @@ class SchemaDumper {
 
   SchemaDump Finish() && {
     for (const RoleDefinition* role : catalog_.List<RoleDefinition>()) {
-      const std::string name = QuoteIdentifier(role->name);
-      after_.push_back(fmt::format(
-          "CREATE ROLE {} {} {} PASSWORD {}", name,
-          role->is_superuser ? "SUPERUSER" : "NOSUPERUSER", role->can_login ? "LOGIN" : "NOLOGIN",
-          role->password_verifier.empty() ? "NULL" : QuoteLiteral(role->password_verifier)));
-      for (const std::string& parent : role->parent_roles) {
-        privileges_.push_back(fmt::format("GRANT {} TO {}", QuoteIdentifier(parent), name));
-      }
+      if (role->can_login)
+        after_.push_back(fmt::format("ALTER ROLE {} LOGIN", QuoteIdentifier(role->name)));
     }
-    std::ranges::move(privileges_, std::back_inserter(after_));
     return {std::move(before_), std::move(after_)};
   }
 
@@ -98,7 +106,7 @@ class SchemaDumper {
   void SubtractInitialGrant(OwnedObject& schema) {
     PrivilegeMask& privileges = schema.grants[std::string(kPublicRole)];
     if ((privileges & kUsagePrivilege) == 0) {
-      privileges_.emplace_back("REVOKE USAGE ON SCHEMA public FROM PUBLIC");
+      after_.emplace_back("REVOKE USAGE ON SCHEMA public FROM PUBLIC");
     }
     privileges &= ~kUsagePrivilege;
   }
@@ -122,21 +130,19 @@ class SchemaDumper {
     AddComment(kind, name, object.comment, after_);
     // Any other owner is the administrator, who runs the statements.
     if (catalog_.FindRole(object.owner) != nullptr) {
-      privileges_.push_back(
+      after_.push_back(
           fmt::format("ALTER {} {} OWNER TO {}", kind, name, QuoteIdentifier(object.owner)));
     }
     for (const auto& [role, privileges] : object.grants) {
       if (privileges == 0) continue;
-      privileges_.push_back(fmt::format("GRANT {} ON {} {} TO {}", FormatPrivileges(privileges),
-                                        kind == "VIEW" ? "TABLE" : kind, name,
-                                        QuoteIdentifier(role)));
+      after_.push_back(fmt::format("GRANT {} ON {} {} TO {}", FormatPrivileges(privileges),
+                                   kind == "VIEW" ? "TABLE" : kind, name, QuoteIdentifier(role)));
     }
   }
 
   const Catalog& catalog_;
   std::vector<std::string> before_;
   std::vector<std::string> after_;
-  std::vector<std::string> privileges_;
   std::set<ObjectId> dumped_view_ids_;
 };
 
@@ -144,6 +150,7 @@ class SchemaDumper {
 
 Task<Result<SchemaDump>> DumpSchema(const Catalog& catalog, TransactionService& service) {
   SchemaDumper dumper(catalog);
+  dumper.AddRoles();
   dumper.AddSchemas();
   dumper.AddRelations();
   for (const SequenceDefinition* sequence : catalog.List<SequenceDefinition>()) {

@@ -14,7 +14,7 @@ namespace snapshard::sql {
 struct SchemaDump {
   std::vector<std::string> statements_before_data;
   // Foreign keys and NOT VALID checks, which the order of loading or the rows may violate, and the
-  // positions of sequences. Roles come last too, so that nobody can log in to a partial restore.
+  // positions of sequences. Roles get LOGIN last, so that no client sees a partial restore.
   std::vector<std::string> statements_after_data;
 };
 

@@ -1,0 +1,1 @@
+snapshard_add_library(backup cluster pgclient external::zstd)

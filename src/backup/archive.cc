@@ -1,0 +1,151 @@
+#include "backup/archive.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <boost/json.hpp>
+#include <openssl/sha.h>
+#include <zstd.h>
+
+#include <algorithm>
+
+#include "cluster/files.h"
+#include "rpc/system_file_system.h"
+
+namespace snapshard::backup {
+namespace {
+
+namespace json = boost::json;
+
+constexpr const char* kChecksumFileName = "SHA256SUMS";
+constexpr const char* kManifestFileName = "manifest.json";
+constexpr int kCompressionLevel = 1;
+// Well above a chunk that ends with the largest row.
+constexpr size_t kMaxFileSize = size_t{1} << 30;
+
+std::string ComputeChecksum(std::string_view bytes) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+         reinterpret_cast<unsigned char*>(digest.data()));
+  return absl::BytesToHexString(digest);
+}
+
+Error MakeDamageError(const Path& path, std::string_view problem) {
+  return MakeError(sql_state::kDataCorrupted, "the backup is damaged: \"{}\" {}", path.string(),
+                   problem);
+}
+
+std::string FormatManifest(const Manifest& manifest) {
+  json::array chunks;
+  for (const Chunk& chunk : manifest.chunks) {
+    chunks.push_back(json::object{
+        {"file", chunk.file_name}, {"table", chunk.copy_target}, {"row_count", chunk.row_count}});
+  }
+  return serialize(
+      json::object{{"format_version", kBackupFormatVersion},
+                   {"snapshot", manifest.snapshot},
+                   {"start_time", manifest.start_time},
+                   {"statements_before_data", json::value_from(manifest.statements_before_data)},
+                   {"chunks", chunks},
+                   {"statements_after_data", json::value_from(manifest.statements_after_data)}});
+}
+
+Result<Manifest> ParseManifest(const Path& path, std::string_view text) try {
+  using json::value_to;
+  using Statements = std::vector<std::string>;
+  const json::value document = json::parse(text);
+  if (const json::value& version = document.at("format_version"); version != kBackupFormatVersion) {
+    return MakeError(sql_state::kFeatureNotSupported, "\"{}\" has format_version {}; expected {}",
+                     path.string(), serialize(version), kBackupFormatVersion);
+  }
+  Manifest manifest = {
+      .snapshot = value_to<std::string>(document.at("snapshot")),
+      .start_time = value_to<std::string>(document.at("start_time")),
+      .statements_before_data = value_to<Statements>(document.at("statements_before_data")),
+      .statements_after_data = value_to<Statements>(document.at("statements_after_data"))};
+  for (const json::value& chunk : document.at("chunks").as_array()) {
+    manifest.chunks.push_back({value_to<std::string>(chunk.at("file")),
+                               value_to<std::string>(chunk.at("table")),
+                               value_to<uint64_t>(chunk.at("row_count"))});
+  }
+  return manifest;
+} catch (const std::exception& error) {
+  return MakeDamageError(path, fmt::format("is invalid: {}", error.what()));
+}
+
+}  // namespace
+
+Status ArchiveWriter::CreateDirectory() const {
+  RETURN_IF_ERROR(cluster::CreatePrivateDirectories(directory_));
+  ASSIGN_OR_RETURN(const auto names, GetSystemFileSystem().ListDirectory(directory_));
+  if (names.empty() || names == std::vector<std::string>{"lost+found"}) return {};
+  return MakeError(sql_state::kDuplicateObject, "directory \"{}\" is not empty",
+                   directory_.string());
+}
+
+Status ArchiveWriter::WriteChunk(Chunk chunk, std::string_view rows) {
+  std::string bytes(ZSTD_compressBound(rows.size()), '\0');
+  const size_t size =
+      ZSTD_compress(bytes.data(), bytes.size(), rows.data(), rows.size(), kCompressionLevel);
+  CHECK(ZSTD_isError(size) == 0);
+  RETURN_IF_ERROR(WriteFile(chunk.file_name, std::string_view(bytes).substr(0, size)));
+  const std::lock_guard lock(mutex_);
+  chunks_.push_back(std::move(chunk));
+  return {};
+}
+
+Status ArchiveWriter::Finish(Manifest manifest) {
+  manifest.chunks = std::move(chunks_);
+  std::ranges::sort(manifest.chunks, {}, &Chunk::file_name);
+  RETURN_IF_ERROR(WriteFile(kManifestFileName, FormatManifest(manifest)));
+  std::string lines;
+  for (const auto& [name, checksum] : checksums_) lines += fmt::format("{}  {}\n", checksum, name);
+  return cluster::ReplaceFile(directory_ / kChecksumFileName, lines);
+}
+
+Status ArchiveWriter::WriteFile(const std::string& name, std::string_view contents) {
+  RETURN_IF_ERROR(cluster::ReplaceFile(directory_ / name, contents));
+  std::string checksum = ComputeChecksum(contents);
+  const std::lock_guard lock(mutex_);
+  checksums_[name] = std::move(checksum);
+  return {};
+}
+
+Result<ArchiveReader> ArchiveReader::Open(const Path& directory) {
+  const Result<std::string> lines = cluster::ReadFile(directory / kChecksumFileName, kMaxFileSize);
+  if (!lines.IsOk()) {
+    return MakeError(sql_state::kDataCorrupted, "the backup is missing or incomplete: {}",
+                     lines.GetStatus().GetError().message);
+  }
+  ArchiveReader reader;
+  reader.directory_ = directory;
+  for (const absl::string_view line : absl::StrSplit(*lines, '\n', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> fields = absl::StrSplit(line, "  ");
+    reader.checksums_[fields.second] = fields.first;
+  }
+  ASSIGN_OR_RETURN(const std::string text, reader.ReadFile(kManifestFileName));
+  ASSIGN_OR_RETURN(reader.manifest_, ParseManifest(directory / kManifestFileName, text));
+  return reader;
+}
+
+Result<std::string> ArchiveReader::ReadChunk(const Chunk& chunk) const {
+  ASSIGN_OR_RETURN(const std::string bytes, ReadFile(chunk.file_name));
+  const uint64_t size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
+  std::string rows(size <= kMaxFileSize ? size : 0, '\0');
+  if (ZSTD_decompress(rows.data(), rows.size(), bytes.data(), bytes.size()) != size ||
+      std::cmp_not_equal(std::ranges::count(rows, '\n'), chunk.row_count) || size > kMaxFileSize) {
+    return MakeDamageError(directory_ / chunk.file_name,
+                           fmt::format("does not hold {} rows", chunk.row_count));
+  }
+  return rows;
+}
+
+Result<std::string> ArchiveReader::ReadFile(const std::string& name) const {
+  const Path path = directory_ / name;
+  const auto checksum = checksums_.find(name);
+  if (checksum == checksums_.end()) return MakeDamageError(path, "has no checksum");
+  ASSIGN_OR_RETURN(std::string contents, cluster::ReadFile(path, kMaxFileSize));
+  if (ComputeChecksum(contents) == checksum->second) return contents;
+  return MakeDamageError(path, "does not match its checksum");
+}
+
+}  // namespace snapshard::backup

@@ -1,0 +1,70 @@
+#pragma once
+
+// The files of a backup directory; docs/formats.md describes them.
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "rpc/file_system.h"
+
+namespace snapshard::backup {
+
+inline constexpr int kBackupFormatVersion = 1;
+
+// Whole rows of one table in COPY's text format, which a restore loads in one transaction.
+struct Chunk {
+  std::string file_name;
+  std::string copy_target;  // The table and its columns.
+  uint64_t row_count = 0;
+};
+
+struct Manifest {
+  std::string snapshot;  // As pg_current_snapshot() shows it.
+  std::string start_time;
+  std::vector<std::string> statements_before_data;
+  std::vector<Chunk> chunks;
+  std::vector<std::string> statements_after_data;
+};
+
+// Thread-safe.
+class ArchiveWriter {
+ public:
+  explicit ArchiveWriter(Path directory) : directory_(std::move(directory)) {}
+
+  // Refuses a directory that is not empty.
+  Status CreateDirectory() const;
+  Status WriteChunk(Chunk chunk, std::string_view rows);
+  // Adds the written chunks to `manifest`. The backup is complete and durable on return.
+  Status Finish(Manifest manifest);
+
+ private:
+  Status WriteFile(const std::string& name, std::string_view contents);
+
+  Path directory_;
+  std::mutex mutex_;                              // Guards the members below.
+  std::map<std::string, std::string> checksums_;  // By file name.
+  std::vector<Chunk> chunks_;
+};
+
+// Thread-safe. Every read verifies the file's checksum.
+class ArchiveReader {
+ public:
+  static Result<ArchiveReader> Open(const Path& directory);
+
+  const Manifest& GetManifest() const { return manifest_; }
+  Result<std::string> ReadChunk(const Chunk& chunk) const;
+
+ private:
+  Result<std::string> ReadFile(const std::string& name) const;
+
+  Path directory_;
+  std::map<std::string, std::string> checksums_;
+  Manifest manifest_;
+};
+
+}  // namespace snapshard::backup

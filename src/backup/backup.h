@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "rpc/file_system.h"
+
+namespace snapshard::backup {
+
+struct Options {
+  std::vector<std::string> urls;  // Of a superuser. The connections are spread over them.
+  Path directory;
+  size_t job_count = 8;
+};
+
+// Writes the schema and all rows of one snapshot into a new or empty directory.
+Status BackUp(const Options& options);
+
+// Loads a backup into an empty cluster. Changes nothing unless every file is intact.
+Status Restore(const Options& options);
+
+}  // namespace snapshard::backup

@@ -1,0 +1,50 @@
+#include "backup/client.h"
+
+namespace snapshard::backup {
+namespace {
+
+constexpr Duration kConnectTimeout = std::chrono::seconds(30);
+
+}  // namespace
+
+Result<Client> Client::Connect(const Options& options, size_t index, Duration timeout) {
+  ASSIGN_OR_RETURN(auto url,
+                   pgclient::ConnectionUrl::Parse(options.urls[index % options.urls.size()]));
+  Client client;
+  pgclient::Connector connector(*client.loop_, std::move(url));
+  ASSIGN_OR_RETURN(client.connection_,
+                   pgclient::RunUntilDone(*client.loop_, connector.Connect(kConnectTimeout)));
+  client.connection_->SetTimeout(timeout);
+  RETURN_IF_ERROR(client
+                      .Query("SET timezone = 'UTC'; SET statement_timeout = 0;"
+                             "SET idle_in_transaction_session_timeout = 0")
+                      .GetStatus());
+  return client;
+}
+
+Result<uint64_t> Client::Query(std::string_view sql, pgclient::ResponseHandler handler) {
+  return pgclient::RunUntilDone(*loop_, connection_->Query(sql, std::move(handler)));
+}
+
+Result<std::vector<std::vector<std::string>>> Client::ReadRows(std::string_view sql,
+                                                               size_t column_count) {
+  std::vector<std::vector<std::string>> rows;
+  const auto add_row = [&](pgclient::Row row) {
+    rows.emplace_back();
+    for (const auto& value : row) rows.back().emplace_back(value.value_or(""));
+    rows.back().resize(column_count);
+  };
+  RETURN_IF_ERROR(Query(sql, {.handle_row = add_row}).GetStatus());
+  return rows;
+}
+
+Result<std::vector<Client>> ConnectJobs(const Options& options, Duration timeout) {
+  std::vector<Client> clients;
+  for (size_t index = 0; index < options.job_count; ++index) {
+    ASSIGN_OR_RETURN(Client client, Client::Connect(options, index, timeout));
+    clients.push_back(std::move(client));
+  }
+  return clients;
+}
+
+}  // namespace snapshard::backup

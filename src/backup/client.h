@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "backup/backup.h"
+#include "pgclient/connector.h"
+
+namespace snapshard::backup {
+
+// A blocking connection with its own event loop, so that each job can have its own thread.
+class Client {
+ public:
+  // Connects to options.urls[index], modulo their number. A request fails after `timeout` without
+  // any progress.
+  static Result<Client> Connect(const Options& options, size_t index, Duration timeout);
+
+  // Returns the number of affected rows.
+  Result<uint64_t> Query(std::string_view sql, pgclient::ResponseHandler handler = {});
+  // NULL becomes an empty string.
+  Result<std::vector<std::vector<std::string>>> ReadRows(std::string_view sql, size_t column_count);
+
+ private:
+  std::unique_ptr<SystemEventLoop> loop_ = SystemEventLoop::Create();
+  std::unique_ptr<pgclient::Connection> connection_;
+};
+
+Result<std::vector<Client>> ConnectJobs(const Options& options, Duration timeout);
+
+}  // namespace snapshard::backup

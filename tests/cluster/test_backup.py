@@ -1,0 +1,188 @@
+"""Backup and restore, and the server features on which they rest."""
+
+import hashlib
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from support.cluster import BINARY, run_snapshard, wait_until
+from support.wallet import ACCOUNT_COUNT, INITIAL_BALANCE, read_totals, run_transfers
+
+SCHEMA_FILE = Path(__file__).parent / "data/backup_schema.sql"
+RELATIONS = ["currencies", "customers", '"odd ""schema"."Order"', "duplicates", "empty", "summary"]
+SEQUENCES = ["unused", "restarted", "countdown", "not_called", "customers_id_seq"]
+
+
+def run_tool(command, cluster, directory, check=True):
+    url_options = [option for url in cluster.get_urls() for option in ("--url", url)]
+    return run_snapshard(command, *url_options, "--jobs", 3, directory, check=check)
+
+
+def read_schema(connection):
+    """Leaves out the positions of sequences, since two forms of setval() can mean the same one."""
+    return connection.execute(
+        "SELECT phase, sql FROM snapshard_backup_steps WHERE sql NOT LIKE 'SELECT setval%'"
+    ).fetchall()
+
+
+def copy_rows(connection, source, options=""):
+    with connection.cursor().copy(f"COPY {source} TO STDOUT {options}") as copy:
+        return sorted(bytes(row) for row in copy)
+
+
+@pytest.fixture(scope="module")
+def backup_directory(cluster, tmp_path_factory):
+    subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-f", SCHEMA_FILE,
+                    cluster.get_urls()[0]], check=True)
+    directory = tmp_path_factory.mktemp("backup")
+    run_tool("backup", cluster, directory)
+    return directory
+
+
+def test_a_restore_on_other_groups_equals_the_source(connection, backup_directory, start_cluster):
+    subprocess.run(["sha256sum", "--check", "SHA256SUMS"], cwd=backup_directory, check=True)
+    target = start_cluster(groups=5)
+    run_tool("restore", target, backup_directory)
+    restored = target.connect()
+    assert sorted(read_schema(restored)) == sorted(read_schema(connection))
+    for relation in RELATIONS:
+        query = f"(SELECT * FROM {relation})"
+        assert copy_rows(restored, query) == copy_rows(connection, query)
+    for sequence in SEQUENCES:
+        query = f"SELECT nextval('{sequence}') FROM generate_series(1, 9)"
+        assert restored.execute(query).fetchall() == connection.execute(query).fetchall()
+
+    for values, expected_error in [
+        ("'user1@EXAMPLE.com', 1, NULL", psycopg.errors.UniqueViolation),
+        ("'no address', 1, NULL", psycopg.errors.CheckViolation),
+        ("'a@b', -1, NULL", psycopg.errors.CheckViolation),
+        ("'a@b', 1, 1", psycopg.errors.ForeignKeyViolation),
+    ]:
+        with pytest.raises(expected_error):
+            restored.execute(f"INSERT INTO customers (email, rating, parent) VALUES ({values})")
+    finance = target.connect(user="Finance Team", password="finance")
+    assert finance.execute(
+        f"INSERT INTO {RELATIONS[2]} (customer) VALUES (130) RETURNING \"select\", tags"
+    ).fetchone() == (5, ["a"])
+    assert finance.execute("SELECT count(*) FROM customers").fetchone() == (300,)
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        finance.execute("DELETE FROM customers")
+
+
+def change_manifest(directory, **fields):
+    """Also updates the checksum, as another version of the program would."""
+    path, checksum_file = directory / "manifest.json", directory / "SHA256SUMS"
+    old_checksum = hashlib.sha256(path.read_bytes()).hexdigest()
+    path.write_text(json.dumps(json.loads(path.read_text()) | fields))
+    new_checksum = hashlib.sha256(path.read_bytes()).hexdigest()
+    checksum_file.write_text(checksum_file.read_text().replace(old_checksum, new_checksum))
+
+
+def test_a_damaged_backup_changes_nothing(backup_directory, start_cluster, tmp_path):
+    target = start_cluster(groups=1, coordinators=1)
+    copy = tmp_path / "copy"
+    last_chunk = copy / max(backup_directory.glob("*.zst")).name
+
+    def truncate(path):
+        path.write_bytes(path.read_bytes()[:-10])
+
+    for damage, expected_error in [
+        (lambda: (copy / "SHA256SUMS").unlink(), "incomplete"),
+        (lambda: truncate(copy / "SHA256SUMS"), "has no checksum"),
+        (lambda: truncate(copy / "manifest.json"), "does not match its checksum"),
+        (lambda: truncate(last_chunk), "does not match its checksum"),
+        (last_chunk.unlink, "No such file"),
+        (lambda: change_manifest(copy, format_version=2), "format_version 2; expected 1"),
+        (lambda: change_manifest(copy, chunks=7), "is invalid"),
+    ]:
+        shutil.copytree(backup_directory, copy, dirs_exist_ok=True)
+        damage()
+        result = run_tool("restore", target, copy, check=False)
+        assert result.returncode == 1 and expected_error in result.stderr
+        assert read_schema(target.connect()) == []
+
+
+def test_existing_data_is_never_overwritten(cluster, backup_directory):
+    assert "cluster is not empty" in run_tool("restore", cluster, backup_directory, False).stderr
+    assert "is not empty" in run_tool("backup", cluster, backup_directory, False).stderr
+
+
+def test_only_a_superuser_can_back_up(cluster, backup_directory, tmp_path):
+    url = f"postgresql://Finance%20Team:finance@{cluster.get_node('coordinator-0')['address']}/db"
+    assert "superuser" in run_snapshard("backup", "--url", url, tmp_path, check=False).stderr
+
+
+def test_a_backup_under_load_has_one_snapshot(start_cluster, tmp_path):
+    source, target = start_cluster(groups=4), start_cluster(groups=3)
+    with run_transfers(source) as load:
+        for index in range(3):
+            earlier_ids = set(load.acknowledged_ids)
+            run_tool("backup", source, tmp_path / str(index))
+            run_tool("restore", target, tmp_path / str(index))
+            restored = target.connect()
+            assert read_totals(restored) == (ACCOUNT_COUNT, ACCOUNT_COUNT * INITIAL_BALANCE)
+            assert earlier_ids <= {row[0] for row in restored.execute("SELECT id FROM transfers")}
+            restored.execute("DROP TABLE accounts, transfers")
+
+
+def test_a_restore_survives_a_failover(start_cluster, tmp_path):
+    source, target = start_cluster(), start_cluster()
+    source.connect().execute("CREATE TABLE numbers AS SELECT generate_series(1, 400000) AS value")
+    run_tool("backup", source, tmp_path)
+    restored = target.connect()
+    command = [BINARY, "restore", "--url", target.get_urls()[0], "--jobs", "1", tmp_path]
+    with subprocess.Popen(command) as process:
+        wait_until(lambda: process.poll() is not None or restored.execute(
+            "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'COPY%'").fetchone())
+        target.kill("data-0-0", "manager-0")
+    assert process.returncode == 0
+    query = "SELECT count(*), count(DISTINCT value) FROM numbers"
+    assert restored.execute(query).fetchone() == (400_000, 400_000)
+
+
+def test_shards_partition_a_table(connection, backup_directory):
+    shards = [copy_rows(connection, "customers", f"(SHARD {index})") for index in range(3)]
+    assert all(shards) and sorted(sum(shards, [])) == copy_rows(connection, "customers")
+    assert connection.execute(
+        "SELECT row_count FROM snapshard_shard_rows WHERE table_name = 'public.customers' "
+        "ORDER BY group_id").fetchall() == [(len(shard),) for shard in shards]
+    assert len(copy_rows(connection, "currencies", "(SHARD 2)")) == 2
+    with pytest.raises(psycopg.errors.InvalidParameterValue):
+        copy_rows(connection, "customers", "(SHARD 3)")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        copy_rows(connection, "(SELECT 1)", "(SHARD 0)")
+
+
+def test_an_imported_snapshot_hides_later_commits(start_cluster):
+    cluster = start_cluster()
+    writer, exporter, importer = cluster.connect(), cluster.connect(0), cluster.connect(1)
+    writer.execute("CREATE TABLE numbers AS SELECT generate_series(1, 10) AS value")
+    writer.execute("CREATE ROLE other LOGIN PASSWORD 'other'")
+    exporter.execute("BEGIN")
+    identifier, snapshot = exporter.execute(
+        "SELECT pg_export_snapshot(), pg_current_snapshot()::text").fetchone()
+    writer.execute("UPDATE numbers SET value = 0")
+    statement = f"SET TRANSACTION SNAPSHOT '{identifier}'"
+    importer.execute(f"BEGIN READ ONLY; {statement}")
+    assert importer.execute("SELECT sum(value), pg_current_snapshot()::text FROM numbers"
+                            ).fetchone() == (55, snapshot)
+
+    def get_error_code(session, sql):
+        session.execute("ROLLBACK")
+        with pytest.raises(psycopg.Error) as error:
+            session.execute(sql)
+        return error.value.sqlstate
+
+    other = cluster.connect(user="other", password="other")
+    assert get_error_code(other, f"BEGIN READ ONLY; {statement}") == "22023"
+    assert get_error_code(importer, "BEGIN READ ONLY; SET TRANSACTION SNAPSHOT '-1-'") == "22023"
+    assert get_error_code(importer, f"BEGIN READ ONLY; SELECT 1; {statement}") == "25001"
+    assert get_error_code(importer, f"BEGIN; {statement}") == "0A000"
+    writer.execute("CREATE TABLE later (value int)")
+    assert get_error_code(importer, f"BEGIN READ ONLY; {statement}") == "40001"
+    exporter.execute("COMMIT")
+    assert get_error_code(importer, f"BEGIN READ ONLY; {statement}") == "22023"
