@@ -307,7 +307,7 @@ void GroupState::InstallCheckpoint(const Path& directory, Function<void(Status)>
   worker_->Submit([=] { *result = install_checkpoint(); },
                   [this, result, done = std::move(done)]() mutable {
                     if (result->IsOk()) {
-                      ResetTo(**std::move(result));
+                      ResetTo(**result);
                       is_installing_ = false;
                     }
                     done(result->GetStatus());

@@ -138,9 +138,10 @@ void PageTable::Put(std::string_view records) {
     absl::InlinedVector<std::string_view, kGroupSize> overflowing_keys;
     std::shared_lock index_lock(index_mutex_);
     while (!records.empty() && changes.size() < kGroupSize) {
-      const char* start = records.data();
+      std::string_view record = records;
       const std::string_view key = CacheRecord::TakeFrom(records).key;
-      changes.push_back({key, {start, records.data()}, FindSlot(key)->page.get()});
+      record.remove_suffix(records.size());
+      changes.push_back({key, record, FindSlot(key)->page.get()});
       __builtin_prefetch(changes.back().page);
     }
     for (const auto& [key, record, page] : changes) {

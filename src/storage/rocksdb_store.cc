@@ -9,8 +9,10 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdio>
 #include <optional>
+#include <thread>
 #include <vector>
 
 #include "common/logging.h"
@@ -28,6 +30,7 @@ constexpr std::string_view kDamagedName = "damaged";
 // A file in kCurrentName that records the discovery of damage for the next start.
 constexpr std::string_view kDamageMarkerName = "DAMAGED";
 
+constexpr uint64_t kMinReclaimedSize = uint64_t{1} << 20;
 constexpr int kBloomBitsPerKey = 10;
 // A non-blocking scan gives up after this many deletion markers and overwritten values in a row.
 constexpr uint64_t kMaxNonBlockingSkipCount = 2000;
@@ -39,17 +42,18 @@ rocksdb::ColumnFamilyHandle* GetFamily(const Families& families, Keyspace keyspa
 }
 
 // RocksDB's own log file is not rotated with the node's, and Debian's build aborts when it writes
-// to that file again after the disk was full.
-class WarningLogger final : public rocksdb::Logger {
+// to that file again after the disk was full. Its warnings are left out: it issues them for each
+// ingestion and checkpoint.
+class ErrorLogger final : public rocksdb::Logger {
  public:
-  WarningLogger() : Logger(rocksdb::WARN_LEVEL) {}
+  ErrorLogger() : Logger(rocksdb::ERROR_LEVEL) {}
 
   void LogHeader(const char*, va_list) override {}
   using Logger::Logv;
   void Logv(const char* format, va_list arguments) override {
     std::array<char, 1024> text{};
     std::vsnprintf(text.data(), text.size(), format, arguments);
-    LogWarning("RocksDB: {}", text.data());
+    LogError("RocksDB: {}", text.data());
   }
 };
 
@@ -68,7 +72,7 @@ rocksdb::DBOptions BuildDatabaseOptions() {
   options.max_file_opening_threads = 1;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
-  options.info_log = std::make_shared<WarningLogger>();
+  options.info_log = std::make_shared<ErrorLogger>();
   // Spreads the write-out of a table file, which would otherwise delay the log's flushes.
   options.bytes_per_sync = size_t{1} << 20;
   options.manifest_preallocation_size = size_t{64} << 10;
@@ -112,13 +116,16 @@ class RocksDbBatch final : public WriteBatch {
   }
   void DeleteRange(Keyspace keyspace, std::string_view begin, std::string_view end) override {
     CHECK(batch_.DeleteRange(GetFamily(families_, keyspace), begin, end).ok());
+    deleted_ranges_.push_back({keyspace, {std::string(begin), std::string(end)}});
   }
 
   rocksdb::WriteBatch& GetBatch() { return batch_; }
+  const auto& GetDeletedRanges() const { return deleted_ranges_; }
 
  private:
   const Families& families_;
   rocksdb::WriteBatch batch_;
+  std::vector<std::pair<Keyspace, KeyRange>> deleted_ranges_;
 };
 
 // Writes one table file per keyspace, which bypasses the memtable and its flush.
@@ -240,7 +247,12 @@ class RocksDbStore final : public KeyValueStore {
   Status Write(WriteBatch& batch) override {
     rocksdb::WriteOptions options;
     options.disableWAL = true;
-    return ConvertStatus(database_->Write(options, &static_cast<RocksDbBatch&>(batch).GetBatch()));
+    auto& changes = static_cast<RocksDbBatch&>(batch);
+    RETURN_IF_ERROR(ConvertStatus(database_->Write(options, &changes.GetBatch())));
+    for (const auto& [keyspace, range] : changes.GetDeletedRanges()) {
+      StartReclamation(GetFamily(families_, keyspace), range);
+    }
+    return {};
   }
 
   Status WriteSorted(absl::FunctionRef<void(WriteBatch&)> fill) override {
@@ -300,6 +312,27 @@ class RocksDbStore final : public KeyValueStore {
     return file_system_.SyncDirectory(directory_.parent_path());
   }
 
+  // RocksDB frees the space of a deleted range only when a compaction happens to reach it.
+  void StartReclamation(rocksdb::ColumnFamilyHandle* family, const KeyRange& range) {
+    const rocksdb::Range bounds(range.begin, range.end);
+    uint64_t size = 0;
+    if (!database_->GetApproximateSizes(family, &bounds, 1, &size).ok() ||
+        size < kMinReclaimedSize) {
+      return;
+    }
+    reclamation_ =
+        std::jthread([this, family, range, previous = std::move(reclamation_)]() mutable {
+          if (previous.joinable()) previous.join();
+          rocksdb::CompactRangeOptions options;
+          options.exclusive_manual_compaction = false;
+          options.canceled = &is_closing_;
+          const rocksdb::Slice begin = range.begin;
+          const rocksdb::Slice end = range.end;
+          // After a failure that matters, the next write fails too.
+          database_->CompactRange(options, family, &begin, &end).PermitUncheckedError();
+        });
+  }
+
   Status ConvertStatus(const rocksdb::Status& status) {
     if (status.ok()) return {};
     if (status.IsIncomplete() || status.IsBusy()) return GetWouldBlockStatus();
@@ -326,6 +359,9 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   void Close() {
+    is_closing_ = true;
+    reclamation_ = {};
+    is_closing_ = false;
     for (rocksdb::ColumnFamilyHandle* family : families_) {
       CHECK(database_->DestroyColumnFamilyHandle(family).ok());
     }
@@ -338,6 +374,8 @@ class RocksDbStore final : public KeyValueStore {
   const RocksDbOptions options_;
   std::unique_ptr<rocksdb::DB> database_;
   Families families_;  // Indexed by Keyspace.
+  std::atomic<bool> is_closing_ = false;
+  std::jthread reclamation_;  // The last of a chain.
 };
 
 }  // namespace

@@ -59,7 +59,9 @@ class RandomHistory {
   template <typename Range>
   static std::string FormatRows(const Range& rows) {
     std::string text;
-    for (const auto& [key, value] : rows) text += (text.empty() ? "" : ",") + key + "=" + value;
+    for (const auto& [key, value] : rows) {
+      text += fmt::format("{}{}={}", text.empty() ? "" : ",", key, value);
+    }
     return text;
   }
 

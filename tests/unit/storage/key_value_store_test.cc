@@ -247,6 +247,30 @@ TEST_F(RocksDbStoreTest, NonBlockingReadOfAnEvictedFileIsRightOrRefused) {
   }
 }
 
+TEST_F(RocksDbStoreTest, FreesTheSpaceOfADeletedRange) {
+  CHECK_OK(store_->WriteSorted([](WriteBatch& batch) {
+    for (int index = 0; index < 4000; ++index) {
+      batch.Put(Keyspace::kHistory, fmt::format("{:05}", index), std::string(1000, 'x'));
+    }
+  }));
+  const auto has_large_file = [&] {
+    return std::ranges::any_of(std::filesystem::directory_iterator(store_path_ / "current"),
+                               [](const auto& entry) {
+                                 std::error_code error;  // The file may be gone already.
+                                 return entry.file_size(error) > 1'000'000 && !error;
+                               });
+  };
+  ASSERT_TRUE(has_large_file());
+  const std::unique_ptr<WriteBatch> batch = store_->CreateBatch();
+  batch->DeleteRange(Keyspace::kHistory, "0", "1");
+  CHECK_OK(store_->Write(*batch));
+  for (int count = 0; count < 6000 && has_large_file(); ++count) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_FALSE(has_large_file());
+  EXPECT_EQ(store_->EstimateKeyCount(Keyspace::kHistory), 0);
+}
+
 TEST_F(RocksDbStoreTest, FinishesInterruptedInstallation) {
   CHECK_OK(store_->CreateCheckpoint(store_path_ / "incoming"));
   store_.reset();
