@@ -39,6 +39,7 @@ DEPENDENT_WRITES = [
         else f"DELETE FROM items WHERE id = {id - 2} RETURNING *",
     ]
 ]
+LARGE_INSERT = "INSERT INTO items VALUES " + ", ".join(f"({id:40})" for id in range(10, 8000))
 BINARY_HEADER = b"PGCOPY\n\377\r\n\0" + bytes(8)
 
 # A step is a simple query, or messages whose replies end with ReadyForQuery, or a pair of messages
@@ -244,6 +245,13 @@ FLOWS = {
             [*DEPENDENT_WRITES, "UPDATE items SET amount = -1 WHERE id = 2", "DELETE FROM missing"],
             ["BEGIN", *DEPENDENT_WRITES, "DELETE FROM items WHERE id > 3", "COMMIT", ALL_ITEMS],
         ]
+    ],
+    "large statements": [
+        f"INSERT INTO items VALUES (4); {LARGE_INSERT}; SELECT count(*) FROM items; ROLLBACK",
+        f"{LARGE_INSERT}, ('x')",
+        f"{LARGE_INSERT}, ((",
+        encode_statement("INSERT INTO items VALUES (4)") + encode_statement(LARGE_INSERT)
+        + encode_statement("DELETE FROM items WHERE id > $1", 11) + SYNC,
     ],
     "changed result type": [
         encode_parse(ALL_ITEMS, "all") + encode_parse("SELECT count(*) FROM items", "count") + SYNC,

@@ -43,7 +43,9 @@ bool EarlyStatements::StartEarly(Portal portal, bool is_last_statement) {
 
 void EarlyStatements::AdoptExecution(Portal& portal) {
   Portal& early_portal = portals_[next_index_];
-  CHECK(*early_portal.prepared->statement->GetText() == *portal.prepared->statement->GetText());
+  const sql::ast::Statement& early_node = early_portal.prepared->statement->GetNode();
+  const sql::ast::Statement& node = portal.prepared->statement->GetNode();
+  CHECK(early_node.text_offset == node.text_offset && early_node.text_size == node.text_size);
   portal.is_started = true;
   portal.rows = std::move(early_portal.rows);
   portal.command_tag = std::move(early_portal.command_tag);

@@ -70,7 +70,7 @@ Task<Status> Session::HandleParse(std::string_view body) {
   CO_RETURN_IF_ERROR(pgwire::DecodeParse(body, message));
   // A failed Parse must not leave the previous unnamed statement to a later Bind.
   if (message.statement_name.empty()) state_.prepared_statements.Remove("");
-  CO_ASSIGN_OR_RETURN(const auto parsed, ParseText(message.text));
+  CO_ASSIGN_OR_RETURN(const auto parsed, co_await ParseText(message.text));
   CO_ASSIGN_OR_RETURN(auto prepared,
                       co_await PrepareParsedText(*parsed, message.parameter_type_oids));
   CO_RETURN_IF_ERROR(state_.prepared_statements.Add(message.statement_name, std::move(prepared)));
@@ -207,11 +207,12 @@ std::optional<Portal> Session::ReadNextPortal(
   namespace frontend = pgwire::frontend;
   if (const auto body = ConsumeMessage(frontend::kParse, input)) {
     pgwire::ParseMessage message;
-    if (!pgwire::DecodeParse(*body, message).IsOk() || !message.statement_name.empty())
+    if (!pgwire::DecodeParse(*body, message).IsOk() || !message.statement_name.empty() ||
+        message.text.size() > StatementCache::kMaxTextSize)
       return std::nullopt;
     const auto parsed = state_.host.GetStatementCache().Parse(message.text);
     if (!parsed.IsOk()) return std::nullopt;
-    // The snapshot has been taken, so preparing does not wait.
+    // The snapshot has been taken, so preparing a small statement does not wait.
     auto prepared = RunSynchronously(PrepareParsedText(**parsed, message.parameter_type_oids));
     if (!prepared.IsOk()) return std::nullopt;
     unnamed_statement = *std::move(prepared);

@@ -52,8 +52,11 @@ Result<std::optional<Lookahead::Step>> Lookahead::InterpretMessage(const pgwire:
   const std::string_view name = reader.ReadString();
   switch (message.type) {
     case pgwire::frontend::kParse: {
-      ASSIGN_OR_RETURN(const auto parsed,
-                       session_.host.GetStatementCache().Parse(reader.ReadString()));
+      const std::string_view text = reader.ReadString();
+      statement_steps_[name] = Step::kOtherStatement;
+      // Such a text would be parsed again when its message is handled.
+      if (text.size() > StatementCache::kMaxTextSize) return std::nullopt;
+      ASSIGN_OR_RETURN(const auto parsed, session_.host.GetStatementCache().Parse(text));
       statement_steps_[name] =
           ClassifyStatement(parsed->statements.empty() ? nullptr : parsed->statements[0].get());
       return std::nullopt;

@@ -11,8 +11,6 @@ using BlockState = TransactionBlock::State;
 
 // Longer than any failover.
 constexpr Duration kMaxRetryDuration = std::chrono::seconds(20);
-// A pipeline that never waits lets the loop's other sessions run after this many messages.
-constexpr size_t kMaxMessagesPerTurn = 1024;
 
 Error MakeShutdownError() {
   return MakeError(sql_state::kAdminShutdown,
@@ -70,7 +68,7 @@ Task<Status> Session::ServeMessages() {
     if (connection.IsOutputFull() || connection.IsCongested()) {
       state_.EndStatement();
       CO_RETURN_IF_ERROR(co_await state_.DrainOutput());
-    } else if (message_count % kMaxMessagesPerTurn == 0) {
+    } else if (message_count % kMaxStepsPerTurn == 0) {
       co_await Sleep(state_.host.GetLoop(), Duration::zero());
     }
     message_position_ = connection.GetInputPosition();
@@ -201,15 +199,23 @@ void Session::SendReadyForQuery() {
   state_.connection.Flush();
 }
 
-Result<std::shared_ptr<const ParsedText>> Session::ParseText(std::string_view text) {
-  Result<std::shared_ptr<const ParsedText>> parsed = state_.host.GetStatementCache().Parse(text);
+Task<Result<std::shared_ptr<const ParsedText>>> Session::ParseText(std::string_view text) {
+  Result<std::shared_ptr<const ParsedText>> parsed = nullptr;
+  if (text.size() < BackgroundThread::kMinTextSize) {
+    parsed = state_.host.GetStatementCache().Parse(text);
+  } else {
+    auto job = [copy = std::make_shared<const std::string>(text)] {
+      return ParsedText::Create(copy);
+    };
+    parsed = co_await state_.host.GetBackgroundThread().Run(std::move(job));
+  }
   if (parsed.IsOk()) {
     state_.SetStatementText((*parsed)->text);
   } else {
     state_.SetStatementText(
         std::make_shared<const std::string>(sql::ValidateUtf8(text).IsOk() ? text : ""));
   }
-  return parsed;
+  co_return parsed;
 }
 
 // A savepoint lets the transaction go on after an error, and a cursor may be read at the commit.

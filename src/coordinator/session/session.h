@@ -23,6 +23,9 @@ class Session {
   void EndIfIdle();
 
  private:
+  // A pipeline or a script that never waits lets the other sessions run after this many steps.
+  static constexpr size_t kMaxStepsPerTurn = 1024;
+
   struct SimpleQuery {
     std::shared_ptr<const std::string> text;
     std::shared_ptr<const ParsedText> parsed;
@@ -42,7 +45,7 @@ class Session {
   void SendReadyForQuery();
 
   Task<> HandleQuery(std::string_view body);
-  Result<SimpleQuery> ParseSimpleQuery(std::string_view body);
+  Task<Result<SimpleQuery>> ParseSimpleQuery(std::string_view body);
   // Sets the statement and the parameters of `portal`.
   Task<Status> PrepareSimpleStatement(const SimpleQuery& query, size_t statement_index,
                                       Portal& portal);
@@ -68,7 +71,7 @@ class Session {
   Status HandleClose(std::string_view body);
   Task<> HandleSync();
 
-  Result<std::shared_ptr<const ParsedText>> ParseText(std::string_view text);
+  Task<Result<std::shared_ptr<const ParsedText>>> ParseText(std::string_view text);
   bool CanMarkLastStatement() const;
   void SendCompletion(const Completion& completion);
   std::string& GetOutput() { return state_.connection.GetOutput(); }

@@ -7,6 +7,7 @@
 
 #include "common/hash_map.h"
 #include "coordinator/session/admission_control.h"
+#include "coordinator/session/background_thread.h"
 #include "coordinator/session/catalog_cache.h"
 #include "coordinator/session/literal_extractor.h"
 #include "coordinator/session/session_directory.h"
@@ -33,6 +34,7 @@ class SessionHost {
   const pgwire::ScramVerifier& GetSuperuserVerifier() const { return superuser_verifier_; }
   StatementCache& GetStatementCache() { return statement_cache_; }
   LiteralExtractor& GetLiteralExtractor() { return literal_extractor_; }
+  BackgroundThread& GetBackgroundThread() { return background_thread_; }
   CatalogCache& GetCatalogCache() { return catalog_cache_; }
   AdmissionControl& GetAdmissionControl() { return admission_control_; }
   SessionDirectory& GetDirectory() { return directory_; }
@@ -63,6 +65,7 @@ class SessionHost {
   const pgwire::ScramVerifier superuser_verifier_;
   StatementCache statement_cache_;
   LiteralExtractor literal_extractor_;
+  BackgroundThread background_thread_{environment_.loop};
   CatalogCache catalog_cache_;
   AdmissionControl admission_control_;
   SessionDirectory directory_;

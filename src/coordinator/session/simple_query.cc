@@ -23,7 +23,7 @@ bool ParseLiterals(const ExtractedLiterals& literals, const sql::SessionSettings
 
 Task<> Session::HandleQuery(std::string_view body) {
   size_t index = is_rewound_ ? checkpoint_statement_index_ : 0;
-  const Result<SimpleQuery> query = ParseSimpleQuery(body);
+  const Result<SimpleQuery> query = co_await ParseSimpleQuery(body);
   if (!query.IsOk()) {
     co_await RecoverFromError(query.GetStatus(), nullptr);
     co_return SendReadyForQuery();
@@ -35,6 +35,8 @@ Task<> Session::HandleQuery(std::string_view body) {
       co_return co_await HandleSync();
   }
   for (; index < statements.size(); ++index) {
+    if ((index + 1) % kMaxStepsPerTurn == 0)
+      co_await Sleep(state_.host.GetLoop(), Duration::zero());
     Status status = co_await RunSimpleStatement(*query, index);
     if (status.IsOk()) continue;
     const Lookahead::Statements remaining_statements = statements.subspan(index + 1);
@@ -44,19 +46,19 @@ Task<> Session::HandleQuery(std::string_view body) {
   SendReadyForQuery();
 }
 
-Result<Session::SimpleQuery> Session::ParseSimpleQuery(std::string_view body) {
-  ASSIGN_OR_RETURN(const std::string_view text, pgwire::DecodeText(body));
+Task<Result<Session::SimpleQuery>> Session::ParseSimpleQuery(std::string_view body) {
+  CO_ASSIGN_OR_RETURN(const std::string_view text, pgwire::DecodeText(body));
   if (auto parameterized = state_.host.GetLiteralExtractor().ExtractLiterals(text)) {
     auto parsed = state_.host.GetStatementCache().Parse(parameterized->text);
     if (parsed.IsOk()) {
       SimpleQuery query{std::make_shared<const std::string>(text), *std::move(parsed),
                         std::move(parameterized->statements)};
       state_.SetStatementText(query.text);
-      return query;
+      co_return query;
     }
   }
-  ASSIGN_OR_RETURN(const auto parsed, ParseText(text));
-  return SimpleQuery{parsed->text, parsed};
+  CO_ASSIGN_OR_RETURN(const auto parsed, co_await ParseText(text));
+  co_return SimpleQuery{parsed->text, parsed};
 }
 
 Task<Status> Session::PrepareSimpleStatement(const SimpleQuery& query, size_t statement_index,
@@ -73,7 +75,7 @@ Task<Status> Session::PrepareSimpleStatement(const SimpleQuery& query, size_t st
     }
     // The statement as written gives the exact error, or does not need the parameter types.
     portal.parameters.clear();
-    CO_ASSIGN_OR_RETURN(const auto original, ParseText(*query.text));
+    CO_ASSIGN_OR_RETURN(const auto original, co_await ParseText(*query.text));
     statement = original->statements[statement_index];
   }
   CO_ASSIGN_OR_RETURN(portal.prepared, co_await PrepareStatement(state_, std::move(statement), {},
@@ -90,8 +92,9 @@ bool Session::IsLastSimpleStatement(const SimpleQuery& query, size_t statement_i
 void Session::StartSimpleStatementsEarly(const SimpleQuery& query, size_t first_index) {
   for (size_t index = first_index; index < query.parsed->statements.size(); ++index) {
     Portal portal;
-    // The snapshot has been taken, so preparing does not wait.
-    if (!RunSynchronously(PrepareSimpleStatement(query, index, portal)).IsOk() ||
+    // The snapshot has been taken, so preparing a small statement does not wait.
+    if (IsLargeStatement(*query.parsed->statements[index]) ||
+        !RunSynchronously(PrepareSimpleStatement(query, index, portal)).IsOk() ||
         !early_statements_.StartEarly(std::move(portal), IsLastSimpleStatement(query, index))) {
       return;
     }

@@ -66,6 +66,8 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::GetPlan(
     }
   }
   ASSIGN_OR_RETURN(auto plan, CreatePlan(inputs));
+  // The text is not cached, and a script need not keep the plans of the statements that have run.
+  if (text_->size() > StatementCache::kMaxTextSize) return plan;
   std::erase_if(plans_, [](const auto& candidate) { return candidate->catalog.expired(); });
   if (plans_.size() == kMaxPlansPerStatement) plans_.pop_back();
   plans_.insert(plans_.begin(), plan);
@@ -95,17 +97,22 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
   return planned;
 }
 
+Result<std::shared_ptr<const ParsedText>> ParsedText::Create(
+    std::shared_ptr<const std::string> text) {
+  ASSIGN_OR_RETURN(std::vector<sql::ast::StatementPointer> nodes, sql::ParseStatements(*text));
+  auto parsed = std::make_shared<ParsedText>(ParsedText{std::move(text)});
+  for (sql::ast::StatementPointer& node : nodes) {
+    parsed->statements.push_back(std::make_shared<ParsedStatement>(parsed->text, std::move(node)));
+  }
+  return parsed;
+}
+
 Result<std::shared_ptr<const ParsedText>> StatementCache::Parse(std::string_view text) {
   if (const auto entry = entries_by_text_.find(text); entry != entries_by_text_.end()) {
     entries_.splice(entries_.begin(), entries_, entry->second);
     return entries_.front();
   }
-  ASSIGN_OR_RETURN(std::vector<sql::ast::StatementPointer> nodes, sql::ParseStatements(text));
-  auto parsed = std::make_shared<ParsedText>();
-  parsed->text = std::make_shared<const std::string>(text);
-  for (sql::ast::StatementPointer& node : nodes) {
-    parsed->statements.push_back(std::make_shared<ParsedStatement>(parsed->text, std::move(node)));
-  }
+  ASSIGN_OR_RETURN(auto parsed, ParsedText::Create(std::make_shared<const std::string>(text)));
   if (text.size() > kMaxTextSize) return parsed;
 
   entries_.push_front(parsed);

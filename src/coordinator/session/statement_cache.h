@@ -73,16 +73,18 @@ class ParsedStatement {
 
   // Requires: the statement has a query, or is a COPY.
   Result<std::shared_ptr<const PlannedStatement>> GetPlan(const PlanningInputs& inputs);
-
- private:
+  // The same without the stored plans. Thread-safe.
   Result<std::shared_ptr<const PlannedStatement>> CreatePlan(const PlanningInputs& inputs) const;
 
+ private:
   std::shared_ptr<const std::string> text_;
   sql::ast::StatementPointer node_;
   std::vector<std::shared_ptr<const PlannedStatement>> plans_;
 };
 
 struct ParsedText {
+  // Thread-safe.
+  static Result<std::shared_ptr<const ParsedText>> Create(std::shared_ptr<const std::string> text);
   std::shared_ptr<const std::string> text;
   std::vector<std::shared_ptr<ParsedStatement>> statements;
 };

@@ -1,5 +1,6 @@
 #include "coordinator/session/statement_runner.h"
 
+#include "coordinator/session/session_host.h"
 #include "coordinator/session/utility_statements.h"
 #include "coordinator/session/value_formats.h"
 #include "pgwire/message_writer.h"
@@ -14,6 +15,18 @@ constexpr size_t kMaxDataRowSize = size_t{1} << 30;
 std::string_view GetCommandName(sql::CommandKind command) {
   constexpr std::array<std::string_view, 4> kNames = {"SELECT", "INSERT", "UPDATE", "DELETE"};
   return kNames[static_cast<size_t>(command)];
+}
+
+Task<Result<std::shared_ptr<const PlannedStatement>>> PlanInBackground(
+    SessionState& session, std::shared_ptr<const ParsedStatement> statement,
+    const PlanningInputs& inputs) {
+  auto job = [statement = std::move(statement), catalog = inputs.catalog, access = inputs.access,
+              types = std::vector(inputs.declared_types.begin(), inputs.declared_types.end()),
+              allows_parameters = inputs.allows_parameters] {
+    return statement->CreatePlan({catalog, access, types, allows_parameters});
+  };
+  co_return co_await session.interrupter.RunInterruptibly(
+      session.host.GetBackgroundThread().Run(std::move(job)));
 }
 
 Status WriteDataRow(const Portal& portal, sql::RowView row, const sql::SessionSettings& settings,
@@ -56,6 +69,10 @@ Completion GetCompletion(const Portal& portal, uint64_t sent_row_count) {
 
 }  // namespace
 
+bool IsLargeStatement(const ParsedStatement& statement) {
+  return statement.GetNode().text_size >= BackgroundThread::kMinTextSize;
+}
+
 Error MakeReadOnlyError(std::string_view command) {
   return MakeError(sql_state::kReadOnlySqlTransaction,
                    "cannot execute {} in a read-only transaction", command);
@@ -85,9 +102,14 @@ Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
   if (prepared->statement->FindQuery() == nullptr) co_return prepared;
 
   if (!session.block.HasSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
-  CO_ASSIGN_OR_RETURN(prepared->plan, prepared->statement->GetPlan(
-                                          {session.block.GetCatalog(), session.GetAccessContext(),
-                                           prepared->parameter_types, allows_parameters}));
+  const PlanningInputs inputs{session.block.GetCatalog(), session.GetAccessContext(),
+                              prepared->parameter_types, allows_parameters};
+  if (IsLargeStatement(*prepared->statement)) {
+    CO_ASSIGN_OR_RETURN(prepared->plan,
+                        co_await PlanInBackground(session, prepared->statement, inputs));
+  } else {
+    CO_ASSIGN_OR_RETURN(prepared->plan, prepared->statement->GetPlan(inputs));
+  }
   prepared->parameter_types = prepared->plan->parameter_types;
   co_return prepared;
 }

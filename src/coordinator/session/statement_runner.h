@@ -25,6 +25,9 @@ struct Completion {
   std::optional<uint64_t> row_count;
 };
 
+// Whether PrepareStatement() plans it on another thread, and so waits even with a snapshot.
+bool IsLargeStatement(const ParsedStatement& statement);
+
 // The 25006 error. `command` is "INSERT", for example.
 Error MakeReadOnlyError(std::string_view command);
 
