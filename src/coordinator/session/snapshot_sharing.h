@@ -4,7 +4,7 @@
 //
 // An identifier names a session and its transaction. The importer fetches the snapshot from that
 // session, so a client cannot make one up. Only the exporter keeps the row versions from cleanup:
-// after it has ended, an importer's read may fail with 72000.
+// after it has ended, an importer's read may fail with 40001.
 
 #include <string>
 #include <string_view>

@@ -208,9 +208,8 @@ Task<Status> DistributedTransaction::WaitForContendedRow(bool reserves) {
 }
 
 bool DistributedTransaction::CanRetry(const Status& error) const {
-  return (error.HasCode(sql_state::kSerializationFailure) ||
-          error.HasCode(sql_state::kSnapshotTooOld)) &&
-         !is_id_exposed_ && state_ != State::kDeciding;
+  return error.HasCode(sql_state::kSerializationFailure) && !is_id_exposed_ &&
+         state_ != State::kDeciding;
 }
 
 Task<Status> DistributedTransaction::Retry() {

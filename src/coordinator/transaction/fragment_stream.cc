@@ -106,12 +106,13 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
       conflict_counter.Increment();
       attempt_.contended_row = {&GetClient(), std::move(response.conflict_key)};
     }
-    if (response.status.HasCode(sql_state::kSnapshotTooOld) &&
-        GetClient().GetTime() - shared_snapshot_->creation_time < kPinAge) {
-      // Not the snapshot's age but a session expiry is the cause, and clients retry on 40001.
-      return Fail(MakeError(sql_state::kSerializationFailure,
-                            "the snapshot lapsed when the coordinator's manager session expired"),
-                  /*is_fatal=*/true);
+    if (response.status.HasCode(sql_state::kSnapshotTooOld)) {
+      // Age alone never ends a snapshot's retention, so a retry can succeed, and clients retry
+      // 40001.
+      return Fail(
+          MakeError(sql_state::kSerializationFailure,
+                    "snapshot too old: it lapsed when the coordinator's manager session expired"),
+          /*is_fatal=*/true);
     }
     return Fail(response.status, response.is_fatal);
   }

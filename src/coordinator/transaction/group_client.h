@@ -61,7 +61,6 @@ class GroupClient final : private LinkHandler {
 
   void SetRoute(const session_protocol::Route& route);
   const session_protocol::Route& GetRoute() const { return route_; }
-  TimePoint GetTime() const { return environment_.loop.GetTime(); }
   bool IsOpen() const { return is_open_; }
   // Whether the route's primary has not answered for long enough that it should hand over.
   bool IsUnreachable() const;
