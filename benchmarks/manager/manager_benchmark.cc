@@ -40,7 +40,7 @@ class ProxyDriver final : private coordinator::RouteObserver {
                  [this, &config](NodeId peer) {
                    const Address address = config.nodes.at(peer).GetLinkAddress();
                    return PeerStream{.stream = loop_->Connect(address),
-                                     .is_encrypted = !cluster::IsLoopbackHost(address.host)};
+                                     .is_encrypted = !IsLoopbackHost(address.host)};
                  }),
         environment_{*loop_, network_, GetSystemFileSystem(), node_id_},
         proxy_(environment_, {index, 0, loop_->GenerateRandom()}, snapshots_, *this) {}

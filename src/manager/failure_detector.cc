@@ -9,8 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr int64_t kSilentSessionTicks = 2s / kTickInterval;
 constexpr int64_t kDisconnectedSessionTicks = 500ms / kTickInterval;
-// After a silent failure of the old primary, a proxy needs its link timeout to find the new one.
-constexpr int64_t kInheritedSessionTicks = 5s / kTickInterval;
+// After a silent failure of the old primary, a proxy needs some timeouts to find the new one.
+constexpr int64_t kInheritedSessionTicks = 3s / kTickInterval;
 // A coordinator that reaches a standby is alive, and this primary may be the one that is cut off.
 // Its sessions last long enough for a handover.
 constexpr int64_t kRedirectedSessionExtraTicks = 4s / kTickInterval;

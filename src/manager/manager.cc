@@ -15,6 +15,10 @@ Result<std::unique_ptr<Manager>> Manager::Open(NodeEnvironment& environment,
       manager->AcceptLink(service, std::move(link));
     });
   }
+  environment.network.Listen(Service::kManagerWitness,
+                             [&witness = node->witness_.emplace(*node->log_)](auto link) {
+                               witness.AcceptLink(std::move(link));
+                             });
   node->tick_timer_->Start(manager::kTickInterval);
   return node;
 }

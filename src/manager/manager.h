@@ -6,6 +6,7 @@
 #include "manager/manager_primary.h"
 #include "manager/manager_store.h"
 #include "manager/redirect_reporter.h"
+#include "manager/witness.h"
 #include "replication/replicated_log.h"
 #include "rpc/node_environment.h"
 #include "storage/key_value_store.h"
@@ -40,6 +41,7 @@ class Manager final : private ReplicatedStateMachine {
   std::unique_ptr<manager::ManagerStore> store_;
   std::unique_ptr<ReplicatedLog> log_;
   std::unique_ptr<manager::ManagerPrimary> primary_;  // Null on a standby.
+  std::optional<manager::Witness> witness_;
   manager::RedirectReporter redirect_reporter_;
   manager::ManagerMetrics metrics_;
   std::unique_ptr<Timer> tick_timer_;

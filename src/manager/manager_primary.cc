@@ -29,6 +29,7 @@ class ManagerPrimary::Connection final : public LinkHandler {
   const std::unique_ptr<Link> link;
   SessionId session_id = 0;
   int pending_request_count = 0;
+  SnapshotVersion sent_version = 0;
 
  private:
   void HandleMessage(std::string_view message) override {
@@ -71,28 +72,50 @@ void ManagerPrimary::CloseConnection(Connection& connection) {
 }
 
 Status ManagerPrimary::HandleSessionRequest(Connection& connection, std::string_view message) {
+  if (message.size() > session_protocol::kMaxRequestSize) {
+    return MakeError(sql_state::kProtocolViolation, "request of {} bytes", message.size());
+  }
   ASSIGN_OR_RETURN(auto request, Decode<session_protocol::Request>(message));
-  const NodeId peer = connection.link->GetPeer();
-  if (const auto* report = std::get_if<ReportRedirectedNodes>(&request)) {
-    if (peer.role == NodeRole::kManager) {
-      failure_detector_.RecordRedirectedNodes(peer.index, report->nodes);
-    }
-    return {};
-  }
-  failure_detector_.RecordContact(peer);
-  ++connection.pending_request_count;
-  if (const auto* open = std::get_if<OpenSession>(&request)) {
-    AddCommand(*open, {connection.id, *open});
-    return {};
-  }
+  failure_detector_.RecordContact(connection.link->GetPeer());
+  return std::visit([&](auto& alternative) { return Handle(connection, alternative); }, request);
+}
 
-  auto& submit = std::get<SubmitBatch>(request);
-  if (submit.batch.begin_count > session_protocol::kMaxBatchBeginCount ||
-      message.size() > session_protocol::kMaxRequestSize) {
-    return MakeError(sql_state::kProtocolViolation, "batch of {} bytes and {} begins is too large",
-                     message.size(), submit.batch.begin_count);
+Status ManagerPrimary::Handle(Connection& connection, const OpenSession& request) {
+  ++connection.pending_request_count;
+  AddCommand(request, {connection.id, request});
+  return {};
+}
+
+Status ManagerPrimary::Handle(Connection& connection, const ReportRedirectedNodes& report) {
+  const NodeId peer = connection.link->GetPeer();
+  if (peer.role == NodeRole::kManager)
+    failure_detector_.RecordRedirectedNodes(peer.index, report.nodes);
+  return {};
+}
+
+Status ManagerPrimary::Handle(Connection& connection, session_protocol::KeepSession /*request*/) {
+  failure_detector_.RecordSessionActivity(std::exchange(connection.session_id, 0));
+  return {};
+}
+
+Status ManagerPrimary::Handle(Connection& connection, session_protocol::ReadSnapshot request) {
+  connection.sent_version = std::max(connection.sent_version, request.known_version);
+  if (connection.sent_version > store_.GetState().GetVersion()) {
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     "the proxy knows version {} of a later primary", connection.sent_version);
   }
+  connection.link->Send(session_protocol::Reply(session_protocol::SnapshotRead{
+      .epoch = log_.GetEpoch(), .update = BuildStateUpdate(store_, connection.sent_version)}));
+  return {};
+}
+
+Status ManagerPrimary::Handle(Connection& connection, SubmitBatch& submit) {
+  if (submit.batch.begin_count > session_protocol::kMaxBatchBeginCount) {
+    return MakeError(sql_state::kProtocolViolation, "batch of {} begins", submit.batch.begin_count);
+  }
+  ++connection.pending_request_count;
   connection.session_id = submit.batch.session_id;
+  connection.sent_version = std::max(connection.sent_version, submit.known_version);
   failure_detector_.RecordSessionActivity(connection.session_id);
   failure_detector_.RecordUnreachableRoutes(connection.session_id,
                                             std::move(submit.unreachable_routes));
@@ -172,7 +195,7 @@ void ManagerPrimary::HandleStepApplied(LogIndex index,
 }
 
 void ManagerPrimary::SendReply(Connection& connection, const SubmitBatch& request) {
-  const auto reply = BuildBatchReply(request, store_);
+  const auto reply = BuildBatchReply(request, store_, connection.sent_version);
   if (!reply.IsOk()) return environment_.stop_node(reply.GetStatus());
   connection.link->Send(*reply);
 }

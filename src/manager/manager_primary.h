@@ -46,6 +46,11 @@ class ManagerPrimary {
   };
 
   Status HandleSessionRequest(Connection& connection, std::string_view message);
+  Status Handle(Connection& connection, const OpenSession& request);
+  Status Handle(Connection& connection, session_protocol::SubmitBatch& submit);
+  Status Handle(Connection& connection, session_protocol::ReadSnapshot request);
+  Status Handle(Connection& connection, session_protocol::KeepSession request);
+  Status Handle(Connection& connection, const session_protocol::ReportRedirectedNodes& report);
   Status HandleHeartbeat(Connection& connection, std::string_view message);
   void CloseConnection(Connection& connection);
 

@@ -61,7 +61,10 @@ void ManagerState::Apply(const Batch& batch, Step& step) {
   Session& session = entry->second;
   if (session.is_expired || batch.sequence != session.last_sequence + 1) return;
   session.last_sequence = batch.sequence;
-  BatchResult& result = session.last_result = {.first_id = xmax_};
+  if (session.recent_results.size() == session_protocol::kMaxOutstandingBatchCount) {
+    session.recent_results.pop_front();
+  }
+  BatchResult& result = session.recent_results.emplace_back(BatchResult{.first_id = xmax_});
 
   for (const Commit& commit : batch.commits) {
     const TransactionId id = commit.transaction_id;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <span>
@@ -19,10 +20,15 @@ struct Session {
   session_protocol::ProxyIdentity proxy;
   bool is_expired = false;
   uint64_t last_sequence = 0;
-  BatchResult last_result;
+  std::deque<BatchResult> recent_results;  // Up to last_sequence; for batches that are resent.
   Retention retention;
 
-  SNAPSHARD_FIELDS(proxy, is_expired, last_sequence, last_result, retention)
+  const BatchResult* FindResult(uint64_t sequence) const {
+    const uint64_t age = last_sequence - sequence;
+    return age < recent_results.size() ? &recent_results[recent_results.size() - 1 - age] : nullptr;
+  }
+
+  SNAPSHARD_FIELDS(proxy, is_expired, last_sequence, recent_results, retention)
 };
 
 struct StepResult {

@@ -4,27 +4,36 @@
 
 namespace snapshard::manager {
 
-Result<session_protocol::Reply> BuildBatchReply(const session_protocol::SubmitBatch& request,
-                                                ManagerStore& store) {
+session_protocol::StateUpdate BuildStateUpdate(const ManagerStore& store,
+                                               SnapshotVersion& sent_version) {
   const ManagerState& state = store.GetState();
-  const Session* session = state.FindLiveSession(request.batch.session_id);
-  // Another sequence means that this is a late copy, on a link that the proxy has abandoned.
-  if (session == nullptr || session->last_sequence != request.batch.sequence) {
-    return session_protocol::SessionExpired{};
+  const SnapshotVersion known_version = std::exchange(sent_version, state.GetVersion());
+  CHECK_LE(known_version, state.GetVersion());
+  session_protocol::StateUpdate update{.routes = state.ListRoutesChangedAfter(known_version)};
+  if (const auto deltas = store.GetDeltas().GetRange(known_version, state.GetVersion())) {
+    update.snapshot = *deltas;
+  } else {
+    update.snapshot = state.BuildSnapshot();
   }
+  const auto& catalog = state.GetCatalog().GetImage();
+  if (catalog->version > known_version) update.catalog = catalog;
+  return update;
+}
 
-  session_protocol::BatchApplied reply{.result = session->last_result};
+Result<session_protocol::Reply> BuildBatchReply(const session_protocol::SubmitBatch& request,
+                                                ManagerStore& store,
+                                                SnapshotVersion& sent_version) {
+  const Session* session = store.GetState().FindLiveSession(request.batch.session_id);
+  // A live session lacks only the result of a late copy, on a link that the proxy has abandoned.
+  const BatchResult* result =
+      session == nullptr ? nullptr : session->FindResult(request.batch.sequence);
+  if (result == nullptr) return session_protocol::SessionExpired{};
+
+  session_protocol::BatchApplied reply{.result = *result};
   for (const TransactionId id : request.outcome_queries) {
     ASSIGN_OR_RETURN(reply.outcomes.emplace_back(), store.GetOutcome(id));
   }
-  if (const auto deltas = store.GetDeltas().GetRange(request.known_version, state.GetVersion())) {
-    reply.snapshot_update = *deltas;
-  } else {
-    reply.snapshot_update = state.BuildSnapshot();
-  }
-  reply.routes = state.ListRoutesChangedAfter(request.known_version);
-  const auto& catalog = state.GetCatalog().GetImage();
-  if (catalog->version > request.known_version) reply.catalog = catalog;
+  reply.update = BuildStateUpdate(store, sent_version);
   return reply;
 }
 

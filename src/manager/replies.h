@@ -7,11 +7,16 @@
 
 namespace snapshard::manager {
 
-// Both report applied state only, and fail only on a disk error.
+// These report applied state only, and fail only on a disk error. A reply points into `store`.
 
-// Requires: the request's batch has been through the log. The reply points into `store`.
+// Advances `sent_version`, the version that the proxy has once it has read the link's replies.
+// Requires: sent_version does not exceed the store's version.
+session_protocol::StateUpdate BuildStateUpdate(const ManagerStore& store,
+                                               SnapshotVersion& sent_version);
+
+// Requires: the request's batch has been through the log.
 Result<session_protocol::Reply> BuildBatchReply(const session_protocol::SubmitBatch& request,
-                                                ManagerStore& store);
+                                                ManagerStore& store, SnapshotVersion& sent_version);
 
 // Leaves is_unreachable unset.
 Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(

@@ -110,6 +110,7 @@ class Raft {
   bool IsPrimary() const { return role_ == Role::kPrimary; }
   bool IsRecovering() const { return is_recovering_; }
   Term GetTerm() const { return state_.term; }
+  const Generations& GetGenerations() const { return state_.generations; }
   std::optional<MemberIndex> GetPrimaryIndex() const { return primary_index_; }
   const RaftLog& GetLog() const { return log_; }
   // The entries up to this index are committed, and durable on this member.

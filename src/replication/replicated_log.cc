@@ -50,6 +50,7 @@ class GroupMember final : public ReplicatedLog,
 
   LogIndex Propose(std::string payload) override;
   MemberState GetState() const override;
+  MemberEpoch GetEpoch() const override { return {raft_.GetTerm(), raft_.GetGenerations()}; }
   std::optional<uint16_t> GetPrimaryIndex() const override { return raft_.GetPrimaryIndex(); }
   void TransferPrimary(std::optional<uint16_t> member_index) override;
 

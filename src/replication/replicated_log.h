@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "common/functional.h"
+#include "common/member_epoch.h"
 #include "common/node_id.h"
 #include "common/status.h"
 #include "rpc/node_environment.h"
@@ -86,6 +87,7 @@ class ReplicatedLog {
 
   // Returns kPrimary exactly between HandlePromotion() and HandleDemotion().
   virtual MemberState GetState() const = 0;
+  virtual MemberEpoch GetEpoch() const = 0;
   // The member that is believed to be the primary.
   virtual std::optional<uint16_t> GetPrimaryIndex() const = 0;
   // Starts a handover to `member_index`, or to the most current standby. No effect on a standby.

@@ -21,6 +21,7 @@ enum class Service : uint8_t {
   kData,            // From a coordinator to a data node.
   kCoordinator,     // Between coordinators.
   kAdministration,  // From an operator's command to the member of a group.
+  kManagerWitness,  // From a coordinator's proxy to a manager standby.
 };
 
 inline constexpr size_t kMaxLinkMessageSize = size_t{256} << 20;

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kRotationDelayStep = std::chrono::milliseconds(10);
 constexpr Duration kMaxRotationDelay = std::chrono::milliseconds(150);
 constexpr Duration kInitialReplyTimeout = std::chrono::milliseconds(250);
+// A member that has answered on this connection is more likely slow than lost.
+constexpr Duration kEstablishedReplyTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -22,6 +24,7 @@ PrimaryLink::PrimaryLink(EventLoop& loop, Network& network, NodeId first_member,
       connect_timer_(loop.CreateTimer([this] { Connect(); })),
       reply_timer_(loop.CreateTimer([this] {
         ++timeout_count_;
+        handler_.HandleReplyTimeout();
         Reconnect();
       })) {
   connect_timer_->Start(Duration::zero());
@@ -31,6 +34,7 @@ void PrimaryLink::Reconnect() {
   if (!link_) return;
   link_.reset();
   reply_timer_->Cancel();
+  is_reply_expected_ = false;
   peer_.index = (peer_.index + 1) % kMemberCount;
   ++failure_count_;
   const auto rotation_count = static_cast<int64_t>(failure_count_ / kMemberCount);
@@ -40,19 +44,25 @@ void PrimaryLink::Reconnect() {
 }
 
 void PrimaryLink::Connect() {
+  has_received_message_ = false;
   link_ = network_.Connect(peer_, service_, *this);
   handler_.HandleOpen();
 }
 
-// Every second consecutive timeout doubles the next one, so that a slow primary is still heard.
-void PrimaryLink::StartReplyTimer() {
-  reply_timer_->Start(kInitialReplyTimeout * (1 << std::min(timeout_count_ / 2, 3)));
+// Every fourth consecutive timeout doubles the next one, so that a slow primary is still heard.
+void PrimaryLink::ExpectReply() {
+  if (!link_ || std::exchange(is_reply_expected_, true)) return;
+  reply_timer_->Start(has_received_message_
+                          ? kEstablishedReplyTimeout
+                          : kInitialReplyTimeout * (1 << std::min(timeout_count_ / 4, 3)));
 }
 
 void PrimaryLink::HandleMessage(std::string_view message) {
   failure_count_ = 0;
   timeout_count_ = 0;
+  has_received_message_ = true;
   reply_timer_->Cancel();
+  is_reply_expected_ = false;
   handler_.HandleMessage(message);
 }
 

@@ -17,6 +17,8 @@ class PrimaryLinkHandler : public LinkHandler {
   // A connection to the next member has been started: send the first message, and again whatever
   // is unanswered. HandleMessage() and one HandleClose() follow for this connection.
   virtual void HandleOpen() = 0;
+  // A reply is overdue, and the connection is about to be abandoned. Send() still works.
+  virtual void HandleReplyTimeout() {}
 
  protected:
   ~PrimaryLinkHandler() = default;
@@ -47,15 +49,16 @@ class PrimaryLink final : private LinkHandler {
   template <typename Message>
   void SendRequest(const Message& message) {
     Send(message);
-    if (link_) StartReplyTimer();
+    ExpectReply();
   }
+  // Starts that timeout, unless it is running. Any message stops it.
+  void ExpectReply();
 
   // Abandons the current member without HandleClose().
   void Reconnect();
 
  private:
   void Connect();
-  void StartReplyTimer();
   void HandleMessage(std::string_view message) override;
   void HandleClose(const Status& reason) override;
 
@@ -66,6 +69,8 @@ class PrimaryLink final : private LinkHandler {
   std::unique_ptr<Timer> connect_timer_;
   std::unique_ptr<Timer> reply_timer_;
   std::unique_ptr<Link> link_;
+  bool has_received_message_ = false;  // On the current connection.
+  bool is_reply_expected_ = false;
   int timeout_count_ = 0;       // Since the last message.
   uint64_t failure_count_ = 0;  // Connections that have ended since the last message.
 };

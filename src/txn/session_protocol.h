@@ -1,8 +1,11 @@
 #pragma once
 
 // The messages of Service::kManagerSession, between a coordinator's proxy and the manager primary.
-// A proxy has one request outstanding, and resends it on a new link until it is answered. Any
-// other manager member closes the link.
+// Batches are answered in order, and are resent on a new link until they are. Any other manager
+// member closes the link.
+//
+// On Service::kManagerWitness, a standby that is not recovering answers each message with its
+// MemberEpoch. Any other member closes the link.
 
 #include <boost/container/small_vector.hpp>
 
@@ -13,6 +16,7 @@
 #include <vector>
 
 #include "common/fields.h"
+#include "common/member_epoch.h"
 #include "common/node_id.h"
 #include "txn/catalog_image.h"
 #include "txn/delta.h"
@@ -27,6 +31,8 @@ using SessionId = uint64_t;
 
 // The most begins in one batch.
 inline constexpr uint32_t kMaxBatchBeginCount = 1 << 14;
+// The most batches that a proxy has outstanding.
+inline constexpr size_t kMaxOutstandingBatchCount = 8;
 inline constexpr size_t kMaxRequestSize = size_t{32} << 20;
 
 struct ProxyIdentity {
@@ -103,7 +109,17 @@ struct ReportRedirectedNodes {
   SNAPSHARD_FIELDS(nodes)
 };
 
-using Request = std::variant<OpenSession, SubmitBatch, ReportRedirectedNodes>;
+// Answered at once from the applied state, without the log.
+struct ReadSnapshot {
+  SnapshotVersion known_version = 0;
+  SNAPSHARD_FIELDS(known_version)
+};
+
+// The proxy is alive, and closes this link in order to try another member. Not answered.
+struct KeepSession {};
+
+using Request =
+    std::variant<OpenSession, SubmitBatch, ReportRedirectedNodes, ReadSnapshot, KeepSession>;
 
 enum class RejectionReason : uint8_t {
   kNotInFlight,     // The transaction finished earlier. This says nothing about its outcome.
@@ -134,20 +150,35 @@ struct SessionOpened {
 // This copy of the batch had no effect, but an earlier copy may have been applied.
 struct SessionExpired {};
 
-// The result, and all that changed after known_version.
-struct BatchApplied {
-  BatchResult result;
-  std::vector<TransactionOutcome> outcomes;
-  std::variant<DeltaRange, Snapshot> snapshot_update;
+// All that changed after the request's known_version and after the link's earlier updates.
+struct StateUpdate {
+  std::variant<DeltaRange, Snapshot> snapshot;
   std::vector<Route> routes;
   std::shared_ptr<const CatalogImage> catalog;
 
-  SNAPSHARD_FIELDS(result, outcomes, snapshot_update, routes, catalog)
+  SNAPSHARD_FIELDS(snapshot, routes, catalog)
+};
+
+struct BatchApplied {
+  BatchResult result;
+  std::vector<TransactionOutcome> outcomes;
+  StateUpdate update;
+
+  SNAPSHARD_FIELDS(result, outcomes, update)
+};
+
+// The update is committed state. It is also current if a witness confirms `epoch`.
+struct SnapshotRead {
+  MemberEpoch epoch;
+  StateUpdate update;
+
+  SNAPSHARD_FIELDS(epoch, update)
 };
 
 // Unsolicited: a group has a new primary, which the next batch will report.
 struct RoutesChanged {};
 
-using Reply = std::variant<SessionOpened, SessionExpired, BatchApplied, RoutesChanged>;
+using Reply =
+    std::variant<SessionOpened, SessionExpired, BatchApplied, RoutesChanged, SnapshotRead>;
 
 }  // namespace snapshard::session_protocol

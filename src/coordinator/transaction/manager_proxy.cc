@@ -16,7 +16,7 @@ using session_protocol::Rejection;
 using session_protocol::RejectionReason;
 
 // Also the interval of keep-alive batches and retention reports.
-constexpr Duration kTickInterval = 200ms;
+constexpr Duration kTickInterval = IdPool::kInterval;
 constexpr Duration kConnectedInterval = 2s;
 
 // An upper bound on the encoded size of an item without table IDs or DDL.
@@ -41,13 +41,13 @@ struct ManagerProxy::PendingBatch {
   session_protocol::SubmitBatch& request = std::get<session_protocol::SubmitBatch>(message);
   size_t size = 0;
   uint32_t waiting_begin_count = 0;
+  uint32_t spare_id_count = 0;
 
   Condition answered;  // Also notified on each tick, for the waiters' timeouts.
   bool is_answered = false;
   session_protocol::BatchResult result;
   std::vector<TransactionOutcome> outcomes;
   std::shared_ptr<const SharedSnapshot> shared_snapshot;
-  uint32_t claimed_id_count = 0;
 };
 
 // The state of one caller that waits for a batch.
@@ -58,12 +58,10 @@ class ManagerProxy::BatchAwaiter {
 
   PendingBatch* operator->() const { return batch_.get(); }
 
-  Duration GetElapsedTime() const { return loop_.GetTime() - start_time_; }
-
   Task<Status> Wait() {
     while (!batch_->is_answered) {
       co_await batch_->answered.Wait();
-      if (!batch_->is_answered && GetElapsedTime() >= kTimeout) {
+      if (!batch_->is_answered && loop_.GetTime() - start_time_ >= kTimeout) {
         co_return MakeError(sql_state::kCannotConnectNow,
                             "the transaction manager has not answered for {} s", kTimeout.count());
       }
@@ -85,7 +83,8 @@ ManagerProxy::ManagerProxy(NodeEnvironment& environment, session_protocol::Proxy
       routes_(routes),
       link_(loop_, environment.network, {.role = NodeRole::kManager}, Service::kManagerSession,
             *this),
-      send_next_batch_(loop_, TurnPhase::kBatch, [this] { SendNextBatch(); }),
+      reader_(environment, link_, snapshots_),
+      send_next_batches_(loop_, TurnPhase::kBatch, [this] { SendNextBatches(); }),
       tick_timer_(loop_.CreateTimer([this] { Tick(); })) {
   tick_timer_->Start(kTickInterval);
 }
@@ -95,15 +94,28 @@ bool ManagerProxy::IsConnected() const {
 }
 
 Task<Result<TransactionStart>> ManagerProxy::Begin() {
+  const TimePoint start_time = loop_.GetTime();
+  ids_.RecordDemand();
+  if (ids_.IsLow()) RequestBatch();
+  std::shared_ptr<const SharedSnapshot> snapshot;
+  if (ids_.HasSupply() && reader_.IsAvailable()) snapshot = co_await reader_.Read();
+
+  while (true) {
+    if (const auto id = snapshot ? ids_.Take(snapshots_.GetLatest()) : std::nullopt) {
+      begin_histogram.Record(loop_.GetTime() - start_time);
+      co_return TransactionStart{.id = *id, .shared_snapshot = std::move(snapshot)};
+    }
+    CO_ASSIGN_OR_RETURN(snapshot, co_await BeginThroughLog());
+  }
+}
+
+Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::BeginThroughLog() {
   BatchAwaiter batch(loop_, AddItem(kItemSize));
   ++batch->waiting_begin_count;
   const absl::Cleanup stop_waiting = [&] { --batch->waiting_begin_count; };
   RequestBatch();
   CO_RETURN_IF_ERROR(co_await batch.Wait());
-  begin_histogram.Record(batch.GetElapsedTime());
-  CHECK_LT(batch->claimed_id_count, batch->request.batch.begin_count);
-  co_return TransactionStart{.id = batch->result.first_id + batch->claimed_id_count++,
-                             .shared_snapshot = batch->shared_snapshot};
+  co_return batch->shared_snapshot;
 }
 
 Task<Status> ManagerProxy::Commit(session_protocol::Commit commit) {
@@ -183,52 +195,64 @@ const std::shared_ptr<ManagerProxy::PendingBatch>& ManagerProxy::AddItem(size_t 
 
 void ManagerProxy::RequestBatch() {
   is_batch_requested_ = true;
-  if (outstanding_batch_ == nullptr) send_next_batch_.Schedule();
+  send_next_batches_.Schedule();
 }
 
-void ManagerProxy::SendNextBatch() {
-  // Coroutines resume before this phase, so an ID that is still unclaimed has lost its caller.
-  if (const auto batch = std::exchange(answered_batch_, nullptr)) {
-    for (uint32_t index = batch->claimed_id_count; index < batch->request.batch.begin_count;
-         ++index) {
-      Abort(batch->result.first_id + index);
+void ManagerProxy::SendNextBatches() {
+  while (is_batch_requested_ && session_id_ != 0 &&
+         outstanding_batches_.size() < session_protocol::kMaxOutstandingBatchCount) {
+    if (unsent_batches_.empty()) AddItem(0);
+    PendingBatch& batch = *outstanding_batches_.emplace_back(std::move(unsent_batches_.front()));
+    unsent_batches_.pop_front();
+    is_batch_requested_ = !unsent_batches_.empty();
+
+    batch.spare_id_count =
+        ids_.Order(session_protocol::kMaxBatchBeginCount - batch.waiting_begin_count);
+    batch.request.batch.begin_count = batch.waiting_begin_count + batch.spare_id_count;
+    if (std::exchange(is_report_due_, false)) {
+      batch.request.batch.retention = snapshots_.ComputeRetention(loop_.GetTime());
+      unreachable_routes_ = routes_.ListUnreachableRoutes();
     }
+    batch.request.unreachable_routes = unreachable_routes_;
+    SendBatch(batch, sequence_ + outstanding_batches_.size() - 1);
   }
-  if (outstanding_batch_ != nullptr || session_id_ == 0 || !is_batch_requested_) return;
-
-  if (unsent_batches_.empty()) AddItem(0);
-  outstanding_batch_ = std::move(unsent_batches_.front());
-  unsent_batches_.pop_front();
-  is_batch_requested_ = !unsent_batches_.empty();
-
-  session_protocol::SubmitBatch& request = outstanding_batch_->request;
-  request.batch.begin_count = outstanding_batch_->waiting_begin_count;
-  request.known_version = snapshots_.GetLatest().GetVersion();
-  if (std::exchange(is_report_due_, false)) {
-    request.batch.retention = snapshots_.ComputeRetention(loop_.GetTime());
-    unreachable_routes_ = routes_.ListUnreachableRoutes();
-  }
-  request.unreachable_routes = unreachable_routes_;
-  SendOutstandingRequest();
 }
 
-void ManagerProxy::SendOutstandingRequest() {
+void ManagerProxy::SendBatch(PendingBatch& batch, uint64_t sequence) {
+  batch.request.batch.session_id = session_id_;
+  batch.request.batch.sequence = sequence;
+  batch.request.known_version = snapshots_.GetLatest().GetVersion();
+  link_.SendRequest(batch.message);
+}
+
+void ManagerProxy::SendOutstandingRequests() {
   if (session_id_ == 0) {
-    link_.SendRequest(session_protocol::Request(session_protocol::OpenSession{identity_}));
-  } else if (outstanding_batch_ != nullptr) {
-    outstanding_batch_->request.batch.session_id = session_id_;
-    outstanding_batch_->request.batch.sequence = sequence_;
-    link_.SendRequest(outstanding_batch_->message);
+    return link_.SendRequest(session_protocol::Request(session_protocol::OpenSession{identity_}));
   }
+  uint64_t sequence = sequence_;
+  for (const auto& batch : outstanding_batches_) SendBatch(*batch, sequence++);
 }
 
 void ManagerProxy::Tick() {
   tick_timer_->Start(kTickInterval);
+  for (const TransactionId id : ids_.EndInterval()) CommitReadOnly(id);
+  if (ids_.HasSupply()) reader_.Probe();
   is_report_due_ = true;
   RequestBatch();
-  if (outstanding_batch_ != nullptr) outstanding_batch_->answered.NotifyAll();
+  for (const auto& batch : outstanding_batches_) batch->answered.NotifyAll();
   for (const auto& batch : unsent_batches_) batch->answered.NotifyAll();
 }
+
+void ManagerProxy::HandleOpen() {
+  reader_.Reset();
+  SendOutstandingRequests();
+}
+
+void ManagerProxy::HandleReplyTimeout() {
+  link_.Send(session_protocol::Request(session_protocol::KeepSession{}));
+}
+
+void ManagerProxy::HandleClose(const Status& /*reason*/) { reader_.Reset(); }
 
 void ManagerProxy::HandleMessage(std::string_view message) {
   auto reply = Decode<session_protocol::Reply>(message);
@@ -240,45 +264,56 @@ void ManagerProxy::HandleMessage(std::string_view message) {
                  [&](const session_protocol::SessionOpened& opened) {
                    session_id_ = opened.session_id;
                    sequence_ = 1;
-                   SendOutstandingRequest();
-                   send_next_batch_.Schedule();
+                   SendOutstandingRequests();
+                   send_next_batches_.Schedule();
                  },
                  [&](session_protocol::SessionExpired) { HandleSessionExpired(); },
                  [&](BatchApplied& applied) { HandleBatchApplied(applied); },
+                 [&](session_protocol::SnapshotRead& read) {
+                   ApplyUpdate(read.update);
+                   reader_.HandlePrimaryEpoch(read.epoch);
+                 },
                  [&](session_protocol::RoutesChanged) { RequestBatch(); },
              },
              *reply);
+  if (session_id_ == 0 || !outstanding_batches_.empty()) link_.ExpectReply();
 }
 
 void ManagerProxy::HandleSessionExpired() {
-  CHECK(outstanding_batch_ != nullptr);
+  if (session_id_ == 0) return;  // Each outstanding batch gets this reply.
   LogWarning("manager session {} has expired", session_id_);
-  // The new session sends the batch again, although it may have been applied. That is harmless for
-  // all but assignments: a second one could move a counter back below values that are in use.
-  for (auto& operation : outstanding_batch_->request.batch.counter_operations) {
-    if (operation.is_assignment) operation = {.counter_id = operation.counter_id};
+  // The new session sends the batches again, although they may have been applied. That is harmless
+  // for all but assignments: a second one could move a counter back below values that are in use.
+  for (const auto& batch : outstanding_batches_) {
+    for (auto& operation : batch->request.batch.counter_operations) {
+      if (operation.is_assignment) operation = {.counter_id = operation.counter_id};
+    }
   }
   session_id_ = 0;
-  SendOutstandingRequest();
+  SendOutstandingRequests();
 }
 
 void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
-  CHECK(outstanding_batch_ != nullptr && answered_batch_ == nullptr);
-  ++sequence_;
+  CHECK(!outstanding_batches_.empty());
+  PendingBatch& batch = *outstanding_batches_.front();
   last_reply_time_ = loop_.GetTime();
-  snapshots_.Update(reply.snapshot_update, std::move(reply.catalog));
-  for (const auto& route : reply.routes) routes_.HandleRoute(route);
-
-  answered_batch_ = std::exchange(outstanding_batch_, nullptr);
-  PendingBatch& batch = *answered_batch_;
+  ApplyUpdate(reply.update);
+  ids_.Add(reply.result.first_id, batch.request.batch.begin_count, batch.spare_id_count);
+  if (batch.waiting_begin_count > 0)
+    batch.shared_snapshot = snapshots_.ShareLatest(*last_reply_time_);
   batch.is_answered = true;
   batch.result = std::move(reply.result);
   batch.outcomes = std::move(reply.outcomes);
-  if (batch.request.batch.begin_count > 0) {
-    batch.shared_snapshot = snapshots_.ShareLatest(*last_reply_time_);
-  }
   batch.answered.NotifyAll();
-  send_next_batch_.Schedule();
+
+  outstanding_batches_.pop_front();
+  ++sequence_;
+  send_next_batches_.Schedule();
+}
+
+void ManagerProxy::ApplyUpdate(session_protocol::StateUpdate& update) {
+  snapshots_.Update(update.snapshot, std::move(update.catalog));
+  for (const auto& route : update.routes) routes_.HandleRoute(route);
 }
 
 }  // namespace snapshard::coordinator

@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "common/task.h"
+#include "coordinator/transaction/id_pool.h"
 #include "coordinator/transaction/snapshot_cache.h"
+#include "coordinator/transaction/snapshot_reader.h"
 #include "rpc/node_environment.h"
 #include "rpc/primary_link.h"
 #include "txn/session_protocol.h"
@@ -28,9 +30,10 @@ struct TransactionStart {
   std::shared_ptr<const SharedSnapshot> shared_snapshot;
 };
 
-// Combines the manager requests of one event loop into batches. One batch is outstanding, and the
-// next collects whatever arrives meanwhile, so a request never joins a batch that was sent before
-// it. A batch is resent until it is answered, across manager failovers and session expiries.
+// Combines the manager requests of one event loop into one batch per turn. A request never joins a
+// batch that was sent before it. A batch is resent until it is answered, across manager failovers
+// and session expiries. Under load a begin bypasses the log: it takes an ID that was granted ahead
+// of use, and its snapshot comes from the SnapshotReader.
 //
 // Destroying a returned task is safe. Calls fail with 57P03 after kTimeout.
 class ManagerProxy final : private PrimaryLinkHandler {
@@ -60,32 +63,37 @@ class ManagerProxy final : private PrimaryLinkHandler {
 
   // Returns the unsent batch that takes one more item of about `size` bytes.
   const std::shared_ptr<PendingBatch>& AddItem(size_t size);
+  Task<Result<std::shared_ptr<const SharedSnapshot>>> BeginThroughLog();
   void RequestBatch();
-  void SendNextBatch();
-  void SendOutstandingRequest();
+  void SendNextBatches();
+  void SendBatch(PendingBatch& batch, uint64_t sequence);
+  void SendOutstandingRequests();
   void Tick();
 
-  void HandleOpen() override { SendOutstandingRequest(); }
+  void HandleOpen() override;
+  void HandleReplyTimeout() override;
   void HandleMessage(std::string_view message) override;
-  void HandleClose(const Status& /*reason*/) override {}
+  void HandleClose(const Status& reason) override;
   void HandleSessionExpired();
   void HandleBatchApplied(session_protocol::BatchApplied& reply);
+  void ApplyUpdate(session_protocol::StateUpdate& update);
 
   EventLoop& loop_;
   session_protocol::ProxyIdentity identity_;
   SnapshotCache& snapshots_;
   RouteObserver& routes_;
   PrimaryLink link_;
+  IdPool ids_;
+  SnapshotReader reader_;
   session_protocol::SessionId session_id_ = 0;  // 0 while a session is being opened.
-  uint64_t sequence_ = 1;                       // Of the outstanding batch, or of the next one.
+  uint64_t sequence_ = 1;  // Of the first outstanding batch, or of the next one.
   std::deque<std::shared_ptr<PendingBatch>> unsent_batches_;
-  std::shared_ptr<PendingBatch> outstanding_batch_;
-  std::shared_ptr<PendingBatch> answered_batch_;  // Until its waiters have claimed their IDs.
+  std::deque<std::shared_ptr<PendingBatch>> outstanding_batches_;
   bool is_batch_requested_ = true;
   bool is_report_due_ = true;
   std::vector<session_protocol::Route> unreachable_routes_;
   std::optional<TimePoint> last_reply_time_;
-  DeferredCall send_next_batch_;
+  DeferredCall send_next_batches_;
   std::unique_ptr<Timer> tick_timer_;
 };
 

@@ -42,6 +42,7 @@ bool IsCommitStep(const ObservedMessage& message) {
     const auto* submit = std::get_if<session_protocol::SubmitBatch>(&request);
     return submit != nullptr && !submit->batch.commits.empty();
   }
+  if (message.service != Service::kData) return false;
   const auto request = *Decode<data_protocol::Request>(message.bytes);
   const auto* execute = std::get_if<data_protocol::Execute>(&request);
   return std::holds_alternative<data_protocol::Prepare>(request) ||

@@ -32,7 +32,7 @@ class ManagerStateTest : public testing::Test {
   BatchResult Submit(Batch batch) {
     batch.sequence = state_.GetSessions().at(batch.session_id).last_sequence + 1;
     Apply(batch);
-    return state_.GetSessions().at(batch.session_id).last_result;
+    return state_.GetSessions().at(batch.session_id).recent_results.back();
   }
 
   Commit Begin(SessionId session_id) {
@@ -187,7 +187,7 @@ TEST_F(ManagerStateTest, FailureDetectorExpiresSessionsByTheirLastSignal) {
     }
   }
   EXPECT_EQ(expiry_times,
-            (decltype(expiry_times){{disconnected, 600ms}, {silent, 2100ms}, {inherited, 5200ms}}));
+            (decltype(expiry_times){{disconnected, 600ms}, {silent, 2100ms}, {inherited, 3200ms}}));
 }
 
 TEST_F(ManagerStateTest, FailureDetectorHandsOverOnlyWhenMostCoordinatorsAreCutOff) {

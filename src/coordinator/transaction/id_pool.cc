@@ -1,0 +1,53 @@
+#include "coordinator/transaction/id_pool.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace snapshard::coordinator {
+namespace {
+
+// The pool holds this fraction of an interval's demand: 25 ms, or several trips through the log.
+constexpr size_t kDemandPerSpareId = 8;
+// Below this demand per interval, each begin goes through the log.
+constexpr size_t kMinDemand = 16;
+constexpr size_t kMinTargetCount = 8;
+
+}  // namespace
+
+size_t IdPool::GetTargetCount() const {
+  const size_t demand = std::max(demand_, previous_demand_);
+  return demand < kMinDemand ? 0 : std::max(demand / kDemandPerSpareId, kMinTargetCount);
+}
+
+uint32_t IdPool::Order(uint32_t max_count) {
+  const size_t target_count = GetTargetCount();
+  const size_t missing_count = target_count - std::min(target_count, ids_.size() + ordered_count_);
+  const auto count = static_cast<uint32_t>(std::min<size_t>(missing_count, max_count));
+  ordered_count_ += count;
+  return count;
+}
+
+void IdPool::Add(TransactionId first_id, uint32_t count, uint32_t ordered_count) {
+  ordered_count_ -= ordered_count;
+  for (uint32_t index = 0; index < count; ++index) ids_.push_back(first_id + index);
+}
+
+std::optional<TransactionId> IdPool::Take(const Snapshot& latest) {
+  while (!ids_.empty()) {
+    const TransactionId id = ids_.front();
+    ids_.pop_front();
+    if (!latest.IsVisible(id)) return id;
+  }
+  return std::nullopt;
+}
+
+std::vector<TransactionId> IdPool::EndInterval() {
+  previous_demand_ = std::exchange(demand_, 0);
+  const auto unused_end = std::ranges::upper_bound(ids_, last_id_of_previous_interval_);
+  std::vector<TransactionId> unused_ids(ids_.begin(), unused_end);
+  ids_.erase(ids_.begin(), unused_end);
+  if (!ids_.empty()) last_id_of_previous_interval_ = ids_.back();
+  return unused_ids;
+}
+
+}  // namespace snapshard::coordinator

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "txn/snapshot.h"
+
+namespace snapshard::coordinator {
+
+// IDs that the manager has granted to this proxy and that no transaction has taken yet. They are in
+// every snapshot's list, so the pool follows the recent demand, is empty at low rates, and gives up
+// an ID within two intervals.
+class IdPool {
+ public:
+  static constexpr std::chrono::milliseconds kInterval{200};
+
+  void RecordDemand() { ++demand_; }
+  // Whether IDs are being kept ahead of use.
+  bool HasSupply() const { return GetTargetCount() > 0 && !ids_.empty(); }
+  // Whether a batch should be sent just to order more.
+  bool IsLow() const { return 2 * (ids_.size() + ordered_count_) < GetTargetCount(); }
+
+  // Returns how many IDs to request ahead of use, at most `max_count`.
+  uint32_t Order(uint32_t max_count);
+  // Adds `count` consecutive IDs, of which Order() asked for `ordered_count`.
+  void Add(TransactionId first_id, uint32_t count, uint32_t ordered_count);
+  // Returns the lowest ID, after dropping those that a session expiry has finished by `latest`.
+  std::optional<TransactionId> Take(const Snapshot& latest);
+  // Returns the IDs that went unused for the whole interval. The caller must finish them.
+  std::vector<TransactionId> EndInterval();
+
+ private:
+  size_t GetTargetCount() const;
+
+  std::deque<TransactionId> ids_;
+  size_t ordered_count_ = 0;
+  size_t demand_ = 0;
+  size_t previous_demand_ = 0;
+  TransactionId last_id_of_previous_interval_ = kInvalidTransactionId;
+};
+
+}  // namespace snapshard::coordinator
