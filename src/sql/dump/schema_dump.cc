@@ -1,6 +1,6 @@
 #include "sql/dump/schema_dump.h"
 
-#include <array>
+#include <algorithm>
 #include <set>
 
 #include "sql/catalog/format.h"
@@ -55,21 +55,20 @@ class SchemaDumper {
     }
   }
 
-  // Defaults follow all tables, because one can name any relation.
   void AddRelations() {
     for (const SequenceDefinition* sequence : catalog_.List<SequenceDefinition>()) {
       if (IsIdentitySequence(catalog_, *sequence)) continue;
       before_.push_back(fmt::format("CREATE SEQUENCE {} AS {} {}", FormatName(*sequence),
                                     sequence->type.ToString(), FormatSequenceOptions(*sequence)));
     }
-    std::vector<std::string> defaults;
+    std::vector<std::string> expressions;
     for (const TableDefinition* table : catalog_.List<TableDefinition>()) {
       DumpTable(catalog_, *table,
-                {.creation = before_, .defaults = defaults, .after_data = after_});
+                {.creation = before_, .expressions = expressions, .after_data = after_});
       AddAttributes("TABLE", FormatName(*table), *table);
     }
     for (const ViewDefinition* view : catalog_.List<ViewDefinition>()) AddView(*view);
-    std::ranges::move(defaults, std::back_inserter(before_));
+    std::ranges::move(expressions, std::back_inserter(before_));
   }
 
   void AddSequenceState(const SequenceDefinition& sequence, uint64_t counter) {

@@ -1,30 +1,13 @@
 #include "sql/dump/table_dump.h"
 
-#include <array>
-
 #include "sql/catalog/format.h"
 #include "sql/dump/schema_dump.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
+#include "sql/system_catalog/definition_text.h"
 
 namespace snapshard::sql {
 namespace {
-
-std::string FormatColumns(const TableDefinition& table,
-                          const std::vector<ColumnPosition>& positions) {
-  std::vector<std::string> names;
-  names.reserve(positions.size());
-  for (const ColumnPosition position : positions) {
-    names.push_back(QuoteIdentifier(table.columns[position].name));
-  }
-  return FormatColumnList(names);
-}
-
-std::string_view GetActionName(ReferentialAction action) {
-  constexpr std::array<std::string_view, 5> kNames = {"NO ACTION", "RESTRICT", "CASCADE",
-                                                      "SET NULL", "SET DEFAULT"};
-  return kNames[static_cast<size_t>(action)];
-}
 
 class TableDumper {
  public:
@@ -43,13 +26,10 @@ class TableDumper {
     for (const IndexDefinition& index : table_.indexes) {
       if (index.state == BuildState::kValid) AddIndex(index, index_statements);
     }
-    for (const CheckDefinition& check : table_.checks) {
-      AddConstraint(check, fmt::format("CHECK ({})", Format(check.condition)),
-                    statements_.defaults);
-    }
-    for (const ForeignKeyDefinition& key : table_.foreign_keys) {
-      AddConstraint(key, FormatForeignKey(key), statements_.after_data);
-    }
+    for (const CheckDefinition& check : table_.checks)
+      AddConstraint(check, statements_.expressions);
+    for (const ForeignKeyDefinition& key : table_.foreign_keys)
+      AddConstraint(key, statements_.after_data);
     statements_.creation.push_back(fmt::format("CREATE TABLE {} ({}){}", name_,
                                                fmt::join(elements_, ", "), FormatDistribution()));
     std::ranges::move(index_statements, std::back_inserter(statements_.creation));
@@ -57,7 +37,7 @@ class TableDumper {
 
  private:
   std::string Format(const ExpressionPtr& expression) const {
-    return FormatStoredExpression(catalog_, {.search_path = {}}, table_, expression);
+    return FormatStoredExpression(catalog_, access_, table_, expression);
   }
 
   void AddColumn(ColumnPosition position) {
@@ -70,8 +50,8 @@ class TableDumper {
     } else if (column.is_generated) {
       text += fmt::format(" GENERATED ALWAYS AS ({}) STORED", Format(column.default_value));
     } else if (column.default_value != nullptr) {
-      statements_.defaults.push_back(fmt::format("ALTER TABLE {} ALTER {} SET DEFAULT {}", name_,
-                                                 name, Format(column.default_value)));
+      statements_.expressions.push_back(fmt::format("ALTER TABLE {} ALTER {} SET DEFAULT {}", name_,
+                                                    name, Format(column.default_value)));
     }
     elements_.push_back(std::move(text));
     AddComment("COLUMN", name_ + "." + name, column.comment, statements_.after_data);
@@ -90,70 +70,45 @@ class TableDumper {
     Panic(fmt::format("identity column {} of table {} has no sequence", position, table_.id));
   }
 
-  std::string FormatKeys(const IndexDefinition& index) const {
-    std::vector<std::string> keys;
-    for (const IndexKey& key : index.keys) {
-      std::string text = Format(key.expression);
-      if (!key.GetColumn()) text = fmt::format("({})", text);
-      if (key.order.is_descending) text += " DESC";
-      if (key.order.is_nulls_first != key.order.is_descending) {
-        text += key.order.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
-      }
-      keys.push_back(std::move(text));
-    }
-    const std::string included_columns = FormatColumns(table_, index.included_columns);
-    return FormatColumnList(keys) + (included_columns.empty() ? "" : " INCLUDE" + included_columns);
-  }
-
   void AddIndex(const IndexDefinition& index, std::vector<std::string>& index_statements) {
-    const std::string name = QuoteIdentifier(index.name);
-    const std::string_view nulls = index.is_nulls_not_distinct ? " NULLS NOT DISTINCT" : "";
     if (index.constraint == IndexConstraint::kNone) {
-      index_statements.push_back(fmt::format(
-          "CREATE {}INDEX {} ON {}{}{}{}", index.is_unique ? "UNIQUE " : "", name, name_,
-          FormatKeys(index), nulls, index.predicate ? " WHERE " + Format(index.predicate) : ""));
+      index_statements.push_back(formatter_.FormatIndex(index));
+    } else if (index.constraint == IndexConstraint::kPrimaryKey) {
+      elements_.push_back(FormatConstraint(index));
     } else {
-      const bool is_primary_key = index.constraint == IndexConstraint::kPrimaryKey;
-      const std::string text =
-          fmt::format("CONSTRAINT {} {}{}{}", name, is_primary_key ? "PRIMARY KEY" : "UNIQUE",
-                      nulls, FormatKeys(index));
       // CREATE TABLE would merge unique constraints on the same columns.
-      (is_primary_key ? elements_ : index_statements)
-          .push_back(is_primary_key ? text : fmt::format("ALTER TABLE {} ADD {}", name_, text));
+      index_statements.push_back(
+          fmt::format("ALTER TABLE {} ADD {}", name_, FormatConstraint(index)));
     }
     AddComment("INDEX",
                FormatQualifiedName(catalog_, {.schema_id = table_.schema_id, .name = index.name}),
                index.comment, statements_.after_data);
   }
 
-  std::string FormatForeignKey(const ForeignKeyDefinition& key) const {
-    const TableDefinition& referenced = *catalog_.Find<TableDefinition>(key.referenced_table_id);
-    return fmt::format(
-        "FOREIGN KEY{} REFERENCES {}{}{} ON UPDATE {} ON DELETE {}",
-        FormatColumns(table_, key.columns), FormatQualifiedName(catalog_, referenced),
-        FormatColumns(referenced, key.referenced_columns), key.is_match_full ? " MATCH FULL" : "",
-        GetActionName(key.on_update), GetActionName(key.on_delete));
+  std::string FormatConstraint(const auto& constraint) const {
+    return fmt::format("CONSTRAINT {} {}", QuoteIdentifier(constraint.name),
+                       formatter_.FormatConstraint(constraint));
   }
 
-  void AddConstraint(const auto& constraint, const std::string& text,
-                     std::vector<std::string>& statements_if_valid) {
+  void AddConstraint(const auto& constraint, std::vector<std::string>& statements_if_valid) {
     if (constraint.state == BuildState::kBuilding) return;
-    const bool is_valid = constraint.state == BuildState::kValid;
-    const std::string name = QuoteIdentifier(constraint.name);
-    (is_valid ? statements_if_valid : statements_.after_data)
-        .push_back(fmt::format("ALTER TABLE {} ADD CONSTRAINT {} {}{}", name_, name, text,
-                               is_valid ? "" : " NOT VALID"));
-    AddComment("CONSTRAINT", name + " ON " + name_, constraint.comment, statements_.after_data);
+    (constraint.state == BuildState::kValid ? statements_if_valid : statements_.after_data)
+        .push_back(fmt::format("ALTER TABLE {} ADD {}", name_, FormatConstraint(constraint)));
+    AddComment("CONSTRAINT", QuoteIdentifier(constraint.name) + " ON " + name_, constraint.comment,
+               statements_.after_data);
   }
 
   std::string FormatDistribution() const {
     if (table_.IsReplicated()) return " DISTRIBUTE BY REPLICATION";
     if (!table_.is_distribution_explicit) return "";
-    return " DISTRIBUTE BY HASH" + FormatColumns(table_, {*table_.distribution_column});
+    return fmt::format(" DISTRIBUTE BY HASH ({})",
+                       QuoteIdentifier(table_.columns[*table_.distribution_column].name));
   }
 
   const Catalog& catalog_;
   const TableDefinition& table_;
+  const AccessContext access_ = {.search_path = {}};  // So that every name has its schema.
+  const DefinitionFormatter formatter_{catalog_, access_, table_, /*is_pretty=*/false};
   std::string name_;
   TableStatements statements_;
   std::vector<std::string> elements_;  // Of CREATE TABLE.

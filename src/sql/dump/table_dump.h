@@ -11,7 +11,7 @@ namespace snapshard::sql {
 // The lists to which DumpTable() appends, in the order in which they must run.
 struct TableStatements {
   std::vector<std::string>& creation;
-  std::vector<std::string>& defaults;
+  std::vector<std::string>& expressions;  // Defaults and checks, which can name any relation.
   std::vector<std::string>& after_data;
 };
 
