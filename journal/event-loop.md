@@ -52,3 +52,10 @@ timer per loop. A pause of any length counts once. The same timer sends all hear
 
 The rows are not comparable: on a busy machine a wake-up is cheaper, because no core has to leave its idle state. Nearly all of the cost is
 8,000 to 10,000 wake-ups per second for heartbeats.
+
+## Vanished clients
+
+Keepalive was meant to release a vanished client's locks after 60 s. A fault test showed that it does not run while output is unacknowledged: the kernel
+then retransmits for about 15 minutes. `TCP_USER_TIMEOUT` would also close a live client that reads a large result slowly. A stream with undelivered output now reads
+`TCP_INFO` every 15 s, and closes after 45 s without any acknowledgement and three unanswered attempts. The fault test then released the locks after 60.0 s,
+and a client that read nothing for 170 s still got its 5 million rows.
