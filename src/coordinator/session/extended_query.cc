@@ -95,8 +95,8 @@ Task<Result<std::shared_ptr<PreparedStatement>>> Session::PrepareParsedText(
 
 Result<std::shared_ptr<Portal>> Session::HandleBind(std::string_view body) {
   BeginStatement();
-  const pgwire::BindMessage& message = bind_message_;
-  RETURN_IF_ERROR(pgwire::DecodeBind(body, bind_message_));
+  pgwire::BindMessage& message = state_.host.GetBindMessageBuffer();
+  RETURN_IF_ERROR(pgwire::DecodeBind(body, message));
   auto portal = std::make_shared<Portal>();
   ASSIGN_OR_RETURN(portal->prepared, state_.prepared_statements.Get(message.statement_name));
   const ParsedStatement* statement = portal->prepared->statement.get();
@@ -220,9 +220,9 @@ std::optional<Portal> Session::ReadNextPortal(
   const auto bind_body = ConsumeMessage(frontend::kBind, input);
   ConsumeMessage(frontend::kDescribe, input);
   const auto execute_body = ConsumeMessage(frontend::kExecute, input);
-  const pgwire::BindMessage& bind = bind_message_;
+  pgwire::BindMessage& bind = state_.host.GetBindMessageBuffer();
   if (!bind_body || !execute_body || !execute_body->starts_with('\0') ||
-      !pgwire::DecodeBind(*bind_body, bind_message_).IsOk() || !bind.portal_name.empty()) {
+      !pgwire::DecodeBind(*bind_body, bind).IsOk() || !bind.portal_name.empty()) {
     return std::nullopt;
   }
   const auto* prepared = bind.statement_name.empty() && unnamed_statement != nullptr

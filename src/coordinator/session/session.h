@@ -78,7 +78,6 @@ class Session {
 
   SessionState state_;
   EarlyStatements early_statements_{state_};
-  pgwire::BindMessage bind_message_;
   uint64_t message_position_ = 0;
   // The statements that the current transaction has executed.
   size_t executed_statement_count_ = 0;

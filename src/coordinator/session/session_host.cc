@@ -62,6 +62,12 @@ int64_t SessionHost::GetTimestamp() const {
          sql::kUnixToTimestampMicroseconds;
 }
 
+std::shared_ptr<const VariableValues> SessionHost::ShareInitialVariables(
+    std::shared_ptr<const VariableValues> values) {
+  if (values->texts != last_initial_variables_->texts) last_initial_variables_ = std::move(values);
+  return last_initial_variables_;
+}
+
 void SessionHost::AddConnection(std::unique_ptr<ByteStream> stream) {
   if (sessions_.size() >= std::min(kMaxSessionCount, options_.max_session_count)) {
     std::string output;

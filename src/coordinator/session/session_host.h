@@ -13,6 +13,7 @@
 #include "coordinator/session/session_directory.h"
 #include "coordinator/session/session_server.h"
 #include "coordinator/session/statement_cache.h"
+#include "coordinator/session/variables.h"
 #include "pgwire/scram.h"
 
 namespace snapshard {
@@ -38,6 +39,11 @@ class SessionHost {
   CatalogCache& GetCatalogCache() { return catalog_cache_; }
   AdmissionControl& GetAdmissionControl() { return admission_control_; }
   SessionDirectory& GetDirectory() { return directory_; }
+  // For the duration of one synchronous call; sharing it keeps its vectors in the CPU cache.
+  pgwire::BindMessage& GetBindMessageBuffer() { return bind_message_; }
+  // Returns the previous session's object if its values are the same, as they are within a pool.
+  std::shared_ptr<const VariableValues> ShareInitialVariables(
+      std::shared_ptr<const VariableValues> values);
   // The wall time as a timestamptz value.
   int64_t GetTimestamp() const;
 
@@ -67,6 +73,8 @@ class SessionHost {
   LiteralExtractor literal_extractor_;
   BackgroundThread background_thread_{environment_.loop};
   CatalogCache catalog_cache_;
+  pgwire::BindMessage bind_message_;
+  std::shared_ptr<const VariableValues> last_initial_variables_ = VariableValues::GetDefaults();
   AdmissionControl admission_control_;
   SessionDirectory directory_;
   HashMap<int32_t, std::unique_ptr<Session>> sessions_;

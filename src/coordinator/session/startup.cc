@@ -254,7 +254,7 @@ class Startup {
       RETURN_IF_ERROR(name == "options" ? ApplyCommandLine(text, *values)
                                         : SetInitialVariable(name, text, *values));
     }
-    session_.variables = SessionVariables(std::move(values));
+    session_.variables = SessionVariables(session_.host.ShareInitialVariables(std::move(values)));
     return {};
   }
 
