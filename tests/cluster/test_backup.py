@@ -9,7 +9,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from support.cluster import BINARY, run_snapshard, wait_until
+from support.cluster import BINARY, kill_processes, run_snapshard, wait_until
 from support.wallet import ACCOUNT_COUNT, INITIAL_BALANCE, read_totals, run_transfers
 
 SCHEMA_FILE = Path(__file__).parent / "data/backup_schema.sql"
@@ -129,19 +129,20 @@ def test_a_backup_under_load_has_one_snapshot(start_cluster, tmp_path):
             restored.execute("DROP TABLE accounts, transfers")
 
 
-def test_a_restore_survives_a_failover(start_cluster, tmp_path):
+def test_backup_and_restore_survive_a_failover(start_cluster, tmp_path):
     source, target = start_cluster(), start_cluster()
     source.connect().execute("CREATE TABLE numbers AS SELECT generate_series(1, 400000) AS value")
-    run_tool("backup", source, tmp_path)
-    restored = target.connect()
-    command = [BINARY, "restore", "--url", target.get_urls()[0], "--jobs", "1", tmp_path]
-    with subprocess.Popen(command) as process:
-        wait_until(lambda: process.poll() is not None or restored.execute(
-            "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'COPY%'").fetchone())
-        target.kill("data-0-0", "manager-0")
-    assert process.returncode == 0
+    for command, cluster in [("backup", source), ("restore", target)]:
+        observer = cluster.connect()
+        pids = [node["pid"] for node in cluster.get_nodes(state="primary")]
+        arguments = [BINARY, command, "--url", cluster.get_urls()[0], "--jobs", "1", tmp_path]
+        with subprocess.Popen(arguments) as process:
+            wait_until(lambda: process.poll() is not None or observer.execute(
+                "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'COPY%'").fetchone())
+            kill_processes(pids)
+        assert process.returncode == 0
     query = "SELECT count(*), count(DISTINCT value) FROM numbers"
-    assert restored.execute(query).fetchone() == (400_000, 400_000)
+    assert target.connect().execute(query).fetchone() == (400_000, 400_000)
 
 
 def test_shards_partition_a_table(connection, backup_directory):
