@@ -136,7 +136,7 @@ RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
   target->foreign_keys.clear();
   target->incoming_foreign_keys.clear();
   std::erase_if(target->checks,
-                [](const CheckDefinition& check) { return check.state != BuildState::kValid; });
+                [](const CheckDefinition& check) { return check.state == BuildState::kNotValid; });
   Insert insert{.target = AddReference(statement, std::move(target))};
   for (const ExpressionPtr& value : values) {
     insert.values.push_back(SubstituteColumns(value, old_values));
