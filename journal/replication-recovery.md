@@ -56,6 +56,7 @@ also absorbs jumps of the clock.
 4. **A slow disk kept its primary** (found by the fault tests on separate machines). With one host's disk
    capped at 10 operations per second, flushes took 0.5 to 1 s, below the 1.5 s limit for a hung flush,
    and the cluster fell from 10,000 to 1,000 transactions per second. The primary now adds up how long
-   each flush ends after a standby's, starts again from zero at a lag below 50 ms, and hands over at 1.5 s.
+   each flush ends after a standby's, if that is over 50 ms, subtracts all other time, and hands over at 1.5 s.
+   A first version started from zero after any fast flush, and missed a disk that stalled 96% of the time.
    Committing on the two standbys alone was the other option. It would let the state get ahead of the
    log in normal operation, and would leave the primary's reads on the slow disk.

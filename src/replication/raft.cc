@@ -78,7 +78,10 @@ void Raft::HandleLinkClosed(MemberIndex member_index) {
 void Raft::HandleLogFlushed() {
   is_flushing_ = false;
   const Duration lag = GetFlushLag();
-  total_flush_lag_ = lag >= kSlowFlushLag ? total_flush_lag_ + lag : Duration::zero();
+  if (lag >= kSlowFlushLag) {
+    total_flush_lag_ += lag;
+    flush_lag_update_time_ = now_;
+  }
   flush_lag_start_time_.reset();
   if (needs_reset_write_) return;
   flushed_index_ = written_index_;

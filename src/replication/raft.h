@@ -22,7 +22,7 @@ inline constexpr Duration kSynchronousTimeout = std::chrono::milliseconds(10);
 // A primary's flush is slow if it ends this long after a standby's. If all disks are slow, a
 // handover cannot help.
 inline constexpr Duration kSlowFlushLag = std::chrono::milliseconds(50);
-// A primary hands over when the lags of consecutive slow flushes add up to this.
+// A primary hands over when the lags of its slow flushes, less the time between them, reach this.
 inline constexpr Duration kMaxTotalFlushLag = std::chrono::milliseconds(1500);
 
 // What a member stores besides its log. The vote is not part of it, because a restarted member
@@ -245,6 +245,7 @@ class Raft {
   // When a standby completed the flush that is still outstanding here.
   std::optional<Duration> flush_lag_start_time_;
   Duration total_flush_lag_{};
+  Duration flush_lag_update_time_{};
   std::optional<PendingCommit> pending_commit_;
   std::optional<Transfer> transfer_;
 };

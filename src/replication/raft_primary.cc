@@ -126,6 +126,8 @@ void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
   }
   if (is_flushing_ && progress.flushed_index > flushed_index_ && !flush_lag_start_time_) {
     flush_lag_start_time_ = now_;
+    total_flush_lag_ -=
+        std::min(total_flush_lag_, now_ - std::exchange(flush_lag_update_time_, now_));
   }
   if (!progress.is_synchronous) UpdateSynchronous(progress);
   AdvanceCommitIndex();

@@ -100,6 +100,20 @@ TEST(SlowDiskTest, PrimaryHandsOverOnlyIfAStandbyIsMuchFaster) {
   }
 }
 
+TEST(SlowDiskTest, PrimaryHandsOverIfItsDiskStallsMostOfTheTime) {
+  for (const auto& [period, expected_primary] :
+       {std::pair(milliseconds(520), 1), std::pair(milliseconds(2000), 0)}) {
+    TestGroup group({}, {});
+    ASSERT_TRUE(group.Commit(5) && group.WaitUntilConverged());
+    for (int stall_count = 0; stall_count < 6; ++stall_count) {
+      group.GetNode(0).GetDisk().HangFlushes(milliseconds(500));
+      const Duration end_time = group.simulation.GetTime() + period;
+      while (group.simulation.GetTime() < end_time) ASSERT_TRUE(group.Commit(1));
+    }
+    EXPECT_EQ(group.FindPrimary(), expected_primary) << "period " << period.count();
+  }
+}
+
 TEST_F(ReplicatedLogTest, MemberZeroWinsAfterTheWholeGroupLosesPower) {
   group_.GetMember(0)->GetLog()->TransferPrimary(2);
   ASSERT_TRUE(group_.Commit(20) && group_.WaitUntilConverged());
