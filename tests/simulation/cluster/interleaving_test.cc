@@ -219,7 +219,7 @@ TEST_F(InterleavingTest, SnapshotThatLapsedIsNeverServedAgain) {
   coordinator_.Resume();
   // The new session reports the snapshot as pinned.
   UpdateRepeatedly(1, kRow0, 20);
-  EXPECT_EQ(Run(0, report.Execute({{kRead, kRow0}})), "40001");
+  EXPECT_TRUE(IsSnapshotLapsed(cluster_.Run(0, report.Execute({{kRead, kRow0}}))));
 }
 
 TEST_F(InterleavingTest, PinnedSnapshotOutlivesItsSession) {
@@ -239,7 +239,7 @@ TEST_F(InterleavingTest, PinnedSnapshotOfALostCoordinatorIsReleasedAfterTheGrace
   simulation_.RunFor(seconds(80));
   coordinator_.Resume();
   UpdateRepeatedly(1, kRow0, 20);
-  EXPECT_EQ(Run(0, report.Execute({{kRead, kRow0}})), "40001");
+  EXPECT_TRUE(IsSnapshotLapsed(cluster_.Run(0, report.Execute({{kRead, kRow0}}))));
 }
 
 TEST_F(InterleavingTest, DeposedDataPrimaryServesNoStaleRead) {

@@ -51,10 +51,14 @@ bool IsCommitStep(const ObservedMessage& message) {
 }
 
 // Interrupts the sender or the receiver of some commit steps, at once or while the step runs.
-void InterruptCommits(SimulatedCluster& cluster, FaultInjector& faults) {
+// Also counts the answers of witnesses.
+void ObserveMessages(SimulatedCluster& cluster, FaultInjector& faults, uint64_t& witness_count) {
   Random& random = cluster.simulation.GetRandom();
   const uint64_t period = uint64_t{50} << random.GenerateBelow(10);
   cluster.simulation.GetNetwork().SetObserver([&, period](const ObservedMessage& message) {
+    if (message.service == Service::kManagerWitness && message.sender.role == NodeRole::kManager) {
+      ++witness_count;
+    }
     if (!random.IsOneIn(period) || !IsCommitStep(message)) return;
     SimulatedNode& node = cluster.GetNode(random.IsOneIn(2) ? message.sender : message.receiver);
     if (random.IsOneIn(3)) return faults.InterruptNode(node);
@@ -74,7 +78,7 @@ struct RunSummary {
 RunSummary RunWithFaults(uint64_t seed, std::map<std::string, uint64_t>& totals) {
   SimulatedCluster cluster(GenerateClusterOptions(seed));
   FaultInjector faults(cluster.deployment);
-  InterruptCommits(cluster, faults);
+  ObserveMessages(cluster, faults, totals["witnessed snapshots"]);
   cluster.StartWorkload();
   faults.Run(cluster.simulation.GetRandom().GenerateDuration(seconds(5), seconds(25)));
   RunSummary summary{cluster.Finish(), cluster.simulation.GetScheduler().GetTraceHash()};

@@ -76,6 +76,11 @@ class RecordedTransaction {
   bool splits_requests_ = false;
 };
 
+// Its SQLSTATE is 40001, like that of a conflict.
+inline bool IsSnapshotLapsed(const Status& status) {
+  return !status.IsOk() && status.GetError().message.starts_with("snapshot too old");
+}
+
 // Asks for the outcome of `attempt` once, and records a final answer.
 Task<Status> QueryOutcome(Client client, AttemptRecord& attempt);
 

@@ -178,6 +178,7 @@ void SimulatedCluster::StartWorkload() {
 
 void SimulatedCluster::StartClients(Coordinator& coordinator) {
   coordinator.StartClient(workload_.RunLongReports(coordinator.GetClient()));
+  coordinator.StartClient(workload_.RunEmptyTransactions(coordinator.GetClient()));
   for (uint16_t loop_index = 0; loop_index < options_.loop_count; ++loop_index) {
     for (int count = 0; count < options_.client_count; ++count) {
       coordinator.StartClient(workload_.RunClient(coordinator.GetClient(loop_index)));

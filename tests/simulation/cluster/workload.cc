@@ -65,7 +65,8 @@ Workload::Workload(Random& random, GroupId group_count)
     : random_(random),
       group_count_(group_count),
       active_account_count_(random.GenerateBetween(2, kAccountCountPerGroup)),
-      max_think_time_(milliseconds(40 << random.GenerateBelow(4))) {
+      max_think_time_(milliseconds(40 << random.GenerateBelow(4))),
+      has_empty_transactions_(random.IsOneIn(3)) {
   const std::array<std::pair<Procedure, uint64_t>, 8> max_weights = {{
       {&Workload::TransferInteractively, 10},
       {&Workload::TransferInOneStatement, 10},
@@ -98,6 +99,14 @@ Task<> Workload::RunLongReports(Client client) {
   }
 }
 
+Task<> Workload::RunEmptyTransactions(Client client) {
+  while (has_empty_transactions_ && !is_stopped_) {
+    RecordedTransaction transaction(client);
+    if ((co_await transaction.Begin()).IsOk()) std::ignore = co_await transaction.Commit();
+    co_await Sleep(client.loop, random_.GenerateDuration({}, milliseconds(12)));
+  }
+}
+
 Task<Status> Workload::RunTransaction(Client client, Procedure procedure) {
   RecordedTransaction transaction(client);
   CO_RETURN_IF_ERROR(co_await transaction.Begin());
@@ -118,16 +127,21 @@ Task<Status> Workload::RunTransaction(Client client, Procedure procedure) {
       }
       co_return status;
     }
+    RecordLapse(status);
     CO_RETURN_IF_ERROR(co_await transaction.Retry());
   }
 }
 
+void Workload::RecordLapse(const Status& status) {
+  if (IsSnapshotLapsed(status)) ++result_counts_["lapsed"];
+}
+
 void Workload::RecordResult(Client client, const Status& status) {
+  RecordLapse(status);
   constexpr std::array kExpectedCodes = {
       sql_state::kSuccessfulCompletion, sql_state::kSerializationFailure,
       sql_state::kLockNotAvailable,     sql_state::kQueryCanceled,
-      sql_state::kCannotConnectNow,     sql_state::kTransactionResolutionUnknown,
-      sql_state::kSnapshotTooOld};
+      sql_state::kCannotConnectNow,     sql_state::kTransactionResolutionUnknown};
   const SqlState code = status.IsOk() ? sql_state::kSuccessfulCompletion : status.GetError().code;
   ++result_counts_[std::string(code.GetText())];
   if (std::ranges::count(kExpectedCodes, code) == 0) {

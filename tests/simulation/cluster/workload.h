@@ -25,15 +25,19 @@ class Workload {
   Task<> RunClient(Client client);
   // Runs reports that outlive the horizon until Stop().
   Task<> RunLongReports(Client client);
+  // In some seeds, begins so many transactions that the proxy reads snapshots without the log.
+  Task<> RunEmptyTransactions(Client client);
   void Stop() { is_stopped_ = true; }
 
-  // The number of transactions that ended with each SQLSTATE.
+  // The number of transactions that ended with each SQLSTATE. "lapsed" counts the attempts whose
+  // snapshot was no longer retained.
   const std::map<std::string, uint64_t>& GetResultCounts() const { return result_counts_; }
 
  private:
   using Procedure = Task<Status> (Workload::*)(Client, RecordedTransaction&);
 
   Task<Status> RunTransaction(Client client, Procedure procedure);
+  void RecordLapse(const Status& status);
   void RecordResult(Client client, const Status& status);
 
   Task<Status> TransferInteractively(Client client, RecordedTransaction& transaction);
@@ -56,6 +60,7 @@ class Workload {
   // The accounts per group that transactions use.
   const uint8_t active_account_count_;
   const Duration max_think_time_;
+  const bool has_empty_transactions_;
   std::vector<Procedure> procedures_;
   bool is_stopped_ = false;
   std::map<std::string, uint64_t> result_counts_;

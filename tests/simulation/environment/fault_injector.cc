@@ -39,6 +39,7 @@ FaultInjector::FaultInjector(Deployment& deployment)
       {"block one direction", &FaultInjector::BlockOneDirection},
       {"delay packets", &FaultInjector::DelayPackets},
       {"break links", &FaultInjector::BreakLinks},
+      {"depose unnoticed", &FaultInjector::DeposeUnnoticed},
       {"fail flushes", &FaultInjector::FailFlushes},
       {"hang flushes", &FaultInjector::HangFlushes},
       {"delay flushes", &FaultInjector::DelayFlushes},
@@ -275,6 +276,17 @@ void FaultInjector::BreakLinks(SimulatedNode& node) {
 void FaultInjector::BreakLinksAndPause(SimulatedNode& node) {
   simulation_.GetNetwork().BreakLinks(node.GetHost());
   Pause(node);
+}
+
+// The peers see their links close and elect at once, while `node` keeps some of its clients.
+void FaultInjector::DeposeUnnoticed(SimulatedNode& node) {
+  std::vector<std::pair<SimulatedNode*, SimulatedNode*>> paths;
+  for (SimulatedNode* other : deployment_.GetNodes()) {
+    if (!AreInSameGroup(node.GetId(), other->GetId()) && random_.IsOneIn(2)) continue;
+    paths.emplace_back(other, &node);
+    simulation_.GetNetwork().BreakLinksBetween(other->GetHost(), node.GetHost());
+  }
+  BlockPaths(paths);
 }
 
 void FaultInjector::FailFlushes(SimulatedNode& node) {

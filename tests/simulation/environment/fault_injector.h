@@ -61,6 +61,7 @@ class FaultInjector {
   void DelayPackets(SimulatedNode& node);
   void BreakLinks(SimulatedNode& node);
   void BreakLinksAndPause(SimulatedNode& node);
+  void DeposeUnnoticed(SimulatedNode& node);
 
   void FailFlushes(SimulatedNode& node);
   void HangFlushes(SimulatedNode& node);

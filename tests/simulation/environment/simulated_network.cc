@@ -230,10 +230,18 @@ std::unique_ptr<Network> SimulatedNetwork::Attach(const Host& host,
 }
 
 void SimulatedNetwork::BreakLinks(const Host& host, uint64_t period) {
+  BreakLinksIf(host, [&](const Endpoint&) { return scheduler_.GetRandom().IsOneIn(period); });
+}
+
+void SimulatedNetwork::BreakLinksBetween(const Host& host, const Host& peer_host) {
+  BreakLinksIf(host, [&](const Endpoint& endpoint) { return endpoint.peer_host == &peer_host; });
+}
+
+void SimulatedNetwork::BreakLinksIf(const Host& host, Function<bool(const Endpoint&)> is_selected) {
   const ProcessNetwork* const attachment = attachments_[&host];
   if (attachment == nullptr) return;
   for (const std::shared_ptr<Endpoint>& endpoint : attachment->endpoints) {
-    if (endpoint->peer == nullptr || !scheduler_.GetRandom().IsOneIn(period)) continue;
+    if (endpoint->peer == nullptr || !is_selected(*endpoint)) continue;
     endpoint->peer->Reset();
     endpoint->Reset();
   }

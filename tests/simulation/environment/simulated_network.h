@@ -44,6 +44,7 @@ class SimulatedNetwork {
   // Resets the links of `host`, each with a probability of 1 / `period`. Messages in flight are
   // lost.
   void BreakLinks(const Host& host, uint64_t period = 1);
+  void BreakLinksBetween(const Host& host, const Host& peer_host);
   // `observer` is called after a message has been queued, and may inject faults.
   void SetObserver(Function<void(const ObservedMessage&)> observer) {
     observer_ = std::move(observer);
@@ -53,6 +54,8 @@ class SimulatedNetwork {
   class Endpoint;
   class ProcessNetwork;
   class SimulatedLink;
+
+  void BreakLinksIf(const Host& host, Function<bool(const Endpoint&)> is_selected);
 
   Scheduler& scheduler_;
   DelayDistribution packet_delay_;
