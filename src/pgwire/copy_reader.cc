@@ -264,17 +264,14 @@ Status CopyReader::CheckHeader() const {
 Status CopyReader::CheckFieldCount() const {
   if (fields_.size() == format_.columns.size()) [[likely]]
     return {};
-  if (fields_.size() > format_.columns.size()) {
-    return MakeFormatError("extra data after last expected column");
-  }
-  Error error =
-      MakeFormatError(R"(missing data for column "{}")", format_.columns[fields_.size()].name);
-  if (fields_.size() == 1) {
-    error.hint = fmt::format(
-        "The line does not contain the delimiter {:?}: check the FORMAT, "
-        "DELIMITER and HEADER options, and remove empty lines.",
-        format_.delimiter);
-  }
+  Error error = fields_.size() > format_.columns.size()
+                    ? MakeFormatError("extra data after last expected column")
+                    : MakeFormatError(R"(missing data for column "{}")",
+                                      format_.columns[fields_.size()].name);
+  error.hint = fmt::format(
+      "Every line, even an empty one, must have {} fields separated by {:?}. Check the column "
+      "list, FORMAT and DELIMITER.",
+      format_.columns.size(), format_.delimiter);
   return error;
 }
 
