@@ -5,8 +5,11 @@ import re
 import statistics
 import time
 from pathlib import Path
+from typing import Any
 
 import psycopg
+
+Connection = psycopg.Connection[tuple[Any, ...]]
 
 SCHEMA = "query_families"
 MIN_RUN_COUNT = 3
@@ -14,7 +17,7 @@ MAX_RUN_COUNT = 100
 SECONDS_PER_STATEMENT = 0.5
 
 
-def time_statement(connection: psycopg.Connection, statement: str) -> tuple[float, object]:
+def time_statement(connection: Connection, statement: str) -> tuple[float, object]:
     """Returns the seconds and the result of one run, which is rolled back."""
     with connection.transaction(force_rollback=True):
         start = time.perf_counter()
@@ -23,11 +26,12 @@ def time_statement(connection: psycopg.Connection, statement: str) -> tuple[floa
         return seconds, sorted(cursor.fetchall()) if cursor.description else cursor.rowcount
 
 
-def compare_statement(connections: list[psycopg.Connection], statement: str) -> list[float]:
+def compare_statement(connections: list[Connection], statement: str) -> list[float]:
     """Runs on the servers alternately, and returns the median seconds of each."""
     samples: list[tuple[float, ...]] = []
+    deadline = time.monotonic() + SECONDS_PER_STATEMENT
     while len(samples) < MIN_RUN_COUNT or (
-        len(samples) < MAX_RUN_COUNT and sum(map(sum, samples)) < SECONDS_PER_STATEMENT
+        len(samples) < MAX_RUN_COUNT and time.monotonic() < deadline
     ):
         seconds, results = zip(*(time_statement(server, statement) for server in connections))
         if results[0] != results[1]:
@@ -64,7 +68,7 @@ def main() -> None:
     for name, statement in statements:
         if re.search(options.filter, name):
             ours, theirs = compare_statement(connections, statement)
-            print(f"| {name} | {ours * 1e3:.2f} | {theirs * 1e3:.2f} | {ours / theirs:.1f} |", flush=True)
+            print(f"| {name} | {ours * 1e3:.2f} | {theirs * 1e3:.2f} | {ours / theirs:.1f} |")
 
 
 if __name__ == "__main__":

@@ -74,7 +74,7 @@ void RegisterBenchmarks(TestDatabase& database, RecordedShard& shard, const Stat
   const auto prepare = [&database, statement] {
     return *database.Prepare(statement.text, statement.parameters);
   };
-  const auto add = [&](const std::string& prefix, auto run) {
+  const auto add = [&](const std::string& prefix, const auto& run) {
     benchmark::RegisterBenchmark((prefix + statement.name).c_str(), run);
   };
 

@@ -25,7 +25,7 @@ STATEMENTS = [
     "DELETE FROM parents WHERE id = {0}",
     "INSERT INTO children VALUES ({0}, {1})",
     "DELETE FROM children WHERE parent_id = {0}",
-    "INSERT INTO dependents VALUES ({0}, '{1}') ON CONFLICT (id) DO UPDATE SET code = excluded.code",
+    "INSERT INTO dependents VALUES ({0}, '{1}') ON CONFLICT (id) DO UPDATE SET code = '{1}'",
 ]
 # The expressions keep the planner from answering through the indexes that are being checked.
 VIOLATION_COUNT_QUERY = """

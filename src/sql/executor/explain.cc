@@ -50,6 +50,7 @@ class NodeFormatter {
   template <typename Element>
   std::string Format(const std::vector<Element>& elements) const {
     std::vector<std::string> texts;
+    texts.reserve(elements.size());
     for (const Element& element : elements) texts.push_back(Format(element));
     return fmt::to_string(fmt::join(texts, ", "));
   }
@@ -169,6 +170,7 @@ class NodeDescriber : NodeFormatter {
   std::string operator()(const physical::Join& join) const {
     constexpr std::string_view kKinds[] = {"", "Left ", "Right ", "Full ", "Semi ", "Anti "};
     std::vector<std::string> conditions;
+    conditions.reserve(join.left_keys.size() + 1);
     for (size_t index = 0; index < join.left_keys.size(); ++index) {
       conditions.push_back(Format(join.left_keys[index]) + " = " + Format(join.right_keys[index]));
     }
@@ -289,7 +291,7 @@ class NodeDescriber : NodeFormatter {
     const Result<std::vector<Row>> keys_by_group = PartitionKeyArray(route, state_);
     if (!keys_by_group.IsOk()) return std::nullopt;
     std::set<GroupId> groups;
-    for (GroupId group = 0; group < keys_by_group->size(); ++group) {
+    for (size_t group = 0; group < keys_by_group->size(); ++group) {
       if (!(*keys_by_group)[group].empty()) groups.insert(group);
     }
     return groups;

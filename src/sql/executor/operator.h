@@ -138,8 +138,8 @@ class FoldingExpression {
 
   // Returns the expression to evaluate for the next `row_count` rows.
   const Expression& Get(size_t row_count, const EvaluationContext& context) {
-    if (!folded_ && (row_count_ += row_count) >= kMinRowCount)
-      folded_ = FoldConstants(expression_, context);
+    row_count_ += row_count;
+    if (!folded_ && row_count_ >= kMinRowCount) folded_ = FoldConstants(expression_, context);
     return folded_ ? *folded_ : *expression_;
   }
 

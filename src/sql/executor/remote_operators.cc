@@ -67,7 +67,7 @@ class RemoteOperator : public NodeOperator<physical::Remote> {
     Value& parameter =
         operation_.partitions_key_array ? state_.parameters[(*route.key)->index] : unused_parameter;
     Value whole_array = std::move(parameter);
-    for (GroupId group = 0; group < keys_by_group.size(); ++group) {
+    for (size_t group = 0; group < keys_by_group.size(); ++group) {
       if (keys_by_group[group].empty()) continue;
       parameter = Value::FromArray(std::move(keys_by_group[group]));
       Send(group);

@@ -251,6 +251,7 @@ class RaiseErrorOperator final : public ReadingOperator<physical::RaiseError> {
     is_finished_ = input_.IsAtEnd();
     if (!input_.HasRow()) co_return {};
     std::vector<std::string> texts;
+    texts.reserve(operation_.values.size());
     for (size_t index = 0; index < operation_.values.size(); ++index) {
       texts.push_back(FormatValue(operation_.types[index],
                                   input_.GetRow()[operation_.values[index]],

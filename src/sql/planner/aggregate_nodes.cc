@@ -63,6 +63,7 @@ class InputColumns {
   }
   std::vector<ColumnId> AddAll(const std::vector<ExpressionPtr>& expressions) {
     std::vector<ColumnId> columns;
+    columns.reserve(expressions.size());
     for (const ExpressionPtr& expression : expressions) columns.push_back(Add(expression));
     return columns;
   }

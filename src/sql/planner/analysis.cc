@@ -228,8 +228,8 @@ std::optional<EqualityKey> StatementAnalysis::SplitEquality(const ExpressionPtr&
     return std::nullopt;
   }
   for (const size_t side : {0, 1}) {
-    const EqualityKey key{SkipRelabeling(conjunct->arguments[side]),
-                          SkipRelabeling(conjunct->arguments[1 - side])};
+    EqualityKey key{SkipRelabeling(conjunct->arguments[side]),
+                    SkipRelabeling(conjunct->arguments[1 - side])};
     const ColumnSet inside_columns = GetReferences(key.inside);
     if (!inside_columns.empty() && IsSubset(inside_columns, columns) &&
         !Intersects(GetReferences(key.outside), columns)) {

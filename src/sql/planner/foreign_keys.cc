@@ -10,6 +10,7 @@ namespace {
 std::vector<ColumnId> SelectColumns(const RowImage& row,
                                     const std::vector<ColumnPosition>& positions) {
   std::vector<ColumnId> columns;
+  columns.reserve(positions.size());
   for (const ColumnPosition position : positions) columns.push_back(row.columns[position]);
   return columns;
 }

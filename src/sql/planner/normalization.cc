@@ -111,8 +111,43 @@ PlanNode RewriteAsAggregate(const SetOperation& operation, PlanNode node,
                   std::move(counted));
 }
 
+// Rewrites (a AND b) OR (a AND c) as a AND (b OR c), so that `a` can be a key or a join condition.
+ExpressionPtr FactorDisjunction(const ExpressionPtr& conjunct) {
+  constexpr size_t kMaxConjunctCount = 32;  // Each one is compared with all others.
+  if (conjunct->kind != ExpressionKind::kOr || conjunct->Has(Expression::kVolatile))
+    return conjunct;
+  std::vector<Conjuncts> branches;
+  std::ranges::transform(conjunct->arguments, std::back_inserter(branches), SplitConjuncts);
+  if (branches[0].size() > kMaxConjunctCount) return conjunct;
+  Conjuncts factors;
+  for (const ExpressionPtr& candidate : SplitConjuncts(conjunct->arguments[0])) {
+    const auto is_same = [&](const ExpressionPtr& other) { return *other == *candidate; };
+    const auto has_candidate = [&](const Conjuncts& branch) {
+      return std::ranges::any_of(branch, is_same);
+    };
+    if (!std::ranges::all_of(branches, has_candidate)) continue;
+    for (Conjuncts& branch : branches) std::erase_if(branch, is_same);
+    factors.push_back(candidate);
+  }
+  if (factors.empty()) return conjunct;
+  std::vector<ExpressionPtr> remainders;
+  std::ranges::transform(branches, std::back_inserter(remainders), MakeAnd);
+  factors.push_back(FoldConstants(MakeOr(std::move(remainders))));
+  return MakeAnd(std::move(factors));
+}
+
+void FactorCondition(ExpressionPtr& condition) {
+  Conjuncts conjuncts = SplitConjuncts(condition);
+  std::ranges::transform(conjuncts, conjuncts.begin(), FactorDisjunction);
+  condition = MakeAnd(std::move(conjuncts));
+}
+
 void SimplifyNode(PlanNode& node, BoundStatement& statement) {
   VisitExpressions(node, [](ExpressionPtr& expression) { expression = FoldConstants(expression); });
+  if (std::holds_alternative<Filter>(node.operation) ||
+      std::holds_alternative<Join>(node.operation)) {
+    VisitExpressions(node, FactorCondition);
+  }
   if (auto* join = std::get_if<Join>(&node.operation); join && join->kind == JoinKind::kRight) {
     join->kind = JoinKind::kLeft;
     std::swap(node.children[0], node.children[1]);

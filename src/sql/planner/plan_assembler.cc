@@ -40,6 +40,7 @@ bool MergeIntoValues(const physical::Project& project, PhysicalNode& node) {
     return false;
   }
   std::vector<ExpressionPtr> row;
+  row.reserve(project.expressions.size());
   for (const ExpressionPtr& expression : project.expressions) {
     row.push_back(ReplaceColumns(
         expression, [&](const Expression& column) { return values->rows[0][column.index]; }));

@@ -92,6 +92,7 @@ class NodePusher {
 
   void operator()(const Aggregate& aggregate) {
     std::vector<ExpressionPtr> keys;
+    keys.reserve(aggregate.keys.size());
     for (const ComputedColumn& key : aggregate.keys)
       keys.push_back(analysis_.MakeReference(key.column));
     Conjuncts pushed;
@@ -109,6 +110,7 @@ class NodePusher {
 
   void operator()(const SetOperation& operation) {
     std::vector<ExpressionPtr> keys;
+    keys.reserve(operation.columns.size());
     for (const ColumnId column : operation.columns) keys.push_back(analysis_.MakeReference(column));
     const Conjuncts pushed =
         operation.keeps_duplicates ? std::exchange(conjuncts_, {}) : TakeConjunctsOnKeys(keys);
@@ -180,13 +182,12 @@ class NodePusher {
   ExpressionPtr Substitute(const ExpressionPtr& conjunct,
                            const std::vector<ComputedColumn>& columns) {
     size_t node_count = 0;
-    const ExpressionPtr result =
-        ReplaceColumns(conjunct, [&](const Expression& column) -> ExpressionPtr {
-          const auto source = std::ranges::find(columns, column.index, &ComputedColumn::column);
-          if (source == columns.end() || node_count > kMaxSubstitutedNodeCount) return nullptr;
-          VisitExpression(*source->expression, [&](const Expression&) { ++node_count; });
-          return source->expression;
-        });
+    ExpressionPtr result = ReplaceColumns(conjunct, [&](const Expression& column) -> ExpressionPtr {
+      const auto source = std::ranges::find(columns, column.index, &ComputedColumn::column);
+      if (source == columns.end() || node_count > kMaxSubstitutedNodeCount) return nullptr;
+      VisitExpression(*source->expression, [&](const Expression&) { ++node_count; });
+      return source->expression;
+    });
     if (node_count == 0) return result;
     VisitExpression(*conjunct, [&](const Expression&) { ++node_count; });
     const bool is_movable = node_count <= kMaxSubstitutedNodeCount &&

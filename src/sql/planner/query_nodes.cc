@@ -139,6 +139,7 @@ Ordering MakeAscendingOrdering(std::span<const ColumnId> columns) {
 
 Ordering ComputeOrdering(PlanBuilder& builder, Subplan& plan, const std::vector<SortKey>& keys) {
   std::vector<ExpressionPtr> expressions;
+  expressions.reserve(keys.size());
   for (const SortKey& key : keys) expressions.push_back(key.expression);
   Ordering order = MakeAscendingOrdering(builder.ComputeColumns(plan, expressions));
   for (size_t index = 0; index < keys.size(); ++index) order[index].order = keys[index].order;

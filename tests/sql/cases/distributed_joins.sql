@@ -59,3 +59,5 @@ with recursive c as (select id, k, 1 as depth from l where id = 6 union all sele
 with recursive c (id) as (select 1::int8 union select r.id from c join r on r.k = c.id) select * from c;
 with recursive c (n) as (select 1 union all select n + 1 from c) select * from c limit 3;
 with c as (select * from r where n = 1) select * from c join c as d on c.k = d.id;
+select * from l ${kind} r on (l.k = r.k and l.id = 1) or (r.n = 2 and l.k = r.k) or (l.k = r.k and l.v is null);
+select * from l, r where l.k = r.k or (l.k = r.k and r.n = 2);

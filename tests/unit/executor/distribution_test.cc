@@ -208,6 +208,13 @@ TEST(DistributionTest, JoinsOnKeysLookRowsUp) {
        1,
        6,
        1},
+      {"SELECT count(*) FROM staging s, accounts a WHERE (a.id = account_id AND s.id = 1) OR (a.id "
+       "= account_id AND s.id = 2)",
+       {},
+       "2",
+       10,
+       5,
+       4},
       // Without an index, one scan of each table serves all rows.
       {"SELECT sum((SELECT count(*) FROM staging WHERE account_id = a.id)) FROM accounts a",
        {},

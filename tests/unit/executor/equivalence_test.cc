@@ -23,8 +23,7 @@ constexpr std::string_view kStatements[] = {
     "SELECT * FROM a ORDER BY t DESC, k NULLS FIRST, id",
     "SELECT * FROM a ORDER BY t, id LIMIT 700 OFFSET 900",
     "SELECT t, count(*), sum(v), min(k), avg(id) FROM a GROUP BY t ORDER BY t",
-    "SELECT v, count(DISTINCT t), md5(string_agg(t, ',' ORDER BY id DESC)) FROM a GROUP BY v ORDER "
-    "BY v",
+    "SELECT v, count(DISTINCT t), array_agg(t ORDER BY id DESC) FROM a GROUP BY v ORDER BY v",
     "SELECT DISTINCT t, v % 2 FROM a ORDER BY 1, 2",
     "SELECT DISTINCT ON (t) t, id FROM a ORDER BY t, id DESC",
     "SELECT k FROM a EXCEPT ALL SELECT k FROM b ORDER BY 1",

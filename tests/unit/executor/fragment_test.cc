@@ -12,8 +12,8 @@ namespace {
 std::vector<RequestRecord> RecordRequests(TestDatabase& database) {
   std::vector<RequestRecord> requests;
   for (const std::string_view statement : {
-           "CREATE TABLE t (id int PRIMARY KEY, v int CHECK (v > 0), u int UNIQUE); CREATE INDEX "
-           "ON t (v)",
+           "CREATE TABLE t (id int PRIMARY KEY, v int CHECK (v > 0), u int UNIQUE)",
+           "CREATE INDEX ON t (v)",
            "INSERT INTO t VALUES (1, 1, 1), (2, 2, 2)",
            "INSERT INTO t VALUES (1, 1, 1) ON CONFLICT (id) DO UPDATE SET v = t.v + 1",
            "SELECT v, count(*) FROM t WHERE id > 0 GROUP BY v",
