@@ -79,3 +79,18 @@ All tests passed on their first run, which proves little. So 14 rules were remov
 The cluster simulation later found a deadlock in about one seed in 100 with a spill threshold of 0. A transaction whose locks had
 all passed to spilled rows counted as holding none, and so was allowed to wait for an older one. With the default threshold its
 first rows stay locked, which hid the fault. Spilling now counts as holding a lock.
+
+## Large updates
+
+Updates are not spilled, so one of 4 million rows on one group holds 4 million locks and 1.7 GB. A probe that read one row every 10 ms
+beside it found work that was not sliced (shared machine, one run each):
+
+| | Before | After | Change |
+|---|---|---|---|
+| Longest stall during the update | 367 ms | 127 ms | The lock table keeps hashes inline, so growing it reads no key |
+| Rolling it back to a savepoint | The primary stalled for 1.4 s and lost its term | 163 ms | The rollback proceeds in slices |
+| A scan after killing the primary right after the commit | 2.1 s | 7.7 s | A promotion indexes the rows in slices |
+
+The last change was made although that run got slower: a promotion that stalls for longer than the election timeout can repeat on
+every member. The two runs are not alike, since the time depends on whether the decision had been logged, and so on whether 4 million
+locks must be restored and released again.
