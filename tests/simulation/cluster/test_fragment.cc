@@ -97,10 +97,15 @@ class ScanExecution final : public FragmentExecution {
   }
 
   Task<Result<ResultChunk>> ProduceChunk() override {
+    while (skipped_row_count_ > 0) {
+      CO_ASSIGN_OR_RETURN(const auto skipped_rows, co_await cursor_->ReadRows(skipped_row_count_));
+      if (skipped_rows.empty()) co_return EncodeChunk({}, /*is_last=*/true);
+      skipped_row_count_ -= skipped_rows.size();
+    }
     CO_ASSIGN_OR_RETURN(const auto rows, co_await cursor_->ReadRows(arguments_.chunk_row_count));
     std::vector<Observation> observations;
+    observations.reserve(rows.size());
     for (const auto& [key, value] : rows) {
-      if (row_count_++ < skipped_row_count_) continue;
       observations.push_back(
           {{arguments_.group, static_cast<uint8_t>(key.back())}, DecodeRow(value)});
     }
@@ -110,7 +115,6 @@ class ScanExecution final : public FragmentExecution {
  private:
   ScanArguments arguments_;
   uint64_t skipped_row_count_;
-  uint64_t row_count_ = 0;
   std::unique_ptr<RowCursor> cursor_;
 };
 
