@@ -60,7 +60,7 @@ The sum for the mix falls from 28 us to 11 us. The command is `storage_benchmark
 `... 64 4000 192` for the others, with 0 in place of 192 for a standby.
 
 **The cost.** When nothing is cached, a read pays for the page lookup too: 5.5 to 6.0 us for an account, and 2.5 us instead of 1.3 for an
-absent key. Filling the cache makes the first scan slower than the later ones, but still twice as fast as a scan of RocksDB alone.
+absent key. The cluster figures below are for a warm cache, which the load itself had filled; a new primary starts cold.
 
 In a cluster (4 groups, 4 million accounts, closed loop with a report, data in memory, three alternating runs):
 
