@@ -7,7 +7,6 @@ early. Afterwards it records the tables' contents, so the first URL must then be
 
 import argparse
 import asyncio
-import functools
 import itertools
 import logging
 import multiprocessing
@@ -24,22 +23,27 @@ from history import HistoryWriter, get_time
 SHORT_TIMEOUT = 1  # Clients that give up early, which yields unknown outcomes.
 STATUS_SAMPLE_RATE = 0.02  # Of the known outcomes, which pg_xact_status() must confirm.
 STATUS_DRAIN_TIMEOUT = 40
+START_TIMEOUT = 120
 HELD_WRITER_COUNT = 5  # Per coordinator, to have one on each of its event loops.
 
 
 class Recorder:
-    """The clients of one process."""
+    """The clients of one coordinator, in their own process.
 
-    def __init__(self, options, keys_by_group, process_index, stop_flag):
+    Authentication blocks the event loop, so clients that reconnect would otherwise delay the probes
+    of healthy coordinators.
+    """
+
+    def __init__(self, options, keys_by_group, coordinator, stop_flag):
         self.options = options
         self.urls = options.urls
         self.isolation_level = options.isolation_level
         self.keys_by_group = keys_by_group
-        self.process_index = process_index
+        self.coordinator = coordinator
         self.stop_flag = stop_flag
-        self.deadline = get_time() + options.duration
-        self.values = itertools.count(process_index, options.processes)
-        self.writer = HistoryWriter(options.output / f"clients-{process_index}.jsonl")
+        self.deadline = None
+        self.values = itertools.count(coordinator, len(self.urls))
+        self.writer = HistoryWriter(options.output / f"clients-{coordinator}.jsonl")
         self.pending_ids = [set() for _ in self.urls]
 
     def allocate_value(self):
@@ -56,33 +60,31 @@ class Recorder:
                 for pending_ids in self.pending_ids:
                     pending_ids.add(record["id"])
 
-    async def repeat_step(self, step, client, *arguments, pause=0):
+    async def repeat_step(self, step, pause, client, *arguments):
         while not self.is_stopping():
             if await client.connect():
                 await step(client, *arguments)
                 await asyncio.sleep(random.uniform(0, 2 * pause))
 
-    def list_clients(self, coordinator):
-        """Yields a coroutine function for each client of a coordinator, in all processes."""
-
-        def bind(step, *arguments, timeout=RESPONSE_TIMEOUT, pause=0):
-            return functools.partial(self.repeat_step, step, Client(self, coordinator, timeout),
-                                     *arguments, pause=pause)
-
-        pause = self.options.pause
+    def list_clients(self):
+        """Yields the arguments of repeat_step() for each client."""
+        coordinator, pause = self.coordinator, self.options.pause
         for index in range(self.options.clients):
             timeout = SHORT_TIMEOUT if index % 2 else RESPONSE_TIMEOUT
             other_client = Client(self, (coordinator + 1) % len(self.urls), SHORT_TIMEOUT)
-            yield bind(workloads.run_transfer, timeout=timeout, pause=pause)
-            yield bind(workloads.run_list_transaction, other_client, timeout=timeout, pause=pause)
-        yield bind(workloads.run_total, pause=pause)
-        yield bind(workloads.run_report)
+            yield workloads.run_transfer, pause, Client(self, coordinator, timeout)
+            yield (workloads.run_list_transaction, pause, Client(self, coordinator, timeout),
+                   other_client)
+        yield workloads.run_total, pause, Client(self, coordinator)
+        yield workloads.run_report, 0, Client(self, coordinator)
         slots = itertools.count(coordinator * (1 + HELD_WRITER_COUNT))
         probe_slot = next(slots)
         for group in self.keys_by_group:
-            yield bind(workloads.run_counter_write, "probe", group, probe_slot)
+            yield (workloads.run_counter_write, 0, Client(self, coordinator), "probe", group,
+                   probe_slot)
         for group, _ in zip(itertools.cycle(self.keys_by_group), range(HELD_WRITER_COUNT)):
-            yield bind(workloads.run_counter_write, "held_write", group, next(slots))
+            yield (workloads.run_counter_write, 0, Client(self, coordinator), "held_write", group,
+                   next(slots))
 
     async def query_statuses(self, coordinator, clients):
         client = Client(self, coordinator, SHORT_TIMEOUT)
@@ -94,18 +96,21 @@ class Recorder:
             if await client.connect():
                 await workloads.run_status_queries(client, pending_ids)
 
-    async def run_clients(self):
-        coordinators = range(len(self.urls))
-        all_clients = [run for index in coordinators for run in self.list_clients(index)]
-        own_clients = all_clients[self.process_index::self.options.processes]
-        clients = asyncio.gather(*(run() for run in own_clients))
-        await asyncio.gather(clients,
-                             *(self.query_statuses(index, clients) for index in coordinators))
+    async def run_clients(self, start_barrier):
+        steps = list(self.list_clients())
+        for client in itertools.chain(*steps):
+            if isinstance(client, Client):
+                await client.connect()
+        start_barrier.wait(START_TIMEOUT)
+        self.deadline = get_time() + self.options.duration
+        clients = asyncio.gather(*itertools.starmap(self.repeat_step, steps))
+        await asyncio.gather(clients, *(self.query_statuses(coordinator, clients)
+                                        for coordinator in range(len(self.urls))))
 
 
-def run_process(*arguments):
+def run_process(start_barrier, *arguments):
     logging.disable()  # asyncio reports every request that was abandoned after a timeout.
-    asyncio.run(Recorder(*arguments).run_clients())
+    asyncio.run(Recorder(*arguments).run_clients(start_barrier))
 
 
 def parse_options():
@@ -113,7 +118,6 @@ def parse_options():
     parser.add_argument("urls", nargs="+", help="one per coordinator, in the order of the indexes")
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
     parser.add_argument("--duration", type=float, default=60, help="seconds")
-    parser.add_argument("--processes", type=int, default=3)
     parser.add_argument("--clients", type=int, default=4,
                         help="transfer clients, and list clients, per coordinator")
     parser.add_argument("--pause", type=float, default=0.02,
@@ -128,11 +132,13 @@ def main():
     keys_by_group = schema.create_tables(options.urls[0])
     stop_flag = multiprocessing.RawValue("b", False)
     signal.signal(signal.SIGTERM, lambda *_: setattr(stop_flag, "value", True))
-    processes = [multiprocessing.Process(target=run_process,
-                                         args=(options, keys_by_group, index, stop_flag))
-                 for index in range(options.processes)]
+    start_barrier = multiprocessing.Barrier(len(options.urls) + 1)
+    processes = [multiprocessing.Process(
+        target=run_process, args=(start_barrier, options, keys_by_group, coordinator, stop_flag))
+        for coordinator in range(len(options.urls))]
     for process in processes:
         process.start()
+    start_barrier.wait(START_TIMEOUT)
     print("recording", flush=True)
     for process in processes:
         process.join()

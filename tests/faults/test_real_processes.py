@@ -58,8 +58,9 @@ def test_the_promises_hold_under_faults(tmp_path, isolation_option, faults):
 ])
 def test_postgresql_is_judged_by_its_isolation_level(tmp_path, postgresql_url, isolation_level,
                                                      expected_lines):
-    status, output = run_script("record.py", postgresql_url, "--output", tmp_path / "history",
-                                "--duration", 4, "--pause", 0, "--isolation-level", isolation_level)
+    status, output = run_script("record.py", postgresql_url, postgresql_url, "--pause", 0,
+                                "--output", tmp_path / "history", "--duration", 4,
+                                "--isolation-level", isolation_level)
     assert status == 0, output
     _, output = run_script("check.py", *(tmp_path / "history").iterdir())
     assert all(line in output for line in expected_lines), output
