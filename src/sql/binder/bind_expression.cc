@@ -2,6 +2,7 @@
 
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
+#include "sql/functions/missing_names.h"
 
 namespace snapshard::sql {
 namespace {
@@ -18,6 +19,14 @@ ExpressionPtr NegateIf(bool is_negated, ExpressionPtr operand) {
 bool IsNullLiteral(const ExpressionPtr& expression) {
   return expression->kind == ExpressionKind::kConstant && expression->type.Is(TypeId::kUnknown) &&
          expression->value.IsNull();
+}
+
+Error MakeMissingColumnError(std::string_view name, std::string_view displayed_name) {
+  if (IsSystemColumn(name)) {
+    return MakeError(sql_state::kFeatureNotSupported, "system column \"{}\" is not supported",
+                     name);
+  }
+  return MakeError(sql_state::kUndefinedColumn, "column {} does not exist", displayed_name);
 }
 
 }  // namespace
@@ -93,14 +102,13 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ColumnReference&
       if (const auto range = FindRange(scope, catalog_, names); range.IsOk()) {
         return BindWholeRow(**range);
       }
-      return MakeError(sql_state::kUndefinedColumn, "column \"{}\" does not exist", names[0]);
+      return MakeMissingColumnError(names[0], fmt::format("\"{}\"", names[0]));
     }
   } else {
     ASSIGN_OR_RETURN(const Range* range, FindRange(scope, catalog_, names.first(names.size() - 1)));
     ASSIGN_OR_RETURN(column, FindRangeColumn(*range, names.back()));
     if (column == nullptr) {
-      return MakeError(sql_state::kUndefinedColumn, "column {}.{} does not exist", range->name,
-                       names.back());
+      return MakeMissingColumnError(names.back(), fmt::format("{}.{}", range->name, names.back()));
     }
   }
   RecordUse(column->expression, position_);

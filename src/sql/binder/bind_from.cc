@@ -2,6 +2,7 @@
 
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/virtual_table.h"
+#include "sql/functions/missing_names.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 
@@ -95,7 +96,12 @@ Status StatementBinder::BindRelation(Scope& scope, const ast::QualifiedName& nam
     relation = catalog_.FindRelation(reference->relation_id);
   }
   if (!relation.Exists()) {
-    ASSIGN_OR_RETURN(relation, ResolveRelation(catalog_, *access_, name));
+    const Result<Relation> resolved = ResolveRelation(catalog_, *access_, name);
+    if (!resolved.IsOk() && IsMissingSystemRelation(name.schema, name.name)) {
+      return MakeErrorAt(name.position, sql_state::kFeatureNotSupported,
+                         "system relation \"{}\" is not supported", name.ToString());
+    }
+    ASSIGN_OR_RETURN(relation, resolved);
   }
   const auto scan = std::make_unique<BoundQuery>();
   RETURN_IF_ERROR(
@@ -246,6 +252,7 @@ Status StatementBinder::BindDerivedTable(Scope& scope, const ast::DerivedTable& 
 Status StatementBinder::BindTableFunction(Scope& scope, const ast::TableFunction& function,
                                           const ast::Alias& alias, PlanNode& plan) {
   const ScopedValue clause(scope.clause, {"functions in FROM"});
+  if (!function.columns.empty()) return BindRecordFunction(scope, function, plan);
   FunctionScan scan;
   Project project;
   Range range{.name = GetColumnName(*function.calls.front())};

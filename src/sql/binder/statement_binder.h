@@ -166,6 +166,9 @@ class StatementBinder {
   Status BindDerivedTable(Scope& scope, const ast::DerivedTable& table, PlanNode& plan);
   Status BindTableFunction(Scope& scope, const ast::TableFunction& function,
                            const ast::Alias& alias, PlanNode& plan);
+  Status BindRecordFunction(Scope& scope, const ast::TableFunction& function, PlanNode& plan);
+  Result<ExpressionPtr> BindRecordColumn(const ExpressionPtr& object,
+                                         const ast::TableFunction::Column& column);
   Status BindFromCall(Scope& scope, const ast::Expression& expression, FunctionScan& scan,
                       Project& project, NamedExpressions& columns);
   Status ScanRelation(Scope& scope, const Relation& relation, const std::string& alias,

@@ -257,6 +257,7 @@ Status DdlEditor::CheckConstraintNameIsFree(const TableDefinition& table, std::s
 }
 
 Status DdlEditor::AddKey(TableDefinition table, const ast::Constraint& constraint) {
+  if (!constraint.index_name.empty()) return AddKeyUsingIndex(std::move(table), constraint);
   const bool is_primary = constraint.kind == ast::Constraint::Kind::kPrimaryKey;
   if (is_primary && table.FindPrimaryKey() != nullptr) {
     return MakeErrorAt(constraint.position, sql_state::kInvalidTableDefinition,
@@ -296,6 +297,50 @@ Status DdlEditor::AddKey(TableDefinition table, const ast::Constraint& constrain
   for (size_t key = 0; key < positions.size() && is_primary; ++key) {
     RETURN_IF_ERROR(SetNotNull(CopyTable(table.id), positions[key]));
   }
+  return {};
+}
+
+Status DdlEditor::AddKeyUsingIndex(TableDefinition table, const ast::Constraint& constraint) {
+  const auto make_error = [&](SqlState code, std::string_view reason) {
+    return MakeErrorAt(constraint.position, code, "index \"{}\" {}", constraint.index_name, reason);
+  };
+  if (table.id == new_table_id_) {
+    return make_error(sql_state::kFeatureNotSupported, "cannot be used in CREATE TABLE");
+  }
+  const auto index =
+      std::ranges::find(table.indexes, constraint.index_name, &IndexDefinition::name);
+  if (index == table.indexes.end()) {
+    return catalog_->FindRelation(table.schema_id, constraint.index_name).Exists()
+               ? make_error(sql_state::kObjectNotInPrerequisiteState, "belongs to another table")
+               : make_error(sql_state::kUndefinedObject, "does not exist");
+  }
+  if (index->constraint != IndexConstraint::kNone) {
+    return make_error(sql_state::kObjectNotInPrerequisiteState,
+                      "is already associated with a constraint");
+  }
+  if (index->state != BuildState::kValid) {
+    return make_error(sql_state::kObjectNotInPrerequisiteState, "is not valid");
+  }
+  const auto is_plain = [](const IndexKey& key) {
+    return key.GetColumn() && !key.order.is_descending && !key.order.is_nulls_first;
+  };
+  if (!index->is_unique || index->predicate != nullptr ||
+      !std::ranges::all_of(index->keys, is_plain)) {
+    return make_error(sql_state::kWrongObjectType,
+                      "is not a unique index of all rows, by columns in their default order");
+  }
+  if (!index->included_columns.empty()) {
+    return make_error(sql_state::kFeatureNotSupported,
+                      "has INCLUDE, which is not supported in a constraint");
+  }
+  if (!constraint.name.empty() && constraint.name != index->name) {
+    RETURN_IF_ERROR(CheckRelationNameIsFree(table.schema_id, constraint.name));
+    index->name = constraint.name;
+  }
+  RETURN_IF_ERROR(CheckConstraintNameIsFree(table, index->name));
+  index->constraint = IndexConstraint::kUnique;
+  index->constraint_id = AllocateId();
+  StoreTable(std::move(table));
   return {};
 }
 

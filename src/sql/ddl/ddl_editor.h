@@ -112,6 +112,7 @@ class DdlEditor {
   Status Apply(const ast::CreateIndex& statement);
   Status AddConstraints(ObjectId table_id, const std::vector<ast::Constraint>& constraints);
   Status AddKey(TableDefinition table, const ast::Constraint& constraint);
+  Status AddKeyUsingIndex(TableDefinition table, const ast::Constraint& constraint);
   Status AddCheck(TableDefinition table, const ast::Constraint& constraint);
   Status AddForeignKey(TableDefinition table, const ast::Constraint& constraint);
   std::string ChooseIndexName(const TableDefinition& table, const IndexDefinition& index) const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/expression/resolver.h"
+#include "sql/functions/missing_names.h"
 #include "sql/functions/registry.h"
 #include "sql/types/container_text.h"
 
@@ -182,49 +183,6 @@ std::vector<std::string> GetTypeNames(Types types) {
   return names;
 }
 
-// Whether `name` is a commonly used function or operator of PostgreSQL that is not implemented.
-bool IsUnsupported(std::string_view name) {
-  static constexpr std::string_view kNames[] = {"@?",
-                                                "@@",
-                                                "array_fill",
-                                                "bit_count",
-                                                "corr",
-                                                "cosd",
-                                                "cot",
-                                                "factorial",
-                                                "hashtext",
-                                                "json_object",
-                                                "json_strip_nulls",
-                                                "jsonb_object",
-                                                "jsonb_set_lax",
-                                                "normalize",
-                                                "pg_notify",
-                                                "regexp_instr",
-                                                "setseed",
-                                                "sind",
-                                                "tand",
-                                                "timeofday",
-                                                "trim_array",
-                                                "unistr"};
-  static constexpr std::string_view kPrefixes[] = {"covar_",
-                                                   "json_populate",
-                                                   "json_to_record",
-                                                   "jsonb_path_",
-                                                   "jsonb_populate",
-                                                   "jsonb_to_record",
-                                                   "lo_",
-                                                   "pg_advisory_",
-                                                   "pg_try_advisory_",
-                                                   "plainto_ts",
-                                                   "regr_",
-                                                   "to_ts",
-                                                   "ts_",
-                                                   "xml"};
-  return std::ranges::count(kNames, name) > 0 ||
-         std::ranges::any_of(kPrefixes,
-                             [&](std::string_view prefix) { return name.starts_with(prefix); });
-}
-
 Error MakeResolutionError(bool is_ambiguous, std::string_view kind, std::string message) {
   return {.code = is_ambiguous ? sql_state::kAmbiguousFunction : sql_state::kUndefinedFunction,
           .message = std::move(message),
@@ -239,18 +197,20 @@ Error MakeResolutionError(bool is_ambiguous, std::string_view kind, std::string 
 Result<BoundFunction> SelectFunction(std::string_view name, Types argument_types) {
   const Candidates candidates = SelectCandidates(name, argument_types, /*is_operator=*/false);
   if (candidates.size() == 1) return BindTypes(*candidates[0], argument_types);
-  if (IsUnsupported(name))
-    return MakeError(sql_state::kFeatureNotSupported, "function {} is not supported", name);
-  return MakeResolutionError(
-      !candidates.empty(), "function",
-      fmt::format("function {}({}) {}", name, fmt::join(GetTypeNames(argument_types), ", "),
-                  candidates.empty() ? "does not exist" : "is not unique"));
+  const std::string signature =
+      fmt::format("{}({})", name, fmt::join(GetTypeNames(argument_types), ", "));
+  if (candidates.empty() && IsMissingFunction(name, argument_types)) {
+    return MakeError(sql_state::kFeatureNotSupported, "function {} is not supported", signature);
+  }
+  return MakeResolutionError(!candidates.empty(), "function",
+                             fmt::format("function {} {}", signature,
+                                         candidates.empty() ? "does not exist" : "is not unique"));
 }
 
 Result<BoundFunction> SelectOperator(std::string_view name, Types operand_types) {
   const Candidates candidates = SelectCandidates(name, operand_types, /*is_operator=*/true);
   if (candidates.size() == 1) return BindTypes(*candidates[0], operand_types);
-  if (IsUnsupported(name))
+  if (IsMissingOperator(name))
     return MakeError(sql_state::kFeatureNotSupported, "operator {} is not supported", name);
   std::vector<std::string> words = GetTypeNames(operand_types);
   words.emplace(words.end() - 1, name);

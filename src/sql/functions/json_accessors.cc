@@ -138,6 +138,34 @@ Generator ListMembers(const Value& json) {
   return MakeListGenerator(std::move(values));
 }
 
+template <bool kIsSet>
+Generator ListObjects(const Value& json) {
+  Row objects;
+  if (kIsSet) {
+    ASSIGN_OR_RETURN(const JsonNode node, JsonNode::Open(json));
+    RETURN_IF_ERROR(node.Expect(JsonKind::kArray));
+    for (size_t index = 0; index < node.GetSize(); ++index) {
+      ASSIGN_OR_RETURN(objects.emplace_back(), node.ConvertChild(node.GetChild(index), false));
+    }
+  } else if (json.IsNull()) {
+    return MakeListGenerator({json});  // One row of NULLs.
+  } else {
+    objects.push_back(json);
+  }
+  for (const Value& object : objects) {
+    ASSIGN_OR_RETURN(const JsonNode node, JsonNode::Open(object));
+    RETURN_IF_ERROR(node.Expect(JsonKind::kObject));
+  }
+  return MakeListGenerator(std::move(objects));
+}
+
+Result<Value> GetNonNullMember(const Value& json, std::string_view key) {
+  ASSIGN_OR_RETURN(Value member, GetMember<false>(json, key));
+  if (member.IsNull()) return member;
+  ASSIGN_OR_RETURN(const JsonNode node, JsonNode::Open(member));
+  return node.GetKind() == JsonKind::kNull ? Value() : member;
+}
+
 // Adds the variants that return either JSON or text.
 template <bool kIsText>
 void AddVariants(FunctionSet& set, TypeId type, const std::string& prefix) {
@@ -173,6 +201,10 @@ void AddJsonAccessors(FunctionSet& set) {
     AddVariants<false>(set, type, prefix);
     AddVariants<true>(set, type, prefix);
     set.AddSetReturning<ListMembers<false, false>>(prefix + "_object_keys", {type}, kText);
+    const std::string scan_name = std::string(kRecordScanPrefix) + prefix + "_to_record";
+    set.AddSetReturning<ListObjects<false>>(scan_name, {type}, type).AcceptNulls();
+    set.AddSetReturning<ListObjects<true>>(scan_name + "set", {type}, type);
+    set.Add<GetNonNullMember>(kNonNullMemberFunction, {type, kText}, type);
     set.Add(prefix + "_typeof", {type}, kText, [](const Value& json) -> Result<std::string_view> {
       ASSIGN_OR_RETURN(const JsonNode node, JsonNode::Open(json));
       return GetJsonKindName(node.GetKind());

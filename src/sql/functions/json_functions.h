@@ -7,6 +7,11 @@
 
 namespace snapshard::sql {
 
+// With this prefix, json_to_record and the like return each row as a JSON object.
+inline constexpr std::string_view kRecordScanPrefix = "scan:";
+// Like "->" with a key, but returns NULL for a JSON null.
+inline constexpr std::string_view kNonNullMemberFunction = "json:member";
+
 // Reads a step of a path as an array index.
 std::optional<int64_t> ParseJsonIndex(std::string_view text);
 

@@ -202,12 +202,18 @@ void AppendIndented(JsonbView json, size_t indentation, std::string& output) {
 
 void AddJsonbOperators(FunctionSet& set) {
   const Type text_array = Type::ArrayOf(kText);
-  set.Add<Contains>("@>", {kJsonb, kJsonb}, kBool);
+  for (const char* name : {"@>", "jsonb_contains"})
+    set.Add<Contains>(name, {kJsonb, kJsonb}, kBool);
   set.Add("<@", {kJsonb, kJsonb}, kBool,
           [](JsonbView inner, JsonbView outer) { return Contains(outer, inner); });
+  // JDBC reads "?" as a parameter, so its users call these operators by their function names.
   for (const char* name : {"?", "jsonb_exists"}) set.Add<HasKey>(name, {kJsonb, kText}, kBool);
-  set.Add<HasKeys<false>>("?|", {kJsonb, text_array}, kBool);
-  set.Add<HasKeys<true>>("?&", {kJsonb, text_array}, kBool);
+  for (const char* name : {"?|", "jsonb_exists_any"}) {
+    set.Add<HasKeys<false>>(name, {kJsonb, text_array}, kBool);
+  }
+  for (const char* name : {"?&", "jsonb_exists_all"}) {
+    set.Add<HasKeys<true>>(name, {kJsonb, text_array}, kBool);
+  }
   set.Add<Concatenate>("||", {kJsonb, kJsonb}, kJsonb);
   set.Add("-", {kJsonb, kText}, kJsonb,
           [](JsonbView json, const Value& key) { return DeleteKeys(json, {&key, 1}); });

@@ -42,6 +42,7 @@ struct Constraint {
   Kind kind = Kind::kCheck;
   std::string name;
   NameList columns;
+  std::string index_name;  // UNIQUE USING INDEX.
   ExpressionPointer check;
   bool is_nulls_not_distinct = false;
   QualifiedName referenced_table;

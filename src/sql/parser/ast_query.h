@@ -31,7 +31,12 @@ struct DerivedTable {
 };
 
 struct TableFunction {
-  ExpressionList calls;  // Several for ROWS FROM.
+  struct Column {
+    std::string name;
+    TypeName type;
+  };
+  ExpressionList calls;         // Several for ROWS FROM.
+  std::vector<Column> columns;  // The column definition list of the only call.
   bool has_ordinality = false;
 };
 

@@ -279,9 +279,13 @@ void TreeConverter::ConvertTableFunction(const RangeFunction& node, ast::FromIte
   function.has_ordinality = node.ordinality;
   // Each element pairs a call with its column definition list.
   for (const List* pair : GetElements<List>(node.functions)) {
-    RefuseIf(node.coldeflist != nullptr || GetElements(pair)[1] != nullptr,
-             "a column definition list");
+    RefuseIf(GetElements(pair)[1] != nullptr || (node.coldeflist != nullptr && node.is_rowsfrom),
+             "a column definition list with ROWS FROM");
     function.calls.push_back(ConvertExpression(GetElements(pair)[0]));
+  }
+  for (const ColumnDef* column : GetElements<ColumnDef>(node.coldeflist)) {
+    RefuseIf(column->collClause != nullptr, "COLLATE in a column definition list");
+    function.columns.push_back({column->colname, ConvertTypeName(*column->typeName)});
   }
   output.alias = ConvertAlias(node.alias);
 }

@@ -122,7 +122,11 @@ ast::Ddl TreeConverter::ConvertAlterTable(const AlterTableStmt& node) {
                         .name = ConvertRelationName(*node.relation),
                         .has_if_exists = node.missing_ok};
   for (const AlterTableCmd* action : GetElements<AlterTableCmd>(node.cmds)) {
-    alter.actions.push_back(ConvertAlterAction(*action));
+    if (action->subtype == AT_SetRelOptions || action->subtype == AT_ResetRelOptions) {
+      CheckStorageOptions(&CastNode<List>(action->def), nullptr);
+    } else {
+      alter.actions.push_back(ConvertAlterAction(*action));
+    }
   }
   std::string command_tag = MakeCommandTag("ALTER", alter.kind);
   return {std::move(alter), std::move(command_tag)};
@@ -238,12 +242,14 @@ ast::Constraint TreeConverter::ConvertConstraint(const Constraint& node) {
   using enum ast::Constraint::Kind;
   RefuseIf(node.contype == CONSTR_EXCLUSION, "EXCLUDE", node.location);
   RefuseIf(node.deferrable || node.initdeferred, "DEFERRABLE", node.location);
-  RefuseIf(node.indexname != nullptr, "a constraint with USING INDEX", node.location);
+  RefuseIf(node.indexname != nullptr && node.contype == CONSTR_PRIMARY, "PRIMARY KEY USING INDEX",
+           node.location);
   RefuseIf(node.including != nullptr, "a constraint with INCLUDE", node.location);
   RefuseIf(node.fk_del_set_cols != nullptr, "a column list in ON DELETE", node.location);
   CheckStorageOptions(node.options, node.indexspace);
   ast::Constraint constraint{.name = ToText(node.conname),
                              .columns = ConvertNames(node.keys),
+                             .index_name = ToText(node.indexname),
                              .check = ConvertExpression(node.raw_expr),
                              .is_nulls_not_distinct = node.nulls_not_distinct,
                              .is_not_valid = node.skip_validation,

@@ -1,0 +1,130 @@
+#include "sql/functions/missing_names.h"
+
+#include <re2/re2.h>
+
+#include <algorithm>
+
+#include "sql/functions/registry.h"
+
+namespace snapshard::sql {
+namespace {
+
+using enum TypeId;
+
+constexpr std::string_view kFunctionNames =
+    "aclcontains acldefault aclexplode aclinsert aclremove acosd acosh amvalidate array_fill "
+    "asind asinh atan2d atand atanh bit_count convert corr cosd cot cotd current_query currtid2 "
+    "dexp dlog1 dlog10 dround dtrunc factorial get_bit get_current_ts_config getdatabaseencoding "
+    "gin_clean_pending_list hashtext hashtextextended int4inc int8dec int8inc is_normalized "
+    "isempty json_object json_strip_nulls jsonb_object jsonb_set_lax like loread lower_inc "
+    "lower_inf lowrite makeaclitem mxid_age nameconcatoid normalize notlike oidvectortypes "
+    "parse_ident point regexp_instr row_security_active satisfies_hash_partition set_bit setseed "
+    "similar_escape sind tand textlen timeofday timestamp timestamptz to_ascii trim_array unistr "
+    "upper_inc upper_inf ";
+
+constexpr std::string_view kFunctionFamilies =
+    "(brin|covar|enum|has|inet|jsonb_path|jsonb?_populate|lo|numeric|pg|range|regr|ts|txid)_.*|"
+    "to_reg.*|.*(larger|smaller|range|_subdiff)|.*(to_ts|to_record|xml|xpath).*";
+
+// A missing overload of a function that has others.
+struct Overload {
+  std::string_view name;
+  size_t min_argument_count;
+  TypeId first_type = kAny;
+};
+
+constexpr Overload kOverloads[] = {{"age", 1, kXid},
+                                   {"array_to_json", 2},
+                                   {"btrim", 2, kBytea},
+                                   {"gcd", 2, kNumeric},
+                                   {"has_schema_privilege", 3, kOid},
+                                   {"has_sequence_privilege", 3, kOid},
+                                   {"has_table_privilege", 3, kOid},
+                                   {"isfinite", 1, kInterval},
+                                   {"lcm", 2, kNumeric},
+                                   {"length", 2, kBytea},
+                                   {"like_escape", 2, kBytea},
+                                   {"ltrim", 2, kBytea},
+                                   {"pg_get_viewdef", 2},
+                                   {"pg_relation_size", 2},
+                                   {"pg_size_pretty", 1, kNumeric},
+                                   {"pg_terminate_backend", 2},
+                                   {"regexp_count", 3},
+                                   {"regexp_replace", 4},
+                                   {"regexp_substr", 3},
+                                   {"row_to_json", 2},
+                                   {"rtrim", 2, kBytea}};
+
+constexpr std::string_view kCatalogRelationNames =
+    "pg_aggregate pg_amop pg_amproc pg_authid pg_available_extension_versions "
+    "pg_available_extensions pg_backend_memory_contexts pg_cast pg_config pg_conversion "
+    "pg_cursors pg_db_role_setting pg_default_acl pg_event_trigger pg_file_settings "
+    "pg_foreign_data_wrapper pg_foreign_server pg_foreign_table pg_group pg_hba_file_rules "
+    "pg_ident_file_mappings pg_init_privs pg_language pg_largeobject pg_largeobject_metadata "
+    "pg_locks pg_matviews pg_operator pg_opfamily pg_parameter_acl pg_policies "
+    "pg_prepared_statements pg_prepared_xacts pg_publication_tables pg_replication_origin "
+    "pg_replication_origin_status pg_replication_slots pg_rules pg_seclabel pg_seclabels "
+    "pg_shadow pg_shdepend pg_shdescription pg_shmem_allocations pg_shseclabel "
+    "pg_stat_all_indexes pg_stat_all_tables pg_stat_archiver pg_stat_bgwriter pg_stat_database "
+    "pg_stat_database_conflicts pg_stat_gssapi pg_stat_progress_analyze "
+    "pg_stat_progress_basebackup pg_stat_progress_cluster pg_stat_progress_copy "
+    "pg_stat_progress_create_index pg_stat_progress_vacuum pg_stat_recovery_prefetch "
+    "pg_stat_replication pg_stat_replication_slots pg_stat_slru pg_stat_ssl pg_stat_subscription "
+    "pg_stat_subscription_stats pg_stat_sys_indexes pg_stat_sys_tables pg_stat_user_functions "
+    "pg_stat_user_indexes pg_stat_user_tables pg_stat_wal pg_stat_wal_receiver "
+    "pg_stat_xact_all_tables pg_stat_xact_sys_tables pg_stat_xact_user_functions "
+    "pg_stat_xact_user_tables pg_statio_all_indexes pg_statio_all_sequences pg_statio_all_tables "
+    "pg_statio_sys_indexes pg_statio_sys_sequences pg_statio_sys_tables pg_statio_user_indexes "
+    "pg_statio_user_sequences pg_statio_user_tables pg_statistic pg_statistic_ext_data pg_stats "
+    "pg_stats_ext pg_stats_ext_exprs pg_subscription pg_subscription_rel pg_timezone_abbrevs "
+    "pg_timezone_names pg_transform pg_ts_config pg_ts_config_map pg_ts_dict pg_ts_parser "
+    "pg_ts_template pg_user_mapping pg_user_mappings ";
+
+constexpr std::string_view kInformationSchemaNames =
+    "administrable_role_authorizations applicable_roles attributes character_sets "
+    "check_constraint_routine_usage collation_character_set_applicability collations "
+    "column_column_usage column_domain_usage column_options column_privileges column_udt_usage "
+    "constraint_table_usage data_type_privileges domain_constraints domain_udt_usage domains "
+    "element_types enabled_roles foreign_data_wrapper_options foreign_data_wrappers "
+    "foreign_server_options foreign_servers foreign_table_options foreign_tables "
+    "information_schema_catalog_name parameters role_column_grants role_routine_grants "
+    "role_table_grants role_udt_grants role_usage_grants routine_column_usage routine_privileges "
+    "routine_routine_usage routine_sequence_usage routine_table_usage routines sql_features "
+    "sql_implementation_info sql_parts sql_sizing table_privileges transforms "
+    "triggered_update_columns triggers udt_privileges usage_privileges user_defined_types "
+    "user_mapping_options user_mappings view_column_usage view_routine_usage view_table_usage ";
+
+// Each word of `words` ends with a space.
+bool ContainsWord(std::string_view words, std::string_view word) {
+  for (size_t end = 0; (end = words.find(' ')) != std::string_view::npos;
+       words.remove_prefix(end + 1)) {
+    if (words.substr(0, end) == word) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+bool IsMissingFunction(std::string_view name, std::span<const Type> argument_types) {
+  if (FindOverloads(name).empty()) {
+    static const auto* const families = new RE2(std::string(kFunctionFamilies));
+    return ContainsWord(kFunctionNames, name) || RE2::FullMatch(std::string(name), *families);
+  }
+  return std::ranges::any_of(kOverloads, [&](const Overload& overload) {
+    return overload.name == name && argument_types.size() >= overload.min_argument_count &&
+           (overload.first_type == kAny || argument_types[0].Is(overload.first_type));
+  });
+}
+
+bool IsMissingOperator(std::string_view name) { return ContainsWord("@? @@ ", name); }
+
+bool IsMissingSystemRelation(std::string_view schema, std::string_view name) {
+  if (schema == "information_schema") return ContainsWord(kInformationSchemaNames, name);
+  return (schema.empty() || schema == "pg_catalog") && ContainsWord(kCatalogRelationNames, name);
+}
+
+bool IsSystemColumn(std::string_view name) {
+  return ContainsWord("cmax cmin ctid tableoid xmax xmin ", name);
+}
+
+}  // namespace snapshard::sql

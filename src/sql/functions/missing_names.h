@@ -1,0 +1,19 @@
+#pragma once
+
+// What PostgreSQL 15 defines and Snapshard does not. After a failed lookup, these tell an
+// unsupported feature (0A000) from a misspelled name.
+
+#include <span>
+#include <string_view>
+
+#include "sql/types/type.h"
+
+namespace snapshard::sql {
+
+bool IsMissingFunction(std::string_view name, std::span<const Type> argument_types);
+bool IsMissingOperator(std::string_view name);
+// `schema` is empty for an unqualified name.
+bool IsMissingSystemRelation(std::string_view schema, std::string_view name);
+bool IsSystemColumn(std::string_view name);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,45 @@
+"""What PostgreSQL has and Snapshard lacks must fail with 0A000, not as an unknown name."""
+
+import psycopg
+
+# Omits the functions that only implement a type, an operator, an index method or an aggregate,
+# and those with variadic or polymorphic arguments.
+FUNCTION_CALLS = """
+SELECT format('SELECT pg_catalog.%I(%s) LIMIT 0', proname,
+              (SELECT string_agg(format('NULL::%s', type::regtype), ', ')
+               FROM unnest(proargtypes) type))
+FROM pg_proc p
+WHERE pronamespace = 'pg_catalog'::regnamespace AND proname !~ '^binary_upgrade|_validator$'
+  AND NOT EXISTS (SELECT FROM pg_type t WHERE typtype = 'p' AND t.oid = ANY (proargtypes))
+  AND provariadic = 0
+  AND prorettype NOT IN ('cstring'::regtype, 'internal'::regtype, 'trigger'::regtype)
+  AND obj_description(p.oid, 'pg_proc') !~ '^(implementation of|I/O|aggregate|deprecated)'
+  AND p.oid NOT IN (SELECT amproc FROM pg_amproc UNION SELECT castfunc FROM pg_cast)
+"""
+RELATION_QUERIES = """
+SELECT format('SELECT FROM %s LIMIT 0', oid::regclass) FROM pg_class
+WHERE relnamespace::regnamespace::text IN ('pg_catalog', 'information_schema')
+  AND relkind IN ('r', 'v') AND relname !~ '^_'
+"""
+
+
+def find_failures(connection, statements, sqlstate):
+    assert len(statements) > 100
+    failures = []
+    for (statement,) in statements:
+        try:
+            connection.execute(statement)
+        except psycopg.Error as error:
+            if error.sqlstate == sqlstate:
+                failures.append(statement)
+    return failures
+
+
+def test_no_function_of_postgresql_is_undefined(connection, postgresql_connection):
+    statements = postgresql_connection.execute(FUNCTION_CALLS).fetchall()
+    assert find_failures(connection, statements, "42883") == []
+
+
+def test_no_system_relation_of_postgresql_is_undefined(connection, postgresql_connection):
+    statements = postgresql_connection.execute(RELATION_QUERIES).fetchall()
+    assert find_failures(connection, statements, "42P01") == []
