@@ -15,6 +15,6 @@ Loops share nothing: each has its own manager session, mirror and data links.
   proxy would have been the only concurrent protocol code, and the only part outside the simulation.
 
 The price is more sessions at the manager, and more links that each carry the whole delta stream.
-The manager regulates itself: a proxy has one batch outstanding, so batches grow when it is slow.
+The manager regulates itself: a proxy's outstanding batches are limited, so they grow when it is slow.
 
 This was reasoned, not measured against a shared proxy.

@@ -25,7 +25,7 @@ uint16_t ChooseEventLoopCount(const Config& config, NodeId coordinator) {
   cpu_set_t cpu_set = {};
   sched_getaffinity(0, sizeof(cpu_set), &cpu_set);
   size_t core_count = CPU_COUNT(&cpu_set);
-  if (CountNodesOnHost(config, coordinator, NodeRole::kData) > 0) core_count /= 2;
+  if (CountNodesOnHost(config, coordinator, NodeRole::kData) > 0) core_count /= 3;
   const size_t share = core_count / CountNodesOnHost(config, coordinator, NodeRole::kCoordinator);
   return std::clamp<size_t>(share, 1, kMaxDefaultLoopCount);
 }
