@@ -62,6 +62,19 @@ class ApplyOperator final : public ReadingOperator<physical::Apply> {
   bool is_matched_ = false;
 };
 
+class CollectedScanOperator final : public NodeOperator<physical::CollectedScan> {
+ public:
+  using NodeOperator::NodeOperator;
+
+  Task<Status> Produce(RowBatch& batch, size_t /*row_count_hint*/) override {
+    batch.Reset(GetColumnCount());
+    CO_ASSIGN_OR_RETURN(const Value rows, Evaluate(*operation_.rows, {}, state_.context));
+    for (const Value& row : rows.AsArray().elements) batch.CopyRow(row.AsArray().elements);
+    is_finished_ = true;
+    co_return {};
+  }
+};
+
 class SubqueryResultOperator final : public ReadingOperator<physical::SubqueryResult> {
  public:
   SubqueryResultOperator(const physical::SubqueryResult& operation, OperatorSetup& setup)
@@ -129,6 +142,10 @@ class SubqueryResultOperator final : public ReadingOperator<physical::SubqueryRe
 
 OperatorPtr MakeOperator(const physical::Apply& operation, OperatorSetup& setup) {
   return std::make_unique<ApplyOperator>(operation, setup);
+}
+
+OperatorPtr MakeOperator(const physical::CollectedScan& operation, OperatorSetup& setup) {
+  return std::make_unique<CollectedScanOperator>(operation, setup);
 }
 
 OperatorPtr MakeOperator(const physical::SubqueryResult& operation, OperatorSetup& setup) {

@@ -184,8 +184,9 @@ class NodeDescriber : NodeFormatter {
   }
 
   std::string operator()(const Apply& apply) const {
-    constexpr std::string_view kKinds[] = {"Lookup Join", "Lookup Left Join", "Lookup Semi Join",
-                                           "Lookup Anti Join", "For Each Row"};
+    constexpr std::string_view kKinds[] = {"Lookup Join",      "Lookup Left Join",
+                                           "Lookup Semi Join", "Lookup Anti Join",
+                                           "For Each Row",     "Collect Rows"};
     return fmt::format("{}{}", kKinds[static_cast<int>(apply.kind)],
                        apply.guard ? " if " + Format(*apply.guard) : "");
   }
@@ -250,6 +251,7 @@ class NodeDescriber : NodeFormatter {
   }
   std::string operator()(const RecursiveUnion&) const { return "Recursive Union"; }
   std::string operator()(const SplitBatches&) const { return "Split Batches at Duplicate Keys"; }
+  std::string operator()(const CollectedScan&) const { return "Collected Rows"; }
   std::string operator()(const physical::SourceScan&) const { return "Copy Input"; }
   std::string operator()(const physical::VirtualTableScan& scan) const {
     return "System Table Scan on " + scan.name;

@@ -227,7 +227,8 @@ enum class ApplyKind : uint8_t {
   kLeft,
   kSemi,
   kAnti,
-  kEffect,  // Yields each left row once. The right child runs only for its writes and locks.
+  kEffect,   // Yields each left row once. The right child runs only for its writes and locks.
+  kCollect,  // For a RemoteApply: yields each left row once, and an array of its right rows.
 };
 
 // Whether a left row is yielded without a right row, once its run has ended.
@@ -392,6 +393,12 @@ struct SplitBatches : CoordinatorOnly {
   SNAPSHARD_FIELDS(keys)
 };
 
+// Yields the rows that ApplyKind::kCollect has put into an array.
+struct CollectedScan : CoordinatorOnly {
+  ExpressionPtr rows;
+  SNAPSHARD_FIELDS(rows)
+};
+
 struct SourceScan : CoordinatorOnly {};
 
 struct VirtualTableScan : CoordinatorOnly {
@@ -409,8 +416,8 @@ struct PhysicalNode {
                    physical::Cache, physical::ComputeKey, physical::LockKey, physical::FindConflict,
                    physical::WriteRow, physical::WriteEntry, physical::RaiseError, physical::Remote,
                    physical::RemoteApply, physical::BufferScan, physical::Enqueue,
-                   physical::RecursiveUnion, physical::SplitBatches, physical::SourceScan,
-                   physical::VirtualTableScan>;
+                   physical::RecursiveUnion, physical::SplitBatches, physical::CollectedScan,
+                   physical::SourceScan, physical::VirtualTableScan>;
 
   Operation operation;
   std::vector<PhysicalNode> children;

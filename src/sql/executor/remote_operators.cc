@@ -275,6 +275,7 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
     right_row_.resize(node_.children[1].columns.size());
     RETURN_IF_ERROR(stream.ReadRow(right_row_));
     const ApplyKind kind = operation_.apply.kind;
+    if (kind == ApplyKind::kCollect) collected_rows_.push_back(Value::FromArray(right_row_));
     if (kind == ApplyKind::kInner || kind == ApplyKind::kLeft) {
       const std::span<Value> columns =
           batch.CopyRow(left_rows_.GetRow(next_left_row_)).subspan(GetInputColumnCount());
@@ -284,7 +285,11 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
   }
 
   void FinishLeftRow(bool has_failed_guard, RowBatch& batch) {
-    if (has_failed_guard || physical::YieldsLeftRowAlone(operation_.apply.kind, is_matched_)) {
+    if (operation_.apply.kind == ApplyKind::kCollect) {
+      batch.MoveRow(left_rows_.GetRow(next_left_row_)).back() =
+          Value::FromArray(std::exchange(collected_rows_, {}));
+    } else if (has_failed_guard ||
+               physical::YieldsLeftRowAlone(operation_.apply.kind, is_matched_)) {
       batch.MoveRow(left_rows_.GetRow(next_left_row_));
     }
     ++next_left_row_;
@@ -305,6 +310,7 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
   GroupId next_group_ = 0;
   bool is_matched_ = false;
   Row right_row_;
+  Row collected_rows_;
 };
 
 }  // namespace

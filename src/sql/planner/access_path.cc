@@ -213,6 +213,28 @@ AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conju
   return best;
 }
 
+std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
+                                               const Conjuncts& conjuncts, const AccessPath& path,
+                                               StatementAnalysis& analysis) {
+  constexpr size_t kMaxBranchCount = 8;
+  const auto disjunction = std::ranges::find(conjuncts, ExpressionKind::kOr, &Expression::kind);
+  if (!path.scan.prefix.empty() || disjunction == conjuncts.end() ||
+      (*disjunction)->arguments.size() > kMaxBranchCount ||
+      (*disjunction)->Has(Expression::kVolatile)) {
+    return {};
+  }
+  Conjuncts shared = conjuncts;
+  std::erase(shared, *disjunction);
+  std::vector<Conjuncts> scans;
+  for (const ExpressionPtr& branch : (*disjunction)->arguments) {
+    Conjuncts& scan = scans.emplace_back(SplitConjuncts(branch));
+    scan.insert(scan.end(), shared.begin(), shared.end());
+    if (ChooseAccessPath(source, scan, {}, analysis).scan.prefix.empty()) return {};
+    shared.push_back(MakeNot(MakeBooleanTest(branch, true)));
+  }
+  return scans;
+}
+
 double ApplySelectivity(double row_count, const Conjuncts& conjuncts) {
   double result = row_count;
   for (const ExpressionPtr& conjunct : conjuncts) {

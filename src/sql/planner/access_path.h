@@ -29,6 +29,12 @@ struct OrderPreference {
 AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conjuncts,
                             const OrderPreference& preference, StatementAnalysis& analysis);
 
+// If `path` looks up no key but each branch of an OR can, returns the conjuncts of disjoint scans
+// that together yield the same rows.
+std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
+                                               const Conjuncts& conjuncts, const AccessPath& path,
+                                               StatementAnalysis& analysis);
+
 // Returns the number of `row_count` rows that are expected to satisfy `conjuncts`.
 double ApplySelectivity(double row_count, const Conjuncts& conjuncts);
 

@@ -43,6 +43,19 @@ std::optional<PlanNode> MakeExtremeRowInput(const Aggregate& aggregate, const Pl
   return std::nullopt;
 }
 
+// Returns one aggregate per call, if there are several and an index answers each of them.
+std::vector<PlanNode> SplitExtremes(const Aggregate& aggregate, const PlanNode& child,
+                                    StatementAnalysis& analysis) {
+  if (!aggregate.keys.empty() || aggregate.calls.size() < 2) return {};
+  std::vector<PlanNode> parts;
+  for (const AggregateCall& call : aggregate.calls) {
+    const Aggregate part{.calls = {call}};
+    if (!MakeExtremeRowInput(part, child, analysis) || HasSideEffects(child)) return {};
+    parts.push_back(MakeNode(part, child));
+  }
+  return parts;
+}
+
 // Hands out columns for expressions, and computes all of them in one projection.
 class InputColumns {
  public:
@@ -147,6 +160,16 @@ void AddTwoStepAggregate(PlanBuilder& builder, Subplan& plan, physical::Aggregat
 
 Subplan BuildNode(const Aggregate& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
+  if (const std::vector<PlanNode> parts =
+          SplitExtremes(operation, node.children[0], builder.GetAnalysis());
+      !parts.empty()) {
+    Subplan plan = builder.Build(parts[0], {});
+    for (const PlanNode& part : std::span(parts).subspan(1)) {
+      builder.AddApply(plan, physical::ApplyKind::kInner, nullptr,
+                       [&] { return builder.Build(part, {}); });
+    }
+    return plan;
+  }
   const std::optional<PlanNode> extreme_row =
       MakeExtremeRowInput(operation, node.children[0], builder.GetAnalysis());
   Request child_request{.columns = builder.AddReferences(node, {})};

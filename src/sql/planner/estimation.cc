@@ -16,7 +16,15 @@ class Estimator {
       : node_(node), conjuncts_(conjuncts), analysis_(analysis), depth_(depth) {}
 
   Estimate operator()(const TableScan& scan) const {
-    return ChooseAccessPath(scan.source, conjuncts_, {}, analysis_).estimate;
+    const AccessPath path = ChooseAccessPath(scan.source, conjuncts_, {}, analysis_);
+    const std::vector<Conjuncts> branches =
+        SplitIndexedDisjunction(scan.source, conjuncts_, path, analysis_);
+    Estimate total;
+    for (const Conjuncts& branch : branches) {
+      const Estimate part = ChooseAccessPath(scan.source, branch, {}, analysis_).estimate;
+      total = {total.row_count + part.row_count, total.cost + part.cost};
+    }
+    return branches.empty() ? path.estimate : total;
   }
 
   Estimate operator()(const Values& values) const {

@@ -55,6 +55,8 @@ class ConditionFinder {
 
   void AddConditions(const Expression& conjunct, std::vector<KeyCondition>& conditions) {
     if (conjunct.kind == kOr) return AddDisjunction(conjunct, conditions);
+    if (conjunct.kind == kCall && conjunct.function.definition->name == "~~")
+      return AddPatternRange(conjunct, conditions);
     const bool is_array = conjunct.kind == kAny && conjunct.function.definition == nullptr &&
                           conjunct.comparison == Comparison::kEqual;
     const bool is_comparison = (conjunct.kind == kComparison || conjunct.kind == kRowComparison) &&
@@ -105,6 +107,30 @@ class ConditionFinder {
       value = RoundToBigint(value);
     }
     conditions.push_back(std::move(condition));
+  }
+
+  // Text sorts bytewise, so the matches of a LIKE pattern lie in the range of its literal prefix.
+  void AddPatternRange(const Expression& like, std::vector<KeyCondition>& conditions) {
+    const ExpressionPtr& key = SkipRelabeling(like.arguments[0]);
+    const Expression& pattern = *like.arguments[1];
+    if (pattern.kind != kConstant || pattern.value.IsNull() || !UsesTable(key) ||
+        !(key->type.Is(TypeId::kText) || key->type.Is(TypeId::kVarchar))) {
+      return;
+    }
+    const std::string_view text = pattern.value.AsString();
+    std::string bound(text.substr(0, text.find_first_of("%_\\")));
+    const auto add_bound = [&](Comparison comparison) {
+      conditions.push_back({.comparison = comparison,
+                            .keys = {key},
+                            .values = {MakeConstant(Value::FromString(bound), TypeId::kText)},
+                            .is_exact = false});
+    };
+    if (!bound.empty()) add_bound(Comparison::kGreaterOrEqual);
+    // Only an ASCII character can be incremented without leaving UTF-8.
+    while (!bound.empty() && static_cast<unsigned char>(bound.back()) >= 0x7f) bound.pop_back();
+    if (bound.empty()) return;
+    ++bound.back();
+    add_bound(Comparison::kLess);
   }
 
   // Every branch must restrict the same key: to one value, or on the same side of the same value.

@@ -49,6 +49,28 @@ bool MergeIntoValues(const physical::Project& project, PhysicalNode& node) {
   return true;
 }
 
+// Returns the Remote at the bottom of a chain of nodes, if each group sends it only a few rows.
+PhysicalNode* FindSmallRemote(PhysicalNode& node) {
+  constexpr int64_t kMaxRowCount = 100;
+  if (node.children.size() != 1 || std::holds_alternative<physical::Cache>(node.operation))
+    return nullptr;
+  const auto* remote = std::get_if<physical::Remote>(&node.operation);
+  if (remote == nullptr) return FindSmallRemote(node.children[0]);
+  const auto* aggregate = std::get_if<physical::Aggregate>(&node.children[0].operation);
+  const auto* limit = std::get_if<physical::Limit>(&node.children[0].operation);
+  const auto is_small = [](const ExpressionPtr& count) {
+    return count->kind == ExpressionKind::kConstant &&
+           (count->value.IsNull() || count->value.AsInteger() <= kMaxRowCount);
+  };
+  const bool has_few_rows = (aggregate != nullptr && aggregate->keys.empty()) ||
+                            (limit != nullptr && !limit->limit.count->value.IsNull() &&
+                             is_small(limit->limit.count) && is_small(limit->limit.offset));
+  return has_few_rows && !remote->call.acquires_locks &&
+                 remote->call.route.kind == RouteKind::kAllGroups
+             ? &node
+             : nullptr;
+}
+
 // Whether each run of `right` needs only the node that has its left row.
 bool CanRunBesideLeft(const Subplan& left, const Subplan& right, const physical::Apply& apply) {
   if (right.site == Site::kAnywhere) return true;
@@ -350,38 +372,68 @@ void PlanAssembler::AddApply(Subplan& left, ApplyKind kind, const ExpressionPtr&
   scopes_.pop_back();
   if (guard) apply.guard = ResolveExpression(guard, left.node.columns);
 
+  const bool is_local =
+      (!guard || CanRunOnDataNode(*guard)) && CanRunBesideLeft(left, right, apply);
+  if (!is_local) Gather(left);
+  if (right.site == Site::kCoordinator && left.row_count >= kMinLoopRowCount &&
+      (!guard || CanRunOnDataNode(*guard))) {
+    PrefetchRemoteRows(left, right.node, apply);
+  }
   std::vector<ColumnId> columns = left.node.columns;
   if (yields_right)
     columns.insert(columns.end(), right.node.columns.begin(), right.node.columns.end());
-  if ((!guard || CanRunOnDataNode(*guard)) && CanRunBesideLeft(left, right, apply)) {
+  if (is_local) {
     if (kind == ApplyKind::kInner && !guard)
       AddColumns(right.distribution_columns, left.distribution_columns);
     // In a large scan every cursor changes threads, which short ranges cannot afford. A data node
     // still notices a long range by itself.
     left.is_large_scan = right.is_large_scan;
     left.acquires_locks |= right.acquires_locks;
-    Wrap(left, std::move(apply), std::move(columns));
-  } else {
-    Gather(left);
-    if (right.site != Site::kDataNodes) {
-      Wrap(left, std::move(apply), std::move(columns));
-    } else {
-      FragmentPlan fragment{.root = std::move(right.node),
-                            .result = kind == ApplyKind::kEffect ? FragmentResult::kNoRows
-                                      : yields_right             ? FragmentResult::kAllRows
-                                                                 : FragmentResult::kFirstRow,
-                            .is_batched = true,
-                            .is_large_scan = right.is_large_scan};
-      for (const ParameterBinding& binding : apply.bindings)
-        fragment.row_parameters.push_back(binding.parameter);
-      physical::RemoteApply remote;
-      remote.apply = std::move(apply);
-      remote.call = EncodeFragment(fragment, std::move(right.route), right.acquires_locks);
-      right.node = std::move(fragment.root);
-      Wrap(left, std::move(remote), std::move(columns));
-    }
+  } else if (right.site == Site::kDataNodes) {
+    return AddRemoteApply(left, std::move(right), std::move(apply), std::move(columns));
   }
+  Wrap(left, std::move(apply), std::move(columns));
   left.node.children.push_back(std::move(right.node));
+}
+
+void PlanAssembler::AddRemoteApply(Subplan& left, Subplan right, physical::Apply apply,
+                                   std::vector<ColumnId> columns) {
+  FragmentPlan fragment{
+      .root = std::move(right.node), .is_batched = true, .is_large_scan = right.is_large_scan};
+  if (apply.kind == ApplyKind::kEffect) fragment.result = FragmentResult::kNoRows;
+  if (apply.kind == ApplyKind::kSemi || apply.kind == ApplyKind::kAnti)
+    fragment.result = FragmentResult::kFirstRow;
+  for (const ParameterBinding& binding : apply.bindings)
+    fragment.row_parameters.push_back(binding.parameter);
+  physical::RemoteApply remote;
+  remote.apply = std::move(apply);
+  remote.call = EncodeFragment(fragment, std::move(right.route), right.acquires_locks);
+  Wrap(left, std::move(remote), std::move(columns));
+  left.node.children.push_back(std::move(fragment.root));
+}
+
+void PlanAssembler::PrefetchRemoteRows(Subplan& left, PhysicalNode& right, physical::Apply& apply) {
+  PhysicalNode* node = FindSmallRemote(right);
+  if (node == nullptr || apply.bindings.empty()) return;
+  physical::Remote remote = std::get<physical::Remote>(std::move(node->operation));
+  physical::Apply collect = apply;
+  collect.kind = ApplyKind::kCollect;
+  std::vector<ColumnId> columns = left.node.columns;
+  columns.push_back(AddColumn("rows", TypeId::kInternal));
+  AddRemoteApply(left,
+                 {.node = std::move(node->children[0]), .route = std::move(remote.call.route)},
+                 std::move(collect), std::move(columns));
+
+  // Both nodes set the same parameters, but `apply` reads left rows only between its runs.
+  apply.bindings.push_back({AddParameter("rows"), Position(left.node.columns.size() - 1)});
+  physical::CollectedScan scan;
+  scan.rows = MakeParameter(apply.bindings.back().parameter, TypeId::kInternal);
+  *node = {.operation = std::move(scan), .columns = node->columns};
+  if (!remote.merge_keys.empty()) {
+    *node = {.operation = physical::Sort{std::move(remote.merge_keys)},
+             .children = {*node},
+             .columns = node->columns};
+  }
 }
 
 void PlanAssembler::AddJoin(Subplan& left, Subplan right, physical::Join join,

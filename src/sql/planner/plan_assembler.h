@@ -144,6 +144,10 @@ class PlanAssembler {
   ExpressionPtr ResolveExpression(const ExpressionPtr& expression, std::span<const ColumnId> input);
   uint32_t ResolveOuterColumn(ColumnId column);
   void Wrap(Subplan& plan, PhysicalNode::Operation operation, std::vector<ColumnId> columns);
+  void AddRemoteApply(Subplan& left, Subplan right, physical::Apply apply,
+                      std::vector<ColumnId> columns);
+  // If `right` combines a few rows from each group, fetches them for batches of left rows instead.
+  void PrefetchRemoteRows(Subplan& left, PhysicalNode& right, physical::Apply& apply);
   void RefuseAsync(const Expression& expression);
 
   StatementAnalysis& analysis_;

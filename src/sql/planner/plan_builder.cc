@@ -205,9 +205,11 @@ Subplan PlanBuilder::BuildSubquery(const Subquery& subquery) {
                      : Build(subquery.plan, request);
   if (!plan.IsOnOneNode()) {
     KeepColumns(plan, request.columns);
-    if (is_exists) {
-      AddNode(plan, physical::Limit{.limit = {MakeBigint(1), MakeBigint(std::nullopt)},
-                                    .is_partial = true});
+    if (is_exists || subquery.kind == SubqueryKind::kScalar) {
+      // A second row makes a scalar subquery fail.
+      AddNode(plan,
+              physical::Limit{.limit = {MakeBigint(is_exists ? 1 : 2), MakeBigint(std::nullopt)},
+                              .is_partial = true});
     }
     Gather(plan);
   }

@@ -54,28 +54,6 @@ Subplan BuildGlobalIndexScan(PlanBuilder& builder, const TableReference& source,
   return plan;
 }
 
-Subplan BuildTableAccess(PlanBuilder& builder, const TableReference& source,
-                         const Conjuncts& conjuncts, const Request& request) {
-  AccessPath path = ChooseAccessPath(source, conjuncts, request.preference, builder.GetAnalysis());
-  ColumnSet columns = request.columns;
-  for (const ExpressionPtr& conjunct : path.remaining_conjuncts) {
-    builder.GetAnalysis().AddReferences(conjunct, columns);
-  }
-  Subplan plan;
-  if (path.scan.index != nullptr && path.scan.index->is_global) {
-    plan = BuildGlobalIndexScan(builder, source, path, columns);
-  } else {
-    plan = MakeRowScan(builder, source, std::move(path.scan), path.route, columns);
-    plan.order = std::move(path.order);
-    plan.is_large_scan = path.estimate.cost >= kMinLargeScanCost;
-    plan.row_count = path.estimate.row_count;
-    builder.AddFilter(plan, path.remaining_conjuncts);
-  }
-  plan.constant_columns = std::move(path.constant_columns);
-  plan.row_count = path.estimate.row_count;
-  return plan;
-}
-
 void FlattenAppend(PhysicalNode node, std::vector<PhysicalNode>& children) {
   if (std::holds_alternative<physical::Append>(node.operation)) {
     std::ranges::move(node.children, std::back_inserter(children));
@@ -109,6 +87,51 @@ Subplan BuildAppend(PlanBuilder& builder, std::vector<Subplan> inputs,
     plan.acquires_locks |= input.acquires_locks;
     FlattenAppend(std::move(input.node), plan.node.children);
   }
+  return plan;
+}
+
+Subplan BuildPath(PlanBuilder& builder, const TableReference& source, AccessPath path,
+                  const Request& request) {
+  ColumnSet columns = request.columns;
+  for (const ExpressionPtr& conjunct : path.remaining_conjuncts) {
+    builder.GetAnalysis().AddReferences(conjunct, columns);
+  }
+  Subplan plan;
+  if (path.scan.index != nullptr && path.scan.index->is_global) {
+    plan = BuildGlobalIndexScan(builder, source, path, columns);
+  } else {
+    plan = MakeRowScan(builder, source, std::move(path.scan), path.route, columns);
+    plan.order = std::move(path.order);
+    plan.is_large_scan = path.estimate.cost >= kMinLargeScanCost;
+    plan.row_count = path.estimate.row_count;
+    builder.AddFilter(plan, path.remaining_conjuncts);
+  }
+  plan.constant_columns = std::move(path.constant_columns);
+  plan.row_count = path.estimate.row_count;
+  return plan;
+}
+
+Subplan BuildTableAccess(PlanBuilder& builder, const TableReference& source,
+                         const Conjuncts& conjuncts, const Request& request) {
+  StatementAnalysis& analysis = builder.GetAnalysis();
+  AccessPath path = ChooseAccessPath(source, conjuncts, request.preference, analysis);
+  const std::vector<Conjuncts> branches =
+      SplitIndexedDisjunction(source, conjuncts, path, analysis);
+  if (branches.empty()) return BuildPath(builder, source, std::move(path), request);
+
+  std::vector<ColumnId> columns = source.columns;
+  if (const std::optional<ColumnId> key = builder.FindRowKeyColumn(source)) columns.push_back(*key);
+  std::erase_if(columns, [&](ColumnId column) { return !request.columns.contains(column); });
+  std::vector<Subplan> scans;
+  double row_count = 0;
+  for (const Conjuncts& branch : branches) {
+    scans.push_back(
+        BuildPath(builder, source, ChooseAccessPath(source, branch, {}, analysis), request));
+    builder.ArrangeColumns(scans.back(), columns);
+    row_count += scans.back().row_count;
+  }
+  Subplan plan = BuildAppend(builder, std::move(scans), std::move(columns));
+  plan.row_count = row_count;
   return plan;
 }
 
@@ -222,11 +245,11 @@ Subplan BuildNode(const Filter& operation, const BuildArguments& arguments) {
     const auto get_cost = [&](const Conjuncts& used) {
       const AccessPath path =
           ChooseAccessPath(scan->source, used, request.preference, builder.GetAnalysis());
-      return path.scan.prefix.size() + path.scan.lower.values.size() +
-                         path.scan.upper.values.size() ==
-                     0
-                 ? HUGE_VAL
-                 : path.estimate.cost;
+      const bool uses_keys =
+          !path.scan.prefix.empty() || !path.scan.lower.values.empty() ||
+          !path.scan.upper.values.empty() ||
+          !SplitIndexedDisjunction(scan->source, used, path, builder.GetAnalysis()).empty();
+      return uses_keys ? path.estimate.cost : HUGE_VAL;
     };
     // Without an index on the outer columns, a hash table takes the place of one.
     if (scan == nullptr || get_cost(conjuncts) >= get_cost(invariant)) {

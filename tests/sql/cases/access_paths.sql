@@ -21,6 +21,7 @@ insert into by_text select * from keyed;
 -- let condition: a > 5 or (a = 5 and b > 2) ; (a, b) in ((1, 1), (2, 2)) ; a is null ; a not in (1, 2, 3, 4, 5)
 -- let condition: d = 0.5 ; d = 1 and c = 'x' ; d > 1 ; d < 1 ; d >= 1 and d <= 1.5 ; d = 0 and c < 'x' ; (d, c) < (0.5, 'x')
 -- let condition: lower(c) = 'y' ; c = 'x' and b = 1 ; c = 'x' and b is not null ; c in ('x', '') ; d > 1 and b = 2 and a = 2
+-- let condition: a = 1 or d = 0.5 ; d = 1 or c = 'x' or a = 2 ; (a = 1 and b = 1) or lower(c) = 'y' ; c like 'x%' and b = 1 ; lower(c) like 'y_' ; lower(c) like 'y'
 select * from ${table} where ${condition};
 
 -- let order: a, b ; a desc, b desc ; a, b desc ; a nulls first, b desc ; a desc nulls last, b ; d desc, c, a, b ; d, c desc, a desc, b desc
@@ -33,7 +34,7 @@ select a from ${table} order by a offset 3 fetch first 2 rows with ties;
 select * from keyed limit -1;
 select * from keyed order by c offset -1;
 
--- let extreme: min(a) ; max(a) ; max(b) ; min(d) ; max(d)
+-- let extreme: min(a), max(a) ; max(d), min(a), count(*) ; min(a) ; max(a) ; max(b) ; min(d) ; max(d)
 select ${extreme} from ${table};
 select ${extreme} from ${table} where a = 1;
 select ${extreme} from ${table} where a = 100;
@@ -71,3 +72,16 @@ insert into spans values ('24 hours');
 insert into ratios values ('-0');
 update amounts set k = 2.00 where k = 2 returning k;
 select * from amounts;
+
+-- Subqueries through an index that every group has.
+-- let match: k.d = h.d ; k.d = h.d or k.a = h.b
+select *, (select count(*) + h.a from keyed k where ${match}), exists (select from keyed k where ${match} and k.a > 5) from heap h;
+select *, case when a > 3 then (select a from keyed k where ${match} order by b desc, a limit 1 offset 1) end from heap h;
+select *, (select k.a from keyed k where k.d = h.d and k.b = 4 and k.a > 3) from heap h;
+select *, (select k.a from keyed k where k.d = h.d) from heap h;
+select h.a, h.b, x.* from heap h, lateral (select a, b from keyed k where ${match} order by a desc, b limit 2) x;
+update keyed set b = b + 10 where a = 1 or d = 0.5 returning *;
+create table words (w varchar primary key);
+insert into words values ('a'), ('a%'), ('aé'), ('aéz'), ('aê'), ('b'), ('é'), ('éa'), ('a~'), ('');
+-- let pattern: a% ; aé% ; é% ; a\%% ; a_ ; % ; a~% ; a
+select * from words where w like '${pattern}';
