@@ -95,7 +95,8 @@ def test_run_passes_and_accounts_for_every_row(urls, options):
 
 
 def test_load_b_subtracts_the_pause_and_measures_the_in_flight_list(urls):
-    options = "--load --profile B --pause-ms 1000 --connections 40 --duration 2"
+    # Consecutive reports would make Snapshard reserve transaction IDs, which the list includes.
+    options = "--load --profile B --pause-ms 1000 --connections 40 --duration 2 --report none"
     result = run_wallet(urls, options)
     assert_passed(result)
     # Half of the pauses exceed 693 ms.
