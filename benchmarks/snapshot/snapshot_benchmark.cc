@@ -55,8 +55,9 @@ void ApplyDeltas(benchmark::State& state) {
   const double transaction_count = static_cast<double>(kDeltaCount * state.range(0));
   while (state.KeepRunning()) benchmark::DoNotOptimize(history.BuildLastSnapshot());
   state.counters["bytes_per_transaction"] = history.GetDeltas().bytes.size() / transaction_count;
-  state.counters["time_per_transaction"] = benchmark::Counter(
-      transaction_count, benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert);
+  state.counters["time_per_transaction"] =
+      benchmark::Counter(transaction_count, benchmark::Counter::kIsIterationInvariantRate |
+                                                benchmark::Counter::kInvert);
 }
 
 void SendWholeSnapshot(benchmark::State& state) {

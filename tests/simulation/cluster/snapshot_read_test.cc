@@ -196,7 +196,7 @@ TEST(DeposedManagerTest, ServesNoStaleSnapshotToABusyProxy) {
     SimulatedNode& node = cluster.GetNode(node_id);
     simulation.Block(node, old_primary);
     simulation.GetNetwork().BreakLinksBetween(node.GetHost(), old_primary.GetHost());
- if (node_id == GetManagerId(2)) simulation.RunFor(milliseconds(50));
+    if (node_id == GetManagerId(2)) simulation.RunFor(milliseconds(50));
   }
   ASSERT_TRUE(cluster.Run(1, UpdateAllRows(cluster.GetCoordinator(1).GetClient(), 2)).IsOk());
   ASSERT_EQ(cluster.deployment.GetState(old_primary.GetId()), MemberState::kPrimary);
