@@ -151,6 +151,8 @@ class IntervalParser {
     ASSIGN_OR_RETURN(const Quantity months, ParseQuantity(sign));
     if (years.fraction != 0 || months.fraction != 0) return MakeFormatError();
     if (std::abs(months.whole) > 11) return MakeRangeError();
+    // A date is not an interval: the day of "2024-01-31" is no negative field.
+    if (rest_.starts_with('-')) return MakeFormatError();
     RETURN_IF_ERROR(Add(years, TimeUnit::kYear));
     return Add(months, TimeUnit::kMonth);
   }

@@ -45,6 +45,10 @@ ALTER TABLE payments RESET (fillfactor);
 ALTER TABLE absent SET (fillfactor = 80);
 SELECT * FROM payments ORDER BY id;
 
+-- A date in a column of intervals.
+-- let date: '2024-01-31' ; '2024-01-01 03:00' ; '1-2-3' ; '1-2 -3' ; '2024-12-01' ; '01/02/2024'
+SELECT ${date}::interval;
+
 -- A missing feature is told from a misspelled name.
 -- expect: 0A000
 INSERT INTO refunds VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 1 RETURNING xmax = 0;

@@ -1,0 +1,59 @@
+# A ledger application as a trial
+
+A model that had not written the server wrote a ledger from PostgreSQL habits, after reading only `docs/`. It is kept as
+`tests/clients/ledger`: migrations, idempotent payments as one statement and as a pipeline, holds, refunds, a `SKIP LOCKED`
+outbox, statements with keyset pagination, reports, CSV import and export, and a read-only role. About 4,400 further
+statements, most of them combinations of lists, were compared with PostgreSQL 15 on 3 groups. Half of those were errors on both.
+
+All timings are single runs on a shared machine with a load average above 100, and data in memory. They show gaps of 3 times or more, nothing finer.
+
+## What it tripped over
+
+The application itself ran unchanged. The further statements found these:
+
+| Finding | Outcome |
+|---|---|
+| **Wrong answer:** `'2024-01-01 03:00'::interval` was read as 2024 years, 1 month, -1 day and 3 hours | Fixed: `22007` |
+| 515 of 1,225 function signatures of `pg_proc` gave `42883`, and 156 system relations `42P01`, as if misspelled; so did `ctid` and `xmax` with `42703` | Fixed: `0A000`. A list of names from memory had been the cause, so `test_missing_features.py` now takes them from PostgreSQL's catalog |
+| `jsonb_to_recordset($1) AS r(...)`, the usual way to send a batch | Added, except for array columns |
+| `ADD CONSTRAINT ... UNIQUE USING INDEX`; `ALTER TABLE ... SET (fillfactor)`; `jsonb_exists_any` | Added |
+| `COPY ... ENCODING 'WIN1252'`, which is how Excel saves plain CSV | Added |
+| Enums, domains, temporary tables, `LOCK`, advisory locks, `DEFERRABLE`, GIN, `MERGE`, `RETURNING xmax = 0` | Refused with `0A000`. An existing application with any of them needs changes |
+| `NULL::some_table` gives `42704`, and `numeric(6, '1')` gives `42601` | Open |
+| After a line feed in a quoted cell of a CRLF file, a `COPY` error counts that line, and PostgreSQL does not | Left: the number is the line of the file |
+| A migration that builds an index inside a transaction fails with `40001` beside writers, where PostgreSQL blocks them | Documented. Run it as a statement of its own |
+
+A wrong guess: under contention the pipeline failed with `26000`, "prepared statement does not exist", which looked like a fault of
+the server's retries. psycopg 3.1.7 does the same on PostgreSQL: it believes that a Parse message in an aborted pipeline took effect.
+
+## Plans
+
+With 50,000 accounts, 200,000 payments and 400,000 entries, 45 queries and writes gave PostgreSQL's results. The gaps, in ms:
+
+| Statement | First run | After planner changes | PostgreSQL |
+|---|---|---|---|
+| `source_id = 5 OR target_id = 5`, the history of an account | 40 | 3 | 1 to 6 |
+| `min(id), max(id)` | 26 | 2 | 1 |
+| `key LIKE 'k19999%'` | 57 | 2 | 1 to 2 |
+| A correlated `count(*)` by an index without the distribution column | 6,750 | 209 | 278 to 338 |
+| A replicated table, two left joins and `ROLLUP` | 3,170 | 3,045 | 920 to 955 |
+| `CREATE INDEX` on 200,000 rows | 379 to 539 | 240 to 605 | 102 to 157 |
+
+Payments per second with foreign keys, from pgbench, three alternating runs of 2 s:
+
+| Clients | Interactive | Pipeline | One statement |
+|---|---|---|---|
+| 1 | 632, 512, 453 | 956, 766, 672 | 605, 835, 710 |
+| 16 | 1,090, 930, 1,028 | 1,056, 1,417, 1,816 | 1,411, 1,657, 2,017 |
+
+On 3 million rows with `work_mem = 8MB`, joins, grouping, windows, `EXCEPT` and `count(DISTINCT)` raised no process's peak memory by more
+than 31 MiB. `NOT IN` took 105 MiB. `percentile_disc` does not spill, and took 461 MiB.
+
+## Concurrency
+
+22 interleavings of foreign keys, unique keys, savepoints, `SKIP LOCKED` and DDL were compared with PostgreSQL's `REPEATABLE READ`. 15
+were equal. Five differ because DDL aborts writers instead of taking a lock, and two give `40001` for a key that changed after the snapshot.
+
+For 70 s, six clients changed parents, children, unique values and distribution columns, while one rebuilt indexes and one checked
+snapshots, and 23 primaries and coordinators were killed and restarted. None of 3,416 snapshots had a duplicate or an orphan, and each of 54 built
+indexes agreed with a scan. `test_ledger.py` keeps a short form: it kills each group's primary during an index build, and then the manager's.
