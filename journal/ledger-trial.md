@@ -3,7 +3,7 @@
 A model that had not written the server wrote a ledger from PostgreSQL habits, after reading only `docs/`. It is kept as
 `tests/clients/ledger`: migrations, idempotent payments as one statement and as a pipeline, holds, refunds, a `SKIP LOCKED`
 outbox, statements with keyset pagination, reports, CSV import and export, and a read-only role. About 4,400 further
-statements, most of them combinations of lists, were compared with PostgreSQL 15 on 3 groups. Half of those were errors on both.
+statements, most of them combinations of lists, were compared with PostgreSQL 15 on 3 groups. Nearly half of those were errors on both.
 
 All timings are single runs on a shared machine with a load average above 100, and data in memory. They show gaps of 3 times or more, nothing finer.
 
@@ -28,7 +28,7 @@ the server's retries. psycopg 3.1.7 does the same on PostgreSQL: it believes tha
 
 ## Plans
 
-With 50,000 accounts, 200,000 payments and 400,000 entries, 45 queries and writes gave PostgreSQL's results. The gaps, in ms:
+With 50,000 accounts, 200,000 payments and 400,000 entries, about 50 queries and writes gave PostgreSQL's results. The gaps, in ms:
 
 | Statement | First run | After planner changes | PostgreSQL |
 |---|---|---|---|
@@ -52,7 +52,7 @@ than 31 MiB. `NOT IN` took 105 MiB. `percentile_disc` does not spill, and took 4
 ## Concurrency
 
 22 interleavings of foreign keys, unique keys, savepoints, `SKIP LOCKED` and DDL were compared with PostgreSQL's `REPEATABLE READ`. 15
-were equal. Five differ because DDL aborts writers instead of taking a lock, and two give `40001` for a key that changed after the snapshot.
+were equal. Five differ because DDL takes no lock and aborts writers instead, and two give `40001` for a key that changed after the snapshot.
 
 For 70 s, six clients changed parents, children, unique values and distribution columns, while one rebuilt indexes and one checked
 snapshots, and 23 primaries and coordinators were killed and restarted. None of 3,416 snapshots had a duplicate or an orphan, and each of 54 built
