@@ -1,0 +1,101 @@
+# An independent check of real processes
+
+The simulator runs the protocol code, but not the sockets, TLS, RocksDB, the SQL layer or the kernel, and its
+authors wrote the server. `tests/faults` was written by a model that had not written the server, from the promises
+and the user docs, before the first binary existed. It read server code only to diagnose a failure.
+
+## The promises, and what checks each
+
+| Promise | Source | Check |
+|---|---|---|
+| An acknowledged commit is stored, once | P1 | `check_transfers`, `check_balances`, `check_list_contents`, `check_counters`, `check_load_generator` |
+| An aborted transaction leaves nothing, and nobody reads it | P2 | `check_transfers`, `check_list_contents` |
+| Every later snapshot sees an acknowledged commit, on any coordinator | P1 | `check_commit_visibility`; the real-time edges of `check_snapshot_isolation` |
+| All or none of a transaction is visible, also on five groups | P2 | `check_totals`, `check_reports`, `check_snapshot_isolation`, `interrupt_commit` |
+| Of two concurrent writers of a row, at most one commits | P3 | `check_snapshot_isolation`, `check_list_contents`, `check_balances` |
+| The snapshot that a client is shown is the one that it reads under | The design family | `check_reads_match_snapshots` |
+| No ID is issued twice | P4 | `check_unique_ids` |
+| Snapshots never go backward | P4 | `check_snapshot_order`: one chain, in real-time order |
+| Writes resume within 10 s | P5 | `check_outages`, `check_timeouts`, `Injection.wait_for_failover` |
+| An unknown outcome settles within 30 s, to what is stored, on every coordinator | P5 | `check_outcomes` |
+| A dead coordinator's locks go, and it stops pinning `xmin` | The user's second failure | `check_xmin_advances`, `check_timeouts`, `interrupt_commit` |
+| Transactions in flight survive a manager failover | The user's third failure | `check_errors` on `held_write` |
+| Other groups are not delayed | Fault list | `check_outages`: 2 s, while a group is without a majority for 6 s |
+| A long report survives manager and data failovers | Fault list | `check_reports` |
+| A member with an old, empty or damaged disk never serves wrong data | Fault list, operations.md | It is made the primary under load; `check_replicas` |
+| A disk error ends a node with a message, and nothing else ends one | operations.md | Exit statuses, in `check_fault_assertions` |
+| A node of another cluster is refused | Fault list | `replace_with_foreign_node` |
+| A stalled or vanished client's locks are released | Fault list | `abandon_transaction` |
+| A saturated cluster has no failover or session expiry | Bounds | `saturate` reads the logs; `check_errors` |
+| Clients see only errors that they were told to handle | guarantees.md | `check_errors` |
+
+Not checked here: that old row versions are really removed once `xmin` advances (clients cannot see it), and
+a flush that fails once and then succeeds.
+
+## Decisions
+
+**One graph for isolation and real time.** The textbook test searches for a cycle without two adjacent
+anti-dependencies. Splitting each transaction into a begin and a commit vertex turns that into plain acyclicity, which
+`graphlib` decides in linear time. Real-time order is a chain of time vertices, so it needs O(n) edges and not O(n²).
+As a control, the recorder runs against PostgreSQL 15: REPEATABLE READ passed all 20 checks, and READ COMMITTED failed
+three (reports, the graph, and 40 reads that contradicted their snapshot, in 4 s).
+
+**Both ways of sending a transaction.** Fetching the ID switches off the coordinator's internal retry, so a recorder that
+always fetches it would never test that path. About a third of the transactions arrive whole, and only the stored rows settle them.
+
+**A fault lasts until the cluster has recovered from it.** With a fixed 5 s, a cluster that never fails over would pass a
+10 s limit. With a fixed 12 s, the catalog takes twice as long.
+
+**Commit steps without hooks in the server.** Packet filters decide which groups and managers a commit reaches. In the first
+run, the four transactions that were stopped before the manager's step were aborted, and the four after it committed.
+
+**A file system per node.** On an ext4 image, `fallocate` fills the disk, `fsfreeze` hangs a flush, and the shutdown ioctl without a
+log flush gives EIO and drops unflushed writes. A FUSE file system could do more, but would add Python to every flush.
+
+**What did not work.** libfaketime deadlocks in jemalloc's initialization, so a 30-line preloaded library moves the clock. The
+kernel has no netem, so wirefilter adds the delay. `damage_table_files` first found no file, since a store flushes only after 64 MiB of log;
+that also showed that the empty-disk faults had only replayed the log, so `erase_disk_after_flush` now forces a checkpoint.
+
+## Bugs in the server
+
+No run found a lost commit, a wrong read, a reused ID or a snapshot that went backward. All findings concern availability and errors.
+
+| # | Symptom | Cause | Fix, and how it was verified |
+|---|---|---|---|
+| 1 | A member that started on a full disk died with SIGABRT | RocksDB went on writing its own `LOG` file after ENOSPC, and Debian builds it with assertions | RocksDB logs through our logger. `fill_disk` passes for both roles |
+| 2 | After a coordinator's pause or partition, transactions that were 1 ms old got 72000, which applications do not retry | The session's expiry released their snapshots | First fix: 40001 if the snapshot is under 5 s old. The run on separate machines showed that a 6 s partition defeats that. Now it is always 40001 |
+| 3 | A healthy coordinator's session expired 1.0 s after its last batch, on a saturated machine | One reply that was 250 ms late made the proxy close its link. The manager took the close for a crash and allowed 0.5 s, less than a rotation through both standbys with TLS. Inferred from the timestamps and the code | 1 s on an established link, and a message before a deliberate close. Not seen again, at load averages above 100 |
+| 4 | A client that vanished before a response kept its locks for over 105 s, until the test reconnected it | TCP sends no keepalive while data is unacknowledged, and retransmits for about 15 minutes | The coordinator checks `TCP_INFO`: 60.0 s. `TCP_USER_TIMEOUT` was rejected, because it also ends a live client that reads slowly |
+| 5 | One data machine's disk at 10 IOPS took the whole cluster from 10,000 to 1,000 tps until it recovered | No single flush reached the 1.5 s limit for a handover | Hand over on accumulated lag behind the standbys. The first version reset the sum after one fast flush, and `slow_disk` still failed; now it decays. Outage 0.7-1.7 s. Not repeated on separate machines |
+| 6 | With the manager primary and a coordinator cut off together, outcomes settled in 5.7 s and locks stayed for 6.8 s | The new primary gave inherited sessions 5 s | 3 s: now 3.6 s and 4.6 s on one machine |
+| 7 | A primary that no coordinator reached caused an outage of 3.8 s; the goal is 2 s | | The manager: 1.7 s in later runs. **A data primary: still 3.5-3.7 s** |
+
+## Mistakes in the test
+
+No limit was changed. A second model reviewed the changes to the recorder and to `check_reports`.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| After a disk failure, a member could not start: "node.json is not a JSON object" | The test had restored an old directory with `cp` 90 s earlier, without a flush. The server does flush that file | The test flushes what it writes |
+| After a power loss of all machines, clients waited 15 s, which failed the 10 s limit | The dead machine had acknowledged their requests, and they had no TCP keepalive. No server can end that wait; the load generator was committing about 2.5 s after the restart | Keepalive in the recorder, and in guarantees.md. Same limits |
+| Reports failed at `COMMIT`, minutes after any fault | An earlier fault had expired their coordinator's session. They had read correctly ever since, under the pinned snapshot | A report polls its own status, and the abort must fall within a fault of its coordinator |
+| Healthy coordinators' probes stalled 1.1-1.7 s when another coordinator restarted, and 2.3 s at the start of one run | asyncpg's SCRAM blocks its event loop, which they shared with the reconnecting clients | One process per coordinator, and all clients connect before any starts: 0.1-0.7 s |
+| Stalls of 2.5 s and two failovers in a healthy cluster, at a peak of 1,288 tps | Autogroup scheduling gave the 21 nodes together the weight of one of about 80 runnable compilers | Each node gets its own session, as under `cluster up`: 4,928 tps and no failover on the same busy machine |
+
+## Runs
+
+The single machine was shared, with load averages of 45 to 130 on 32 cores. The disk images were in memory except in the first run.
+
+| Run | Faults | Recorded transactions | Result |
+|---|---|---|---|
+| First catalog, in parts | About 110 | About 480,000 | Bugs 1-4 and 7, and three of the test's own mistakes |
+| 12 machines, 10,000 tps, 405 s: partitions, pauses, power loss, loss and delay, a slow disk, clock jumps | 18 | 195,000 | Bugs 2, 5 and 6; the missing keepalive |
+| 12 machines, 3,000 tps, 385 s: power loss, partitions, a data and a manager machine destroyed and replaced | 11 | 200,000 | The remainder of bug 2 |
+| Catalog after the fixes, with IDs granted ahead of use, in three parts | 109 | 320,000 | All checks pass |
+| Kill, pause and isolate with twice the sustainable load offered | 33 | 109,000 | All checks pass |
+| Control: `fdatasync` preloaded as a no-op, then `cut_power:all` | 1 | | Fails, as it must: the cluster refuses to resume |
+
+The separate machines cost 16.6 core-hours. Their tunnels used twice the CPU of the server, and the transfers' p99 was 78 ms at 1,000 tps
+without any fault, so the time until p99 is under 50 ms could not be measured there. At 10,000 tps (half of the peak), p99 was back at its
+healthy 130 ms 2 to 3 s after a power loss, and 5 to 10 s after a partition or pause: the backlog of a 1.7 s outage drains at only
+the spare capacity.
