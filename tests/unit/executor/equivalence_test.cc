@@ -40,22 +40,21 @@ constexpr std::string_view kStatements[] = {
     "SELECT b.n, a.t FROM b JOIN a ON a.id = b.n ORDER BY b.id, b.n",
     "SELECT count(*) FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k AND b.v > a.v + 12)",
     "SELECT count(*) FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.k = a.k AND b.v = a.v)",
-    "SELECT count(*) FROM (SELECT * FROM a WHERE id < 300) a JOIN (SELECT * FROM b WHERE n < 900) "
-    "b ON a.k < b.k",
+    R"(SELECT count(*) FROM (SELECT * FROM a WHERE id < 300) a JOIN (SELECT * FROM b WHERE n
+       < 900) b ON a.k < b.k)",
     "SELECT k IN (SELECT k FROM b WHERE v = 3), count(*) FROM a GROUP BY 1 ORDER BY 1",
     "SELECT sum((SELECT max(n) FROM b WHERE b.k = a.k)) FROM a",
     "SELECT id, (SELECT sum(n) FROM b WHERE b.id = a.id) FROM a WHERE id % 1000 < 300 ORDER BY id",
-    "SELECT x.n, y.n FROM b x, LATERAL (SELECT n FROM b WHERE id = x.id AND n >= x.n LIMIT 1) y "
-    "ORDER BY 1",
-    "SELECT id, rank() OVER (ORDER BY k), lag(t, 500) OVER (ORDER BY id), "
-    "sum(v) OVER (ORDER BY id ROWS BETWEEN 300 PRECEDING AND 20 FOLLOWING) FROM a ORDER BY id",
+    R"(SELECT x.n, y.n FROM b x, LATERAL (SELECT n FROM b WHERE id = x.id AND n >= x.n LIMIT
+       1) y ORDER BY 1)",
+    R"(SELECT id, rank() OVER (ORDER BY k), lag(t, 500) OVER (ORDER BY id), sum(v) OVER
+       (ORDER BY id ROWS BETWEEN 300 PRECEDING AND 20 FOLLOWING) FROM a ORDER BY id)",
     "WITH c AS (SELECT id, t FROM a) SELECT count(*) FROM c x JOIN c y ON x.t = y.t",
-    "WITH RECURSIVE c AS (SELECT id, 0 d FROM a UNION ALL SELECT a.id, d + 1 FROM c JOIN a ON a.id "
-    "= c.id * 2) "
-    "SELECT d, count(*) FROM c GROUP BY d ORDER BY d",
+    R"(WITH RECURSIVE c AS (SELECT id, 0 d FROM a UNION ALL SELECT a.id, d + 1 FROM c JOIN a
+       ON a.id = c.id * 2) SELECT d, count(*) FROM c GROUP BY d ORDER BY d)",
     "WITH u AS (UPDATE a SET id = id + 20000, t = t || t RETURNING *) SELECT * FROM u ORDER BY id",
-    "WITH d AS (DELETE FROM a WHERE v < 9 RETURNING *) INSERT INTO b SELECT id, length(t), k, v "
-    "FROM d",
+    R"(WITH d AS (DELETE FROM a WHERE v < 9 RETURNING *) INSERT INTO b SELECT id, length(t),
+       k, v FROM d)",
     "SELECT * FROM b ORDER BY id, n FOR UPDATE",
 };
 
