@@ -67,7 +67,8 @@ FLOWS = {
             "SELECT id FROM items WHERE id IN (1, {0}) OR label IN({0})OR false ORDER BY id",
             "SELECT count(*) FROM items WHERE {0} - amount < 0 AND {0} IS NOT NULL",
             "BEGIN; INSERT INTO items VALUES (4, 1, {}) RETURNING label; ROLLBACK",
-            "ROLLBACK; UPDATE items SET label = 'a;' || {0}::text /* '1' */ WHERE id = 2 RETURNING *",
+            "ROLLBACK; UPDATE items SET label = 'a;' || {0}::text /* '1' */ WHERE id = 2 "
+            "RETURNING *",
         ]
         for literal in [
             "20", "-20", "- (3)", "2147483647", "2147483648", "-2147483648", "4000000000",
@@ -176,7 +177,8 @@ FLOWS = {
         encode_bind(5, 1, "uno", statement="s") + encode_describe("P") + encode_execute() + SYNC,
     ],
     "formats": [
-        encode_parse("SELECT id, amount, label FROM items WHERE id = $1 OR amount = $2", "s") + SYNC,
+        encode_parse("SELECT id, amount, label FROM items WHERE id = $1 OR amount = $2", "s")
+        + SYNC,
         *(
             encode_bind(*values, statement="s", formats=formats, result_formats=result_formats)
             + encode_describe("P") + encode_execute() + SYNC
@@ -261,7 +263,8 @@ FLOWS = {
     ],
     "copy in": [
         (encode_query("COPY items FROM STDIN"), "G"),
-        encode_copy_data("4\t4") + FLUSH + encode_copy_data("0\t\\N\n5\t50\ta\\tb\n\\.\n") + COPY_DONE,
+        encode_copy_data("4\t4") + FLUSH + encode_copy_data("0\t\\N\n5\t50\ta\\tb\n\\.\n")
+        + COPY_DONE,
         encode_query("COPY items (label, id) FROM STDIN csv header; SELECT count(*) FROM items")
         + encode_copy_data('label,id\r\n"a,""b",6\r\n,7\r\n"",8') + COPY_DONE,
         encode_statement("COPY items (id) FROM STDIN (FORMAT binary)") + SYNC
@@ -269,6 +272,16 @@ FLOWS = {
         encode_query("COPY items FROM STDIN (FORMAT csv, DELIMITER ';', NULL 'n', QUOTE '''', "
                      "FORCE_NOT_NULL (label), HEADER match) WHERE id < 11")
         + encode_copy_data("id;amount;label\n10;n;n\n11;1;';'\n") + COPY_DONE,
+    ],
+    "copy in with a single-byte encoding": [
+        encode_query(f"COPY items FROM STDIN (FORMAT csv, ENCODING '{encoding}')")
+        + encode_copy_data(b"%d,1,%b\n" % (id, label)) + COPY_DONE
+        for id, (encoding, label) in enumerate(
+            [("WIN1252", b"\x80\xfc"), ("windows-1250", b"\xf8"), ("LATIN1", b"\xe9\xa4"),
+             ("LATIN9", b"\xa4"), ("ISO-8859-2", b"\xf8"), ("UTF8", b"\xc3\xa9"),
+             ("WIN1252", b"\x81")],
+            start=4,
+        )
     ],
     "failed copy in": [
         *(

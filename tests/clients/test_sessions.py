@@ -125,7 +125,8 @@ def test_newer_protocol_version_is_negotiated_down(open_wire):
         "SET standard_conforming_strings = off",
         "SET extra_float_digits = 0",
         "DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT 1",
-        "COPY accounts FROM STDIN (ENCODING 'WIN1252')",
+        "COPY accounts FROM STDIN (ENCODING 'SJIS')",
+        "COPY accounts TO STDOUT (ENCODING 'WIN1252')",
         "LISTEN channel",
     ],
 )
@@ -313,7 +314,8 @@ def test_transaction_functions(cluster):
     for ending, expected_status in [("COMMIT", "committed"), ("ROLLBACK", "aborted")]:
         first.execute("BEGIN")
         (transaction_id,) = first.execute("SELECT pg_current_xact_id()").fetchone()
-        xmin, xmax, in_flight = second.execute("SELECT pg_current_snapshot()").fetchone()[0].split(":")
+        (snapshot,) = second.execute("SELECT pg_current_snapshot()").fetchone()
+        xmin, xmax, in_flight = snapshot.split(":")
         assert int(xmin) <= int(transaction_id) < int(xmax)
         assert transaction_id in in_flight.split(",")
         assert get_status(transaction_id) == "in progress"

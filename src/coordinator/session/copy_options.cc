@@ -86,11 +86,9 @@ Status ApplyColumnOption(const Option& option, bool is_from, CopyFormat& format)
 
 Status ApplyOption(const Option& option, bool is_from, CopyFormat& format) {
   const std::string& name = option.name;
-  // FREEZE only affects PostgreSQL's vacuum.
-  if (name == "format" || name == "freeze" || name == "shard") return {};
+  // FREEZE only affects PostgreSQL's vacuum, and RunCopy() handles ENCODING.
+  if (name == "format" || name == "encoding" || name == "freeze" || name == "shard") return {};
   if (name == "header") return ApplyHeaderOption(option, is_from, format);
-  if (name == "encoding")
-    return VariableValues().SetText("client_encoding", option.value.value_or(""));
   if (name == "delimiter" || name == "null") {
     if (format.kind == Kind::kBinary) {
       return MakeError(sql_state::kSyntaxError, "cannot specify {} in BINARY mode", name);

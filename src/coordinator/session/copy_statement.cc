@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "coordinator/session/copy_options.h"
+#include "coordinator/session/encoding_converter.h"
 #include "coordinator/session/statement_runner.h"
 #include "coordinator/session/value_formats.h"
 #include "pgwire/copy_reader.h"
@@ -18,15 +19,28 @@ pgwire::Format GetValueFormat(const CopyFormat& format) {
   return format.kind == CopyFormat::Kind::kBinary ? pgwire::Format::kBinary : pgwire::Format::kText;
 }
 
+// Returns null if the data needs no conversion.
+Result<std::unique_ptr<EncodingConverter>> CreateConverter(const sql::ast::Copy& copy,
+                                                           const CopyFormat& format) {
+  const auto option = std::ranges::find(copy.options, "encoding", &sql::ast::Option::name);
+  if (option == copy.options.end()) return nullptr;
+  ASSIGN_OR_RETURN(auto converter, EncodingConverter::Create(option->value.value_or("")));
+  if (converter == nullptr || (copy.is_from && format.kind != CopyFormat::Kind::kBinary))
+    return converter;
+  return MakeError(sql_state::kFeatureNotSupported,
+                   "COPY TO and binary COPY support only the encoding UTF8");
+}
+
 // Turns the client's CopyData messages into rows.
 class CopyInput final : public sql::RowSource {
  public:
   CopyInput(SessionState& session, const CopyFormat& format, std::span<const sql::Type> types,
-            std::string_view table_name)
+            std::string_view table_name, EncodingConverter* converter)
       : session_(session),
         format_(format),
         types_(types),
         table_name_(table_name),
+        converter_(converter),
         settings_(session.GetSettings()),
         reader_(format) {}
 
@@ -71,7 +85,10 @@ class CopyInput final : public sql::RowSource {
                      pgwire::PeekMessage(session_.connection.GetInput(), pgwire::kMaxMessageSize));
     if (!message) return false;
     session_.connection.ConsumeInput(message->GetFramedSize());
-    if (message->type == pgwire::frontend::kCopyData) {
+    if (message->type == pgwire::frontend::kCopyData && converter_ != nullptr) {
+      ASSIGN_OR_RETURN(const std::string text, converter_->ConvertToUtf8(message->body));
+      reader_.AppendData(text);
+    } else if (message->type == pgwire::frontend::kCopyData) {
       reader_.AppendData(message->body);
     } else if (message->type == pgwire::frontend::kCopyDone) {
       reader_.EndData();
@@ -138,6 +155,7 @@ class CopyInput final : public sql::RowSource {
   const CopyFormat& format_;
   std::span<const sql::Type> types_;
   std::string_view table_name_;
+  EncodingConverter* converter_;  // May be null.
   sql::SessionSettings settings_;
   pgwire::CopyReader reader_;
   std::deque<LineOffset> line_offsets_;
@@ -147,8 +165,9 @@ class CopyInput final : public sql::RowSource {
 };
 
 Task<Result<uint64_t>> RunCopyFrom(SessionState& session, PreparedStatement& prepared,
-                                   const CopyFormat& format, std::string_view table_name) {
-  CopyInput input(session, format, prepared.plan->result->types, table_name);
+                                   const CopyFormat& format, std::string_view table_name,
+                                   EncodingConverter* converter) {
+  CopyInput input(session, format, prepared.plan->result->types, table_name, converter);
   CO_ASSIGN_OR_RETURN(const auto execution,
                       StartExecution(session, prepared, {.row_source = &input}));
   pgwire::WriteCopyResponse(session.connection.GetOutput(), pgwire::backend::kCopyInResponse,
@@ -233,7 +252,9 @@ Task<Result<uint64_t>> RunCopy(SessionState& session, std::shared_ptr<ParsedStat
                       ParseCopyOptions(copy, prepared.plan->result->fields));
   CO_ASSIGN_OR_RETURN(const auto only_group,
                       ParseShardOption(copy, session.block.GetTransaction().GetGroupCount()));
-  if (copy.is_from) co_return co_await RunCopyFrom(session, prepared, format, copy.table.name);
+  CO_ASSIGN_OR_RETURN(const auto converter, CreateConverter(copy, format));
+  if (copy.is_from)
+    co_return co_await RunCopyFrom(session, prepared, format, copy.table.name, converter.get());
   co_return co_await RunCopyTo(session, prepared, format, only_group);
 }
 

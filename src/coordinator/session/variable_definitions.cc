@@ -238,6 +238,9 @@ constexpr Definition kDefinitions[] = {
     {"default_tablespace", "", AcceptOnlyDefault},
     {"default_with_oids", "off", ParseFixedBoolean},
     {"extra_float_digits", "1", ParseExtraFloatDigits},
+    {"lc_monetary", "C", AcceptOnlyDefault},
+    {"lc_numeric", "C", AcceptOnlyDefault},
+    {"lc_time", "C", AcceptOnlyDefault},
     {"quote_all_identifiers", "off", ParseFixedBoolean},
     {"session_replication_role", "origin", AcceptOnlyDefault},
     {"transform_null_equals", "off", ParseFixedBoolean},
@@ -251,7 +254,9 @@ constexpr Definition kDefinitions[] = {
 
     // Applications and dumps set these. They cannot change a result, and have no effect.
     {"check_function_bodies", "on", ParseBoolean},
+    {"deadlock_timeout", "1s", AcceptAnyText},
     {"default_transaction_deferrable", "off", ParseBoolean},
+    {"effective_cache_size", "4GB", AcceptAnyText},
     {"enable_bitmapscan", "on", ParseBoolean},
     {"enable_hashagg", "on", ParseBoolean},
     {"enable_hashjoin", "on", ParseBoolean},
@@ -265,9 +270,11 @@ constexpr Definition kDefinitions[] = {
     {"maintenance_work_mem", "64MB", AcceptAnyText},
     {"max_parallel_workers_per_gather", "0", AcceptAnyText},
     {"plan_cache_mode", "auto", AcceptAnyText},
+    {"random_page_cost", "4", AcceptAnyText},
     {"row_security", "on", ParseBoolean},
     {"synchronize_seqscans", "on", ParseBoolean},
     {"synchronous_commit", "on", AcceptAnyText},
+    {"temp_buffers", "8MB", AcceptAnyText},
     {"xmloption", "content", AcceptAnyText},
 };
 
