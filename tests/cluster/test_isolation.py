@@ -81,3 +81,10 @@ def test_scenario(cluster, steps):
 @pytest.mark.parametrize("steps", read_scenarios("anomalies.txt"))
 def test_postgresql_gives_the_expected_results(postgresql_url, steps):
     run_scenario([postgresql_url], steps)
+
+
+def test_the_two_accounts_are_on_different_shards(connection):
+    connection.execute(SETUP)
+    plans = [connection.execute(f"EXPLAIN SELECT FROM accounts WHERE id = {id}") for id in (1, 2)]
+    shards = {re.search(r"on shard (\d+)", str(plan.fetchall()))[1] for plan in plans}
+    assert len(shards) == 2

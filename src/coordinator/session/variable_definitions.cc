@@ -189,7 +189,7 @@ Result<std::string> ParseTimeZone(const Definition& /*definition*/, std::string_
 
 Result<std::string> ParseMessageLevel(const Definition& definition, std::string_view text,
                                       VariableValues& values) {
-  const std::string level = ToLowerCase(text);
+  std::string level = ToLowerCase(text);
   if (level == "error") {
     values.min_notice_severity = pgwire::Severity::kError;
   } else if (level == "warning") {
@@ -284,8 +284,7 @@ std::span<const VariableDefinition> GetVariableDefinitions() { return kDefinitio
 
 const VariableDefinition* FindVariableDefinition(std::string_view name) {
   const auto* definition = std::ranges::find_if(kDefinitions, [&](const Definition& candidate) {
-    return candidate.name.size() == name.size() &&
-           strncasecmp(candidate.name.data(), name.data(), name.size()) == 0;
+    return candidate.name.size() == name.size() && ToLowerCase(candidate.name) == ToLowerCase(name);
   });
   return definition == std::end(kDefinitions) ? nullptr : definition;
 }
