@@ -37,11 +37,17 @@ bool VersionOverlay::EntryOrder::operator()(const Key& left, const Entry& right)
 
 void VersionOverlay::AddSegment(const WriteSet& write_set, std::string_view segment) {
   Decoder decoder(segment);
+  std::optional<Entries::iterator> previous;
   while (!decoder.IsAtEnd()) {
     Key key(decoder.Read<RowWrite>().key);
     CHECK(!decoder.HasFailed());
     key.record_size = static_cast<uint32_t>(decoder.GetRemainingBytes().data() - key.data);
-    CHECK(entries_.insert({key, &write_set}).second);
+    const Entry entry{key, &write_set};
+    const size_t entry_count = entries_.size();
+    // A segment is sorted, so the hint spares most rows of a large one the search from the root.
+    previous =
+        previous ? entries_.insert(std::next(*previous), entry) : entries_.insert(entry).first;
+    CHECK_GT(entries_.size(), entry_count);
   }
 }
 
@@ -81,6 +87,17 @@ VersionOverlay::Lookup VersionOverlay::FindNewest(std::string_view key,
   const Key search_key(key);
   return FindVersion(entries_.lower_bound(search_key), search_key, snapshot,
                      /*requires_visibility=*/false);
+}
+
+std::vector<RowVersion> VersionOverlay::ListUndecided(std::string_view key) const {
+  std::vector<RowVersion> versions;
+  const Key search_key(key);
+  for (auto entry = entries_.lower_bound(search_key);
+       entry != entries_.end() && CompareWithPrefix(entry->key, search_key) == 0; ++entry) {
+    if (entry->write_set->outcome == TransactionOutcome::kInProgress)
+      versions.push_back(entry->GetVersion());
+  }
+  return versions;
 }
 
 TransactionId VersionOverlay::ScanVisible(KeyRange& range, const Snapshot& snapshot,

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "storage/key_range.h"
 #include "storage/row_run.h"
@@ -34,6 +35,8 @@ class VersionOverlay {
   Lookup FindVisible(std::string_view key, const Snapshot& snapshot) const;
   // Finds the newest committed version, whether or not it is visible.
   Lookup FindNewest(std::string_view key, const Snapshot& snapshot) const;
+  // Returns the versions of `key` whose writers have no outcome yet.
+  std::vector<RowVersion> ListUndecided(std::string_view key) const;
 
   // Replaces `run` by the visible versions of `range`, and truncates `range` if `limit` is reached.
   // Returns an ID as in Lookup::undecided_id, or kInvalidTransactionId if `run` is complete.
