@@ -6,12 +6,13 @@ import os
 import random
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from support.cluster import wait_until
+from support.cluster import kill_processes, wait_until
 
 ROW_COUNT = 2000
 LARGE_ROW_COUNT = 50_000
@@ -50,9 +51,9 @@ def get_sqlstate(connection, statement):
 
 
 @contextlib.contextmanager
-def run_writers(cluster):
+def run_writers(cluster, round_index=0):
     """Changes rows other than row 1, without violating any of CONSTRAINTS."""
-    codes = itertools.count(LARGE_ROW_COUNT + 1)
+    codes = itertools.count(LARGE_ROW_COUNT + 1 + round_index * 10_000_000)
     stop_event = threading.Event()
     commit_counts = [0] * WRITER_COUNT
 
@@ -162,6 +163,45 @@ def test_an_interrupted_build_is_removed(start_cluster, interruption):
             cluster.kill(coordinator_name)
         wait_until(lambda: not has_relation(observer, "by_code"))
     observer.execute("INSERT INTO t VALUES (-1, 1, 1, 1)")
+
+
+@pytest.mark.parametrize("kind, duplicate_sqlstate", [("INDEX", None), ("UNIQUE INDEX", "23505")])
+def test_a_build_across_a_failover_is_complete_or_absent(start_cluster, kind, duplicate_sqlstate):
+    cluster = start_cluster(groups=2, coordinators=2)
+    builder, observer = cluster.connect(0), cluster.connect(1)
+    observer.execute(SCHEMA)
+    observer.execute(
+        "INSERT INTO t SELECT n, n, 0, 1 FROM generate_series(%s::int, %s) n",
+        [ROW_COUNT + 1, LARGE_ROW_COUNT],
+    )
+    statement = f"CREATE {kind} by_code ON t (code)"
+    start_time = time.monotonic()
+    builder.execute(statement)
+    build_duration = time.monotonic() - start_time
+
+    # The first failover precedes the scan. The others fall at about these fractions of a build.
+    for round_index, fraction in enumerate([0, 0.3, 0.6, 0.9]):
+        observer.execute("DROP INDEX IF EXISTS by_code")
+        cluster.wait_until_recovered()
+        primary_pid = cluster.wait_for_primary(round_index % 2)["pid"]
+        with ThreadPoolExecutor(1) as pool, run_writers(cluster, round_index):
+            if fraction == 0:
+                os.kill(primary_pid, signal.SIGSTOP)
+            build = pool.submit(get_sqlstate, builder, statement)
+            wait_until(lambda: build.done() or has_relation(observer, "by_code"))
+            time.sleep(fraction * build_duration)
+            kill_processes([primary_pid])
+            sqlstate = build.result(timeout=120)
+        assert sqlstate in (None, "40001")
+        is_built = sqlstate is None
+        assert has_relation(observer, "by_code") == is_built
+        plan = observer.execute(f"EXPLAIN {INDEX_CHECK_QUERY}").fetchall()
+        assert ("by_code" in str(plan)) == is_built
+        assert observer.execute(INDEX_CHECK_QUERY).fetchone() == (0, 0)
+        expected_sqlstate = duplicate_sqlstate if is_built else None
+        assert get_sqlstate(observer, "INSERT INTO t VALUES (-1, 1, 1, 1)") == expected_sqlstate
+        observer.execute("DELETE FROM t WHERE id = -1")
+        cluster.run("up")
 
 
 def test_sessions_draw_distinct_sequence_values(cluster, connection):
