@@ -95,9 +95,10 @@ def test_run_passes_and_accounts_for_every_row(urls, options):
 
 
 def test_load_b_subtracts_the_pause_and_measures_the_in_flight_list(urls):
-    # Consecutive reports would make Snapshard reserve transaction IDs, which the list includes.
-    options = "--load --profile B --pause-ms 1000 --connections 40 --duration 2 --report none"
-    result = run_wallet(urls, options)
+    # The list includes the IDs that Snapshard reserves at a high rate of begins, which consecutive
+    # reports and the simultaneous start of all connections would cause.
+    options = "--load --profile B --pause-ms 1000 --connections 40 --duration 2"
+    result = run_wallet(urls, f"{options} --report none --warmup 1")
     assert_passed(result)
     # Half of the pauses exceed 693 ms.
     assert result["latency_ms"]["p50"] < 400
