@@ -1,6 +1,7 @@
 #include "datanode/group_state.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "storage/key_range.h"
@@ -30,6 +31,7 @@ struct GroupState::WriteBackJob {
   KeyRange history_sweep_range;
   std::optional<std::pair<TransactionId, KeyRange>> spill_sweep;
   Progress progress;
+  size_t size = 0;  // The bytes of write_sets and spills.
   bool flushes = false;
   Status status;
 };
@@ -157,6 +159,11 @@ void GroupState::RemoveTransaction(std::unique_ptr<LoggedTransaction> transactio
   if (listener_ != nullptr) listener_->HandleRemoval(std::move(transaction));
 }
 
+size_t GroupState::GetBacklogSize() const {
+  if (job_sizes_.empty()) return 0;
+  return std::accumulate(std::next(job_sizes_.begin()), job_sizes_.end(), unsubmitted_size_);
+}
+
 bool GroupState::IsRetained(SnapshotVersion version) const {
   return version >= progress_.retention.horizon ||
          ContainsVersion(progress_.retention.pinned_snapshots, version);
@@ -194,7 +201,7 @@ bool GroupState::HasWork() const {
   // A spill must follow the commits that the primary had stored when it found the keys absent, and
   // precede those that change its rows. A job per entry keeps that order on every member.
   if (!spills_.empty()) return true;
-  return job_count_ == 0 &&
+  return job_sizes_.empty() &&
          (CountWritableCommits() > 0 || !dropped_storage_ids_.empty() || is_flush_requested_ ||
           !IsEmpty(history_sweep_range_) || bulk_loads_.FindSweep());
 }
@@ -209,7 +216,9 @@ void GroupState::StartWriteBack() {
   job->spills = std::exchange(spills_, {});
   job->dropped_storage_ids = std::exchange(dropped_storage_ids_, {});
   job->flushes = std::exchange(is_flush_requested_, false);
-  if (job_count_++ == 0) {
+  for (const Spill& spill : job->spills) job->size += spill.rows.size();
+  job_sizes_.push_back(job->size);
+  if (job_sizes_.size() == 1) {
     job->history_sweep_range = std::exchange(history_sweep_range_, {});
     job->spill_sweep = bulk_loads_.FindSweep();
   }
@@ -226,6 +235,7 @@ void GroupState::TakeWritableCommits(WriteBackJob& job) {
   for (size_t count = CountWritableCommits(); count > 0; --count) {
     const LoggedTransaction& transaction = *committed_[submitted_commit_count_++];
     unsubmitted_size_ -= transaction.size;
+    job.size += transaction.size;
     job.write_sets.push_back(&transaction.write_set);
     progress_.written_index = transaction.decision_index;
   }
@@ -265,7 +275,7 @@ Status GroupState::RunSweeps(WriteBackJob& job) const {
 
 void GroupState::FinishWriteBack(WriteBackJob& job) {
   if (!job.status.IsOk()) return environment_.stop_node(job.status);
-  --job_count_;
+  job_sizes_.pop_front();
   if (job.flushes) durable_index_ = job.progress.replay_index;
   if (IsEmpty(history_sweep_range_)) history_sweep_range_ = std::move(job.history_sweep_range);
   if (job.spill_sweep) bulk_loads_.RecordSweep(job.spill_sweep->first, job.spill_sweep->second);

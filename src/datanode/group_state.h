@@ -60,8 +60,8 @@ class GroupState {
   void SetListener(GroupStateListener* listener) { listener_ = listener; }
 
   const RowStore& GetRowStore() const { return row_store_; }
-  // The bytes of commits that no job has taken yet, or 0 if the worker is idle.
-  size_t GetBacklogSize() const { return job_count_ > 0 ? unsubmitted_size_ : 0; }
+  // The bytes of commits and spills that queue behind the running job, or 0 if the worker is idle.
+  size_t GetBacklogSize() const;
   const BulkLoadTable& GetBulkLoads() const { return bulk_loads_; }
   // The applied spill records that HandleSpillStored() has not reported yet.
   size_t GetPendingSpillCount() const { return pending_spill_count_; }
@@ -142,8 +142,8 @@ class GroupState {
   KeyRange history_sweep_range_;
   bool is_flush_requested_ = false;
 
-  size_t job_count_ = 0;  // A job that has failed counts forever.
-  Status write_status_;   // Only for the worker's thread.
+  std::deque<size_t> job_sizes_;  // In bytes, oldest first. A job that has failed stays forever.
+  Status write_status_;           // Only for the worker's thread.
   bool is_installing_ = false;
   std::unique_ptr<Worker> worker_;  // Last, because its jobs use the other members.
 };

@@ -124,5 +124,15 @@ TEST_F(GroupStateTest, ReportsABacklogOnlyBehindARunningJob) {
   EXPECT_EQ(GetState().GetBacklogSize(), 0);
 }
 
+TEST_F(GroupStateTest, CountsQueuedSpillsInTheBacklog) {
+  const std::string rows = Encode(RowWrite{"a", "value"});
+  HangFlushes(std::chrono::milliseconds(1500));
+  GetState().RequestFlush();
+  Append(Encode(LogRecord(SpillRecord{.transaction_id = 1, .rows = rows})));
+  EXPECT_EQ(GetState().GetBacklogSize(), rows.size());
+  Append("");
+  EXPECT_EQ(GetState().GetBacklogSize(), 0);
+}
+
 }  // namespace
 }  // namespace snapshard::datanode
