@@ -127,6 +127,8 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
     if (!chunk.IsOk() || chunk->is_last) co_return std::move(chunk);
     owner_.SendReply(Response{.request_id = request_id_, .chunk = *std::move(chunk)});
     while (!std::exchange(is_fetch_pending_, false)) co_await signal_.Wait();
+    // A slice that the worker has read fills several chunks, which would be encoded on the loop.
+    if (has_used_scan_worker_) co_await ResumeOnWorker(context_.scan_worker);
   }
 }
 
@@ -202,6 +204,7 @@ Status Request::ReportConflict(std::string_view key, bool is_fatal) {
 
 void Request::SubmitTo(Worker& worker, std::coroutine_handle<> handle) {
   is_on_worker_ = true;
+  has_used_scan_worker_ |= &worker == &context_.scan_worker;
   worker.Submit([handle] { handle.resume(); },
                 [self = shared_from_this()] {
                   self->is_on_worker_ = false;

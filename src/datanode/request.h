@@ -107,6 +107,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
 
   bool is_locking_ = false;  // Its turn among the transaction's locking requests has not ended.
   bool is_fetch_pending_ = false;
+  bool has_used_scan_worker_ = false;
   bool is_done_ = false;
   std::string conflict_key_;
   Status fatal_error_;
