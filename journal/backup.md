@@ -46,6 +46,28 @@ The client's memory stayed below 135 MB at both sizes.
 |---|---|---|
 | 33, 54, 133 | 67, 1311, 573 | 190, 1196, 2359 |
 
-At 40 million it was 5.3 s, and the open loop fell behind. No transaction failed. The likely cause is that COPY keeps an event loop busy, so each of a
-transfer's round trips waits for its time slice, and on an oversubscribed machine a busy thread also waits for a core. That was not isolated, and the
-runs need repeating on an idle machine. Formatting COPY text on the data nodes' low-priority scan threads would remove the work from the loops.
+At 40 million it was 5.3 s, and the open loop fell behind. No transaction failed.
+
+## Why a backup raises latency
+
+All runs below: 4 million accounts, 4 groups, 1,000 transactions per second on one coordinator with 4 loops, backups with 8 jobs back to back, and a
+load average of 77 to 146 on a shared machine. Without a backup, transfer p99 was 19, 20, 26, 45 and once 324 ms, so single runs say little.
+
+| Hypothesis | Observation | Verdict |
+|---|---|---|
+| COPY holds the loop without yielding | One backup took 964 ms of coordinator CPU (under `strace`) in 2,189 turns with 1,237 socket reads. A stream has one 64 KiB chunk in flight, so it yields after about 0.8 ms | Wrong |
+| A low-priority scan thread holds a row cache lock that the loop needs | No sample of a data loop's `wchan` (every 5 ms, four primaries) was in a futex | Wrong |
+| A data node's loop encodes the rows | Its CPU per 4 s rose from 227-243 to 413-470 ms. A worker reads a slice of 16,384 rows but encoded only its first chunk | True, small |
+| The loops wait for a core | In `schedstat`, a coordinator loop's run queue wait per 4 s rose from 0.7-0.8 to 2.0-2.6 s, for 0.35-0.56 s of CPU | The main cause |
+
+With several runnable threads per core, a thread gets a fraction of one. COPY always has work, so it takes a loop to that share, and each of a transfer's
+turns then waits in the run queue. Two changes take work off the loops:
+
+| Change | Gain |
+|---|---|
+| A large scan returns to the scan worker for each chunk | Data loop CPU per 4 s, with the backup on another coordinator: 199 and 212 ms, against 180 without a backup. No effect on p99 could be seen (101 and 266 ms, against 58 to 174) |
+| While other statements start on its loop, COPY TO pauses for 8 times its formatting time. Formatting is about half of its CPU, so it keeps about a fifth of the loop | Measured only with the first change. Transfer p99 in alternating runs: 84, 137, 130 ms, against 186, 176, 250. Backups per run: 5, 5, 5, against 7, 6, 6 |
+
+Only the factor 8 was tried. Formatting on a worker was not built: it costs two wake-ups per batch and leaves decoding and TLS on the loop. The rest of the
+increase also appears when the backup uses another coordinator, and even a data loop that does no extra work then waits three times as long for a core. That
+points to competition for cores, but only an idle machine can show it. The run with 40 million accounts was not repeated. A large SELECT is not paced.

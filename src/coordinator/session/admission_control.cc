@@ -14,6 +14,7 @@ void AdmissionControl::Ticket::Acquire() {
   if (is_linked()) return;
   start_time_ = control_.loop_.GetTime();
   control_.running_.push_back(*this);
+  control_.contention_end_time_ = start_time_ + kContentionWindow;
 }
 
 bool AdmissionControl::Ticket::TryAcquire() {
@@ -48,6 +49,14 @@ AdmissionControl::AdmissionControl(EventLoop& loop, size_t max_running_count)
         AdmitQueuedTickets();
       })),
       expiry_deadline_(loop, [this] { AdmitQueuedTickets(); }) {}
+
+Duration AdmissionControl::ChargeBulkWork(Duration duration) {
+  const TimePoint now = loop_.GetTime();
+  if (now >= contention_end_time_) return Duration::zero();
+  bulk_resume_time_ =
+      std::max(now, bulk_resume_time_) + std::min(kBulkPauseFactor * duration, kMaxBulkPause);
+  return bulk_resume_time_ - now;
+}
 
 bool AdmissionControl::HasCapacity() {
   if (turn_admission_count_ == kMaxAdmissionsPerTurn) return false;

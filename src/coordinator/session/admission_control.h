@@ -25,6 +25,12 @@ class AdmissionControl {
   // not counted. Limiting each turn's admissions keeps turns short, and so those few.
   static constexpr size_t kMaxAdmissionsPerTurn = 64;
 
+  // Bulk work is paced for this long after a statement has started on the loop.
+  static constexpr Duration kContentionWindow = std::chrono::milliseconds(20);
+  // It then pauses for this multiple of its duration (journal/backup.md), up to kMaxBulkPause.
+  static constexpr int kBulkPauseFactor = 8;
+  static constexpr Duration kMaxBulkPause = std::chrono::milliseconds(50);
+
   // A session's entry in the queue or among the running statements.
   class Ticket : public boost::intrusive::list_base_hook<> {
    public:
@@ -51,6 +57,10 @@ class AdmissionControl {
 
   AdmissionControl(EventLoop& loop, size_t max_running_count);
 
+  // Records that an export has occupied the loop for `duration`, and returns how long it must
+  // pause. All exports of the loop share one budget, so that they cannot saturate it.
+  Duration ChargeBulkWork(Duration duration);
+
  private:
   // Whether a transaction may begin now. Removes the statements that no longer count.
   bool HasCapacity();
@@ -63,6 +73,8 @@ class AdmissionControl {
   boost::intrusive::list<Ticket> running_;  // In order of their start.
   boost::intrusive::list<Ticket> queue_;
   size_t turn_admission_count_ = 0;
+  TimePoint contention_end_time_ = TimePoint::min();
+  TimePoint bulk_resume_time_ = TimePoint::min();
   DeferredCall admission_call_;
   DeferredCall end_of_turn_call_;
   std::unique_ptr<Timer> next_turn_timer_;

@@ -5,6 +5,7 @@
 
 #include "coordinator/session/copy_options.h"
 #include "coordinator/session/encoding_converter.h"
+#include "coordinator/session/session_host.h"
 #include "coordinator/session/statement_runner.h"
 #include "coordinator/session/value_formats.h"
 #include "pgwire/copy_reader.h"
@@ -217,6 +218,12 @@ class CopyOutput {
   std::vector<pgwire::CopyWriter::Field> fields_;
 };
 
+Task<Status> PaceExport(SessionState& session, Duration work_duration) {
+  const Duration pause = session.host.GetAdmissionControl().ChargeBulkWork(work_duration);
+  if (pause == Duration::zero()) co_return Status();
+  co_return co_await session.interrupter.RunInterruptibly(Sleep(session.host.GetLoop(), pause));
+}
+
 Task<Result<uint64_t>> RunCopyTo(SessionState& session, PreparedStatement& prepared,
                                  const CopyFormat& format, std::optional<GroupId> only_group) {
   CO_ASSIGN_OR_RETURN(const auto execution,
@@ -226,12 +233,20 @@ Task<Result<uint64_t>> RunCopyTo(SessionState& session, PreparedStatement& prepa
   pgwire::WriteCopyResponse(output, pgwire::backend::kCopyOutResponse, GetValueFormat(format),
                             format.columns.size());
   encoder.GetWriter().WriteHeader(output);
+  EventLoop& loop = session.host.GetLoop();
+  Duration work_duration{};
   uint64_t row_count = 0;
   for (sql::RowBatch batch; !execution->IsFinished(); row_count += batch.GetRowCount()) {
     CO_RETURN_IF_ERROR(co_await execution->ReadBatch(batch));
-    for (size_t index = 0; index < batch.GetRowCount(); ++index) {
-      encoder.WriteRow(batch.GetRow(index), output);
-      if (session.connection.IsOutputFull()) CO_RETURN_IF_ERROR(co_await session.DrainOutput());
+    for (size_t index = 0; index < batch.GetRowCount();) {
+      const TimePoint start_time = loop.GetTime();
+      do {
+        encoder.WriteRow(batch.GetRow(index++), output);
+      } while (index < batch.GetRowCount() && !session.connection.IsOutputFull());
+      work_duration += loop.GetTime() - start_time;
+      if (!session.connection.IsOutputFull()) continue;
+      CO_RETURN_IF_ERROR(co_await session.DrainOutput());
+      CO_RETURN_IF_ERROR(co_await PaceExport(session, std::exchange(work_duration, {})));
     }
   }
   encoder.GetWriter().WriteTrailer(output);

@@ -59,6 +59,19 @@ TEST_F(AdmissionControlTest, AdmitsInOrderAsStatementsEnd) {
   EXPECT_THAT(admitted_indexes_, ElementsAre(0, 1, 2, 4));
 }
 
+TEST_F(AdmissionControlTest, ExportsShareABudgetOnlyBesideOtherStatements) {
+  constexpr Duration kPause = AdmissionControl::kBulkPauseFactor * milliseconds(1);
+  CreateControl(2);
+  EXPECT_EQ(control_->ChargeBulkWork(milliseconds(1)), Duration::zero());
+  BeginTransactions(1);
+  EXPECT_EQ(control_->ChargeBulkWork(milliseconds(1)), kPause);
+  EXPECT_EQ(control_->ChargeBulkWork(milliseconds(1)), 2 * kPause);
+  EXPECT_EQ(control_->ChargeBulkWork(milliseconds(1000)),
+            2 * kPause + AdmissionControl::kMaxBulkPause);
+  simulation_.RunFor(AdmissionControl::kContentionWindow);
+  EXPECT_EQ(control_->ChargeBulkWork(milliseconds(1)), Duration::zero());
+}
+
 TEST_F(AdmissionControlTest, BlockedStatementsStopCounting) {
   CreateControl(2);
   BeginTransactions(7);
