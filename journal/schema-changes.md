@@ -70,3 +70,9 @@ round trip; 200,000 values cost about 30.
 The counter stores a distance, not a value, because the manager's only operation is an addition. The differential test showed that it
 already includes the next step: after `ALTER SEQUENCE ... INCREMENT 10` the next value was 6 instead of 15. The origin is now shifted
 by the difference of the increments.
+
+## A failover during a build
+
+`test_a_build_across_a_failover_is_complete_or_absent` kills a data primary beside three writers, once before the scan and at three later points of a
+plain and of a unique build. It accepts a complete index, or 40001 with nothing left in effect. It found no fault: all eight builds of the first run
+completed, because a pass is a transaction that the coordinator repeats. The later points are timed from a build without a fault, so they are approximate.
