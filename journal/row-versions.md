@@ -94,3 +94,25 @@ beside it found work that was not sliced (shared machine, one run each):
 The last change was made although that run got slower: a promotion that stalls for longer than the election timeout can repeat on
 every member. The two runs are not alike, since the time depends on whether the decision had been logged, and so on whether 4 million
 locks must be restored and released again.
+
+## A failover at the transaction limit
+
+One group, an UPDATE of 9.9 million rows, SIGKILL of the primary right after the commit, and then the time until an update of another table succeeds.
+The machine's load average was 75 to 120.
+
+| Version | Outage |
+|---|---|
+| Before (one run) | 37.8 s, in 17 terms |
+| Hinted insertion and lazy locks (one run, at the same time) | 3.4 s |
+| Also no handover while restoring (four runs) | 2.1, 2.6, 3.0, 3.1 s |
+
+The guess was that restoring locks was slow. The logs showed a livelock instead: a restoring primary refuses links, the coordinators reported it as
+unreachable, and after 2 s it handed over to a member that started again. That ended only when the write-back had stored the commit. A restoring primary
+now keeps its term, because that work needs no disk and no peer. Waiting for inherited spills does need the disk, and still allows a handover.
+
+- **Hinted insertion.** A segment is sorted, so each row goes into the B-tree after the previous one, without a search from the root.
+- **Lazy locks.** An inherited write stands for its lock, as a spilled row does. This matters only while the transaction stays undecided, since a decision
+  already ended the restoration of its locks. The runs above have a decision, so its gain was not measured.
+
+Locks without a write are still restored eagerly. With 9.9 million of them and a decided transaction the outage was 0.9 s (1.1 s before); an undecided one
+was not measured.

@@ -181,7 +181,7 @@ Status CoordinatorLink::Handle(const protocol::WaitForRow& message) {
   wait.request.handle_result = [this, request_id = message.request_id] {
     SendReply(protocol::Response{.request_id = request_id});
   };
-  if (context_.transactions.GetLocks().Acquire(message.key, wait.request) != LockResult::kWaiting) {
+  if (context_.transactions.AcquireLock(message.key, wait.request) != LockResult::kWaiting) {
     wait.request.handle_result();
   }
   return {};

@@ -90,6 +90,9 @@ void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {
 
 void Primary::RunPeriodicWork() {
   periodic_timer_->Start(kHeartbeatInterval);
+  // Coordinators report a restoring primary as unreachable, and a successor would start over.
+  if (transactions_.IsRestoring())
+    next_handover_time_ = environment_.loop.GetTime() + kHandoverInterval;
   log_writer_.Flush();
   for (const auto& [link_id, link] : links_) link->RemoveFinishedRowWaits();
   const SnapshotVersion latest_version = mirror_.GetLatest().GetVersion();

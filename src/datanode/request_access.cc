@@ -94,7 +94,7 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
   lock_request.snapshot = &request_.GetSnapshot();
   while (true) {
     acquisition_count_ = transaction.owner.acquisitions.size();
-    if (context_.transactions.GetLocks().Acquire(key, lock_request) == LockResult::kWaiting) {
+    if (context_.transactions.AcquireLock(key, lock_request) == LockResult::kWaiting) {
       CO_RETURN_IF_ERROR(co_await WaitForLock());
     }
     if (lock_request.result == LockResult::kMustAbort) {

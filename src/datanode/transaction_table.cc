@@ -24,13 +24,6 @@ bool HasMoreToPrepare(const LocalTransaction& transaction) {
          transaction.next_acquisition_index < transaction.owner.acquisitions.size();
 }
 
-void RestoreWriteLocks(std::string_view segment, LockOwner& owner, LockTable& locks) {
-  VisitRecords<RowWrite>(segment, [&](const RowWrite& write) {
-    locks.Restore(write.key, owner,
-                  write.key_writer_offset == 0 ? LockMode::kUpdate : LockMode::kNoKeyUpdate);
-  });
-}
-
 }  // namespace
 
 TransactionTable::TransactionTable(EventLoop& loop, const DataNodeOptions& options,
@@ -70,6 +63,7 @@ void TransactionTable::InheritTransaction(TransactionId transaction_id, Transact
   LocalTransaction& transaction = Create(transaction_id, age, /*link_id=*/0);
   transaction.phase = TransactionPhase::kPrepared;
   transaction.is_awaited = true;
+  ++inherited_transaction_count_;
 }
 
 void TransactionTable::InheritParts(const LoggedTransaction& logged) {
@@ -94,9 +88,22 @@ void TransactionTable::RestoreSlice() {
     } else if (write_set != nullptr) {
       size += records.size();
       overlay_.AddSegment(*write_set, records);
-      if (transaction != nullptr) RestoreWriteLocks(records, transaction->owner, locks_);
     }
     inherited_parts_.pop_front();
+  }
+}
+
+LockResult TransactionTable::AcquireLock(std::string_view key, LockRequest& request) {
+  if (inherited_transaction_count_ > 0) RestoreWriteLocks(key);
+  return locks_.Acquire(key, request);
+}
+
+void TransactionTable::RestoreWriteLocks(std::string_view key) {
+  for (const RowVersion& version : overlay_.ListUndecided(key)) {
+    LocalTransaction* writer = Find(version.writer_id);
+    if (writer == nullptr || writer->link_id != 0) continue;
+    const bool changes_key = version.key_writer_id == version.writer_id;
+    locks_.Restore(key, writer->owner, changes_key ? LockMode::kUpdate : LockMode::kNoKeyUpdate);
   }
 }
 
@@ -267,6 +274,7 @@ void TransactionTable::EndTransaction(const DecisionRecord& decision, const Stat
   if (entry == transactions_.end()) return;
   std::unique_ptr<LocalTransaction> transaction = std::move(entry->second);
   transactions_.erase(entry);
+  if (transaction->link_id == 0) --inherited_transaction_count_;
 
   // The manager records a commit only after this group's vote, if the group has any part in it.
   const bool is_committed =

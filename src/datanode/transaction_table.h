@@ -36,6 +36,10 @@ class TransactionTable final : private GroupStateListener {
   LockTable& GetLocks() { return locks_; }
   const VersionOverlay& GetOverlay() const { return overlay_; }
 
+  // As LockTable::Acquire(), but also respects the writes that an earlier primary has prepared.
+  // Those are only in the overlay until a request needs their lock.
+  LockResult AcquireLock(std::string_view key, LockRequest& request);
+
   // Returns null for a transaction that has no state here.
   LocalTransaction* Find(TransactionId transaction_id);
   // Requires: Find(transaction_id) == nullptr.
@@ -72,7 +76,9 @@ class TransactionTable final : private GroupStateListener {
   std::vector<TransactionId> ListUnresolvedIds() const;
 
   // False until the work of earlier primaries is in the overlay, the locks and the row store.
-  bool IsReady() const { return inherited_spill_count_ == 0 && inherited_parts_.empty(); }
+  bool IsReady() const { return inherited_spill_count_ == 0 && !IsRestoring(); }
+  // Whether the overlay and the locks are still being rebuilt, which needs no disk and no peer.
+  bool IsRestoring() const { return !inherited_parts_.empty(); }
   TransactionStatistics CollectStatistics() const;
   GroupActivity CollectActivity() const;
 
@@ -91,6 +97,7 @@ class TransactionTable final : private GroupStateListener {
   void InheritTransaction(TransactionId transaction_id, TransactionId age);
   void InheritParts(const LoggedTransaction& logged);
   void RestoreSlice();
+  void RestoreWriteLocks(std::string_view key);
   // Returns whether the rollback is complete.
   bool RollBackSlice(LocalTransaction& transaction);
   void ProposePreparePart(LocalTransaction& transaction);
@@ -109,6 +116,7 @@ class TransactionTable final : private GroupStateListener {
   LockTable locks_;
   VersionOverlay overlay_;
   HashMap<TransactionId, std::unique_ptr<LocalTransaction>> transactions_;
+  size_t inherited_transaction_count_ = 0;  // Among transactions_.
   size_t inherited_spill_count_;
   Condition bulk_load_decided_;
   std::string write_bytes_;  // Reused by ProposePreparePart().

@@ -228,6 +228,43 @@ TEST_F(GroupTest, MemberWithFullDiskStops) {
   ExpectStoredKeyCounts(6003, 0);
 }
 
+TEST_F(GroupTest, RowWaitRespectsAWriteOfAnEarlierPrimary) {
+  TestTransaction writer = Begin();
+  Run(writer, "update a 5; delete b", {.prepares = true});
+  FailOver();
+  const RequestId request_id = SendWaitForRow(Begin().id, "a", /*reserves=*/false);
+  EXPECT_EQ(Await(request_id), "waiting");
+  EXPECT_EQ(RunAlone("lock a keyshare skip; lock b keyshare skip; lock c update skip"),
+            "1 skipped 3");
+  GetManager().Finish(writer.id, true);
+  EXPECT_EQ(Await(request_id), "");
+  EXPECT_EQ(RunAlone("update a 6"), "5");
+}
+
+TEST(PromotionTest, RestoringPrimaryDoesNotHandOver) {
+  // One row per part, so that the restoration takes 50,000 turns.
+  TestGroup group({}, {.spill_threshold = 100'000, .prepare_part_size = 1});
+  simulation::Simulation& simulation = group.GetSimulation();
+  ManagerModel& manager = group.GetManager();
+  TestTransaction writer = manager.Begin();
+  ASSERT_EQ(group.Await(group.Send(writer, "load k 50000 x", {.prepares = true}), 1h), "50000");
+  const Term old_term = manager.registered_term;
+  group.GetPrimary().Kill();
+  ASSERT_TRUE(simulation.RunUntil([&] { return manager.registered_term > old_term; }, 5s));
+  const Term term = manager.registered_term;
+  manager.is_primary_unreachable = true;
+  // Simulated work takes no time, so pauses below the election timeout prolong the restoration.
+  for (int round = 0; round < 5; ++round) {
+    group.GetPrimary().Pause();
+    simulation.RunFor(600ms);
+    group.GetPrimary().Resume();
+    simulation.RunFor(5ms);
+  }
+  manager.is_primary_unreachable = false;
+  group.Connect();
+  EXPECT_EQ(manager.registered_term, term);
+}
+
 TEST(SlowWorkerTest, NewPrimaryStoresInheritedSpillsBeforeItServes) {
   TestGroup group({.worker_delay = {.typical = 20ms}});
   group.GetSimulation().RunFor(1s);
