@@ -55,3 +55,29 @@ a script yields every 1,024 statements. The longest wait of another session's `S
 | `IN` list of 1.5 million values, 11 MB | 1.93 s | 0.12 s |
 
 Freeing the tree still happens on the loop, as does planning a large prepared statement again after DDL.
+
+## Client paths beside PostgreSQL
+
+`benchmarks/client_paths.py`, with PostgreSQL 15 and two standbys against 4 groups and one coordinator, a million accounts, data
+on tmpfs. Each cell has three alternating rounds of wall time per operation, and in parentheses server CPU time over all nodes, in
+microseconds. Other jobs kept the load average at 80-125 on the 18 cores, which penalizes every hand-over between processes, so the
+wall times need repeating on a quiet machine.
+
+| Case | postgres | snapshard |
+|---|---|---|
+| COPY in, per row | 2.09 (2.89), 1.46 (2.55), 2.08 (3.33) | 2.16 (3.76), 1.96 (3.41), 1.96 (3.95) |
+| COPY out, per row | 0.58 (0.26), 0.55 (0.37), 0.702 (0.53) | 0.491 (0.39), 0.589 (0.42), 0.493 (0.4) |
+| SELECT *, per row | 1.43 (0.42), 1.13 (0.4), 1.05 (0.38) | 0.907 (0.32), 0.783 (0.21), 0.89 (0.38) |
+| balance, simple, 64 clients | 17.2 (50.4), 23.4 (57.3), 25.4 (77) | 79 (63.7), 95.6 (73), 86.2 (81.9) |
+| balance, extended, 64 clients | 24.2 (63), 21.4 (60.1), 25 (77.1) | 84.3 (64.4), 57.2 (81.6), 87.7 (78.6) |
+| balance, prepared, 64 clients | 16.2 (33.3), 18.1 (40.2), 14.2 (34.4) | 75.3 (61.3), 60.7 (75.1), 78.4 (73.4) |
+| transfer, simple, 64 clients | 257 (688), 326 (722), 322 (855) | 454 (621), 502 (833), 499 (850) |
+| transfer, extended, 64 clients | 273 (778), 270 (828), 435 (1040) | 530 (693), 539 (715), 471 (841) |
+| transfer, prepared, 64 clients | 212 (533), 187 (588), 294 (578) | 523 (671), 512 (744), 461 (834) |
+| balance, prepared, 1 client | 118 (59.2), 33.4 (20.9), 36.9 (22) | 172 (120), 231 (150), 238 (163) |
+| connect and read, 1 client | 16800 (9550), 20800 (9860), 20400 (11200) | 6060 (727), 10600 (1200), 9770 (1340) |
+| the same with TLS | 23400 (13200), 25400 (12400), 27000 (14500) | 18200 (5450), 11500 (3450), 16800 (4800) |
+
+The three query protocols now cost the same within the noise. COPY and streaming are level with PostgreSQL, and a connection costs
+an eighth of its CPU. The worst gap is the autocommit read, at 3-6 times PostgreSQL's wall time: it waits for the manager and then
+for a data node, where PostgreSQL stays in one process.
