@@ -18,6 +18,10 @@ CREATE TABLE dependents (
 INSERT INTO parents VALUES (1, 'a'), (2, 'b'), (3, 'c');
 """
 SCENARIOS = read_scenarios("constraints.txt")
+# The excluded scenario ends with 40001 there: see "a removal loses to an uncommitted reference".
+REPLICATED_SCENARIOS = read_scenarios("replicated_constraints.txt") + [
+    steps for steps in SCENARIOS if steps.id != "a removal waits for an uncommitted reference"
+]
 STATEMENTS = [
     "INSERT INTO parents VALUES ({0}, '{1}') ON CONFLICT DO NOTHING",
     "INSERT INTO parents VALUES ({0}, '{1}') ON CONFLICT (code) DO UPDATE SET id = excluded.id",
@@ -44,18 +48,13 @@ def create_schema(url, distribution):
         connection.execute(SCHEMA.format(distribution=distribution))
 
 
-def is_blocking(scenario):
-    return any(expected == "blocks" for _, _, expected in scenario.values[0])
-
-
 @pytest.mark.parametrize("steps", SCENARIOS)
 def test_scenario(cluster, steps):
     create_schema(cluster.get_urls()[0], "")
     run_scenario(cluster.get_urls(), steps)
 
 
-# The writer of a replicated row holds locks on other groups, so wait-die may not let it wait.
-@pytest.mark.parametrize("steps", [steps for steps in SCENARIOS if not is_blocking(steps)])
+@pytest.mark.parametrize("steps", REPLICATED_SCENARIOS)
 def test_scenario_with_replicated_parents(cluster, steps):
     create_schema(cluster.get_urls()[0], "DISTRIBUTE BY REPLICATION")
     run_scenario(cluster.get_urls(), steps)
