@@ -67,4 +67,17 @@ which costs one trip to the manager and only when a referenced key is removed.
 - The same counts showed a window on the shards being merged for an aggregate that did not need its order, and a join order that
   ignored `ORDER BY ... LIMIT`.
 - A test expected the deleter of a replicated parent to wait for an older transaction. Wait-die ends it, because it already holds the row on
-  other groups. The blocking scenarios now run on hashed tables only.
+  other groups. The blocking scenarios were first restricted to hashed tables, which left these races without an outcome check for replicated
+  ones. A review found that one of the two had passed unchanged, restored it, and added `replicated_constraints.txt`.
+
+## Replicated rows: one round of locks
+
+Locking the first group's copy before the others would let a second writer wait. It was considered and not built. It adds a round trip to
+each write. Under snapshot isolation the waiter still gets 40001 if the holder commits, so it gains only after a rollback. It does not help the
+deleter above either, because a reference locks only the copy beside the new row.
+
+## Constraints under faults
+
+`test_constraints_under_faults.py` found no bug in 7 runs of roughly 15,000 writes each (20 to 26 s, on a shared machine). Two deliberate bugs
+showed that it can fail: checking a removal under the transaction's own snapshot left 80 orphans, and committing in spite of a participant's
+lost locks failed at the first kill of a data primary.
