@@ -7,7 +7,7 @@ attempt records its real snapshot, and each row carries its writer's ID. With th
 checker computes the one right answer to every read. It needs no search for cycles.
 
 **A small query language instead of SQL.** The protocols see only keys, values and locks. A test fragment
-keeps a run at about 30 ms of CPU, which is what makes 100,000 seeds affordable.
+keeps a run at 20 to 50 ms of CPU, which is what makes 100,000 seeds affordable.
 
 **Links behave like TCP.** A partition holds packets until it heals or the link times out. That is
 realistic, and it hid a case: the test for a lost commit reply passed without reaching its branch, because
@@ -45,7 +45,14 @@ its primary (bug 4 there).
 
 No run has shown a violation of P1 to P4 in the unmodified product.
 
-RUNS
+## 100,000 seeds
+
+Seeds 1 to 100,000 passed on the commit "Skip the delivered rows of a resent test scan without empty
+chunks": 27 simulated days, 5.5 billion events, and 6.5 million faults drawn (some have no effect, such as
+a disk fault on a coordinator). The clients ended 23.6 million transactions with success, 3.3 million
+with 40001 and 1,610 with an unknown outcome. 13,645 attempts met a lapsed snapshot, and witnesses answered
+42 million times. It took 18 minutes in 12 processes on a machine that was heavily shared. An earlier
+100,000, before snapshots were read without the log, had passed too.
 
 ## Removing each rule
 
@@ -62,8 +69,94 @@ mutations, of which 3 no longer applied and 7 survived:
 | A replaced member is refused | It also stops by itself one message later | The test withholds that message |
 | A manager that the coordinators cannot reach hands over | Random faults end, so the cluster recovered anyway | `OutageTest`, whose faults do not end |
 
-Now none survives. The table gives the first test of each kind that fails, with the seeds that CI runs.
-A random cluster run names the violated promise. The rules of elections are mostly caught by scripted
+Now none of the 82 survives. (All 75 were run again after these remedies. After snapshots began to be read
+without the log, only its 7 new mutations and 6 related ones were run.)
+
+The table gives the first test of each kind that fails, with the seeds that CI runs.
+A random cluster run names the violated promise. The rules of elections and witnesses are mostly caught by scripted
 tests alone: their interleavings are too narrow for a few hundred seeds.
 
-MUTATIONS
+| Rule | Scripted or unit test | Random runs |
+|---|---|---|
+| A vote follows the replication of the prepare | `ParallelRequestsThatEachGetOneRowDoNotDeadlock` | cluster (P2) |
+| The commit follows all votes | `IsAllOrNothingAndReleasesItsLocks` | cluster (P2) |
+| A prepare logs its locks | `PreparedLockSurvivesAFailover` | cluster (P3) |
+| A new primary restores the locks of prepared writes | `PreparedTransactionSurvivesAFlushAndPowerLoss` | cluster (P2) |
+| A transaction whose state on a group is lost aborts | `TransactionDoesNotMissItsOwnWriteAfterAFailover` | cluster (P3) |
+| A rejected commit is resolved from the recorded outcome | `CommitWhoseReplyIsLostSurvivesTheExpiryOfItsSession` | cluster (P5) |
+| A commit that timed out is not rolled back | `CommitThatTimesOutIsUnknownAndNotRolledBack` | cluster (P2) |
+| A reader waits for a prepared write whose ID has left the list | `ScanSeesACommitThatIsStillPreparedOnItsGroup` | cluster (P2) |
+| A scan waits for such a write too | `ScanSeesACommitThatIsStillPreparedOnItsGroup` | cluster (P2) |
+| A closed link does not abort a prepared transaction | `WritesResumeAndAReportSurvives` | cluster (P2) |
+| A write fails if the newest version is not visible | `ParallelRequestsThatEachGetOneRowDoNotDeadlock` | cluster (P3) |
+| An insert fails if the key's deletion is not visible | `MatchesModel` | cluster (P3) |
+| A unique key is checked against the newest committed state | `MatchesModel` | cluster (P3) |
+| A silent session expires | `SnapshotThatLapsedIsNeverServedAgain` |  |
+| An expiry records its IDs as aborted | `IsAllOrNothingAndReleasesItsLocks` | cluster (P2) |
+| The commit of an ID that has left the list is rejected | `IsAllOrNothingAndReleasesItsLocks` | cluster (P5) |
+| An expired session's batches have no effect | `ExpiryAbortsOnlyTheUndecidedTransactionsOfItsSession` |  |
+| A resent batch takes effect once | `WritesResumeAndAReportSurvives` | cluster (cleanup) |
+| A restarted coordinator ends its old session at once | `RestartEndsTheSessionsOfAllLoopsOfThatCoordinator` |  |
+| A new manager primary restarts the session timers | `WritesResumeAndAReportSurvives` |  |
+| A begin joins only a batch that is sent after it | `NewPrimaryServesAPrepareWhoseCommitIndexItNeverReceived` | cluster (P1) |
+| Data nodes resolve leftover transactions from the manager | `NewPrimaryServesAPrepareWhoseCommitIndexItNeverReceived` | cluster (P5) |
+| Outcomes are stored with the manager's state |  | cluster (P3) |
+| Writes are never resent |  | cluster (P2) |
+| The manager ignores the registration of a lower term | `IgnoresThePrimaryOfALowerTerm` |  |
+| A new route closes the link to the old primary | `DeposedDataPrimaryServesNoStaleRead` |  |
+| A primary serves only the term that the route names | `DataPrimaryServesOnlyTheTermThatTheRouteNames` |  |
+| A younger transaction that holds a lock does not wait | `ParallelRequestsThatEachGetOneRowDoNotDeadlock` | cluster (P5) |
+| Nor does one with another lock request outstanding | `ParallelRequestsThatEachGetOneRowDoNotDeadlock` | cluster (P5) |
+| Waiters are judged again when the holder changes | `ParallelRequestsThatEachGetOneRowDoNotDeadlock` | cluster (P5) |
+| A retry keeps its first attempt's age | `IsAllOrNothingAndReleasesItsLocks` | cluster (P5) |
+| An ID that the client has seen is not replaced by a retry |  | cluster |
+| A commit under an outdated definition is rejected | `WriteUnderAnOutdatedDefinitionIsRejected` | cluster (P3) |
+| A backfill that missed a write is rejected | `WriteThatABackfillMissedAbortsTheBackfill` | cluster (P3) |
+| A message for an earlier incarnation is dropped | `DelayedAppendToAnEarlierIncarnationDoesNotEndRecovery` |  |
+| A message from an earlier incarnation is dropped | `DelayedAcknowledgementOfAnEarlierIncarnationCommitsNothing` | Raft |
+| Only a term that was reported to this incarnation counts | `TermThatWasReportedToAnEarlierIncarnationDoesNotCount` |  |
+| A restarted member waits for the terms of both peers | `RestartedMemberStaysSilentUntilBothPeersHaveReportedTheirTerms` |  |
+| It counts itself as having voted in the highest term | `MemberThatLostItsDiskDoesNotVoteAgainInTheSameTerm` |  |
+| Recovery ends at the last index, not the commit index | `RecoveryEndsAtTheLastIndexAndNotAtTheCommitIndex` | Raft |
+| The votes of recovering members count only if all three agree | `DelayedAppendToAnEarlierIncarnationDoesNotEndRecovery` | Raft, group, cluster |
+| So does a recovering candidate's own vote | `DelayedAppendToAnEarlierIncarnationDoesNotEndRecovery` | Raft |
+| A member votes once per term | `MemberThatLostItsDiskDoesNotVoteAgainInTheSameTerm` | Raft, group, cluster |
+| A member votes only for a log that is as current as its own | `ReplacementMakesTheOldMachineStop` | Raft, group, cluster |
+| A message waits until the term that it carries is durable | `SendsNoMessageOfATermThatIsNotDurable` |  |
+| An entry of an earlier term is not committed by counting copies | `EntryOfAnEarlierTermIsNotCommittedByCountingCopies` |  |
+| A primary serves only after applying an entry of its term | `ResumesWritesWithinTheBound` | group, cluster (P5) |
+| A commit needs two copies | `NeverCommitsWithOneCopy` | Raft, group, cluster |
+| A commit waits for both standbys | `CommitWaitsForBothStandbysUntilTheTimeout` |  |
+| A standby acknowledges only what it has flushed | `StandbyAcknowledgesOnlyWhatItHasFlushed` | Raft, group |
+| A write of the log is flushed | `ResumesWritesWithinTheBound` | group, cluster (P5) |
+| A failed flush stops the member | `StopsTheMemberAndLeavesNoHoleInItsLog` | group |
+| A frame that a failed flush left in the cache is written again | `StopsTheMemberAndLeavesNoHoleInItsLog` |  |
+| Frames are checksummed | `RepairsDamageAtAnyOffsetFromThePeers` | group, cluster |
+| A damaged frame is not skipped | `RepairsDamageAtAnyOffsetFromThePeers` | group, cluster |
+| A member that lost committed entries elects no log without them | `ElectsNobodyWhenEveryCopyOfACommittedEntryIsDamaged` |  |
+| A replaced member is refused | `ReplacedMemberThatWasOnlyPausedCannotSplitTheGroup` |  |
+| Files carry the cluster's ID | `RefusesTheFilesOfAnotherNodeOrCluster` |  |
+| A standby that hears its primary refuses pre-votes | `StandbyThatLostOnlyItsLinkDoesNotDisturbThePrimary` |  |
+| A primary without a majority steps down | `NeverCommitsWithOneCopy` |  |
+| A primary whose flush hangs hands over | `ResumesWritesWithinTheBound` |  |
+| A data primary that cannot reach the manager hands over | `WritesResumeAndAReportSurvives` |  |
+| A data primary that the coordinators cannot reach hands over | `WritesResumeAndAReportSurvives` |  |
+| A manager primary that the coordinators cannot reach hands over | `WritesResumeAndAReportSurvives` |  |
+| The log is truncated only below the durable index | `MemberZeroWinsAfterTheWholeGroupLosesPower` | group, cluster (P5) |
+| The durable index stays below every undecided prepare | `PreparedWritesSurviveAFlushOfLaterEntriesAndARestart` | cluster (P2) |
+| The durable index advances only after a flush of the store |  | cluster (P5) |
+| Replay does not store a commit again | `ReplayDoesNotRepeatAStoredCommit` |  |
+| Versions above the horizon are kept | `PinnedSnapshotOutlivesItsSession` | cluster (P2) |
+| Versions that a pinned snapshot sees are kept | `PinnedSnapshotOutlivesItsSession` | cluster (P2) |
+| Superseded versions are removed when their snapshot ends | `PreparedWritesSurviveAFlushOfLaterEntriesAndARestart` | cluster (cleanup) |
+| A pinned snapshot outlives its session | `PinnedSnapshotOutlivesItsSession` |  |
+| A snapshot below the horizon is never newly pinned | `SnapshotThatLapsedIsNeverServedAgain` |  |
+| A replica's horizon never decreases | `OlderCleanupRecordChangesNothing` |  |
+| A snapshot that is not retained is refused | `SnapshotThatLapsedIsNeverServedAgain` | cluster (P2) |
+| A snapshot read needs a witness | `RejectsAnotherTerm` |  |
+| The witness has the primary's term | `RejectsAnotherTerm` |  |
+| The witness has the primary's generations | `RejectsOtherGenerations` |  |
+| A recovering member is no witness | `OnlyAStandbyThatHasRecoveredAnswers` |  |
+| The primary is not its own witness | `NeverAsksThePrimaryAsItsWitness` |  |
+| A caller does not join the outstanding witness round | `WritesResumeAndAReportSurvives` | cluster (P1) |
+| The primary's late reply does not count for a later witness round | `LateReplyOfThePrimaryDoesNotCompleteALaterRound` |  |
