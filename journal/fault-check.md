@@ -64,7 +64,7 @@ No run found a lost commit, a wrong read, a reused ID or a snapshot that went ba
 |---|---|---|---|
 | 1 | A member that started on a full disk died with SIGABRT | RocksDB went on writing its own `LOG` file after ENOSPC, and Debian builds it with assertions | RocksDB logs through our logger. `fill_disk` passes for both roles |
 | 2 | After a coordinator's pause or partition, transactions that were 1 ms old got 72000, which applications do not retry | The session's expiry released their snapshots | First fix: 40001 if the snapshot is under 5 s old. The run on separate machines showed that a 6 s partition defeats that. Now it is always 40001 |
-| 3 | A healthy coordinator's session expired 1.0 s after its last batch, on a saturated machine | One reply that was 250 ms late made the proxy close its link. The manager took the close for a crash and allowed 0.5 s, less than a rotation through both standbys with TLS. Inferred from the timestamps and the code | 1 s on an established link, and a message before a deliberate close. Not seen again, at load averages above 100 |
+| 3 | A healthy coordinator's session expired 1.0 s after its last batch, on a saturated machine | One reply that was 250 ms late made the proxy close its link. The manager took the close for a crash and allowed 0.5 s, less than a rotation through both standbys with TLS. Inferred from the timestamps and the code. Both occurrences came about 1 s after another coordinator was killed, when its clients were reconnecting | 1 s on an established link, and a message before a deliberate close. Not seen in the 200 faults since |
 | 4 | A client that vanished before a response kept its locks for over 105 s, until the test reconnected it | TCP sends no keepalive while data is unacknowledged, and retransmits for about 15 minutes | The coordinator checks `TCP_INFO`: 60.0 s. `TCP_USER_TIMEOUT` was rejected, because it also ends a live client that reads slowly |
 | 5 | One data machine's disk at 10 IOPS took the whole cluster from 10,000 to 1,000 tps until it recovered | No single flush reached the 1.5 s limit for a handover | Hand over on accumulated lag behind the standbys. The first version reset the sum after one fast flush, and `slow_disk` still failed; now it decays. Outage 0.7-1.7 s. Not repeated on separate machines |
 | 6 | With the manager primary and a coordinator cut off together, outcomes settled in 5.7 s and locks stayed for 6.8 s | The new primary gave inherited sessions 5 s | 3 s: now 3.6 s and 4.6 s on one machine |
@@ -93,7 +93,12 @@ The single machine was shared, with load averages of 45 to 130 on 32 cores. The 
 | 12 machines, 3,000 tps, 385 s: power loss, partitions, a data and a manager machine destroyed and replaced | 11 | 200,000 | The remainder of bug 2 |
 | Catalog after the fixes, with IDs granted ahead of use, in three parts | 109 | 320,000 | All checks pass |
 | Kill, pause and isolate with twice the sustainable load offered | 33 | 109,000 | All checks pass |
+| 30 minutes of random faults, seed 2, 2,000 tps, **before** the last fixes of bugs 2 and 3 | 257 | 635,000 | Fails `check_errors` with one occurrence of each of them. The other 19 checks pass; the longest outage was 5.9 s, after a restart of all nodes |
+| 8 minutes of random faults, seed 3, 1,200 tps, after all fixes | 63 | 237,000 | All checks pass |
 | Control: `fdatasync` preloaded as a no-op, then `cut_power:all` | 1 | | Fails, as it must: the cluster refuses to resume |
+
+The 30 minutes have not been repeated since those fixes. On the single machine, p99 was above 50 ms even without a fault, so its recovery
+is unmeasured there; `run.py` reports it on an idle machine.
 
 The separate machines cost 16.6 core-hours. Their tunnels used twice the CPU of the server, and the transfers' p99 was 78 ms at 1,000 tps
 without any fault, so the time until p99 is under 50 ms could not be measured there. At 10,000 tps (half of the peak), p99 was back at its
