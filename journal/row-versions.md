@@ -116,3 +116,16 @@ now keeps its term, because that work needs no disk and no peer. Waiting for inh
 
 Locks without a write are still restored eagerly. With 9.9 million of them and a decided transaction the outage was 0.9 s (1.1 s before); an undecided one
 was not measured.
+
+## A standby whose store hangs
+
+Its log kept working, so it applied commits that it could not write back, without a bound.
+
+| Option | Verdict |
+|---|---|
+| Stop the process at a size or after a time | Two large transactions in a row could stop both standbys at once. Not built |
+| Stop applying | Entries that are not applied stay in the log's cache, so the memory only moves. Not built |
+| Withhold the completion of the log flush | Built. It equals a hung log disk, which replication already handles: the standby answers heartbeats, is left out after 10 ms, and resumes by itself |
+
+`StandbyWithAHungStoreStopsAcknowledging` fails without the rule. A primary whose store alone hangs is bounded too, but does not hand over, so
+its group's writes wait once the backlog is full. A handover by time alone would also fire while all members write back one large transaction.

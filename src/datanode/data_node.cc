@@ -62,6 +62,10 @@ class Member final : public DataNode, private ReplicatedStateMachine {
     primary_.emplace(environment_, term, *state_, *log_, fragment_decoder_, options_);
   }
   void HandleDemotion() override { primary_.reset(); }
+  // Above the primary's limit, so that a standby that keeps up with it is not left out.
+  bool IsBacklogged() const override {
+    return state_->GetBacklogSize() / 2 > options_.max_backlog_size;
+  }
   LogIndex GetDurableIndex() const override { return state_->GetDurableIndex(); }
   void RequestFlush() override { state_->RequestFlush(); }
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override {

@@ -80,6 +80,7 @@ class GroupMember final : public ReplicatedLog,
   // Runs `input`, which calls the Raft, and then passes the consequences to the state machine.
   template <typename Input>
   void Step(Input input);
+  void ReportFlush();
   void AdvanceClock();
   void UpdateStateMachine();
   void Demote();
@@ -101,6 +102,7 @@ class GroupMember final : public ReplicatedLog,
   std::unique_ptr<Timer> timer_;
   GaugeSampler sampler_{[this] { SampleGauges(); }};
   bool is_stopped_ = false;
+  bool has_unreported_flush_ = false;
 
   TimePoint clock_reading_;
   TimePoint flush_start_time_;
@@ -207,7 +209,7 @@ void GroupMember::WriteLog(const LogWrite& write) {
     size_since_flush_request_ += size;
     Step([&] {
       flush_histogram.Record(clock_reading_ - flush_start_time_);
-      raft_.HandleLogFlushed();
+      has_unreported_flush_ = true;
     });
   });
 }
@@ -256,8 +258,17 @@ void GroupMember::Step(Input input) {
   if (is_stopped_) return;
   AdvanceClock();
   input();
+  ReportFlush();
   UpdateStateMachine();
   batch_call_.Schedule();
+}
+
+// The primary sends only a window of unacknowledged entries, so this bounds a standby's backlog.
+void GroupMember::ReportFlush() {
+  if (!has_unreported_flush_) return;
+  if (!promoted_term_ && !seeding_.IsInstalling() && state_machine_.IsBacklogged()) return;
+  has_unreported_flush_ = false;
+  raft_.HandleLogFlushed();
 }
 
 void GroupMember::AdvanceClock() {

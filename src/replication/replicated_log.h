@@ -34,6 +34,10 @@ class ReplicatedStateMachine {
   // Proposals that have not been applied yet may or may not be applied later.
   virtual void HandleDemotion() = 0;
 
+  // While this is true, a standby acknowledges no new entries, as if its flush hung. It is polled,
+  // and must become false again without further entries.
+  virtual bool IsBacklogged() const { return false; }
+
   // The state up to this index survives a power loss, so the log may be truncated up to it.
   virtual LogIndex GetDurableIndex() const = 0;
   // The retained log is long: advance GetDurableIndex() soon.

@@ -265,6 +265,36 @@ TEST(PromotionTest, RestoringPrimaryDoesNotHandOver) {
   EXPECT_EQ(manager.registered_term, term);
 }
 
+TEST(BacklogTest, StandbyWithAHungStoreStopsAcknowledging) {
+  constexpr size_t kMaxBacklogSize = 10'000;
+  TestGroup group({}, {.max_backlog_size = kMaxBacklogSize});
+  simulation::Simulation& simulation = group.GetSimulation();
+  const std::string value(1000, 'x');
+  simulation.RunFor(1s);
+  group.GetMember((group.GetManager().primary_index + 2) % kMemberCount).Kill();
+  auto& disk = group.GetMember((group.GetManager().primary_index + 1) % kMemberCount).GetDisk();
+  // The entry makes the log request a flush of the store, which is then the only one that starts.
+  TestTransaction trigger = group.GetManager().Begin();
+  ASSERT_EQ(group.Run(trigger, "insert a " + value, {.prepares = true}), "ok");
+  disk.HangFlushes(30s);
+  simulation.RunFor(500ms);
+  disk.HangFlushes(0s);
+
+  size_t commit_count = 0;
+  for (; commit_count < 100; ++commit_count) {
+    TestTransaction transaction = group.GetManager().Begin();
+    const auto request_id = group.Send(
+        transaction, fmt::format("insert k{} {}", commit_count, value), {.prepares = true});
+    if (group.Await(request_id) == "waiting") {
+      EXPECT_EQ(group.Await(request_id, 1min), "ok");
+      break;
+    }
+    group.Commit(transaction);
+  }
+  EXPECT_GT(commit_count * value.size(), kMaxBacklogSize);
+  EXPECT_LT(commit_count * value.size(), 3 * kMaxBacklogSize);
+}
+
 TEST(SlowWorkerTest, NewPrimaryStoresInheritedSpillsBeforeItServes) {
   TestGroup group({.worker_delay = {.typical = 20ms}});
   group.GetSimulation().RunFor(1s);
