@@ -2,7 +2,7 @@
 
 **Problem.** `.ci/run` must pass in a fresh clone, with a cold compiler cache, in under 15 minutes on
 32 cores. Its parts had only been run separately. All figures are from a shared machine with a load
-average between 57 and 127, so they are upper bounds.
+average between 57 and 133, so they are upper bounds.
 
 ## The linters run alongside the tests
 
