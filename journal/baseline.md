@@ -23,3 +23,18 @@ report took 470 to 530 ms against about 200 ms.
 The baseline has a third of PostgreSQL's throughput. It is bound by latency and not by CPU: it used
 10 to 13 of the 32 cores. Its throughput follows the time that the virtual CPUs waited for the host
 (157, 111 and 39 s in the three runs), which points at the many thread wake-ups per transaction.
+
+## Afterwards
+
+Two things were learned about this version later. Its parser swapped `LIMIT` and `WITH TIES`, so the
+statement query lacked its top-N; the wallet's keys are unique, so its results were right. And 256
+clients were far from its best. Alternated with commit `732e0b7`, both with 1,024 clients and 8
+pgbench threads for 12 s:
+
+| | tps | Server CPU us/tx | Report ms | Load s |
+|---|---|---|---|---|
+| Baseline | 43,399, 49,781, 50,150 | 368, 329, 327 | 505, 501, 501 | 3.2, 3.1, 3.0 |
+| `732e0b7` | 72,006, 88,253, 85,420 | 233, 202, 205 | 220, 207, 210 | 6.8, 6.0, 6.3 |
+
+So the gain is 1.7 times at equal settings, and not the 7 times that the first table would suggest.
+Loading became twice as slow.

@@ -40,3 +40,18 @@ below `xmin` and IDs newer than the table take one comparison and one load.
 - A data node that lacks a version asks for it and parks the request. The first idea was to fail the
   request and resend it, but writes are never resent, and a second pipelined request of the same
   transaction would have overtaken it.
+
+## The whole list per request, end to end
+
+A temporary one-line switch made the coordinator send its whole snapshot ahead of every request, in
+place of the deltas. That is kinder than Postgres-XL, whose list is four times as large and also comes
+whole from the manager. One run each, on an otherwise idle 32-core machine: 4 groups, 4 coordinators,
+`bench wallet --profile B --connections 24000 --rate 10000 --pause-ms 2000`, about 20,000 in flight.
+
+| | tps | Transfer p99 beyond the pause | Failed or unsent |
+|---|--:|--:|--:|
+| Deltas | 9,722 | 34 ms | 0 |
+| Whole list | 7,639 | 18,612 ms | 6,261 |
+
+The whole list collapses at a sixth of the required rate. With deltas, the same cluster carried
+60,735 tps with 25,855 in flight.

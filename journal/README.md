@@ -1,0 +1,46 @@
+# Journal
+
+One file per decision: the problem, the options with their numbers, and what failed. The figures are
+those of their day; [docs](../docs) has the current ones.
+
+## Transactions
+
+- [How a snapshot is stored and moved](snapshot-representation.md)
+- [The manager's protocol](manager-protocol.md)
+- [Begins without the log, and pipelined batches](begin-path.md)
+- [One proxy per event loop](coordinator-loops.md)
+- [Retrying and overlapping the statements of a whole transaction](session-retries.md)
+- [Admission control](admission-control.md)
+
+## Replication and storage
+
+- [Members that lose data](replication-recovery.md)
+- [The cost of one replicated batch](replication-hot-path.md)
+- [Where row versions live](row-versions.md)
+- [RocksDB alone, or a row cache in front of it](row-cache.md)
+
+## SQL
+
+- [Parser and binder](parser-and-binder.md)
+- [Values, numerics and the evaluator](value-representation.md)
+- [Distributed execution](distributed-execution.md)
+- [Schema changes and sequences](schema-changes.md)
+- [Statement cache, literals and large statements](statement-cache.md)
+- [The system catalog](system-catalog.md)
+- [A ledger application as a trial](ledger-trial.md)
+
+## Runtime and operations
+
+- [The event loop: Asio, then epoll](event-loop.md)
+- [Creating, finding and stopping nodes](cluster-lifecycle.md)
+- [Authenticating and encrypting node links](node-security.md)
+- [Backup at one snapshot, in parallel](backup.md)
+
+## Testing and measurement
+
+- [Deterministic simulation](simulation.md)
+- [An independent check of real processes](fault-check.md)
+- [The load generator](load-generator.md)
+- [The baseline](baseline.md)
+- [What bounds the wallet on one machine](roofline.md)
+- [Continuous integration within 15 minutes](continuous-integration.md)
