@@ -309,7 +309,7 @@ def test_bad_input_gets_a_clear_error(postgresql_url, tmp_path):
             assert process.returncode > 1 and expected_error in process.stderr, process.stderr
 
 
-def test_pgbench_runner_reports_wrong_totals(postgresql_url):
+def test_pgbench_comparison_reports_wrong_totals(postgresql_url):
     run_sql(postgresql_url, "DROP TABLE IF EXISTS accounts, ledger_entries, holds")
     load_accounts(postgresql_url, ACCOUNT_COUNT)
     run_sql(postgresql_url, add_to_balance(7, 1))
