@@ -19,7 +19,8 @@ The application itself ran unchanged. The further statements found these:
 | `ADD CONSTRAINT ... UNIQUE USING INDEX`; `ALTER TABLE ... SET (fillfactor)`; `jsonb_exists_any` | Added |
 | `COPY ... ENCODING 'WIN1252'`, which is how Excel saves plain CSV | Added |
 | Enums, domains, temporary tables, `LOCK`, advisory locks, `DEFERRABLE`, GIN, `MERGE`, `RETURNING xmax = 0` | Refused with `0A000`. An existing application with any of them needs changes |
-| `NULL::some_table` gives `42704`, and `numeric(6, '1')` gives `42601` | Open |
+| `NULL::some_table` gave `42704`; `rank(1) WITHIN GROUP` and `LIKE` of `bytea` gave `42883` | Fixed: `0A000` |
+| `numeric(6, '1')` gives `42601`; `rank(1)` without `WITHIN GROUP` gives `42883` instead of `42809` | Open |
 | After a line feed in a quoted cell of a CRLF file, a `COPY` error counts that line, and PostgreSQL does not | Left: the number is the line of the file |
 | A migration that builds an index inside a transaction fails with `40001` beside writers, where PostgreSQL blocks them | Documented. Run it as a statement of its own |
 
@@ -47,7 +48,27 @@ Payments per second with foreign keys, from pgbench, three alternating runs of 2
 | 16 | 1,090, 930, 1,028 | 1,056, 1,417, 1,816 | 1,411, 1,657, 2,017 |
 
 On 3 million rows with `work_mem = 8MB`, joins, grouping, windows, `EXCEPT` and `count(DISTINCT)` raised no process's peak memory by more
-than 31 MiB. `NOT IN` took 105 MiB. `percentile_disc` does not spill, and took 461 MiB.
+than 31 MiB. `NOT IN` took 105 MiB. `percentile_disc` does not spill, and took 461 MiB. Its sort is bounded, but its accumulator
+collects the sorted rows, because the position of the result depends on their count. Accumulators have no access to spill files, so
+the limit is documented instead.
+
+## Long chains of conditions
+
+`id = 1 OR id = 2 ...` with 50,000 terms ran for over 20 s. Planning was not the cause: `EXPLAIN` took 0.25 s, and `perf` put 71% of the
+samples in `Evaluator::Test`. The scan read only the listed keys, but the `OR` remained as its filter, so the cost was rows times terms.
+Normalization now merges adjacent comparisons with constants into `= ANY` or `<> ALL`, which use a binary search. Single runs on a shared
+machine, `count(*)` of 50,000 rows, in seconds, with a `statement_timeout` of 4 s:
+
+| Chain | 12,500 terms, before | After | 50,000 terms, before | After |
+|---|---|---|---|---|
+| `OR` of `=` on the key | 0.54 | 0.03 | timeout | 0.24 |
+| `OR` of `=` on an unindexed integer | 3.25 | 0.06 | timeout | 0.16 |
+| `OR` of `=` on unindexed text | timeout | 0.10 | timeout | 0.24 |
+| `AND` of `<>` | 3.93 | 0.05 | timeout | 0.20 |
+| `AND` of `>`, not merged | 3.51 | timeout | timeout | timeout |
+| `OR` of `(id = n AND v = n)`, not merged | 1.55 | 0.97 | timeout | timeout |
+
+The last two still cost rows times terms.
 
 ## Concurrency
 

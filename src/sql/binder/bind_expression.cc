@@ -257,7 +257,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ArrayComparison&
 }
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
-  ASSIGN_OR_RETURN(const Type type, ResolveTypeName(node.type));
+  ASSIGN_OR_RETURN(const Type type, ResolveTypeName(catalog_, *access_, node.type));
   ExpressionPtr operand;
   if (const auto* array = node.operand->GetIf<ast::ArrayConstructor>(); array && type.is_array) {
     ASSIGN_OR_RETURN(Expressions elements, BindList(scope, array->elements));

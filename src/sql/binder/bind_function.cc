@@ -64,6 +64,13 @@ Status CheckCallSyntax(const ast::FunctionCall& node, const FunctionDefinition& 
                    clause, name);
 }
 
+// Without WITHIN GROUP, these names are window functions.
+bool IsHypotheticalSetCall(const ast::FunctionCall& node) {
+  static constexpr std::string_view kNames[] = {"rank", "dense_rank", "percent_rank", "cume_dist"};
+  return node.is_within_group && !node.arguments.empty() &&
+         std::ranges::count(kNames, node.name.name) > 0;
+}
+
 // `date(x)` and the like are casts unless a function has that name.
 std::optional<Type> FindCastFunctionType(const ast::FunctionCall& node) {
   if (node.arguments.size() != 1 || !FindOverloads(node.name.name).empty()) return std::nullopt;
@@ -120,6 +127,10 @@ Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
   }
   const bool is_built_in =
       schema.empty() || schema == "pg_catalog" || schema == "information_schema";
+  if (is_built_in && IsHypotheticalSetCall(node)) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "hypothetical-set aggregate {} is not supported", node.name.name);
+  }
   for (ExpressionPtr& argument : arguments) argument = RefreshParameter(argument);
   ASSIGN_OR_RETURN(ResolvedCall call,
                    resolver_.ResolveFunction(is_built_in ? node.name.name : node.name.ToString(),

@@ -66,7 +66,7 @@ Status StatementBinder::BindRecordFunction(Scope& scope, const ast::TableFunctio
 
 Result<ExpressionPtr> StatementBinder::BindRecordColumn(const ExpressionPtr& object,
                                                         const ast::TableFunction::Column& column) {
-  ASSIGN_OR_RETURN(const Type type, ResolveTypeName(column.type));
+  ASSIGN_OR_RETURN(const Type type, ResolveTypeName(catalog_, *access_, column.type));
   if (type.is_array) {
     return MakeErrorAt(column.type.name.position, sql_state::kFeatureNotSupported,
                        "an array in a column definition list is not supported");

@@ -112,6 +112,16 @@ Result<Type> ResolveTypeName(const ast::TypeName& name) {
   return AddPosition(type.GetStatus(), qualified.position);
 }
 
+Result<Type> ResolveTypeName(const Catalog& catalog, const AccessContext& access,
+                             const ast::TypeName& name) {
+  Result<Type> type = ResolveTypeName(name);
+  if (type.IsOk() || type.GetStatus().GetError().code != sql_state::kUndefinedObject) return type;
+  ASSIGN_OR_RETURN(const Relation relation, LookUpRelation(catalog, access, name.name));
+  if (!relation.Exists() || relation.index != nullptr || relation.sequence != nullptr) return type;
+  return MakeErrorAt(name.name.position, sql_state::kFeatureNotSupported,
+                     "the row type of relation \"{}\" is not supported", name.name.ToString());
+}
+
 Status AddPosition(const Status& status, ast::Position position) {
   if (status.IsOk() || status.GetError().position != 0) return status;
   Error error = status.GetError();

@@ -47,6 +47,9 @@ Result<Relation> ResolveRelation(const Catalog& catalog, const AccessContext& ac
                                  const ast::QualifiedName& name);
 
 Result<Type> ResolveTypeName(const ast::TypeName& name);
+// Also fails with 0A000 instead of 42704 if `name` is the row type of a table or a view.
+Result<Type> ResolveTypeName(const Catalog& catalog, const AccessContext& access,
+                             const ast::TypeName& name);
 
 template <typename... Arguments>
 Error MakeErrorAt(ast::Position position, SqlState code, fmt::format_string<Arguments...> format,

@@ -84,7 +84,7 @@ class DdlEditor {
   Status Apply(const ast::Truncate& statement);
   static Status CheckColumnType(const std::string& name, Type type);
   static Status AppendColumn(TableDefinition& table, const std::string& name, Type type);
-  static Status DeclareColumn(TableDefinition& table, const ast::ColumnDefinition& column);
+  Status DeclareColumn(TableDefinition& table, const ast::ColumnDefinition& column);
   // Sets the default, the generation or the identity of a column that DeclareColumn() added.
   Status DefineColumn(ObjectId table_id, const ast::ColumnDefinition& column);
   Result<ExpressionPtr> BindDefault(const TableDefinition& table, ColumnPosition position,

@@ -190,7 +190,7 @@ Status DdlEditor::SetColumnType(TableDefinition table, ColumnPosition position,
                      is_generation_input ? "generated column" : "view or rule");
   }
   ColumnDefinition& column = table.columns[position];
-  ASSIGN_OR_RETURN(column.type, ResolveTypeName(action.column.type));
+  ASSIGN_OR_RETURN(column.type, ResolveTypeName(*catalog_, options_.access, action.column.type));
   RETURN_IF_ERROR(CheckColumnType(column.name, column.type));
   ExpressionPtr value = MakeColumn(position, old_type);
   if (action.conversion != nullptr) {

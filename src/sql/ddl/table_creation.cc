@@ -60,7 +60,9 @@ Status DdlEditor::DeclareColumn(TableDefinition& table, const ast::ColumnDefinit
                      "multiple default values specified for column \"{}\" of table \"{}\"",
                      column.name.name, table.name);
   }
-  ASSIGN_OR_RETURN(const Type type, serial_type ? *serial_type : ResolveTypeName(column.type));
+  ASSIGN_OR_RETURN(const Type type, serial_type
+                                        ? *serial_type
+                                        : ResolveTypeName(*catalog_, options_.access, column.type));
   RETURN_IF_ERROR(AppendColumn(table, column.name.name, type));
   table.columns.back().is_not_null = column.is_not_null || serial_type;
   table.columns.back().is_generated = column.generation != nullptr;

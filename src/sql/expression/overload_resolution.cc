@@ -192,6 +192,13 @@ Error MakeResolutionError(bool is_ambiguous, std::string_view kind, std::string 
                   " You might need to add explicit type casts."};
 }
 
+bool IsByteaLike(std::string_view operator_name, Types operand_types) {
+  return (operator_name == "~~" || operator_name == "!~~") && operand_types.size() == 2 &&
+         std::ranges::all_of(operand_types, [](const Type& type) {
+           return type.Is(TypeId::kBytea) || type.Is(TypeId::kUnknown);
+         });
+}
+
 }  // namespace
 
 Result<BoundFunction> SelectFunction(std::string_view name, Types argument_types) {
@@ -210,6 +217,9 @@ Result<BoundFunction> SelectFunction(std::string_view name, Types argument_types
 Result<BoundFunction> SelectOperator(std::string_view name, Types operand_types) {
   const Candidates candidates = SelectCandidates(name, operand_types, /*is_operator=*/true);
   if (candidates.size() == 1) return BindTypes(*candidates[0], operand_types);
+  if (IsByteaLike(name, operand_types)) {
+    return MakeError(sql_state::kFeatureNotSupported, "LIKE on type bytea is not supported");
+  }
   if (IsMissingOperator(name))
     return MakeError(sql_state::kFeatureNotSupported, "operator {} is not supported", name);
   std::vector<std::string> words = GetTypeNames(operand_types);

@@ -136,17 +136,85 @@ ExpressionPtr FactorDisjunction(const ExpressionPtr& conjunct) {
   return MakeAnd(std::move(factors));
 }
 
-void FactorCondition(ExpressionPtr& condition) {
+// A comparison of `operand` with `constant`, which may be written in either order.
+struct ConstantComparison {
+  ExpressionPtr operand;
+  ExpressionPtr constant;
+
+  bool CanShareArray(const ConstantComparison& other) const {
+    return constant->type == other.constant->type && *operand == *other.operand;
+  }
+};
+
+std::optional<ConstantComparison> MatchConstantComparison(const Expression& term,
+                                                          Comparison comparison) {
+  if (term.kind != ExpressionKind::kComparison || term.comparison != comparison ||
+      term.Has(Expression::kVolatile)) {
+    return std::nullopt;
+  }
+  for (const size_t side : {1, 0}) {
+    const ExpressionPtr& constant = term.arguments[side];
+    if (constant->kind == ExpressionKind::kConstant && !constant->type.is_array &&
+        !constant->type.Is(TypeId::kRecord)) {
+      return ConstantComparison{term.arguments[1 - side], constant};
+    }
+  }
+  return std::nullopt;
+}
+
+// Rewrites `a = 1 OR a = 2 ...` as `a = ANY (...)`, and `a <> 1 AND a <> 2 ...` as `a <> ALL
+// (...)`, which cost one binary search per row. Merging only adjacent terms keeps the evaluation
+// order.
+ExpressionPtr MergeComparisonChains(const ExpressionPtr& original) {
+  // A shorter chain stays as written, so that it can match the predicate of a partial index.
+  constexpr size_t kMinChainLength = 32;
+  if (original->node_count < kMinChainLength) return original;
+  std::vector<ExpressionPtr> terms = original->arguments;
+  std::ranges::transform(terms, terms.begin(), MergeComparisonChains);
+  const bool is_or = original->kind == ExpressionKind::kOr;
+  if (!is_or && original->kind != ExpressionKind::kAnd) {
+    return ReplaceArguments(original, std::move(terms));
+  }
+  const Comparison comparison = is_or ? Comparison::kEqual : Comparison::kNotEqual;
+  std::vector<ExpressionPtr> merged;
+  for (auto begin = terms.begin(), end = begin; begin != terms.end(); begin = end) {
+    const auto first = MatchConstantComparison(**end++, comparison);
+    if (!first) {
+      merged.push_back(*begin);
+      continue;
+    }
+    Row values = {first->constant->value};
+    for (; end != terms.end(); ++end) {
+      const auto next = MatchConstantComparison(**end, comparison);
+      if (!next || !next->CanShareArray(*first)) break;
+      values.push_back(next->constant->value);
+    }
+    if (values.size() < kMinChainLength) {
+      merged.insert(merged.end(), begin, end);
+      continue;
+    }
+    const ExpressionPtr array =
+        MakeConstant(Value::FromArray(std::move(values)),
+                     Type::ArrayOf(first->constant->type.WithoutModifier()));
+    merged.push_back(MakeExpression({.kind = is_or ? ExpressionKind::kAny : ExpressionKind::kAll,
+                                     .comparison = comparison,
+                                     .type = TypeId::kBool,
+                                     .arguments = {first->operand, array}}));
+  }
+  return is_or ? MakeOr(std::move(merged)) : MakeAnd(std::move(merged));
+}
+
+void SimplifyCondition(ExpressionPtr& condition) {
   Conjuncts conjuncts = SplitConjuncts(condition);
   std::ranges::transform(conjuncts, conjuncts.begin(), FactorDisjunction);
-  condition = MakeAnd(std::move(conjuncts));
+  condition = MergeComparisonChains(MakeAnd(std::move(conjuncts)));
 }
 
 void SimplifyNode(PlanNode& node, BoundStatement& statement) {
   VisitExpressions(node, [](ExpressionPtr& expression) { expression = FoldConstants(expression); });
   if (std::holds_alternative<Filter>(node.operation) ||
       std::holds_alternative<Join>(node.operation)) {
-    VisitExpressions(node, FactorCondition);
+    VisitExpressions(node, SimplifyCondition);
   }
   if (auto* join = std::get_if<Join>(&node.operation); join && join->kind == JoinKind::kRight) {
     join->kind = JoinKind::kLeft;

@@ -115,3 +115,18 @@ INSERT INTO a (id, "Mixed Case", name) SELECT $1, $2, $3 RETURNING *;
 INSERT INTO a (id) VALUES ($1), ($2) RETURNING id;
 -- parameters: [1, true]
 UPDATE a SET x = x + $1 WHERE $2 RETURNING x;
+
+-- Row types and hypothetical-set aggregates.
+-- expect: 0A000
+SELECT NULL::a;
+-- expect: 0A000
+SELECT NULL::pg_catalog.pg_class[];
+-- expect: 0A000
+CREATE TABLE with_row_type (value a);
+-- expect: 0A000
+ALTER TABLE b ALTER note TYPE a;
+SELECT NULL::a_pkey;
+SELECT NULL::missing;
+-- let ranking: rank ; dense_rank ; percent_rank ; cume_dist
+-- expect: 0A000
+SELECT ${ranking}(1) WITHIN GROUP (ORDER BY id) FROM a;

@@ -73,3 +73,8 @@ SELECT ${uuids}::uuid;
 SELECT 'ż'::text, 'a'::char(2), 'a'::name, '\x00ff'::bytea, 'a0eebc999c0b4ef8bb6d6bb9bd380a11'::uuid, 'x'::"char", '5:9:6,7'::pg_snapshot, '5'::xid8;
 SELECT pg_snapshot_xmin(s), pg_snapshot_xmax(s), pg_visible_in_snapshot('6', s), pg_visible_in_snapshot('8', s), pg_snapshot_xip(s) FROM (SELECT '5:9:6,7'::pg_snapshot) AS t(s);
 SELECT '5:9:10'::pg_snapshot;
+-- let bytea_match: LIKE 'a%' ; NOT LIKE 'a%'::bytea ; LIKE 'a%'::bytea ESCAPE '!'::bytea
+-- expect: 0A000
+SELECT 'ab'::bytea ${bytea_match};
+SELECT 'ab'::bytea LIKE 'a%'::text;
+SELECT 'ab'::bytea ILIKE 'a%';
