@@ -49,8 +49,9 @@ Payments per second with foreign keys, from pgbench, three alternating runs of 2
 
 On 3 million rows with `work_mem = 8MB`, joins, grouping, windows, `EXCEPT` and `count(DISTINCT)` raised no process's peak memory by more
 than 31 MiB. `NOT IN` took 105 MiB. `percentile_disc` does not spill, and took 461 MiB. Its sort is bounded, but its accumulator
-collects the sorted rows, because the position of the result depends on their count. Accumulators have no access to spill files, so
-the limit is documented instead.
+collects the sorted rows, because the position of the result depends on their count. Accumulators have no access to spill files, but
+they need none: the operator now shows them each row on its way into the sort, so they know the count and keep only the requested ranks.
+A median of 3 million generated integers then raised the coordinator's peak memory by 12 MiB.
 
 ## Long chains of conditions
 

@@ -23,9 +23,13 @@ class AggregateOperator : public ReadingOperator<physical::Aggregate> {
     }
   }
 
+  RowView GatherArguments(const Call& call, RowView row) {
+    return GatherValues(row, call.arguments, arguments_);
+  }
+
   Status Accumulate(const Call& call, RowView row, Accumulator& accumulator) {
     if (operation_.step == AggregateStep::kFinal) return accumulator.Merge(row[call.arguments[0]]);
-    return accumulator.Add(GatherValues(row, call.arguments, arguments_));
+    return accumulator.Add(GatherArguments(call, row));
   }
 
   Status EmitGroup(RowView key, std::span<const AccumulatorPtr> accumulators, RowBatch& batch) {
@@ -89,8 +93,12 @@ class SortedAggregateOperator final : public AggregateOperator {
     for (size_t index = 0; index < accumulators_.size(); ++index) {
       const Call& call = operation_.calls[index];
       if (!PassesFilter(call, row)) continue;
-      RETURN_IF_ERROR(call.order.empty() ? Accumulate(call, row, *accumulators_[index])
-                                         : sorters_[index]->AddRow(row));
+      if (call.order.empty()) {
+        RETURN_IF_ERROR(Accumulate(call, row, *accumulators_[index]));
+      } else {
+        accumulators_[index]->PreviewRow(GatherArguments(call, row));
+        RETURN_IF_ERROR(sorters_[index]->AddRow(row));
+      }
     }
     return {};
   }

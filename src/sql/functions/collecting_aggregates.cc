@@ -1,12 +1,8 @@
 // The aggregates that keep all their input.
 
-#include <cmath>
-
 #include "sql/functions/function_set.h"
 #include "sql/functions/json_functions.h"
-#include "sql/types/comparison.h"
 #include "sql/types/container_text.h"
-#include "sql/types/datetime.h"
 
 namespace snapshard::sql {
 namespace {
@@ -80,75 +76,6 @@ Result<Value> FinishJsonObject(const FunctionCall& call) {
   return BuildJson(call, {"{ ", ", ", " }", /*is_object=*/true});
 }
 
-// The non-null values of the WITHIN GROUP expression.
-Row GetOrderedValues(const FunctionCall& call) {
-  Row values;
-  const size_t width = call.argument_types.size();
-  for (size_t index = width - 1; index < call.arguments.size(); index += width) {
-    if (!call[index].IsNull()) values.push_back(call[index]);
-  }
-  return values;
-}
-
-// The first of the longest runs.
-Result<Value> FinishMode(const FunctionCall& call) {
-  const Row values = GetOrderedValues(call);
-  Value mode;
-  size_t mode_count = 0;
-  for (size_t begin = 0, end = 0; begin < values.size(); begin = end) {
-    while (end < values.size() && CompareValues(values[begin], values[end]) == 0) ++end;
-    if (end - begin <= mode_count) continue;
-    mode = values[begin];
-    mode_count = end - begin;
-  }
-  return mode;
-}
-
-Result<Value> Interpolate(const Value& low, const Value& high, double fraction) {
-  if (low.GetKind() == ValueKind::kFloat) {
-    return Value::FromFloat(low.AsFloat() + fraction * (high.AsFloat() - low.AsFloat()));
-  }
-  ASSIGN_OR_RETURN(Interval offset, CombineIntervals(high.AsInterval(), low.AsInterval(), -1));
-  ASSIGN_OR_RETURN(offset, ScaleInterval(offset, fraction, 1));
-  return ToValue(CombineIntervals(low.AsInterval(), offset, 1));
-}
-
-Result<Value> FindPercentile(const Row& values, const Value& fraction_value, bool is_continuous) {
-  if (fraction_value.IsNull()) return Value();
-  const double fraction = fraction_value.AsFloat();
-  if (!(fraction >= 0 && fraction <= 1)) {
-    return MakeError(sql_state::kNumericValueOutOfRange,
-                     "percentile value {} is not between 0 and 1", fraction);
-  }
-  const auto count = static_cast<double>(values.size());
-  if (!is_continuous)
-    return values[static_cast<size_t>(std::max(std::ceil(fraction * count), 1.0)) - 1];
-  const double position = fraction * (count - 1);
-  const auto index = static_cast<size_t>(position);
-  if (position == std::floor(position)) return values[index];
-  return Interpolate(values[index], values[index + 1], position - std::floor(position));
-}
-
-template <bool kIsContinuous>
-Result<Value> FinishPercentile(const FunctionCall& call) {
-  const Row values = GetOrderedValues(call);
-  if (values.empty()) return Value();
-  if (call[0].GetKind() != ValueKind::kArray) return FindPercentile(values, call[0], kIsContinuous);
-  Array results = call[0].AsArray();
-  for (Value& element : results.elements) {
-    ASSIGN_OR_RETURN(element, FindPercentile(values, element, kIsContinuous));
-  }
-  return Value::FromArray(std::move(results.elements), results.lower_bound);
-}
-
-template <bool kIsContinuous>
-void AddPercentile(FunctionSet& set, std::string_view name, TypeId type) {
-  using State = CollectingAccumulator<FinishPercentile<kIsContinuous>>;
-  set.AddAggregate<State>(name, {kFloat8, type}, type).MarkOrderedSet();
-  set.AddAggregate<State>(name, {Type::ArrayOf(kFloat8), type}, Type::ArrayOf(type))
-      .MarkOrderedSet();
-}
-
 }  // namespace
 
 void AddCollectingAggregates(FunctionSet& set) {
@@ -165,11 +92,6 @@ void AddCollectingAggregates(FunctionSet& set) {
                                                               type)
         .MarkStable();
   }
-  set.AddAggregate<CollectingAccumulator<FinishMode>>("mode", {kAnyElement}, kAnyElement)
-      .MarkOrderedSet();
-  AddPercentile<false>(set, "percentile_disc", kAnyElement);
-  AddPercentile<true>(set, "percentile_cont", kFloat8);
-  AddPercentile<true>(set, "percentile_cont", kInterval);
 }
 
 }  // namespace snapshard::sql

@@ -36,6 +36,8 @@ class Accumulator {
  public:
   virtual ~Accumulator() = default;
 
+  // With ORDER BY or WITHIN GROUP: shows each input row, unsorted, before the first Add().
+  virtual void PreviewRow(RowView /*arguments*/) {}
   // Adds one input row. Skips NULLs itself where the aggregate does.
   virtual Status Add(RowView arguments) = 0;
   // The state, as a value of TypeId::kInternal that Merge() accepts on any node.

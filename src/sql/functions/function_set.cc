@@ -41,6 +41,7 @@ FunctionSet CreateBuiltinFunctions() {
                                 AddByteaFunctions,
                                 AddCasts,
                                 AddCollectingAggregates,
+                                AddOrderedSetAggregates,
                                 AddDatetimeFields,
                                 AddDatetimeFormatting,
                                 AddDatetimeFunctions,

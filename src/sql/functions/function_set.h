@@ -232,6 +232,7 @@ void AddArrayFunctions(FunctionSet& set);
 void AddByteaFunctions(FunctionSet& set);
 void AddCasts(FunctionSet& set);
 void AddCollectingAggregates(FunctionSet& set);
+void AddOrderedSetAggregates(FunctionSet& set);
 void AddDatetimeFields(FunctionSet& set);
 void AddDatetimeFormatting(FunctionSet& set);
 void AddDatetimeFunctions(FunctionSet& set);

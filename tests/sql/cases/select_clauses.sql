@@ -151,3 +151,6 @@ SELECT id FROM t FOR UPDATE OF u;
 SELECT count(*) FROM t FOR UPDATE;
 SELECT * FROM (SELECT DISTINCT g FROM t) s FOR UPDATE;
 SELECT id FROM t UNION SELECT 1 FOR UPDATE;
+SELECT n % 3, percentile_disc(ARRAY[0, 0.01, NULL, 0.5, 1]) WITHIN GROUP (ORDER BY nullif(n % 7, 2) DESC), percentile_cont(ARRAY[0, 0.33, 1]) WITHIN GROUP (ORDER BY nullif(n, 5)) FILTER (WHERE n < 90), mode() WITHIN GROUP (ORDER BY nullif(n % 5, 0)) FROM generate_series(1, 100) AS n GROUP BY ROLLUP (n % 3) ORDER BY 1;
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY nullif(n, n)), percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY n), mode() WITHIN GROUP (ORDER BY nullif(n, n)) FROM generate_series(1, 3) AS n;
+SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY 7), mode() WITHIN GROUP (ORDER BY 7), percentile_cont(0.5) WITHIN GROUP (ORDER BY 7) FROM generate_series(1, 4) AS n;
