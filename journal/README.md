@@ -43,4 +43,5 @@ those of their day; [docs](../docs) has the current ones.
 - [The load generator](load-generator.md)
 - [The baseline](baseline.md)
 - [What bounds the wallet on one machine](roofline.md)
+- [64 groups on separate machines](scale-out.md)
 - [Continuous integration within 15 minutes](continuous-integration.md)
