@@ -97,8 +97,9 @@ The single machine was shared, with load averages of 45 to 130 on 32 cores. The 
 | 8 minutes of random faults, seed 3, 1,200 tps, after all fixes | 63 | 237,000 | All checks pass |
 | Control: `fdatasync` preloaded as a no-op, then `cut_power:all` | 1 | | Fails, as it must: the cluster refuses to resume |
 
-The 30 minutes have not been repeated since those fixes. On the single machine, p99 was above 50 ms even without a fault, so its recovery
-is unmeasured there; `run.py` reports it on an idle machine.
+On the saturated machine, p99 was above 50 ms even without a fault. Its recovery was measured later, on 18 quieter cores, in one run
+that passed all checks. The figures are in [guarantees](../docs/guarantees.md). That run also had one spike above 50 ms, 29 s into a
+`vanish_before_response` fault, whose cause is unknown; other jobs were still running.
 
 The separate machines cost 16.6 core-hours. Their tunnels used twice the CPU of the server, and the transfers' p99 was 78 ms at 1,000 tps
 without any fault, so the time until p99 is under 50 ms could not be measured there. At 10,000 tps (half of the peak), p99 was back at its
