@@ -95,6 +95,7 @@ The single machine was shared, with load averages of 45 to 130 on 32 cores. The 
 | Kill, pause and isolate with twice the sustainable load offered | 33 | 109,000 | All checks pass |
 | 30 minutes of random faults, seed 2, 2,000 tps, **before** the last fixes of bugs 2 and 3 | 257 | 635,000 | Fails `check_errors` with one occurrence of each of them. The other 19 checks pass; the longest outage was 5.9 s, after a restart of all nodes |
 | 8 minutes of random faults, seed 3, 1,200 tps, after all fixes | 63 | 237,000 | All checks pass |
+| 30 minutes of random faults, seed 1, 3,000 tps, on commit `d423709` | 244 | 1,530,000 | All checks pass; the longest outage was 3.7 s. Checking took 7 minutes |
 | Control: `fdatasync` preloaded as a no-op, then `cut_power:all` | 1 | | Fails, as it must: the cluster refuses to resume |
 
 On the saturated machine, p99 was above 50 ms even without a fault. Its recovery was measured later, on 18 quieter cores, in one run

@@ -52,7 +52,7 @@ chunks": 27 simulated days, 5.5 billion events, and 6.5 million faults drawn (so
 a disk fault on a coordinator). The clients ended 23.6 million transactions with success, 3.3 million
 with 40001 and 1,610 with an unknown outcome. 13,645 attempts met a lapsed snapshot, and witnesses answered
 42 million times. It took 18 minutes in 12 processes on a machine that was heavily shared. An earlier
-100,000, before snapshots were read without the log, had passed too.
+100,000, before snapshots were read without the log, had passed too. They passed again on commit `d423709`, after the last changes to the data node.
 
 ## Removing each rule
 
