@@ -1,2 +1,5 @@
 add_executable(replication_benchmark replication_benchmark.cc)
 target_link_libraries(replication_benchmark PRIVATE replication)
+add_executable(delayed_loopback delayed_loopback.cc)
+target_link_libraries(delayed_loopback PRIVATE replication)
+add_library(slow_flush MODULE slow_flush.cc)
