@@ -12,6 +12,9 @@ namespace snapshard {
 namespace datanode {
 namespace {
 
+// Shorter than the primary's timeout, so that a stall of all members causes no handover.
+constexpr Duration kStandbyStallTime = std::chrono::seconds(1);
+
 // A standby reports 0 for each.
 Gauge prepared_gauge("data_prepared_transactions", "Prepared transactions without a decision.");
 Gauge prepared_age_gauge("data_oldest_prepared_age_seconds",
@@ -66,6 +69,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   bool IsBacklogged() const override {
     return state_->GetBacklogSize() / 2 > options_.max_backlog_size;
   }
+  bool IsStalled() const override { return state_->GetWriteBackStallTime() >= kStandbyStallTime; }
   LogIndex GetDurableIndex() const override { return state_->GetDurableIndex(); }
   void RequestFlush() override { state_->RequestFlush(); }
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override {

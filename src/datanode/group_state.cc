@@ -40,7 +40,7 @@ GroupState::GroupState(NodeEnvironment& environment, std::unique_ptr<KeyValueSto
     : environment_(environment),
       store_(std::move(store)),
       row_store_(*store_, bulk_loads_),
-      worker_(environment.loop.CreateWorker({.name = "write-back"})) {}
+      worker_(std::make_unique<MonitoredWorker>(environment.loop, WorkerOptions{"write-back"})) {}
 
 Result<std::unique_ptr<GroupState>> GroupState::Open(NodeEnvironment& environment,
                                                      KeyValueStoreFactory& store_factory) {

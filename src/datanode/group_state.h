@@ -8,6 +8,7 @@
 
 #include "common/hash_map.h"
 #include "datanode/log_record.h"
+#include "datanode/monitored_worker.h"
 #include "replication/replicated_log.h"
 #include "rpc/node_environment.h"
 #include "storage/key_value_store.h"
@@ -62,6 +63,7 @@ class GroupState {
   const RowStore& GetRowStore() const { return row_store_; }
   // The bytes of commits and spills that queue behind the running job, or 0 if the worker is idle.
   size_t GetBacklogSize() const;
+  Duration GetWriteBackStallTime() const { return worker_->GetStallTime(); }
   const BulkLoadTable& GetBulkLoads() const { return bulk_loads_; }
   // The applied spill records that HandleSpillStored() has not reported yet.
   size_t GetPendingSpillCount() const { return pending_spill_count_; }
@@ -145,7 +147,7 @@ class GroupState {
   std::deque<size_t> job_sizes_;  // In bytes, oldest first. A job that has failed stays forever.
   Status write_status_;           // Only for the worker's thread.
   bool is_installing_ = false;
-  std::unique_ptr<Worker> worker_;  // Last, because its jobs use the other members.
+  std::unique_ptr<MonitoredWorker> worker_;  // Last, because its jobs use the other members.
 };
 
 }  // namespace snapshard::datanode

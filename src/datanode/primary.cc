@@ -15,6 +15,8 @@ constexpr int kScanThreadCount = 2;
 // The standbys are asked whether they reach the manager after this time without a reply.
 constexpr Duration kProbeDelay = 750ms;
 constexpr Duration kHandoverInterval = 2s;
+// A handover aborts the open transactions, and RocksDB can stall a bulk load for a second or two.
+constexpr Duration kStoreStallTimeout = 4s;
 // Bounds the mirror while the horizon does not advance.
 constexpr SnapshotVersion kMaxMirroredVersionCount = 100'000;
 
@@ -28,7 +30,8 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
       log_writer_(environment.loop, log),
       transactions_(environment.loop, options, state, log_writer_,
                     [this] { heartbeat_sender_.RequestHeartbeat(); }),
-      read_worker_(environment.loop.CreateWorker({"read", kReadThreadCount})),
+      read_worker_(std::make_unique<MonitoredWorker>(environment.loop,
+                                                     WorkerOptions{"read", kReadThreadCount})),
       scan_worker_(
           environment.loop.CreateWorker({"scan", kScanThreadCount, /*is_low_priority=*/true})),
       context_{environment,      term,          state,        transactions_, mirror_,
@@ -98,6 +101,16 @@ void Primary::RunPeriodicWork() {
   const SnapshotVersion latest_version = mirror_.GetLatest().GetVersion();
   mirror_.DropBefore(latest_version - std::min(latest_version, kMaxMirroredVersionCount));
   if (environment_.loop.GetTime() - last_reply_time_ >= kProbeDelay) ProbeStandbys();
+  if (IsBlockedByStore()) StartHandover(std::nullopt, "requests wait for its stalled store");
+}
+
+// A stalled write-back that delays no request may only be a long flush or checkpoint.
+bool Primary::IsBlockedByStore() const {
+  const bool is_write_back_awaited =
+      state_.GetPendingSpillCount() > 0 ||
+      state_.GetBacklogSize() > transactions_.GetOptions().max_backlog_size;
+  return read_worker_->GetStallTime() >= kStoreStallTimeout ||
+         (is_write_back_awaited && state_.GetWriteBackStallTime() >= kStoreStallTimeout);
 }
 
 void Primary::ProbeStandbys() {

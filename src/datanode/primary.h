@@ -28,6 +28,7 @@ class Primary {
   void HandleHeartbeatReply(group_protocol::HeartbeatReply reply);
   void ProposeCleanup(group_protocol::HeartbeatReply reply);
   void RunPeriodicWork();
+  bool IsBlockedByStore() const;
   void ProbeStandbys();
   void StartHandover(std::optional<uint16_t> member_index, std::string_view reason);
 
@@ -37,7 +38,7 @@ class Primary {
   LogWriter log_writer_;
   TransactionTable transactions_;
   SnapshotMirror mirror_;
-  std::unique_ptr<Worker> read_worker_;
+  std::unique_ptr<MonitoredWorker> read_worker_;
   std::unique_ptr<Worker> scan_worker_;
   PrimaryContext context_;
   std::map<uint64_t, std::unique_ptr<CoordinatorLink>> links_;

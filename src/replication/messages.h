@@ -82,8 +82,9 @@ struct AppendReply {
   // The sender's durable log equals the primary's up to this index.
   LogIndex flushed_index = 0;
   bool is_recovering = false;
+  bool is_stalled = false;
 
-  SNAPSHARD_FIELDS(flushed_index, is_recovering)
+  SNAPSHARD_FIELDS(flushed_index, is_recovering, is_stalled)
 };
 
 struct AppendRejection {

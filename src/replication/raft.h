@@ -84,6 +84,8 @@ class Raft {
 
   // `now` is measured from the construction.
   void SetTime(Duration now) { now_ = now; }
+  // As in ReplicatedStateMachine::IsStalled().
+  void SetStalled(bool is_stalled) { is_stalled_ = is_stalled; }
   Duration GetDeadline() const;
   // Handles timeouts, starts the next flush, and sends entries.
   void ProduceBatch();
@@ -136,6 +138,7 @@ class Raft {
     size_t unacknowledged_size = 0;
     bool is_reading = false;
     bool is_recovering = true;
+    bool is_stalled = false;
     // Commits wait for this standby.
     bool is_synchronous = false;
     // A standby that is left out rejoins by flushing this index within kSynchronousTimeout.
@@ -217,6 +220,7 @@ class Raft {
   DurableState state_;
   Role role_ = Role::kStandby;
   bool is_recovering_ = true;
+  bool is_stalled_ = false;
   std::optional<MemberIndex> voted_for_;
   std::optional<MemberIndex> primary_index_;
   // When a standby last heard from its primary, or a primary from any standby.

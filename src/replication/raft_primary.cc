@@ -117,6 +117,7 @@ void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
   contact_time_ = now_;
   Progress& progress = peer.progress;
   progress.is_recovering = reply.is_recovering;
+  progress.is_stalled = reply.is_stalled;
   progress.flushed_index = std::max(progress.flushed_index, reply.flushed_index);
   progress.next_index = std::max(progress.next_index, progress.flushed_index + 1);
   auto& batches = progress.unacknowledged_batches;
@@ -184,8 +185,9 @@ Duration Raft::GetFlushLag() const { return now_ - flush_lag_start_time_.value_o
 void Raft::AttemptTransfer() {
   const Peer* successor = nullptr;
   for (const Peer& peer : peers_) {
-    const bool is_eligible = transfer_->target.value_or(peer.index) == peer.index &&
-                             peer.is_connected && peer.progress.is_synchronous &&
+    const bool is_candidate =
+        transfer_->target ? *transfer_->target == peer.index : !peer.progress.is_stalled;
+    const bool is_eligible = is_candidate && peer.is_connected && peer.progress.is_synchronous &&
                              !peer.progress.is_recovering &&
                              peer.progress.next_index > log_.GetLast().index;
     if (is_eligible &&

@@ -51,7 +51,7 @@ void Raft::AppendEntries(const AppendRequest& request) {
 void Raft::AcknowledgeEntries() {
   const LogIndex index = std::min(flushed_index_, matched_index_);
   if (index >= *recovery_index_) is_recovering_ = false;
-  Send(GetPeer(*primary_index_), AppendReply{index, is_recovering_});
+  Send(GetPeer(*primary_index_), AppendReply{index, is_recovering_, is_stalled_});
 }
 
 }  // namespace snapshard::replication

@@ -257,6 +257,7 @@ template <typename Input>
 void GroupMember::Step(Input input) {
   if (is_stopped_) return;
   AdvanceClock();
+  raft_.SetStalled(state_machine_.IsStalled());
   input();
   ReportFlush();
   UpdateStateMachine();

@@ -37,6 +37,8 @@ class ReplicatedStateMachine {
   // While this is true, a standby acknowledges no new entries, as if its flush hung. It is polled,
   // and must become false again without further entries.
   virtual bool IsBacklogged() const { return false; }
+  // While this is true, the primary does not choose this member as its successor. It is polled.
+  virtual bool IsStalled() const { return false; }
 
   // The state up to this index survives a power loss, so the log may be truncated up to it.
   virtual LogIndex GetDurableIndex() const = 0;
@@ -46,7 +48,8 @@ class ReplicatedStateMachine {
   // which is at least GetDurableIndex(). Apply() continues meanwhile.
   virtual void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) = 0;
   // Atomically and durably replaces the state by the checkpoint in `directory`, and consumes the
-  // directory. No other call is made until `done`, apart from GetDurableIndex().
+  // directory. No other call is made until `done`, apart from GetDurableIndex() and
+  // IsStalled().
   virtual void InstallCheckpoint(const Path& directory, Function<void(Status)> done) = 0;
 
  protected:
@@ -94,7 +97,8 @@ class ReplicatedLog {
   virtual MemberEpoch GetEpoch() const = 0;
   // The member that is believed to be the primary.
   virtual std::optional<uint16_t> GetPrimaryIndex() const = 0;
-  // Starts a handover to `member_index`, or to the most current standby. No effect on a standby.
+  // Starts a handover to `member_index`, or to the most current standby that is not stalled.
+  // No effect on a standby.
   virtual void TransferPrimary(std::optional<uint16_t> member_index) = 0;
 };
 

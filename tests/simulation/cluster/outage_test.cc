@@ -27,6 +27,7 @@ void FailFlushes(SimulatedCluster&, SimulatedNode& node) { node.GetDisk().SetFlu
 void HangFlushes(SimulatedCluster&, SimulatedNode& node) {
   node.GetDisk().HangFlushes(kObservationTime);
 }
+void HangStore(SimulatedCluster&, SimulatedNode& node) { node.HangStore(kObservationTime); }
 void HandOver(SimulatedCluster&, SimulatedNode& node) {
   node.Get<Application>()->GetLog()->TransferPrimary(std::nullopt);
 }
@@ -157,6 +158,7 @@ TEST(OutageTest, WritesResumeAndAReportSurvives) {
       {"manager primary cannot send", manager, BlockOutput, kSilent},
       {"manager primary cannot receive", manager, BlockInput, kPartial},
       {"manager primary hangs in a flush", manager, HangFlushes, kSilent},
+      {"manager primary's store hangs", manager, HangStore, kUnaffected},
       {"manager primary cut off from the coordinators", manager, CutOffFrom<kCoordinator>,
        kPartial},
       {"manager primary cut off from the data nodes", manager, CutOffFrom<kData>, kPartial},

@@ -42,6 +42,7 @@ FaultInjector::FaultInjector(Deployment& deployment)
       {"depose unnoticed", &FaultInjector::DeposeUnnoticed},
       {"fail flushes", &FaultInjector::FailFlushes},
       {"hang flushes", &FaultInjector::HangFlushes},
+      {"hang the store", &FaultInjector::HangStore},
       {"delay flushes", &FaultInjector::DelayFlushes},
       {"fill the disk", &FaultInjector::FillDisk},
       {"erase the disk", &FaultInjector::EraseDisk},
@@ -297,6 +298,8 @@ void FaultInjector::FailFlushes(SimulatedNode& node) {
 void FaultInjector::HangFlushes(SimulatedNode& node) {
   node.GetDisk().HangFlushes(GenerateDuration());
 }
+
+void FaultInjector::HangStore(SimulatedNode& node) { node.HangStore(GenerateDuration()); }
 
 void FaultInjector::DelayFlushes(SimulatedNode& node) {
   node.GetDisk().SetExtraFlushDelay(GenerateDuration() / 8);

@@ -65,6 +65,7 @@ class FaultInjector {
 
   void FailFlushes(SimulatedNode& node);
   void HangFlushes(SimulatedNode& node);
+  void HangStore(SimulatedNode& node);
   void DelayFlushes(SimulatedNode& node);
   void FillDisk(SimulatedNode& node);
   void EraseDisk(SimulatedNode& node);

@@ -61,8 +61,10 @@ class SimulatedLoop::LoopTimer final : public Timer, public TimerHook {
 
 class SimulatedLoop::LoopWorker final : public Worker {
  public:
-  LoopWorker(SimulatedLoop& loop, int thread_count)
-      : loop_(loop), idle_thread_count_(thread_count) {}
+  LoopWorker(SimulatedLoop& loop, const WorkerOptions& options)
+      : loop_(loop),
+        hang_end_time_(loop.hang_end_times_[options.name]),
+        idle_thread_count_(options.thread_count) {}
 
   void Submit(Function<void()> job, Function<void()> completion) override {
     pending_items_.push_back({std::move(job), std::move(completion)});
@@ -81,7 +83,8 @@ class SimulatedLoop::LoopWorker final : public Worker {
     --idle_thread_count_;
     const auto item = pending_items_.begin();
     running_items_.splice(running_items_.end(), pending_items_, item);
-    loop_.ScheduleEvent(GenerateDelay(), lifetime_.Guard([this, item] { RunJob(item); }));
+    const Duration delay = std::max(GenerateDelay(), hang_end_time_ - loop_.scheduler_.GetTime());
+    loop_.ScheduleEvent(delay, lifetime_.Guard([this, item] { RunJob(item); }));
   }
 
   // The next job can run before the completion of this one, as on a thread.
@@ -106,6 +109,7 @@ class SimulatedLoop::LoopWorker final : public Worker {
   Duration GenerateDelay() { return loop_.worker_delay_.Generate(loop_.scheduler_.GetRandom()); }
 
   SimulatedLoop& loop_;
+  const Duration& hang_end_time_;
   int idle_thread_count_;
   std::list<Item> pending_items_;
   std::list<Item> running_items_;
@@ -134,7 +138,7 @@ std::unique_ptr<Timer> SimulatedLoop::CreateTimer(Function<void()> callback) {
 }
 
 std::unique_ptr<Worker> SimulatedLoop::CreateWorker(const WorkerOptions& options) {
-  return std::make_unique<LoopWorker>(*this, options.thread_count);
+  return std::make_unique<LoopWorker>(*this, options);
 }
 
 void SimulatedLoop::Post(Function<void()> callback) {

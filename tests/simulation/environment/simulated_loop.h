@@ -2,7 +2,10 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include <map>
 #include <memory>
+#include <string>
+#include <string_view>
 
 #include "rpc/event_loop.h"
 #include "simulation/environment/scheduler.h"
@@ -28,6 +31,10 @@ class SimulatedLoop final : public EventLoop {
   void JumpClock(Duration step);
   // `step` may be negative.
   void JumpWallClock(Duration step) { wall_clock_offset_ += step; }
+  // A job that is due on a worker of this name within `duration` from now does not run before then.
+  void HangWorker(std::string_view name, Duration duration) {
+    hang_end_times_[std::string(name)] = scheduler_.GetTime() + duration;
+  }
 
  private:
   class LoopTimer;
@@ -44,6 +51,7 @@ class SimulatedLoop final : public EventLoop {
   DelayDistribution worker_delay_;
   Duration clock_offset_;
   Duration wall_clock_offset_;
+  std::map<std::string, Duration> hang_end_times_;
   boost::intrusive::list<TimerHook, boost::intrusive::constant_time_size<false>> timers_;
 };
 

@@ -89,6 +89,11 @@ void SimulatedNode::LosePower() {
   disk_.LosePower();
 }
 
+void SimulatedNode::HangStore(Duration duration) {
+  if (!IsRunning()) return;
+  for (const char* name : {"read", "write-back", "store"}) GetLoop().HangWorker(name, duration);
+}
+
 void SimulatedNode::Pause() {
   if (IsRunning()) instance_->process->is_paused = true;
 }

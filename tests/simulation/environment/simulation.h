@@ -52,6 +52,8 @@ class SimulatedNode {
   void Kill();
   // The links fall silent, and writes that were not flushed may be lost.
   void LosePower();
+  // The workers that use the store hang, and those of the log do not.
+  void HangStore(Duration duration);
   void Pause();
   void Resume();
 

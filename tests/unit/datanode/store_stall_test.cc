@@ -1,0 +1,62 @@
+// A store that hangs while the log still flushes. Times are simulated.
+
+#include <gtest/gtest.h>
+
+#include "unit/datanode/test_group.h"
+
+namespace snapshard::datanode {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHangTime = 60s;
+constexpr Duration kHandoverBound = 6s;
+
+// Commits `script` until a request waits. Returns whether one did.
+bool CommitUntilBlocked(TestGroup& group, std::string_view script) {
+  for (int count = 0; count < 20; ++count) {
+    TestTransaction transaction = group.GetManager().Begin();
+    const auto request_id =
+        group.Send(transaction, fmt::format(fmt::runtime(script), count, std::string(1000, 'x')),
+                   {.prepares = true});
+    if (group.Await(request_id, 100ms) == "waiting") return true;
+    group.Commit(transaction);
+    group.GetManager().AdvanceHorizon();
+    group.GetSimulation().RunFor(100ms);
+  }
+  return false;
+}
+
+TEST(StoreStallTest, PrimaryHandsOverIfRequestsWaitAndAStandbyIsNotStalled) {
+  constexpr std::string_view kInsert = "insert k{} {}";
+  const struct {
+    std::string_view name;
+    std::string_view hung_worker;
+    std::vector<int> hung_members;
+    DataNodeOptions options;
+    std::string_view script;
+    bool is_blocked;
+    int expected_primary;
+  } kTestCases[] = {
+      {"reads", "read", {0, 1}, {}, kInsert, true, 1},
+      {"backlog", "write-back", {0, 1}, {.max_backlog_size = 10'000}, kInsert, true, 2},
+      {"spills", "write-back", {0, 1}, {.spill_threshold = 0}, "load k{} 50 {}", true, 2},
+      {"all members", "write-back", {0, 1, 2}, {.max_backlog_size = 10'000}, kInsert, true, 0},
+      {"no request waits", "write-back", {0}, {}, kInsert, false, 0},
+  };
+  for (const auto& test_case : kTestCases) {
+    SCOPED_TRACE(test_case.name);
+    TestGroup group({}, test_case.options);
+    group.GetSimulation().RunFor(1s);
+    ASSERT_EQ(group.GetManager().primary_index, 0);
+    for (const int index : test_case.hung_members) {
+      group.GetMember(index).GetLoop().HangWorker(test_case.hung_worker, kHangTime);
+    }
+    ASSERT_EQ(CommitUntilBlocked(group, test_case.script), test_case.is_blocked);
+    group.GetSimulation().RunFor(kHandoverBound);
+    EXPECT_EQ(group.GetManager().primary_index, test_case.expected_primary);
+  }
+}
+
+}  // namespace
+}  // namespace snapshard::datanode
