@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kPageOverhead = 160;  // A Page and its share of the index, in bytes.
 constexpr size_t kPageCountPerLock = 64;
+constexpr size_t kMaxRunPageCount = 32;  // Bounds the time for which PutRun() excludes readers.
 constexpr size_t kCacheLineSize = 64;
 
 // The search within a page is linear, so all its cache misses can overlap.
@@ -34,6 +35,23 @@ size_t FindOffset(std::string_view records, std::string_view key) {
 
 bool HasDirtyRecord(std::string_view records) {
   return !VisitCacheRecords(records, [](const CacheRecord& record) { return !record.is_dirty; });
+}
+
+std::string MergeRecords(std::string_view newer, std::string_view older) {
+  std::string records;
+  records.reserve(newer.size() + older.size());
+  while (!newer.empty() && !older.empty()) {
+    std::string_view newer_rest = newer;
+    std::string_view older_rest = older;
+    const int order =
+        CompareKeys(CacheRecord::TakeFrom(newer_rest).key, CacheRecord::TakeFrom(older_rest).key);
+    records += order <= 0 ? newer.substr(0, newer.size() - newer_rest.size())
+                          : older.substr(0, older.size() - older_rest.size());
+    if (order <= 0) newer = newer_rest;
+    if (order >= 0) older = older_rest;
+  }
+  records.append(newer).append(older);
+  return records;
 }
 
 }  // namespace
@@ -111,17 +129,8 @@ void PageTable::Install(const KeyRange& range, std::string_view stored_records,
   for (auto slot = FindSlot(range.begin); slot->page->begin < range.end; slot = RemovePage(slot)) {
     cached_records += slot->page->records;
   }
-  std::string_view begin = range.begin;
-  std::string records;
-  VisitMergedCacheRecords(cached_records, stored_records, [&](const CacheRecord& record) {
-    if (records.size() >= page_size_ * 3 / 4) {
-      AddPage(std::exchange(begin, record.key), records, /*is_complete=*/true);
-      records.clear();
-    }
-    record.AppendTo(records);
-    return true;
-  });
-  AddPage(begin, records, /*is_complete=*/true);
+  AddPages(range.begin, MergeRecords(cached_records, stored_records), page_size_ * 3 / 4,
+           /*is_complete=*/true);
 }
 
 void PageTable::Put(std::string_view records) {
@@ -150,8 +159,38 @@ void PageTable::Put(std::string_view records) {
       if (page->records.size() > page_size_) overflowing_keys.push_back(key);
     }
     index_lock.unlock();
+    const bool is_dense = changes.front().page == changes.back().page;
     for (const std::string_view key : overflowing_keys) SplitLargePage(key);
+    while (is_dense && !records.empty() && PutRun(records) >= kGroupSize) {
+    }
   }
+}
+
+size_t PageTable::PutRun(std::string_view& records) {
+  std::shared_lock index_lock(index_mutex_);
+  std::string_view rest = records;
+  std::string_view last_key = CacheRecord::TakeFrom(rest).key;
+  const auto slot = FindSlot(last_key);
+  const auto next_slot = std::next(slot);
+  size_t record_count = 1;
+  for (std::string_view following = rest;
+       !rest.empty() && records.size() - rest.size() < kMaxRunPageCount * page_size_;
+       rest = following, ++record_count) {
+    const std::string_view key = CacheRecord::TakeFrom(following).key;
+    if (CompareKeys(key, last_key) <= 0) break;
+    if (next_slot != index_.end() && !SlotOrder()(SearchKey(key), *next_slot)) break;
+    last_key = key;
+  }
+  Page& page = *slot->page;
+  std::unique_lock page_lock(page.mutex);
+  ReplaceRecords(page, MergeRecords(records.substr(0, records.size() - rest.size()), page.records));
+  page.has_dirty_record = true;
+  const bool overflows = page.records.size() > page_size_;
+  page_lock.unlock();
+  index_lock.unlock();
+  if (overflows) SplitLargePage(last_key);
+  records = rest;
+  return record_count;
 }
 
 void PageTable::PutRecord(Page& page, std::string_view key, std::string_view record) {
@@ -175,8 +214,16 @@ void PageTable::PutRecord(Page& page, std::string_view key, std::string_view rec
 
 void PageTable::SplitLargePage(std::string_view key) {
   const std::lock_guard index_lock(index_mutex_);
-  const std::string_view records = FindSlot(key)->page->records;
+  const auto slot = FindSlot(key);
+  const std::string_view records = slot->page->records;
   if (records.size() <= page_size_) return;
+  if (records.size() > 2 * page_size_) {
+    const std::string begin = slot->page->begin;
+    const std::string copy(records);
+    const bool is_complete = slot->page->is_complete;
+    RemovePage(slot);
+    return AddPages(begin, copy, page_size_ * 7 / 8, is_complete);
+  }
   std::optional<std::string_view> middle_key;
   std::string_view last_key;
   for (std::string_view rest = records; !rest.empty();) {
@@ -285,6 +332,18 @@ void PageTable::AddPage(std::string_view begin, std::string_view records, bool i
   size_ += kPageOverhead + begin.size() + page->records.capacity();
   ReplaceRecords(*page, records);
   CHECK(index_.insert(Slot{GetKeyPrefix(begin), std::move(page)}).second);
+}
+
+void PageTable::AddPages(std::string_view begin, std::string_view records, size_t min_size,
+                         bool is_complete) {
+  for (std::string_view rest = records; !rest.empty();) {
+    const size_t size = records.size() - rest.size();
+    const std::string_view key = CacheRecord::TakeFrom(rest).key;
+    if (size == 0 || size < min_size) continue;
+    AddPage(std::exchange(begin, key), records.substr(0, size), is_complete);
+    records.remove_prefix(size);
+  }
+  AddPage(begin, records, is_complete);
 }
 
 PageTable::Index::iterator PageTable::RemovePage(Index::const_iterator slot) {

@@ -94,9 +94,15 @@ class PageTable {
 
   // These require the exclusive lock on the index.
   void AddPage(std::string_view begin, std::string_view records, bool is_complete);
+  // Divides `records` into pages of at least `min_size` bytes, except for the last one.
+  void AddPages(std::string_view begin, std::string_view records, size_t min_size,
+                bool is_complete);
   Index::iterator RemovePage(Index::const_iterator slot);
   void SplitAt(std::string_view key);
 
+  // Merges the first records, as long as their keys ascend within one page, under one lock. Removes
+  // them from `records`, and returns their count. Requires: !records.empty().
+  size_t PutRun(std::string_view& records);
   void SplitLargePage(std::string_view key);
   void RemoveIfRedundant(std::string_view begin);
   // Calls `visitor` with each locked page from that of `key` on, until it returns false. Returns

@@ -66,6 +66,19 @@ void WriteRandomBatch(KeyValueStore& store, Model& model) {
   CHECK_OK(store.Write(*batch));
 }
 
+// A bulk load writes keys in ascending order, here with a few repeated ones.
+void WriteAscendingBatch(KeyValueStore& store, Model& model) {
+  std::vector<std::string> keys(Draw(100));
+  std::ranges::generate(keys, GenerateKey);
+  std::ranges::sort(keys);
+  const std::unique_ptr<WriteBatch> batch = store.CreateBatch();
+  for (const std::string& key : keys) {
+    const std::string& value = model[static_cast<size_t>(Keyspace::kRows)][key] = GenerateKey();
+    batch->Put(Keyspace::kRows, key, value);
+  }
+  CHECK_OK(store.Write(*batch));
+}
+
 void CompareWithModel(KeyValueStore& store, const Model& model) {
   for (size_t index = 0; index < kKeyspaceCount; ++index) {
     const auto keyspace = static_cast<Keyspace>(index);
@@ -96,7 +109,7 @@ void CheckAgainstModel(KeyValueStoreFactory& factory, bool ingests = false) {
   Model durable_model;
   std::optional<Model> checkpoint_model;
   for (int count = *rc::gen::inRange(1, 25); count > 0; --count) {
-    WriteRandomBatch(*store, model);
+    Draw(4) == 0 ? WriteAscendingBatch(*store, model) : WriteRandomBatch(*store, model);
     const size_t kind = Draw(12);
     if (kind == 0) {
       CHECK_OK(store->Flush());
