@@ -250,7 +250,7 @@ class RocksDbStore final : public KeyValueStore {
     auto& changes = static_cast<RocksDbBatch&>(batch);
     RETURN_IF_ERROR(ConvertStatus(database_->Write(options, &changes.GetBatch())));
     for (const auto& [keyspace, range] : changes.GetDeletedRanges()) {
-      StartReclamation(GetFamily(families_, keyspace), range);
+      StartReclamation(keyspace, range);
     }
     return {};
   }
@@ -313,11 +313,13 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   // RocksDB frees the space of a deleted range only when a compaction happens to reach it.
-  void StartReclamation(rocksdb::ColumnFamilyHandle* family, const KeyRange& range) {
+  // Until then it also counts the range's keys, so the history is compacted whatever its size.
+  void StartReclamation(Keyspace keyspace, const KeyRange& range) {
+    rocksdb::ColumnFamilyHandle* family = GetFamily(families_, keyspace);
     const rocksdb::Range bounds(range.begin, range.end);
     uint64_t size = 0;
     if (!database_->GetApproximateSizes(family, &bounds, 1, &size).ok() ||
-        size < kMinReclaimedSize) {
+        size < (keyspace == Keyspace::kHistory ? 1 : kMinReclaimedSize)) {
       return;
     }
     reclamation_ =
