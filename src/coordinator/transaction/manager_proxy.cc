@@ -95,10 +95,8 @@ bool ManagerProxy::IsConnected() const {
 
 Task<Result<TransactionStart>> ManagerProxy::Begin() {
   const TimePoint start_time = loop_.GetTime();
-  ids_.RecordDemand();
-  if (ids_.IsLow()) RequestBatch();
+  // No demand is recorded, so the pool orders no ID ahead of use and the reader stays idle.
   std::shared_ptr<const SharedSnapshot> snapshot;
-  if (ids_.HasSupply() && reader_.IsAvailable()) snapshot = co_await reader_.Read();
 
   while (true) {
     if (const auto id = snapshot ? ids_.Take(snapshots_.GetLatest()) : std::nullopt) {
