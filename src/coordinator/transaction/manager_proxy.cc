@@ -95,8 +95,10 @@ bool ManagerProxy::IsConnected() const {
 
 Task<Result<TransactionStart>> ManagerProxy::Begin() {
   const TimePoint start_time = loop_.GetTime();
-  // No demand is recorded, so the pool orders no ID ahead of use and the reader stays idle.
+  ids_.RecordDemand();
+  if (ids_.IsLow()) RequestBatch();
   std::shared_ptr<const SharedSnapshot> snapshot;
+  if (ids_.HasSupply() && reader_.IsAvailable()) snapshot = co_await reader_.Read();
 
   while (true) {
     if (const auto id = snapshot ? ids_.Take(snapshots_.GetLatest()) : std::nullopt) {
