@@ -18,11 +18,11 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
   fragment_ = std::move(fragment);
   fatal_error_ = JoinTransaction(link_id);
   if (!fatal_error_.IsOk()) return Finish(fatal_error_);
-  Result<Snapshot> snapshot = Decode<Snapshot>(message.encoded_snapshot);
-  if (!snapshot.IsOk()) return Finish(snapshot.GetStatus());
-  snapshot_ = *std::move(snapshot);
-  context_.mirror.Insert(*snapshot_);
-  context_.mirror.DropBefore(context_.mirror.GetLatest().GetVersion());
+  if (const Snapshot* snapshot = context_.mirror.Find(message.snapshot_version)) {
+    snapshot_ = *snapshot;
+  } else {
+    owner_.SendReply(data_protocol::SnapshotMiss{request_id_});
+  }
   if (!snapshot_ || !HasTurn() || MustDrainSpills()) {
     message_.arguments = argument_copy_.assign(message.arguments);
   }

@@ -105,8 +105,7 @@ Status ManagerPrimary::Handle(Connection& connection, session_protocol::ReadSnap
                      "the proxy knows version {} of a later primary", connection.sent_version);
   }
   connection.link->Send(session_protocol::Reply(session_protocol::SnapshotRead{
-      .epoch = log_.GetEpoch(),
-      .update = BuildStateUpdate(store_, request.list_count, connection.sent_version)}));
+      .epoch = log_.GetEpoch(), .update = BuildStateUpdate(store_, connection.sent_version)}));
   return {};
 }
 

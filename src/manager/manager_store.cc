@@ -43,22 +43,6 @@ Status ManagerStore::Load() {
   return {};
 }
 
-std::string_view ManagerStore::EncodeLatestSnapshot() {
-  if (encoded_version_ == state_.GetVersion()) return encoded_snapshot_;
-  if (encoded_version_) {
-    for (TransactionId id = encoded_xmax_; id < state_.GetXmax(); ++id) encoded_ids_.push_back(id);
-    std::erase_if(encoded_ids_, [&](TransactionId id) { return !state_.IsInFlight(id); });
-  } else {
-    encoded_ids_ = state_.BuildSnapshot().ListInFlightIds();
-  }
-  encoded_version_ = state_.GetVersion();
-  encoded_xmax_ = state_.GetXmax();
-  encoded_snapshot_.clear();
-  Encoder encoder(encoded_snapshot_);
-  EncodeWholeList(*encoded_version_, encoded_xmax_, encoded_ids_, encoder);
-  return encoded_snapshot_;
-}
-
 Result<TransactionOutcome> ManagerStore::GetOutcome(TransactionId transaction_id) {
   if (transaction_id < kFirstTransactionId || transaction_id >= state_.GetXmax()) {
     return TransactionOutcome::kNotAssigned;

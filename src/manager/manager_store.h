@@ -24,8 +24,6 @@ class ManagerStore {
 
   const ManagerState& GetState() const { return state_; }
   const DeltaLog& GetDeltas() const { return deltas_; }
-  // Encodes each version once. The next step invalidates the result.
-  std::string_view EncodeLatestSnapshot();
   LogIndex GetDurableIndex() const { return durable_index_; }
   Result<TransactionOutcome> GetOutcome(TransactionId transaction_id);
 
@@ -48,10 +46,6 @@ class ManagerStore {
   NodeEnvironment& environment_;
   ManagerState state_;
   DeltaLog deltas_;
-  std::optional<SnapshotVersion> encoded_version_;
-  TransactionId encoded_xmax_ = kFirstTransactionId;
-  std::vector<TransactionId> encoded_ids_;
-  std::string encoded_snapshot_;
   LogIndex applied_index_ = 0;
   LogIndex durable_index_ = 0;
   HashSet<TransactionId> unsaved_aborted_ids_;

@@ -4,19 +4,19 @@
 
 namespace snapshard::manager {
 
-session_protocol::StateUpdate BuildStateUpdate(ManagerStore& store, uint32_t list_count,
+session_protocol::StateUpdate BuildStateUpdate(const ManagerStore& store,
                                                SnapshotVersion& sent_version) {
   const ManagerState& state = store.GetState();
-  CHECK_LE(sent_version, state.GetVersion());
-  session_protocol::StateUpdate update{.snapshot = DeltaRange{.first_version = sent_version + 1},
-                                       .routes = state.ListRoutesChangedAfter(sent_version),
-                                       .version = state.GetVersion()};
-  const auto& catalog = state.GetCatalog().GetImage();
-  if (catalog->version > sent_version) update.catalog = catalog;
-  if (list_count > 0 || update.catalog != nullptr || !update.routes.empty()) {
-    update.whole_lists.assign(std::max(list_count, 1U), store.EncodeLatestSnapshot());
-    sent_version = state.GetVersion();
+  const SnapshotVersion known_version = std::exchange(sent_version, state.GetVersion());
+  CHECK_LE(known_version, state.GetVersion());
+  session_protocol::StateUpdate update{.routes = state.ListRoutesChangedAfter(known_version)};
+  if (const auto deltas = store.GetDeltas().GetRange(known_version, state.GetVersion())) {
+    update.snapshot = *deltas;
+  } else {
+    update.snapshot = state.BuildSnapshot();
   }
+  const auto& catalog = state.GetCatalog().GetImage();
+  if (catalog->version > known_version) update.catalog = catalog;
   return update;
 }
 
@@ -33,7 +33,7 @@ Result<session_protocol::Reply> BuildBatchReply(const session_protocol::SubmitBa
   for (const TransactionId id : request.outcome_queries) {
     ASSIGN_OR_RETURN(reply.outcomes.emplace_back(), store.GetOutcome(id));
   }
-  reply.update = BuildStateUpdate(store, request.list_count, sent_version);
+  reply.update = BuildStateUpdate(store, sent_version);
   return reply;
 }
 

@@ -11,7 +11,7 @@ namespace snapshard::manager {
 
 // Advances `sent_version`, the version that the proxy has once it has read the link's replies.
 // Requires: sent_version does not exceed the store's version.
-session_protocol::StateUpdate BuildStateUpdate(ManagerStore& store, uint32_t list_count,
+session_protocol::StateUpdate BuildStateUpdate(const ManagerStore& store,
                                                SnapshotVersion& sent_version);
 
 // Requires: the request's batch has been through the log.

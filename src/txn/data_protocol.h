@@ -57,7 +57,6 @@ struct Execute {
   // transaction_id minus the ID of the first attempt. That ID is the wait-die age: lower is older.
   uint64_t age_offset = 0;
   SnapshotVersion snapshot_version = 0;
-  std::string_view encoded_snapshot;
   CommandId command_id = 0;
   // The number of earlier requests of this transaction to this group with acquires_locks, failed
   // and cancelled ones included. A mismatch means that state was lost, and fails with 40001.
@@ -73,8 +72,8 @@ struct Execute {
   uint64_t fragment_id = 0;
   std::string_view arguments;
 
-  SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot_version, encoded_snapshot,
-                   command_id, locking_request_count, acquires_locks, has_no_other_locks, prepares,
+  SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot_version, command_id,
+                   locking_request_count, acquires_locks, has_no_other_locks, prepares,
                    lock_timeout_ms, skipped_row_count, fragment_id, arguments)
 };
 

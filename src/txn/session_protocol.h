@@ -99,9 +99,8 @@ struct SubmitBatch {
   SnapshotVersion known_version = 0;  // The latest version in the proxy's mirror.
   std::vector<TransactionId> outcome_queries;
   std::vector<Route> unreachable_routes;
-  uint32_t list_count = 0;
 
-  SNAPSHARD_FIELDS(batch, known_version, outcome_queries, unreachable_routes, list_count)
+  SNAPSHARD_FIELDS(batch, known_version, outcome_queries, unreachable_routes)
 };
 
 // From a manager standby, and not answered: nodes that came to it in search of the primary.
@@ -113,8 +112,7 @@ struct ReportRedirectedNodes {
 // Answered at once from the applied state, without the log.
 struct ReadSnapshot {
   SnapshotVersion known_version = 0;
-  uint32_t list_count = 0;
-  SNAPSHARD_FIELDS(known_version, list_count)
+  SNAPSHARD_FIELDS(known_version)
 };
 
 // The proxy is alive, and closes this link in order to try another member. Not answered.
@@ -157,10 +155,8 @@ struct StateUpdate {
   std::variant<DeltaRange, Snapshot> snapshot;
   std::vector<Route> routes;
   std::shared_ptr<const CatalogImage> catalog;
-  std::vector<std::string_view> whole_lists;  // An encoded Snapshot for each beginning transaction.
-  SnapshotVersion version = 0;
 
-  SNAPSHARD_FIELDS(snapshot, routes, catalog, whole_lists, version)
+  SNAPSHARD_FIELDS(snapshot, routes, catalog)
 };
 
 struct BatchApplied {

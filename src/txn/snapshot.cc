@@ -1,8 +1,8 @@
 #include "txn/snapshot.h"
 
-#include <boost/endian/conversion.hpp>
+#include <algorithm>
 
-#include "common/check.h"
+#include "txn/delta.h"
 
 namespace snapshard {
 
@@ -19,29 +19,20 @@ std::vector<TransactionId> Snapshot::ListInFlightIds() const {
   return table_->ListInFlight(xmin_, xmax_, version_);
 }
 
-void EncodeWholeList(SnapshotVersion version, TransactionId xmax,
-                     std::span<const TransactionId> ids, Encoder& encoder) {
-  CHECK(ids.empty() || xmax - ids.front() <= UINT32_MAX);
-  std::string bytes(ids.size() * sizeof(uint32_t), '\0');
-  auto* const output = reinterpret_cast<unsigned char*>(bytes.data());
-  for (size_t index = 0; index < ids.size(); ++index) {
-    boost::endian::store_little_u32(output + index * sizeof(uint32_t), xmax - ids[index]);
-  }
-  encoder.Write(std::tie(version, xmax, bytes));
-}
-
 void Snapshot::EncodeTo(Encoder& encoder) const {
-  EncodeWholeList(version_, xmax_, ListInFlightIds(), encoder);
+  std::vector<TransactionId> ids = ListInFlightIds();
+  std::ranges::reverse(ids);
+  std::string encoded_ids;
+  EncodeDecreasingIds(ids, xmax_, encoded_ids);
+  encoder.Write(std::tie(version_, xmax_, encoded_ids));
 }
 
 void Snapshot::DecodeFrom(Decoder& decoder) {
-  const auto [version, xmax, bytes] =
+  const auto [version, xmax, encoded_ids] =
       decoder.Read<std::tuple<SnapshotVersion, TransactionId, std::string_view>>();
-  const auto* const input = reinterpret_cast<const unsigned char*>(bytes.data());
-  std::vector<TransactionId> ids(bytes.size() / sizeof(uint32_t));
-  for (size_t index = 0; index < ids.size(); ++index) {
-    ids[index] = xmax - boost::endian::load_little_u32(input + index * sizeof(uint32_t));
-  }
+  std::vector<TransactionId> ids;
+  if (!DecodeDecreasingIds(encoded_ids, xmax, ids)) return decoder.Fail();
+  std::ranges::reverse(ids);
   *this = Snapshot(version, xmax, std::move(ids));
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "common/codec.h"
@@ -35,7 +34,7 @@ class Snapshot {
   // Returns the list in increasing order.
   std::vector<TransactionId> ListInFlightIds() const;
 
-  // The whole snapshot, at four bytes per ID in flight.
+  // The whole snapshot, at about one byte per ID in flight.
   void EncodeTo(Encoder& encoder) const;
   void DecodeFrom(Decoder& decoder);
 
@@ -47,9 +46,5 @@ class Snapshot {
   TransactionId xmax_ = kFirstTransactionId;
   std::shared_ptr<const InFlightTable> table_;  // May be null if the list is empty.
 };
-
-// Writes the encoding of a Snapshot. Requires: `ids` is strictly increasing and below `xmax`.
-void EncodeWholeList(SnapshotVersion version, TransactionId xmax,
-                     std::span<const TransactionId> ids, Encoder& encoder);
 
 }  // namespace snapshard

@@ -50,7 +50,6 @@ Task<Status> DistributedTransaction::TakeLatestSnapshot() {
 void DistributedTransaction::ImportSnapshot(Snapshot snapshot) {
   ExposeId();
   auto imported = std::make_shared<SharedSnapshot>();
-  imported->encoded_snapshot = std::make_shared<std::string>(Encode(snapshot));
   imported->snapshot = std::move(snapshot);
   imported->catalog = GetCatalog();
   attempt_.start.shared_snapshot = std::move(imported);
@@ -172,7 +171,8 @@ void DistributedTransaction::Abort() {
 void DistributedTransaction::SendDecision(bool is_committed) {
   state_ = State::kFinished;
   (is_committed ? commit_counter : abort_counter).Increment();
-  const data_protocol::Decide decision{GetId(), is_committed, cluster_.proxy.GetManagerVersion()};
+  const data_protocol::Decide decision{GetId(), is_committed,
+                                       cluster_.snapshots.GetLatest().GetVersion()};
   for (const Participant& participant : attempt_.participants) {
     participant.client->SendDecision(decision);
   }

@@ -65,7 +65,6 @@ void FragmentStream::SendRequest() {
       .transaction_id = attempt_.start.id,
       .age_offset = attempt_.start.id - attempt_.age,
       .snapshot_version = shared_snapshot_->snapshot.GetVersion(),
-      .encoded_snapshot = *shared_snapshot_->encoded_snapshot,
       .command_id = request_.command_id,
       .locking_request_count = participant == nullptr ? 0 : participant->locking_request_count,
       .acquires_locks = request_.acquires_locks,
@@ -74,7 +73,7 @@ void FragmentStream::SendRequest() {
       .fragment_id = request_.code->id,
       .arguments = request_.arguments};
   if (request_.acquires_locks) RegisterLockingRequest(execute);
-  GetClient().SendPrerequisites(*request_.code);
+  GetClient().SendPrerequisites(shared_snapshot_->snapshot, *request_.code);
   GetClient().Send(execute);
 }
 

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration kMinReconnectDelay = 10ms;
 constexpr Duration kMaxReconnectDelay = 250ms;
 constexpr Duration kUnreachableDelay = 1s;
+// About the size of a whole snapshot with 20,000 IDs in flight.
+constexpr size_t kMaxForwardedDeltaSize = size_t{20} << 10;
 constexpr size_t kMaxCachedFragmentCount = 4096;
 constexpr size_t kMaxCachedFragmentSize = size_t{4} << 20;
 
@@ -65,7 +67,17 @@ void GroupClient::SendDecision(const data_protocol::Decide& decision) {
   queued_decisions_.push_back(decision);
 }
 
-void GroupClient::SendPrerequisites(const FragmentCode& code) {
+void GroupClient::SendPrerequisites(const Snapshot& snapshot, const FragmentCode& code) {
+  if (snapshot.GetVersion() > sent_version_) {
+    const auto deltas = snapshots_.GetDeltas().GetRange(sent_version_, snapshot.GetVersion());
+    if (deltas && deltas->bytes.size() <= kMaxForwardedDeltaSize) {
+      Send(data_protocol::AddDeltas{*deltas});
+    } else {
+      Send(data_protocol::AddSnapshot{snapshot});
+    }
+    sent_version_ = snapshot.GetVersion();
+  }
+
   if (sent_fragment_ids_.contains(code.id)) return;
   if (sent_fragment_ids_.size() >= kMaxCachedFragmentCount ||
       sent_fragment_size_ >= kMaxCachedFragmentSize) {

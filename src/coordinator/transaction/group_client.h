@@ -72,7 +72,7 @@ class GroupClient final : private LinkHandler {
   // Kept for the next link if none is open. If it is lost, the primary asks the manager.
   void SendDecision(const data_protocol::Decide& decision);
   // Sends what the link lacks of `snapshot` and `code`, ahead of an Execute.
-  void SendPrerequisites(const FragmentCode& code);
+  void SendPrerequisites(const Snapshot& snapshot, const FragmentCode& code);
 
  private:
   friend class GroupCall;
@@ -86,7 +86,7 @@ class GroupClient final : private LinkHandler {
   void HandleClose(const Status& reason) override;
 
   NodeEnvironment& environment_;
-  [[maybe_unused]] const SnapshotCache& snapshots_;
+  const SnapshotCache& snapshots_;
   session_protocol::Route route_;
   std::unique_ptr<Link> link_;
   bool is_open_ = false;

@@ -209,7 +209,6 @@ void ManagerProxy::SendNextBatches() {
     batch.spare_id_count =
         ids_.Order(session_protocol::kMaxBatchBeginCount - batch.waiting_begin_count);
     batch.request.batch.begin_count = batch.waiting_begin_count + batch.spare_id_count;
-    batch.request.list_count = std::max<uint32_t>(batch.waiting_begin_count, is_report_due_);
     if (std::exchange(is_report_due_, false)) {
       batch.request.batch.retention = snapshots_.ComputeRetention(loop_.GetTime());
       unreachable_routes_ = routes_.ListUnreachableRoutes();
@@ -314,8 +313,6 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
 
 void ManagerProxy::ApplyUpdate(session_protocol::StateUpdate& update) {
   snapshots_.Update(update.snapshot, std::move(update.catalog));
-  snapshots_.SetWholeLists(update.whole_lists);
-  manager_version_ = update.version;
   for (const auto& route : update.routes) routes_.HandleRoute(route);
 }
 

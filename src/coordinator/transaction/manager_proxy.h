@@ -45,8 +45,6 @@ class ManagerProxy final : private PrimaryLinkHandler {
 
   // Whether the manager has answered within the last two seconds.
   bool IsConnected() const;
-  // The version of the latest reply, which may have had no list.
-  SnapshotVersion GetManagerVersion() const { return manager_version_; }
 
   // The caller passes the ID to exactly one of the next three functions.
   Task<Result<TransactionStart>> Begin();
@@ -91,7 +89,6 @@ class ManagerProxy final : private PrimaryLinkHandler {
   uint64_t sequence_ = 1;  // Of the first outstanding batch, or of the next one.
   std::deque<std::shared_ptr<PendingBatch>> unsent_batches_;
   std::deque<std::shared_ptr<PendingBatch>> outstanding_batches_;
-  SnapshotVersion manager_version_ = 0;
   bool is_batch_requested_ = true;
   bool is_report_due_ = true;
   std::vector<session_protocol::Route> unreachable_routes_;

@@ -24,17 +24,9 @@ void SnapshotCache::Update(const std::variant<DeltaRange, Snapshot>& update,
   if (catalog != nullptr) catalog_ = std::move(catalog);
 }
 
-void SnapshotCache::SetWholeLists(std::span<const std::string_view> lists) {
-  if (lists.empty()) return;
-  encoded_latest_ = std::make_shared<std::string>(lists.front());
-  for (const std::string_view list : lists.subspan(1)) CHECK(list == *encoded_latest_);
-  Update(*Decode<Snapshot>(*encoded_latest_), nullptr);
-}
-
 std::shared_ptr<const SharedSnapshot> SnapshotCache::ShareLatest(TimePoint now) {
   auto shared = std::make_shared<SharedSnapshot>();
   shared->snapshot = GetLatest();
-  shared->encoded_snapshot = encoded_latest_;
   shared->catalog = catalog_;
   shared->creation_time = now;
   in_use_.push_back(*shared);

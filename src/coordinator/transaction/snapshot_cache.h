@@ -24,7 +24,6 @@ inline constexpr std::chrono::seconds kPinAge{5};
 struct SharedSnapshot
     : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   Snapshot snapshot;
-  std::shared_ptr<const std::string> encoded_snapshot;
   std::shared_ptr<const CatalogImage> catalog;
   TimePoint creation_time;
 };
@@ -43,8 +42,6 @@ class SnapshotCache {
   // Requires: deltas start right after the latest version, and a snapshot is not below it.
   void Update(const std::variant<DeltaRange, Snapshot>& update,
               std::shared_ptr<const CatalogImage> catalog);
-  // Reads each transaction's copy of the list, and keeps one for all of them.
-  void SetWholeLists(std::span<const std::string_view> lists);
   std::shared_ptr<const SharedSnapshot> ShareLatest(TimePoint now);
   // Pins the snapshots that have been in use for long, so that the horizon can pass them.
   Retention ComputeRetention(TimePoint now) const;
@@ -52,7 +49,6 @@ class SnapshotCache {
  private:
   SnapshotMirror mirror_;
   DeltaLog deltas_;
-  std::shared_ptr<const std::string> encoded_latest_;
   std::shared_ptr<const CatalogImage> catalog_ = std::make_shared<CatalogImage>();
   // Oldest first.
   boost::intrusive::list<SharedSnapshot, boost::intrusive::constant_time_size<false>> in_use_;

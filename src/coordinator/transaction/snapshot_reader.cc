@@ -21,7 +21,6 @@ struct SnapshotReader::Round {
   }
 
   Condition ended;
-  uint32_t caller_count = 0;
   std::optional<MemberEpoch> primary_epoch;
   std::optional<MemberEpoch> witness_epoch;
   std::shared_ptr<const SharedSnapshot> snapshot;
@@ -41,7 +40,6 @@ void SnapshotReader::Probe() {
 
 Task<std::shared_ptr<const SharedSnapshot>> SnapshotReader::Read() {
   const std::shared_ptr<Round> round = RequestRound();
-  ++round->caller_count;
   co_await round->ended.Wait();
   co_return round->snapshot;
 }
@@ -64,8 +62,7 @@ void SnapshotReader::StartRound() {
   outstanding_round_ = std::exchange(next_round_, nullptr);
   is_primary_reply_pending_ = true;
   primary_link_.Send(session_protocol::Request(
-      session_protocol::ReadSnapshot{.known_version = snapshots_.GetLatest().GetVersion(),
-                                     .list_count = outstanding_round_->caller_count}));
+      session_protocol::ReadSnapshot{.known_version = snapshots_.GetLatest().GetVersion()}));
   witness_link_->SendBytes("?");
   timeout_timer_->Start(is_available_ ? kRoundTimeout : kProbeTimeout);
 }
