@@ -3,7 +3,6 @@
 #include "cluster/secrets.h"
 #include "coordinator/session/session_server.h"
 #include "coordinator/transaction/distributed_transaction_service.h"
-#include "coordinator/transaction/remote_transaction_service.h"
 #include "rpc/crypto.h"
 #include "rpc/tls_context.h"
 
@@ -49,19 +48,16 @@ Result<SessionServerOptions> BuildSessionOptions(const SharedConfig& shared_conf
   return options;
 }
 
-// What one loop of a coordinator runs. The first loop hosts the transactions of all others.
+// What one loop of a coordinator runs. It shares no transaction state with the others.
 struct CoordinatorLoop {
-  CoordinatorLoop(NodeLoop& node_loop, SystemEventLoop& host_loop, TransactionService& host,
-                  SessionServerGroup& group, SessionServerOptions options)
+  CoordinatorLoop(NodeLoop& node_loop, uint64_t process_incarnation, SessionServerGroup& group,
+                  SessionServerOptions options)
       : loop(*node_loop.loop),
-        remote_transactions(&loop == &host_loop ? nullptr
-                                                : std::make_unique<RemoteTransactionService>(
-                                                      loop, host_loop, host)),
-        sessions(node_loop.environment, remote_transactions ? *remote_transactions : host, group,
-                 std::move(options)) {}
+        transactions(node_loop.environment, {options.loop_index, process_incarnation}),
+        sessions(node_loop.environment, transactions, group, std::move(options)) {}
 
   SystemEventLoop& loop;
-  std::unique_ptr<RemoteTransactionService> remote_transactions;
+  DistributedTransactionService transactions;
   SessionServer sessions;
 };
 
@@ -70,14 +66,13 @@ class CoordinatorRole final : public Role {
   explicit CoordinatorRole(uint16_t loop_count) : session_group_(loop_count) {}
 
   Status Open(const SharedConfig& config, const std::vector<std::unique_ptr<NodeLoop>>& loops) {
-    transactions_.emplace(loops.front()->environment, ProcessIdentity{0, GenerateSecureInteger()});
+    const uint64_t process_incarnation = GenerateSecureInteger();
     for (const auto& node_loop : loops) {
       ASSIGN_OR_RETURN(SessionServerOptions options, BuildSessionOptions(config, *node_loop->loop));
       options.loop_index = loops_.size();
-      options.max_session_count =
-          ChooseMaxSessionCount(*config.Get(), std::max<size_t>(loops.size() - 1, 1));
-      loops_.push_back(std::make_unique<CoordinatorLoop>(
-          *node_loop, *loops.front()->loop, *transactions_, session_group_, std::move(options)));
+      options.max_session_count = ChooseMaxSessionCount(*config.Get(), loops.size());
+      loops_.push_back(std::make_unique<CoordinatorLoop>(*node_loop, process_incarnation,
+                                                         session_group_, std::move(options)));
     }
     const NodeId node_id = loops.front()->environment.node_id;
     const Address address =
@@ -89,7 +84,7 @@ class CoordinatorRole final : public Role {
   }
 
   cluster::NodeStatus GetStatus() const override {
-    const DistributedTransactionService& transactions = *transactions_;
+    const DistributedTransactionService& transactions = loops_.front()->transactions;
     return {.state = cluster::NodeState::kUp,
             .is_ready = transactions.IsManagerReachable(),
             .reaches_all_groups = transactions.IsReady()};
@@ -109,9 +104,7 @@ class CoordinatorRole final : public Role {
 
  private:
   void AssignConnection(AcceptedSocket socket) {
-    // The first loop has sessions only if it is the only one.
-    CoordinatorLoop& target =
-        *loops_[loops_.size() == 1 ? 0 : 1 + accepted_count_++ % (loops_.size() - 1)];
+    CoordinatorLoop& target = *loops_[accepted_count_++ % loops_.size()];
     target.loop.Post([&target, socket = std::move(socket)]() mutable {
       target.sessions.AddConnection(target.loop.Adopt(std::move(socket)));
     });
@@ -126,7 +119,6 @@ class CoordinatorRole final : public Role {
     });
   }
 
-  std::optional<DistributedTransactionService> transactions_;
   SessionServerGroup session_group_;
   std::vector<std::unique_ptr<CoordinatorLoop>> loops_;
   std::unique_ptr<Listener> listener_;

@@ -30,7 +30,6 @@ class DistributedTransaction final : public Transaction {
   }
   TransactionId GetId() const override { return attempt_.start.id; }
   void ExposeId() override { is_id_exposed_ = true; }
-  const Status& GetFatalStatus() const { return attempt_.fatal_status; }
 
   GroupId GetGroupCount() const override { return cluster_.groups.size(); }
   GroupId GetGroupOfBucket(BucketId bucket) const override { return bucket % GetGroupCount(); }
