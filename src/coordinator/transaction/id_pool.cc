@@ -6,8 +6,9 @@
 namespace snapshard::coordinator {
 namespace {
 
-// The pool holds this fraction of an interval's demand: 25 ms, or several trips through the log.
-constexpr size_t kDemandPerSpareId = 8;
+// The pool and its orders cover the demand of this many trips through the log.
+constexpr int kCoveredRefillCount = 3;
+constexpr std::chrono::nanoseconds kMinCoveredTime = std::chrono::milliseconds(25);
 // Below this demand per interval, each begin goes through the log.
 constexpr size_t kMinDemand = 16;
 constexpr size_t kMinTargetCount = 8;
@@ -16,7 +17,9 @@ constexpr size_t kMinTargetCount = 8;
 
 size_t IdPool::GetTargetCount() const {
   const size_t demand = std::max(demand_, previous_demand_);
-  return demand < kMinDemand ? 0 : std::max(demand / kDemandPerSpareId, kMinTargetCount);
+  if (demand < kMinDemand) return 0;
+  const auto covered_time = std::max(kCoveredRefillCount * refill_latency_, kMinCoveredTime);
+  return std::max<size_t>(demand * covered_time / kInterval, kMinTargetCount);
 }
 
 uint32_t IdPool::Order(uint32_t max_count) {

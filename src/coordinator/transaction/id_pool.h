@@ -18,6 +18,8 @@ class IdPool {
   static constexpr std::chrono::milliseconds kInterval{200};
 
   void RecordDemand() { ++demand_; }
+  // Sets how long an order takes.
+  void SetRefillLatency(std::chrono::nanoseconds latency) { refill_latency_ = latency; }
   // Whether IDs are being kept ahead of use.
   bool HasSupply() const { return GetTargetCount() > 0 && !ids_.empty(); }
   // Whether a batch should be sent just to order more.
@@ -37,6 +39,7 @@ class IdPool {
 
   std::deque<TransactionId> ids_;
   size_t ordered_count_ = 0;
+  std::chrono::nanoseconds refill_latency_{};
   size_t demand_ = 0;
   size_t previous_demand_ = 0;
   TransactionId last_id_of_previous_interval_ = kInvalidTransactionId;

@@ -18,6 +18,7 @@ using session_protocol::RejectionReason;
 // Also the interval of keep-alive batches and retention reports.
 constexpr Duration kTickInterval = IdPool::kInterval;
 constexpr Duration kConnectedInterval = 2s;
+constexpr int kBatchCountPerRoundTrip = 4;
 
 // An upper bound on the encoded size of an item without table IDs or DDL.
 constexpr size_t kItemSize = 32;
@@ -42,6 +43,7 @@ struct ManagerProxy::PendingBatch {
   size_t size = 0;
   uint32_t waiting_begin_count = 0;
   uint32_t spare_id_count = 0;
+  TimePoint send_time;
 
   Condition answered;  // Also notified on each tick, for the waiters' timeouts.
   bool is_answered = false;
@@ -85,6 +87,8 @@ ManagerProxy::ManagerProxy(NodeEnvironment& environment, session_protocol::Proxy
             *this),
       reader_(environment, link_, snapshots_),
       send_next_batches_(loop_, TurnPhase::kBatch, [this] { SendNextBatches(); }),
+      pacer_(loop_, kBatchCountPerRoundTrip, /*min_interval=*/{},
+             [this] { send_next_batches_.Schedule(); }),
       tick_timer_(loop_.CreateTimer([this] { Tick(); })) {
   tick_timer_->Start(kTickInterval);
 }
@@ -201,11 +205,14 @@ void ManagerProxy::RequestBatch() {
 void ManagerProxy::SendNextBatches() {
   while (is_batch_requested_ && session_id_ != 0 &&
          outstanding_batches_.size() < session_protocol::kMaxOutstandingBatchCount) {
+    const bool is_batch_full = unsent_batches_.size() > 1;
+    if (!is_batch_full && !pacer_.Admit(!outstanding_batches_.empty())) return;
     if (unsent_batches_.empty()) AddItem(0);
     PendingBatch& batch = *outstanding_batches_.emplace_back(std::move(unsent_batches_.front()));
     unsent_batches_.pop_front();
     is_batch_requested_ = !unsent_batches_.empty();
 
+    batch.send_time = loop_.GetTime();
     batch.spare_id_count =
         ids_.Order(session_protocol::kMaxBatchBeginCount - batch.waiting_begin_count);
     batch.request.batch.begin_count = batch.waiting_begin_count + batch.spare_id_count;
@@ -297,6 +304,8 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
   CHECK(!outstanding_batches_.empty());
   PendingBatch& batch = *outstanding_batches_.front();
   last_reply_time_ = loop_.GetTime();
+  pacer_.RecordReply(batch.send_time);
+  ids_.SetRefillLatency(pacer_.GetLatency());
   ApplyUpdate(reply.update);
   ids_.Add(reply.result.first_id, batch.request.batch.begin_count, batch.spare_id_count);
   if (batch.waiting_begin_count > 0)

@@ -6,6 +6,7 @@
 
 #include "common/task.h"
 #include "coordinator/transaction/id_pool.h"
+#include "coordinator/transaction/request_pacer.h"
 #include "coordinator/transaction/snapshot_cache.h"
 #include "coordinator/transaction/snapshot_reader.h"
 #include "rpc/node_environment.h"
@@ -94,6 +95,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   std::vector<session_protocol::Route> unreachable_routes_;
   std::optional<TimePoint> last_reply_time_;
   DeferredCall send_next_batches_;
+  RequestPacer pacer_;
   std::unique_ptr<Timer> tick_timer_;
 };
 

@@ -1,14 +1,22 @@
 #include "coordinator/transaction/snapshot_reader.h"
 
+#include <algorithm>
+
 #include "txn/session_protocol.h"
 
 namespace snapshard::coordinator {
 namespace {
 
-// How long a silent standby can delay begins.
-constexpr std::chrono::milliseconds kRoundTimeout{40};
-// A probe has no callers, and may include a connection's handshakes.
-constexpr std::chrono::milliseconds kProbeTimeout{500};
+using namespace std::chrono_literals;
+
+// How long begins wait when no standby answers. It also covers a connection's handshakes.
+constexpr Duration kRoundTimeout = 250ms;
+// How far a witness may lag behind the primary before the other standby is asked.
+constexpr Duration kLateWitnessDelay = 3ms;
+constexpr size_t kMaxOutstandingRoundCount = 4;
+constexpr int kRoundCountPerRoundTrip = 2;
+// On a faster network, overlapping rounds would cost more CPU than they save latency.
+constexpr Duration kMinRoundInterval = 1500us;
 
 }  // namespace
 
@@ -20,9 +28,9 @@ struct SnapshotReader::Round {
     ended.NotifyAll();
   }
 
+  uint64_t number = 0;
+  TimePoint start_time;
   Condition ended;
-  std::optional<MemberEpoch> primary_epoch;
-  std::optional<MemberEpoch> witness_epoch;
   std::shared_ptr<const SharedSnapshot> snapshot;
 };
 
@@ -32,10 +40,15 @@ SnapshotReader::SnapshotReader(NodeEnvironment& environment, PrimaryLink& primar
       primary_link_(primary_link),
       snapshots_(snapshots),
       start_round_(environment.loop, TurnPhase::kBatch, [this] { StartRound(); }),
-      timeout_timer_(environment.loop.CreateTimer([this] { FailRounds(); })) {}
+      pacer_(environment.loop, kRoundCountPerRoundTrip, kMinRoundInterval,
+             [this] { start_round_.Schedule(); }),
+      late_witness_timer_(environment.loop.CreateTimer([this] { SwitchWitness(); })),
+      timeout_timer_(environment.loop.CreateTimer([this] { FailRounds(); })) {
+  for (Witness& witness : witnesses_) witness.reader = this;
+}
 
 void SnapshotReader::Probe() {
-  if (!is_available_ && !is_primary_reply_pending_ && outstanding_round_ == nullptr) RequestRound();
+  if (!is_available_ && outstanding_rounds_.empty()) RequestRound();
 }
 
 Task<std::shared_ptr<const SharedSnapshot>> SnapshotReader::Read() {
@@ -51,59 +64,116 @@ const std::shared_ptr<SnapshotReader::Round>& SnapshotReader::RequestRound() {
 }
 
 void SnapshotReader::StartRound() {
-  if (outstanding_round_ != nullptr || next_round_ == nullptr) return;
-  if (is_primary_reply_pending_ || !primary_link_.IsOpen()) return FailRounds();
-  if (witness_link_ == nullptr) {
-    do {
-      witness_.index = (witness_.index + 1) % kMemberCount;
-    } while (witness_ == primary_link_.GetPeer());
-    witness_link_ = environment_.network.Connect(witness_, Service::kManagerWitness, *this);
-  }
-  outstanding_round_ = std::exchange(next_round_, nullptr);
-  is_primary_reply_pending_ = true;
+  if (next_round_ == nullptr || outstanding_rounds_.size() >= kMaxOutstandingRoundCount) return;
+  const bool is_primary_late = primary_answer_.round_number < last_failed_round_number_;
+  if (is_primary_late || !primary_link_.IsOpen()) return FailRounds();
+  if (!pacer_.Admit(!outstanding_rounds_.empty())) return;
+  if (outstanding_rounds_.empty()) timeout_timer_->Start(kRoundTimeout);
+  next_round_->number = ++last_round_number_;
+  next_round_->start_time = environment_.loop.GetTime();
+  outstanding_rounds_.push_back(std::exchange(next_round_, nullptr));
   primary_link_.Send(session_protocol::Request(
       session_protocol::ReadSnapshot{.known_version = snapshots_.GetLatest().GetVersion()}));
-  witness_link_->SendBytes("?");
-  timeout_timer_->Start(is_available_ ? kRoundTimeout : kProbeTimeout);
+  primary_index_ = primary_link_.GetPeer().index;
+  AskWitness();
+}
+
+uint16_t SnapshotReader::GetOtherWitnessIndex() const {
+  const uint16_t index = (witness_index_ + 1) % kMemberCount;
+  return index == primary_index_ ? (index + 1) % kMemberCount : index;
+}
+
+void SnapshotReader::AskWitness() {
+  // A primary that has stepped down is a standby of the same term, and would confirm itself.
+  if (witness_index_ == primary_index_) witness_index_ = GetOtherWitnessIndex();
+  Witness& witness = witnesses_[witness_index_];
+  if (witness.link == nullptr) {
+    witness.link = environment_.network.Connect(
+        {.role = NodeRole::kManager, .index = witness_index_}, Service::kManagerWitness, witness);
+  }
+  witness.unanswered_round_numbers.push_back(last_round_number_);
+  witness.link->SendBytes("?");
+}
+
+void SnapshotReader::SwitchWitness() {
+  witness_index_ = GetOtherWitnessIndex();
+  if (!outstanding_rounds_.empty()) AskWitness();
 }
 
 void SnapshotReader::HandlePrimaryEpoch(const MemberEpoch& epoch) {
-  is_primary_reply_pending_ = false;
-  if (outstanding_round_ == nullptr) return;
-  outstanding_round_->primary_epoch = epoch;
-  CompleteRound();
+  primary_answer_ = {primary_answer_.round_number + 1, epoch};
+  CompleteRounds();
 }
 
-void SnapshotReader::HandleMessage(std::string_view message) {
+void SnapshotReader::Witness::HandleMessage(std::string_view message) {
   const Result<MemberEpoch> epoch = Decode<MemberEpoch>(message);
-  if (!epoch.IsOk() || outstanding_round_ == nullptr) return FailRounds();
-  outstanding_round_->witness_epoch = *epoch;
-  CompleteRound();
+  if (!epoch.IsOk() || unanswered_round_numbers.empty()) return reader->HandleWitnessClose(*this);
+  answer = {unanswered_round_numbers.front(), *epoch};
+  unanswered_round_numbers.pop_front();
+  reader->CompleteRounds();
 }
 
-void SnapshotReader::CompleteRound() {
-  const Round& round = *outstanding_round_;
-  if (!round.primary_epoch || !round.witness_epoch) return;
-  if (round.primary_epoch != round.witness_epoch) return FailRounds();
-  is_available_ = true;
-  timeout_timer_->Cancel();
-  std::exchange(outstanding_round_, nullptr)
-      ->End(snapshots_.ShareLatest(environment_.loop.GetTime()));
-  start_round_.Schedule();
+void SnapshotReader::Witness::HandleClose(const Status& /*reason*/) {
+  reader->HandleWitnessClose(*this);
+}
+
+void SnapshotReader::Witness::Disconnect() {
+  link.reset();
+  unanswered_round_numbers.clear();
+}
+
+void SnapshotReader::HandleWitnessClose(Witness& witness) {
+  witness.Disconnect();
+  if (&witness != &witnesses_[witness_index_]) return;
+  if (witnesses_[GetOtherWitnessIndex()].link == nullptr) return FailRounds();
+  SwitchWitness();
+}
+
+void SnapshotReader::CompleteRounds() {
+  if (outstanding_rounds_.empty()) return;
+  const Answer& witness_answer =
+      std::ranges::max_element(witnesses_, {}, [](const Witness& witness) {
+        return witness.answer.round_number;
+      })->answer;
+  const uint64_t answered_number =
+      std::min(primary_answer_.round_number, witness_answer.round_number);
+  const auto is_next_round_within = [&](uint64_t round_number) {
+    return !outstanding_rounds_.empty() && outstanding_rounds_.front()->number <= round_number;
+  };
+  if (is_next_round_within(answered_number)) {
+    if (primary_answer_.epoch != witness_answer.epoch) return FailRounds();
+    const auto snapshot = snapshots_.ShareLatest(environment_.loop.GetTime());
+    for (; is_next_round_within(answered_number); outstanding_rounds_.pop_front()) {
+      pacer_.RecordReply(outstanding_rounds_.front()->start_time);
+      outstanding_rounds_.front()->End(snapshot);
+    }
+    is_available_ = true;
+    is_witness_late_ = false;
+    late_witness_timer_->Cancel();
+    timeout_timer_->Cancel();
+    if (!outstanding_rounds_.empty()) timeout_timer_->Start(kRoundTimeout);
+    start_round_.Schedule();
+  }
+  if (is_next_round_within(primary_answer_.round_number) &&
+      !std::exchange(is_witness_late_, true)) {
+    late_witness_timer_->Start(kLateWitnessDelay);
+  }
 }
 
 void SnapshotReader::FailRounds() {
   is_available_ = false;
+  is_witness_late_ = false;
+  last_failed_round_number_ = last_round_number_;
+  late_witness_timer_->Cancel();
   timeout_timer_->Cancel();
-  witness_link_.reset();
-  if (outstanding_round_ != nullptr) std::exchange(outstanding_round_, nullptr)->End(nullptr);
+  if (!outstanding_rounds_.empty()) witness_index_ = GetOtherWitnessIndex();
+  for (Witness& witness : witnesses_) witness.Disconnect();
+  for (const auto& round : std::exchange(outstanding_rounds_, {})) round->End(nullptr);
   if (next_round_ != nullptr) std::exchange(next_round_, nullptr)->End(nullptr);
 }
 
-void SnapshotReader::HandleClose(const Status& /*reason*/) { FailRounds(); }
-
 void SnapshotReader::Reset() {
-  is_primary_reply_pending_ = false;
+  primary_answer_.round_number = last_round_number_;  // The old connection's replies are lost.
   FailRounds();
 }
 

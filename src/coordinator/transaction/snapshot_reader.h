@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
+#include <deque>
 #include <memory>
-#include <optional>
 
 #include "common/member_epoch.h"
 #include "common/task.h"
+#include "coordinator/transaction/request_pacer.h"
 #include "coordinator/transaction/snapshot_cache.h"
 #include "rpc/node_environment.h"
 #include "rpc/primary_link.h"
@@ -15,8 +17,9 @@ namespace snapshard::coordinator {
 //
 // A round asks the primary for its state and, in parallel, a standby for its epoch. If the epochs
 // agree, a majority was still in the primary's term after the round began, so no other primary can
-// have acknowledged a commit before it. One round is outstanding, and a caller joins the next one.
-class SnapshotReader final : private LinkHandler {
+// have acknowledged a commit before it. A caller joins the next round to start. Rounds overlap on a
+// slow network, and a reply also counts for the rounds before its own.
+class SnapshotReader final {
  public:
   // The owner of `primary_link` applies the updates that arrive on it to `snapshots`.
   SnapshotReader(NodeEnvironment& environment, PrimaryLink& primary_link, SnapshotCache& snapshots);
@@ -36,24 +39,51 @@ class SnapshotReader final : private LinkHandler {
  private:
   struct Round;
 
+  // A member's latest reply.
+  struct Answer {
+    uint64_t round_number = 0;
+    MemberEpoch epoch;
+  };
+
+  struct Witness final : LinkHandler {
+    void HandleMessage(std::string_view message) override;
+    void HandleClose(const Status& reason) override;
+    void Disconnect();
+
+    SnapshotReader* reader = nullptr;
+    std::unique_ptr<Link> link;
+    std::deque<uint64_t> unanswered_round_numbers;
+    Answer answer;
+  };
+
   const std::shared_ptr<Round>& RequestRound();
   void StartRound();
-  void CompleteRound();
+  // Returns the member that is neither the primary nor the current witness.
+  uint16_t GetOtherWitnessIndex() const;
+  void AskWitness();
+  void SwitchWitness();
+  void HandleWitnessClose(Witness& witness);
+  void CompleteRounds();
   void FailRounds();
-  void HandleMessage(std::string_view message) override;
-  void HandleClose(const Status& reason) override;
 
   NodeEnvironment& environment_;
   PrimaryLink& primary_link_;
   SnapshotCache& snapshots_;
-  NodeId witness_{.role = NodeRole::kManager};
-  std::unique_ptr<Link> witness_link_;
+  std::array<Witness, kMemberCount> witnesses_;
+  // Of the latest round. The link already names the next member while it reconnects.
+  uint16_t primary_index_ = 0;
+  uint16_t witness_index_ = 0;
   bool is_available_ = false;
-  // Also after a failure, so that the late reply is not taken for that of a later round.
-  bool is_primary_reply_pending_ = false;
-  std::shared_ptr<Round> outstanding_round_;
+  bool is_witness_late_ = false;
+
+  uint64_t last_round_number_ = 0;
+  uint64_t last_failed_round_number_ = 0;
+  Answer primary_answer_;
+  std::deque<std::shared_ptr<Round>> outstanding_rounds_;
   std::shared_ptr<Round> next_round_;
   DeferredCall start_round_;
+  RequestPacer pacer_;
+  std::unique_ptr<Timer> late_witness_timer_;
   std::unique_ptr<Timer> timeout_timer_;
 };
 

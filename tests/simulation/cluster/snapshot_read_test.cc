@@ -125,6 +125,24 @@ TEST_F(SnapshotReaderTest, CallerDoesNotJoinTheOutstandingRound) {
   EXPECT_TRUE(second.IsDone());
 }
 
+TEST_F(SnapshotReaderTest, EarlierReplyOfTheWitnessDoesNotCompleteALaterRound) {
+  const Read first = StartRead();
+  const Read second = StartRead();
+  reader_->HandlePrimaryEpoch(kEpoch);
+  Answer(kEpoch, kEpoch);
+  EXPECT_TRUE(first.IsDone());
+  EXPECT_FALSE(second.IsDone());
+}
+
+TEST_F(SnapshotReaderTest, AsksTheOtherStandbyWhenTheWitnessIsLate) {
+  Read read = StartRead();
+  Answer(kEpoch, std::nullopt);
+  ASSERT_NE(GetWitnessLink(2), nullptr);
+  GetWitnessLink(2)->Send(kEpoch);
+  simulation_.RunFor(kStepTime);
+  EXPECT_NE(read.TakeResult(), nullptr);
+}
+
 TEST_F(SnapshotReaderTest, LateReplyOfThePrimaryDoesNotCompleteALaterRound) {
   const Read first = StartRead();
   simulation_.RunFor(seconds(1));
