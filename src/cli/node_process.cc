@@ -98,11 +98,13 @@ class NodeProcess {
 
   Status Listen(const Config& config) {
     const cluster::NodeConfig& node = config.nodes.at(node_id_);
-    ASSIGN_OR_RETURN(link_listener_, GetLoop().Listen(config.GetListenAddress(node_id_, node.port),
-                                                      [this](AcceptedSocket socket) {
-                                                        loops_.front()->network.AddStream(
-                                                            GetLoop().Adopt(std::move(socket)));
-                                                      }));
+    const auto accept_link = [this](AcceptedSocket socket) {
+      loops_.front()->network.AddStream(GetLoop().Adopt(std::move(socket)));
+    };
+    ASSIGN_OR_RETURN(link_listener_,
+                     GetLoop().Listen(config.GetListenAddress(node_id_, node.port), accept_link));
+    ASSIGN_OR_RETURN(local_link_listener_,
+                     GetLoop().ListenLocally(node.GetLinkAddress(), accept_link));
     http_server_.emplace(GetLoop(), [this](std::string_view path) { return Respond(path); });
     ASSIGN_OR_RETURN(
         http_listener_,
@@ -166,6 +168,7 @@ class NodeProcess {
   std::unique_ptr<Role> role_;
   std::optional<cluster::HttpServer> http_server_;
   std::unique_ptr<Listener> link_listener_;
+  std::unique_ptr<Listener> local_link_listener_;
   std::unique_ptr<Listener> http_listener_;
   std::unique_ptr<Timer> drain_timer_;  // Null until SIGTERM.
 };
@@ -175,8 +178,8 @@ PeerStream ConnectToNode(SystemEventLoop& loop, const Config& config, std::strin
                          NodeId peer) {
   const auto entry = config.nodes.find(peer);
   const Address address = entry != config.nodes.end() ? entry->second.GetLinkAddress() : Address();
-  return {.stream = loop.Connect(address),
-          .is_encrypted = config.encrypt_node_links && address.host != own_host};
+  if (address.host == own_host) return {.stream = loop.ConnectLocally(address)};
+  return {.stream = loop.Connect(address), .is_encrypted = config.encrypt_node_links};
 }
 
 }  // namespace

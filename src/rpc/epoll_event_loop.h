@@ -62,6 +62,9 @@ class EpollEventLoop final : public SystemEventLoop {
   std::unique_ptr<ByteStream> Connect(const Address& address) override;
   Result<std::unique_ptr<Listener>> Listen(const Address& address,
                                            Function<void(AcceptedSocket)> accept) override;
+  Result<std::unique_ptr<Listener>> ListenLocally(const Address& address,
+                                                  Function<void(AcceptedSocket)> accept) override;
+  std::unique_ptr<ByteStream> ConnectLocally(const Address& address) override;
   std::unique_ptr<ByteStream> Adopt(AcceptedSocket socket) override;
 
   // All streams share these, so that an idle connection holds no input memory.

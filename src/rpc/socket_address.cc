@@ -1,6 +1,8 @@
 #include "rpc/socket_address.h"
 
 #include <netdb.h>
+#include <sys/un.h>
+#include <xxhash.h>
 
 #include <array>
 #include <cstring>
@@ -22,6 +24,17 @@ Result<std::vector<SocketAddress>> SocketAddress::Resolve(const Address& address
   }
   freeaddrinfo(list);
   return results;
+}
+
+SocketAddress SocketAddress::CreateLocal(const Address& address) {
+  // A host name can be longer than sun_path.
+  const std::string name = fmt::format(
+      "snapshard-{:016x}-{}", XXH3_64bits(address.host.data(), address.host.size()), address.port);
+  SocketAddress result;
+  auto& local = reinterpret_cast<sockaddr_un&>(result.storage);
+  local.sun_family = AF_UNIX;
+  result.size = offsetof(sockaddr_un, sun_path) + 1 + name.copy(&local.sun_path[1], name.size());
+  return result;
 }
 
 Address SocketAddress::ToAddress() {

@@ -38,6 +38,12 @@ class SystemEventLoop : public EventLoop {
   // Port 0 selects a free port. The error names the address, and says so if the port is in use.
   virtual Result<std::unique_ptr<Listener>> Listen(const Address& address,
                                                    Function<void(AcceptedSocket)> accept) = 0;
+  // Listens on a Unix-domain socket that is named after `address`. GetPort() is not valid for it.
+  virtual Result<std::unique_ptr<Listener>> ListenLocally(
+      const Address& address, Function<void(AcceptedSocket)> accept) = 0;
+  // Connects to ListenLocally(address), or like Connect() if this network namespace has no such
+  // listener: containers can share a host's address without sharing its Unix-domain sockets.
+  virtual std::unique_ptr<ByteStream> ConnectLocally(const Address& address) = 0;
   // `socket` may come from the listener of any loop.
   virtual std::unique_ptr<ByteStream> Adopt(AcceptedSocket socket) = 0;
 };

@@ -13,8 +13,10 @@ constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(200);
 
 class TcpListener final : public Listener, private WatchedSocket {
  public:
-  TcpListener(EpollEventLoop& loop, FileDescriptor socket, Function<void(AcceptedSocket)> accept)
+  TcpListener(EpollEventLoop& loop, FileDescriptor socket, std::string description,
+              Function<void(AcceptedSocket)> accept)
       : WatchedSocket(loop),
+        description_(std::move(description)),
         accept_(std::move(accept)),
         retry_timer_(loop.CreateTimer([this] { WatchEvents(EPOLLIN); })) {
     SetSocket(std::move(socket));
@@ -44,30 +46,43 @@ class TcpListener final : public Listener, private WatchedSocket {
 
   void PauseAfterFailure(std::string_view reason) {
     if (!std::exchange(is_failure_logged_, true)) {
-      LogWarning("could not accept a connection on port {}: {}", GetPort(), reason);
+      LogWarning("could not accept a connection on {}: {}", description_, reason);
     }
     WatchEvents(0);
     retry_timer_->Start(kAcceptRetryDelay);
   }
 
+  std::string description_;
   Function<void(AcceptedSocket)> accept_;
   std::unique_ptr<Timer> retry_timer_;
   bool is_failure_logged_ = false;
 };
 
-}  // namespace
-
-Result<std::unique_ptr<Listener>> EpollEventLoop::Listen(const Address& address,
-                                                         Function<void(AcceptedSocket)> accept) {
-  ASSIGN_OR_RETURN(std::vector<SocketAddress> candidates, SocketAddress::Resolve(address));
-  SocketAddress& local = candidates.front();
+Result<std::unique_ptr<Listener>> CreateListener(EpollEventLoop& loop, SocketAddress local,
+                                                 std::string description,
+                                                 Function<void(AcceptedSocket)> accept) {
   FileDescriptor socket = local.CreateSocket();
   if (socket.Get() < 0 || bind(socket.Get(), local.GetPointer(), local.size) != 0 ||
       listen(socket.Get(), kBacklog) != 0) {
     const std::string reason = std::generic_category().message(errno);
-    return MakeError(sql_state::kIoError, "could not listen on {}: {}", address.ToString(), reason);
+    return MakeError(sql_state::kIoError, "could not listen on {}: {}", description, reason);
   }
-  return std::make_unique<TcpListener>(*this, std::move(socket), std::move(accept));
+  return std::make_unique<TcpListener>(loop, std::move(socket), std::move(description),
+                                       std::move(accept));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> EpollEventLoop::Listen(const Address& address,
+                                                         Function<void(AcceptedSocket)> accept) {
+  ASSIGN_OR_RETURN(const std::vector<SocketAddress> candidates, SocketAddress::Resolve(address));
+  return CreateListener(*this, candidates.front(), address.ToString(), std::move(accept));
+}
+
+Result<std::unique_ptr<Listener>> EpollEventLoop::ListenLocally(
+    const Address& address, Function<void(AcceptedSocket)> accept) {
+  return CreateListener(*this, SocketAddress::CreateLocal(address),
+                        "the Unix-domain socket of " + address.ToString(), std::move(accept));
 }
 
 }  // namespace snapshard

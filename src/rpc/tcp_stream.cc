@@ -67,6 +67,15 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
                                lifetime_.Guard([this, result] { ConnectToAny(**result); }));
   }
 
+  void ConnectLocally(const Address& address) {
+    SocketAddress local = SocketAddress::CreateLocal(address);
+    FileDescriptor socket = local.CreateSocket();
+    // A Unix-domain connection is established or refused at once.
+    if (connect(socket.Get(), local.GetPointer(), local.size) != 0) return Connect(address);
+    peer_address_ = address.ToString();
+    Adopt(std::move(socket));
+  }
+
   void Adopt(AcceptedSocket socket) {
     SetSocket(std::move(socket));
     Open();
@@ -139,10 +148,15 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   void Open() {
     SocketAddress peer;
     if (getpeername(GetSocket(), peer.GetPointer(), &peer.size) != 0) return Close(errno);
-    const Address address = peer.ToAddress();
-    if (peer_address_.empty()) peer_address_ = address.ToString();
-    is_peer_loopback_ = IsLoopbackHost(address.host);
-    ConfigureSocket(GetSocket());
+    if (peer.IsLocal()) {
+      if (peer_address_.empty()) peer_address_ = "a local process";
+      is_peer_loopback_ = true;
+    } else {
+      const Address address = peer.ToAddress();
+      if (peer_address_.empty()) peer_address_ = address.ToString();
+      is_peer_loopback_ = IsLoopbackHost(address.host);
+      ConfigureSocket(GetSocket());
+    }
     state_ = State::kOpen;
     WatchEvents(IsReading() ? uint32_t{EPOLLIN} : 0);
     ScheduleOutput();
@@ -286,6 +300,12 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
 std::unique_ptr<ByteStream> EpollEventLoop::Connect(const Address& address) {
   auto stream = std::make_unique<TcpStream>(*this);
   stream->Connect(address);
+  return stream;
+}
+
+std::unique_ptr<ByteStream> EpollEventLoop::ConnectLocally(const Address& address) {
+  auto stream = std::make_unique<TcpStream>(*this);
+  stream->ConnectLocally(address);
   return stream;
 }
 
