@@ -38,10 +38,11 @@ def parse_arguments() -> argparse.Namespace:
         ("--duration", 20, "measured seconds"),
         ("--warmup", 5, "seconds of load before the measurement"),
         ("--postgres-clients", 128, "connections to PostgreSQL"),
-        ("--snapshard-clients", 256, "connections to Snapshard, over all coordinators"),
+        ("--snapshard-clients", 1024, "connections to Snapshard, over all coordinators"),
         ("--threads", 16, "pgbench threads in total"),
         ("--groups", 4, "Snapshard's data groups"),
         ("--coordinators", 2, "Snapshard's coordinators"),
+        ("--event-loops", None, "of each coordinator; None is Snapshard's default"),
         ("--port", 25432, "first of the loopback ports to use"),
     ]:
         parser.add_argument(name, type=parse_positive_integer, default=default, help=description)
@@ -71,8 +72,9 @@ def start_system(
 ) -> contextlib.AbstractContextManager[Server]:
     if system == "snapshard":
         return start_snapshard(
-            arguments.binary, arguments.port, arguments.groups, arguments.coordinators
-        )
+            arguments.binary, arguments.port, arguments.groups, arguments.coordinators,
+            arguments.event_loops,
+        )  # fmt: skip
     settings = {
         "shared_buffers": arguments.shared_buffers,
         "max_connections": str(arguments.postgres_clients + 20),

@@ -143,8 +143,10 @@ def start_postgres(port: int, standby_count: int, settings: Mapping[str, str]) -
 
 @contextlib.contextmanager
 def start_snapshard(
-    binary: Path, port: int, group_count: int, coordinator_count: int
+    binary: Path, port: int, group_count: int, coordinator_count: int, loop_count: int | None = None
 ) -> Iterator[Server]:
+    """A `loop_count` of None leaves the event loops per coordinator at their default."""
+    loop_options = ["--event-loops", loop_count] if loop_count else []
     with tempfile.TemporaryDirectory(prefix="snapshard-") as directory:
 
         def run_cluster_command(verb: str, *arguments: object) -> str:
@@ -152,8 +154,9 @@ def start_snapshard(
 
         try:
             run_cluster_command(
-                "up", "--groups", group_count, "--coordinators", coordinator_count, "--port", port
-            )
+                "up", "--groups", group_count, "--coordinators", coordinator_count, "--port", port,
+                *loop_options,
+            )  # fmt: skip
             process_ids = defaultdict(list)
             for node in json.loads(run_cluster_command("status", "--json"))["nodes"]:
                 role = node["role"]
