@@ -18,8 +18,6 @@
 #include "rpc/system_file_system.h"
 #include "rpc/thread_worker.h"
 
-extern "C" [[gnu::weak]] int __llvm_profile_write_file();
-
 namespace snapshard::cli {
 namespace {
 
@@ -34,10 +32,7 @@ Gauge ready_gauge("node_is_ready", "1 if the node has recovered and is not shutt
 
 // A node must survive SIGKILL at any moment, so a shutdown has nothing to save. Taking the same
 // path keeps one way to recover, which every restart tests.
-[[noreturn]] void ExitProcess(int exit_status) {
-  if (__llvm_profile_write_file != nullptr) __llvm_profile_write_file();
-  _exit(exit_status);
-}
+[[noreturn]] void ExitProcess(int exit_status) { _exit(exit_status); }
 
 // Every later thread inherits these settings.
 sigset_t PrepareThreads() {
@@ -183,9 +178,6 @@ PeerStream ConnectToNode(SystemEventLoop& loop, const Config& config, std::strin
                          NodeId peer) {
   const auto entry = config.nodes.find(peer);
   const Address address = entry != config.nodes.end() ? entry->second.GetLinkAddress() : Address();
-  if (address.host == own_host && getenv("SNAPSHARD_TCP_LINKS") != nullptr) {
-    return {.stream = loop.Connect(address)};
-  }
   if (address.host == own_host) return {.stream = loop.ConnectLocally(address)};
   return {.stream = loop.Connect(address), .is_encrypted = config.encrypt_node_links};
 }
@@ -211,10 +203,6 @@ NodeLoop::NodeLoop(const SharedConfig& config, NodeId node_id, const std::string
 
 Status RunNode(const Path& config_file, const std::string& name, const Path& log_file) {
   const sigset_t signals = PrepareThreads();
-  if (getenv("SNAPSHARD_SCHED_BATCH") != nullptr) {
-    const sched_param parameters = {};
-    sched_setscheduler(0, SCHED_BATCH, &parameters);
-  }
   umask(S_IRWXG | S_IRWXO);
   std::ignore = signal(SIGPIPE, SIG_IGN);  // The reader of stderr may go away.
   ASSIGN_OR_RETURN(Config config, cluster::LoadConfig(config_file));

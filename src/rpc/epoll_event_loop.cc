@@ -4,7 +4,6 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "rpc/crypto.h"
 #include "rpc/thread_worker.h"
@@ -83,8 +82,6 @@ void EpollEventLoop::Post(Function<void()> callback) {
 }
 
 void EpollEventLoop::Run() {
-  const char* setting = getenv("SNAPSHARD_MIN_TURN_US");
-  min_turn_duration_ = std::chrono::microseconds(setting != nullptr ? std::stoi(setting) : 0);
   RunScheduledCalls();
   while (!std::exchange(is_stopping_, false)) {
     PollSockets();
@@ -118,11 +115,9 @@ bool EpollEventLoop::PrepareToSleep() {
 }
 
 void EpollEventLoop::PollSockets() {
-  std::this_thread::sleep_until(turn_start_time_ + min_turn_duration_);
   const bool may_sleep = PrepareToSleep();
   const int count = epoll_wait(epoll_.Get(), events_.data(), events_.size(), may_sleep ? -1 : 0);
   CHECK(count >= 0 || errno == EINTR);
-  turn_start_time_ = GetTime();
   if (may_sleep) {
     const std::lock_guard lock(post_mutex_);
     is_sleeping_ = false;

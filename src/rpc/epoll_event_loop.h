@@ -108,8 +108,6 @@ class EpollEventLoop final : public SystemEventLoop {
   FileDescriptor epoll_;
   FileDescriptor post_event_;
   FileDescriptor wake_up_timer_;
-  Duration min_turn_duration_{};
-  TimePoint turn_start_time_;
   TimePoint wake_up_time_;  // The last deadline that was given to wake_up_timer_.
   std::array<epoll_event, 256> events_{};
   std::span<epoll_event> pending_events_;  // The part of events_ that has not been handled.
