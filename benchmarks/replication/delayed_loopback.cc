@@ -17,6 +17,7 @@
 #include <xxhash.h>
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <random>
 #include <thread>
@@ -45,18 +46,24 @@ constexpr const char* kRoutingCommands = R"(set -e
   ip rule add priority 20 lookup local
   ip rule del priority 0)";
 
+std::atomic<uint64_t> packet_count;
+std::atomic<uint64_t> empty_packet_count;
+
 struct DelayOptions {
+  size_t thread_count = 4;
   double min_delay_ms = 0.5;
   double mean_jitter_ms = 0.5;
   double stall_ms = 25;
   double stall_probability = 0.02;
 };
 
-class DelayDevice {
+// One queue of the device. The kernel assigns each connection to a queue.
+class DelayQueue {
  public:
-  explicit DelayDevice(const DelayOptions& options)
+  explicit DelayQueue(const DelayOptions& options)
       : options_(options), descriptor_(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC)) {
-    ifreq request{.ifr_ifrn = {"delay"}, .ifr_ifru = {.ifru_flags = IFF_TUN | IFF_NO_PI}};
+    ifreq request{.ifr_ifrn = {"delay"},
+                  .ifr_ifru = {.ifru_flags = IFF_TUN | IFF_NO_PI | IFF_MULTI_QUEUE}};
     CHECK_EQ(ioctl(descriptor_, TUNSETIFF, &request), 0);
   }
 
@@ -77,18 +84,14 @@ class DelayDevice {
     }
   }
 
-  void PrintCounts() const {
-    fmt::print("{} TCP packets, {} without data\n", packet_count_, empty_packet_count_);
-  }
-
  private:
   void ReadPackets() {
     for (ssize_t size = 0; (size = read(descriptor_, buffer_.data(), buffer_.size())) > 0;) {
       const auto& ip_header = *reinterpret_cast<const iphdr*>(buffer_.data());
       if (ip_header.version != 4 || ip_header.protocol != IPPROTO_TCP) continue;
       const auto& tcp_header = *reinterpret_cast<const tcphdr*>(&buffer_[ip_header.ihl * 4UL]);
-      ++packet_count_;
-      if (size == (ip_header.ihl + tcp_header.doff) * 4L) ++empty_packet_count_;
+      ++packet_count;
+      if (size == (ip_header.ihl + tcp_header.doff) * 4L) ++empty_packet_count;
       const uint32_t flow = uint32_t{tcp_header.source} << 16 | tcp_header.dest;
       TimePoint& delivery_time = last_delivery_times_[flow];
       delivery_time = std::max(delivery_time, GenerateDeliveryTime(flow));
@@ -115,8 +118,6 @@ class DelayDevice {
   std::string buffer_ = std::string(size_t{64} << 10, '\0');
   std::multimap<TimePoint, std::string> packets_;
   HashMap<uint32_t, TimePoint> last_delivery_times_;
-  uint64_t packet_count_ = 0;
-  uint64_t empty_packet_count_ = 0;
 };
 
 int RunCommand(std::vector<std::string> command) {
@@ -133,12 +134,15 @@ int RunCommand(std::vector<std::string> command) {
 
 int RunWithDelay(const DelayOptions& options, const std::vector<std::string>& command) {
   CHECK_EQ(unshare(CLONE_NEWNET), 0);
-  DelayDevice device(options);
+  std::deque<DelayQueue> queues;
+  while (queues.size() < options.thread_count) queues.emplace_back(options);
   CHECK_EQ(RunCommand({"sh", "-c", kRoutingCommands}), 0);
-  std::jthread thread([&](const std::stop_token& token) { device.ForwardPackets(token); });
+  std::deque<std::jthread> threads;
+  for (DelayQueue& queue : queues) {
+    threads.emplace_back([&queue](const std::stop_token& token) { queue.ForwardPackets(token); });
+  }
   const int exit_code = RunCommand(command);
-  thread = {};
-  device.PrintCounts();
+  fmt::print("{} TCP packets, {} without data\n", packet_count.load(), empty_packet_count.load());
   return exit_code;
 }
 
@@ -156,6 +160,7 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--stall-probability", options.stall_probability,
                  "Share of the time for which a connection is stalled");
+  app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   app.add_option("command", command)->required();
   CLI11_PARSE(app, argument_count, arguments);
   return snapshard::RunWithDelay(options, command);
