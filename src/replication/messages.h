@@ -70,11 +70,12 @@ struct AppendRequest {
   LogIndex last_index = 0;
   // All three members have flushed the log up to this index.
   LogIndex replicated_index = 0;
+  int64_t send_time_us = 0;  // On the primary's clock. Only for the round trip time.
   // The primary no longer has the entries that the receiver lacks.
   bool needs_checkpoint = false;
   std::vector<EntryView> entries;
 
-  SNAPSHARD_FIELDS(probe_number, previous, commit_index, last_index, replicated_index,
+  SNAPSHARD_FIELDS(probe_number, previous, commit_index, last_index, replicated_index, send_time_us,
                    needs_checkpoint, entries)
 };
 
@@ -83,8 +84,10 @@ struct AppendReply {
   LogIndex flushed_index = 0;
   bool is_recovering = false;
   bool is_stalled = false;
+  // The send_time_us of the last request, plus the time since its arrival.
+  int64_t send_time_us = 0;
 
-  SNAPSHARD_FIELDS(flushed_index, is_recovering, is_stalled)
+  SNAPSHARD_FIELDS(flushed_index, is_recovering, is_stalled, send_time_us)
 };
 
 struct AppendRejection {

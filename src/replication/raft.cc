@@ -7,11 +7,13 @@
 #include "common/functional.h"
 
 namespace snapshard::replication {
-Raft::Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered, size_t max_batch_size)
+Raft::Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered,
+           const ReplicationOptions& options)
     : host_(host),
       member_index_(member_index),
       incarnation_(host.GenerateRandom() | 1),
-      max_batch_size_(max_batch_size),
+      max_batch_size_(options.max_batch_size),
+      second_standby_wait_(options.second_standby_wait),
       state_(recovered.state),
       log_(std::move(recovered.log)),
       commit_index_(recovered.commit_index),
@@ -26,7 +28,8 @@ Duration Raft::GetDeadline() const {
   if (!IsPrimary()) return election_deadline_;
   Duration deadline = contact_time_ + kElectionTimeout;
   for (const Peer& peer : peers_) deadline = std::min(deadline, peer.progress.heartbeat_deadline);
-  return pending_commit_ ? std::min(deadline, pending_commit_->deadline) : deadline;
+  deadline = std::min(deadline, GetPipelinedFlushTime().value_or(deadline));
+  return pending_copy_ ? std::min(deadline, pending_copy_->deadline) : deadline;
 }
 
 void Raft::ProduceBatch() {
@@ -194,16 +197,17 @@ void Raft::BecomeStandby() {
   unwritten_size_ = 0;
   flush_lag_start_time_.reset();
   total_flush_lag_ = {};
-  pending_commit_.reset();
+  pending_copy_.reset();
   transfer_.reset();
 }
 
-// Only full batches are pipelined. Pipelining smaller ones divides the same entries among more
-// messages and flushes, for no gain in latency (journal/replication-hot-path.md).
+// Over a short round trip, only full batches are pipelined. Pipelining smaller ones would divide
+// the same entries among more messages and flushes, for no gain (journal/replication-hot-path.md).
 bool Raft::CanStartFlush() const {
   if (is_flushing_) return false;
   if (IsPrimary() && written_index_ >= first_index_of_term_ && written_index_ > commit_index_) {
-    return unwritten_size_ >= max_batch_size_;
+    return unwritten_size_ >= max_batch_size_ ||
+           now_ >= GetPipelinedFlushTime().value_or(Duration::max());
   }
   return needs_reset_write_ || written_index_ < log_.GetLast().index;
 }
@@ -216,6 +220,7 @@ void Raft::StartFlush() {
   written_index_ = write.GetLastIndex();
   write.commit_index = std::min(commit_index_, written_index_);
   is_flushing_ = true;
+  flush_start_time_ = now_;
   unwritten_size_ -= std::min(unwritten_size_, GetTotalSize(write.entries));
   host_.WriteLog(write);
 }

@@ -17,8 +17,10 @@ namespace snapshard::replication {
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
 // A standby campaigns, and a primary steps down, after hearing nothing for this long.
 inline constexpr Duration kElectionTimeout = std::chrono::milliseconds(1400);
-// A commit waits this long for the slower standby.
-inline constexpr Duration kSynchronousTimeout = std::chrono::milliseconds(10);
+// If commits do not wait for the second standby, it counts as synchronous within this lag.
+inline constexpr Duration kMaxSynchronousLag = std::chrono::milliseconds(100);
+// From this round trip time on, a batch does not wait for the commit of the previous one.
+inline constexpr Duration kMinPipeliningRoundTrip = std::chrono::microseconds(500);
 // A primary's flush is slow if it ends this long after a standby's. If all disks are slow, a
 // handover cannot help.
 inline constexpr Duration kSlowFlushLag = std::chrono::milliseconds(50);
@@ -80,7 +82,8 @@ class RaftHost {
 // of inputs and when GetDeadline() has passed.
 class Raft {
  public:
-  Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered, size_t max_batch_size);
+  Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered,
+       const ReplicationOptions& options);
 
   // `now` is measured from the construction.
   void SetTime(Duration now) { now_ = now; }
@@ -139,12 +142,14 @@ class Raft {
     bool is_reading = false;
     bool is_recovering = true;
     bool is_stalled = false;
-    // Commits wait for this standby.
+    // It has flushed every entry within GetSynchronousTimeout() of the other standby.
     bool is_synchronous = false;
-    // A standby that is left out rejoins by flushing this index within kSynchronousTimeout.
+    // A standby that is left out rejoins by flushing this index within the same timeout.
     LogIndex rejoin_index = 0;
     Duration rejoin_deadline{};
     Duration heartbeat_deadline{};
+    // Near the minimum of the recent samples, so that it excludes queueing for a busy CPU.
+    std::optional<Duration> round_trip_time;
   };
 
   struct Peer {
@@ -161,7 +166,8 @@ class Raft {
     Duration deadline{};
   };
 
-  struct PendingCommit {
+  // An index that one standby has flushed, and that the other has to flush by `deadline`.
+  struct PendingCopy {
     LogIndex index = 0;
     Duration deadline{};
   };
@@ -192,12 +198,14 @@ class Raft {
   // raft_primary.cc
   void BecomePrimary();
   void ProducePrimaryBatch();
+  std::optional<Duration> GetPipelinedFlushTime() const;
   void ResetProgress(Peer& peer);
   void Rewind(Progress& progress, LogIndex next_index);
   void SendEntries(Peer& peer);
   void SendAppend(Peer& peer, std::vector<EntryView> entries);
   void HandleAppendReply(Peer& peer, const AppendReply& reply);
   void HandleAppendRejection(Peer& peer, const AppendRejection& rejection);
+  Duration GetSynchronousTimeout() const;
   void UpdateSynchronous(Progress& progress) const;
   void AdvanceCommitIndex();
   void LeaveOutSlowStandbys();
@@ -214,6 +222,7 @@ class Raft {
   const MemberIndex member_index_;
   const Incarnation incarnation_;
   const size_t max_batch_size_;
+  const Duration second_standby_wait_;
   std::array<Peer, kMemberCount - 1> peers_;
   Duration now_{};
 
@@ -236,11 +245,14 @@ class Raft {
   LogIndex written_index_;
   bool needs_reset_write_ = false;
   bool is_flushing_ = false;
+  Duration flush_start_time_{};
 
   // Of a standby, within one term: its log equals the primary's up to this index.
   LogIndex matched_index_ = 0;
   // Of a standby, within one term: recovery ends when this index has been flushed.
   std::optional<LogIndex> recovery_index_;
+  // Of a standby: the last request's send_time, less the time of its arrival.
+  Duration primary_clock_offset_{};
 
   // Of a primary.
   LogIndex first_index_of_term_ = 0;
@@ -250,7 +262,7 @@ class Raft {
   std::optional<Duration> flush_lag_start_time_;
   Duration total_flush_lag_{};
   Duration flush_lag_update_time_{};
-  std::optional<PendingCommit> pending_commit_;
+  std::optional<PendingCopy> pending_copy_;
   std::optional<Transfer> transfer_;
 };
 

@@ -7,8 +7,18 @@
 namespace snapshard::replication {
 namespace {
 
+using namespace std::chrono_literals;
+
 // Limits the unacknowledged bytes per standby, as a multiple of the batch size.
 constexpr size_t kWindowBatchCount = 4;
+// An estimate of the round trip time rises by this fraction of a sample's excess.
+constexpr int kRoundTripRiseDivisor = 64;
+
+Duration UpdateRoundTripTime(std::optional<Duration> estimate, Duration sample) {
+  sample = std::max(sample, Duration::zero());  // The members' clocks can run at different speeds.
+  if (!estimate || sample < *estimate) return sample;
+  return *estimate + (sample - *estimate) / kRoundTripRiseDivisor;
+}
 
 }  // namespace
 
@@ -49,7 +59,7 @@ void Raft::BecomePrimary() {
 
 void Raft::ProducePrimaryBatch() {
   if (now_ >= contact_time_ + kElectionTimeout) return BecomeStandby();
-  if (pending_commit_ && now_ >= pending_commit_->deadline) LeaveOutSlowStandbys();
+  if (pending_copy_ && now_ >= pending_copy_->deadline) LeaveOutSlowStandbys();
   if (CanStartFlush()) StartFlush();
   if (total_flush_lag_ + GetFlushLag() >= kMaxTotalFlushLag) TransferPrimary(std::nullopt);
   for (Peer& peer : peers_) {
@@ -57,6 +67,20 @@ void Raft::ProducePrimaryBatch() {
     if (now_ >= peer.progress.heartbeat_deadline) SendAppend(peer, {});
   }
   if (transfer_) AttemptTransfer();
+}
+
+// Batches are at least half a round trip apart, which bounds the packets when flushes are fast.
+std::optional<Duration> Raft::GetPipelinedFlushTime() const {
+  if (is_flushing_ || written_index_ == log_.GetLast().index) return std::nullopt;
+  std::optional<Duration> round_trip_time;
+  for (const Peer& peer : peers_) {
+    const std::optional<Duration> time = peer.progress.round_trip_time;
+    if (peer.progress.is_synchronous && (!round_trip_time || time < round_trip_time)) {
+      round_trip_time = time;
+    }
+  }
+  if (!round_trip_time || *round_trip_time < kMinPipeliningRoundTrip) return std::nullopt;
+  return flush_start_time_ + *round_trip_time / 2;
 }
 
 void Raft::ResetProgress(Peer& peer) {
@@ -107,6 +131,7 @@ void Raft::SendAppend(Peer& peer, std::vector<EntryView> entries) {
                            .commit_index = commit_index_,
                            .last_index = log_.GetLast().index,
                            .replicated_index = replicated_index_,
+                           .send_time_us = now_ / 1us,
                            .needs_checkpoint = needs_checkpoint,
                            .entries = std::move(entries)});
 }
@@ -117,6 +142,8 @@ void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
   contact_time_ = now_;
   Progress& progress = peer.progress;
   progress.is_recovering = reply.is_recovering;
+  progress.round_trip_time =
+      UpdateRoundTripTime(progress.round_trip_time, now_ - reply.send_time_us * 1us);
   progress.is_stalled = reply.is_stalled;
   progress.flushed_index = std::max(progress.flushed_index, reply.flushed_index);
   progress.next_index = std::max(progress.next_index, progress.flushed_index + 1);
@@ -144,13 +171,17 @@ void Raft::HandleAppendRejection(Peer& peer, const AppendRejection& rejection) {
   progress.heartbeat_deadline = now_;
 }
 
+Duration Raft::GetSynchronousTimeout() const {
+  return second_standby_wait_ > Duration::zero() ? second_standby_wait_ : kMaxSynchronousLag;
+}
+
 // Under continuous load, a standby that commits do not wait for is always somewhat behind.
 void Raft::UpdateSynchronous(Progress& progress) const {
   if (progress.flushed_index < progress.rejoin_index) return;
   progress.is_synchronous =
       progress.flushed_index >= commit_index_ || now_ < progress.rejoin_deadline;
   progress.rejoin_index = commit_index_;
-  progress.rejoin_deadline = now_ + kSynchronousTimeout;
+  progress.rejoin_deadline = now_ + GetSynchronousTimeout();
 }
 
 void Raft::AdvanceCommitIndex() {
@@ -161,19 +192,21 @@ void Raft::AdvanceCommitIndex() {
   // A majority does not protect an entry of an earlier term from being overwritten.
   if (majority_index < first_index_of_term_) return;
 
-  LogIndex index = majority_index;
+  LogIndex synchronous_index = majority_index;
   for (const Peer& peer : peers_) {
-    if (peer.progress.is_synchronous) index = std::min(index, peer.progress.flushed_index);
+    if (!peer.progress.is_synchronous) continue;
+    synchronous_index = std::min(synchronous_index, peer.progress.flushed_index);
   }
-  commit_index_ = std::max(commit_index_, index);
-  if (pending_commit_ && pending_commit_->index <= commit_index_) pending_commit_.reset();
-  if (!pending_commit_ && majority_index > commit_index_) {
-    pending_commit_ = {majority_index, now_ + kSynchronousTimeout};
+  const bool waits = second_standby_wait_ > Duration::zero();
+  commit_index_ = std::max(commit_index_, waits ? synchronous_index : majority_index);
+  if (pending_copy_ && pending_copy_->index <= synchronous_index) pending_copy_.reset();
+  if (!pending_copy_ && majority_index > synchronous_index) {
+    pending_copy_ = {majority_index, now_ + GetSynchronousTimeout()};
   }
 }
 
 void Raft::LeaveOutSlowStandbys() {
-  const LogIndex index = std::exchange(pending_commit_, std::nullopt)->index;
+  const LogIndex index = std::exchange(pending_copy_, std::nullopt)->index;
   for (Peer& peer : peers_) {
     if (peer.progress.flushed_index < index) peer.progress.is_synchronous = false;
   }

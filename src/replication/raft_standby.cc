@@ -10,6 +10,7 @@ void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   role_ = Role::kStandby;
   primary_index_ = peer.index;
   contact_time_ = now_;
+  primary_clock_offset_ = std::chrono::microseconds(request.send_time_us) - now_;
   ScheduleElection(kElectionTimeout);
   // An earlier incarnation can have acknowledged entries that are not committed yet, but none
   // beyond the primary's last index.
@@ -51,7 +52,9 @@ void Raft::AppendEntries(const AppendRequest& request) {
 void Raft::AcknowledgeEntries() {
   const LogIndex index = std::min(flushed_index_, matched_index_);
   if (index >= *recovery_index_) is_recovering_ = false;
-  Send(GetPeer(*primary_index_), AppendReply{index, is_recovering_, is_stalled_});
+  Send(GetPeer(*primary_index_),
+       AppendReply{index, is_recovering_, is_stalled_,
+                   (now_ + primary_clock_offset_) / std::chrono::microseconds(1)});
 }
 
 }  // namespace snapshard::replication

@@ -37,7 +37,7 @@ Gauge term_gauge("replication_term", "The member's current term.");
 Gauge lag_gauge("replication_lag_entries",
                 "On a primary, the entries that its slowest standby has not flushed.");
 Gauge synchronous_gauge("replication_synchronous_standbys",
-                        "On a primary, the standbys that commits wait for.");
+                        "On a primary, the standbys that keep up with its commits.");
 
 // Connects a Raft to the network, the disk, the clock and the state machine.
 class GroupMember final : public ReplicatedLog,
@@ -130,7 +130,7 @@ GroupMember::GroupMember(NodeEnvironment& environment, const ReplicationOptions&
     : environment_(environment),
       options_(options),
       state_machine_(state_machine),
-      raft_(*this, environment.node_id.index, std::move(opened.recovered), options.max_batch_size),
+      raft_(*this, environment.node_id.index, std::move(opened.recovered), options),
       store_(environment.loop, LogDirectory(environment), options, std::move(opened.tail),
              [this](const Status& status) { Stop(status); }),
       seeding_(environment, raft_, state_machine, options.max_batch_size, *this),

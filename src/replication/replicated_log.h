@@ -62,6 +62,10 @@ struct ReplicationOptions {
   // False if the data directory was found empty and the cluster is not being created. The member
   // then never helps to elect an empty log, so three lost disks do not become a new, empty group.
   bool is_founding_member = true;
+  // How long a commit that has two copies waits for the third. A standby that takes longer is left
+  // out until it has caught up. Off by default, because waiting for the slower standby doubles the
+  // p99 under jitter; set it to have three copies of most commits (journal/standby-quorum.md).
+  Duration second_standby_wait{};
 
   // Sizes in bytes. Each segment is twice as large as the previous one, up to the maximum.
   size_t initial_segment_size = size_t{256} << 10;

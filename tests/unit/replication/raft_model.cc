@@ -29,7 +29,9 @@ void RaftModel::Machine::WriteLog(const LogWrite& write) {
   }
 }
 
-RaftModel::RaftModel(uint64_t seed) : random_(seed) {
+RaftModel::RaftModel(uint64_t seed, Duration second_standby_wait)
+    : options_{.second_standby_wait = second_standby_wait, .max_batch_size = kMaxBatchSize},
+      random_(seed) {
   for (MemberIndex index = 0; index < kMemberCount; ++index) {
     machines_.emplace_back(*this, index, index, 0);
   }
@@ -53,7 +55,7 @@ void RaftModel::Restart(size_t number, Disk disk) {
   RecoveredLog recovered{.state = machine.disk.state};
   for (const auto& [term, payload] : machine.disk.entries) recovered.log.Append(term, payload);
   recovered.state.term = std::max(recovered.state.term, recovered.log.GetLast().term);
-  machine.raft.emplace(machine, machine.member_index, std::move(recovered), kMaxBatchSize);
+  machine.raft.emplace(machine, machine.member_index, std::move(recovered), options_);
   for (MemberIndex index = 0; index < kMemberCount; ++index) {
     if (index != machine.member_index) machine.raft->HandleLinkOpened(index);
   }

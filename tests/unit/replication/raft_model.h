@@ -13,6 +13,8 @@
 
 namespace snapshard::replication {
 
+inline constexpr Duration kSecondStandbyWait = std::chrono::milliseconds(10);
+
 // Three Rafts whose every message, flush and timeout is a separate step that the test chooses.
 // After each step it asserts that no term has two primaries, that a committed entry never changes,
 // and that a new primary has every committed entry.
@@ -42,7 +44,7 @@ class RaftModel {
   };
 
   // Machines 0 to 2 run the members of the same index.
-  explicit RaftModel(uint64_t seed = 1);
+  explicit RaftModel(uint64_t seed = 1, Duration second_standby_wait = kSecondStandbyWait);
 
   Raft& GetRaft(size_t machine) { return *machines_[machine].raft; }
   const Disk& GetDisk(size_t machine) const { return machines_[machine].disk; }
@@ -105,6 +107,7 @@ class RaftModel {
   void FinishStep(Machine& machine);
   void CheckInvariants(Machine& machine);
 
+  const ReplicationOptions options_;
   simulation::Random random_;
   std::deque<Machine> machines_;
   std::vector<Packet> packets_;

@@ -11,7 +11,8 @@ namespace {
 class RandomWalk {
  public:
   // Each seed has its own weights, so that some runs dwell on elections and others on restarts.
-  explicit RandomWalk(uint64_t seed) : model_(seed), random_(seed) {
+  explicit RandomWalk(uint64_t seed)
+      : model_(seed, seed % 3 == 0 ? kSecondStandbyWait : Duration::zero()), random_(seed) {
     const std::array<std::pair<Step, uint64_t>, 12> max_weights = {{
         {&RandomWalk::DeliverPacket, 100},
         {&RandomWalk::DeliverDelayedPacket, 15},

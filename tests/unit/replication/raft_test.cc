@@ -47,7 +47,7 @@ class RaftTest : public testing::Test {
   void CommitWith(size_t primary, size_t standby, const std::string& payload) {
     model_.Propose(primary, payload);
     model_.Settle({primary, standby});
-    model_.AdvanceTime(primary, kSynchronousTimeout);
+    model_.AdvanceTime(primary, kSecondStandbyWait);
     model_.TakePackets(primary, kMemberCount - primary - standby);
     ASSERT_TRUE(model_.IsCommitted(payload));
   }
@@ -65,9 +65,9 @@ TEST_F(RaftTest, MemberZeroWinsTheFirstElection) {
 TEST_F(RaftTest, CommitWaitsForBothStandbysUntilTheTimeout) {
   model_.Propose(kA, "x");
   model_.Settle({kA, kB});
-  model_.AdvanceTime(kA, kSynchronousTimeout / 2);
+  model_.AdvanceTime(kA, kSecondStandbyWait / 2);
   EXPECT_FALSE(model_.IsCommitted("x"));
-  model_.AdvanceTime(kA, kSynchronousTimeout / 2);
+  model_.AdvanceTime(kA, kSecondStandbyWait / 2);
   EXPECT_TRUE(model_.IsCommitted("x"));
 
   model_.Propose(kA, "while left out");
@@ -78,6 +78,50 @@ TEST_F(RaftTest, CommitWaitsForBothStandbysUntilTheTimeout) {
   model_.Propose(kA, "after rejoining");
   model_.Settle({kA, kB});
   EXPECT_FALSE(model_.IsCommitted("after rejoining"));
+}
+
+TEST(RaftQuorumTest, CommitsWithTheFirstStandbyAndStillTracksTheSecond) {
+  RaftModel model(/*seed=*/1, /*second_standby_wait=*/{});
+  model.Settle();
+  model.Propose(kA, "x");
+  model.Settle({kA});
+  EXPECT_FALSE(model.IsCommitted("x"));
+  model.Settle({kA, kB});
+  EXPECT_TRUE(model.IsCommitted("x"));
+  EXPECT_EQ(model.GetRaft(kA).CountSynchronousStandbys(), 2);
+  model.AdvanceTime(kA, kMaxSynchronousLag);
+  EXPECT_EQ(model.GetRaft(kA).CountSynchronousStandbys(), 1);
+  model.Settle();
+  EXPECT_EQ(model.GetRaft(kA).CountSynchronousStandbys(), 2);
+}
+
+TEST(RaftPipeliningTest, PipelinesOnlyOverALongRoundTrip) {
+  using std::chrono::microseconds;
+  const struct {
+    Duration network_time, flush_time;
+    size_t expected_append_count;
+  } kTestCases[] = {
+      {microseconds(100), microseconds(100), 1},
+      {microseconds(100), microseconds(5000), 1},
+      {microseconds(2000), microseconds(100), 2},
+  };
+  for (const auto& [network_time, flush_time, expected_append_count] : kTestCases) {
+    RaftModel model;
+    model.Settle();
+    for (int count = 0; count < 100; ++count) {
+      model.Propose(kA, "w");
+      for (const Packet& packet : std::exchange(model.GetPackets(), {})) model.Deliver(packet);
+      for (const size_t machine : {kA, kB, kC}) model.AdvanceTime(machine, flush_time);
+      model.AdvanceTime(kA, network_time);
+      model.Settle();
+    }
+    model.Propose(kA, "x");
+    model.FlushLog(kA);
+    model.Propose(kA, "y");
+    EXPECT_EQ(model.GetPackets().size(), 2);
+    model.AdvanceTime(kA, microseconds(1000));
+    EXPECT_EQ(model.TakePackets(kA, kB).size(), expected_append_count) << network_time.count();
+  }
 }
 
 TEST_F(RaftTest, NeverCommitsWithOneCopy) {
@@ -109,7 +153,7 @@ TEST_F(RaftTest, DelayedAcknowledgementOfAnEarlierIncarnationCommitsNothing) {
   model_.Restart(kB, {});
   model_.Settle({kA, kB, kC}, IsAppend);
   DeliverAll(acknowledgement);
-  model_.AdvanceTime(kA, kSynchronousTimeout);
+  model_.AdvanceTime(kA, kSecondStandbyWait);
   EXPECT_FALSE(model_.IsCommitted("x"));
 }
 
@@ -221,7 +265,7 @@ TEST_F(RaftTest, ReplacedMemberThatWasOnlyPausedCannotSplitTheGroup) {
   EXPECT_EQ(model_.GetDisk(kC).state.generations[kB], new_b);
   model_.Propose(kA, "x");
   model_.Settle({kA, new_b});
-  model_.AdvanceTime(kA, kSynchronousTimeout);
+  model_.AdvanceTime(kA, kSecondStandbyWait);
   ASSERT_TRUE(model_.IsCommitted("x"));
   model_.GetPackets().clear();
 
@@ -270,7 +314,7 @@ TEST_F(RaftTest, StandbyAcknowledgesOnlyWhatItHasFlushed) {
   model_.AdvanceTime(kA, kHeartbeatInterval);
   DeliverAll(model_.TakePackets(kA, kB));
   DeliverAll(model_.TakePackets(kB, kA));
-  model_.AdvanceTime(kA, kSynchronousTimeout);
+  model_.AdvanceTime(kA, kSecondStandbyWait);
   EXPECT_FALSE(model_.IsCommitted("x"));
 }
 
@@ -294,7 +338,7 @@ TEST_F(RaftTest, EntryOfAnEarlierTermIsNotCommittedByCountingCopies) {
   });
   ASSERT_TRUE(GetRaft(kA).IsPrimary());
   ASSERT_EQ(model_.GetDisk(kB).entries.back().payload, "x");
-  model_.AdvanceTime(kA, kSynchronousTimeout);
+  model_.AdvanceTime(kA, kSecondStandbyWait);
   EXPECT_FALSE(model_.IsCommitted("x"));
 }
 
