@@ -124,6 +124,14 @@ Status CoordinatorLink::Handle(const protocol::Prepare& message) {
   return {};
 }
 
+Status CoordinatorLink::Handle(const protocol::WithdrawPrepare& message) {
+  LocalTransaction* transaction = context_.transactions.Find(message.transaction_id);
+  if (transaction != nullptr && transaction->link_id == link_id_) {
+    context_.transactions.WithdrawPrepare(*transaction);
+  }
+  return {};
+}
+
 void CoordinatorLink::RetireRequest(protocol::RequestId request_id) {
   const auto entry = requests_.find(request_id);
   if (entry == requests_.end()) return;

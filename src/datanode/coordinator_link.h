@@ -45,6 +45,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   Status Handle(const data_protocol::Cancel& message);
   Status Handle(const data_protocol::RollBackToCommand& message);
   Status Handle(const data_protocol::Prepare& message);
+  Status Handle(const data_protocol::WithdrawPrepare& message);
   Status Handle(const data_protocol::Decide& message);
   Status Handle(const data_protocol::WaitForRow& message);
   Status Handle(const data_protocol::ReleaseRow& message);

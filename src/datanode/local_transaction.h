@@ -72,6 +72,8 @@ struct LocalTransaction {
   // What the next part of the prepare starts with.
   std::optional<std::string_view> next_write_key = "";
   size_t next_acquisition_index = 0;
+  bool has_withdrawn_prepare = false;
+  uint32_t withdrawn_part_count = 0;  // Proposed, and not applied yet.
 
   boost::intrusive::list<TransactionUser, boost::intrusive::constant_time_size<false>> users;
   // Notified when next_request_index, the phase, lock_request, spills or rollback_target changes,

@@ -11,7 +11,7 @@ constexpr size_t kTargetEntrySize = size_t{1} << 20;
 }  // namespace
 
 LogWriter::LogWriter(EventLoop& loop, ReplicatedLog& log)
-    : log_(log), propose_call_(loop, TurnPhase::kBatch, [this] { ProposeEntry(); }) {}
+    : log_(log), propose_call_(loop, TurnPhase::kBatch, [this] { EndEntry(); }) {}
 
 void LogWriter::Append(const LogRecord& record) {
   AppendLazily(record);
@@ -20,10 +20,10 @@ void LogWriter::Append(const LogRecord& record) {
 
 void LogWriter::AppendLazily(const LogRecord& record) {
   Encoder(entry_).Write(record);
-  if (entry_.size() >= kTargetEntrySize) ProposeEntry();
+  if (entry_.size() >= kTargetEntrySize) EndEntry();
 }
 
-void LogWriter::ProposeEntry() {
+void LogWriter::EndEntry() {
   if (entry_.empty()) return;
   log_.Propose(entry_);  // A copy has the exact size, and entry_ keeps its capacity.
   entry_.clear();

@@ -18,10 +18,10 @@ class LogWriter {
   // The record is proposed with the next Append() or Flush(), and so costs no flush of its own.
   void AppendLazily(const LogRecord& record);
   void Flush() { propose_call_.Schedule(); }
+  // Proposes the queued records now, so that the next one starts another entry.
+  void EndEntry();
 
  private:
-  void ProposeEntry();
-
   ReplicatedLog& log_;
   std::string entry_;
   DeferredCall propose_call_;

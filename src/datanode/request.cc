@@ -34,6 +34,7 @@ void Request::StartPrepare(const data_protocol::Prepare& message) {
   message_ = {.transaction_id = message.transaction_id,
               .locking_request_count = message.locking_request_count,
               .prepares = true};
+  is_early_prepare_ = message.is_early;
   fatal_error_ = JoinTransaction(/*link_id=*/0);
   if (!fatal_error_.IsOk()) return Finish(fatal_error_);
   task_ = Run();
@@ -95,6 +96,10 @@ Task<> Request::Run() {
   if (transaction_ != nullptr) {
     while (!HasTurn()) co_await transaction_->changed.Wait();
     if (!transaction_->failure.IsOk()) co_return Finish(transaction_->failure);
+    if (is_early_prepare_ && !TransactionTable::CanWithdrawPrepare(*transaction_)) {
+      co_return Finish(MakeError(sql_state::kProgramLimitExceeded,
+                                 "the transaction is too large for an early prepare"));
+    }
     if (MustDrainSpills()) co_await DrainSpills();
     if (is_locking_) TransactionTable::StartRequest(*transaction_, message_.command_id);
   }

@@ -105,6 +105,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   std::optional<Snapshot> snapshot_;
   LocalTransaction* transaction_ = nullptr;
 
+  bool is_early_prepare_ = false;
   bool is_locking_ = false;  // Its turn among the transaction's locking requests has not ended.
   bool is_fetch_pending_ = false;
   bool has_used_scan_worker_ = false;

@@ -14,6 +14,9 @@ constexpr Duration kUnresolvedAge = 400ms;
 // The bytes of write sets that one turn removes from the overlay.
 constexpr size_t kRemovalSliceSize = size_t{32} << 10;
 
+constexpr size_t kMaxWithdrawnWriteSize = size_t{64} << 10;
+constexpr size_t kMaxWithdrawnLockCount = 256;
+
 // Returns `count` lowered by at most `step`, but not below `target`.
 size_t ApproachCount(size_t count, size_t target, size_t step) {
   return std::max(target, count - std::min(count, step));
@@ -202,12 +205,36 @@ void TransactionTable::HandleSpillStored(TransactionId transaction_id) {
 void TransactionTable::StartPrepare(LocalTransaction& transaction) {
   if (transaction.phase != TransactionPhase::kActive) return;
   transaction.prepare_time = loop_.GetTime();
-  if (transaction.owner.acquisitions.empty() && transaction.writes.GetWriteCount() == 0) {
+  // A vote must follow the replication of a withdrawal, or a successor would commit the old writes.
+  if (transaction.owner.acquisitions.empty() && transaction.writes.GetWriteCount() == 0 &&
+      !transaction.has_withdrawn_prepare) {
     transaction.phase = TransactionPhase::kPrepared;
     return;
   }
   transaction.phase = TransactionPhase::kPreparing;
   ProposePreparePart(transaction);
+}
+
+bool TransactionTable::CanWithdrawPrepare(const LocalTransaction& transaction) {
+  return transaction.spills == nullptr && transaction.writes.GetSize() <= kMaxWithdrawnWriteSize &&
+         transaction.owner.acquisitions.size() <= kMaxWithdrawnLockCount;
+}
+
+void TransactionTable::WithdrawPrepare(LocalTransaction& transaction) {
+  if (transaction.phase == TransactionPhase::kActive) return;
+  const auto& prepared = state_.GetPreparedTransactions();
+  if (const auto logged = prepared.find(transaction.GetId()); logged != prepared.end()) {
+    logged->second->write_set.outcome = TransactionOutcome::kAborted;
+  }
+  if (transaction.phase == TransactionPhase::kPreparing) {
+    ++transaction.withdrawn_part_count;
+    log_writer_.EndEntry();  // The overlay tells a transaction's prepares apart by their index.
+  }
+  log_writer_.AppendLazily(DecisionRecord{.transaction_id = transaction.GetId()});
+  transaction.phase = TransactionPhase::kActive;
+  transaction.has_withdrawn_prepare = true;
+  transaction.next_write_key = "";
+  transaction.next_acquisition_index = 0;
 }
 
 void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
@@ -237,6 +264,10 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
 void TransactionTable::HandlePreparePart(LoggedTransaction& logged, std::string_view segment) {
   overlay_.AddSegment(logged.write_set, segment);
   LocalTransaction* transaction = Find(logged.write_set.transaction_id);
+  if (transaction != nullptr && transaction->withdrawn_part_count > 0) {
+    --transaction->withdrawn_part_count;
+    transaction = nullptr;
+  }
   if (transaction == nullptr || transaction->phase != TransactionPhase::kPreparing) {
     logged.write_set.outcome = TransactionOutcome::kAborted;  // Its decision follows in the log.
   } else if (HasMoreToPrepare(*transaction)) {

@@ -60,6 +60,13 @@ class TransactionTable final : private GroupStateListener {
   // queue is empty.
   void StartPrepare(LocalTransaction& transaction);
 
+  // False after a spill, whose rows the withdrawal would discard, and for a prepare that would be
+  // costly to repeat.
+  static bool CanWithdrawPrepare(const LocalTransaction& transaction);
+  // Logs an abort of what has been prepared, and makes the phase kActive again. The locks and the
+  // buffered writes stay. Requires: CanWithdrawPrepare() held at the start of the prepare.
+  void WithdrawPrepare(LocalTransaction& transaction);
+
   // Applies the outcome at once and logs it lazily: if this primary fails first, its successor gets
   // the same outcome from the manager. An unknown ID is ignored.
   void Decide(const DecisionRecord& decision);

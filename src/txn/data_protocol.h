@@ -109,7 +109,16 @@ struct Prepare {
   RequestId request_id = 0;
   TransactionId transaction_id = kInvalidTransactionId;
   uint32_t locking_request_count = 0;
-  SNAPSHARD_FIELDS(request_id, transaction_id, locking_request_count)
+  // It may be withdrawn. A large transaction is refused, and stays as it is.
+  bool is_early = false;
+  SNAPSHARD_FIELDS(request_id, transaction_id, locking_request_count, is_early)
+};
+
+// Makes the transaction active again after an early Prepare, which has been answered or cancelled,
+// and whose vote the coordinator never uses. Not answered.
+struct WithdrawPrepare {
+  TransactionId transaction_id = kInvalidTransactionId;
+  SNAPSHARD_FIELDS(transaction_id)
 };
 
 // The outcome: a commit that the manager has recorded, or an abort of a transaction that can never
@@ -148,7 +157,7 @@ struct GetActivity {
 
 using Request = std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute,
                              Fetch, Cancel, RollBackToCommand, Prepare, Decide, WaitForRow,
-                             ReleaseRow, DeclareOtherLocks, GetActivity>;
+                             ReleaseRow, DeclareOtherLocks, GetActivity, WithdrawPrepare>;
 
 struct Response {
   RequestId request_id = 0;

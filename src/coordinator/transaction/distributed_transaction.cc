@@ -13,6 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTimeSlice = 1ms;
+// A prepared transaction keeps its groups from truncating their logs, so an idle one withdraws.
+constexpr Duration kEarlyPrepareTimeout = 500ms;
 // A retry without a row to queue on waits for a random time of up to this much per earlier retry.
 constexpr Duration kRetryBackoffStep = 2ms;
 constexpr Duration kMaxRetryBackoff = 100ms;
@@ -28,7 +30,9 @@ Histogram commit_histogram("coordinator_commit_seconds", "Time for the prepare a
 }  // namespace
 
 DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, TransactionStart start)
-    : cluster_(cluster), context_(cluster.loop) {
+    : cluster_(cluster),
+      context_(cluster.loop),
+      early_prepares_(cluster.predictor, attempt_, context_) {
   attempt_.age = start.id;
   attempt_.start = std::move(start);
 }
@@ -37,7 +41,31 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
   // A transaction that has only read carries on after its session has expired.
   if (request.acquires_locks) std::ignore = CheckAlive();
   GroupClient& client = *cluster_.groups.at(request.group);
-  return std::make_unique<FragmentStream>(client, std::move(request), attempt_, context_);
+  early_prepares_.Withdraw(client);
+  const bool acquires_locks = request.acquires_locks;
+  const uint64_t fragment_id = request.code->id;
+  auto stream = std::make_unique<FragmentStream>(client, std::move(request), attempt_, context_);
+  if (acquires_locks) PrepareEarly(client, fragment_id);
+  return stream;
+}
+
+void DistributedTransaction::PrepareEarly(const GroupClient& client, uint64_t fragment_id) {
+  const Participant* participant = attempt_.FindParticipant(client);
+  if (participant == nullptr || participant->HasLostState() || !attempt_.fatal_status.IsOk())
+    return;
+  if (!early_prepares_.HandleLockingRequest(*participant, fragment_id)) return;
+  if (early_prepare_timer_ != nullptr) return;
+  early_prepare_timer_ = cluster_.loop.CreateTimer([this] { HandleEarlyPrepareTimeout(); });
+  early_prepare_timer_->Start(kEarlyPrepareTimeout);
+}
+
+// A withdrawal is lost with its link, and then only an abort removes the prepare.
+void DistributedTransaction::HandleEarlyPrepareTimeout() {
+  early_prepares_.WithdrawAll();
+  const auto lost = std::ranges::find_if(attempt_.participants, &Participant::HasLostState);
+  if (lost == attempt_.participants.end()) return early_prepare_timer_->Start(kEarlyPrepareTimeout);
+  if (attempt_.fatal_status.IsOk()) attempt_.fatal_status = lost->MakeLostStateError();
+  Abort();
 }
 
 Task<Status> DistributedTransaction::TakeLatestSnapshot() {
@@ -66,6 +94,7 @@ Status DistributedTransaction::CheckAlive() {
 
 Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
   RETURN_IF_ERROR(attempt_.fatal_status);
+  early_prepares_.WithdrawAll();
   for (const Participant& participant : attempt_.participants) {
     if (participant.is_prepare_requested || participant.HasLostState()) {
       return attempt_.fatal_status =
@@ -140,15 +169,26 @@ Task<Status> DistributedTransaction::Commit() {
 
 Task<Status> DistributedTransaction::PrepareParticipants() {
   CO_RETURN_IF_ERROR(CheckAlive());
+  early_prepare_timer_.reset();
+  early_prepares_.RecordCommit();
   std::list<ControlCall> calls;
-  for (const Participant& participant : attempt_.participants) {
-    if (participant.is_prepared) continue;
-    if (participant.HasLostState()) co_return participant.MakeLostStateError();
+  const auto send_prepare = [&](const Participant& participant) -> Status {
+    if (participant.HasLostState()) return participant.MakeLostStateError();
     calls.emplace_back(
         *participant.client,
         data_protocol::Prepare{.transaction_id = GetId(),
                                .locking_request_count = participant.locking_request_count},
         context_);
+    return {};
+  };
+  for (const Participant& participant : attempt_.participants) {
+    if (participant.is_prepared || early_prepares_.FindPrepare(*participant.client)) continue;
+    CO_RETURN_IF_ERROR(send_prepare(participant));
+  }
+  for (const Participant& participant : attempt_.participants) {
+    ControlCall* early_prepare = early_prepares_.FindPrepare(*participant.client);
+    if (early_prepare == nullptr || (co_await early_prepare->Wait()).IsOk()) continue;
+    CO_RETURN_IF_ERROR(send_prepare(participant));
   }
   for (ControlCall& call : calls) CO_RETURN_IF_ERROR(co_await call.Wait());
   // Abort() may have been called while the votes were awaited.
@@ -158,6 +198,7 @@ Task<Status> DistributedTransaction::PrepareParticipants() {
 void DistributedTransaction::Abort() {
   ReleaseReservation();
   if (state_ != State::kActive) return;
+  early_prepare_timer_.reset();
   if (attempt_.fatal_status.IsOk()) {
     attempt_.fatal_status = MakeError(sql_state::kInFailedSqlTransaction, "transaction is aborted");
   }
@@ -235,6 +276,7 @@ Task<Status> DistributedTransaction::Retry() {
     ReleaseReservation();
     co_return start.GetStatus();
   }
+  early_prepares_.Clear();
   attempt_ = {.start = *std::move(start),
               .age = attempt_.age,
               .reservation_client = attempt_.reservation_client};

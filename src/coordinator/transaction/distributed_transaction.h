@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "coordinator/transaction/attempt.h"
+#include "coordinator/transaction/early_prepares.h"
 #include "coordinator/transaction/group_client.h"
 #include "coordinator/transaction/manager_proxy.h"
 #include "txn/transaction.h"
@@ -16,6 +17,7 @@ struct ClusterAccess {
   ManagerProxy& proxy;
   const SnapshotCache& snapshots;
   const std::vector<std::unique_ptr<GroupClient>>& groups;
+  LastRequestPredictor& predictor;
 };
 
 // A transaction across groups, and its two-phase commit.
@@ -68,6 +70,8 @@ class DistributedTransaction final : public Transaction {
 
   // Returns the error that has aborted the attempt as a whole, if there is one.
   Status CheckAlive();
+  void PrepareEarly(const GroupClient& client, uint64_t fragment_id);
+  void HandleEarlyPrepareTimeout();
   Task<Status> PrepareParticipants();
   void SendDecision(bool is_committed);
   void ReleaseReservation();
@@ -76,6 +80,8 @@ class DistributedTransaction final : public Transaction {
   const ClusterAccess& cluster_;
   Attempt attempt_;
   WaitContext context_;
+  EarlyPrepares early_prepares_;
+  std::unique_ptr<Timer> early_prepare_timer_;  // From the first early prepare until the commit.
   State state_ = State::kActive;
   bool is_id_exposed_ = false;
   uint32_t retry_count_ = 0;

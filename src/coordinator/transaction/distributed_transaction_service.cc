@@ -11,7 +11,7 @@ DistributedTransactionService::DistributedTransactionService(NodeEnvironment& en
     : proxy_(environment,
              {environment.node_id.index, identity.loop_index, identity.process_incarnation},
              snapshots_, *this),
-      cluster_{environment.loop, proxy_, snapshots_, groups_} {
+      cluster_{environment.loop, proxy_, snapshots_, groups_, predictor_} {
   for (GroupId group = 0; group < environment.group_count; ++group) {
     groups_.push_back(std::make_unique<coordinator::GroupClient>(environment, group, snapshots_));
   }

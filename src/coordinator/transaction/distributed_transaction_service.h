@@ -45,6 +45,7 @@ class DistributedTransactionService final : public TransactionService,
   coordinator::SnapshotCache snapshots_;
   std::vector<std::unique_ptr<coordinator::GroupClient>> groups_;
   coordinator::ManagerProxy proxy_;
+  coordinator::LastRequestPredictor predictor_;
   coordinator::ClusterAccess cluster_;
 };
 

@@ -284,6 +284,66 @@ TEST_F(InterleavingTest, DeposedManagerPrimaryIssuesNoSnapshot) {
   EXPECT_EQ(Run(0, cluster_.Begin(0).Execute({{kRead, kRow0}})), "OK");
 }
 
+class EarlyPrepareTest : public InterleavingTest {
+ protected:
+  // Teaches coordinator 0 that the requests of BeginTransfer() are the last ones.
+  EarlyPrepareTest() {
+    for (int count = 0; count < 3; ++count) EXPECT_EQ(Run(0, BeginTransfer(0).Commit()), "OK");
+    simulation_.RunFor(seconds(1));
+  }
+
+  size_t CountPreparedTransactions(GroupId group) {
+    auto task = cluster_.GetCoordinator(1).GetClient().service.GetGroupActivity(group);
+    task.Start();
+    simulation_.RunFor(kStepTime);
+    return task.TakeResult()->prepared_transactions.size();
+  }
+};
+
+TEST_F(EarlyPrepareTest, CommitNeedsNoFurtherRequestToTheGroups) {
+  RecordedTransaction& transaction = BeginTransfer(0);
+  simulation_.RunFor(kStepTime);
+  for (const GroupId group : {0, 1}) simulation_.Block(coordinator_, GetPrimary(group));
+  const Future commit = Start(0, transaction.Commit());
+  ASSERT_TRUE(commit->has_value());
+  EXPECT_EQ(Await(commit), "OK");
+}
+
+TEST_F(EarlyPrepareTest, LaterWritesSurviveAFailover) {
+  RecordedTransaction& transaction = BeginTransfer(0);
+  ASSERT_EQ(Run(0, transaction.Execute({{kAdd, kRow0, 2}, {kAdd, {0, 1}, -2}})), "OK");
+  HandleNextCommit([&] { GetPrimary(0).Kill(); });
+  EXPECT_EQ(Run(0, transaction.Commit()), "OK");
+}
+
+TEST_F(EarlyPrepareTest, RolledBackWritesStayInvisibleAfterAFailover) {
+  RecordedTransaction& transaction = cluster_.Begin(0);
+  const RecordedTransaction::Savepoint savepoint = transaction.CreateSavepoint();
+  ASSERT_EQ(Run(0, transaction.Execute({{kAdd, kRow0, 5}, {kAdd, kRow1, -5}})), "OK");
+  ASSERT_EQ(CountPreparedTransactions(0), 1);
+  ASSERT_TRUE(transaction.RollBackTo(savepoint).IsOk());
+  HandleNextCommit([&] { GetPrimary(0).Kill(); });
+  ASSERT_EQ(Run(0, transaction.Commit()), "OK");
+  EXPECT_EQ(Run(1, RunReport(cluster_.GetCoordinator(1).GetClient(), 2, {})), "OK");
+}
+
+TEST_F(EarlyPrepareTest, IdleTransactionWithdrawsAndCanStillCommit) {
+  RecordedTransaction& transaction = BeginTransfer(0);
+  ASSERT_EQ(CountPreparedTransactions(0), 1);
+  simulation_.RunFor(seconds(1));
+  EXPECT_EQ(CountPreparedTransactions(0), 0);
+  EXPECT_EQ(Run(0, transaction.Commit()), "OK");
+}
+
+TEST_F(EarlyPrepareTest, IdleTransactionDoesNotStayPreparedOnANewPrimary) {
+  RecordedTransaction& transaction = BeginTransfer(0);
+  ASSERT_EQ(CountPreparedTransactions(0), 1);
+  GetPrimary(0).Kill();
+  simulation_.RunFor(seconds(2));
+  EXPECT_EQ(CountPreparedTransactions(0), 0);
+  EXPECT_EQ(Run(0, transaction.Commit()), "40001");
+}
+
 TEST_F(InterleavingTest, TransactionInFlightSurvivesAManagerFailover) {
   RecordedTransaction& transaction = BeginTransfer(0);
   manager_.LosePower();
