@@ -93,8 +93,10 @@ void AddWorkloadOptions(CLI::App& command, Options& options) {
   command.add_flag("--pipeline", scenario.is_pipelined, "Send each transaction in one round trip");
   AddNumber(command, "--transfer-accounts", scenario.transfer_account_count, 2, 16,
             "Accounts per transfer: one pays the others");
+  AddNumber(command, "--hot-accounts", options.hot_account_count, 1, 1'000'000'000,
+            "Accounts that get 10% of the selections of load A");
   AddNumber(command, "--hot-set-drift", scenario.hot_set_drift, 0, 1e6,
-            "How many of the 1,000 hot accounts are replaced per second");
+            "How many of the hot accounts are replaced per second");
   AddNumber(command, "--merchant-rate", options.merchant_rate, 0.01, 1e6,
             "Additional pipelined transfers per second to one account");
   AddNumber(command, "--merchant-connections", options.merchant_connection_count, 1, 256,
@@ -193,6 +195,7 @@ void PrintResult(const Arguments& arguments, const Result<RunResult>& result) {
     }
     throw CLI::RuntimeError(2);
   }
+  if (arguments.is_json) fmt::print(stderr, "{}", FormatWarnings(*result));
   fmt::print("{}\n", arguments.is_json ? FormatJson(*result) : FormatText(*result));
   if (result->evidence.HasFailure()) throw CLI::RuntimeError(1);
 }

@@ -37,6 +37,7 @@ struct Options {
   std::vector<pgclient::ConnectionUrl> urls;
   Scenario scenario;
   double rate = 0;
+  uint32_t hot_account_count = 1000;
   uint32_t connection_count = 64;
   uint32_t thread_count = 4;
   uint32_t process_count = 0;

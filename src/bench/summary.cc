@@ -3,6 +3,7 @@
 #include <boost/json.hpp>
 
 #include <iterator>
+#include <ranges>
 
 namespace snapshard::bench {
 namespace {
@@ -105,6 +106,39 @@ void AppendNotes(std::string& text, const RunResult& result) {
          evidence.reconnect_count, evidence.unknown_outcome_count, CountUnsettled(evidence));
 }
 
+// Returns one line for each way in which the server did not carry the load.
+std::vector<std::string> ListWarnings(const RunResult& result) {
+  std::vector<std::string> warnings;
+  const auto add_counts = [&](const TransactionMeasurements& row, std::string_view subject) {
+    const uint64_t total_count = row.commit_count + row.failed_count + row.unsent_count;
+    if (row.failed_count > 0) {
+      warnings.push_back(
+          fmt::format("{} of {} {} FAILED: they reached --transaction-timeout or got an "
+                      "unexpected error",
+                      row.failed_count, total_count, subject));
+    }
+    if (row.unsent_count > 0) {
+      warnings.push_back(fmt::format("{} of {} {} were UNSENT: the rate was not sustained",
+                                     row.unsent_count, total_count, subject));
+    }
+  };
+  add_counts(result.measurements.SumMix(), "transactions");
+  add_counts(result.measurements.Get(TransactionType::kMerchant), "merchant transfers");
+
+  uint64_t warmup_failed_count = 0;
+  for (const SecondSample& sample : result.series | std::views::take(result.scenario.warmup_s)) {
+    warmup_failed_count += sample.mix.failed_count;
+  }
+  if (warmup_failed_count > 0) {
+    warnings.push_back(fmt::format("{} transactions FAILED in the warm-up", warmup_failed_count));
+  }
+  if (const uint64_t count = result.evidence.reconnect_count; count > 0) {
+    warnings.push_back(
+        fmt::format("{} RECONNECTS: a connection closed or reached --response-timeout", count));
+  }
+  return warnings;
+}
+
 void AppendChecks(std::string& text, const Evidence& evidence) {
   for (size_t index = 0; index < evidence.checks.size(); ++index) {
     const CheckResult& check = evidence.checks[index];
@@ -192,6 +226,12 @@ std::string FormatProgress(const RunResult& result) {
       sample.mix.failed_count, result.evidence.HasFailure() ? "  A CHECK HAS FAILED" : "");
 }
 
+std::string FormatWarnings(const RunResult& result) {
+  std::string text;
+  for (const std::string& warning : ListWarnings(result)) Append(text, "WARNING: {}\n", warning);
+  return text;
+}
+
 std::string FormatText(const RunResult& result) {
   std::string text;
   const bool has_run = result.scenario.duration_s > 0;
@@ -200,7 +240,7 @@ std::string FormatText(const RunResult& result) {
     AppendNotes(text, result);
   }
   AppendChecks(text, result.evidence);
-  text += '\n';
+  text += '\n' + FormatWarnings(result);
   if (has_run) {
     const Measurements& measurements = result.measurements;
     const TransactionMeasurements mix = measurements.SumMix();
@@ -219,6 +259,7 @@ std::string FormatJson(const RunResult& result) {
   json::object object = ConvertTransactions(result, measurements.SumMix());
   object["write_tps"] = GetRate(result, measurements.CountWriteCommits());
   object["verdict"] = GetVerdict(result);
+  object["warnings"] = json::value_from(ListWarnings(result));
   object["settings"] = ConvertSettings(result);
   json::object& types = object["types"].emplace_object();
   for (size_t index = 0; index < measurements.types.size(); ++index) {

@@ -33,7 +33,7 @@ class TransactionDriver final : public Driver {
       : context_(context),
         options_(context.options),
         share_(share),
-        generator_(options_.scenario, share.is_merchant, context.loop.GenerateRandom()),
+        generator_(options_, share.is_merchant, context.loop.GenerateRandom()),
         clients_(share.connection_count) {}
 
   Task<Status> Connect() override {

@@ -7,7 +7,6 @@
 namespace snapshard::bench {
 namespace {
 
-constexpr uint64_t kHotAccountCount = 1000;
 constexpr uint64_t kHotPercent = 10;
 constexpr uint64_t kMaxAmount = 100;
 
@@ -67,8 +66,12 @@ std::span<const Statement* const> GetStatements() {
   return kStatements;
 }
 
-WorkloadGenerator::WorkloadGenerator(const Scenario& scenario, bool is_merchant, uint64_t seed)
-    : scenario_(scenario), is_merchant_(is_merchant), random_(seed), first_id_(random_() >> 2) {}
+WorkloadGenerator::WorkloadGenerator(const Options& options, bool is_merchant, uint64_t seed)
+    : scenario_(options.scenario),
+      hot_account_count_(options.hot_account_count),
+      is_merchant_(is_merchant),
+      random_(seed),
+      first_id_(random_() >> 2) {}
 
 TransactionType WorkloadGenerator::ChooseType() {
   if (is_merchant_) return TransactionType::kMerchant;
@@ -113,7 +116,7 @@ uint64_t WorkloadGenerator::ChooseAccount(Duration elapsed) {
   // The hot set is a window of one fixed sequence, so it is the same in every process.
   const auto window_start = static_cast<uint64_t>(std::chrono::duration<double>(elapsed).count() *
                                                   scenario_.hot_set_drift);
-  return 1 + HashInteger(window_start + DrawBelow(kHotAccountCount)) % account_count;
+  return 1 + HashInteger(window_start + DrawBelow(hot_account_count_)) % account_count;
 }
 
 void WorkloadGenerator::ChooseEntries(Duration elapsed, Transaction& transaction) {

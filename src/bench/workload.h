@@ -60,7 +60,7 @@ struct Transaction {
 class WorkloadGenerator {
  public:
   // With `is_merchant`, every transaction is a payment to the merchant account.
-  WorkloadGenerator(const Scenario& scenario, bool is_merchant, uint64_t seed);
+  WorkloadGenerator(const Options& options, bool is_merchant, uint64_t seed);
 
   TransactionType ChooseType();
   // `elapsed` is the time since the start of the run, which determines the hot set.
@@ -79,6 +79,7 @@ class WorkloadGenerator {
   void ChooseEntries(Duration elapsed, Transaction& transaction);
 
   const Scenario& scenario_;
+  uint64_t hot_account_count_;
   bool is_merchant_;
   std::mt19937_64 random_;
   uint64_t first_id_;

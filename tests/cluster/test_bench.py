@@ -240,6 +240,8 @@ def test_unsettled_outcomes_count_as_failed_and_not_as_wrong(postgresql_url):
         result = run_wallet([proxy.url], "--transaction-timeout 0.001")
     assert_passed(result)
     assert result["failed"] >= result["unsettled_outcomes"] > 0
+    assert re.match(rf"{result['failed']} of \d+ transactions FAILED", result["warnings"][0])
+    assert " RECONNECTS: " in result["warnings"][-1]
     assert result["checks"]["acknowledged_writes"]["checked"] < count_written_rows(postgresql_url)
 
 
@@ -268,6 +270,7 @@ def test_open_loop_charges_an_outage_to_every_scheduled_transaction(postgresql_u
     assert result["verdict"] == "pass"
     assert result["commits"] == 0
     assert 800 < result["unsent"] < 1200
+    assert re.fullmatch(r"(\d+) of \1 transactions were UNSENT: .*", *result["warnings"])
     assert result["latency_ms"]["p50"] > 1500
     assert [sample["p99_ms"] for sample in result["series"][:2]] == [None, None]
 

@@ -21,7 +21,8 @@ struct Sample {
 };
 
 Sample DrawSample(const Scenario& scenario, uint64_t seed, Duration elapsed = {}) {
-  WorkloadGenerator generator(scenario, /*is_merchant=*/false, seed);
+  const Options options{.scenario = scenario};
+  WorkloadGenerator generator(options, /*is_merchant=*/false, seed);
   Sample sample;
   std::map<uint64_t, int> selection_counts;
   double selection_count = 0;
@@ -65,7 +66,8 @@ TEST(WorkloadTest, HotSetDriftsAtTheGivenRate) {
 
 TEST(WorkloadTest, SplitsAreBalancedAndInAscendingAccountOrder) {
   const Scenario scenario{.dataset = {.account_count = 100}, .transfer_account_count = 5};
-  WorkloadGenerator generator(scenario, /*is_merchant=*/false, 1);
+  const Options options{.scenario = scenario};
+  WorkloadGenerator generator(options, /*is_merchant=*/false, 1);
   Transaction transaction;
   for (int transfer_count = 0; transfer_count < 1000;) {
     generator.Generate({}, transaction);
