@@ -335,3 +335,25 @@ def test_comparison_script_prints_its_headline_last(system):
     assert process.returncode == 0, process.stdout + process.stderr
     headline = rf"{system} [1-9]\d* tps at [1-9]\d* us/tx, 0 failed, 0 wrong totals"
     assert re.fullmatch(headline, process.stdout.splitlines()[-1])
+
+
+def run_script(name, *arguments):
+    command = [sys.executable, BENCHMARK_DIRECTORY / name, *arguments]
+    return subprocess.run(command, capture_output=True, text=True, timeout=180)
+
+
+def test_load_sweep_and_group_counts_are_plotted(tmp_path):
+    options = "--rates 50 100 --clients pipelined --groups 1 --coordinators 1 " + SHORT_RUN
+    with reserve_ports(50) as port:
+        sweep = run_script("sweep_load.py", "--binary", BINARY, f"--port={port}", *options.split())
+    assert sweep.returncode == 0, sweep.stderr
+    assert re.findall(r"\npipelined,(\d+),", sweep.stdout) == ["50", "100"]
+    (tmp_path / "load.csv").write_text(sweep.stdout)
+    (tmp_path / "groups.csv").write_text("series,groups,committed_tps\nsmall,8,1000\n")
+    assert run_script("plot_figures.py", *tmp_path.glob("*.csv")).returncode == 0
+    assert ">pipelined<" in (tmp_path / "load.svg").read_text()
+    assert ">small<" in (tmp_path / "groups.svg").read_text()
+
+    (tmp_path / "groups.csv").write_text("series,groups\nsmall,8\n")
+    process = run_script("plot_figures.py", tmp_path / "groups.csv")
+    assert "no column 'committed_tps'" in process.stderr

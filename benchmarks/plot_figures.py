@@ -1,0 +1,102 @@
+#!/usr/bin/python3
+"""Draws an SVG plot beside each CSV file. The header of the file selects the kind of plot:
+
+  latency against load       series,offered_tps,committed_tps,transfer_p50_ms,transfer_p99_ms
+  throughput against groups  series,groups,committed_tps
+
+Each value of `series` is one line. Further columns are ignored. Rows that repeat a series and an
+x value are repeated runs: each is drawn as a point, and the line passes through their median.
+"""
+
+import argparse
+import csv
+import statistics
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+import matplotlib
+from matplotlib.figure import Figure
+from matplotlib.ticker import LogLocator, NullFormatter, StrMethodFormatter
+
+FIGURE_DIRECTORY = Path(__file__).resolve().parent.parent / "docs" / "figures"
+LATENCY_TARGET_MS = 50
+NUMBER_FORMAT = "{x:,.0f}"
+
+Row = dict[str, str]
+
+
+def draw_series(axes: Any, rows: list[Row], x_column: str, y_column: str) -> None:
+    """Draws one line for each series. Skips the rows whose `y_column` is empty."""
+    values: dict[str, dict[float, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for row in rows:
+        runs_by_x = values[row["series"]]
+        if row[y_column]:
+            runs_by_x[float(row[x_column])].append(float(row[y_column]))
+    for series, runs_by_x in values.items():
+        x_values = sorted(runs_by_x)
+        medians = [statistics.median(runs_by_x[x]) for x in x_values]
+        (line,) = axes.plot(x_values, medians, label=series)
+        for x, runs in runs_by_x.items():
+            axes.plot([x] * len(runs), runs, "o", markersize=4, color=line.get_color())
+    axes.grid(alpha=0.3)
+
+
+def draw_latency_against_load(figure: Figure, rows: list[Row]) -> None:
+    p50_axes, p99_axes, throughput_axes = figure.subplots(1, 3, sharex=True)
+    p99_axes.sharey(p50_axes)
+    for axes, percentile in ((p50_axes, "p50"), (p99_axes, "p99")):
+        draw_series(axes, rows, "offered_tps", f"transfer_{percentile}_ms")
+        axes.set(yscale="log", ylabel=f"Transfer {percentile}, ms")
+        axes.yaxis.set_major_locator(LogLocator(subs=(1, 2, 5), numticks=30))
+        axes.yaxis.set_minor_formatter(NullFormatter())
+        axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,g}"))
+    p99_axes.axhline(LATENCY_TARGET_MS, color="gray", linestyle="--", linewidth=1)
+    draw_series(throughput_axes, rows, "offered_tps", "committed_tps")
+    throughput_axes.set(ylabel="Committed transactions/s", xlim=(0, None), ylim=(0, None))
+    throughput_axes.yaxis.set_major_formatter(StrMethodFormatter(NUMBER_FORMAT))
+    throughput_axes.legend()
+    for axes in figure.axes:
+        axes.set_xlabel("Offered transactions/s")
+        axes.locator_params(axis="x", nbins=4)
+        axes.xaxis.set_major_formatter(StrMethodFormatter(NUMBER_FORMAT))
+    figure.set_size_inches(12, 3.8)
+
+
+def draw_throughput_against_groups(figure: Figure, rows: list[Row]) -> None:
+    axes = figure.subplots()
+    draw_series(axes, rows, "groups", "committed_tps")
+    axes.set(xlabel="Data groups", ylabel="Committed transactions/s")
+    axes.set(xticks=sorted({int(row["groups"]) for row in rows}), xlim=(0, None), ylim=(0, None))
+    axes.yaxis.set_major_formatter(StrMethodFormatter(NUMBER_FORMAT))
+    axes.legend()
+    figure.set_size_inches(7, 3.8)
+
+
+def plot_file(path: Path) -> None:
+    with path.open(newline="") as file:
+        rows = list(csv.DictReader(file))
+    if not rows:
+        raise SystemExit(f"error: {path} has no rows")
+    draw = draw_latency_against_load if "offered_tps" in rows[0] else draw_throughput_against_groups
+    figure = Figure(layout="constrained")
+    try:
+        draw(figure, rows)
+    except KeyError as error:
+        raise SystemExit(f"error: {path} has no column {error}") from error
+    figure.savefig(path.with_suffix(".svg"), metadata={"Date": None})
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("files", nargs="*", type=Path, help="default: docs/figures/*.csv")
+    # Text stays text, and equal data gives an equal file.
+    matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "snapshard"})
+    for path in parser.parse_args().files or sorted(FIGURE_DIRECTORY.glob("*.csv")):
+        plot_file(path)
+
+
+if __name__ == "__main__":
+    main()
