@@ -14,18 +14,11 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import servers
 from compare_with_postgres import DEFAULT_BINARY, parse_positive_integer
-from servers import (
-    POSTGRES_BINARY_DIRECTORY,
-    BenchmarkError,
-    Server,
-    build_psql_command,
-    measure_cpu_seconds,
-    run_command,
-    start_postgres,
-    start_snapshard,
-)
-from wallet_pgbench import WALLET_DIRECTORY, load_accounts
+from scenarios import WALLET
+from servers import BenchmarkError, Server, build_psql_command, measure_cpu_seconds, run_command
+from wallet_pgbench import load_accounts
 
 # Takes a URL and the account count. Returns the number of operations and the seconds they took.
 Case = Callable[[str, int], tuple[int, float]]
@@ -47,8 +40,8 @@ def read_accounts(statement: str, url: str, account_count: int) -> tuple[int, fl
 def run_pgbench(script: str, options: str, url: str, account_count: int) -> tuple[int, float]:
     duration_s = 3
     output = run_command(
-        POSTGRES_BINARY_DIRECTORY / "pgbench", "-n", "--max-tries=10", f"-T{duration_s}",
-        f"-Daccount_count={account_count}", f"-f{WALLET_DIRECTORY / script}.pgbench",
+        servers.POSTGRES_BINARY_DIRECTORY / "pgbench", "-n", "--max-tries=10", f"-T{duration_s}",
+        f"-Daccount_count={account_count}", f"-f{WALLET.directory / script}.pgbench",
         *options.split(), url,
     )  # fmt: skip
     return int(re.findall(r"actually processed: (\d+)", output)[0]), duration_s
@@ -87,8 +80,8 @@ def run_cases(server: Server, account_count: int) -> Iterator[tuple[str, str]]:
 
 def start_server(system: str, port: int) -> contextlib.AbstractContextManager[Server]:
     if system == "postgres":
-        return start_postgres(port, 2, {"shared_buffers": "1GB"})
-    return start_snapshard(Path(system), port, group_count=4, coordinator_count=1)
+        return servers.start_postgres(port, 2, {"shared_buffers": "1GB"})
+    return servers.start_snapshard(Path(system), port, group_count=4, coordinator_count=1)
 
 
 def main() -> None:

@@ -4,6 +4,7 @@ import argparse
 import re
 import statistics
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -23,7 +24,7 @@ def time_statement(connection: Connection, statement: str) -> tuple[float, objec
         start = time.perf_counter()
         cursor = connection.execute(statement, prepare=True)
         seconds = time.perf_counter() - start
-        return seconds, sorted(cursor.fetchall()) if cursor.description else cursor.rowcount
+        return seconds, Counter(cursor.fetchall()) if cursor.description else cursor.rowcount
 
 
 def compare_statement(connections: list[Connection], statement: str) -> list[float]:

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs the wallet workload through pgbench on PostgreSQL and on Snapshard, on this machine.
+"""Runs a workload through pgbench on PostgreSQL and on Snapshard, on this machine.
 
 Each run starts a new server under $TMPDIR and deletes it afterwards. The last line is the headline.
 The exit status is 1 after a failed transaction or a wrong total, and 2 after an error.
@@ -14,6 +14,7 @@ import sys
 import urllib.parse
 from pathlib import Path
 
+from scenarios import SCENARIOS
 from servers import BenchmarkError, Server, run_sql, start_postgres, start_snapshard
 from wallet_pgbench import RunResult, Workload, load_accounts, run_workload
 
@@ -32,6 +33,7 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     parser.add_argument("--only", choices=SYSTEMS, help="run one system instead of both")
+    parser.add_argument("--workload", choices=SCENARIOS, default="wallet", help="see scenarios.py")
     for name, default, description in [
         ("--rounds", 1, "runs of each system, in alternation"),
         ("--accounts", 4_000_000, "number of accounts, at least 1000"),
@@ -57,6 +59,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.accounts < 1000:
         parser.error("--accounts must be at least 1000")
+    if arguments.workload == "payments" and arguments.protocol == "simple":
+        parser.error("--protocol simple does not quote the text variables of --workload payments")
     return arguments
 
 
@@ -90,12 +94,13 @@ def measure_system(system: str, arguments: argparse.Namespace) -> RunResult:
         protocol=arguments.protocol,
         warmup_s=arguments.warmup,
         duration_s=arguments.duration,
+        scenario=SCENARIOS[arguments.workload],
     )
     with start_system(system, arguments) as server:
         urls = [set_sslmode(url, arguments.sslmode) for url in server.urls]
-        load_s = load_accounts(urls[0], workload.account_count)
+        load_s = load_accounts(urls[0], workload.account_count, workload.scenario)
         print(f"{system}: loaded {workload.account_count} accounts in {load_s:.1f} s", flush=True)
-        run_sql(urls[0], "VACUUM ANALYZE accounts")
+        run_sql(urls[0], f"VACUUM ANALYZE {workload.scenario.account_table}")
         if system == "postgres":
             run_sql(urls[0], "CHECKPOINT")
         return run_workload(dataclasses.replace(server, urls=urls), workload)

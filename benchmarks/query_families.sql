@@ -84,3 +84,7 @@ DELETE FROM accounts WHERE id = 77;
 UPDATE holds SET amount = 0 WHERE id = (SELECT id FROM holds ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED);
 -- one-statement payment
 WITH debit AS (UPDATE accounts SET balance = balance - 5 WHERE id = 1 AND balance >= 5 RETURNING id), credit AS (UPDATE accounts SET balance = balance + 5 FROM debit WHERE accounts.id = 2 RETURNING accounts.id) INSERT INTO entries SELECT id, -7, -5, 0 FROM debit UNION ALL SELECT id, -7, 5, 0 FROM credit;
+-- replicated outer join under ROLLUP
+SELECT name, count(a.id), sum(balance) FROM regions r LEFT JOIN accounts a ON region = r.id GROUP BY ROLLUP (name);
+-- ROLLUP
+SELECT region, balance % 4, count(*), sum(balance) FROM accounts GROUP BY ROLLUP (1, 2);

@@ -1,4 +1,4 @@
-"""Loads examples/wallet with psql, and runs it with unmodified pgbench and a concurrent report."""
+"""Loads a scenario with psql, and runs it with unmodified pgbench and a concurrent report."""
 
 import contextlib
 import math
@@ -9,8 +9,10 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from decimal import Decimal
 from pathlib import Path
 
+from scenarios import INITIAL_BALANCE, WALLET, Scenario
 from servers import (
     POSTGRES_BINARY_DIRECTORY,
     BenchmarkError,
@@ -21,12 +23,8 @@ from servers import (
     run_sql,
 )
 
-WALLET_DIRECTORY = Path(__file__).resolve().parent.parent / "examples" / "wallet"
-# pgbench's log names a script by its index in this order.
-SCRIPT_WEIGHTS = {"transfer": 30, "hold": 30, "balance": 30, "statement": 10}
+# pgbench's log names a script by its index in Scenario.script_weights.
 TRANSFER_SCRIPT_INDEX = 0
-INITIAL_BALANCE = 1_000_000
-TOTAL_SQL = "SELECT sum(balance), count(*) FROM accounts"
 
 
 @dataclass(frozen=True)
@@ -37,9 +35,11 @@ class Workload:
     protocol: str
     warmup_s: int
     duration_s: int
+    scenario: Scenario = WALLET
 
-    def get_expected_total(self) -> str:
-        return f"{self.account_count * INITIAL_BALANCE}|{self.account_count}"
+    def is_total_correct(self, row: str) -> bool:
+        expected_values = [self.account_count * INITIAL_BALANCE, self.account_count]
+        return [Decimal(value or "NaN") for value in row.split("|")] == expected_values
 
 
 @dataclass(frozen=True)
@@ -66,17 +66,14 @@ class RunResult:
         return self.failed_count + self.wrong_total_count == 0 and self.is_final_state_correct
 
 
-def load_accounts(url: str, account_count: int) -> float:
+def load_accounts(url: str, account_count: int, scenario: Scenario = WALLET) -> float:
     """Creates the tables and returns the seconds that one client-side COPY of the accounts took."""
-    run_command(*build_psql_command(url), "-f", WALLET_DIRECTORY / "schema.sql")
+    run_command(*build_psql_command(url), "-f", scenario.directory / "schema.sql")
     with tempfile.NamedTemporaryFile("w", suffix=".tsv") as rows:
-        rows.writelines(
-            f"{account_id}\t{INITIAL_BALANCE}\t{account_id % 16}\tactive\n"
-            for account_id in range(1, account_count + 1)
-        )
+        rows.writelines(map(scenario.format_account, range(1, account_count + 1)))
         rows.flush()
         start_time = time.monotonic()
-        run_sql(url, f"\\copy accounts from '{rows.name}'")
+        run_sql(url, f"\\copy {scenario.account_table} from '{rows.name}'")
         return time.monotonic() - start_time
 
 
@@ -90,6 +87,7 @@ def build_pgbench_command(url: str, workload: Workload, share: int, log_prefix: 
         f"--jobs={math.ceil(workload.thread_count / share)}",
         f"--time={workload.warmup_s + workload.duration_s + 1}",
         f"--define=account_count={workload.account_count}",
+        "--define=step=0",
         "--max-tries=10",
         "--failures-detailed",
         "--random-seed=rand",
@@ -99,14 +97,14 @@ def build_pgbench_command(url: str, workload: Workload, share: int, log_prefix: 
         "--sampling-rate=0.05",
         f"--log-prefix={log_prefix}",
         *(
-            f"--file={WALLET_DIRECTORY / name}.pgbench@{weight}"
-            for name, weight in SCRIPT_WEIGHTS.items()
+            f"--file={workload.scenario.directory / name}.pgbench@{weight}"
+            for name, weight in workload.scenario.script_weights.items()
         ),
         url,
     ]
 
 
-def repeat_report(url: str, stop: threading.Event) -> list[tuple[str, float]]:
+def repeat_report(url: str, sql: str, stop: threading.Event) -> list[tuple[str, float]]:
     """Returns the row and the milliseconds of each report, of which there is at least one."""
     reports: list[tuple[str, float]] = []
     with subprocess.Popen(
@@ -115,7 +113,7 @@ def repeat_report(url: str, stop: threading.Event) -> list[tuple[str, float]]:
         assert psql.stdin is not None and psql.stdout is not None
         while not (reports and stop.is_set()):
             start_time = time.monotonic()
-            psql.stdin.write(f"BEGIN ISOLATION LEVEL REPEATABLE READ;\n{TOTAL_SQL};\nCOMMIT;\n")
+            psql.stdin.write(f"BEGIN ISOLATION LEVEL REPEATABLE READ;\n{sql};\nCOMMIT;\n")
             psql.stdin.flush()
             row = psql.stdout.readline()
             if not row:
@@ -194,8 +192,9 @@ def run_pgbench(server: Server, workload: Workload, directory: Path) -> Measurem
 
 def run_workload(server: Server, workload: Workload) -> RunResult:
     stop = threading.Event()
+    total_sql = workload.scenario.get_total_sql()
     with tempfile.TemporaryDirectory(prefix="pgbench-") as directory, ThreadPoolExecutor() as pool:
-        report_future = pool.submit(repeat_report, server.urls[0], stop)
+        report_future = pool.submit(repeat_report, server.urls[0], total_sql, stop)
         try:
             measurement = run_pgbench(server, workload, Path(directory))
         finally:
@@ -221,11 +220,11 @@ def run_workload(server: Server, workload: Workload) -> RunResult:
         failed_count=sum_summary_counts(outputs, "failed transactions"),
         retried_count=sum_summary_counts(outputs, "transactions retried"),
         report_count=len(reports),
-        wrong_total_count=sum(row != workload.get_expected_total() for row, _ in reports),
+        wrong_total_count=sum(not workload.is_total_correct(row) for row, _ in reports),
         report_median_ms=compute_quantile([latency for _, latency in reports], 0.5),
         is_final_state_correct=(
-            run_sql(server.urls[0], TOTAL_SQL) == workload.get_expected_total()
-            and run_sql(server.urls[0], "SELECT sum(amount) FROM ledger_entries") == "0"
+            workload.is_total_correct(run_sql(server.urls[0], total_sql))
+            and all(run_sql(server.urls[0], sql) == "0" for sql in workload.scenario.final_checks)
         ),
         pgbench_cpu_us=cpu_us.pop("pgbench"),
         server_cpu_us_by_role=cpu_us,
