@@ -407,6 +407,11 @@ Subplan BuildNode(const BuildIndex& operation, const BuildArguments& arguments) 
   if (index.predicate) builder.AddFilter(plan, {BindToColumns(index.predicate, row.columns)});
   if (table.IsReplicated() && plan.IsAvailableEverywhere())
     builder.SetRoute(plan, {.kind = RouteKind::kEveryReplica});
+  // The store checks and adds ascending keys several times faster than scattered ones.
+  std::vector<SortKey> keys;
+  for (const IndexKey& key : index.keys)
+    keys.push_back({BindToColumns(key.expression, row.columns), key.order});
+  AddSort(builder, plan, ComputeOrdering(builder, plan, keys));
   RunOnGroups(builder, plan, GetRowRoute(builder, table, row, &index), nullptr, ApplyKind::kEffect,
               [&](Subplan& rows) {
                 builder.AddNode(
