@@ -1,7 +1,5 @@
 #include "datanode/write_buffer.h"
 
-#include "storage/key_range.h"
-
 namespace snapshard::datanode {
 
 void WriteBuffer::Add(const RowWrite& row, CommandId command_id) {
@@ -9,7 +7,7 @@ void WriteBuffer::Add(const RowWrite& row, CommandId command_id) {
   write.row.key = CopyBytes(row.key);
   if (row.value) write.row.value = CopyBytes(*row.value);
   // The hint makes keys that arrive in order cost one comparison.
-  const auto entry = last_indexes_.try_emplace(last_indexes_.end(), write.row.key, kNoIndex);
+  const auto entry = last_indexes_.try_emplace(last_indexes_.end(), Key(write.row.key), kNoIndex);
   write.previous_index = std::exchange(entry->second, static_cast<uint32_t>(writes_.size()));
   writes_.push_back(write);
 }
@@ -18,16 +16,18 @@ void WriteBuffer::Truncate(size_t write_count) {
   for (; writes_.size() > write_count; writes_.pop_back()) {
     const Write& write = writes_.back();
     if (write.previous_index == kNoIndex) {
-      last_indexes_.erase(write.row.key);
+      last_indexes_.erase(Key(write.row.key));
     } else {
-      last_indexes_[write.row.key] = write.previous_index;
+      last_indexes_[Key(write.row.key)] = write.previous_index;
     }
   }
 }
 
 const WriteBuffer::Write* WriteBuffer::Find(std::string_view key, CommandId command_end) const {
-  if (last_indexes_.empty() || key > last_indexes_.rbegin()->first) return nullptr;
-  const auto entry = last_indexes_.find(key);
+  if (last_indexes_.empty()) return nullptr;
+  const Key search_key(key);
+  if (last_indexes_.rbegin()->first < search_key) return nullptr;
+  const auto entry = last_indexes_.find(search_key);
   return entry == last_indexes_.end() ? nullptr : FindInChain(entry->second, command_end);
 }
 
@@ -35,20 +35,22 @@ void WriteBuffer::Scan(KeyRange& range, CommandId command_end, SliceLimit limit,
                        RowRun& run) const {
   run.Clear();
   if (IsEmpty(range)) return;
-  auto first = last_indexes_.lower_bound(range.begin);
-  auto last = last_indexes_.lower_bound(range.end);
+  auto first = last_indexes_.lower_bound(Key(range.begin));
+  auto last = last_indexes_.lower_bound(Key(range.end));
   while (first != last) {
     const auto [key, index] = *(range.is_reverse ? --last : first++);
-    if (const Write* write = FindInChain(index, command_end)) run.Append(key, write->row.value);
-    if (!run.CountKey(limit)) return TruncateAfter(range, key);
+    if (const Write* write = FindInChain(index, command_end))
+      run.Append(key.bytes, write->row.value);
+    if (!run.CountKey(limit)) return TruncateAfter(range, key.bytes);
   }
 }
 
 std::optional<std::string_view> WriteBuffer::EncodeSegment(std::string_view first_key,
                                                            size_t max_size,
                                                            std::string& segment) const {
-  for (auto entry = last_indexes_.lower_bound(first_key); entry != last_indexes_.end(); ++entry) {
-    if (segment.size() >= max_size) return entry->first;
+  for (auto entry = last_indexes_.lower_bound(Key(first_key)); entry != last_indexes_.end();
+       ++entry) {
+    if (segment.size() >= max_size) return entry->first.bytes;
     Encoder(segment).Write(writes_[entry->second].row);
   }
   return std::nullopt;

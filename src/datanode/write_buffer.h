@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "storage/key_range.h"
 #include "storage/row_run.h"
 #include "storage/write_set.h"
 #include "txn/identifiers.h"
@@ -55,6 +56,17 @@ class WriteBuffer {
  private:
   static constexpr uint32_t kNoIndex = UINT32_MAX;
 
+  // Most comparisons need only the prefix, which spares a large buffer a cache miss for each.
+  struct Key {
+    explicit Key(std::string_view key) : prefix(GetKeyPrefix(key)), bytes(key) {}
+    bool operator<(const Key& other) const {
+      return prefix != other.prefix ? prefix < other.prefix : CompareKeys(bytes, other.bytes) < 0;
+    }
+
+    KeyPrefix prefix __attribute__((packed, aligned(8)));
+    std::string_view bytes;
+  };
+
   std::string_view CopyBytes(std::string_view bytes);
   const Write* FindInChain(uint32_t index, CommandId command_end) const;
 
@@ -62,7 +74,7 @@ class WriteBuffer {
   std::pmr::monotonic_buffer_resource arena_{initial_block_.data(), initial_block_.size()};
   size_t size_ = 0;
   std::vector<Write> writes_;
-  absl::btree_map<std::string_view, uint32_t> last_indexes_;
+  absl::btree_map<Key, uint32_t> last_indexes_;
 };
 
 }  // namespace snapshard::datanode

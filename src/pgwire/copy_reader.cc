@@ -1,6 +1,9 @@
 #include "pgwire/copy_reader.h"
 
+#include <boost/endian/conversion.hpp>
+
 #include <algorithm>
+#include <bit>
 #include <charconv>
 
 #include "pgwire/message_reader.h"
@@ -14,6 +17,24 @@ constexpr std::string_view kEndMarker = "\\.";
 template <typename... Arguments>
 Error MakeFormatError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   return MakeError(sql_state::kBadCopyFileFormat, format, std::forward<Arguments>(arguments)...);
+}
+
+// Returns the index of the first of `bytes` in `text` from `index` on, or text.size(). It tests 8
+// bytes at a time. Requires: index <= text.size().
+template <typename... Bytes>
+size_t FindAnyByte(std::string_view text, size_t index, Bytes... bytes) {
+  constexpr uint64_t kLowBits = 0x0101010101010101;
+  for (; index + sizeof(uint64_t) <= text.size(); index += sizeof(uint64_t)) {
+    const uint64_t word =
+        boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(&text[index]));
+    // A borrow can set the high bit of a byte that is not zero, but only above one that is.
+    const auto mark_zero_bytes = [](uint64_t value) { return (value - kLowBits) & ~value; };
+    const uint64_t matches =
+        (mark_zero_bytes(word ^ kLowBits * static_cast<uint8_t>(bytes)) | ...) & kLowBits << 7;
+    if (matches != 0) return index + std::countr_zero(matches) / 8;
+  }
+  while (index < text.size() && ((text[index] != bytes) && ...)) ++index;
+  return index;
 }
 
 // Removes up to `max_digit_count` digits from `text` and returns their value as a byte.
@@ -60,6 +81,10 @@ bool IsCsvEscapeSequence(const CopyFormat& format, std::string_view text, size_t
 size_t AppendUnquotedField(const CopyFormat& format, std::string_view line, size_t index,
                            std::string& output) {
   for (bool is_in_quotes = false; index < line.size(); ++index) {
+    const size_t start = index;
+    index = FindAnyByte(line, start, format.quote, is_in_quotes ? format.escape : format.delimiter);
+    output.append(line, start, index - start);
+    if (index == line.size()) break;
     if (is_in_quotes && IsCsvEscapeSequence(format, line, index)) {
       output.push_back(line[++index]);
     } else if (line[index] == format.quote) {
@@ -132,12 +157,9 @@ Result<bool> CopyReader::ReadTextualRow() {
 }
 
 bool CopyReader::ScanTextLine(std::string_view data) {
-  size_t index = scanned_size_;
-  for (; index < data.size(); ++index) {
-    if (data[index] == '\n' || data[index] == '\r') break;
-    if (data[index] != '\\') continue;
-    if (index + 1 == data.size()) break;
-    ++index;
+  size_t index = FindAnyByte(data, scanned_size_, '\n', '\r', '\\');
+  while (index + 1 < data.size() && data[index] == '\\') {
+    index = FindAnyByte(data, index + 2, '\n', '\r', '\\');
   }
   scanned_size_ = index;
   return index < data.size() && data[index] != '\\';
@@ -146,6 +168,8 @@ bool CopyReader::ScanTextLine(std::string_view data) {
 bool CopyReader::ScanCsvLine(std::string_view data) {
   const bool has_distinct_escape = format_.escape != format_.quote;
   for (size_t& index = scanned_size_; index < data.size(); ++index) {
+    index = FindAnyByte(data, index, '\n', '\r', format_.quote, format_.escape);
+    if (index == data.size()) break;
     const char byte = data[index];
     if (is_in_quotes_ && has_distinct_escape && byte == format_.escape) {
       if (index + 1 == data.size()) return false;
@@ -205,11 +229,10 @@ Status CopyReader::SplitTextLine(std::string_view line) {
   // One surplus field is enough for the error, and bounds the memory of a line of delimiters.
   for (size_t start = 0; start <= line.size() && fields_.size() <= format_.columns.size();) {
     bool has_backslash = false;
-    size_t end = start;
-    for (; end < line.size() && line[end] != format_.delimiter; ++end) {
-      if (line[end] != '\\') continue;
+    size_t end = FindAnyByte(line, start, format_.delimiter, '\\');
+    while (end < line.size() && line[end] != format_.delimiter) {
       has_backslash = true;
-      if (end + 1 < line.size()) ++end;
+      end = FindAnyByte(line, std::min(end + 2, line.size()), format_.delimiter, '\\');
     }
     const std::string_view raw_text = line.substr(start, end - start);
     if (raw_text == format_.null_text) {
@@ -228,8 +251,7 @@ Status CopyReader::SplitTextLine(std::string_view line) {
 
 void CopyReader::SplitCsvLine(std::string_view line) {
   for (size_t start = 0; start <= line.size() && fields_.size() <= format_.columns.size();) {
-    size_t end = start;
-    while (end < line.size() && line[end] != format_.delimiter && line[end] != format_.quote) ++end;
+    size_t end = FindAnyByte(line, start, format_.delimiter, format_.quote);
     const bool is_quoted = end < line.size() && line[end] == format_.quote;
     std::string_view text = line.substr(start, end - start);
     if (is_quoted) {
@@ -242,7 +264,7 @@ void CopyReader::SplitCsvLine(std::string_view line) {
       const CopyFormat::Column& column = format_.columns[fields_.size()];
       is_null = is_quoted ? column.force_null : !column.force_not_null;
     }
-    fields_.push_back(is_null ? Field() : text);
+    is_null ? fields_.emplace_back() : fields_.emplace_back(text);
     start = end + 1;
   }
 }

@@ -45,17 +45,21 @@ class CopyInput final : public sql::RowSource {
         settings_(session.GetSettings()),
         reader_(format) {}
 
-  Task<Status> ReadRows(sql::RowBatch& batch) override {
-    batch.Reset(types_.size());
+  Task<Status> ReadRows(sql::RowBatch& batch, size_t max_row_count) override {
+    max_batch_row_count_ = max_row_count;
     batch_byte_count_ = 0;
     while (true) {
       CO_RETURN_IF_ERROR(ParseRows(batch));
-      if (IsFull(batch) || has_all_data_) co_return Status();
+      if (IsFull(batch)) co_return Status();
+      is_at_end_ = has_all_data_;
+      if (is_at_end_) co_return Status();
       // Most clients send one message per row, so only an incomplete one starts a coroutine.
       CO_ASSIGN_OR_RETURN(const bool has_message, ConsumeMessage());
       if (!has_message) CO_RETURN_IF_ERROR(co_await session_.WaitForInput());
     }
   }
+
+  bool IsAtEnd() const override { return is_at_end_; }
 
   // Adds the line of the row with the 0-based `row_index` to the error, if it is still known.
   Status AddRowContext(const Status& status, uint64_t row_index) const {
@@ -73,12 +77,11 @@ class CopyInput final : public sql::RowSource {
   };
 
   static constexpr size_t kMaxLineOffsetCount = size_t{1} << 16;
-  static constexpr size_t kMaxBatchRowCount = 1024;
-  static constexpr size_t kMaxBatchByteCount = size_t{1} << 20;
+  static constexpr size_t kMaxBatchByteCount = size_t{4} << 20;
   static constexpr size_t kMaxShownValueSize = 100;
 
   bool IsFull(const sql::RowBatch& batch) const {
-    return batch.GetRowCount() >= kMaxBatchRowCount || batch_byte_count_ >= kMaxBatchByteCount;
+    return batch.GetRowCount() >= max_batch_row_count_ || batch_byte_count_ >= kMaxBatchByteCount;
   }
 
   Result<bool> ConsumeMessage() {
@@ -134,7 +137,7 @@ class CopyInput final : public sql::RowSource {
           ParseFormattedValue(types_[index], field, GetValueFormat(format_), settings_);
       if (!value.IsOk()) return AddErrorContext(value.GetStatus(), DescribeField(index, *field));
       row[index] = *std::move(value);
-      batch_byte_count_ += field.value_or("").size();
+      batch_byte_count_ += sizeof(sql::Value) + (field ? field->size() : 0);
     }
     return {};
   }
@@ -161,8 +164,10 @@ class CopyInput final : public sql::RowSource {
   pgwire::CopyReader reader_;
   std::deque<LineOffset> line_offsets_;
   uint64_t row_count_ = 0;
+  size_t max_batch_row_count_ = 0;
   size_t batch_byte_count_ = 0;
   bool has_all_data_ = false;
+  bool is_at_end_ = false;
 };
 
 Task<Result<uint64_t>> RunCopyFrom(SessionState& session, PreparedStatement& prepared,

@@ -26,6 +26,7 @@ struct PendingWrite {
   std::unique_ptr<ResultStream> stream;
   bool is_counted = false;
   uint64_t first_row_index = 0;  // Of its batch, in the input of the operator that sent it.
+  size_t size_bytes = 0;         // Of its arguments.
 };
 
 // The part of an execution's state that exists only on a coordinator.
@@ -41,6 +42,7 @@ struct CoordinatorState {
   bool uses_latest_snapshot = false;
   uint64_t row_id_count = 0;
   std::list<PendingWrite> pending_writes;  // Oldest first.
+  size_t pending_write_size_bytes = 0;
   std::optional<uint64_t> failed_row_index;
   std::unique_ptr<HashMap<const PhysicalNode*, NodeStatistics>> statistics;
 };

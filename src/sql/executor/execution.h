@@ -36,8 +36,9 @@ class VirtualTableSource {
 // The input of COPY FROM.
 class RowSource {
  public:
-  // Appends some rows to the empty `batch`, or none at the end of the input.
-  virtual Task<Status> ReadRows(RowBatch& batch) = 0;
+  // Appends `max_row_count` rows to the empty `batch`, or fewer if they are large or the last.
+  virtual Task<Status> ReadRows(RowBatch& batch, size_t max_row_count) = 0;
+  virtual bool IsAtEnd() const = 0;
 
  protected:
   ~RowSource() = default;

@@ -54,8 +54,11 @@ class PlanExecution final : public FragmentExecution {
       state_.AddWork(rows_.GetRowCount() + 1);
       AppendRows(chunk);
       if (root_->IsFinished() || (plan_.result == FragmentResult::kFirstRow && !rows_.IsEmpty())) {
-        root_.reset();
-        if (!remaining_arguments_.empty()) CO_RETURN_IF_ERROR(StartRun());
+        if (remaining_arguments_.empty()) {
+          root_.reset();
+        } else {
+          CO_RETURN_IF_ERROR(StartRun());
+        }
       }
       if (state_.ShouldPause()) {
         state_.StartSlice();
@@ -71,16 +74,17 @@ class PlanExecution final : public FragmentExecution {
 
  private:
   Status StartRun() {
+    if (root_ && !root_->Restart()) root_.reset();
     if (plan_.is_batched) {
       Decoder decoder(remaining_arguments_);
       ordinal_ = decoder.ReadVarint();
       for (const uint32_t index : plan_.row_parameters) {
-        state_.parameters[index] = decoder.Read<Value>();
+        decoder.Read(state_.parameters[index]);
       }
       if (decoder.HasFailed()) return MakeArgumentsError();
       remaining_arguments_ = decoder.GetRemainingBytes();
     }
-    root_ = CreateOperator(plan_.root, state_);
+    if (!root_) root_ = CreateOperator(plan_.root, state_);
     return {};
   }
 

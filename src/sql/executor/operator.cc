@@ -59,6 +59,16 @@ OperatorPtr CreateOperator(const PhysicalNode& node, ExecutionState& state, Oper
   return std::make_unique<CountingOperator>(std::move(result), node, *state.coordinator);
 }
 
+void RowReader::TakeRows(size_t row_count, RowBatch& batch) {
+  batch.Resize(0);
+  if (row_count == batch_.GetRowCount()) {
+    state_.AddWork(row_count);
+    std::swap(batch, batch_);
+    return;
+  }
+  for (; row_count > 0; --row_count) batch.MoveRow(TakeRow());
+}
+
 OperatorPtr CreateReaderOperator(RowReader& reader, size_t column_count, uint64_t max_row_count) {
   return std::make_unique<ReaderOperator>(reader, column_count, max_row_count);
 }

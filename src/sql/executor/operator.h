@@ -19,7 +19,7 @@ namespace snapshard::sql {
 
 inline constexpr size_t kBatchRowCount = 1024;
 
-// The running form of a PhysicalNode. Operators run once: a rescan creates new ones.
+// The running form of a PhysicalNode. Most operators run once: a rescan creates new ones.
 class Operator {
  public:
   virtual ~Operator() = default;
@@ -28,6 +28,9 @@ class Operator {
   // pause. `row_count_hint` is about how many rows the caller needs; operators that lock rows lock
   // no more than that. Requires: !IsFinished(), row_count_hint > 0, and no earlier error.
   virtual Task<Status> Produce(RowBatch& batch, size_t row_count_hint) = 0;
+  // Prepares another run under the current parameters, which keeps the allocations. If it returns
+  // false, the operator must be replaced.
+  virtual bool Restart() { return false; }
   // It may become true with the last rows.
   bool IsFinished() const { return is_finished_; }
 
@@ -100,6 +103,17 @@ class RowReader {
     index_ = 0;
     return input_->Produce(batch_, row_count_hint);
   }
+
+  bool Restart() {
+    index_ = batch_.GetRowCount();
+    return input_->Restart();
+  }
+
+  // The rows up to the next Fetch(). They stay valid until then.
+  size_t GetBufferedRowCount() const { return batch_.GetRowCount() - index_; }
+  RowView PeekRow(size_t offset) const { return batch_.GetRow(index_ + offset); }
+  // Replaces the rows of `batch`, which has the same columns, by the next `row_count` of those.
+  void TakeRows(size_t row_count, RowBatch& batch);
 
   // These require HasRow(). A row is valid until the next Fetch(), and may be moved from.
   std::span<Value> GetRow() { return batch_.GetRow(index_); }

@@ -154,7 +154,9 @@ Task<Status> AwaitPendingWrites(ExecutionState& state, size_t max_pending_count)
       co_return RemovePosition(chunk.GetStatus());
     }
     if (write.is_counted) state.affected_row_count += chunk->affected_row_count;
-    if (chunk->is_last) coordinator.pending_writes.pop_front();
+    if (!chunk->is_last) continue;
+    coordinator.pending_write_size_bytes -= write.size_bytes;
+    coordinator.pending_writes.pop_front();
   }
   co_return {};
 }

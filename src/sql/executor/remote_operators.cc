@@ -152,9 +152,11 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
 
  private:
   static constexpr size_t kMaxRequestSizeBytes = 256 << 10;
-  static constexpr size_t kEffectRowCountPerGroup = 512;
+  static constexpr size_t kEffectRowCountPerGroup = 1024;
   static constexpr size_t kMaxEffectRowCount = 16384;
-  static constexpr size_t kPendingWriteCountPerGroup = 4;
+  // The window of writes whose outcomes have not been read. It bridges a group's pauses.
+  static constexpr size_t kPendingWriteCountPerGroup = 16;
+  static constexpr size_t kPendingWriteSizeBytesPerGroup = 1 << 20;
 
   struct Request {
     GroupId group = 0;
@@ -167,16 +169,20 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
     const size_t group_count = coordinator.transaction.GetGroupCount();
     const size_t row_count = std::min(kMaxEffectRowCount, kEffectRowCountPerGroup * group_count);
     if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count));
-    if (coordinator.pending_writes.size() > kPendingWriteCountPerGroup * group_count) {
+    while (coordinator.pending_writes.size() > kPendingWriteCountPerGroup * group_count ||
+           coordinator.pending_write_size_bytes > kPendingWriteSizeBytesPerGroup * group_count) {
       CO_RETURN_IF_ERROR(
-          co_await AwaitPendingWrites(state_, kPendingWriteCountPerGroup * group_count));
+          co_await AwaitPendingWrites(state_, coordinator.pending_writes.size() - 1));
     }
     CO_RETURN_IF_ERROR(EncodeRequests(row_count, batch));
     for (Request& request : requests_) {
+      const size_t size_bytes = request.arguments.size();
+      coordinator.pending_write_size_bytes += size_bytes;
       coordinator.pending_writes.push_back(
           {.stream = Send(request),
            .is_counted = IsResultUsed(operation_.call.route, request.group),
-           .first_row_index = sent_row_count_});
+           .first_row_index = sent_row_count_,
+           .size_bytes = size_bytes});
     }
     sent_row_count_ += batch.GetRowCount();
     is_finished_ = input_.IsAtEnd();
@@ -232,13 +238,17 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
   Status EncodeRequests(size_t max_row_count, RowBatch& rows) {
     requests_.clear();
     row_groups_.clear();
-    for (bool is_full = false; input_.HasRow() && rows.GetRowCount() < max_row_count && !is_full;) {
-      const uint64_t ordinal = rows.GetRowCount();
-      const RowView row = rows.MoveRow(input_.TakeRow());
-      ASSIGN_OR_RETURN(const bool passes_guard, BindParameters(operation_.apply, row, state_));
+    max_row_count = std::min(max_row_count, input_.GetBufferedRowCount());
+    const std::optional<Position> key_position = FindRoutingColumn();
+    uint64_t ordinal = 0;
+    for (bool is_full = false; ordinal < max_row_count && !is_full; ++ordinal) {
+      const RowView row = input_.PeekRow(ordinal);
       GroupRange groups;
-      if (passes_guard) {
-        ASSIGN_OR_RETURN(groups, EvaluateRoute(operation_.call.route, state_));
+      if (key_position) {
+        groups.begin = GetGroupOfKey(row[*key_position], state_.coordinator->transaction);
+        groups.end = groups.begin + 1;
+      } else {
+        ASSIGN_OR_RETURN(groups, RouteRow(row));
       }
       if (operation_.apply.kind != ApplyKind::kEffect) row_groups_.push_back(groups);
       for (GroupId group = groups.begin; group < groups.end; ++group) {
@@ -251,7 +261,26 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
         is_full |= arguments.size() >= kMaxRequestSizeBytes;
       }
     }
+    input_.TakeRows(ordinal, rows);
     return {};
+  }
+
+  // Returns the input column that alone decides the group of a row, if there is one.
+  std::optional<Position> FindRoutingColumn() const {
+    const Route& route = operation_.call.route;
+    if (operation_.apply.guard || route.kind != RouteKind::kKey ||
+        (*route.key)->kind != ExpressionKind::kParameter) {
+      return std::nullopt;
+    }
+    const auto& bindings = operation_.apply.bindings;
+    const auto binding =
+        std::ranges::find(bindings, (*route.key)->index, &ParameterBinding::parameter);
+    return binding == bindings.end() ? std::nullopt : std::optional(binding->source);
+  }
+
+  Result<GroupRange> RouteRow(RowView row) {
+    ASSIGN_OR_RETURN(const bool passes_guard, BindParameters(operation_.apply, row, state_));
+    return passes_guard ? EvaluateRoute(operation_.call.route, state_) : GroupRange();
   }
 
   Request& GetRequest(GroupId group) {

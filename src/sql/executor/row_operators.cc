@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/operator_factories.h"
@@ -19,7 +20,15 @@ bool HasAsyncExpression(std::span<const ExpressionPtr> expressions) {
 Status EvaluateRow(std::span<const ExpressionPtr> expressions, RowView input,
                    const EvaluationContext& context, std::span<Value> output) {
   for (size_t index = 0; index < expressions.size(); ++index) {
-    RETURN_IF_ERROR(EvaluateInto(*expressions[index], input, context, output[index]));
+    const Expression& expression = *expressions[index];
+    if (expression.kind == ExpressionKind::kColumn && expression.index < input.size()) {
+      output[index] = input[expression.index];
+    } else if (expression.kind == ExpressionKind::kParameter &&
+               expression.index < context.parameters.size()) {
+      output[index] = context.parameters[expression.index];
+    } else {
+      RETURN_IF_ERROR(EvaluateInto(expression, input, context, output[index]));
+    }
   }
   return {};
 }
@@ -48,6 +57,12 @@ class ValuesOperator final : public NodeOperator<physical::Values> {
     }
     is_finished_ = next_row_ == operation_.rows.size();
     co_return {};
+  }
+
+  bool Restart() override {
+    next_row_ = 0;
+    is_finished_ = false;
+    return true;
   }
 
  private:
@@ -119,6 +134,14 @@ class ProjectOperator final : public ReadingOperator<physical::Project> {
   size_t row_count_ = 0;
   std::vector<ExpressionPtr> folded_expressions_;
 };
+
+bool IsIdentity(const physical::Project& project, size_t input_column_count) {
+  return std::ranges::equal(project.expressions, std::views::iota(size_t{0}, input_column_count),
+                            [](const ExpressionPtr& entry, size_t position) {
+                              return entry->kind == ExpressionKind::kColumn &&
+                                     entry->index == position;
+                            });
+}
 
 class FunctionScanOperator final : public ReadingOperator<physical::FunctionScan> {
  public:
@@ -290,25 +313,13 @@ class SourceScanOperator final : public NodeOperator<physical::SourceScan> {
  public:
   using NodeOperator::NodeOperator;
 
-  // Combines the source's batches, so that each group receives a request of useful size.
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
     batch.Reset(GetColumnCount());
-    size_t size_bytes = 0;
-    while (!is_finished_ && batch.GetRowCount() < row_count_hint && size_bytes < kMaxSizeBytes) {
-      rows_.Reset(GetColumnCount());
-      CO_RETURN_IF_ERROR(co_await state_.coordinator->row_source->ReadRows(rows_));
-      is_finished_ = rows_.IsEmpty();
-      for (size_t index = 0; index < rows_.GetRowCount(); ++index) {
-        size_bytes += GetMemorySize(batch.MoveRow(rows_.GetRow(index)));
-      }
-    }
+    RowSource& source = *state_.coordinator->row_source;
+    CO_RETURN_IF_ERROR(co_await source.ReadRows(batch, row_count_hint));
+    is_finished_ = source.IsAtEnd();
     co_return {};
   }
-
- private:
-  static constexpr size_t kMaxSizeBytes = 4 << 20;
-
-  RowBatch rows_;
 };
 
 class VirtualTableScanOperator final : public NodeOperator<physical::VirtualTableScan> {
@@ -337,6 +348,7 @@ OperatorPtr MakeOperator(const physical::Filter& operation, OperatorSetup& setup
 }
 
 OperatorPtr MakeOperator(const physical::Project& operation, OperatorSetup& setup) {
+  if (IsIdentity(operation, setup.GetInputColumnCount())) return setup.TakeInput();
   return std::make_unique<ProjectOperator>(operation, setup);
 }
 

@@ -94,6 +94,11 @@ class PerRowOperator : public ReadingOperator<Operation> {
     co_return {};
   }
 
+  bool Restart() final {
+    this->is_finished_ = false;
+    return this->input_.Restart();
+  }
+
  private:
   static constexpr size_t kWorkPerRow = 8;
 

@@ -84,7 +84,10 @@ std::string QuoteText(std::string_view text, char quote) {
 
 void AppendHex(std::string_view bytes, std::string& output) {
   constexpr std::string_view kDigits = "0123456789abcdef";
-  for (const uint8_t byte : bytes) output.append({kDigits[byte >> 4], kDigits[byte & 15]});
+  for (const uint8_t byte : bytes) {
+    output.push_back(kDigits[byte >> 4]);
+    output.push_back(kDigits[byte & 15]);
+  }
 }
 
 Result<std::string> DecodeHex(std::string_view text) {

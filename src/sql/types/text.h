@@ -2,6 +2,8 @@
 
 // Operations on valid UTF-8. A character is a code point.
 
+#include <array>
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -13,10 +15,18 @@ namespace snapshard::sql {
 constexpr bool IsDigit(char byte) { return byte >= '0' && byte <= '9'; }
 constexpr bool IsLetter(char byte) { return (byte | 0x20) >= 'a' && (byte | 0x20) <= 'z'; }
 constexpr bool IsSpace(char byte) { return byte == ' ' || (byte >= '\t' && byte <= '\r'); }
-// Returns -1 if `byte` is not a hexadecimal digit.
-constexpr int ParseHexDigit(char byte) {
-  if (IsDigit(byte)) return byte - '0';
-  return (byte | 0x20) >= 'a' && (byte | 0x20) <= 'f' ? (byte | 0x20) - 'a' + 10 : -1;
+// Returns -1 if `byte` is not a hexadecimal digit. A table, because a branch between digits and
+// letters is mispredicted on random identifiers.
+inline int ParseHexDigit(char byte) {
+  static constexpr auto kValues = [] {
+    std::array<int8_t, 256> values{};
+    values.fill(-1);
+    for (int8_t value = 0; value < 16; ++value) {
+      values["0123456789abcdef"[value]] = values["0123456789ABCDEF"[value]] = value;
+    }
+    return values;
+  }();
+  return kValues[static_cast<uint8_t>(byte)];
 }
 
 constexpr bool IsContinuationByte(char byte) { return (byte & 0xc0) == 0x80; }

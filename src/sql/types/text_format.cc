@@ -42,6 +42,18 @@ Result<Value> ParseNumberValue(Type type, std::string_view text) {
   }
 }
 
+// The common case of int4 and int8: digits alone, and too few to overflow.
+std::optional<int64_t> ParsePlainInteger(Type type, std::string_view text) {
+  const size_t max_size = type.Is(TypeId::kInt8) ? 18 : type.Is(TypeId::kInt4) ? 9 : 0;
+  if (text.empty() || text.size() > max_size) return std::nullopt;
+  int64_t number = 0;
+  for (const char byte : text) {
+    if (!IsDigit(byte)) return std::nullopt;
+    number = number * 10 + (byte - '0');
+  }
+  return number;
+}
+
 // A negative OID wraps around.
 Result<Value> ParseOid(Type type, std::string_view text) {
   ASSIGN_OR_RETURN(const int64_t number, ParseNumber<int64_t>(type, text));
@@ -76,10 +88,11 @@ Result<Value> ParseUuid(std::string_view text) {
   char bytes[kUuidSize];
   for (size_t index = 0; index < kUuidSize; ++index) {
     if (index > 0 && index % 2 == 0) ConsumeByte(rest, '-');
-    if (rest.size() < 2 || ParseHexDigit(rest[0]) < 0 || ParseHexDigit(rest[1]) < 0) {
-      return MakeSyntaxError("uuid", text);
-    }
-    bytes[index] = static_cast<char>(ParseHexDigit(rest[0]) * 16 + ParseHexDigit(rest[1]));
+    if (rest.size() < 2) return MakeSyntaxError("uuid", text);
+    const int high = ParseHexDigit(rest[0]);
+    const int low = ParseHexDigit(rest[1]);
+    if ((high | low) < 0) return MakeSyntaxError("uuid", text);
+    bytes[index] = static_cast<char>(high * 16 + low);
     rest.remove_prefix(2);
   }
   if (rest != (has_braces ? "}" : "")) return MakeSyntaxError("uuid", text);
@@ -185,6 +198,7 @@ Result<Value> ParseScalar(Type type, std::string_view text, const SessionSetting
 }  // namespace
 
 Result<Value> ParseText(Type type, std::string_view text, const SessionSettings& settings) {
+  if (const auto number = ParsePlainInteger(type, text)) return Value::FromInteger(*number);
   RETURN_IF_ERROR(ValidateUtf8(text));
   if (GetValueKind(type) == ValueKind::kArray) return ParseArrayText(type, text, settings);
   if (type.modifier == Type::kNoModifier) return ParseScalar(type, text, settings);
