@@ -56,9 +56,9 @@ void CoordinatorLink::HandleMessage(std::string_view bytes) {
 void CoordinatorLink::HandleClose(const Status&) {
   for (const auto& [request_id, request] : requests_) request->Cancel();
   requests_.clear();
-  for (const auto& [age, wait] : row_waits_) wait->request.unlink();
-  for (const auto& [age, wait] : row_waits_) {
-    context_.transactions.GetLocks().ReleaseAfter(wait->owner, 0);
+  for (auto& [age, wait] : row_waits_) wait.request.unlink();
+  for (auto& [age, wait] : row_waits_) {
+    context_.transactions.GetLocks().ReleaseAfter(wait.owner, 0);
   }
   context_.transactions.AbortUnprepared(link_id_);
   std::exchange(handle_close_, nullptr)();
@@ -154,8 +154,8 @@ Status CoordinatorLink::Handle(const protocol::Cancel& message) {
     return {};
   }
   const auto wait = std::ranges::find(row_waits_, message.request_id,
-                                      [](const auto& entry) { return entry.second->request_id; });
-  if (wait != row_waits_.end()) RemoveRowWait(wait->first);
+                                      [](const auto& entry) { return entry.second.request_id; });
+  if (wait != row_waits_.end()) RemoveRowWaits(wait->first);
   return {};
 }
 
@@ -180,14 +180,20 @@ Status CoordinatorLink::Handle(const protocol::DeclareOtherLocks& message) {
 }
 
 Status CoordinatorLink::Handle(const protocol::WaitForRow& message) {
-  RemoveRowWait(message.age);
-  RowWait& wait = *(row_waits_[message.age] = std::make_unique<RowWait>());
+  if (!message.has_reservations) RemoveRowWaits(message.age);
+  RowWait& wait =
+      row_waits_.emplace(std::piecewise_construct, std::tuple(message.age), std::tuple())->second;
   wait.request_id = message.request_id;
-  wait.owner = {.age = message.age, .has_no_other_locks = true};
+  wait.owner = {.age = message.age, .has_no_other_locks = !message.has_reservations};
   wait.request.owner = &wait.owner;
   wait.request.takes_lock = message.reserves;
-  wait.request.handle_result = [this, request_id = message.request_id] {
-    SendReply(protocol::Response{.request_id = request_id});
+  wait.request.handle_result = [this, &wait] {
+    protocol::Response response{.request_id = wait.request_id};
+    if (wait.request.result == LockResult::kMustAbort) {
+      response.status =
+          MakeError(sql_state::kObjectInUse, "the row is locked by an older transaction");
+    }
+    SendReply(std::move(response));
   };
   if (context_.transactions.AcquireLock(message.key, wait.request) != LockResult::kWaiting) {
     wait.request.handle_result();
@@ -195,8 +201,8 @@ Status CoordinatorLink::Handle(const protocol::WaitForRow& message) {
   return {};
 }
 
-Status CoordinatorLink::Handle(const protocol::ReleaseRow& message) {
-  RemoveRowWait(message.age);
+Status CoordinatorLink::Handle(const protocol::ReleaseRows& message) {
+  RemoveRowWaits(message.age);
   return {};
 }
 
@@ -207,16 +213,18 @@ Status CoordinatorLink::Handle(const protocol::GetActivity& message) {
   return {};
 }
 
-void CoordinatorLink::RemoveRowWait(TransactionId age) {
-  const auto entry = row_waits_.find(age);
-  if (entry == row_waits_.end()) return;
-  context_.transactions.GetLocks().ReleaseAfter(entry->second->owner, 0);
-  row_waits_.erase(entry);
+void CoordinatorLink::RemoveRowWaits(TransactionId age) {
+  const auto [begin, end] = row_waits_.equal_range(age);
+  for (auto entry = begin; entry != end; ++entry) entry->second.request.unlink();
+  for (auto entry = begin; entry != end; ++entry) {
+    context_.transactions.GetLocks().ReleaseAfter(entry->second.owner, 0);
+  }
+  row_waits_.erase(begin, end);
 }
 
 void CoordinatorLink::RemoveFinishedRowWaits() {
   erase_if(row_waits_, [](const auto& entry) {
-    return !entry.second->request.is_linked() && entry.second->owner.acquisitions.empty();
+    return !entry.second.request.is_linked() && entry.second.owner.acquisitions.empty();
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -48,12 +49,12 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   Status Handle(const data_protocol::WithdrawPrepare& message);
   Status Handle(const data_protocol::Decide& message);
   Status Handle(const data_protocol::WaitForRow& message);
-  Status Handle(const data_protocol::ReleaseRow& message);
+  Status Handle(const data_protocol::ReleaseRows& message);
   Status Handle(const data_protocol::DeclareOtherLocks& message);
   Status Handle(const data_protocol::GetActivity& message);
 
   Result<std::shared_ptr<Request>> CreateRequest(data_protocol::RequestId request_id);
-  void RemoveRowWait(TransactionId age);
+  void RemoveRowWaits(TransactionId age);
 
   PrimaryContext& context_;
   const uint64_t link_id_;
@@ -64,7 +65,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   HashMap<uint64_t, std::shared_ptr<const Fragment>> fragments_;
   // Only the requests that did not finish within the call that started them.
   HashMap<data_protocol::RequestId, std::shared_ptr<Request>> requests_;
-  HashMap<TransactionId, std::unique_ptr<RowWait>> row_waits_;  // By age.
+  std::multimap<TransactionId, RowWait> row_waits_;  // By age.
   std::vector<std::shared_ptr<Request>> retired_requests_;
   DeferredCall release_call_;
 };

@@ -25,6 +25,14 @@ bool HasFinished(const LockOwner& holder, const Snapshot* snapshot) {
                                 snapshot->IsVisible(holder.transaction_id));
 }
 
+// Most requests are the youngest, so the search starts at the tail.
+void EnqueueRequest(RowLock& lock, LockRequest& request) {
+  const auto predecessor = std::find_if(
+      lock.waiters.rbegin(), lock.waiters.rend(),
+      [&](const LockRequest& waiter) { return waiter.owner->age <= request.owner->age; });
+  lock.waiters.insert(predecessor.base(), request);
+}
+
 void CompleteRequest(LockRequest& request, LockResult result) {
   request.unlink();
   request.result = result;
@@ -39,7 +47,7 @@ LockResult LockTable::Acquire(std::string_view key, LockRequest& request) {
   request.result = JudgeRequest(lock, request);
   if (request.result == LockResult::kWaiting) {
     request.lock = &lock;
-    lock.waiters.push_back(request);
+    EnqueueRequest(lock, request);
   } else if (request.result == LockResult::kGranted && request.takes_lock) {
     GrantLock(lock, *request.owner, request.mode);
   }

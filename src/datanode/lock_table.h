@@ -77,6 +77,7 @@ struct RowLock {
   std::string key;
   size_t hash = 0;
   absl::InlinedVector<LockHolder, 1> holders;  // Never empty.
+  // Oldest first, so that a retry returns to the position of its first attempt.
   boost::intrusive::list<LockRequest, boost::intrusive::constant_time_size<false>> waiters;
 };
 
@@ -99,7 +100,7 @@ class LockTable {
   void Restore(std::string_view key, LockOwner& owner, LockMode mode);
 
   // Undoes the acquisitions of `owner` after its first `acquisition_count`, and serves the waiters
-  // in arrival order.
+  // oldest first.
   void ReleaseAfter(LockOwner& owner, size_t acquisition_count);
 
   // Passes the lock of a spilled row to its batch.

@@ -133,18 +133,20 @@ struct Decide {
 
 // Queues on a contended row on behalf of an aborted attempt, which holds no lock. Answered when it
 // reaches the head of the queue and the holder has finished. With `reserves`, the row then stays
-// locked for the next attempt of that age, until that attempt locks it, or until ReleaseRow or the
+// locked for the next attempt of that age, until that attempt locks it, or until ReleaseRows or the
 // end of the link.
 struct WaitForRow {
   RequestId request_id = 0;
   TransactionId age = kInvalidTransactionId;
   std::string_view key;
   bool reserves = false;
-  SNAPSHARD_FIELDS(request_id, age, key, reserves)
+  // Other rows are reserved for `age`, on any group. An older holder then fails it with 55006.
+  bool has_reservations = false;
+  SNAPSHARD_FIELDS(request_id, age, key, reserves, has_reservations)
 };
 
-// Drops the reservation of `age`, if it still exists.
-struct ReleaseRow {
+// Drops the reservations of `age` that still exist.
+struct ReleaseRows {
   TransactionId age = kInvalidTransactionId;
   SNAPSHARD_FIELDS(age)
 };
@@ -157,7 +159,7 @@ struct GetActivity {
 
 using Request = std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute,
                              Fetch, Cancel, RollBackToCommand, Prepare, Decide, WaitForRow,
-                             ReleaseRow, DeclareOtherLocks, GetActivity, WithdrawPrepare>;
+                             ReleaseRows, DeclareOtherLocks, GetActivity, WithdrawPrepare>;
 
 struct Response {
   RequestId request_id = 0;

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/node_id.h"
 #include "common/status.h"
@@ -50,6 +51,19 @@ class ResultStream {
   virtual ~ResultStream() = default;
   // Not called again after an error or the last chunk.
   virtual Task<Result<ResultChunk>> ReadChunk() = 0;
+};
+
+struct ContendedRow {
+  GroupId group = 0;
+  std::string key;
+
+  bool operator==(const ContendedRow&) const = default;
+};
+
+// What a transaction that has failed with 40001 passes on to the client's retry.
+struct ConflictHistory {
+  TransactionId age = kInvalidTransactionId;  // The ID of the first attempt.
+  std::vector<ContendedRow> rows;             // The latest conflict last.
 };
 
 // A transaction that has its ID and snapshot. It outlives its streams. Destroying it before
@@ -111,8 +125,10 @@ class Transaction {
   // Whether `error` is a conflict or a failover after which Retry() can succeed.
   virtual bool CanRetry(const Status& error) const = 0;
   // Aborts this attempt and starts another, with a new ID, snapshot and catalog but the same
-  // wait-die age. It queues on the contended row first. Requires: no stream is open.
+  // wait-die age. It queues on the contended rows first. Requires: no stream is open.
   virtual Task<Status> Retry() = 0;
+  // After a 40001 that the client gets: the argument of TransactionService::BeginClientRetry().
+  virtual ConflictHistory GetConflictHistory() const = 0;
 };
 
 // The counter from which catalog objects and storage get their IDs.
@@ -126,6 +142,9 @@ class TransactionService {
 
   // The snapshot includes every commit that was acknowledged before this call.
   virtual Task<Result<std::unique_ptr<Transaction>>> Begin() = 0;
+  // As Begin(), but with the age of a failed transaction of this loop, and after a bounded wait in
+  // the queues of its contended rows. Requires: that transaction has ended, and is retried once.
+  virtual Task<Result<std::unique_ptr<Transaction>>> BeginClientRetry(ConflictHistory history) = 0;
   // The newest catalog that this loop has received, which may be outdated.
   virtual const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const = 0;
   virtual Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) = 0;

@@ -12,6 +12,11 @@ using BlockState = TransactionBlock::State;
 // Longer than any failover.
 constexpr Duration kMaxRetryDuration = std::chrono::seconds(20);
 
+bool StartsStatement(char message_type) {
+  return message_type == frontend::kQuery || message_type == frontend::kParse ||
+         message_type == frontend::kBind;
+}
+
 Error MakeShutdownError() {
   return MakeError(sql_state::kAdminShutdown,
                    "terminating connection because the coordinator is shutting down");
@@ -72,6 +77,9 @@ Task<Status> Session::ServeMessages() {
       co_await Sleep(state_.host.GetLoop(), Duration::zero());
     }
     message_position_ = connection.GetInputPosition();
+    if (!state_.block.HasSnapshot() && StartsStatement(message->type)) {
+      state_.block.SetFirstRequest(connection.GetInput());
+    }
     connection.ConsumeInput(message->GetFramedSize());
     if (message->type == frontend::kTerminate) break;
     if (is_skipping_to_sync_ && message->type != frontend::kSync) continue;
@@ -176,6 +184,7 @@ Task<bool> Session::RecoverFromError(Status error,
     }
   } else if (Transaction* transaction = state_.block.FindTransaction();
              transaction != nullptr && error.HasCode(sql_state::kSerializationFailure)) {
+    state_.block.RecordConflict();
     // An interrupt only shortens the wait: the conflict is still the cause of the failure.
     std::ignore =
         co_await state_.interrupter.RunInterruptibly(transaction->WaitForConflictingHolder());

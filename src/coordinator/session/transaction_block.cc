@@ -1,5 +1,7 @@
 #include "coordinator/session/transaction_block.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "coordinator/session/session_host.h"
@@ -39,12 +41,35 @@ Status TransactionBlock::SetModes(const sql::ast::TransactionModes& modes) {
   return {};
 }
 
+void TransactionBlock::SetFirstRequest(std::string_view input) {
+  // The limit keeps the cost constant in a long pipeline.
+  constexpr size_t kMaxHashedSize = 1024;
+  first_request_hash_ = XXH3_64bits(input.data(), std::min(input.size(), kMaxHashedSize));
+}
+
+void TransactionBlock::RecordConflict() {
+  conflict_ =
+      std::make_unique<Conflict>(Conflict{first_request_hash_, transaction_->GetConflictHistory()});
+}
+
+Task<Result<std::unique_ptr<Transaction>>> TransactionBlock::BeginTransaction() {
+  TransactionService& service = host_.GetTransactionService();
+  const std::unique_ptr<Conflict> conflict = std::move(conflict_);
+  return conflict == nullptr ? service.Begin()
+                             : service.BeginClientRetry(std::move(conflict->history));
+}
+
 Task<Status> TransactionBlock::TakeSnapshot() {
   if (transaction_ == nullptr) {
-    if (!admission_.TryAcquire())
+    if (conflict_ != nullptr && conflict_->first_request_hash != first_request_hash_) {
+      conflict_.reset();
+    }
+    if (conflict_ != nullptr) {
+      admission_.Acquire();  // Its first attempt has been through the queue.
+    } else if (!admission_.TryAcquire()) {
       CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(admission_.WaitForAdmission()));
-    CO_ASSIGN_OR_RETURN(transaction_, co_await interrupter_.RunInterruptibly(
-                                          host_.GetTransactionService().Begin()));
+    }
+    CO_ASSIGN_OR_RETURN(transaction_, co_await interrupter_.RunInterruptibly(BeginTransaction()));
   }
   CO_ASSIGN_OR_RETURN(catalog_, host_.GetCatalogCache().GetCatalog(*transaction_->GetCatalog()));
   for (Savepoint& savepoint : savepoints_) {

@@ -63,6 +63,9 @@ class TransactionBlock {
 
   // Whether a statement has fixed the snapshot. GetTransaction() and GetCatalog() require it.
   bool HasSnapshot() const { return catalog_ != nullptr; }
+  // Identifies the transaction by the client's messages from its first statement on, which
+  // `input` starts with. Requires: !HasSnapshot().
+  void SetFirstRequest(std::string_view input);
   // Requires: !HasSnapshot(), and kImplicit or kExplicit.
   Task<Status> TakeSnapshot();
   Transaction& GetTransaction() { return *transaction_; }
@@ -80,6 +83,9 @@ class TransactionBlock {
   void RollBack() { End(/*is_committed=*/false); }
   // Ends an implicit transaction. Fails a block, and undoes it to its last savepoint or wholly.
   void HandleError();
+  // Before HandleError() for a 40001. If the next transaction has the same first request, it is
+  // taken for the client's retry. Requires: FindTransaction() != nullptr.
+  void RecordConflict();
   // Undoes everything and becomes kIdle, but keeps the next attempt for TakeSnapshot().
   // Requires: FindTransaction()->CanRetry().
   Task<Status> Retry();
@@ -94,6 +100,12 @@ class TransactionBlock {
     Modes modes;
   };
 
+  struct Conflict {
+    uint64_t first_request_hash = 0;
+    ConflictHistory history;
+  };
+
+  Task<Result<std::unique_ptr<Transaction>>> BeginTransaction();
   // Removes the later savepoints.
   Status MakeSavepointLast(std::string_view name);
   Status UndoToLastSavepoint();
@@ -108,6 +120,8 @@ class TransactionBlock {
   std::unique_ptr<Transaction> transaction_;
   std::shared_ptr<const sql::Catalog> catalog_;
   std::vector<Savepoint> savepoints_;
+  std::unique_ptr<Conflict> conflict_;  // Of the previous transaction.
+  uint64_t first_request_hash_ = 0;
   int64_t start_timestamp_ = 0;
   State state_ = State::kIdle;
   Modes modes_;

@@ -4,13 +4,23 @@
 
 #include <memory>
 #include <optional>
-#include <string>
+#include <vector>
 
 #include "coordinator/transaction/group_client.h"
+#include "coordinator/transaction/last_request_predictor.h"
 #include "coordinator/transaction/manager_proxy.h"
 #include "rpc/event_loop.h"
 
 namespace snapshard::coordinator {
+
+// What the transactions of one event loop share. It outlives them.
+struct ClusterAccess {
+  EventLoop& loop;
+  ManagerProxy& proxy;
+  const SnapshotCache& snapshots;
+  const std::vector<std::unique_ptr<GroupClient>>& groups;
+  LastRequestPredictor& predictor;
+};
 
 // A group to which an attempt has sent a request that acquires locks.
 struct Participant {
@@ -27,18 +37,11 @@ struct Participant {
   }
 };
 
-struct ContendedRow {
-  GroupClient* client = nullptr;
-  std::string key;
-};
-
 // The state of a transaction under one ID, shared with its requests.
 struct Attempt {
   TransactionStart start;
   std::shared_ptr<const SharedSnapshot> latest_snapshot;  // Of TakeLatestSnapshot().
   TransactionId age = kInvalidTransactionId;
-  // The group on which the attempt inherited a row reservation.
-  GroupClient* reservation_client = nullptr;
   boost::container::small_vector<Participant, 2> participants;
   // Outstanding requests that were sent with has_no_other_locks.
   uint32_t privileged_request_count = 0;
@@ -61,6 +64,8 @@ struct WaitContext {
   Condition progress;  // Notified on every response, failure and interrupt.
   Status interrupt;
   std::chrono::milliseconds lock_timeout{0};
+  // The groups on which rows may be reserved for the transaction.
+  std::vector<GroupClient*> reservation_clients;
 };
 
 }  // namespace snapshard::coordinator

@@ -18,11 +18,16 @@ constexpr Duration kEarlyPrepareTimeout = 500ms;
 // A retry without a row to queue on waits for a random time of up to this much per earlier retry.
 constexpr Duration kRetryBackoffStep = 2ms;
 constexpr Duration kMaxRetryBackoff = 100ms;
+// A client's retry may not touch the contended rows again. So it waits no longer than this for
+// one, and keeps an unused reservation no longer.
+constexpr std::chrono::milliseconds kClientRetryTimeout = 1s;
 
 Counter commit_counter("coordinator_commits_total",
                        "Transactions that committed, read-only ones included.");
 Counter abort_counter("coordinator_aborts_total", "Transaction attempts that aborted.");
 Counter retry_counter("coordinator_retries_total", "Attempts that the coordinator repeated.");
+Counter client_retry_counter("coordinator_client_retries_total",
+                             "Transactions that a client repeated after a conflict.");
 Counter unknown_outcome_counter("coordinator_unknown_outcomes_total",
                                 "Commits that were answered with 08007.");
 Histogram commit_histogram("coordinator_commit_seconds", "Time for the prepare and the decision.");
@@ -35,6 +40,16 @@ DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, Tra
       early_prepares_(cluster.predictor, attempt_, context_) {
   attempt_.age = start.id;
   attempt_.start = std::move(start);
+}
+
+DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster,
+                                               const ConflictHistory& history)
+    : cluster_(cluster),
+      context_(cluster.loop),
+      early_prepares_(cluster.predictor, attempt_, context_),
+      state_(State::kFinished) {
+  attempt_.age = history.age;
+  for (const ContendedRow& row : history.rows) reservations_.AddRow(row);
 }
 
 std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest request) {
@@ -141,7 +156,7 @@ Task<Status> DistributedTransaction::Commit() {
   if (attempt_.participants.empty() && catalog_change_ == nullptr && !is_id_exposed_ &&
       attempt_.fatal_status.IsOk()) {
     state_ = State::kFinished;
-    ReleaseReservation();
+    reservations_.Release();
     cluster_.proxy.CommitReadOnly(GetId());
     commit_counter.Increment();
     co_return Status();
@@ -153,7 +168,7 @@ Task<Status> DistributedTransaction::Commit() {
   }
 
   state_ = State::kDeciding;
-  ReleaseReservation();
+  reservations_.Release();
   Status status = co_await cluster_.proxy.Commit({.transaction_id = GetId(),
                                                   .snapshot_version = GetSnapshot().GetVersion(),
                                                   .written_table_ids = written_table_ids_,
@@ -196,7 +211,7 @@ Task<Status> DistributedTransaction::PrepareParticipants() {
 }
 
 void DistributedTransaction::Abort() {
-  ReleaseReservation();
+  reservations_.Release();
   if (state_ != State::kActive) return;
   early_prepare_timer_.reset();
   if (attempt_.fatal_status.IsOk()) {
@@ -219,33 +234,12 @@ void DistributedTransaction::SendDecision(bool is_committed) {
   }
 }
 
-void DistributedTransaction::ReleaseReservation() {
-  if (GroupClient* client = std::exchange(attempt_.reservation_client, nullptr)) {
-    client->Send(data_protocol::ReleaseRow{attempt_.age});
-  }
-}
-
 Task<> DistributedTransaction::WaitForConflictingHolder() {
   if (attempt_.fatal_status.IsOk()) co_return;
   Abort();
+  if (!attempt_.contended_row) co_return;
   // The caller reports the conflict however this wait ends.
-  if (attempt_.contended_row) std::ignore = co_await WaitForContendedRow(/*reserves=*/false);
-}
-
-Task<Status> DistributedTransaction::WaitForContendedRow(bool reserves) {
-  const ContendedRow row = *std::exchange(attempt_.contended_row, std::nullopt);
-  // Set first, so that a reservation that crosses a cancellation is released too.
-  if (reserves) attempt_.reservation_client = row.client;
-  ControlCall call(
-      *row.client,
-      data_protocol::WaitForRow{.age = attempt_.age, .key = row.key, .reserves = reserves},
-      context_);
-  const auto timer = cluster_.loop.CreateTimer([&] {
-    call.Complete(
-        MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout"));
-  });
-  if (context_.lock_timeout.count() > 0) timer->Start(context_.lock_timeout);
-  co_return co_await call.Wait();
+  std::ignore = co_await reservations_.WaitForHolder(attempt_.age, *attempt_.contended_row);
 }
 
 bool DistributedTransaction::CanRetry(const Status& error) const {
@@ -257,29 +251,42 @@ Task<Status> DistributedTransaction::Retry() {
   CHECK(!is_id_exposed_ && state_ != State::kDeciding);
   Abort();
   if (attempt_.contended_row) {
-    // After a failover there is no queue to join, and the next attempt finds out what holds the
-    // row.
-    const Status status = co_await WaitForContendedRow(/*reserves=*/true);
-    if (!status.IsOk() && !CanRetry(status)) {
-      ReleaseReservation();
-      co_return status;
-    }
+    reservations_.AddRow(*std::exchange(attempt_.contended_row, std::nullopt));
+    CO_RETURN_IF_ERROR(co_await reservations_.Acquire(attempt_.age));
   } else if (retry_count_ > 0) {
     const Duration limit = std::min<Duration>(kRetryBackoffStep * retry_count_, kMaxRetryBackoff);
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % limit.count()));
   }
   ++retry_count_;
   retry_counter.Increment();
+  co_return co_await BeginNextAttempt();
+}
 
+ConflictHistory DistributedTransaction::GetConflictHistory() const {
+  ConflictHistory history{.age = attempt_.age, .rows = reservations_.GetRows()};
+  std::ranges::reverse(history.rows);
+  if (attempt_.contended_row) history.rows.push_back(*attempt_.contended_row);
+  return history;
+}
+
+Task<Status> DistributedTransaction::BeginClientRetry() {
+  client_retry_counter.Increment();
+  context_.lock_timeout = kClientRetryTimeout;
+  // After a failure the attempt runs without reservations.
+  std::ignore = co_await reservations_.Acquire(attempt_.age);
+  context_.lock_timeout = {};
+  reservations_.ReleaseAfter(kClientRetryTimeout);
+  co_return co_await BeginNextAttempt();
+}
+
+Task<Status> DistributedTransaction::BeginNextAttempt() {
   Result<TransactionStart> start = co_await cluster_.proxy.Begin();
   if (!start.IsOk()) {
-    ReleaseReservation();
+    reservations_.Release();
     co_return start.GetStatus();
   }
   early_prepares_.Clear();
-  attempt_ = {.start = *std::move(start),
-              .age = attempt_.age,
-              .reservation_client = attempt_.reservation_client};
+  attempt_ = {.start = *std::move(start), .age = attempt_.age};
   state_ = State::kActive;
   last_command_id_ = 0;
   written_table_ids_.clear();

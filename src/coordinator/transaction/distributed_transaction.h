@@ -7,23 +7,17 @@
 #include "coordinator/transaction/early_prepares.h"
 #include "coordinator/transaction/group_client.h"
 #include "coordinator/transaction/manager_proxy.h"
+#include "coordinator/transaction/row_reservations.h"
 #include "txn/transaction.h"
 
 namespace snapshard::coordinator {
-
-// What the transactions of one event loop share. It outlives them.
-struct ClusterAccess {
-  EventLoop& loop;
-  ManagerProxy& proxy;
-  const SnapshotCache& snapshots;
-  const std::vector<std::unique_ptr<GroupClient>>& groups;
-  LastRequestPredictor& predictor;
-};
 
 // A transaction across groups, and its two-phase commit.
 class DistributedTransaction final : public Transaction {
  public:
   DistributedTransaction(const ClusterAccess& cluster, TransactionStart start);
+  // Has no attempt until BeginClientRetry() has succeeded.
+  DistributedTransaction(const ClusterAccess& cluster, const ConflictHistory& history);
   ~DistributedTransaction() override { Abort(); }
 
   const Snapshot& GetSnapshot() const override { return attempt_.start.shared_snapshot->snapshot; }
@@ -58,6 +52,8 @@ class DistributedTransaction final : public Transaction {
   Task<> WaitForConflictingHolder() override;
   bool CanRetry(const Status& error) const override;
   Task<Status> Retry() override;
+  ConflictHistory GetConflictHistory() const override;
+  Task<Status> BeginClientRetry();
 
  private:
   enum class State : uint8_t {
@@ -74,14 +70,14 @@ class DistributedTransaction final : public Transaction {
   void HandleEarlyPrepareTimeout();
   Task<Status> PrepareParticipants();
   void SendDecision(bool is_committed);
-  void ReleaseReservation();
-  Task<Status> WaitForContendedRow(bool reserves);
+  Task<Status> BeginNextAttempt();
 
   const ClusterAccess& cluster_;
   Attempt attempt_;
   WaitContext context_;
   EarlyPrepares early_prepares_;
   std::unique_ptr<Timer> early_prepare_timer_;  // From the first early prepare until the commit.
+  RowReservations reservations_{cluster_, context_};
   State state_ = State::kActive;
   bool is_id_exposed_ = false;
   uint32_t retry_count_ = 0;

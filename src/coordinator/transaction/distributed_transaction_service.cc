@@ -26,6 +26,13 @@ Task<Result<std::unique_ptr<Transaction>>> DistributedTransactionService::Begin(
   co_return std::make_unique<coordinator::DistributedTransaction>(cluster_, std::move(start));
 }
 
+Task<Result<std::unique_ptr<Transaction>>> DistributedTransactionService::BeginClientRetry(
+    ConflictHistory history) {
+  auto transaction = std::make_unique<coordinator::DistributedTransaction>(cluster_, history);
+  CO_RETURN_IF_ERROR(co_await transaction->BeginClientRetry());
+  co_return std::move(transaction);
+}
+
 Task<Result<TransactionOutcome>> DistributedTransactionService::GetOutcome(
     TransactionId transaction_id) {
   return proxy_.GetOutcome(transaction_id);

@@ -1,5 +1,7 @@
 #include "coordinator/transaction/fragment_stream.h"
 
+#include <algorithm>
+
 #include "common/metrics.h"
 
 namespace snapshard::coordinator {
@@ -92,7 +94,8 @@ void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
   execute.prepares = participant->is_prepare_requested = request_.is_final;
   execute.has_no_other_locks = is_privileged_ =
       participants.size() == 1 &&
-      (attempt_.reservation_client == nullptr || attempt_.reservation_client == &client);
+      std::ranges::all_of(context_.reservation_clients,
+                          [&](const GroupClient* other) { return other == &client; });
   attempt_.privileged_request_count += is_privileged_ ? 1 : 0;
 }
 
@@ -104,7 +107,7 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
   if (!response.status.IsOk()) {
     if (!response.conflict_key.empty() && attempt_.fatal_status.IsOk()) {
       conflict_counter.Increment();
-      attempt_.contended_row = {&GetClient(), std::move(response.conflict_key)};
+      attempt_.contended_row = {request_.group, std::move(response.conflict_key)};
     }
     if (response.status.HasCode(sql_state::kSnapshotTooOld)) {
       // Age alone never ends a snapshot's retention, so a retry can succeed, and clients retry

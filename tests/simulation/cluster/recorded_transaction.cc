@@ -34,6 +34,16 @@ Task<Status> RecordedTransaction::Retry() {
   co_return Status();
 }
 
+Task<Status> RecordedTransaction::RetryAsClient() {
+  ConflictHistory history = transaction_->GetConflictHistory();
+  co_await transaction_->WaitForConflictingHolder();
+  transaction_->Abort();
+  const EventNumber begin_call = client_.history.AddEvent();
+  CO_ASSIGN_OR_RETURN(transaction_, co_await client_.service.BeginClientRetry(std::move(history)));
+  StartRecord(begin_call);
+  co_return Status();
+}
+
 void RecordedTransaction::StartRecord(EventNumber begin_call) {
   record_ = &client_.history.attempts.emplace_back(
       AttemptRecord{.id = transaction_->GetId(),

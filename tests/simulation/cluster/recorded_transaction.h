@@ -55,6 +55,8 @@ class RecordedTransaction {
   Status RollBackTo(const Savepoint& savepoint);
   Task<Status> Commit();
   Task<Status> Retry();
+  // Ends the transaction after a 40001, and begins it again as a client would.
+  Task<Status> RetryAsClient();
 
   Transaction& GetTransaction() { return *transaction_; }
   AttemptRecord& GetRecord() { return *record_; }

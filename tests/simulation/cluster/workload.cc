@@ -110,22 +110,29 @@ Task<> Workload::RunEmptyTransactions(Client client) {
 Task<Status> Workload::RunTransaction(Client client, Procedure procedure) {
   RecordedTransaction transaction(client);
   CO_RETURN_IF_ERROR(co_await transaction.Begin());
-  Transaction& handle = transaction.GetTransaction();
-  if (random_.IsOneIn(3)) handle.ExposeId();
+  const auto get_handle = [&]() -> Transaction& { return transaction.GetTransaction(); };
+  if (random_.IsOneIn(3)) get_handle().ExposeId();
   if (random_.IsOneIn(3)) transaction.SplitRequests();
-  if (random_.IsOneIn(20)) handle.SetLockTimeout(milliseconds(random_.GenerateBetween(1, 50)));
-  const auto cancel_timer = client.loop.CreateTimer(
-      [&] { handle.Interrupt(MakeError(sql_state::kQueryCanceled, "cancelled by the client")); });
+  if (random_.IsOneIn(20))
+    get_handle().SetLockTimeout(milliseconds(random_.GenerateBetween(1, 50)));
+  const auto cancel_timer = client.loop.CreateTimer([&] {
+    get_handle().Interrupt(MakeError(sql_state::kQueryCanceled, "cancelled by the client"));
+  });
   if (random_.IsOneIn(20)) cancel_timer->Start(random_.GenerateDuration({}, milliseconds(10)));
   for (int attempt_count = 1;; ++attempt_count) {
     Status status = co_await (this->*procedure)(client, transaction);
     if (status.IsOk() && random_.IsOneIn(20)) co_return status;  // The client rolls back.
     if (status.IsOk()) status = co_await transaction.Commit();
-    if (!handle.CanRetry(status) || attempt_count == kMaxAttemptCount) {
-      if (status.HasCode(sql_state::kSerializationFailure)) {
-        co_await handle.WaitForConflictingHolder();
+    if (!get_handle().CanRetry(status) || attempt_count == kMaxAttemptCount) {
+      if (!status.HasCode(sql_state::kSerializationFailure)) co_return status;
+      if (attempt_count == kMaxAttemptCount) {
+        co_await get_handle().WaitForConflictingHolder();
+        co_return status;
       }
-      co_return status;
+      RecordLapse(status);
+      CO_RETURN_IF_ERROR(co_await transaction.RetryAsClient());
+      if (random_.IsOneIn(2)) get_handle().ExposeId();
+      continue;
     }
     RecordLapse(status);
     CO_RETURN_IF_ERROR(co_await transaction.Retry());

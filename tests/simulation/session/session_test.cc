@@ -86,6 +86,101 @@ TEST(SessionTest, WritesOfOneQueryShareRoundTrips) {
   EXPECT_EQ(client->RunQuery("SELECT min(n), max(n) FROM t"), "25 25;SELECT 1;Z;");
 }
 
+// `retrier` has got 40001 on row 1 in a transaction that began with kFirstQuery.
+class ClientRetryTest : public testing::Test {
+ protected:
+  static constexpr std::string_view kFirstQuery = "BEGIN; SELECT n FROM t WHERE id = 3";
+  static constexpr std::string_view kUpdateRow1 = "UPDATE t SET n = n + 1 WHERE id = 1";
+  static constexpr std::string_view kUpdateRow2 = "UPDATE t SET n = n + 1 WHERE id = 2";
+  static constexpr std::string_view kLockRow1 = "SELECT FROM t WHERE id = 1 FOR UPDATE NOWAIT";
+  static constexpr std::string_view kFirstReplies = "BEGIN;0;SELECT 1;Z;";
+
+  void SetUp() override {
+    ASSERT_EQ(other_->RunQuery(kSetup), "CREATE TABLE;INSERT 0 8;Z;");
+    FailWithConflict(kUpdateRow1);
+  }
+
+  void FailWithConflict(std::string_view update) {
+    ASSERT_EQ(retrier_->RunQuery(kFirstQuery), kFirstReplies);
+    ASSERT_EQ(other_->RunQuery(update), "UPDATE 1;Z;");
+    ASSERT_EQ(retrier_->RunQuery(update), "error 40001;Z;");
+    ASSERT_EQ(retrier_->RunQuery("ROLLBACK"), "ROLLBACK;Z;");
+  }
+
+  void ExpectBlocked(SqlClient& client, std::string_view query) {
+    client.SendQuery(query);
+    cluster_.simulation.RunFor(std::chrono::milliseconds(100));
+    EXPECT_EQ(client.TakeReplies(), "") << query;
+  }
+
+  SqlCluster cluster_{/*seed=*/1};
+  const std::unique_ptr<SqlClient> retrier_ = cluster_.LogIn();
+  const std::unique_ptr<SqlClient> other_ = cluster_.LogIn();
+};
+
+TEST_F(ClientRetryTest, PassesYoungerWaitersAndTakesItsSnapshotAtTheHeadOfTheQueue) {
+  const auto younger = cluster_.LogIn();
+  other_->RunQuery(fmt::format("BEGIN; {}", kUpdateRow1));
+  ExpectBlocked(*younger, kUpdateRow1);
+  ExpectBlocked(*retrier_, kFirstQuery);
+  other_->RunQuery("COMMIT");
+  EXPECT_EQ(retrier_->AwaitReplies(), kFirstReplies);
+  EXPECT_EQ(retrier_->RunQuery("UPDATE t SET n = n * 10 WHERE id = 1"), "UPDATE 1;Z;");
+  EXPECT_EQ(retrier_->RunQuery("COMMIT"), "COMMIT;Z;");
+  EXPECT_EQ(younger->AwaitReplies(), "UPDATE 1;Z;");
+  EXPECT_EQ(other_->RunQuery("SELECT n FROM t WHERE id = 1"), "21;SELECT 1;Z;");
+}
+
+TEST_F(ClientRetryTest, ReservesTheRowsOfAllItsConflicts) {
+  FailWithConflict(kUpdateRow2);
+  EXPECT_EQ(retrier_->RunQuery(kFirstQuery), kFirstReplies);
+  EXPECT_EQ(other_->RunQuery("SELECT min(id) FROM (SELECT id FROM t FOR UPDATE SKIP LOCKED) free"),
+            "3;SELECT 1;Z;");
+}
+
+TEST_F(ClientRetryTest, GivesUpItsReservationsToWaitForAnOlderHolder) {
+  const auto younger = cluster_.LogIn();
+  const auto fail_younger = [&](std::string_view update) {
+    younger->RunQuery(kFirstQuery);
+    other_->RunQuery(update);
+    ASSERT_EQ(younger->RunQuery(update), "error 40001;Z;");
+    younger->RunQuery("ROLLBACK");
+  };
+  fail_younger(kUpdateRow1);
+  fail_younger(kUpdateRow2);
+  retrier_->RunQuery(kFirstQuery);
+  ExpectBlocked(*younger, kFirstQuery);
+  EXPECT_EQ(retrier_->RunQuery("UPDATE t SET n = n + 1 WHERE id = 2; COMMIT"),
+            "UPDATE 1;COMMIT;Z;");
+  EXPECT_EQ(younger->AwaitReplies(), kFirstReplies);
+  EXPECT_EQ(younger->RunQuery("UPDATE t SET n = 0 WHERE id <= 2; COMMIT"), "UPDATE 2;COMMIT;Z;");
+}
+
+TEST_F(ClientRetryTest, DifferentTransactionReservesNothing) {
+  retrier_->RunQuery("BEGIN; SELECT n FROM t WHERE id = 4");
+  EXPECT_EQ(other_->RunQuery(kLockRow1), ";SELECT 1;Z;");
+}
+
+TEST_F(ClientRetryTest, UnusedReservationExpires) {
+  retrier_->RunQuery(kFirstQuery);
+  EXPECT_EQ(other_->RunQuery(kLockRow1), "error 55P03;Z;");
+  EXPECT_EQ(other_->RunQuery(kUpdateRow1), "UPDATE 1;Z;");
+}
+
+TEST_F(ClientRetryTest, BeginsAfterATimeoutIfTheHolderDoesNotFinish) {
+  other_->RunQuery(fmt::format("BEGIN; {}", kUpdateRow1));
+  ExpectBlocked(*retrier_, kFirstQuery);
+  EXPECT_EQ(retrier_->AwaitReplies(), kFirstReplies);
+}
+
+TEST_F(ClientRetryTest, CancellationLeavesTheQueue) {
+  other_->RunQuery(fmt::format("BEGIN; {}", kUpdateRow1));
+  retrier_->RunQuery("SET statement_timeout = 100");
+  EXPECT_EQ(retrier_->RunQuery(kFirstQuery), "BEGIN;error 57014;Z;");
+  other_->RunQuery("COMMIT");
+  EXPECT_EQ(other_->RunQuery(kLockRow1), ";SELECT 1;Z;");
+}
+
 TEST(SessionTest, SilentConnectionIsClosedBeforeLogin) {
   SqlCluster cluster(/*seed=*/1);
   const auto silent_client = cluster.Connect();

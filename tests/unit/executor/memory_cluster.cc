@@ -200,6 +200,7 @@ class MemoryTransaction final : public Transaction {
   void Interrupt(Status) override { Panic("unexpected call"); }
   void ClearInterrupt() override { Panic("unexpected call"); }
   Task<> WaitForConflictingHolder() override { Panic("unexpected call"); }
+  ConflictHistory GetConflictHistory() const override { Panic("unexpected call"); }
   Task<Status> Retry() override { Panic("unexpected call"); }
 
  private:

@@ -35,6 +35,9 @@ class MemoryCluster final : public TransactionService {
   explicit MemoryCluster(GroupId group_count) : groups(group_count) {}
 
   Task<Result<std::unique_ptr<Transaction>>> Begin() override;
+  Task<Result<std::unique_ptr<Transaction>>> BeginClientRetry(ConflictHistory) override {
+    Panic("unexpected call");
+  }
   const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const override { return catalog_; }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
   Task<Result<GroupActivity>> GetGroupActivity(GroupId) override { co_return GroupActivity(); }

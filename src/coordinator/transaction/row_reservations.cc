@@ -1,0 +1,73 @@
+#include "coordinator/transaction/row_reservations.h"
+
+#include <algorithm>
+
+#include "coordinator/transaction/control_call.h"
+
+namespace snapshard::coordinator {
+
+void RowReservations::AddRow(ContendedRow row) {
+  std::erase(rows_, row);
+  if (rows_.size() == kMaxRowCount) rows_.pop_back();
+  rows_.insert(rows_.begin(), std::move(row));
+}
+
+Task<Status> RowReservations::Acquire(TransactionId age) {
+  Release();
+  age_ = age;
+  for (size_t index = 0; index < rows_.size();) {
+    GroupClient& client = *cluster_.groups.at(rows_[index].group);
+    // Added first, so that a reservation that crosses a cancellation is released too.
+    if (std::ranges::count(context_.reservation_clients, &client) == 0) {
+      context_.reservation_clients.push_back(&client);
+    }
+    const Status status = co_await WaitForRow(
+        client,
+        {.age = age, .key = rows_[index].key, .reserves = true, .has_reservations = index > 0});
+    if (status.IsOk()) {
+      ++index;
+      continue;
+    }
+    Release();
+    const bool is_held_by_older_transaction = status.HasCode(sql_state::kObjectInUse);
+    if (is_held_by_older_transaction && index > 0) {
+      // Wait-die allows that wait only without reservations, so the row has to come first.
+      AddRow(rows_[index]);
+      index = 0;
+    } else if (is_held_by_older_transaction || status.HasCode(sql_state::kSerializationFailure)) {
+      break;  // A link has broken. The next attempt finds out what holds the rows.
+    } else {
+      co_return status;
+    }
+  }
+  co_return Status();
+}
+
+void RowReservations::Release() {
+  for (GroupClient* client : context_.reservation_clients) {
+    client->Send(data_protocol::ReleaseRows{age_});
+  }
+  context_.reservation_clients.clear();
+  release_timer_.reset();
+}
+
+void RowReservations::ReleaseAfter(Duration delay) {
+  release_timer_ = cluster_.loop.CreateTimer([this] { Release(); });
+  release_timer_->Start(delay);
+}
+
+Task<Status> RowReservations::WaitForHolder(TransactionId age, ContendedRow row) {
+  co_return co_await WaitForRow(*cluster_.groups.at(row.group), {.age = age, .key = row.key});
+}
+
+Task<Status> RowReservations::WaitForRow(GroupClient& client, data_protocol::WaitForRow message) {
+  ControlCall call(client, message, context_);
+  const auto timer = cluster_.loop.CreateTimer([&] {
+    call.Complete(
+        MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout"));
+  });
+  if (context_.lock_timeout.count() > 0) timer->Start(context_.lock_timeout);
+  co_return co_await call.Wait();
+}
+
+}  // namespace snapshard::coordinator

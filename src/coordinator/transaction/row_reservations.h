@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "coordinator/transaction/attempt.h"
+
+namespace snapshard::coordinator {
+
+// The rows on which the attempts of a transaction have conflicted, and their reservations for the
+// next attempt. A snapshot that is taken while a row is reserved sees its newest version, so that
+// attempt cannot conflict there again. Destroying this object releases the reservations.
+class RowReservations {
+ public:
+  // Older conflicts are forgotten.
+  static constexpr size_t kMaxRowCount = 8;
+
+  // `cluster` and `context` outlive this object.
+  RowReservations(const ClusterAccess& cluster, WaitContext& context)
+      : cluster_(cluster), context_(context) {}
+  RowReservations(const RowReservations&) = delete;
+  ~RowReservations() { Release(); }
+
+  // The latest conflict first.
+  const std::vector<ContendedRow>& GetRows() const { return rows_; }
+  void AddRow(ContendedRow row);
+
+  // Queues on each row until it is reserved for `age`. After a failover there is no queue to join,
+  // so it returns OK without reservations. Fails with 55P03 after the context's lock timeout.
+  // Requires: the transaction holds no lock.
+  Task<Status> Acquire(TransactionId age);
+  // Releases the reservations that have not become locks.
+  void Release();
+  void ReleaseAfter(Duration delay);
+
+  // Waits until the holder of `row` has finished, and reserves nothing.
+  Task<Status> WaitForHolder(TransactionId age, ContendedRow row);
+
+ private:
+  Task<Status> WaitForRow(GroupClient& client, data_protocol::WaitForRow message);
+
+  const ClusterAccess& cluster_;
+  WaitContext& context_;
+  TransactionId age_ = kInvalidTransactionId;
+  std::vector<ContendedRow> rows_;
+  std::unique_ptr<Timer> release_timer_;
+};
+
+}  // namespace snapshard::coordinator
