@@ -188,7 +188,9 @@ Status CoordinatorLink::Handle(const protocol::WaitForRow& message) {
   wait.request.owner = &wait.owner;
   wait.request.takes_lock = message.reserves;
   wait.request.handle_result = [this, &wait] {
-    protocol::Response response{.request_id = wait.request_id};
+    protocol::Response response{
+        .request_id = wait.request_id,
+        .chunk = {.bytes = Encode(context_.transactions.GetLatestCommitVersion())}};
     if (wait.request.result == LockResult::kMustAbort) {
       response.status =
           MakeError(sql_state::kObjectInUse, "the row is locked by an older transaction");

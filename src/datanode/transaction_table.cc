@@ -310,6 +310,7 @@ void TransactionTable::EndTransaction(const DecisionRecord& decision, const Stat
   // The manager records a commit only after this group's vote, if the group has any part in it.
   const bool is_committed =
       decision.is_committed && transaction->phase == TransactionPhase::kPrepared;
+  if (is_committed) latest_commit_version_ = std::max(latest_commit_version_, decision.version);
   const auto& prepared = state_.GetPreparedTransactions();
   const auto logged = prepared.find(decision.transaction_id);
   if (logged != prepared.end()) {

@@ -70,6 +70,7 @@ class TransactionTable final : private GroupStateListener {
   // Applies the outcome at once and logs it lazily: if this primary fails first, its successor gets
   // the same outcome from the manager. An unknown ID is ignored.
   void Decide(const DecisionRecord& decision);
+  SnapshotVersion GetLatestCommitVersion() const { return latest_commit_version_; }
   // Ends a transaction that can never commit, and fails its requests with `reason`.
   void Abort(TransactionId transaction_id, const Status& reason);
   // Aborts the transactions of a closed link that have not voted.
@@ -125,6 +126,7 @@ class TransactionTable final : private GroupStateListener {
   HashMap<TransactionId, std::unique_ptr<LocalTransaction>> transactions_;
   size_t inherited_transaction_count_ = 0;  // Among transactions_.
   size_t inherited_spill_count_;
+  SnapshotVersion latest_commit_version_ = 0;
   Condition bulk_load_decided_;
   std::string write_bytes_;  // Reused by ProposePreparePart().
   std::string lock_bytes_;

@@ -134,7 +134,7 @@ struct Decide {
 // Queues on a contended row on behalf of an aborted attempt, which holds no lock. Answered when it
 // reaches the head of the queue and the holder has finished. With `reserves`, the row then stays
 // locked for the next attempt of that age, until that attempt locks it, or until ReleaseRows or the
-// end of the link.
+// end of the link. The chunk holds the encoded highest Decide::version of the primary's commits.
 struct WaitForRow {
   RequestId request_id = 0;
   TransactionId age = kInvalidTransactionId;

@@ -280,7 +280,8 @@ Task<Status> DistributedTransaction::BeginClientRetry() {
 }
 
 Task<Status> DistributedTransaction::BeginNextAttempt() {
-  Result<TransactionStart> start = co_await cluster_.proxy.Begin();
+  Result<TransactionStart> start =
+      co_await cluster_.proxy.Begin(reservations_.GetMinimumSnapshot());
   if (!start.IsOk()) {
     reservations_.Release();
     co_return start.GetStatus();

@@ -97,12 +97,17 @@ bool ManagerProxy::IsConnected() const {
   return last_reply_time_ && loop_.GetTime() - *last_reply_time_ < kConnectedInterval;
 }
 
-Task<Result<TransactionStart>> ManagerProxy::Begin() {
+Task<Result<TransactionStart>> ManagerProxy::Begin(std::optional<MinimumSnapshot> minimum) {
   const TimePoint start_time = loop_.GetTime();
   ids_.RecordDemand();
   if (ids_.IsLow()) RequestBatch();
   std::shared_ptr<const SharedSnapshot> snapshot;
-  if (ids_.HasSupply() && reader_.IsAvailable()) snapshot = co_await reader_.Read();
+  if (minimum && minimum->batch_index < answered_batch_count_ &&
+      minimum->version <= snapshots_.GetLatest().GetVersion()) {
+    snapshot = snapshots_.ShareLatest(start_time);
+  } else if (ids_.HasSupply() && reader_.IsAvailable()) {
+    snapshot = co_await reader_.Read();
+  }
 
   while (true) {
     if (const auto id = snapshot ? ids_.Take(snapshots_.GetLatest()) : std::nullopt) {
@@ -317,6 +322,7 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
 
   outstanding_batches_.pop_front();
   ++sequence_;
+  ++answered_batch_count_;
   send_next_batches_.Schedule();
 }
 

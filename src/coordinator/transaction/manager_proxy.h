@@ -31,6 +31,12 @@ struct TransactionStart {
   std::shared_ptr<const SharedSnapshot> shared_snapshot;
 };
 
+// A snapshot that is no older than the answer to a batch, and than a version.
+struct MinimumSnapshot {
+  uint64_t batch_index = 0;
+  SnapshotVersion version = 0;
+};
+
 // Combines the manager requests of one event loop into one batch per turn. A request never joins a
 // batch that was sent before it. A batch is resent until it is answered, across manager failovers
 // and session expiries. Under load a begin bypasses the log: it takes an ID that was granted ahead
@@ -47,8 +53,12 @@ class ManagerProxy final : private PrimaryLinkHandler {
   // Whether the manager has answered within the last two seconds.
   bool IsConnected() const;
 
+  // The answer to this batch will include every commit that was acknowledged before the call.
+  uint64_t GetNextBatchIndex() const { return answered_batch_count_ + outstanding_batches_.size(); }
+
   // The caller passes the ID to exactly one of the next three functions.
-  Task<Result<TransactionStart>> Begin();
+  // With `minimum`, the snapshot is the mirror's latest if that satisfies it.
+  Task<Result<TransactionStart>> Begin(std::optional<MinimumSnapshot> minimum = {});
   // Returns OK for a recorded commit, 40001 for a recorded abort, and otherwise 08007.
   Task<Status> Commit(session_protocol::Commit commit);
   // Rides on the next batch without causing one: nobody waits for this outcome.
@@ -87,7 +97,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
   IdPool ids_;
   SnapshotReader reader_;
   session_protocol::SessionId session_id_ = 0;  // 0 while a session is being opened.
-  uint64_t sequence_ = 1;  // Of the first outstanding batch, or of the next one.
+  uint64_t sequence_ = 1;              // Of the first outstanding batch, or of the next one.
+  uint64_t answered_batch_count_ = 0;  // Over all sessions.
   std::deque<std::shared_ptr<PendingBatch>> unsent_batches_;
   std::deque<std::shared_ptr<PendingBatch>> outstanding_batches_;
   bool is_batch_requested_ = true;

@@ -15,20 +15,23 @@ void RowReservations::AddRow(ContendedRow row) {
 Task<Status> RowReservations::Acquire(TransactionId age) {
   Release();
   age_ = age;
+  MinimumSnapshot minimum{.batch_index = cluster_.proxy.GetNextBatchIndex()};
   for (size_t index = 0; index < rows_.size();) {
     GroupClient& client = *cluster_.groups.at(rows_[index].group);
     // Added first, so that a reservation that crosses a cancellation is released too.
     if (std::ranges::count(context_.reservation_clients, &client) == 0) {
       context_.reservation_clients.push_back(&client);
     }
-    const Status status = co_await WaitForRow(
+    const Result<SnapshotVersion> version = co_await WaitForRow(
         client,
         {.age = age, .key = rows_[index].key, .reserves = true, .has_reservations = index > 0});
-    if (status.IsOk()) {
-      ++index;
+    if (version.IsOk()) {
+      minimum.version = std::max(minimum.version, *version);
+      if (++index == rows_.size()) minimum_snapshot_ = minimum;
       continue;
     }
     Release();
+    const Status status = version.GetStatus();
     const bool is_held_by_older_transaction = status.HasCode(sql_state::kObjectInUse);
     if (is_held_by_older_transaction && index > 0) {
       // Wait-die allows that wait only without reservations, so the row has to come first.
@@ -48,6 +51,7 @@ void RowReservations::Release() {
     client->Send(data_protocol::ReleaseRows{age_});
   }
   context_.reservation_clients.clear();
+  minimum_snapshot_.reset();
   release_timer_.reset();
 }
 
@@ -57,17 +61,20 @@ void RowReservations::ReleaseAfter(Duration delay) {
 }
 
 Task<Status> RowReservations::WaitForHolder(TransactionId age, ContendedRow row) {
-  co_return co_await WaitForRow(*cluster_.groups.at(row.group), {.age = age, .key = row.key});
+  GroupClient& client = *cluster_.groups.at(row.group);
+  co_return (co_await WaitForRow(client, {.age = age, .key = row.key})).GetStatus();
 }
 
-Task<Status> RowReservations::WaitForRow(GroupClient& client, data_protocol::WaitForRow message) {
+Task<Result<SnapshotVersion>> RowReservations::WaitForRow(GroupClient& client,
+                                                          data_protocol::WaitForRow message) {
   ControlCall call(client, message, context_);
   const auto timer = cluster_.loop.CreateTimer([&] {
     call.Complete(
         MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout"));
   });
   if (context_.lock_timeout.count() > 0) timer->Start(context_.lock_timeout);
-  co_return co_await call.Wait();
+  CO_RETURN_IF_ERROR(co_await call.Wait());
+  co_return Decode<SnapshotVersion>(call.GetResultBytes());
 }
 
 }  // namespace snapshard::coordinator

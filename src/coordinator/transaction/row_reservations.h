@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "coordinator/transaction/attempt.h"
@@ -29,6 +30,10 @@ class RowReservations {
   // so it returns OK without reservations. Fails with 55P03 after the context's lock timeout.
   // Requires: the transaction holds no lock.
   Task<Status> Acquire(TransactionId age);
+  // While the rows are reserved: a snapshot that sees their newest versions, and every commit that
+  // was acknowledged before Acquire(). The mirror usually has it, which saves the rows' queues a
+  // round trip to the manager for each commit.
+  const std::optional<MinimumSnapshot>& GetMinimumSnapshot() const { return minimum_snapshot_; }
   // Releases the reservations that have not become locks.
   void Release();
   void ReleaseAfter(Duration delay);
@@ -37,12 +42,14 @@ class RowReservations {
   Task<Status> WaitForHolder(TransactionId age, ContendedRow row);
 
  private:
-  Task<Status> WaitForRow(GroupClient& client, data_protocol::WaitForRow message);
+  // Returns the version of the group's latest commit.
+  Task<Result<SnapshotVersion>> WaitForRow(GroupClient& client, data_protocol::WaitForRow message);
 
   const ClusterAccess& cluster_;
   WaitContext& context_;
   TransactionId age_ = kInvalidTransactionId;
   std::vector<ContendedRow> rows_;
+  std::optional<MinimumSnapshot> minimum_snapshot_;
   std::unique_ptr<Timer> release_timer_;
 };
 

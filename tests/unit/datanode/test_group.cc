@@ -166,6 +166,7 @@ TestGroup::RequestId TestGroup::SendPrepare(const TestTransaction& transaction) 
 TestGroup::RequestId TestGroup::SendWaitForRow(TransactionId age, std::string_view key,
                                                bool reserves) {
   SendMessage(protocol::WaitForRow{++last_request_id_, age, EncodeScriptKey(key), reserves});
+  requests_[last_request_id_].has_text_result = false;
   return last_request_id_;
 }
 
@@ -213,7 +214,8 @@ void TestGroup::HandleResponse(const protocol::Response& response) {
   CHECK(!request.is_done);
   request.is_done = !response.status.IsOk() || response.chunk.is_last;
   if (response.status.IsOk()) {
-    request.result += response.chunk.bytes + (request.is_done ? "" : " ");
+    if (request.has_text_result) request.result += response.chunk.bytes;
+    if (!request.is_done) request.result += " ";
     if (!request.is_done) SendMessage(protocol::Fetch{response.request_id});
     return;
   }

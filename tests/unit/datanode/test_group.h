@@ -86,6 +86,7 @@ class TestGroup : private LinkHandler {
 
  private:
   struct PendingRequest {
+    bool has_text_result = true;
     Snapshot snapshot;
     std::string result;
     bool is_done = false;
