@@ -13,8 +13,6 @@ class TlsContext;
 // Callbacks run on the loop's thread, never inside a call to the stream. They may destroy it.
 class ByteStreamHandler {
  public:
-  // Precedes the system call that reads the input, so that cache misses overlap with it.
-  virtual void PrefetchState() {}
   // `bytes` is valid only during the call: all streams of a loop share one read buffer.
   virtual void HandleInput(std::string_view bytes) = 0;
   // The output queue is empty again after the socket had refused output, or after GetQueuedSize()

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "common/prefetch.h"
 #include "rpc/crypto.h"
 #include "rpc/thread_worker.h"
 
@@ -13,8 +12,6 @@ namespace snapshard {
 namespace {
 
 constexpr size_t kReadBufferSize = size_t{128} << 10;
-// The members of a stream that a read and a write use.
-constexpr size_t kPrefetchedSocketSize = 320;
 // Keeps the sum of the current time and a delay from overflowing.
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);
 // One name that does not resolve should not delay the others.
@@ -126,7 +123,6 @@ void EpollEventLoop::PollSockets() {
     is_sleeping_ = false;
   }
   pending_events_ = std::span(events_).first(std::max(count, 0));
-  for (const epoll_event& event : pending_events_) Prefetch(event.data.ptr, kPrefetchedSocketSize);
   while (!pending_events_.empty()) {
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);

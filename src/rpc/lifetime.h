@@ -25,7 +25,6 @@ class Lifetime {
   Lifetime& operator=(const Lifetime&) = delete;
 
   Token GetToken() const { return Token(state_); }
-  void Prefetch() const { __builtin_prefetch(state_.get()); }
 
   // Returns a callback that calls `callback` unless this object has been destroyed.
   template <typename Callback>

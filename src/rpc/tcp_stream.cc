@@ -5,7 +5,6 @@
 
 #include <optional>
 
-#include "common/prefetch.h"
 #include "rpc/epoll_event_loop.h"
 #include "rpc/lifetime.h"
 #include "rpc/socket_address.h"
@@ -182,9 +181,6 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   // Reads once per turn, so that a fast sender cannot starve the other streams.
   void ReadInput() {
     const std::span<char> buffer = loop_.GetReadBuffer();
-    lifetime_.Prefetch();
-    Prefetch(output_.data());
-    handler_->PrefetchState();
     const ssize_t size = recv(GetSocket(), buffer.data(), buffer.size(), 0);
     if (size == 0) return Close("closed by the peer");
     if (size < 0) return errno == EAGAIN ? void() : Close(errno);

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "common/prefetch.h"
-
 namespace snapshard {
 namespace {
 
@@ -76,13 +74,6 @@ void ClientConnection::RewindToCheckpoint() {
   CHECK(has_checkpoint_);
   read_offset_ = checkpoint_read_offset_;
   output_.resize(checkpoint_output_size_);
-}
-
-void ClientConnection::PrefetchState() {
-  constexpr size_t kTypicalMessageSize = 128;
-  prefetch_();
-  for (const std::string* buffer : {&input_, &new_input_, &output_})
-    Prefetch(buffer->data(), kTypicalMessageSize);
 }
 
 void ClientConnection::HandleInput(std::string_view bytes) {

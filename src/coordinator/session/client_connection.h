@@ -26,9 +26,6 @@ class ClientConnection final : private ByteStreamHandler {
 
   ClientConnection(EventLoop& loop, std::unique_ptr<ByteStream> stream, Function<void()> on_close);
 
-  // `prefetch` runs before input is read, to load the state that handling it will use.
-  void SetPrefetcher(Function<void()> prefetch) { prefetch_ = std::move(prefetch); }
-
   // Requires: IsOpen().
   ByteStream& GetStream() { return *stream_; }
   bool IsOpen() const { return stream_ != nullptr; }
@@ -62,13 +59,11 @@ class ClientConnection final : private ByteStreamHandler {
   void RewindToCheckpoint();
 
  private:
-  void PrefetchState() override;
   void HandleInput(std::string_view bytes) override;
   void HandleDrain() override { has_event_.NotifyAll(); }
   void HandleClose(const Status& reason) override;
 
   std::unique_ptr<ByteStream> stream_;
-  Function<void()> prefetch_ = [] {};
   Function<void()> on_close_;
   Condition has_event_;
   std::string input_;

@@ -8,7 +8,6 @@
 #include <string_view>
 #include <vector>
 
-#include "common/prefetch.h"
 #include "coordinator/session/portal_rows.h"
 #include "coordinator/session/prepared_statements.h"
 
@@ -47,9 +46,6 @@ class Portals {
   Status Add(std::string_view name, std::shared_ptr<Portal> portal);
   void Close(std::string_view name);
   void CloseNamedPortals();
-  void PrefetchUnnamedPortal() const {
-    if (unnamed_portal_ != nullptr) Prefetch(unnamed_portal_.get(), sizeof(Portal));
-  }
   bool HasNamedPortals() const { return !named_portals_.empty(); }
   // Whether a named portal belongs to the current transaction.
   bool HasUnheldNamedPortals() const;

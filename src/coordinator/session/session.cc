@@ -1,6 +1,5 @@
 #include "coordinator/session/session.h"
 
-#include "common/prefetch.h"
 #include "coordinator/session/session_host.h"
 #include "coordinator/session/startup.h"
 
@@ -26,20 +25,8 @@ Error MakeShutdownError() {
 }  // namespace
 
 void Session::Start() {
-  state_.connection.SetPrefetcher([this] { PrefetchState(); });
   task_ = Run();
   task_.Start();
-}
-
-void Session::PrefetchState() const {
-  // Estimates: neither size is known at compile time.
-  constexpr size_t kFrameSize = 512;
-  constexpr size_t kTransactionSize = 320;
-  Prefetch(this, sizeof(*this));
-  Prefetch(message_loop_frame_, kFrameSize);
-  if (const Transaction* transaction = state_.block.FindTransaction())
-    Prefetch(transaction, kTransactionSize);
-  state_.portals.PrefetchUnnamedPortal();
 }
 
 void Session::EndIfIdle() {
@@ -64,7 +51,6 @@ Task<> Session::Run() {
 }
 
 Task<Status> Session::ServeMessages() {
-  message_loop_frame_ = __builtin_coro_frame();
   ClientConnection& connection = state_.connection;
   for (size_t message_count = 1; connection.IsOpen(); ++message_count) {
     if (state_.block.GetState() == BlockState::kIdle && state_.host.IsDraining() &&

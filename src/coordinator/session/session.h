@@ -33,7 +33,6 @@ class Session {
     std::vector<ExtractedLiterals> literals;
   };
 
-  void PrefetchState() const;
   Task<> Run();
   // Returns the FATAL error, or OK after Terminate.
   Task<Status> ServeMessages();
@@ -79,7 +78,6 @@ class Session {
 
   SessionState state_;
   EarlyStatements early_statements_{state_};
-  const void* message_loop_frame_ = this;  // Only for prefetching.
   uint64_t message_position_ = 0;
   // The statements that the current transaction has executed.
   size_t executed_statement_count_ = 0;
