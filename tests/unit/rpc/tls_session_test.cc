@@ -1,0 +1,196 @@
+// Runs a TlsSession as the server against OpenSSL's own record layer as the client.
+
+#include "rpc/tls_session.h"
+
+#include <gmock/gmock.h>
+#include <openssl/pem.h>
+#include <openssl/ssl.h>
+#include <unistd.h>
+
+#include "common/functional.h"
+#include "rpc/crypto.h"
+
+namespace snapshard {
+namespace {
+
+using testing::HasSubstr;
+
+TlsContext CreateServerContext() {
+  EVP_PKEY* key = EVP_EC_gen("P-256");
+  X509* certificate = X509_new();
+  X509_gmtime_adj(X509_getm_notBefore(certificate), 0);
+  X509_gmtime_adj(X509_getm_notAfter(certificate), 60);
+  X509_set_pubkey(certificate, key);
+  X509_sign(certificate, key, EVP_sha256());
+  const Path path = fmt::format("{}/tls-{}.pem", testing::TempDir(), getpid());
+  BIO* file = BIO_new_file(path.c_str(), "w");
+  PEM_write_bio_X509(file, certificate);
+  PEM_write_bio_PrivateKey(file, key, nullptr, nullptr, 0, nullptr, nullptr);
+  BIO_free(file);
+  X509_free(certificate);
+  EVP_PKEY_free(key);
+  Result<TlsContext> context = TlsContext::CreateServer(path, path);
+  std::filesystem::remove(path);
+  return *std::move(context);
+}
+
+class Connection {
+ public:
+  explicit Connection(Function<void(SSL*)> configure_client = [](SSL*) {}) {
+    configure_client(GetClient());
+    SSL_set_bio(GetClient(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    SSL_set_connect_state(GetClient());
+    for (int flight = 0; flight < 4; ++flight) {
+      EXPECT_EQ(ReadAtClient(), "");
+      EXPECT_TRUE(server.Decrypt(TakeClientOutput(), server_input).IsOk());
+    }
+    EXPECT_EQ(SSL_is_init_finished(GetClient()), 1);
+  }
+
+  SSL* GetClient() { return client_.get(); }
+
+  // Returns all that the client has to send after it has encrypted `plaintext`.
+  std::string EncryptAtClient(std::string_view plaintext) {
+    EXPECT_EQ(SSL_write(GetClient(), plaintext.data(), plaintext.size()), plaintext.size());
+    return TakeClientOutput();
+  }
+
+  std::string TakeClientOutput() {
+    std::string bytes(BIO_pending(SSL_get_wbio(GetClient())), 0);
+    BIO_read(SSL_get_wbio(GetClient()), bytes.data(), bytes.size());
+    return bytes;
+  }
+
+  // Returns the plaintext of the server's output.
+  std::string ReadAtClient() {
+    BIO_write(SSL_get_rbio(GetClient()), server_output.data(), server_output.size());
+    server_output.clear();
+    std::string plaintext;
+    std::array<char, 4096> buffer{};
+    for (size_t size = 0; SSL_read_ex(GetClient(), buffer.data(), buffer.size(), &size) == 1;) {
+      plaintext.append(buffer.data(), size);
+    }
+    return plaintext;
+  }
+
+  void ExpectEcho(const std::string& plaintext, size_t read_size) {
+    const std::string ciphertext = EncryptAtClient(plaintext);
+    for (size_t offset = 0; offset < ciphertext.size(); offset += read_size) {
+      ASSERT_TRUE(server.Decrypt(ciphertext.substr(offset, read_size), server_input).IsOk());
+    }
+    ASSERT_TRUE(server.Encrypt(std::exchange(server_input, {})));
+    EXPECT_TRUE(ReadAtClient() == plaintext) << plaintext.size() << " bytes by " << read_size;
+  }
+
+  std::string server_input;
+  std::string server_output;
+  TlsSession server{CreateServerContext(), server_output};
+
+ private:
+  std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_{SSL_CTX_new(TLS_method()), SSL_CTX_free};
+  std::unique_ptr<SSL, void (*)(SSL*)> client_{SSL_new(context_.get()), SSL_free};
+};
+
+TEST(TlsSessionTest, EchoesAllSizesWithEachKindOfClient) {
+  const struct {
+    std::string_view name;
+    long (*configure)(SSL*);
+  } kTestCases[] = {
+      {"AES-128",
+       [](SSL* ssl) -> long { return SSL_set_ciphersuites(ssl, "TLS_AES_128_GCM_SHA256"); }},
+      {"AES-256",
+       [](SSL* ssl) -> long { return SSL_set_ciphersuites(ssl, "TLS_AES_256_GCM_SHA384"); }},
+      {"ChaCha20",
+       [](SSL* ssl) -> long { return SSL_set_ciphersuites(ssl, "TLS_CHACHA20_POLY1305_SHA256"); }},
+      {"padding", [](SSL* ssl) -> long { return SSL_set_block_padding(ssl, 4096); }},
+      {"fragment limit",
+       [](SSL* ssl) -> long {
+         return SSL_set_tlsext_max_fragment_length(ssl, TLSEXT_max_fragment_length_512);
+       }},
+      {"TLS 1.2", [](SSL* ssl) { return SSL_set_max_proto_version(ssl, TLS1_2_VERSION); }},
+  };
+  for (const auto& test_case : kTestCases) {
+    SCOPED_TRACE(test_case.name);
+    Connection connection([&](SSL* ssl) { EXPECT_EQ(test_case.configure(ssl), 1); });
+    for (const size_t size : {1, 15, 16, 17, 16383, 16384, 16385, 100'000}) {
+      std::string plaintext;
+      // It ends with zeros, which must not be taken for padding.
+      while (plaintext.size() < size) plaintext += std::to_string(plaintext.size());
+      plaintext.resize(size / 2);
+      plaintext.resize(size);
+      for (const size_t read_size : {1, 7, 16000, 1'000'000})
+        connection.ExpectEcho(plaintext, read_size);
+    }
+  }
+}
+
+TEST(TlsSessionTest, AnswersRequestsForAKeyUpdateOnce) {
+  Connection connection;
+  const auto count_reply_bytes = [&](int update_type) {
+    for (int count = 0; count < 3; ++count) {
+      EXPECT_EQ(SSL_key_update(connection.GetClient(), update_type), 1);
+      EXPECT_TRUE(
+          connection.server.Decrypt(connection.EncryptAtClient("a"), connection.server_input)
+              .IsOk());
+    }
+    EXPECT_TRUE(connection.server.Encrypt(std::exchange(connection.server_input, {})));
+    const size_t size = connection.server_output.size();
+    EXPECT_EQ(connection.ReadAtClient(), "aaa");
+    return size;
+  };
+  constexpr size_t kRecordOverhead = 22;
+  EXPECT_EQ(count_reply_bytes(SSL_KEY_UPDATE_NOT_REQUESTED), kRecordOverhead + 3);
+  EXPECT_EQ(count_reply_bytes(SSL_KEY_UPDATE_REQUESTED), 2 * kRecordOverhead + 5 + 3);
+  connection.ExpectEcho("after both updates", 1);
+}
+
+TEST(TlsSessionTest, DeliversNothingOfARecordWithAChangedByte) {
+  constexpr size_t kRecordSize = 26;
+  for (size_t index = 0; index < kRecordSize; ++index) {
+    SCOPED_TRACE(index);
+    Connection connection;
+    const std::string first_record = connection.EncryptAtClient("good");
+    std::string second_record = connection.EncryptAtClient("data");
+    ASSERT_EQ(second_record.size(), kRecordSize);
+    second_record[index] ^= 1;
+    // The third record completes one whose length has grown.
+    const std::string input =
+        first_record + second_record + connection.EncryptAtClient(std::string(300, 'x'));
+    EXPECT_FALSE(connection.server.Decrypt(input, connection.server_input).IsOk());
+    EXPECT_EQ(connection.server_input, "good");
+    EXPECT_EQ(connection.ReadAtClient(), "");
+    EXPECT_THAT(TakeOpenSslError(), HasSubstr("alert"));
+  }
+}
+
+TEST(TlsSessionTest, RefusesRepeatedAndMalformedRecords) {
+  using namespace std::string_literals;
+  const std::pair<std::string, std::string_view> kTestCases[] = {
+      {"", "not authentic"},  // Repeats the first record.
+      {"\x17\x03\x03\x40\x12"s, "too long"},
+      {"\x17\x03\x03\x00\x00"s, "too short"},
+      {"\x15\x03\x03\x00\x02\x01\x00"s, "unprotected"},
+  };
+  for (const auto& [suffix, expected_error] : kTestCases) {
+    Connection connection;
+    const std::string record = connection.EncryptAtClient("good");
+    const std::string input = record + (suffix.empty() ? record : suffix);
+    EXPECT_THAT(connection.server.Decrypt(input, connection.server_input).ToString(),
+                HasSubstr(expected_error));
+    EXPECT_EQ(connection.server_input, "good");
+  }
+}
+
+TEST(TlsSessionTest, ExchangesCloseNotify) {
+  Connection connection;
+  EXPECT_EQ(SSL_shutdown(connection.GetClient()), 0);
+  EXPECT_THAT(
+      connection.server.Decrypt(connection.TakeClientOutput(), connection.server_input).ToString(),
+      HasSubstr("alert 0"));
+  connection.server.Close();
+  EXPECT_EQ(connection.ReadAtClient(), "");
+  EXPECT_EQ(SSL_shutdown(connection.GetClient()), 1);
+}
+
+}  // namespace
+}  // namespace snapshard
