@@ -58,6 +58,7 @@ Result<GroupState::Progress> GroupState::LoadProgress() const {
 
 void GroupState::ResetTo(Progress progress) {
   progress_ = std::move(progress);
+  shared_horizon_ = progress_.retention.horizon;
   applied_index_ = durable_index_ = progress_.replay_index;
   bulk_loads_.ImportLoads(progress_.bulk_loads);
   prepared_.clear();
@@ -127,6 +128,7 @@ void GroupState::ApplyRecord(const CleanupRecord& record) {
   }
   if (ReleasesPinnedSnapshot(progress_.retention, retention)) history_sweep_range_ = GetFullRange();
   progress_.retention = std::move(retention);
+  shared_horizon_ = progress_.retention.horizon;
   if (record.dropped_through_version > progress_.dropped_through_version) {
     progress_.dropped_through_version = record.dropped_through_version;
     std::ranges::copy(record.dropped_storage_ids, std::back_inserter(dropped_storage_ids_));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <string>
@@ -75,6 +76,9 @@ class GroupState {
 
   // Whether every row version that the snapshot sees is kept. Once false, it stays false.
   bool IsRetained(SnapshotVersion version) const;
+  // Whether the reads of the row store so far can have met a commit that the snapshot does not see.
+  // Thread-safe.
+  bool IsBelowHorizon(SnapshotVersion version) const { return version < shared_horizon_; }
   // Whether applying `record` would let the group release memory or disk space.
   bool IsUseful(const CleanupRecord& record) const;
 
@@ -132,6 +136,7 @@ class GroupState {
   LogIndex applied_index_ = 0;
   LogIndex durable_index_ = 0;
   Progress progress_;  // The indexes and loads are those of the last job that was started.
+  std::atomic<SnapshotVersion> shared_horizon_ = 0;  // That of progress_, for other threads.
   PreparedTransactions prepared_;
   CommittedTransactions committed_;
   size_t submitted_commit_count_ = 0;  // The prefix of committed_ that jobs are writing.

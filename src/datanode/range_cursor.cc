@@ -8,52 +8,55 @@ namespace snapshard::datanode {
 namespace {
 
 constexpr size_t kMaxLoopSliceKeyCount = 512;
-constexpr size_t kMaxWorkerSliceKeyCount = 16384;
+// The rows of a slice stay in the core's cache until the executor has read them.
+constexpr size_t kMaxWorkerSliceKeyCount = 1024;
 // A read-only request moves to the scan worker once one cursor has examined this many keys.
 constexpr size_t kLargeScanKeyCount = 1024;
-constexpr size_t kMinOverlayKeyCount = 64;
-constexpr size_t kMaxOverlayKeyCount = 4096;
+// After this many keys it returns to the loop, so that it can be cancelled and other scans can run.
+constexpr size_t kKeyCountPerWorkerJob = size_t{128} << 10;
+// Copying this many recent versions for the worker takes the loop about 0.2 ms.
+constexpr size_t kMaxCopiedKeyCount = 2048;
 
 }  // namespace
 
 Task<Result<std::span<const KeyValue>>> RangeCursor::ReadRows(size_t max_row_count) {
-  while (next_row_index_ == rows_.size() && !IsEmpty(remaining_range_)) {
+  const std::vector<KeyValue>& rows = stored_slice_.rows;
+  while (next_row_index_ == rows.size() && !IsEmpty(remaining_range_)) {
     CO_RETURN_IF_ERROR(co_await ReadSlice(max_row_count));
   }
-  const size_t row_count = std::min(max_row_count, rows_.size() - next_row_index_);
-  const std::span<const KeyValue> rows(rows_.data() + next_row_index_, row_count);
-  next_row_index_ += row_count;
-  co_return rows;
+  const size_t row_count = std::min(max_row_count, rows.size() - next_row_index_);
+  const size_t first_index = std::exchange(next_row_index_, next_row_index_ + row_count);
+  co_return std::span(rows).subspan(first_index, row_count);
 }
 
 Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
-  co_await request_.ResumeOnLoop();
   PrimaryContext& context = request_.GetContext();
   const bool uses_worker = !request_.GetMessage().acquires_locks &&
                            (request_.IsLargeScan() || examined_key_count_ >= kLargeScanKeyCount);
-  const SliceLimit limit{std::min(std::max(min_row_count, examined_key_count_),
-                                  uses_worker ? kMaxWorkerSliceKeyCount : kMaxLoopSliceKeyCount)};
-  CO_RETURN_IF_ERROR(request_.CheckSnapshotRetention());
-
-  KeyRange slice = remaining_range_;
-  const SliceLimit memory_limit{uses_worker ? overlay_key_limit_ : limit.key_count};
-  if (const LocalTransaction* transaction = request_.GetTransaction()) {
-    transaction->writes.Scan(slice, request_.GetMessage().command_id, memory_limit, buffered_run_);
+  const size_t key_count_hint = std::max(min_row_count, examined_key_count_);
+  const SliceLimit limit{
+      std::min(key_count_hint, uses_worker ? kMaxWorkerSliceKeyCount : kMaxLoopSliceKeyCount)};
+  if (!uses_worker || IsEmpty(copied_range_) || worker_key_count_ >= kKeyCountPerWorkerJob) {
+    co_await request_.ResumeOnLoop();
+    CO_RETURN_IF_ERROR(request_.CheckSnapshotRetention());
+    worker_key_count_ = 0;
   }
-  while (const TransactionId undecided_id = context.transactions.GetOverlay().ScanVisible(
-             slice, request_.GetSnapshot(), memory_limit, overlay_run_)) {
-    co_await context.transactions.WaitForDecision(undecided_id);
+  if (IsEmpty(copied_range_)) {
+    co_await CopyRecentVersions(
+        uses_worker ? SliceLimit{std::min(key_count_hint, kMaxCopiedKeyCount)} : limit);
   }
 
+  KeyRange slice = copied_range_;
   Result<TransactionId> undecided_id = kInvalidTransactionId;
   if (uses_worker) {
-    co_await request_.ResumeOnWorker(context.scan_worker);
-    undecided_id = ScanStore(slice, limit, ReadMode::kBlocking);
+    if (!request_.IsOnWorker()) co_await request_.ResumeOnWorker(context.scan_worker);
+    undecided_id = ScanStore(slice, limit, ReadMode::kSequential);
   } else {
     undecided_id =
         co_await access_.ReadStore([&](ReadMode mode) { return ScanStore(slice, limit, mode); });
   }
   if (!undecided_id.IsOk() || *undecided_id != kInvalidTransactionId) {
+    next_row_index_ = stored_slice_.rows.size();
     co_await request_.ResumeOnLoop();
     CO_RETURN_IF_ERROR(access_.CheckStoreStatus(undecided_id.GetStatus()));
     co_await context.transactions.WaitForDecision(*undecided_id);
@@ -62,39 +65,52 @@ Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
 
   const size_t key_count = MergeRuns(slice);
   if (uses_worker) {
-    // Versions copied beyond the end of a slice are wasted, and too few make the slices short.
-    const bool is_full = newest_run_.GetKeyCount() >= limit.key_count;
-    overlay_key_limit_ = std::clamp(is_full ? overlay_key_limit_ * 7 / 8 : overlay_key_limit_ * 2,
-                                    kMinOverlayKeyCount, kMaxOverlayKeyCount);
+    worker_key_count_ += 1 + key_count;
   } else if (access_.MustYield(1 + key_count)) {
     co_await Sleep(request_.GetLoop(), {});
   }
   co_return Status();
 }
 
+Task<> RangeCursor::CopyRecentVersions(SliceLimit limit) {
+  TransactionTable& transactions = request_.GetContext().transactions;
+  copied_range_ = remaining_range_;
+  if (const LocalTransaction* transaction = request_.GetTransaction()) {
+    transaction->writes.Scan(copied_range_, request_.GetMessage().command_id, limit, buffered_run_);
+  }
+  while (const TransactionId undecided_id = transactions.GetOverlay().ScanVisible(
+             copied_range_, request_.GetSnapshot(), limit, overlay_run_)) {
+    co_await transactions.WaitForDecision(undecided_id);
+  }
+}
+
 size_t RangeCursor::MergeRuns(const KeyRange& slice) {
-  rows_.clear();
+  std::vector<KeyValue>& rows = stored_slice_.rows;
+  // The history can have ended the slice before the last stored rows.
+  while (!rows.empty() && !Contains(slice, rows.back().key)) rows.pop_back();
   next_row_index_ = 0;
-  size_t key_count = 0;
-  for (const RowRun* run : {&newest_run_, &superseded_run_, &overlay_run_, &buffered_run_}) {
-    run->MergeInto(slice, rows_, spare_rows_);
-    key_count = std::max(key_count, run->GetKeyCount());
+  for (RowRun* run : {&superseded_run_, &overlay_run_, &buffered_run_}) {
+    run->MergeInto(slice, rows, spare_rows_);
+  }
+  size_t key_count = std::max({stored_slice_.key_count, superseded_run_.GetKeyCount(), rows.size()});
+  RemovePrefix(remaining_range_, slice);
+  RemovePrefix(copied_range_, slice);
+  if (IsEmpty(copied_range_)) {
+    key_count = std::max({key_count, overlay_run_.GetKeyCount(), buffered_run_.GetKeyCount()});
   }
   examined_key_count_ += key_count;
-  RemovePrefix(remaining_range_, slice);
   return key_count;
 }
 
 Result<TransactionId> RangeCursor::ScanStore(KeyRange& slice, SliceLimit limit, ReadMode mode) {
   const RowStore& store = request_.GetContext().state.GetRowStore();
-  const Snapshot& snapshot = request_.GetSnapshot();
   ASSIGN_OR_RETURN(const TransactionId undecided_id,
-                   store.ScanNewest(slice, request_.GetReader(), limit, mode, newest_run_));
-  // Off the loop's thread, the horizon can pass the snapshot at any moment.
-  if (mode == ReadMode::kBlocking || access_.IsBelowHorizon()) {
-    RETURN_IF_ERROR(store.ScanSuperseded(slice, snapshot, limit, mode, superseded_run_));
-  } else {
-    superseded_run_.Clear();
+                   store.ScanNewest(slice, request_.GetReader(), limit, mode, stored_slice_));
+  superseded_run_.Clear();
+  if (access_.IsBelowHorizon()) {
+    limit.key_count = std::max(limit.key_count, stored_slice_.key_count + 1);
+    RETURN_IF_ERROR(
+        store.ScanSuperseded(slice, request_.GetSnapshot(), limit, mode, superseded_run_));
   }
   return undecided_id;
 }

@@ -71,6 +71,8 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
     return Awaiter{{}, *this, worker};
   }
 
+  bool IsOnWorker() const { return is_on_worker_; }
+
   auto ResumeOnLoop() {
     struct Awaiter : std::suspend_always {
       bool await_ready() const { return !request.is_on_worker_; }

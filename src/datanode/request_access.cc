@@ -260,7 +260,7 @@ bool RequestAccess::MustYield(size_t row_count) {
 }
 
 bool RequestAccess::IsBelowHorizon() const {
-  return request_.GetSnapshot().GetVersion() < context_.state.GetRetention().horizon;
+  return context_.state.IsBelowHorizon(request_.GetSnapshot().GetVersion());
 }
 
 Status RequestAccess::CheckStoreStatus(const Status& status) {

@@ -30,7 +30,8 @@ class RequestAccess final : public ShardAccess {
 
   // Counts work, and returns whether the request must let other requests run first.
   bool MustYield(size_t row_count);
-  // Whether the snapshot may see versions that have been superseded in the row store.
+  // Whether the snapshot may see versions that have been superseded in the row store. Any thread
+  // may call it, after it has read the newest versions.
   bool IsBelowHorizon() const;
   // Stops the node if `status`, the result of a store call, is an error, and returns it.
   Status CheckStoreStatus(const Status& status);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "storage/key_range.h"
 
@@ -12,7 +13,7 @@ namespace snapshard {
 
 struct CacheRecord {
   // Removes the first record from `bytes`, which AppendTo() has written.
-  static CacheRecord TakeFrom(std::string_view& bytes) {
+  [[gnu::always_inline]] static CacheRecord TakeFrom(std::string_view& bytes) {
     const char* position = bytes.data();
     const uint32_t key_field = ReadField(position);
     const uint32_t value_field = ReadField(position);
@@ -72,6 +73,12 @@ bool VisitCacheRecords(std::string_view bytes, Visitor visitor) {
     if (!visitor(CacheRecord::TakeFrom(bytes))) return false;
   }
   return true;
+}
+
+inline std::vector<CacheRecord> ListCacheRecords(std::string_view bytes) {
+  std::vector<CacheRecord> records;
+  while (!bytes.empty()) records.push_back(CacheRecord::TakeFrom(bytes));
+  return records;
 }
 
 // Visits two sequences as one, in key order. A record of `newer` hides that of `older`.

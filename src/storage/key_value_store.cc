@@ -1,6 +1,15 @@
 #include "storage/key_value_store.h"
 
+#include <ranges>
+
+#include "storage/cache_record.h"
+
 namespace snapshard {
+namespace {
+
+constexpr size_t kMaxChunkSize = size_t{256} << 10;
+
+}  // namespace
 
 Status GetWouldBlockStatus() {
   static const Status kStatus = MakeError(sql_state::kObjectInUse, "the read needs disk access");
@@ -12,6 +21,25 @@ Result<std::optional<std::string>> KeyValueStore::Get(Keyspace keyspace, std::st
   ASSIGN_OR_RETURN(const bool is_found, Read(keyspace, key, ReadMode::kBlocking, value));
   if (!is_found) return std::nullopt;
   return value;
+}
+
+Status KeyValueStore::ReadChunk(Keyspace keyspace, KeyRange& range, ReadMode mode, size_t row_count,
+                                std::string& records) {
+  records.clear();
+  std::optional<std::string> last_key;
+  RETURN_IF_ERROR(Scan(keyspace, range, mode, [&](std::string_view key, std::string_view value) {
+    CacheRecord{key, value}.AppendTo(records);
+    if (--row_count > 0 && records.size() < kMaxChunkSize) return true;
+    last_key = key;
+    return false;
+  }));
+  if (last_key) TruncateAfter(range, *last_key);
+  if (range.is_reverse) {
+    const std::string reversed_records = std::exchange(records, {});
+    const std::vector<CacheRecord> list = ListCacheRecords(reversed_records);
+    for (const CacheRecord& record : list | std::views::reverse) record.AppendTo(records);
+  }
+  return {};
 }
 
 Status KeyValueStore::WriteSorted(absl::FunctionRef<void(WriteBatch&)> fill) {

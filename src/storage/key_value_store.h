@@ -22,6 +22,7 @@ inline constexpr size_t kKeyspaceCount = 3;
 enum class ReadMode : uint8_t {
   kBlocking,
   kNonBlocking,  // Fails with an error that IsWouldBlock() accepts rather than wait for the disk.
+  kSequential,   // Blocking, and part of a long scan, so it displaces nothing from a cache.
 };
 
 // Does not allocate.
@@ -57,6 +58,10 @@ class KeyValueStore {
   // visits. `visitor` must not call the store.
   virtual Status Scan(Keyspace keyspace, const KeyRange& range, ReadMode mode,
                       ScanVisitor visitor) = 0;
+  // Truncates `range` to about `row_count` entries, and replaces `records` by them, as CacheRecords
+  // in ascending order, which may include deletions. Requires: `range` is not empty, row_count > 0.
+  virtual Status ReadChunk(Keyspace keyspace, KeyRange& range, ReadMode mode, size_t row_count,
+                           std::string& records);
   // Does not block. For monitoring only.
   virtual uint64_t EstimateKeyCount(Keyspace keyspace) = 0;
 

@@ -92,23 +92,26 @@ PageTable::Presence PageTable::Find(std::string_view key, std::string& value) co
 
 bool PageTable::CopyRecords(KeyRange& range, size_t page_count, std::string& records) const {
   records.clear();
+  const SearchKey begin(range.begin);
+  const SearchKey end(range.end);
   const std::shared_lock index_lock(index_mutex_);
-  auto slot = range.is_reverse ? std::prev(index_.lower_bound(SearchKey(range.end)))
-                               : FindSlot(range.begin);
+  auto slot = range.is_reverse ? std::prev(index_.lower_bound(end)) : FindSlot(range.begin);
   std::optional<bool> is_complete;
   for (size_t count = 0;; ++count) {
     Page& page = *slot->page;
     const auto next = std::next(slot);
+    const bool has_begin = !SlotOrder()(begin, *slot);
+    const bool has_end = next == index_.end() || !SlotOrder()(*next, end);
+    if (!has_end && !range.is_reverse) __builtin_prefetch(next->page.get());
     const std::lock_guard page_lock(page.mutex);
-    if (count == page_count || page.is_complete != is_complete.value_or(page.is_complete)) {
+    if (count == page_count || records.size() >= page_count * page_size_ ||
+        page.is_complete != is_complete.value_or(page.is_complete)) {
       range.is_reverse ? range.begin = next->page->begin : range.end = page.begin;
       break;
     }
     is_complete = page.is_complete;
     // A long scan does not protect pages from eviction.
     if (page_count <= 2) page.is_referenced = true;
-    const bool has_begin = page.begin <= range.begin;
-    const bool has_end = next == index_.end() || next->page->begin >= range.end;
     std::string_view part = page.records;
     if (has_end) part = part.substr(0, FindOffset(part, range.end));
     if (has_begin) part.remove_prefix(FindOffset(part, range.begin));

@@ -101,6 +101,7 @@ rocksdb::ReadOptions BuildReadOptions(ReadMode mode) {
   rocksdb::ReadOptions options;
   if (mode == ReadMode::kNonBlocking)
     options.max_skippable_internal_keys = kMaxNonBlockingSkipCount;
+  options.fill_cache = mode != ReadMode::kSequential;
   return options;
 }
 
@@ -317,8 +318,9 @@ class RocksDbStore final : public KeyValueStore {
   void StartReclamation(Keyspace keyspace, const KeyRange& range) {
     rocksdb::ColumnFamilyHandle* family = GetFamily(families_, keyspace);
     const rocksdb::Range bounds(range.begin, range.end);
+    const rocksdb::SizeApproximationOptions approximation{.include_memtables = true};
     uint64_t size = 0;
-    if (!database_->GetApproximateSizes(family, &bounds, 1, &size).ok() ||
+    if (!database_->GetApproximateSizes(approximation, family, &bounds, 1, &size).ok() ||
         size < (keyspace == Keyspace::kHistory ? 1 : kMinReclaimedSize)) {
       return;
     }

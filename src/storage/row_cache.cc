@@ -11,11 +11,12 @@ namespace snapshard {
 namespace {
 
 // A scan proceeds in chunks, which grow by kChunkGrowthFactor from what a short scan needs.
+constexpr size_t kMinChunkRowCount = 16;
+constexpr size_t kMaxChunkRowCount = 1024;
 constexpr size_t kChunkGrowthFactor = 4;
-constexpr size_t kMaxChunkPageCount = 32;
-constexpr size_t kStoredRowCountPerPage = 16;
-constexpr size_t kMaxStoredRowCount = 4096;
-constexpr size_t kMaxStoredChunkSize = size_t{256} << 10;
+constexpr size_t kRowCountPerPage = 32;
+// Each read of the underlying store costs a seek in every table file.
+constexpr size_t kSequentialRowCount = 4096;
 
 // A miss loads this many rows from its key on. That costs as much as 100 point reads, so a full
 // cache does it for one miss in kAdmissionPeriod.
@@ -49,27 +50,8 @@ struct CacheBatch final : WriteBatch {
   PerKeyspace<std::vector<KeyRange>> deleted_ranges;
 };
 
-std::vector<CacheRecord> ListMergedRecords(std::string_view newer, std::string_view older) {
-  std::vector<CacheRecord> records;
-  records.reserve(kStoredRowCountPerPage);
-  VisitMergedCacheRecords(newer, older, [&](const CacheRecord& record) {
-    records.push_back(record);
-    return true;
-  });
-  return records;
-}
-
-// Returns false if `visitor` has ended the scan.
-bool VisitChunk(std::string_view cached_records, std::string_view stored_records, bool is_reverse,
-                ScanVisitor visitor) {
-  const auto visit = [&](const CacheRecord& record) {
-    return !record.value || visitor(record.key, *record.value);
-  };
-  if (!is_reverse && stored_records.empty()) return VisitCacheRecords(cached_records, visit);
-  if (!is_reverse) return VisitMergedCacheRecords(cached_records, stored_records, visit);
-  const std::vector<CacheRecord> records = ListMergedRecords(cached_records, stored_records);
-  return std::all_of(records.rbegin(), records.rend(), visit);
-}
+// A range that is shorter than a page can still lie in two.
+size_t CountPages(size_t row_count) { return 2 + row_count / kRowCountPerPage; }
 
 class RowCache final : public KeyValueStore {
  public:
@@ -93,31 +75,43 @@ class RowCache final : public KeyValueStore {
 
   Status Scan(Keyspace keyspace, const KeyRange& range, ReadMode mode,
               ScanVisitor visitor) override {
-    PageTable& table = GetTable(keyspace);
-    std::string cached_records;
-    std::string stored_records;
+    const auto visit = [&](const CacheRecord& record) {
+      return !record.value || visitor(record.key, *record.value);
+    };
+    std::string records;
     KeyRange remaining_range = range;
-    for (size_t page_count = 2; !IsEmpty(remaining_range);
-         page_count = std::min(page_count * kChunkGrowthFactor, kMaxStoredRowCount)) {
+    for (size_t row_count = kMinChunkRowCount; !IsEmpty(remaining_range);
+         row_count = std::min(row_count * kChunkGrowthFactor, kMaxChunkRowCount)) {
       KeyRange chunk = remaining_range;
-      stored_records.clear();
-      const size_t copied_page_count = std::min(page_count, kMaxChunkPageCount);
-      if (!table.CopyRecords(chunk, copied_page_count, cached_records)) {
-        const bool admits = mode == ReadMode::kBlocking && table.HasRoom();
-        RETURN_IF_ERROR(ReadStoredChunk(keyspace, chunk, mode, admits,
-                                        page_count * kStoredRowCountPerPage / 2, stored_records));
-      }
-      // The stored records may have ended the chunk before some of the cached ones.
-      const auto visit_in_chunk = [&](std::string_view key, std::string_view value) {
-        return !Contains(chunk, key) || visitor(key, value);
-      };
-      const bool is_exact = stored_records.empty() || cached_records.empty();
-      if (!VisitChunk(cached_records, stored_records, range.is_reverse,
-                      is_exact ? visitor : ScanVisitor(visit_in_chunk))) {
+      RETURN_IF_ERROR(ReadChunk(keyspace, chunk, mode, row_count, records));
+      if (range.is_reverse) {
+        const std::vector<CacheRecord> list = ListCacheRecords(records);
+        if (!std::all_of(list.rbegin(), list.rend(), visit)) break;
+      } else if (!VisitCacheRecords(records, visit)) {
         break;
       }
       RemovePrefix(remaining_range, chunk);
     }
+    return {};
+  }
+
+  Status ReadChunk(Keyspace keyspace, KeyRange& range, ReadMode mode, size_t row_count,
+                   std::string& records) override {
+    PageTable& table = GetTable(keyspace);
+    if (table.CopyRecords(range, CountPages(row_count), records)) return {};
+    if (mode == ReadMode::kSequential && row_count >= kMaxChunkRowCount) {
+      row_count = kSequentialRowCount;
+    }
+    const bool admits = mode != ReadMode::kNonBlocking && table.HasRoom();
+    std::string stored_records;
+    RETURN_IF_ERROR(ReadStoredChunk(keyspace, range, mode, admits, row_count, stored_records));
+    const std::string dirty_records = std::exchange(records, {});
+    records.reserve(dirty_records.size() + stored_records.size());
+    // The stored records may have ended the range before some of the dirty ones.
+    VisitMergedCacheRecords(dirty_records, stored_records, [&](const CacheRecord& record) {
+      if (!record.is_dirty || Contains(range, record.key)) record.AppendTo(records);
+      return true;
+    });
     return {};
   }
 
@@ -172,7 +166,7 @@ class RowCache final : public KeyValueStore {
   // A non-blocking read that should admit rows fails, and its blocking repetition admits them.
   bool ShouldAdmit(const PageTable& table, ReadMode mode) {
     if (table.HasRoom()) return true;
-    if (mode == ReadMode::kBlocking) return is_admission_due_.exchange(false);
+    if (mode != ReadMode::kNonBlocking) return is_admission_due_.exchange(false);
     if (++miss_count_ % kAdmissionPeriod != 0) return false;
     is_admission_due_ = true;
     return true;
@@ -182,34 +176,19 @@ class RowCache final : public KeyValueStore {
     PageTable& table = GetTable(keyspace);
     KeyRange chunk{std::string(key), GetFullRange().end};
     std::string records;
-    if (IsEmpty(chunk) || table.CopyRecords(chunk, kMaxChunkPageCount, records)) return {};
-    records.clear();
-    RETURN_IF_ERROR(ReadStoredChunk(keyspace, chunk, ReadMode::kBlocking, /*admits=*/true,
+    if (IsEmpty(chunk) || table.CopyRecords(chunk, CountPages(kAdmittedRowCount), records)) {
+      return {};
+    }
+    RETURN_IF_ERROR(ReadStoredChunk(keyspace, chunk, ReadMode::kSequential, /*admits=*/true,
                                     kAdmittedRowCount, records));
     table.Evict();
     return {};
   }
 
-  // Appends the stored entries of `chunk` to `records`, in key order, and truncates `chunk` if they
-  // reach a limit.
   Status ReadStoredChunk(Keyspace keyspace, KeyRange& chunk, ReadMode mode, bool admits,
                          size_t row_count, std::string& records) {
     const uint64_t generation = GetTable(keyspace).GetGeneration();
-    row_count = std::min(row_count, kMaxStoredRowCount);
-    std::optional<std::string> last_key;
-    RETURN_IF_ERROR(
-        store_->Scan(keyspace, chunk, mode, [&](std::string_view key, std::string_view value) {
-          CacheRecord{key, value}.AppendTo(records);
-          if (--row_count > 0 && records.size() < kMaxStoredChunkSize) return true;
-          last_key = key;
-          return false;
-        }));
-    if (last_key) TruncateAfter(chunk, *last_key);
-    if (chunk.is_reverse) {
-      const std::string reversed_records = std::exchange(records, {});
-      const std::vector<CacheRecord> list = ListMergedRecords(reversed_records, "");
-      for (const CacheRecord& record : list | std::views::reverse) record.AppendTo(records);
-    }
+    RETURN_IF_ERROR(store_->ReadChunk(keyspace, chunk, mode, row_count, records));
     if (admits) GetTable(keyspace).Install(chunk, records, generation);
     return {};
   }

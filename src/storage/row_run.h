@@ -23,17 +23,8 @@ class RowRun {
   void Clear() {
     size_ = 0;
     entries_.clear();
+    merged_count_ = 0;
     key_count_ = 0;
-  }
-
-  void AppendRow(std::string_view key, std::string_view value) {
-    const size_t end = size_ + key.size() + value.size();
-    if (end > bytes_.size()) [[unlikely]]
-      Grow(end);
-    key.copy(bytes_.data() + size_, key.size());
-    value.copy(bytes_.data() + size_ + key.size(), value.size());
-    entries_.emplace_back(size_, key.size(), value.size());
-    size_ = end;
   }
 
   // `value` is std::nullopt for a deletion.
@@ -46,10 +37,10 @@ class RowRun {
   size_t GetKeyCount() const { return key_count_; }
 
   // Merges the entries within `range` into `rows`, which is in scan order. An entry replaces or
-  // deletes the row of its key. The new views are valid until this run changes. `spare_rows` only
-  // lends its memory.
+  // deletes the row of its key. The new views are valid until Clear(). `spare_rows` only lends its
+  // memory. Requires: `range` starts where that of the previous call ended.
   void MergeInto(const KeyRange& range, std::vector<KeyValue>& rows,
-                 std::vector<KeyValue>& spare_rows) const;
+                 std::vector<KeyValue>& spare_rows);
 
  private:
   static constexpr uint32_t kDeletionSize = UINT32_MAX;
@@ -71,7 +62,15 @@ class RowRun {
   std::string bytes_;  // Only the first size_ bytes are used.
   size_t size_ = 0;
   std::vector<Entry> entries_;
+  size_t merged_count_ = 0;  // Of entries_.
   size_t key_count_ = 0;
+};
+
+// The visible rows that the row store has for a slice of a scan.
+struct StoredSlice {
+  std::string records;
+  std::vector<KeyValue> rows;  // In scan order; points into `records`.
+  size_t key_count = 0;        // Keys examined.
 };
 
 }  // namespace snapshard

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <vector>
 
+#include "storage/cache_record.h"
 #include "storage/key_range.h"
 
 namespace snapshard {
 namespace {
 
 constexpr size_t kSweepKeyCount = 20'000;
+constexpr size_t kRowCountIncrement = 16;
 
 // An element of a value in Keyspace::kHistory, which is a sequence of them. One without a writer
 // and a value marks the last deletion of the key, which a writer with an older snapshot must
@@ -52,7 +54,7 @@ void EncodeStoredRow(TransactionId writer_id, int64_t tag, std::string_view row,
 }
 
 struct StoredRow {
-  explicit StoredRow(std::string_view bytes) {
+  [[gnu::always_inline]] explicit StoredRow(std::string_view bytes) {
     Decoder decoder(bytes);
     decoder.Read(writer_id);
     decoder.Read(tag);
@@ -84,7 +86,7 @@ class VisibilityFilter {
   VisibilityFilter(const RowReader& reader, const BulkLoadTable& bulk_loads)
       : reader_(reader), bulk_loads_(bulk_loads) {}
 
-  bool IsVisible(const StoredRow& row) {
+  [[gnu::always_inline]] bool IsVisible(const StoredRow& row) {
     if (!row.IsSpilled()) return reader_.snapshot.IsVisible(row.writer_id);
     if (row.writer_id != last_writer_id_ || row.tag != last_tag_) JudgeSpilledRow(row);
     return is_last_visible_;
@@ -93,7 +95,7 @@ class VisibilityFilter {
   TransactionId GetUndecidedId() const { return undecided_id_; }
 
  private:
-  [[gnu::noinline]] void JudgeSpilledRow(const StoredRow& row) {
+  [[gnu::noinline]] void JudgeSpilledRow(StoredRow row) {
     const RowVersion version = row.Resolve(bulk_loads_);
     const RowReader::Visibility visibility = reader_.GetVisibility(version);
     if (visibility == RowReader::Visibility::kUnknownUntilDecision) undecided_id_ = row.writer_id;
@@ -115,7 +117,7 @@ class VisibilityFilter {
 Status SweepSlice(KeyValueStore& store, Keyspace keyspace, KeyRange& range, ScanVisitor sweep_key) {
   KeyRange swept_range = range;
   size_t key_count = 0;
-  RETURN_IF_ERROR(store.Scan(keyspace, range, ReadMode::kBlocking,
+  RETURN_IF_ERROR(store.Scan(keyspace, range, ReadMode::kSequential,
                              [&](std::string_view key, std::string_view value) {
                                if (!sweep_key(key, value)) return false;
                                if (++key_count < kSweepKeyCount) return true;
@@ -123,24 +125,6 @@ Status SweepSlice(KeyValueStore& store, Keyspace keyspace, KeyRange& range, Scan
                                return false;
                              }));
   RemovePrefix(range, swept_range);
-  return {};
-}
-
-// Scans one slice. `append_row` adds the visible row of a stored entry to `run`, if it has one.
-template <typename AppendRow>
-Status ScanSlice(KeyValueStore& store, Keyspace keyspace, KeyRange& range, SliceLimit limit,
-                 ReadMode mode, RowRun& run, AppendRow append_row) {
-  run.Clear();
-  std::optional<std::string> last_key;
-  const auto visit = [&](std::string_view key, std::string_view bytes) __attribute__((flatten)) {
-    append_row(key, bytes);
-    if (run.CountKey(limit)) [[likely]]
-      return true;
-    last_key = key;
-    return false;
-  };
-  RETURN_IF_ERROR(store.Scan(keyspace, range, mode, visit));
-  if (last_key) TruncateAfter(range, *last_key);
   return {};
 }
 
@@ -180,22 +164,47 @@ Result<TransactionId> RowStore::ReadDeleter(std::string_view key, ReadMode mode)
 }
 
 Result<TransactionId> RowStore::ScanNewest(KeyRange& range, const RowReader& reader,
-                                           SliceLimit limit, ReadMode mode, RowRun& run) const {
+                                           SliceLimit limit, ReadMode mode,
+                                           StoredSlice& slice) const {
+  RETURN_IF_ERROR(store_.ReadChunk(Keyspace::kRows, range, mode, limit.key_count, slice.records));
   VisibilityFilter filter(reader, bulk_loads_);
-  const auto append_row = [&](std::string_view key, std::string_view bytes) {
-    if (const StoredRow row(bytes); filter.IsVisible(row)) run.AppendRow(key, row.value);
-  };
-  RETURN_IF_ERROR(ScanSlice(store_, Keyspace::kRows, range, limit, mode, run, append_row));
+  // The loop writes through a local pointer, because push_back() would reload the vector.
+  std::vector<KeyValue>& rows = slice.rows;
+  KeyValue* output = rows.data();
+  KeyValue* output_end = output + rows.size();
+  size_t key_count = 0;
+  for (std::string_view rest = slice.records; !rest.empty(); ++key_count) {
+    const CacheRecord record = CacheRecord::TakeFrom(rest);
+    if (!record.value) continue;
+    const StoredRow row(*record.value);
+    if (!filter.IsVisible(row)) continue;
+    if (output == output_end) [[unlikely]] {
+      const size_t row_count = rows.size();
+      rows.resize(row_count + kRowCountIncrement);
+      output = rows.data() + row_count;
+      output_end = output + kRowCountIncrement;
+    }
+    *output++ = {record.key, row.value};
+  }
+  rows.resize(output - rows.data());
+  if (range.is_reverse) std::ranges::reverse(rows);
+  slice.key_count = key_count;
   return filter.GetUndecidedId();
 }
 
 Status RowStore::ScanSuperseded(KeyRange& range, const Snapshot& snapshot, SliceLimit limit,
                                 ReadMode mode, RowRun& run) const {
-  return ScanSlice(store_, Keyspace::kHistory, range, limit, mode, run,
-                   [&](std::string_view key, std::string_view history) {
-                     if (const auto value = FindVisibleValue(history, snapshot))
-                       run.AppendRow(key, *value);
-                   });
+  run.Clear();
+  std::optional<std::string> last_key;
+  RETURN_IF_ERROR(store_.Scan(
+      Keyspace::kHistory, range, mode, [&](std::string_view key, std::string_view history) {
+        if (const auto value = FindVisibleValue(history, snapshot)) run.Append(key, value);
+        if (run.CountKey(limit)) return true;
+        last_key = key;
+        return false;
+      }));
+  if (last_key) TruncateAfter(range, *last_key);
+  return {};
 }
 
 Status RowStore::AddCommits(std::span<const WriteSet* const> write_sets,

@@ -59,11 +59,11 @@ class RowStore {
   // kInvalidTransactionId if every retained snapshot sees that deletion.
   Result<TransactionId> ReadDeleter(std::string_view key, ReadMode mode) const;
 
-  // These replace `run` by the versions of `range` that `snapshot` sees, and truncate `range` if
-  // `limit` is reached. As with point reads, ScanSuperseded() comes second. ScanNewest()
+  // These replace their output by the versions of `range` that `snapshot` sees, and truncate `range`
+  // to about `limit`. As with point reads, ScanSuperseded() comes second. ScanNewest()
   // returns the writer whose decision must be awaited before it is repeated, if there is one.
   Result<TransactionId> ScanNewest(KeyRange& range, const RowReader& reader, SliceLimit limit,
-                                   ReadMode mode, RowRun& run) const;
+                                   ReadMode mode, StoredSlice& slice) const;
   Status ScanSuperseded(KeyRange& range, const Snapshot& snapshot, SliceLimit limit, ReadMode mode,
                         RowRun& run) const;
 

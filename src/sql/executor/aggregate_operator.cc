@@ -1,3 +1,5 @@
+#include <array>
+
 #include "sql/executor/operator_factories.h"
 #include "sql/executor/sort_operator.h"
 
@@ -23,11 +25,12 @@ class AggregateOperator : public ReadingOperator<physical::Aggregate> {
     }
   }
 
-  RowView GatherArguments(const Call& call, RowView row) {
-    return GatherValues(row, call.arguments, arguments_);
+  [[gnu::always_inline]] RowView GatherArguments(const Call& call, RowView row) {
+    if (call.arguments.size() > 1) return GatherValues(row, call.arguments, arguments_);
+    return call.arguments.empty() ? RowView() : row.subspan(call.arguments[0], 1);
   }
 
-  Status Accumulate(const Call& call, RowView row, Accumulator& accumulator) {
+  [[gnu::always_inline]] Status Accumulate(const Call& call, RowView row, Accumulator& accumulator) {
     if (operation_.step == AggregateStep::kFinal) return accumulator.Merge(row[call.arguments[0]]);
     return accumulator.Add(GatherArguments(call, row));
   }
@@ -69,8 +72,17 @@ class SortedAggregateOperator final : public AggregateOperator {
   // Stops at the first row of the next group.
   Status ReadGroupRows() {
     if (!has_group_ && input_.HasRow()) StartGroup(input_.GetRow());
-    while (input_.HasRow() && HasKeyValues(input_.GetRow(), operation_.keys, key_)) {
-      RETURN_IF_ERROR(AddRow(input_.TakeRow()));
+    if (!input_.HasRow()) return {};
+    const RowView first_row = input_.GetRow();
+    const Positions keys = operation_.keys;
+    size_t row_count = 0;
+    for (; input_.HasRow() && (keys.empty() || HasKeyValues(input_.GetRow(), keys, key_));
+         input_.Advance()) {
+      ++row_count;
+    }
+    const ArgumentRows rows{first_row.data(), first_row.size(), first_row.size(), row_count};
+    for (size_t index = 0; index < accumulators_.size(); ++index) {
+      RETURN_IF_ERROR(AddRows(index, rows));
     }
     return {};
   }
@@ -89,15 +101,24 @@ class SortedAggregateOperator final : public AggregateOperator {
     }
   }
 
-  Status AddRow(RowView row) {
-    for (size_t index = 0; index < accumulators_.size(); ++index) {
-      const Call& call = operation_.calls[index];
+  // `rows` has all columns of the input.
+  Status AddRows(size_t call_index, ArgumentRows rows) {
+    const Call& call = operation_.calls[call_index];
+    Accumulator& accumulator = *accumulators_[call_index];
+    if (!call.filter && call.order.empty() && call.arguments.size() <= 1 &&
+        operation_.step != AggregateStep::kFinal) {
+      rows.argument_count = call.arguments.size();
+      if (!call.arguments.empty()) rows.first_argument += call.arguments[0];
+      return accumulator.AddRows(rows);
+    }
+    for (size_t index = 0; index < rows.row_count; ++index) {
+      const RowView row = rows.Get(index);
       if (!PassesFilter(call, row)) continue;
       if (call.order.empty()) {
-        RETURN_IF_ERROR(Accumulate(call, row, *accumulators_[index]));
+        RETURN_IF_ERROR(Accumulate(call, row, accumulator));
       } else {
-        accumulators_[index]->PreviewRow(GatherArguments(call, row));
-        RETURN_IF_ERROR(sorters_[index]->AddRow(row));
+        accumulator.PreviewRow(GatherArguments(call, row));
+        RETURN_IF_ERROR(sorters_[call_index]->AddRow(row));
       }
     }
     return {};
@@ -152,7 +173,9 @@ class SortedAggregateOperator final : public AggregateOperator {
 class HashAggregateOperator final : public AggregateOperator {
  public:
   HashAggregateOperator(const physical::Aggregate& operation, OperatorSetup& setup)
-      : AggregateOperator(operation, setup), groups_(operation.keys) {}
+      : AggregateOperator(operation, setup), groups_(operation.keys) {
+    small_integer_groups_.fill(HashIndex::kNoRow);
+  }
 
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
     if (overflow_operator_) {
@@ -176,8 +199,20 @@ class HashAggregateOperator final : public AggregateOperator {
   }
 
  private:
-  Status AddRow(RowView row) {
-    uint32_t group = groups_.Find(row);
+  // Small integers, such as a region or a status code, index an array and need no hash.
+  [[gnu::always_inline]] uint32_t FindGroup(RowView row) {
+    const Value& key = row[operation_.keys[0]];
+    if (operation_.keys.size() > 1 || key.GetKind() != ValueKind::kInteger ||
+        static_cast<uint64_t>(key.AsInteger()) >= small_integer_groups_.size()) {
+      return groups_.Find(row);
+    }
+    uint32_t& group = small_integer_groups_[key.AsInteger()];
+    if (group == HashIndex::kNoRow) group = groups_.Find(row);
+    return group;
+  }
+
+  [[gnu::always_inline]] Status AddRow(RowView row) {
+    uint32_t group = FindGroup(row);
     const size_t call_count = operation_.calls.size();
     if (group == HashIndex::kNoRow) {
       if (!overflow_rows_ &&
@@ -222,6 +257,7 @@ class HashAggregateOperator final : public AggregateOperator {
   }
 
   KeySet groups_;
+  std::array<uint32_t, 256> small_integer_groups_{};
   std::vector<AccumulatorPtr> accumulators_;  // By group, then by call.
   size_t accumulator_size_bytes_ = 0;
   size_t unmeasured_row_count_ = 0;

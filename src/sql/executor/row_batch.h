@@ -61,8 +61,9 @@ class RowBatch {
   // Removes the last rows, or appends rows of NULLs.
   void Resize(size_t row_count) {
     Reserve(row_count);
-    for (size_t index = row_count * column_count_; index < row_count_ * column_count_; ++index)
-      values_[index] = {};
+    Value* const end = values_.data() + row_count_ * column_count_;
+    for (Value* value = values_.data() + row_count * column_count_; value < end; ++value)
+      *value = {};
     row_count_ = row_count;
   }
 

@@ -161,14 +161,15 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
   }
 
   Status AddRows(std::span<const KeyValue> entries, RowBatch& batch) const {
-    size_t index = batch.GetRowCount();
+    const size_t index = batch.GetRowCount();
     batch.Resize(index + entries.size());
-    for (const KeyValue& entry : entries) {
-      const std::span<Value> row = batch.GetRow(index++);
-      RETURN_IF_ERROR(operation_.columns.Decode(entry.value, row));
-      if (operation_.yields_key) row.back() = Value::FromString(entry.key);
+    if (operation_.yields_key) {
+      for (size_t offset = 0; offset < entries.size(); ++offset) {
+        batch.GetRow(index + offset).back() = Value::FromString(entries[offset].key);
+      }
     }
-    return {};
+    return operation_.columns.GetDecoder().DecodeRows(entries, batch.GetRow(index).data(),
+                                                      batch.GetColumnCount());
   }
 
   size_t previous_max_row_count_ = 0;

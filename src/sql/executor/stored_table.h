@@ -37,6 +37,7 @@ class ColumnReader {
   Status Decode(std::string_view bytes, std::span<Value> output) const {
     return decoder_.Decode(bytes, output);
   }
+  const RowDecoder& GetDecoder() const { return decoder_; }
 
   void EncodeTo(Encoder& encoder) const { encoder.Write(columns_); }
   void DecodeFrom(Decoder& decoder) {

@@ -21,6 +21,7 @@ class FixedAccumulator final : public Accumulator {
     if (arguments[0].IsNull()) return {};
     return state_.Add(arguments[0]);
   }
+  Status AddRows(const ArgumentRows& rows) override { return AddEachRow(*this, rows); }
   Value GetPartialState() const override { return Value::FromString(Encode(state_)); }
   Status Merge(const Value& partial_state) override {
     ASSIGN_OR_RETURN(const State other, Decode<State>(partial_state.AsString()));
@@ -39,6 +40,7 @@ class CountAccumulator final : public Accumulator {
     count_ += arguments.empty() || !arguments[0].IsNull() ? 1 : 0;
     return {};
   }
+  Status AddRows(const ArgumentRows& rows) override { return AddEachRow(*this, rows); }
   Value GetPartialState() const override { return Value::FromInteger(count_); }
   Status Merge(const Value& partial_state) override {
     count_ += partial_state.AsInteger();
@@ -56,6 +58,7 @@ template <Status (*kCombine)(Value& state, const Value& value)>
 class ReducingAccumulator final : public Accumulator {
  public:
   Status Add(RowView arguments) override { return Merge(arguments[0]); }
+  Status AddRows(const ArgumentRows& rows) override { return AddEachRow(*this, rows); }
   Value GetPartialState() const override { return state_; }
   Status Merge(const Value& value) override {
     if (value.IsNull()) return {};
@@ -101,21 +104,14 @@ class ExactSum {
  public:
   int64_t GetCount() const { return count_; }
 
-  Status Add(const Value& value) {
+  [[gnu::always_inline]] Status Add(const Value& value) {
     ++count_;
     // Fewer than 2^63 integers cannot overflow, and their sum stays small in any real input.
     if (value.GetKind() == ValueKind::kInteger) {
       pending_ += value.AsInteger();
       return {};
     }
-    if (Numeric::IsSmall(value) && Numeric::GetScale(value) == pending_scale_) {
-      const Int128 sum = pending_ + Numeric::GetSmallCoefficient(value);
-      if (Numeric::IsSmallCoefficient(sum)) {
-        pending_ = sum;
-        return {};
-      }
-    }
-    return AddSlowly(value.AsNumeric());
+    return AddNumeric(value);
   }
 
   Status Merge(const ExactSum& other) {
@@ -140,6 +136,17 @@ class ExactSum {
   }
 
  private:
+  Status AddNumeric(const Value& value) {
+    if (Numeric::IsSmall(value) && Numeric::GetScale(value) == pending_scale_) {
+      const Int128 sum = pending_ + Numeric::GetSmallCoefficient(value);
+      if (Numeric::IsSmallCoefficient(sum)) {
+        pending_ = sum;
+        return {};
+      }
+    }
+    return AddSlowly(value.AsNumeric());
+  }
+
   // Adopts the scale of `number` for the values that follow.
   Status AddSlowly(const Numeric& number) {
     ASSIGN_OR_RETURN(total_, GetTotal());

@@ -31,6 +31,16 @@ struct FunctionCall {
   }
 };
 
+// The adjacent arguments of one call in each of several rows of equal width.
+struct ArgumentRows {
+  RowView Get(size_t index) const { return {first_argument + index * row_width, argument_count}; }
+
+  const Value* first_argument = nullptr;
+  size_t argument_count = 0;
+  size_t row_width = 0;
+  size_t row_count = 0;
+};
+
 // The state of one aggregate for one group. The caller applies FILTER, DISTINCT and ORDER BY.
 class Accumulator {
  public:
@@ -40,6 +50,8 @@ class Accumulator {
   virtual void PreviewRow(RowView /*arguments*/) {}
   // Adds one input row. Skips NULLs itself where the aggregate does.
   virtual Status Add(RowView arguments) = 0;
+  // Equivalent to Add() for each row. An override saves the virtual call per row.
+  virtual Status AddRows(const ArgumentRows& rows) { return AddEachRow(*this, rows); }
   // The state, as a value of TypeId::kInternal that Merge() accepts on any node.
   virtual Value GetPartialState() const = 0;
   // Equivalent to adding the rows of `partial_state` after those added so far.
@@ -48,6 +60,15 @@ class Accumulator {
   virtual Result<Value> GetResult() const = 0;
   // The approximate bytes allocated, including this object. Takes constant time.
   virtual size_t GetMemorySize() const = 0;
+
+ protected:
+  template <typename Derived>
+  static Status AddEachRow(Derived& accumulator, ArgumentRows rows) {
+    for (size_t index = 0; index < rows.row_count; ++index) {
+      RETURN_IF_ERROR(accumulator.Add(rows.Get(index)));
+    }
+    return {};
+  }
 };
 
 // The rows of one call of a set-returning function. It owns copies of its arguments.

@@ -1,6 +1,9 @@
 #include "sql/types/row_encoding.h"
 
+#include <boost/endian/conversion.hpp>
+
 #include <algorithm>
+#include <bit>
 
 #include "sql/types/numeric.h"
 
@@ -25,7 +28,9 @@ enum class Tag : uint8_t {
   kNamedOid,      // uint32_t, string
 };
 
-Tag ReadTag(Decoder& decoder) { return static_cast<Tag>(decoder.Read<uint8_t>()); }
+[[gnu::always_inline]] inline Tag ReadTag(Decoder& decoder) {
+  return static_cast<Tag>(decoder.Read<uint8_t>());
+}
 
 void EncodeNumeric(const Value& value, Encoder& encoder) {
   const Int128 coefficient = Numeric::GetSmallCoefficient(value);
@@ -102,7 +107,7 @@ void EncodeNumeric(const Value& value, Encoder& encoder) {
   }
 }
 
-void SkipValue(Decoder& decoder) {
+[[gnu::always_inline]] inline void SkipValue(Decoder& decoder) {
   switch (const Tag tag = ReadTag(decoder)) {
     case Tag::kNull:
     case Tag::kFalse:
@@ -128,8 +133,47 @@ void SkipValue(Decoder& decoder) {
   }
 }
 
-Status CheckDecoded(const Decoder& decoder) {
-  if (decoder.HasFailed()) [[unlikely]] {
+// The commonest value, an integer whose encoding lies within the next word, is decoded from that
+// word without a loop.
+class ShortInteger {
+ public:
+  explicit ShortInteger(std::string_view bytes) {
+    if (bytes.size() < sizeof(word_)) return;
+    word_ = boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(bytes.data()));
+    if (static_cast<Tag>(word_) == Tag::kInteger) end_bits_ = ~word_ & 0x8080'8080'8080'8000;
+  }
+
+  bool IsPresent() const { return end_bits_ != 0; }
+  size_t GetSize() const { return std::countr_zero(end_bits_) / 8 + 1; }
+  int64_t GetValue() const {
+    uint64_t bits = ((word_ & (end_bits_ ^ (end_bits_ - 1))) >> 8) & 0x7f7f'7f7f'7f7f'7f7f;
+    // Joins the groups of 7 bits into those of 14, 28 and 56.
+    bits = (bits & 0x007f'007f'007f'007f) | (bits & 0x7f00'7f00'7f00'7f00) >> 1;
+    bits = (bits & 0x0000'3fff'0000'3fff) | (bits & 0x3fff'0000'3fff'0000) >> 2;
+    bits = (bits & 0x0000'0000'0fff'ffff) | (bits & 0x0fff'ffff'0000'0000) >> 4;
+    return static_cast<int64_t>((bits >> 1) ^ -(bits & 1));
+  }
+
+ private:
+  uint64_t word_ = 0;
+  uint64_t end_bits_ = 0;  // Marks the bytes that can end the varint.
+};
+
+// These return the size of the first value of `bytes`, or 0 if it is malformed.
+[[gnu::noinline]] size_t MeasureValue(std::string_view bytes) {
+  Decoder decoder(bytes);
+  SkipValue(decoder);
+  return decoder.HasFailed() ? 0 : bytes.size() - decoder.GetRemainingBytes().size();
+}
+
+[[gnu::noinline]] size_t DecodeValueInto(std::string_view bytes, Value& value) {
+  Decoder decoder(bytes);
+  value = DecodeValue(decoder);
+  return decoder.HasFailed() ? 0 : bytes.size() - decoder.GetRemainingBytes().size();
+}
+
+Status CheckDecoded(bool is_decoded) {
+  if (!is_decoded) [[unlikely]] {
     return MakeError(sql_state::kDataCorrupted, "malformed row encoding");
   }
   return {};
@@ -184,7 +228,7 @@ Status ReadRow(std::string_view& input, std::span<Value> row) {
   Decoder decoder(input);
   for (Value& value : row) value = DecodeValue(decoder);
   input = decoder.GetRemainingBytes();
-  return CheckDecoded(decoder);
+  return CheckDecoded(!decoder.HasFailed());
 }
 
 RowDecoder::RowDecoder(std::span<const StoredColumn> columns) {
@@ -192,28 +236,48 @@ RowDecoder::RowDecoder(std::span<const StoredColumn> columns) {
     steps_.push_back({.column = columns[index], .output_index = index});
   }
   std::ranges::sort(steps_, {}, [](const Step& step) { return step.column.position; });
+  for (size_t index = 0; index < steps_.size(); ++index) {
+    steps_[index].advance_count =
+        steps_[index].column.position - (index == 0 ? 0 : steps_[index - 1].column.position);
+  }
+}
+
+[[gnu::always_inline]] inline bool RowDecoder::TryDecode(std::string_view bytes,
+                                                         Value* output) const {
+  size_t size = 0;  // Of the first value of `bytes`, if it is known.
+  for (const Step& step : steps_) {
+    for (uint32_t count = step.advance_count; count > 0 && !bytes.empty(); --count) {
+      if (size == 0) {
+        const ShortInteger integer(bytes);
+        size = integer.IsPresent() ? integer.GetSize() : MeasureValue(bytes);
+        if (size == 0) return false;
+      }
+      bytes.remove_prefix(std::exchange(size, 0));
+    }
+    Value& value = output[step.output_index];
+    if (const ShortInteger integer(bytes); integer.IsPresent()) [[likely]] {
+      value = Value::FromInteger(integer.GetValue());
+      size = integer.GetSize();
+    } else if (bytes.empty()) {
+      value = step.column.missing_value;
+    } else if (size = DecodeValueInto(bytes, value); size == 0) {
+      return false;
+    }
+  }
+  return true;
 }
 
 Status RowDecoder::Decode(std::string_view bytes, std::span<Value> output) const {
-  Decoder decoder(bytes);
-  uint32_t next_position = 0;
-  const Value* previous_value = nullptr;
-  for (const Step& step : steps_) {
-    Value& value = output[step.output_index];
-    for (; next_position < step.column.position && !decoder.IsAtEnd(); ++next_position) {
-      SkipValue(decoder);
-    }
-    if (previous_value != nullptr && step.column.position < next_position) {
-      value = *previous_value;
-    } else if (decoder.IsAtEnd()) {
-      value = step.column.missing_value;
-    } else {
-      value = DecodeValue(decoder);
-      ++next_position;
-    }
-    previous_value = &value;
+  return CheckDecoded(TryDecode(bytes, output.data()));
+}
+
+Status RowDecoder::DecodeRows(std::span<const KeyValue> entries, Value* output,
+                              size_t column_count) const {
+  for (const KeyValue& entry : entries) {
+    if (!TryDecode(entry.value, output)) return CheckDecoded(false);
+    output += column_count;
   }
-  return CheckDecoded(decoder);
+  return {};
 }
 
 }  // namespace snapshard::sql

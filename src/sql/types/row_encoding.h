@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sql/types/value.h"
+#include "txn/shard_access.h"
 
 namespace snapshard::sql {
 
@@ -33,11 +34,16 @@ class RowDecoder {
 
   // Sets output[i] to columns[i]. Fails with XX001. Requires: output.size() >= columns.size().
   Status Decode(std::string_view bytes, std::span<Value> output) const;
+  // The same for the value of each entry. `output` has a row of `column_count` values for each.
+  Status DecodeRows(std::span<const KeyValue> entries, Value* output, size_t column_count) const;
 
  private:
+  bool TryDecode(std::string_view bytes, Value* output) const;
+
   struct Step {
     StoredColumn column;
     uint32_t output_index = 0;
+    uint32_t advance_count = 0;  // Its position minus that of the previous step.
   };
 
   std::vector<Step> steps_;  // In order of position.

@@ -122,7 +122,7 @@ class Benchmark {
   void ReadRows() {
     const Snapshot snapshot(1, last_transaction_id_ + 1, {});
     std::string buffer;
-    RowRun run;
+    StoredSlice run;
     MeasureReads("read of an account", 100'000, [&](uint64_t account, ReadMode mode) {
       return rows_.ReadNewest(EncodeKey(kAccounts, {account}), mode, buffer).GetStatus();
     });
@@ -136,7 +136,7 @@ class Benchmark {
     Measure("scanned row", account_count_, [&] {
       for (KeyRange remaining = GetStorageRange(kAccounts); !IsEmpty(remaining);) {
         KeyRange slice = remaining;
-        CHECK(rows_.ScanNewest(slice, {snapshot}, {16384}, ReadMode::kBlocking, run).IsOk());
+        CHECK(rows_.ScanNewest(slice, {snapshot}, {1024}, ReadMode::kSequential, run).IsOk());
         RemovePrefix(remaining, slice);
       }
     });
