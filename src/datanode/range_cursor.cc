@@ -92,7 +92,8 @@ size_t RangeCursor::MergeRuns(const KeyRange& slice) {
   for (RowRun* run : {&superseded_run_, &overlay_run_, &buffered_run_}) {
     run->MergeInto(slice, rows, spare_rows_);
   }
-  size_t key_count = std::max({stored_slice_.key_count, superseded_run_.GetKeyCount(), rows.size()});
+  size_t key_count =
+      std::max({stored_slice_.key_count, superseded_run_.GetKeyCount(), rows.size()});
   RemovePrefix(remaining_range_, slice);
   RemovePrefix(copied_range_, slice);
   if (IsEmpty(copied_range_)) {

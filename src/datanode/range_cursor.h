@@ -8,9 +8,9 @@
 namespace snapshard::datanode {
 
 // Reads a range in slices. It copies the transaction's writes and the overlay's versions for a part
-// of the range on the loop's thread, and only then reads the slices of that part from the row store,
-// so a version that is written back in between is seen twice rather than missed. No store iterator
-// outlives a slice.
+// of the range on the loop's thread, and only then reads the slices of that part from the row
+// store, so a version that is written back in between is seen twice rather than missed. No store
+// iterator outlives a slice.
 //
 // Slices grow with the rows read so far. Once a read-only request has proved large, it reads the
 // store, and returns to its caller, on the scan worker.

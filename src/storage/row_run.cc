@@ -7,7 +7,8 @@
 namespace snapshard {
 namespace {
 
-// As std::partition_point(), in time that is logarithmic in the distance of the result from `first`.
+// As std::partition_point(), in time that is logarithmic in the distance of the result from
+// `first`.
 template <typename Iterator, typename Predicate>
 Iterator FindPartitionPoint(Iterator first, Iterator last, Predicate predicate) {
   ptrdiff_t step = 1;

@@ -196,13 +196,14 @@ Status RowStore::ScanSuperseded(KeyRange& range, const Snapshot& snapshot, Slice
                                 ReadMode mode, RowRun& run) const {
   run.Clear();
   std::optional<std::string> last_key;
-  RETURN_IF_ERROR(store_.Scan(
-      Keyspace::kHistory, range, mode, [&](std::string_view key, std::string_view history) {
-        if (const auto value = FindVisibleValue(history, snapshot)) run.Append(key, value);
-        if (run.CountKey(limit)) return true;
-        last_key = key;
-        return false;
-      }));
+  RETURN_IF_ERROR(store_.Scan(Keyspace::kHistory, range, mode,
+                              [&](std::string_view key, std::string_view history) {
+                                if (const auto value = FindVisibleValue(history, snapshot))
+                                  run.Append(key, value);
+                                if (run.CountKey(limit)) return true;
+                                last_key = key;
+                                return false;
+                              }));
   if (last_key) TruncateAfter(range, *last_key);
   return {};
 }

@@ -59,8 +59,8 @@ class RowStore {
   // kInvalidTransactionId if every retained snapshot sees that deletion.
   Result<TransactionId> ReadDeleter(std::string_view key, ReadMode mode) const;
 
-  // These replace their output by the versions of `range` that `snapshot` sees, and truncate `range`
-  // to about `limit`. As with point reads, ScanSuperseded() comes second. ScanNewest()
+  // These replace their output by the versions of `range` that `snapshot` sees, and truncate
+  // `range` to about `limit`. As with point reads, ScanSuperseded() comes second. ScanNewest()
   // returns the writer whose decision must be awaited before it is repeated, if there is one.
   Result<TransactionId> ScanNewest(KeyRange& range, const RowReader& reader, SliceLimit limit,
                                    ReadMode mode, StoredSlice& slice) const;

@@ -30,7 +30,8 @@ class AggregateOperator : public ReadingOperator<physical::Aggregate> {
     return call.arguments.empty() ? RowView() : row.subspan(call.arguments[0], 1);
   }
 
-  [[gnu::always_inline]] Status Accumulate(const Call& call, RowView row, Accumulator& accumulator) {
+  [[gnu::always_inline]] Status Accumulate(const Call& call, RowView row,
+                                           Accumulator& accumulator) {
     if (operation_.step == AggregateStep::kFinal) return accumulator.Merge(row[call.arguments[0]]);
     return accumulator.Add(GatherArguments(call, row));
   }

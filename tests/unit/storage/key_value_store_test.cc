@@ -98,7 +98,16 @@ void CompareWithModel(KeyValueStore& store, const Model& model) {
   }
 }
 
-// The batches are far too small to be flushed automatically, so reopening loses the unflushed ones.
+Model ReadModel(KeyValueStore& store) {
+  Model model;
+  for (size_t index = 0; index < kKeyspaceCount; ++index) {
+    const Entries entries = *ScanEntries(store, static_cast<Keyspace>(index), GetFullRange());
+    model[index].insert(entries.begin(), entries.end());
+  }
+  return model;
+}
+
+// A reopened store must equal the model as of the last flush or of a later batch.
 // If the store `ingests`, a sorted write is durable at once, with all before it.
 void CheckAgainstModel(KeyValueStoreFactory& factory, bool ingests = false) {
   const TemporaryDirectory directory;
@@ -106,21 +115,25 @@ void CheckAgainstModel(KeyValueStoreFactory& factory, bool ingests = false) {
   const Path checkpoint_path = directory.GetPath() / "checkpoint";
   std::unique_ptr<KeyValueStore> store = *factory(store_path);
   Model model;
-  Model durable_model;
+  std::vector<Model> recoverable_models(1);
   std::optional<Model> checkpoint_model;
   for (int count = *rc::gen::inRange(1, 25); count > 0; --count) {
     Draw(4) == 0 ? WriteAscendingBatch(*store, model) : WriteRandomBatch(*store, model);
+    recoverable_models.push_back(model);
     const size_t kind = Draw(12);
     if (kind == 0) {
       CHECK_OK(store->Flush());
-      durable_model = model;
+      recoverable_models = {model};
     } else if (kind == 1) {
       store.reset();
       store = *factory(store_path);
-      model = durable_model;
+      model = ReadModel(*store);
+      RC_ASSERT(std::ranges::count(recoverable_models, model) > 0);
+      recoverable_models = {model};
     } else if (kind == 2 && !checkpoint_model) {
       CHECK_OK(store->CreateCheckpoint(checkpoint_path));
-      checkpoint_model = durable_model = model;
+      checkpoint_model = model;
+      recoverable_models = {model};
     } else if (kind == 3 && ingests) {
       const std::string key = GenerateKey();
       CHECK_OK(store->WriteSorted([&](WriteBatch& batch) {
@@ -129,11 +142,12 @@ void CheckAgainstModel(KeyValueStoreFactory& factory, bool ingests = false) {
       }));
       model[static_cast<size_t>(Keyspace::kRows)][key] = "sorted";
       model[static_cast<size_t>(Keyspace::kHistory)].erase(key);
-      durable_model = model;
+      recoverable_models = {model};
     } else if (kind == 2) {
       CHECK_OK(store->InstallCheckpoint(checkpoint_path));
       RC_ASSERT(!std::filesystem::exists(checkpoint_path));
-      model = durable_model = *std::exchange(checkpoint_model, std::nullopt);
+      model = *std::exchange(checkpoint_model, std::nullopt);
+      recoverable_models = {model};
     }
     CompareWithModel(*store, model);
   }
@@ -281,6 +295,19 @@ TEST_F(RocksDbStoreTest, FreesTheSpaceOfADeletedRange) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   EXPECT_FALSE(has_large_file());
+  EXPECT_EQ(store_->EstimateKeyCount(Keyspace::kHistory), 0);
+}
+
+TEST_F(RocksDbStoreTest, StopsCountingTheKeysOfASmallDeletedHistory) {
+  const std::unique_ptr<WriteBatch> batch = store_->CreateBatch();
+  for (int index = 0; index < 1000; ++index) {
+    batch->Put(Keyspace::kHistory, fmt::format("{:05}", index), "version");
+  }
+  batch->DeleteRange(Keyspace::kHistory, "0", "1");
+  CHECK_OK(store_->Write(*batch));
+  for (int count = 0; count < 6000 && store_->EstimateKeyCount(Keyspace::kHistory) > 0; ++count) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
   EXPECT_EQ(store_->EstimateKeyCount(Keyspace::kHistory), 0);
 }
 
