@@ -2,19 +2,16 @@
 
 import psycopg
 
-# Omits the functions that only implement a type, an operator, an index method or an aggregate,
-# and those with variadic or polymorphic arguments.
+# Omits casts, and the functions with variadic or polymorphic arguments.
 FUNCTION_CALLS = """
 SELECT format('SELECT pg_catalog.%I(%s) LIMIT 0', proname,
               (SELECT string_agg(format('NULL::%s', type::regtype), ', ')
                FROM unnest(proargtypes) type))
 FROM pg_proc p
-WHERE pronamespace = 'pg_catalog'::regnamespace AND proname !~ '^binary_upgrade|_validator$'
+WHERE pronamespace = 'pg_catalog'::regnamespace
   AND NOT EXISTS (SELECT FROM pg_type t WHERE typtype = 'p' AND t.oid = ANY (proargtypes))
   AND provariadic = 0
-  AND prorettype NOT IN ('cstring'::regtype, 'internal'::regtype, 'trigger'::regtype)
-  AND obj_description(p.oid, 'pg_proc') !~ '^(implementation of|I/O|aggregate|deprecated)'
-  AND p.oid NOT IN (SELECT amproc FROM pg_amproc UNION SELECT castfunc FROM pg_cast)
+  AND prorettype <> 'trigger'::regtype AND p.oid NOT IN (SELECT castfunc FROM pg_cast)
 """
 RELATION_QUERIES = """
 SELECT format('SELECT FROM %s LIMIT 0', oid::regclass) FROM pg_class

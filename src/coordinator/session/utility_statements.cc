@@ -136,9 +136,12 @@ class UtilityRunner {
 
   Task<Status> Run(const ast::Prepare& statement) {
     portal_.command_tag = "PREPARE";
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
     std::vector<sql::Type> types;
     for (const ast::TypeName& name : statement.parameter_types) {
-      CO_ASSIGN_OR_RETURN(const sql::Type type, sql::ResolveTypeName(name));
+      CO_ASSIGN_OR_RETURN(
+          const sql::Type type,
+          sql::ResolveTypeName(session_.GetCatalog(), session_.GetAccessContext(), name));
       types.push_back(type.WithoutModifier());
     }
     auto inner = std::make_shared<ParsedStatement>(portal_.prepared->statement->GetText(),

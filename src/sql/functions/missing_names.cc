@@ -26,6 +26,23 @@ constexpr std::string_view kFunctionFamilies =
     "(brin|covar|enum|has|inet|jsonb_path|jsonb?_populate|lo|numeric|pg|range|regr|ts|txid)_.*|"
     "to_reg.*|.*(larger|smaller|range|_subdiff)|.*(to_ts|to_record|xml|xpath).*";
 
+// The functions that implement PostgreSQL's types, operators, aggregates and access methods.
+constexpr std::string_view kImplementationFamilies =
+    "(aclitem|any\\w*|array|bit|bool|box|bpchar|bytea|cash|char|cidr?|circle|cstring|date|"
+    "float[48]+|int[248]+|int2vector|interval|json(b|path)?|line|lseg|macaddr8?|multirange|name|"
+    "numeric|oid(vector)?|path|point|poly|record(_image)?|reg[a-z]+|text|tid|time(stamp)?(tz)?|"
+    "tsquery|tsvector|unknown|uuid|varbit|varchar|void|xid8?)_?(pattern_)?"
+    "(n?eq|ne|[lg][et]|cmp|pli?|mii?|mul|div|mod|u[mp]|abs|and|x?or|not|sh[lr]|(any)?cat|hash|"
+    "(ic)?(n?like|regex(eq|ne))|in|out|recv|send|typmodout|accum|avg|sum|combine|"
+    "contain(s|ed)|overlap)(text|name|int4|_.*)?|"
+    "(RI_FKey|binary_upgrade|float8|gin|gist|gtsquery|gtsvector|hash|prsd|spg)_.*|"
+    "(bt|hash)(array|bool|bpchar|char|enum|float|int|name|oid|record|text|var).*|ginarray.*|"
+    ".*(_final|finalfn|transfn|statefunc|_(sort)?support|handler(_in|_out)?|_validator|_lexize|"
+    "_typanalyze|(eq|like|cont|area|scalar..|range|join)sel)|(mic|utf8)_to_.*|.*_to_(mic|utf8)|"
+    "jsonb?_(array_element|object_field)(_text)?|jsonb_(concat|delete|delete_path)|"
+    "bool_a(ll|ny)true|btequalimage|d(cbrt|pow|sqrt)|(datetime|timedate)_pl|getpgusername|"
+    "int2int4_sum|int8(dec|inc)_.*|integer_pl_date|mul_d_interval|multirange_.*|.*_trigger";
+
 // A missing overload of a function that has others.
 struct Overload {
   std::string_view name;
@@ -107,7 +124,8 @@ bool ContainsWord(std::string_view words, std::string_view word) {
 
 bool IsMissingFunction(std::string_view name, std::span<const Type> argument_types) {
   if (FindOverloads(name).empty()) {
-    static const auto* const families = new RE2(std::string(kFunctionFamilies));
+    static const auto* const families =
+        new RE2(fmt::format("{}|{}", kFunctionFamilies, kImplementationFamilies));
     return ContainsWord(kFunctionNames, name) || RE2::FullMatch(std::string(name), *families);
   }
   return std::ranges::any_of(kOverloads, [&](const Overload& overload) {

@@ -130,3 +130,8 @@ SELECT NULL::missing;
 -- let ranking: rank ; dense_rank ; percent_rank ; cume_dist
 -- expect: 0A000
 SELECT ${ranking}(1) WITHIN GROUP (ORDER BY id) FROM a;
+
+create table row_type_source (a int);
+-- expect: 0A000
+prepare by_row (row_type_source) as select 1;
+prepare by_row (no_such_type) as select 1;
