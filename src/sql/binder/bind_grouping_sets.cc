@@ -1,4 +1,5 @@
-// ROLLUP, CUBE and GROUPING SETS, as one aggregation over a join with the list of sets.
+// ROLLUP, CUBE and GROUPING SETS, as one aggregation over a join with the list of sets. Where
+// the calls allow it, the join multiplies the partial states of the finest groups, not the rows.
 
 #include <algorithm>
 
@@ -44,6 +45,24 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::GroupingMask& no
   return result;
 }
 
+void StatementBinder::AddPartialAggregate(const Scope& scope, Aggregate& aggregate,
+                                          PlanNode& plan) {
+  Aggregate partial_step{.step = AggregateStep::kPartial};
+  for (ComputedColumn& key : aggregate.keys) {
+    const ExpressionPtr column = AddColumn(scope, "key", key.expression->type);
+    partial_step.keys.push_back({column->index, std::exchange(key.expression, column)});
+  }
+  for (AggregateCall& call : aggregate.calls) {
+    const ExpressionPtr state = AddColumn(scope, call.function.definition->name, TypeId::kInternal);
+    partial_step.calls.push_back(call);
+    partial_step.calls.back().column = state->index;
+    call.arguments = {state};
+    call.filter = nullptr;
+  }
+  aggregate.step = AggregateStep::kFinal;
+  AddParent(plan, std::move(partial_step));
+}
+
 ExpressionResult StatementBinder::ExpandGroupingSets(Scope& scope, const SelectClauses& clauses,
                                                      Aggregate& aggregate, PlanNode& plan) {
   const std::vector<GroupingSet>& sets = clauses.grouping_sets;
@@ -52,6 +71,8 @@ ExpressionResult StatementBinder::ExpandGroupingSets(Scope& scope, const SelectC
   for (size_t number = 1; number <= sets.size(); ++number) {
     numbers.rows.push_back({MakeConstant(Value::FromInteger(number), TypeId::kInt4)});
   }
+  if (!aggregate.keys.empty() && aggregate.HasPartialStates())
+    AddPartialAggregate(scope, aggregate, plan);
   // A volatile key has one value per input row.
   Project inputs;
   for (size_t index = 0; index < clauses.group_keys.size(); ++index) {

@@ -224,6 +224,8 @@ class StatementBinder {
   ExpressionResult Bind(Scope& scope, const ast::GroupingMask& node);
   // Repeats each row once per set, with NULL for the keys outside the set. Returns the set's
   // number.
+  // Aggregates `plan` by all keys, and makes `aggregate` the final step above that.
+  void AddPartialAggregate(const Scope& scope, Aggregate& aggregate, PlanNode& plan);
   ExpressionResult ExpandGroupingSets(Scope& scope, const SelectClauses& clauses,
                                       Aggregate& aggregate, PlanNode& plan);
   Status AddGroupingMasks(const Scope& scope, const SelectClauses& clauses,

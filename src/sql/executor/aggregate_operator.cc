@@ -6,7 +6,6 @@
 namespace snapshard::sql {
 namespace {
 
-using physical::AggregateStep;
 using Call = physical::Aggregate::Call;
 using AccumulatorPtr = std::unique_ptr<Accumulator>;
 

@@ -18,14 +18,15 @@ class ApplyOperator final : public ReadingOperator<physical::Apply> {
     const ApplyKind kind = operation_.kind;
     const bool is_existence_test = kind == ApplyKind::kSemi || kind == ApplyKind::kAnti;
     while (input_.HasRow() && batch.GetRowCount() < row_count_hint) {
-      if (!right_) {
+      if (!is_right_running_) {
         CO_ASSIGN_OR_RETURN(const bool passes_guard,
                             BindParameters(operation_, input_.GetRow(), state_));
         if (!passes_guard) {
           batch.MoveRow(input_.TakeRow());
           continue;
         }
-        right_ = CreateOperator(node_.children[1], state_);
+        if (!right_) right_ = CreateOperator(node_.children[1], state_);
+        is_right_running_ = true;
         is_matched_ = false;
       }
       const size_t right_hint = is_existence_test ? 1 : row_count_hint - batch.GetRowCount();
@@ -54,11 +55,13 @@ class ApplyOperator final : public ReadingOperator<physical::Apply> {
   void FinishLeftRow(RowBatch& batch) {
     if (physical::YieldsLeftRowAlone(operation_.kind, is_matched_)) batch.MoveRow(input_.GetRow());
     input_.Advance();
-    right_.reset();
+    is_right_running_ = false;
+    if (!right_->Restart()) right_.reset();
   }
 
   OperatorPtr right_;
   RowBatch right_rows_;
+  bool is_right_running_ = false;
   bool is_matched_ = false;
 };
 
@@ -77,11 +80,12 @@ class CollectedScanOperator final : public NodeOperator<physical::CollectedScan>
 
 class SubqueryResultOperator final : public ReadingOperator<physical::SubqueryResult> {
  public:
-  SubqueryResultOperator(const physical::SubqueryResult& operation, OperatorSetup& setup)
-      : ReadingOperator(operation, setup) {
-    if (operation.kind == SubqueryKind::kExists || operation.kind == SubqueryKind::kAny) {
-      result_ = Value::FromBool(false);
-    }
+  using ReadingOperator::ReadingOperator;
+
+  bool Restart() override {
+    result_ = GetEmptyResult();
+    is_finished_ = has_row_ = false;
+    return operation_.kind != SubqueryKind::kArray && input_.Restart();
   }
 
   Task<Status> Produce(RowBatch& batch, size_t /*row_count_hint*/) override {
@@ -98,6 +102,12 @@ class SubqueryResultOperator final : public ReadingOperator<physical::SubqueryRe
   }
 
  private:
+  Value GetEmptyResult() const {
+    const bool is_test =
+        operation_.kind == SubqueryKind::kExists || operation_.kind == SubqueryKind::kAny;
+    return is_test ? Value::FromBool(false) : Value();
+  }
+
   size_t GetInputHint() const {
     if (operation_.kind == SubqueryKind::kExists) return 1;
     return operation_.kind == SubqueryKind::kScalar ? 2 : kBatchRowCount;
@@ -132,7 +142,7 @@ class SubqueryResultOperator final : public ReadingOperator<physical::SubqueryRe
 
   static constexpr size_t kMaxArraySizeBytes = size_t{1} << 30;
 
-  Value result_;
+  Value result_ = GetEmptyResult();
   bool has_row_ = false;
   Row elements_;
   size_t array_size_bytes_ = 0;

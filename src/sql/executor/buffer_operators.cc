@@ -75,6 +75,14 @@ class HashLookupOperator final : public NodeOperator<physical::Cache> {
     co_return {};
   }
 
+  // With parameters, the next run may need another buffer.
+  bool Restart() override {
+    is_finished_ = is_probed_ = has_null_probe_ = false;
+    next_match_ = HashIndex::kNoRow;
+    null_candidate_count_ = 0;
+    return operation_.parameters.empty();
+  }
+
  private:
   void IndexRows(const RowBatch& batch, size_t first_row) {
     state_.AddWork(batch.GetRowCount());

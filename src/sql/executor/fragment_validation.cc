@@ -43,7 +43,7 @@ class NodeValidator {
   }
 
   bool operator()(const physical::Aggregate& aggregate) const {
-    const bool is_final = aggregate.step == physical::AggregateStep::kFinal;
+    const bool is_final = aggregate.step == AggregateStep::kFinal;
     return node_.children.size() == 1 &&
            column_count_ == aggregate.keys.size() + aggregate.calls.size() &&
            std::ranges::all_of(aggregate.calls, [&](const auto& call) {

@@ -28,8 +28,8 @@ class Operator {
   // pause. `row_count_hint` is about how many rows the caller needs; operators that lock rows lock
   // no more than that. Requires: !IsFinished(), row_count_hint > 0, and no earlier error.
   virtual Task<Status> Produce(RowBatch& batch, size_t row_count_hint) = 0;
-  // Prepares another run under the current parameters, which keeps the allocations. If it returns
-  // false, the operator must be replaced.
+  // Prepares another run, which keeps the allocations. The parameters may change until its first
+  // Produce(). If it returns false, the operator must be replaced.
   virtual bool Restart() { return false; }
   // It may become true with the last rows.
   bool IsFinished() const { return is_finished_; }

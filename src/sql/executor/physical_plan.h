@@ -142,12 +142,6 @@ struct FunctionScan {
   SNAPSHARD_FIELDS(calls)
 };
 
-enum class AggregateStep : uint8_t {
-  kComplete,
-  kPartial,  // Yields partial states.
-  kFinal,    // The only argument of each call is a partial state.
-};
-
 // Yields only the keys, then one column per call.
 struct Aggregate {
   struct Call {

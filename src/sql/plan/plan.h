@@ -121,11 +121,24 @@ struct AggregateCall {
   SNAPSHARD_FIELDS(function, arguments, filter, order)
 };
 
+enum class AggregateStep : uint8_t {
+  kComplete,
+  kPartial,  // Yields partial states.
+  kFinal,    // The only argument of each call is a partial state.
+};
+
 // Yields only its keys and calls. A key that is a plain column reference keeps that column's ID, so
 // that outer references to it stay valid. Without keys it yields exactly one row.
 struct Aggregate {
   std::vector<ComputedColumn> keys;
   std::vector<AggregateCall> calls;
+  AggregateStep step = AggregateStep::kComplete;  // A partial step may repeat a group.
+
+  // Whether it can be split into a partial and a final step.
+  bool HasPartialStates() const {
+    return std::ranges::all_of(
+        calls, [](const AggregateCall& call) { return !call.is_distinct && call.order.empty(); });
+  }
   SNAPSHARD_FIELDS(keys, calls)
 };
 

@@ -1,12 +1,11 @@
 // Builds aggregates and windows.
 
 #include "sql/executor/row_keys.h"
+#include "sql/planner/outer_join_split.h"
 #include "sql/planner/plan_builder.h"
 
 namespace snapshard::sql {
 namespace {
-
-using physical::AggregateStep;
 
 // Whether the rows of `plan` that are equal in `keys` are adjacent on each node.
 bool IsGroupedBy(const Subplan& plan, const std::vector<ColumnId>& keys) {
@@ -138,22 +137,32 @@ void DescribeGroups(Subplan& plan, const std::vector<ColumnId>& keys,
   plan.constant_columns = rename(plan.constant_columns);
 }
 
-// Aggregates each group's rows there, and combines the partial states on the coordinator.
-void AddTwoStepAggregate(PlanBuilder& builder, Subplan& plan, physical::Aggregate aggregate,
-                         const std::vector<ColumnId>& columns) {
-  physical::Aggregate final_step{
-      .step = AggregateStep::kFinal,
-      .keys = MakePositions(std::span(columns).first(aggregate.keys.size()))};
-  for (size_t index = 0; index < aggregate.calls.size(); ++index) {
-    final_step.calls.push_back({.function = aggregate.calls[index].function,
-                                .arguments = {columns[aggregate.keys.size() + index]}});
-  }
-  aggregate.step = AggregateStep::kPartial;
-  builder.AddReplacingNode(plan, std::move(aggregate), columns);
+// Combines the partial states of `operation`, which `plan` yields, on the coordinator.
+void AddFinalStep(PlanBuilder& builder, Subplan& plan, const Aggregate& operation) {
+  physical::Aggregate final_step{.step = AggregateStep::kFinal};
+  for (const ComputedColumn& key : operation.keys) final_step.keys.emplace_back(key.column);
+  for (const AggregateCall& call : operation.calls)
+    final_step.calls.push_back({.function = call.function, .arguments = {call.column}});
   plan.ForgetOrder();
   builder.Gather(plan);
   plan.constant_columns.clear();
-  builder.AddReplacingNode(plan, std::move(final_step), columns);
+  builder.AddReplacingNode(plan, std::move(final_step), plan.node.columns);
+}
+
+// Aggregates the parts of an outer join's rows separately, each where they are.
+std::optional<Subplan> BuildSplitAggregate(const Aggregate& operation, const PlanNode& child,
+                                           PlanBuilder& builder) {
+  if (operation.step == AggregateStep::kFinal || !operation.HasPartialStates()) return std::nullopt;
+  Aggregate partial_step = operation;
+  partial_step.step = AggregateStep::kPartial;
+  std::vector<Subplan> parts;
+  for (PlanNode& input : SplitReplicatedOuterJoin(child, builder.GetAnalysis()))
+    parts.push_back(builder.Build(MakeNode(partial_step, std::move(input)), {}));
+  if (parts.empty()) return std::nullopt;
+  std::vector<ColumnId> columns = parts[0].node.columns;
+  Subplan plan = BuildAppend(builder, std::move(parts), std::move(columns));
+  if (operation.step == AggregateStep::kComplete) AddFinalStep(builder, plan, operation);
+  return plan;
 }
 
 }  // namespace
@@ -170,13 +179,15 @@ Subplan BuildNode(const Aggregate& operation, const BuildArguments& arguments) {
     }
     return plan;
   }
+  if (std::optional<Subplan> plan = BuildSplitAggregate(operation, node.children[0], builder))
+    return *std::move(plan);
   const std::optional<PlanNode> extreme_row =
       MakeExtremeRowInput(operation, node.children[0], builder.GetAnalysis());
   Request child_request{.columns = builder.AddReferences(node, {})};
   Subplan plan = builder.Build(extreme_row ? *extreme_row : node.children[0], child_request);
 
   InputColumns inputs(builder, plan);
-  physical::Aggregate aggregate;
+  physical::Aggregate aggregate{.step = operation.step};
   std::vector<ColumnId> keys;
   std::vector<ColumnId> columns;
   for (const ComputedColumn& key : operation.keys) {
@@ -205,15 +216,15 @@ Subplan BuildNode(const Aggregate& operation, const BuildArguments& arguments) {
       (!IsGroupedBy(plan, keys) || !plan.IsPartitionedBy(keys))) {
     AddSort(builder, plan, MakeAscendingOrdering(keys));
   }
-  if (needs_all_rows) builder.Gather(plan);
+  if (needs_all_rows || operation.step == AggregateStep::kFinal) builder.Gather(plan);
 
   const bool is_input_sorted = aggregate.is_input_sorted = IsGroupedBy(plan, keys);
-  if (plan.IsPartitionedBy(keys)) {
-    builder.AddReplacingNode(plan, std::move(aggregate), columns);
-    DescribeGroups(plan, keys, columns, is_input_sorted);
-  } else {
-    AddTwoStepAggregate(builder, plan, std::move(aggregate), columns);
-  }
+  const bool needs_final_step =
+      operation.step == AggregateStep::kComplete && !plan.IsPartitionedBy(keys);
+  if (needs_final_step) aggregate.step = AggregateStep::kPartial;
+  builder.AddReplacingNode(plan, std::move(aggregate), columns);
+  DescribeGroups(plan, keys, columns, is_input_sorted);
+  if (needs_final_step) AddFinalStep(builder, plan, operation);
   return plan;
 }
 

@@ -71,7 +71,8 @@ class JoinBuilder {
           return entry->Has(Expression::kAsync) || analysis_.HasCorrelatedSubquery(entry);
         });
     const bool is_single_row =
-        left.row_count <= kMaxRowCountForRepeatedScans && !HasSideEffects(right_node_);
+        left.row_count <= (conjuncts_.empty() ? 1 : kMaxRowCountForRepeatedScans) &&
+        !HasSideEffects(right_node_);
     if (!needs_apply && !is_indexed && !is_single_row && !builder_.IsLoopInvariant(right_node_)) {
       return BuildHashJoin(std::move(left));
     }

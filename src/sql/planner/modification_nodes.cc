@@ -62,8 +62,7 @@ Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference&
   ColumnSet write_columns = columns;
   RequestTargetRow(builder, target, write_columns);
   const ColumnSet input_columns = builder.AddReferences(node, write_columns);
-  const auto build_write = [&](const PlanNode& input) {
-    Subplan plan = builder.Build(input, {.columns = input_columns});
+  const auto add_write = [&](Subplan& plan) {
     plan.ForgetOrder();
     builder.AddProjection(plan, new_values, &write_columns);
     // Every replica finds the same rows, so each can change its own.
@@ -72,31 +71,36 @@ Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference&
     }
     AddOldRowWrite(builder, plan, change, needs_rows ? ApplyKind::kSemi : ApplyKind::kEffect);
     if (needs_rows) builder.KeepColumns(plan, columns);
+  };
+  const auto build_write = [&](const PlanNode& input) {
+    Subplan plan = builder.Build(input, {.columns = input_columns});
+    add_write(plan);
     return plan;
   };
 
+  // Where it can, one request both finds and changes a row.
   const PlanNode& child = node.children[0];
-  const Join* lookup = FindTargetLookup(builder, child, target);
-  Subplan plan;
-  if (lookup != nullptr && std::ranges::all_of(new_values, [&](const ComputedColumn& value) {
-        return builder.IsSelfContained(value.expression);
-      })) {
-    // One request both finds and changes a row.
+  const bool is_self_contained = std::ranges::all_of(new_values, [&](const ComputedColumn& value) {
+    return builder.IsSelfContained(value.expression);
+  });
+  const ApplyKind kind = needs_rows ? ApplyKind::kInner : ApplyKind::kEffect;
+  std::optional<Subplan> plan;
+  if (const Join* lookup = is_self_contained ? FindTargetLookup(builder, child, target) : nullptr) {
     const PlanNode rows = MakeFilter(SplitConjuncts(lookup->condition), child.children[1]);
     ColumnSet left_columns = builder.GetAnalysis().GetOuterColumns(rows);
     AddColumns(input_columns, left_columns);
     plan = builder.Build(child.children[0], {.columns = left_columns});
-    plan.ForgetOrder();
-    builder.KeepColumns(plan, left_columns);
+    plan->ForgetOrder();
+    builder.KeepColumns(*plan, left_columns);
     // A row count of 1 keeps the look-up from being cached.
-    plan.row_count = 1;
-    builder.AddApply(plan, needs_rows ? ApplyKind::kInner : ApplyKind::kEffect, nullptr,
-                     [&] { return build_write(rows); });
-  } else {
-    plan = build_write(child);
+    plan->row_count = 1;
+    builder.AddApply(*plan, kind, nullptr, [&] { return build_write(rows); });
+  } else if (is_self_contained) {
+    plan = BuildAtGlobalKey(builder, child, input_columns, kind, add_write);
   }
-  AddFollowUps(builder, plan, change);
-  return plan;
+  if (!plan) plan = build_write(child);
+  AddFollowUps(builder, *plan, change);
+  return *std::move(plan);
 }
 
 // Plans ON CONFLICT for one proposed row, whose values are outer columns.

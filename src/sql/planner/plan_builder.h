@@ -111,6 +111,16 @@ Subplan BuildNode(const BuildIndex& operation, const BuildArguments& arguments);
 Subplan BuildNode(const Join& operation, const BuildArguments& arguments);
 Subplan BuildNode(const SetOperation& operation, const BuildArguments& arguments);
 
+// Returns one subplan of the rows of `inputs`, which have the same number of columns.
+Subplan BuildAppend(PlanBuilder& builder, std::vector<Subplan> inputs,
+                    std::vector<ColumnId> columns);
+
+// If `node` finds its rows by the keys of a global index, builds it with `add_operators` in the
+// request that reads `columns` of each row. `kind` joins that request's result to the entries.
+std::optional<Subplan> BuildAtGlobalKey(PlanBuilder& builder, const PlanNode& node,
+                                        const ColumnSet& columns, physical::ApplyKind kind,
+                                        absl::FunctionRef<void(Subplan&)> add_operators);
+
 // Sorts `plan` on each of its nodes unless it is already in `order`, and requires that order.
 void AddSort(PlanBuilder& builder, Subplan& plan, const Ordering& order,
              const std::optional<RowLimit>& limit = std::nullopt);

@@ -25,33 +25,6 @@ bool IsStrict(const Expression& expression, const ColumnSet& columns) {
          });
 }
 
-// Whether `conjunct` is not TRUE when all of `columns` are NULL.
-bool RejectsNulls(const Expression& conjunct, const ColumnSet& columns) {
-  const auto rejects = [&](const ExpressionPtr& part) { return RejectsNulls(*part, columns); };
-  if (conjunct.kind == kAnd) return std::ranges::any_of(conjunct.arguments, rejects);
-  if (conjunct.kind == kOr) return std::ranges::all_of(conjunct.arguments, rejects);
-  const bool tests_operand = conjunct.kind == kIsNotNull ||
-                             (conjunct.kind == kAny && conjunct.function.definition == nullptr);
-  return IsStrict(tests_operand ? *conjunct.arguments[0] : conjunct, columns);
-}
-
-// Whether a condition has the same result for all values of the type that compare equal. It does
-// not for 1.0 and 1.00, unless it only compares them.
-bool IsUniformWithinGroups(const Expression& conjunct) {
-  const auto is_operand = [](const ExpressionPtr& argument) {
-    return GetColumn(argument) || !argument->Has(Expression::kUsesColumns);
-  };
-  if ((conjunct.kind == kComparison || conjunct.kind == kAny) &&
-      std::ranges::all_of(conjunct.arguments, is_operand)) {
-    return true;
-  }
-  bool is_uniform = true;
-  VisitExpression(conjunct, [&](const Expression& part) {
-    is_uniform &= part.kind != kColumn || IsKeyDecodable(part.type);
-  });
-  return is_uniform;
-}
-
 // Handles one node, whose own Filter has been removed.
 class NodePusher {
  public:
@@ -218,6 +191,30 @@ void SimplifyOuterJoin(Join& join, PlanNode& node, const Conjuncts& conjuncts) {
 }
 
 }  // namespace
+
+bool RejectsNulls(const Expression& conjunct, const ColumnSet& columns) {
+  const auto rejects = [&](const ExpressionPtr& part) { return RejectsNulls(*part, columns); };
+  if (conjunct.kind == kAnd) return std::ranges::any_of(conjunct.arguments, rejects);
+  if (conjunct.kind == kOr) return std::ranges::all_of(conjunct.arguments, rejects);
+  const bool tests_operand = conjunct.kind == kIsNotNull ||
+                             (conjunct.kind == kAny && conjunct.function.definition == nullptr);
+  return IsStrict(tests_operand ? *conjunct.arguments[0] : conjunct, columns);
+}
+
+bool IsUniformWithinGroups(const Expression& conjunct) {
+  const auto is_operand = [](const ExpressionPtr& argument) {
+    return GetColumn(argument) || !argument->Has(Expression::kUsesColumns);
+  };
+  if ((conjunct.kind == kComparison || conjunct.kind == kAny) &&
+      std::ranges::all_of(conjunct.arguments, is_operand)) {
+    return true;
+  }
+  bool is_uniform = true;
+  VisitExpression(conjunct, [&](const Expression& part) {
+    is_uniform &= part.kind != kColumn || IsKeyDecodable(part.type);
+  });
+  return is_uniform;
+}
 
 PlanNode PushDownPredicates(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis,
                             const ColumnSet& order_columns) {

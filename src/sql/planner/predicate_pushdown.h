@@ -16,4 +16,11 @@ void DeriveConstantConditions(const Conjuncts& conjuncts, const Conjuncts& equal
                               const ColumnSet& columns, StatementAnalysis& analysis,
                               Conjuncts& derived);
 
+// Whether `conjunct` is not TRUE when all of `columns` are NULL.
+bool RejectsNulls(const Expression& conjunct, const ColumnSet& columns);
+
+// Whether a condition has the same result for all values of the type that compare equal. It does
+// not for 1.0 and 1.00, unless it only compares them.
+bool IsUniformWithinGroups(const Expression& conjunct);
+
 }  // namespace snapshard::sql

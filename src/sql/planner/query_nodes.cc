@@ -34,7 +34,8 @@ Subplan MakeRowScan(PlanBuilder& builder, const TableReference& source, physical
 
 // Reads the entries on their groups, and then the rows on theirs.
 Subplan BuildGlobalIndexScan(PlanBuilder& builder, const TableReference& source, AccessPath& path,
-                             const ColumnSet& requested_columns) {
+                             const ColumnSet& requested_columns, physical::ApplyKind kind,
+                             absl::FunctionRef<void(Subplan&)> add_operators) {
   const ColumnDefinition& distribution = source.table->columns[*source.table->distribution_column];
   const ColumnId key = builder.AddColumn("row_key", TypeId::kBytea);
   const ColumnId distribution_value = builder.AddColumn(distribution.name, distribution.type);
@@ -43,12 +44,13 @@ Subplan BuildGlobalIndexScan(PlanBuilder& builder, const TableReference& source,
       builder.MakeLeaf(std::move(path.scan), {key, distribution_value}, Site::kDataNodes);
   builder.SetRoute(plan, path.route);
   const StatementAnalysis& analysis = builder.GetAnalysis();
-  builder.AddApply(plan, physical::ApplyKind::kInner, nullptr, [&] {
+  builder.AddApply(plan, kind, nullptr, [&] {
     Subplan rows = MakeRowScan(
         builder, source,
         {.row_key = analysis.MakeReference(key), .is_point = true, .table = source.table},
         {RouteKind::kKey, analysis.MakeReference(distribution_value)}, requested_columns);
     builder.AddFilter(rows, path.remaining_conjuncts);
+    add_operators(rows);
     return rows;
   });
   return plan;
@@ -62,34 +64,6 @@ void FlattenAppend(PhysicalNode node, std::vector<PhysicalNode>& children) {
   }
 }
 
-// Returns one subplan of the rows of `inputs`, which have the same number of columns.
-Subplan BuildAppend(PlanBuilder& builder, std::vector<Subplan> inputs,
-                    std::vector<ColumnId> columns) {
-  const bool is_distributed = std::ranges::all_of(inputs, [](const Subplan& input) {
-    return input.site == Site::kDataNodes && input.route.kind == RouteKind::kAllGroups;
-  });
-  const bool is_anywhere = std::ranges::all_of(
-      inputs, [](const Subplan& input) { return input.site == Site::kAnywhere; });
-  const Site site = is_distributed ? Site::kDataNodes
-                    : is_anywhere  ? Site::kAnywhere
-                                   : Site::kCoordinator;
-  Subplan plan = builder.MakeLeaf(physical::Append{}, std::move(columns), site);
-  for (size_t index = 0; index < plan.node.columns.size() && is_distributed; ++index) {
-    const auto is_distribution_column = [&](const Subplan& input) {
-      return input.distribution_columns.contains(input.node.columns[index]);
-    };
-    if (std::ranges::all_of(inputs, is_distribution_column))
-      plan.distribution_columns.insert(plan.node.columns[index]);
-  }
-  for (Subplan& input : inputs) {
-    if (site == Site::kCoordinator) builder.Gather(input);
-    plan.is_large_scan |= input.is_large_scan;
-    plan.acquires_locks |= input.acquires_locks;
-    FlattenAppend(std::move(input.node), plan.node.children);
-  }
-  return plan;
-}
-
 Subplan BuildPath(PlanBuilder& builder, const TableReference& source, AccessPath path,
                   const Request& request) {
   ColumnSet columns = request.columns;
@@ -98,7 +72,8 @@ Subplan BuildPath(PlanBuilder& builder, const TableReference& source, AccessPath
   }
   Subplan plan;
   if (path.scan.index != nullptr && path.scan.index->is_global) {
-    plan = BuildGlobalIndexScan(builder, source, path, columns);
+    plan = BuildGlobalIndexScan(builder, source, path, columns, physical::ApplyKind::kInner,
+                                [](Subplan&) {});
   } else {
     plan = MakeRowScan(builder, source, std::move(path.scan), path.route, columns);
     plan.order = std::move(path.order);
@@ -147,6 +122,50 @@ void AddDistinct(PlanBuilder& builder, Subplan& plan, const std::vector<ColumnId
 }
 
 }  // namespace
+
+Subplan BuildAppend(PlanBuilder& builder, std::vector<Subplan> inputs,
+                    std::vector<ColumnId> columns) {
+  const bool is_distributed = std::ranges::all_of(inputs, [](const Subplan& input) {
+    return input.site == Site::kDataNodes && input.route.kind == RouteKind::kAllGroups;
+  });
+  const bool is_anywhere = std::ranges::all_of(
+      inputs, [](const Subplan& input) { return input.site == Site::kAnywhere; });
+  const Site site = is_distributed ? Site::kDataNodes
+                    : is_anywhere  ? Site::kAnywhere
+                                   : Site::kCoordinator;
+  Subplan plan = builder.MakeLeaf(physical::Append{}, std::move(columns), site);
+  for (size_t index = 0; index < plan.node.columns.size() && is_distributed; ++index) {
+    const auto is_distribution_column = [&](const Subplan& input) {
+      return input.distribution_columns.contains(input.node.columns[index]);
+    };
+    if (std::ranges::all_of(inputs, is_distribution_column))
+      plan.distribution_columns.insert(plan.node.columns[index]);
+  }
+  for (Subplan& input : inputs) {
+    if (site == Site::kCoordinator) builder.Gather(input);
+    plan.is_large_scan |= input.is_large_scan;
+    plan.acquires_locks |= input.acquires_locks;
+    FlattenAppend(std::move(input.node), plan.node.children);
+  }
+  return plan;
+}
+
+std::optional<Subplan> BuildAtGlobalKey(PlanBuilder& builder, const PlanNode& node,
+                                        const ColumnSet& columns, physical::ApplyKind kind,
+                                        absl::FunctionRef<void(Subplan&)> add_operators) {
+  const auto* filter = std::get_if<Filter>(&node.operation);
+  if (filter == nullptr || !builder.IsSelfContained(filter->condition)) return std::nullopt;
+  const auto* scan = std::get_if<TableScan>(&node.children[0].operation);
+  if (scan == nullptr) return std::nullopt;
+  AccessPath path =
+      ChooseAccessPath(scan->source, SplitConjuncts(filter->condition), {}, builder.GetAnalysis());
+  if (path.scan.index == nullptr || !path.scan.index->is_global || !path.scan.is_point)
+    return std::nullopt;
+  ColumnSet read_columns = columns;
+  for (const ExpressionPtr& conjunct : path.remaining_conjuncts)
+    builder.GetAnalysis().AddReferences(conjunct, read_columns);
+  return BuildGlobalIndexScan(builder, scan->source, path, read_columns, kind, add_operators);
+}
 
 std::vector<OrderedPosition> MakePositions(const Ordering& order) {
   std::vector<OrderedPosition> positions;

@@ -32,3 +32,18 @@ select sum(x) over (order by n range -1 preceding) from t;
 select ntile(0) over () from t;
 select * from (select g, n, row_number() over (partition by g order by x desc, n) as rank from t) s where rank <= 2 and g > 4;
 select k, sum(sum(x)) over (order by k) from t group by k;
+
+-- Outer joins that preserve replicated rows, of which some have no match.
+create table labels (k int primary key, name text, weight numeric) distribute by replication;
+insert into labels values (0, 'zero', 1.0), (1, 'one', 0.5), (2, 'two', 0.50), (3, null, null), (9, 'nine', 99);
+create table notes (g int, n int, body text, primary key (g, n));
+insert into notes select g, n, s from t where (g + n) % 3 = 0 and g <> 2;
+-- let preserved: labels l ; (values (1, 'one', 0.5), (1, 'one', 0.5), (7, 'seven', 1), (null, 'none', 2)) l (k, name, weight)
+-- let matches: t.k = l.k ; t.k = l.k and l.name <> 'one' and t.n > 7 ; t.x > l.weight ; t.x::text = l.weight::text ; t.k = l.k and false
+-- let further: ; left join notes o on o.g = t.g and o.n = t.n ; left join notes o on o.g = coalesce(t.g, 1) ; where t.k is null or t.n = 1
+-- let grouping: name ; rollup (name, t.s) ; cube (t.g % 2, name) ; grouping sets ((name), (name, t.g))
+select name, count(*), count(t.*), sum(x) filter (where t.n > 2), max(weight) = 99, sum(coalesce(t.n, 100)) from ${preserved} left join t on ${matches} ${further} group by ${grouping};
+select count(*), count(t.n), min(name), avg(x) from ${preserved} left join t on ${matches} ${further};
+select name, count(distinct t.g) from labels l left join t on t.k = l.k group by rollup (name);
+select w, (select count(*) - count(t.n) from labels l left join t on t.k = l.k and t.n > w) from generate_series(5, 9) w;
+select k, s, count(*), avg(x), cardinality(array_agg(n)), stddev(n) from t where ${where} group by cube (k, s) having k is null or k > 0;

@@ -88,3 +88,15 @@ select * from users;
 create sequence numbers;
 select id, nextval('numbers') from users order by email desc, id limit 3;
 select nextval('numbers');
+
+-- Changes of rows that a global index finds.
+create table handles (id int primary key, handle text unique, amount int);
+insert into handles select g, 'h' || g, g from generate_series(1, 9) g;
+-- let found: handle = 'h1' ; handle = 'h2' and amount > 100 ; handle in ('h3', 'h4', 'h3', 'none') ; handle = null ; handle = 'h5' or handle = 'h6'
+update handles set amount = amount + 1 where ${found};
+update handles set id = id + 100, amount = (select count(*) from handles) where ${found} returning *;
+with changed as (update handles set amount = -amount where ${found} returning amount) select sum(amount) from changed;
+update handles set handle = 'h8' where handle = 'h7';
+update handles set handle = 'renamed' where handle = 'h7' returning id, handle;
+delete from handles where ${found} returning id;
+select * from handles where handle in ('h1', 'h2', 'h7', 'h9', 'renamed');

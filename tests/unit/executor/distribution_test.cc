@@ -125,6 +125,19 @@ TEST(DistributionTest, OrderedReadsStopAtTheirLimit) {
 TEST(DistributionTest, ReportsRunOnDataNodes) {
   const TestCase kTestCases[] = {
       {"SELECT sum(balance), count(*) FROM accounts", {}, "200000|2000", 8, 2000, 8},
+      {"SELECT count(*) FROM accounts GROUP BY ROLLUP (region) ORDER BY 1 DESC LIMIT 2",
+       {},
+       "2000\n200",
+       8,
+       2000,
+       80},
+      {"SELECT count(*), count(amount) FROM regions r LEFT JOIN accounts a ON region = r.id + 1 "
+       "LEFT JOIN entries ON account_id = a.id",
+       {},
+       "9001|9000",
+       17,
+       25000,
+       100},
       {"SELECT count(DISTINCT region) FROM accounts", {}, "10", 8, 2000, 80},
       {"SELECT name, count(*) FROM accounts LEFT JOIN regions r ON r.id = region GROUP BY 1 ORDER "
        "BY 1 LIMIT 1",
@@ -243,6 +256,7 @@ TEST(DistributionTest, JoinsOnKeysLookRowsUp) {
 
 TEST(DistributionTest, WritesTouchOnlyTheirGroups) {
   const TestCase kTestCases[] = {
+      {"UPDATE accounts SET note = 'paid' WHERE email = '900@' RETURNING id", {}, "900", 2, 3, 2},
       {"UPDATE accounts SET balance = balance + $1 WHERE id = $2", {"5", "7"}, "1", 1, 1, 0},
       {"SELECT balance FROM accounts WHERE id = $1 FOR UPDATE", {"7"}, "105", 1, 1, 1},
       {"INSERT INTO entries VALUES ($1, $2, $3) RETURNING amount", {"7", "6", "1"}, "1", 1, 0, 0},
