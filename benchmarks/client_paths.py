@@ -84,8 +84,7 @@ def start_server(system: str, port: int) -> contextlib.AbstractContextManager[Se
     return servers.start_snapshard(Path(system), port, group_count=4, coordinator_count=1)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_system_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "systems",
         nargs="*",
@@ -93,8 +92,21 @@ def main() -> None:
         help='"postgres", or the path of a snapshard executable',
     )
     parser.add_argument("--rounds", type=parse_positive_integer, default=3)
-    parser.add_argument("--accounts", type=parse_positive_integer, default=1_000_000)
     parser.add_argument("--port", type=parse_positive_integer, default=25432)
+
+
+def print_table(systems: list[str], results: dict[tuple[str, str], list[str]]) -> None:
+    """`results` has the cells of all rounds, by case and system."""
+    print("| Case |", " | ".join(Path(system).name for system in systems), "|")
+    print("|---" * (len(systems) + 1) + "|")
+    for name in dict.fromkeys(name for name, _ in results):
+        print(f"| {name} |", " | ".join(", ".join(results[name, system]) for system in systems), "|")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_system_arguments(parser)
+    parser.add_argument("--accounts", type=parse_positive_integer, default=1_000_000)
     arguments = parser.parse_args()
 
     results: dict[tuple[str, str], list[str]] = defaultdict(list)
@@ -102,11 +114,7 @@ def main() -> None:
         with start_server(system, arguments.port) as server:
             for name, result in run_cases(server, arguments.accounts):
                 results[name, system].append(result)
-    print("| Case |", " | ".join(Path(system).name for system in arguments.systems), "|")
-    print("|---" * (len(arguments.systems) + 1) + "|")
-    for name in CASES:
-        cells = (", ".join(results[name, system]) for system in arguments.systems)
-        print(f"| {name} |", " | ".join(cells), "|")
+    print_table(arguments.systems, results)
 
 
 if __name__ == "__main__":
