@@ -1,5 +1,6 @@
 #include "datanode/request.h"
 
+#include "datanode/provisional_access.h"
 #include "datanode/request_access.h"
 
 namespace snapshard::datanode {
@@ -120,7 +121,11 @@ Task<> Request::Run() {
 
 Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
   CO_RETURN_IF_ERROR(CheckSnapshotRetention());
-  RequestAccess access(*this);
+  RequestAccess request_access(*this);
+  ProvisionalAccess provisional_access(request_access);
+  ShardAccess& access = message_.is_snapshot_provisional
+                            ? static_cast<ShardAccess&>(provisional_access)
+                            : request_access;
   CO_ASSIGN_OR_RETURN(const auto execution,
                       fragment_->Start(arguments, message_.skipped_row_count, access));
   while (true) {
@@ -129,6 +134,7 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
     CO_RETURN_IF_ERROR(fatal_error_);
     // A snapshot that is retained now was retained during every read so far.
     CO_RETURN_IF_ERROR(CheckSnapshotRetention());
+    CO_RETURN_IF_ERROR(provisional_access.CheckResult());
     if (!chunk.IsOk() || chunk->is_last) co_return std::move(chunk);
     owner_.SendReply(Response{.request_id = request_id_, .chunk = *std::move(chunk)});
     while (!std::exchange(is_fetch_pending_, false)) co_await signal_.Wait();

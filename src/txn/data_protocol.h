@@ -67,6 +67,8 @@ struct Execute {
   bool has_no_other_locks = false;
   // Prepare after the fragment has succeeded, and send the last chunk as the vote.
   bool prepares = false;
+  // Fail unless the result is the same under every later snapshot.
+  bool is_snapshot_provisional = false;
   uint32_t lock_timeout_ms = 0;
   uint64_t skipped_row_count = 0;
   uint64_t fragment_id = 0;
@@ -74,7 +76,8 @@ struct Execute {
 
   SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot_version, command_id,
                    locking_request_count, acquires_locks, has_no_other_locks, prepares,
-                   lock_timeout_ms, skipped_row_count, fragment_id, arguments)
+                   is_snapshot_provisional, lock_timeout_ms, skipped_row_count, fragment_id,
+                   arguments)
 };
 
 // Withdraws has_no_other_locks from the transaction's outstanding requests, because it is now

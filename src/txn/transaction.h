@@ -88,6 +88,10 @@ class Transaction {
   // Sends `request` at once, so that several streams run in parallel. A group runs the requests
   // that acquire locks in the order of these calls, each to its end.
   virtual std::unique_ptr<ResultStream> Execute(FragmentRequest request) = 0;
+  // Replaces the snapshot and the catalog of TransactionService::BeginProvisionally() by ones with
+  // every commit that was acknowledged before this call. A request that was sent earlier either
+  // fails, and must be rolled back, or has the result that it would have under the new snapshot.
+  virtual Task<Status> ConfirmSnapshot() = 0;
   // Takes a second snapshot, with every commit that was recorded before this call, for integrity
   // checks that must also see rows committed since the transaction began.
   virtual Task<Status> TakeLatestSnapshot() = 0;
@@ -142,6 +146,10 @@ class TransactionService {
 
   // The snapshot includes every commit that was acknowledged before this call.
   virtual Task<Result<std::unique_ptr<Transaction>>> Begin() = 0;
+  // Begins at once with a snapshot that may be outdated, or returns null if that needs the manager.
+  // Until ConfirmSnapshot() has succeeded, the transaction can only send requests that acquire
+  // locks and are not final, or abort.
+  virtual std::unique_ptr<Transaction> BeginProvisionally() = 0;
   // As Begin(), but with the age of a failed transaction of this loop, and after a bounded wait in
   // the queues of its contended rows. Requires: that transaction has ended, and is retried once.
   virtual Task<Result<std::unique_ptr<Transaction>>> BeginClientRetry(ConflictHistory history) = 0;

@@ -165,8 +165,8 @@ Task<Status> Session::HandleExecute(std::string_view body) {
     const bool runs_to_end = message.row_limit == 0 || portal->result == nullptr ||
                              (prepared.plan != nullptr && prepared.plan->acquires_locks);
     const bool is_last = runs_to_end && CanMarkLastStatement() && Lookahead(state_).IsCommitNext();
-    CO_RETURN_IF_ERROR(
-        co_await StartPortal(state_, *portal, {is_last, executed_statement_count_ > 0}));
+    CO_RETURN_IF_ERROR(co_await StartPortal(
+        state_, *portal, {is_last, executed_statement_count_ > 0, IsSyncNext(state_.connection)}));
     if (!is_last && !IsSyncNext(state_.connection) && early_statements_.SendRequests(*portal))
       StartExecutesEarly();
   } else if (portal->result == nullptr) {

@@ -1,5 +1,6 @@
 #include "coordinator/session/statement_runner.h"
 
+#include "common/metrics.h"
 #include "coordinator/session/session_host.h"
 #include "coordinator/session/utility_statements.h"
 #include "coordinator/session/value_formats.h"
@@ -11,6 +12,10 @@ namespace {
 namespace ast = sql::ast;
 
 constexpr size_t kMaxDataRowSize = size_t{1} << 30;
+
+Counter repeated_statement_counter(
+    "coordinator_repeated_first_statements_total",
+    "Statements that started under a provisional snapshot, and ran again under the confirmed one.");
 
 std::string_view GetCommandName(sql::CommandKind command) {
   constexpr std::array<std::string_view, 4> kNames = {"SELECT", "INSERT", "UPDATE", "DELETE"};
@@ -53,6 +58,27 @@ Status WriteDataRow(const Portal& portal, sql::RowView row, const sql::SessionSe
   output.resize(start_size);
   return MakeError(sql_state::kProgramLimitExceeded, "result row exceeds the limit of {} bytes",
                    kMaxDataRowSize);
+}
+
+// Runs a transaction's first statement while its snapshot is being taken. Returns false, with the
+// statement undone, if the result could differ under that snapshot.
+Task<Result<bool>> RunProvisionally(SessionState& session, Portal& portal) {
+  TransactionBlock& block = session.block;
+  PreparedStatement& prepared = *portal.prepared;
+  const std::shared_ptr<const PlannedStatement> plan = prepared.plan;
+  const auto is_plan_valid = [&] {
+    return plan->IsValidFor(block.GetCatalog(), session.GetAccessContext());
+  };
+  const CommandId command_id = block.GetTransaction().StartCommand();
+  const bool is_started =
+      is_plan_valid() && StartQuery(session, portal, prepared, {portal.parameters}).IsOk();
+  if (is_started) portal.rows->StartRefill(session.host.GetLoop());
+  CO_RETURN_IF_ERROR(co_await block.ConfirmSnapshot());
+  if (is_started && is_plan_valid() && (co_await portal.rows->Refill()).IsOk()) co_return true;
+  portal.rows.reset();
+  repeated_statement_counter.Increment();
+  CO_RETURN_IF_ERROR(block.GetTransaction().RollBackToCommand(command_id));
+  co_return false;
 }
 
 Completion GetCompletion(const Portal& portal, uint64_t sent_row_count) {
@@ -176,6 +202,12 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
   portal.is_started = true;
   if (portal.prepared->statement->GetNode().GetIf<ast::Query>() == nullptr) {
     co_return co_await RunUtilityStatement(session, portal, position);
+  }
+  if (position.is_awaited &&
+      portal.prepared->plan->request_pattern == sql::RequestPattern::kOrderedAtOnce &&
+      session.block.TakeProvisionalSnapshot()) {
+    CO_ASSIGN_OR_RETURN(const bool has_result, co_await RunProvisionally(session, portal));
+    if (has_result) co_return Status();
   }
   if (!session.block.HasSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
   co_return StartQuery(session, portal, *portal.prepared,

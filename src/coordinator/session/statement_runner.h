@@ -17,6 +17,8 @@ struct StatementPosition {
   bool is_last = false;
   // It is not the only statement of its implicit transaction.
   bool has_other_statements = false;
+  // The client waits for its result, so no later statement can overlap it.
+  bool is_awaited = false;
 };
 
 // The content of CommandComplete.

@@ -80,6 +80,23 @@ Task<Status> TransactionBlock::TakeSnapshot() {
   co_return interrupter_.GetReason();
 }
 
+bool TransactionBlock::TakeProvisionalSnapshot() {
+  if (transaction_ != nullptr || conflict_ != nullptr || HasSavepoints()) return false;
+  TransactionService& service = host_.GetTransactionService();
+  auto catalog = host_.GetCatalogCache().GetCatalog(*service.GetCachedCatalog());
+  if (!catalog.IsOk() || !admission_.TryAcquire()) return false;
+  transaction_ = service.BeginProvisionally();
+  if (transaction_ == nullptr) return false;
+  catalog_ = *std::move(catalog);
+  return true;
+}
+
+Task<Status> TransactionBlock::ConfirmSnapshot() {
+  CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(transaction_->ConfirmSnapshot()));
+  CO_ASSIGN_OR_RETURN(catalog_, host_.GetCatalogCache().GetCatalog(*transaction_->GetCatalog()));
+  co_return interrupter_.GetReason();
+}
+
 void TransactionBlock::AddSavepoint(std::string name) {
   savepoints_.push_back(
       {.name = std::move(name),

@@ -68,6 +68,10 @@ class TransactionBlock {
   void SetFirstRequest(std::string_view input);
   // Requires: !HasSnapshot(), and kImplicit or kExplicit.
   Task<Status> TakeSnapshot();
+  // As TakeSnapshot(), for TransactionService::BeginProvisionally(). If it returns true, the caller
+  // calls ConfirmSnapshot() before it shows the client any result.
+  bool TakeProvisionalSnapshot();
+  Task<Status> ConfirmSnapshot();
   Transaction& GetTransaction() { return *transaction_; }
   // Includes the transaction's own DDL.
   std::shared_ptr<const sql::Catalog>& GetCatalog() { return catalog_; }

@@ -53,6 +53,7 @@ DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster,
 }
 
 std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest request) {
+  CHECK(!attempt_.start.is_provisional || (request.acquires_locks && !request.is_final));
   // A transaction that has only read carries on after its session has expired.
   if (request.acquires_locks) std::ignore = CheckAlive();
   GroupClient& client = *cluster_.groups.at(request.group);
@@ -83,10 +84,14 @@ void DistributedTransaction::HandleEarlyPrepareTimeout() {
   Abort();
 }
 
+Task<Status> DistributedTransaction::ConfirmSnapshot() {
+  CO_ASSIGN_OR_RETURN(attempt_.start.shared_snapshot, co_await cluster_.proxy.TakeSnapshot());
+  attempt_.start.is_provisional = false;
+  co_return CheckAlive();
+}
+
 Task<Status> DistributedTransaction::TakeLatestSnapshot() {
-  CO_ASSIGN_OR_RETURN(TransactionStart start, co_await cluster_.proxy.Begin());
-  cluster_.proxy.CommitReadOnly(start.id);
-  attempt_.latest_snapshot = std::move(start.shared_snapshot);
+  CO_ASSIGN_OR_RETURN(attempt_.latest_snapshot, co_await cluster_.proxy.TakeSnapshot());
   co_return CheckAlive();
 }
 
@@ -153,6 +158,7 @@ Task<Status> DistributedTransaction::Commit() {
     CHECK(!attempt_.fatal_status.IsOk());
     co_return attempt_.fatal_status;
   }
+  CHECK(!attempt_.start.is_provisional);
   if (attempt_.participants.empty() && catalog_change_ == nullptr && !is_id_exposed_ &&
       attempt_.fatal_status.IsOk()) {
     state_ = State::kFinished;

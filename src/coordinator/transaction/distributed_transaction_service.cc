@@ -26,6 +26,12 @@ Task<Result<std::unique_ptr<Transaction>>> DistributedTransactionService::Begin(
   co_return std::make_unique<coordinator::DistributedTransaction>(cluster_, std::move(start));
 }
 
+std::unique_ptr<Transaction> DistributedTransactionService::BeginProvisionally() {
+  std::optional<coordinator::TransactionStart> start = proxy_.BeginProvisionally();
+  if (!start) return nullptr;
+  return std::make_unique<coordinator::DistributedTransaction>(cluster_, *std::move(start));
+}
+
 Task<Result<std::unique_ptr<Transaction>>> DistributedTransactionService::BeginClientRetry(
     ConflictHistory history) {
   auto transaction = std::make_unique<coordinator::DistributedTransaction>(cluster_, history);

@@ -29,6 +29,7 @@ class DistributedTransactionService final : public TransactionService,
   bool IsReady() const;
 
   Task<Result<std::unique_ptr<Transaction>>> Begin() override;
+  std::unique_ptr<Transaction> BeginProvisionally() override;
   Task<Result<std::unique_ptr<Transaction>>> BeginClientRetry(ConflictHistory history) override;
   const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const override {
     return snapshots_.GetCatalog();

@@ -70,6 +70,7 @@ void FragmentStream::SendRequest() {
       .command_id = request_.command_id,
       .locking_request_count = participant == nullptr ? 0 : participant->locking_request_count,
       .acquires_locks = request_.acquires_locks,
+      .is_snapshot_provisional = is_snapshot_provisional_,
       .lock_timeout_ms = static_cast<uint32_t>(context_.lock_timeout.count()),
       .skipped_row_count = received_row_count_,
       .fragment_id = request_.code->id,
@@ -105,7 +106,8 @@ void FragmentStream::ReleasePrivilege() {
 
 void FragmentStream::HandleResponse(data_protocol::Response& response) {
   if (!response.status.IsOk()) {
-    if (!response.conflict_key.empty() && attempt_.fatal_status.IsOk()) {
+    if (!response.conflict_key.empty() && (response.is_fatal || !is_snapshot_provisional_) &&
+        attempt_.fatal_status.IsOk()) {
       conflict_counter.Increment();
       attempt_.contended_row = {request_.group, std::move(response.conflict_key)};
     }

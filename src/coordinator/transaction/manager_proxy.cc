@@ -118,6 +118,26 @@ Task<Result<TransactionStart>> ManagerProxy::Begin(std::optional<MinimumSnapshot
   }
 }
 
+std::optional<TransactionStart> ManagerProxy::BeginProvisionally() {
+  if (!ids_.HasSupply() || !reader_.IsAvailable() || !IsConnected()) return std::nullopt;
+  const std::optional<TransactionId> id = ids_.Take(snapshots_.GetLatest());
+  if (!id) return std::nullopt;
+  ids_.RecordDemand();
+  if (ids_.IsLow()) RequestBatch();
+  return TransactionStart{*id, snapshots_.ShareLatest(loop_.GetTime()), /*is_provisional=*/true};
+}
+
+Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::TakeSnapshot() {
+  const TimePoint start_time = loop_.GetTime();
+  std::shared_ptr<const SharedSnapshot> snapshot;
+  if (reader_.IsAvailable()) snapshot = co_await reader_.Read();
+  if (snapshot == nullptr) {
+    CO_ASSIGN_OR_RETURN(snapshot, co_await BeginThroughLog());
+  }
+  begin_histogram.Record(loop_.GetTime() - start_time);
+  co_return snapshot;
+}
+
 Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::BeginThroughLog() {
   BatchAwaiter batch(loop_, AddItem(kItemSize));
   ++batch->waiting_begin_count;

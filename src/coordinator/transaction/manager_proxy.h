@@ -29,6 +29,7 @@ class RouteObserver {
 struct TransactionStart {
   TransactionId id = kInvalidTransactionId;
   std::shared_ptr<const SharedSnapshot> shared_snapshot;
+  bool is_provisional = false;  // The snapshot may lack acknowledged commits.
 };
 
 // A snapshot that is no older than the answer to a batch, and than a version.
@@ -56,15 +57,19 @@ class ManagerProxy final : private PrimaryLinkHandler {
   // The answer to this batch will include every commit that was acknowledged before the call.
   uint64_t GetNextBatchIndex() const { return answered_batch_count_ + outstanding_batches_.size(); }
 
-  // The caller passes the ID to exactly one of the next three functions.
+  // The caller passes the ID to exactly one of Commit(), CommitReadOnly() and Abort().
   // With `minimum`, the snapshot is the mirror's latest if that satisfies it.
   Task<Result<TransactionStart>> Begin(std::optional<MinimumSnapshot> minimum = {});
+  // As Begin(), with the mirror's snapshot. Returns nothing unless an ID is in the pool.
+  std::optional<TransactionStart> BeginProvisionally();
   // Returns OK for a recorded commit, 40001 for a recorded abort, and otherwise 08007.
   Task<Status> Commit(session_protocol::Commit commit);
   // Rides on the next batch without causing one: nobody waits for this outcome.
   void CommitReadOnly(TransactionId transaction_id);
   void Abort(TransactionId transaction_id);
 
+  // The snapshot has every commit that was acknowledged before this call.
+  Task<Result<std::shared_ptr<const SharedSnapshot>>> TakeSnapshot();
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id);
   Task<Result<uint64_t>> UpdateCounter(session_protocol::CounterOperation operation);
 

@@ -27,6 +27,26 @@ Task<Status> RecordedTransaction::Begin() {
   co_return Status();
 }
 
+Task<Status> RecordedTransaction::BeginProvisionally(std::vector<Operation> operations) {
+  const EventNumber begin_call = client_.history.AddEvent();
+  transaction_ = client_.service.BeginProvisionally();
+  if (transaction_ == nullptr) co_return co_await Begin();
+  const CommandId command_id = transaction_->StartCommand();
+  std::map<GroupId, PointArguments> arguments;
+  for (const Operation& operation : operations) {
+    arguments.try_emplace(operation.key.group, PointArguments{transaction_->GetId(), command_id})
+        .first->second.operations.push_back(operation);
+  }
+  std::vector<std::unique_ptr<ResultStream>> streams;
+  streams.reserve(arguments.size());
+  for (const auto& entry : arguments) streams.push_back(SendRequest(entry.second, false));
+  CO_RETURN_IF_ERROR(co_await transaction_->ConfirmSnapshot());
+  StartRecord(begin_call);
+  if ((co_await ReadObservations(streams)).IsOk()) co_return Status();
+  streams.clear();
+  co_return RollBackTo({.command_id = command_id});
+}
+
 Task<Status> RecordedTransaction::Retry() {
   const EventNumber begin_call = client_.history.AddEvent();
   CO_RETURN_IF_ERROR(co_await transaction_->Retry());
@@ -75,6 +95,11 @@ Task<Status> RecordedTransaction::Execute(std::vector<Operation> operations, boo
     streams.push_back(SendRequest(arguments, is_final && is_last_of_group));
     arguments.operations.clear();
   }
+  co_return co_await ReadObservations(streams);
+}
+
+Task<Status> RecordedTransaction::ReadObservations(
+    const std::vector<std::unique_ptr<ResultStream>>& streams) {
   for (const auto& stream : streams) {
     for (ResultChunk chunk{.is_last = false}; !chunk.is_last;) {
       CO_ASSIGN_OR_RETURN(chunk, co_await stream->ReadChunk());

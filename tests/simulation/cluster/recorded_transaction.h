@@ -42,6 +42,9 @@ class RecordedTransaction {
   explicit RecordedTransaction(const Client& client) : client_(client) {}
 
   Task<Status> Begin();
+  // Also runs `operations` on accounts under a provisional snapshot, if the service offers one.
+  // They have no effect if they fail.
+  Task<Status> BeginProvisionally(std::vector<Operation> operations);
   // Runs `operations`, whose keys must differ, as one statement on all their groups in parallel.
   // With `is_final` the prepares ride on it.
   Task<Status> Execute(std::vector<Operation> operations, bool is_final = false);
@@ -67,6 +70,7 @@ class RecordedTransaction {
   // Records the rows, and adds them to `rows`.
   Task<Status> ScanStorage(GroupId group, StorageId storage_id, ScanOptions options,
                            std::map<RowKey, Row>& rows);
+  Task<Status> ReadObservations(const std::vector<std::unique_ptr<ResultStream>>& streams);
   void RecordObservations(const ResultChunk& chunk);
   void RecordRead(RowKey key, const std::optional<Row>& row);
 

@@ -109,7 +109,10 @@ Task<> Workload::RunEmptyTransactions(Client client) {
 
 Task<Status> Workload::RunTransaction(Client client, Procedure procedure) {
   RecordedTransaction transaction(client);
-  CO_RETURN_IF_ERROR(co_await transaction.Begin());
+  const bool is_provisional = procedure != &Workload::ChangeSchema && random_.IsOneIn(3);
+  CO_RETURN_IF_ERROR(co_await (is_provisional
+                                   ? transaction.BeginProvisionally(GenerateFirstStatement())
+                                   : transaction.Begin()));
   const auto get_handle = [&]() -> Transaction& { return transaction.GetTransaction(); };
   if (random_.IsOneIn(3)) get_handle().ExposeId();
   if (random_.IsOneIn(3)) transaction.SplitRequests();
@@ -137,6 +140,16 @@ Task<Status> Workload::RunTransaction(Client client, Procedure procedure) {
     RecordLapse(status);
     CO_RETURN_IF_ERROR(co_await transaction.Retry());
   }
+}
+
+// Some also read a row that they do not lock, which a provisional snapshot cannot serve.
+std::vector<Operation> Workload::GenerateFirstStatement() {
+  std::vector<Operation> operations = GenerateTransfer();
+  const RowKey key{operations.front().key.group, ChooseAccount().index};
+  if (random_.IsOneIn(2) && std::ranges::count(operations, key, &Operation::key) == 0) {
+    operations.push_back({OperationType::kRead, key});
+  }
+  return operations;
 }
 
 void Workload::RecordLapse(const Status& status) {

@@ -52,6 +52,7 @@ class Workload {
   RowKey ChooseAccount();
   // Returns additions to distinct accounts that sum to 0: often two, sometimes one in every group.
   std::vector<Operation> GenerateTransfer();
+  std::vector<Operation> GenerateFirstStatement();
   ScanOptions GenerateScanOptions(Duration max_pause);
   Task<> Pause(Client client);
 

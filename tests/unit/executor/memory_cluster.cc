@@ -195,6 +195,7 @@ class MemoryTransaction final : public Transaction {
   bool CanRetry(const Status&) const override { return false; }
 
   // Only sessions call these.
+  Task<Status> ConfirmSnapshot() override { Panic("unexpected call"); }
   Status RollBackToCommand(CommandId) override { Panic("unexpected call"); }
   void SetLockTimeout(std::chrono::milliseconds) override { Panic("unexpected call"); }
   void Interrupt(Status) override { Panic("unexpected call"); }

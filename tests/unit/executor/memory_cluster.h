@@ -38,6 +38,7 @@ class MemoryCluster final : public TransactionService {
   Task<Result<std::unique_ptr<Transaction>>> BeginClientRetry(ConflictHistory) override {
     Panic("unexpected call");
   }
+  std::unique_ptr<Transaction> BeginProvisionally() override { Panic("unexpected call"); }
   const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const override { return catalog_; }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
   Task<Result<GroupActivity>> GetGroupActivity(GroupId) override { co_return GroupActivity(); }

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "txn/shard_access.h"
+
+namespace snapshard::datanode {
+
+// Restricts a request under a provisional snapshot to what gives the same result under every later
+// snapshot: reading rows that it then locks against writers. Lock() has checked that such a row's
+// newest version is visible, and no other can follow. Anything else fails the request, as does a
+// lock that is not free.
+class ProvisionalAccess final : public ShardAccess {
+ public:
+  explicit ProvisionalAccess(ShardAccess& access) : access_(access) {}
+
+  Task<Result<std::optional<std::string_view>>> Read(std::string_view key) override;
+  std::unique_ptr<RowCursor> OpenCursor(KeyRange range) override;
+  Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode, LockWaitPolicy policy) override;
+  Task<Result<bool>> Insert(std::string_view key, std::string_view value) override;
+  Status Write(std::string_view key, std::optional<std::string_view> value) override {
+    return access_.Write(key, value);
+  }
+
+  // Fails if the result so far may depend on the snapshot.
+  Status CheckResult() const;
+
+ private:
+  ShardAccess& access_;
+  std::optional<std::string> unlocked_key_;  // It has been read.
+};
+
+}  // namespace snapshard::datanode
