@@ -1,7 +1,8 @@
-// A library for LD_PRELOAD that makes each fdatasync() take 1 to 2 ms longer. If the file's path
+// A library for LD_PRELOAD that makes each flush of a log take 1 to 2 ms longer. If the file's path
 // contains the value of SLOW_FLUSH_PATH, it takes 10 to 20 ms longer.
 
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -22,9 +23,12 @@ bool IsSlowFile(int descriptor) {
 }  // namespace
 
 // NOLINTNEXTLINE(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
-extern "C" int fdatasync(int descriptor) {
-  thread_local std::minstd_rand generator(gettid());
-  const std::chrono::microseconds delay(std::uniform_int_distribution(1000, 2000)(generator));
-  std::this_thread::sleep_for(IsSlowFile(descriptor) ? 10 * delay : delay);
-  return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+extern "C" ssize_t pwritev2(int descriptor, const iovec* parts, int part_count, off_t offset,
+                            int flags) {
+  if ((flags & RWF_DSYNC) != 0) {
+    thread_local std::minstd_rand generator(gettid());
+    const std::chrono::microseconds delay(std::uniform_int_distribution(1000, 2000)(generator));
+    std::this_thread::sleep_for(IsSlowFile(descriptor) ? 10 * delay : delay);
+  }
+  return syscall(SYS_pwritev2, descriptor, parts, part_count, offset, 0, flags);
 }

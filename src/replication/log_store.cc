@@ -57,8 +57,7 @@ void LogStore::Append(const LogWrite& write, Function<void()> done) {
 
 Status LogStore::WritePendingFrame() {
   SealFrame(append_.frame, tail_.segment.salt);
-  RETURN_IF_ERROR(tail_.file->Write(end_offset_, append_.frame));
-  return tail_.file->Sync();
+  return tail_.file->AppendDurably(end_offset_, append_.frame);
 }
 
 void LogStore::FinishAppend() {

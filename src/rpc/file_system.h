@@ -25,6 +25,10 @@ class File {
   virtual Status Truncate(uint64_t size) = 0;
   // Makes earlier writes durable. After a failure their state is unknown, even if a retry succeeds.
   virtual Status Sync() = 0;
+  // Write() and Sync() in one. After the first call, this object may only append at the end of the
+  // previous call. Up to 4 KiB after the written bytes may be set to zero, which can extend the
+  // file.
+  virtual Status AppendDurably(uint64_t offset, std::string_view bytes) = 0;
 };
 
 enum class OpenMode : uint8_t {

@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <system_error>
+#include <utility>
 
 namespace snapshard {
 namespace {
@@ -38,13 +41,7 @@ class SystemFile final : public File {
   }
 
   Status Write(uint64_t offset, std::string_view bytes) override {
-    while (!bytes.empty()) {
-      const ssize_t count = pwrite(descriptor_.Get(), bytes.data(), bytes.size(), offset);
-      if (count < 0) return MakeFileError("write", path_);
-      bytes.remove_prefix(count);
-      offset += count;
-    }
-    return {};
+    return WriteAll(offset, bytes, /*flags=*/0);
   }
 
   Result<uint64_t> GetSize() override {
@@ -59,9 +56,48 @@ class SystemFile final : public File {
 
   Status Sync() override { return CheckCall(fdatasync(descriptor_.Get()), "flush", path_); }
 
+  // Bypasses the page cache, which halves the CPU time when many logs share a disk.
+  Status AppendDurably(uint64_t offset, std::string_view bytes) override {
+    if (!std::exchange(is_appending_, true)) RETURN_IF_ERROR(StartDirectWrites(offset));
+    CHECK_EQ(offset % kBlockSize, last_block_.size());
+    const size_t size = last_block_.size() + bytes.size();
+    std::vector<Block> blocks((size + kBlockSize - 1) / kBlockSize);
+    char* const buffer = reinterpret_cast<char*>(blocks.data());
+    std::ranges::copy(bytes, std::ranges::copy(last_block_, buffer).out);
+    RETURN_IF_ERROR(
+        WriteAll(offset - last_block_.size(), {buffer, blocks.size() * kBlockSize}, RWF_DSYNC));
+    last_block_.assign(buffer + size - size % kBlockSize, buffer + size);
+    return {};
+  }
+
  private:
+  static constexpr size_t kBlockSize = 4096;
+  struct alignas(kBlockSize) Block {
+    std::array<char, kBlockSize> bytes;
+  };
+
+  Status WriteAll(uint64_t offset, std::string_view bytes, int flags) {
+    while (!bytes.empty()) {
+      const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
+      const ssize_t count = pwritev2(descriptor_.Get(), &part, 1, offset, flags);
+      if (count < 0) return MakeFileError("write", path_);
+      bytes.remove_prefix(count);
+      offset += count;
+    }
+    return {};
+  }
+
+  Status StartDirectWrites(uint64_t offset) {
+    ASSIGN_OR_RETURN(last_block_, Read(offset - offset % kBlockSize, offset % kBlockSize));
+    // A file system without direct I/O refuses the flag, and takes the same writes without it.
+    fcntl(descriptor_.Get(), F_SETFL, O_DIRECT);
+    return {};
+  }
+
   Path path_;
   FileDescriptor descriptor_;
+  bool is_appending_ = false;
+  std::string last_block_;  // The bytes between the last block boundary and the next append.
 };
 
 class SystemFileSystem final : public FileSystem {

@@ -113,6 +113,11 @@ class SimulatedDisk::OpenFile final : public File {
     return status;
   }
 
+  Status AppendDurably(uint64_t offset, std::string_view bytes) override {
+    RETURN_IF_ERROR(Write(offset, bytes));
+    return Sync();
+  }
+
  private:
   SimulatedDisk& disk_;
   std::shared_ptr<Process> process_;
