@@ -11,7 +11,10 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMinReconnectDelay = 10ms;
 constexpr Duration kMaxReconnectDelay = 250ms;
-constexpr Duration kUnreachableDelay = 1s;
+// A new primary may need a while to accept links. One that had accepted a link only has to accept
+// another, and a silent link has already taken 2 s to close.
+constexpr Duration kNewPrimaryTimeout = 1s;
+constexpr Duration kReconnectTimeout = 250ms;
 // About the size of a whole snapshot with 20,000 IDs in flight.
 constexpr size_t kMaxForwardedDeltaSize = size_t{20} << 10;
 constexpr size_t kMaxCachedFragmentCount = 4096;
@@ -50,12 +53,12 @@ void GroupClient::SetRoute(const session_protocol::Route& route) {
   route_ = route;
   Disconnect();
   outage_start_time_ = environment_.loop.GetTime();
+  unreachable_time_ = outage_start_time_ + kNewPrimaryTimeout;
   Connect();
 }
 
 bool GroupClient::IsUnreachable() const {
-  return !is_open_ && route_.term != 0 &&
-         environment_.loop.GetTime() - outage_start_time_ >= kUnreachableDelay;
+  return !is_open_ && route_.term != 0 && environment_.loop.GetTime() >= unreachable_time_;
 }
 
 void GroupClient::Send(const data_protocol::Request& request) {
@@ -107,6 +110,7 @@ void GroupClient::Disconnect() {
   if (!std::exchange(is_open_, false)) return;
   ++link_epoch_;
   outage_start_time_ = environment_.loop.GetTime();
+  unreachable_time_ = outage_start_time_ + kReconnectTimeout;
   timer_->Start(kMinReconnectDelay);
   sent_version_ = 0;
   sent_fragment_ids_.clear();

@@ -92,6 +92,7 @@ class GroupClient final : private LinkHandler {
   bool is_open_ = false;
   uint64_t link_epoch_ = 0;
   TimePoint outage_start_time_;
+  TimePoint unreachable_time_;
   std::unique_ptr<Timer> timer_;  // Runs while the link is not open.
 
   SnapshotVersion sent_version_ = 0;
