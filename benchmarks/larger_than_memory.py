@@ -125,7 +125,7 @@ def load_table_files(cluster: LocalCluster) -> None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    add_cluster_arguments(parser, account_count=40_000_000, cache_size_mb=64)
+    add_cluster_arguments(parser, account_count=40_000_000, cache_size_mb=32)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--duration", type=int, default=20, help="seconds of each run")
     parser.add_argument("--connections", type=int, default=256)

@@ -34,7 +34,9 @@ int SpawnDetached(const Path& program, std::vector<std::string> arguments, int o
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  // Not a new session: with sched_autogroup, Linux compares nice values only within a session, so
+  // one node's scans would compete on equal terms with the other nodes' transactions.
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
   const int error_number =
       posix_spawn(&pid, program.c_str(), &actions, &attributes, argument_pointers.data(), environ);
   posix_spawnattr_destroy(&attributes);

@@ -16,7 +16,7 @@ namespace snapshard::cluster {
 // A process of this machine. Unlike a process ID, it never comes to mean another process.
 class Process {
  public:
-  // Starts this program again with `arguments`, in a new session, with its output appended to
+  // Starts this program again with `arguments`, in a new process group, with its output appended to
   // `output_file`. It outlives the caller.
   static Result<Process> StartSelf(const std::vector<std::string>& arguments,
                                    const Path& output_file);

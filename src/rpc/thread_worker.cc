@@ -1,7 +1,8 @@
 #include "rpc/thread_worker.h"
 
+#include <sched.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <condition_variable>
@@ -16,8 +17,25 @@
 namespace snapshard {
 namespace {
 
-// About a tenth of a contended core, so that low-priority work still advances under full load.
-constexpr int kLowPriorityNiceValue = 10;
+// The first version of the argument of sched_setattr(2), which glibc does not declare.
+struct SchedulingAttributes {
+  uint32_t size = sizeof(SchedulingAttributes);
+  uint32_t policy = SCHED_OTHER;
+  uint64_t flags = 0;
+  int32_t nice_value = 0;
+  uint32_t priority = 0;
+  uint64_t runtime_ns = 0;
+  uint64_t deadline_ns = 0;
+  uint64_t period_ns = 0;
+};
+
+// Leaves this thread 1.5% of a contended core, so its work still advances under full load. The
+// short time slice, which Linux honors since 6.12, lets a thread that wakes preempt it at once.
+// journal/scan-priority.md has the alternatives.
+void LowerThreadPriority() {
+  const SchedulingAttributes attributes{.nice_value = 19, .runtime_ns = 100'000};
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
 
 class ThreadWorker final : public Worker {
  public:
@@ -53,8 +71,7 @@ class ThreadWorker final : public Worker {
 
   void RunJobs(const WorkerOptions& options) {
     SetThreadName(options.name);
-    // On Linux the nice value belongs to the thread.
-    if (options.is_low_priority) setpriority(PRIO_PROCESS, gettid(), kLowPriorityNiceValue);
+    if (options.is_low_priority) LowerThreadPriority();
     while (std::optional<Item> item = TakeItem()) {
       item->job();
       FinishItem(*std::move(item));
