@@ -210,6 +210,7 @@ Status RunNode(const Path& config_file, const std::string& name, const Path& log
   if (const std::string error = ConfigureLogging(name, log_file); !error.empty()) {
     return MakeError(sql_state::kIoError, "{}", error);
   }
+  cluster::YieldCpuIfOversubscribed(config, node_id);
   ASSIGN_OR_RETURN(const auto directory, cluster::DataDirectory::Open(config, node_id));
   NodeProcess process(std::move(config), node_id);
   RETURN_IF_ERROR(process.Open(directory));

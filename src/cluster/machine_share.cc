@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <tuple>
 
 namespace snapshard::cluster {
 namespace {
@@ -12,6 +13,18 @@ namespace {
 constexpr size_t kMaxDefaultLoopCount = 8;
 constexpr size_t kMinDefaultCacheSize = size_t{16} << 20;
 constexpr size_t kMaxDefaultCacheSize = size_t{2} << 30;
+
+// A host is oversubscribed with more data nodes than both of these allow.
+constexpr size_t kMaxDataNodesPerCore = 2;
+constexpr size_t kMaxDataNodesOfSmallCluster = 24;
+// A ninth of the default weight (journal/full-topology-on-one-machine.md).
+constexpr int kOversubscribedNiceIncrement = 10;
+
+size_t CountCores() {
+  cpu_set_t cpu_set = {};
+  sched_getaffinity(0, sizeof(cpu_set), &cpu_set);
+  return CPU_COUNT(&cpu_set);
+}
 
 size_t CountNodesOnHost(const Config& config, NodeId node_id, NodeRole role) {
   return std::ranges::count(config.GetNodesOfHost(config.nodes.at(node_id).host), role,
@@ -22,9 +35,7 @@ size_t CountNodesOnHost(const Config& config, NodeId node_id, NodeRole role) {
 
 uint16_t ChooseEventLoopCount(const Config& config, NodeId coordinator) {
   if (config.event_loop_count != 0) return config.event_loop_count;
-  cpu_set_t cpu_set = {};
-  sched_getaffinity(0, sizeof(cpu_set), &cpu_set);
-  size_t core_count = CPU_COUNT(&cpu_set);
+  size_t core_count = CountCores();
   if (CountNodesOnHost(config, coordinator, NodeRole::kData) > 0) core_count /= 3;
   const size_t share = core_count / CountNodesOnHost(config, coordinator, NodeRole::kCoordinator);
   return std::clamp<size_t>(share, 1, kMaxDefaultLoopCount);
@@ -37,6 +48,19 @@ size_t ChooseMaxSessionCount(const Config& config, uint16_t loop_count) {
   const size_t reserved_count = link_count + config.nodes.size() + kOtherDescriptorCount;
   const size_t limit = sysconf(_SC_OPEN_MAX);
   return (limit - std::min(reserved_count, limit / 2)) / loop_count;
+}
+
+void YieldCpuIfOversubscribed(const Config& config, NodeId node_id) {
+  if (node_id.role != NodeRole::kData ||
+      CountNodesOnHost(config, node_id, NodeRole::kCoordinator) == 0 ||
+      CountNodesOnHost(config, node_id, NodeRole::kData) <=
+          std::max(kMaxDataNodesPerCore * CountCores(), kMaxDataNodesOfSmallCluster)) {
+    return;
+  }
+  // Neither call needs a privilege. Under SCHED_BATCH a wake-up does not preempt its sender.
+  std::ignore = nice(kOversubscribedNiceIncrement);
+  const sched_param parameters = {};
+  sched_setscheduler(0, SCHED_BATCH, &parameters);
 }
 
 size_t ChooseCacheSize(const Config& config, NodeId member) {

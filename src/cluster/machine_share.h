@@ -12,6 +12,10 @@ namespace snapshard::cluster {
 uint16_t ChooseEventLoopCount(const Config& config, NodeId coordinator);
 // For each loop. Clients must not take the descriptors that links and status requests need.
 size_t ChooseMaxSessionCount(const Config& config, uint16_t loop_count);
+// Lowers the priority of this thread, and of those that it starts later, if it is a data node on a
+// host with a coordinator and far more data nodes than cores. With equal shares of the CPU the data
+// nodes would run for each message, and starve the coordinators.
+void YieldCpuIfOversubscribed(const Config& config, NodeId node_id);
 // In bytes.
 size_t ChooseCacheSize(const Config& config, NodeId member);
 

@@ -189,3 +189,18 @@ def test_a_cluster_on_separate_hosts_runs_from_its_configuration(tmp_path):
         for process in processes:
             process.terminate()
         wait_until(lambda: all(process.poll() == 0 for process in processes))
+
+
+@pytest.mark.parametrize("group_count, is_oversubscribed", [(2, False), (9, True)])
+def test_data_nodes_yield_to_coordinators_on_an_oversubscribed_host(
+        tmp_path, group_count, is_oversubscribed):
+    two_cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
+    own_nice_value = os.getpriority(os.PRIO_PROCESS, 0)
+    with reserve_cluster(tmp_path, group_count, coordinators=1) as cluster:
+        subprocess.run(["taskset", "-c", two_cores, BINARY, "cluster", "up", "--dir",
+                        cluster.directory, f"--groups={group_count}", "--coordinators=1",
+                        f"--port={cluster.first_port}"], check=True, capture_output=True)
+        for node in cluster.get_nodes():
+            increment = 10 if is_oversubscribed and node["role"] == "data" else 0
+            expected_nice_value = min(own_nice_value + increment, 19)
+            assert os.getpriority(os.PRIO_PROCESS, node["pid"]) == expected_nice_value
