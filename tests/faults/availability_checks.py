@@ -3,8 +3,11 @@
 import collections
 import typing
 
+from history import UNIQUE_VIOLATION
+
 OUTAGE_LIMIT = 10
 UNAFFECTED_GROUP_LIMIT = 2
+INTERNAL_RETRY_DURATION = 20
 # Conflicts, unknown outcomes, and a coordinator that is stopping or starting.
 DOCUMENTED_ERRORS = {"40001", "08007", "57P01", "57P03", "disconnected", "timeout"}
 
@@ -55,10 +58,19 @@ def check_timeouts(history):
             yield f"a request got no response: {transaction}"
 
 
+def check_internal_retries(history):
+    for transaction in history.get_transactions("transfer"):
+        if (transaction.get("is_whole") and transaction.get("error") == "40001"
+                and transaction["end"] - transaction["start"] < INTERNAL_RETRY_DURATION):
+            yield f"the coordinator did not retry a transaction that arrived whole: {transaction}"
+
+
 def check_errors(history):
     for transaction in history.transactions:
         if "error" not in transaction:
             continue
+        if (transaction["workload"], transaction["error"]) == ("payment", UNIQUE_VIOLATION):
+            continue  # check_payments decides whether it is right.
         if transaction["error"] not in DOCUMENTED_ERRORS:
             yield f"an undocumented error: {transaction}"
         elif "group" in transaction and not any(

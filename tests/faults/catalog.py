@@ -84,6 +84,7 @@ ISOLATED_ACTIONS = [
     (disk_faults.slow_disk, PRIMARIES),
     (disk_faults.fail_disk, PRIMARIES),
     (disk_faults.cut_power, ["every_primary", "all"]),
+    (transaction_faults.delay_first_snapshot, ["data_primary"]),
     (transaction_faults.vanish, ["none"]),
     (transaction_faults.vanish_before_response, ["none"]),
 ]

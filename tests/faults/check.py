@@ -16,7 +16,8 @@ import snapshot_checks
 from history import History
 from measurements import format_table
 
-WORKLOADS = ["transfer", "total", "list", "probe", "held_write", "report"]
+WORKLOADS = ["transfer", "payment", "total", "list", "probe", "held_write", "report",
+             "schema_change", "sequence"]
 PRINTED_VIOLATION_COUNT = 5
 
 
@@ -25,6 +26,20 @@ def check_coverage(history):
     for workload in WORKLOADS:
         if not any(entry["outcome"] == "committed" for entry in history.get_transactions(workload)):
             yield f"no transaction of the workload {workload} committed"
+
+
+def sum_path_counts(history):
+    counts = collections.Counter()
+    for record in history.records["path_counts"]:
+        counts.update(record)
+    return counts
+
+
+def check_path_coverage(history):
+    """A coordinator takes some paths only under a suitable load."""
+    for name, count in sum_path_counts(history).items():
+        if count == 0:
+            yield f"no coordinator counted {name} during a fault"
 
 
 def check_fault_assertions(history):
@@ -41,22 +56,27 @@ def check_load_generator(history):
 
 CHECKS = [
     check_coverage,
+    check_path_coverage,
     data_checks.check_transfers,
+    data_checks.check_payments,
     data_checks.check_balances,
     data_checks.check_totals,
     data_checks.check_reports,
     data_checks.check_counters,
+    data_checks.check_schema_changes,
     data_checks.check_replicas,
     data_checks.check_outcomes,
     list_checks.check_list_contents,
     list_checks.check_snapshot_isolation,
     list_checks.check_reads_match_snapshots,
     snapshot_checks.check_unique_ids,
+    snapshot_checks.check_sequence,
     snapshot_checks.check_snapshot_order,
     snapshot_checks.check_commit_visibility,
     snapshot_checks.check_xmin_advances,
     availability_checks.check_outages,
     availability_checks.check_timeouts,
+    availability_checks.check_internal_retries,
     availability_checks.check_errors,
     check_fault_assertions,
     check_load_generator,
@@ -71,6 +91,8 @@ def print_summary(history):
     for run in history.records["bench"]:
         print(f"load generator: {run['tps']:.0f} tps, {run['failed']} failed, "
               f"{run['unknown_outcomes']} unknown outcomes")
+    for name, count in sum_path_counts(history).items():
+        print(f"{name} during faults: {count}")
     print(f"\n{format_table(history)}\n")
 
 

@@ -1,6 +1,7 @@
 """A connection to one coordinator that records each transaction and its outcome."""
 
 import asyncio
+import random
 import socket
 
 import asyncpg
@@ -10,6 +11,7 @@ from history import get_time
 # Longer than the promised outage, so that the server's own recovery is what gets measured.
 RESPONSE_TIMEOUT = 15
 CONNECT_TIMEOUT = 3
+CONTENDED_WORKLOADS = ("transfer", "payment", "list")
 REQUEST_ERRORS = (asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError,
                   OSError)
 
@@ -72,17 +74,22 @@ class Client:
     async def execute(self, statements):
         return await self.wait_for_response(self.connection.execute(statements))
 
-    async def begin(self):
-        await self.execute(f"BEGIN ISOLATION LEVEL {self.recorder.isolation_level}")
-        (row,) = await self.fetch("SELECT pg_current_xact_id()::text, pg_current_snapshot()::text")
-        self.record.update(id=int(row[0]), snapshot=row[1], snapshot_time=get_time())
+    async def fetch_id(self):
+        if random.random() < self.recorder.options.snapshot_fraction:
+            (row,) = await self.fetch(
+                "SELECT pg_current_xact_id()::text, pg_current_snapshot()::text")
+            self.record.update(snapshot=row[1], snapshot_time=get_time())
+        else:
+            (row,) = await self.fetch("SELECT pg_current_xact_id()::text")
+        self.record["id"] = int(row[0])
 
     async def commit(self):
         self.may_have_committed = True
         command_tag = await self.execute("COMMIT")
         assert command_tag == "COMMIT", f"{self.record} got the command tag {command_tag}"
 
-    async def run_transaction(self, workload, is_interactive, send_statements, **fields):
+    async def run_transaction(self, workload, is_interactive, send_statements, *,
+                              fetches_id_first=True, rolls_back=False, **fields):
         """Returns the record, which the coroutine function send_statements(record) adds to.
 
         Unless is_interactive, send_statements sends a single request, which also commits.
@@ -92,11 +99,13 @@ class Client:
         self.may_have_committed = not is_interactive
         try:
             if is_interactive:
-                await self.begin()
+                await self.execute(f"BEGIN ISOLATION LEVEL {self.recorder.isolation_level}")
+                if fetches_id_first:
+                    await self.fetch_id()
             await send_statements(record)
             if is_interactive:
-                await self.commit()
-            record.update(end=get_time(), outcome="committed")
+                await (self.execute("ROLLBACK") if rolls_back else self.commit())
+            record.update(end=get_time(), outcome="aborted" if rolls_back else "committed")
         except REQUEST_ERRORS as error:
             await self.record_failure(error)
         self.recorder.add_transaction(record)
@@ -106,7 +115,7 @@ class Client:
         is_unknown = self.may_have_committed and not is_definite_failure(error)
         self.record.update(end=get_time(), outcome="unknown" if is_unknown else "aborted",
                            error=describe_error(error))
-        if self.record["error"] != "40001" or self.record["workload"] not in ("transfer", "list"):
+        if self.record["error"] != "40001" or self.record["workload"] not in CONTENDED_WORKLOADS:
             self.record["message"] = str(error)
         if self.record["error"] == "timeout":
             self.record["timeout"] = self.timeout

@@ -2,7 +2,8 @@
 
 import collections
 
-from history import ACCOUNT_COUNT, HOT_ACCOUNT_COUNT, INITIAL_BALANCE
+from history import (ACCOUNT_COUNT, COPY_ROW_COUNT, HOT_ACCOUNT_COUNT, INITIAL_BALANCE,
+                     UNIQUE_VIOLATION)
 from list_checks import ListHistory, get_appends
 
 SETTLE_LIMIT = 30
@@ -26,8 +27,29 @@ def check_transfers(history):
             yield f"an aborted transfer is stored: {transfer}"
         elif stored_amounts != dict(transfer["amounts"]):
             yield f"the entries {stored_amounts} differ from their transfer: {transfer}"
-    for transfer_id in entries:
+    for transfer_id in entries.keys() - group_payment_attempts(history).keys():
         yield f"transfer {transfer_id} is stored, but no client sent it"
+
+
+def group_payment_attempts(history):
+    attempts = collections.defaultdict(list)
+    for attempt in history.get_transactions("payment"):
+        attempts[attempt["transfer_id"]].append(attempt)
+    return attempts
+
+
+def check_payments(history):
+    """Only the last attempt can have committed or got 23505. check_balances finds a repetition."""
+    entries = group_entries(history)
+    for transfer_id, attempts in group_payment_attempts(history).items():
+        is_duplicate = attempts[-1].get("error") == UNIQUE_VIOLATION
+        if transfer_id not in entries:
+            if is_duplicate or attempts[-1]["outcome"] == "committed":
+                yield f"an acknowledged payment is not stored: {attempts}"
+        elif all(attempt["outcome"] == "aborted" for attempt in attempts):
+            yield f"a payment is stored, although every attempt was aborted: {attempts}"
+        elif entries[transfer_id] != dict(attempts[0]["amounts"]):
+            yield f"the entries {entries[transfer_id]} differ from their payment: {attempts}"
 
 
 def check_balances(history):
@@ -66,7 +88,7 @@ def check_reports(history):
 def check_counters(history):
     """A counter has every acknowledged increment, and at most the unknown ones in addition."""
     ranges = collections.defaultdict(lambda: [0, 0])
-    for write in history.get_transactions("probe", "held_write"):
+    for write in history.get_transactions("probe", "held_write", "schema_change"):
         bounds = ranges[write["key"], write["slot"]]
         if "value" in write and not bounds[0] < write["value"] <= bounds[1] + 1:
             yield f"the counter was within {bounds} before {write}"
@@ -79,6 +101,14 @@ def check_counters(history):
     for counter, (minimum, maximum) in ranges.items():
         if not minimum <= (value := stored_values.get(counter, 0)) <= maximum:
             yield f"counter {counter} is stored as {value}; expected {minimum} to {maximum}"
+
+
+def check_schema_changes(history):
+    """DDL commits or aborts together with its transaction's writes."""
+    for change in history.get_transactions("schema_change"):
+        if "copied_values" in change and (
+                change["copied_values"] != [change["value"] - 1] * COPY_ROW_COUNT):
+            yield f"a table is not the one that committed with the counter's old value: {change}"
 
 
 def check_replicas(history):

@@ -12,6 +12,8 @@ import time
 ACCOUNT_COUNT = 20_000
 HOT_ACCOUNT_COUNT = 500  # Money never moves between these accounts and the others.
 INITIAL_BALANCE = 1_000_000
+COPY_ROW_COUNT = 10  # Of the table that a schema change replaces.
+UNIQUE_VIOLATION = "23505"
 
 # Forked processes inherit the offset, so their times are comparable even if the wall clock jumps.
 CLOCK_OFFSET = time.time() - time.monotonic()

@@ -25,6 +25,8 @@ STATUS_SAMPLE_RATE = 0.02  # Of the known outcomes, which pg_xact_status() must 
 STATUS_DRAIN_TIMEOUT = 40
 START_TIMEOUT = 120
 HELD_WRITER_COUNT = 5  # Per coordinator, to have one on each of its event loops.
+SCHEMA_CHANGE_PAUSE = 0.3
+SEQUENCE_PAUSE = 0.1
 
 
 class Recorder:
@@ -41,7 +43,7 @@ class Recorder:
         self.keys_by_group = keys_by_group
         self.coordinator = coordinator
         self.stop_flag = stop_flag
-        self.deadline = None
+        self.start_time = None
         self.values = itertools.count(coordinator, len(self.urls))
         self.writer = HistoryWriter(options.output / f"clients-{coordinator}.jsonl")
         self.pending_ids = [set() for _ in self.urls]
@@ -51,7 +53,7 @@ class Recorder:
         return next(self.values)
 
     def is_stopping(self):
-        return self.stop_flag.value or get_time() > self.deadline
+        return self.stop_flag.value or get_time() > self.start_time + self.options.duration
 
     def add_transaction(self, record):
         self.writer.write("transaction", **record)
@@ -75,14 +77,25 @@ class Recorder:
             yield workloads.run_transfer, pause, Client(self, coordinator, timeout)
             yield (workloads.run_list_transaction, pause, Client(self, coordinator, timeout),
                    other_client)
+        for index in range((self.options.clients + 1) // 2):
+            timeout = RESPONSE_TIMEOUT if index % 2 else SHORT_TIMEOUT
+            other_client = Client(self, (coordinator + 1) % len(self.urls), SHORT_TIMEOUT)
+            yield workloads.run_payment, pause, Client(self, coordinator, timeout)
+            yield (workloads.run_locking_list_transaction, pause,
+                   Client(self, coordinator, timeout), other_client)
+        yield workloads.run_sequence_draw, SEQUENCE_PAUSE, Client(self, coordinator)
         yield workloads.run_total, pause, Client(self, coordinator)
         yield workloads.run_report, 0, Client(self, coordinator)
-        slots = itertools.count(coordinator * (1 + HELD_WRITER_COUNT))
+        slots = itertools.count(coordinator * (2 + HELD_WRITER_COUNT))
+        yield (workloads.run_schema_change, SCHEMA_CHANGE_PAUSE, Client(self, coordinator),
+               next(slots))
         probe_slot = next(slots)
         for group in self.keys_by_group:
             yield (workloads.run_counter_write, 0, Client(self, coordinator), "probe", group,
                    probe_slot)
-        for group, _ in zip(itertools.cycle(self.keys_by_group), range(HELD_WRITER_COUNT)):
+        first_index = coordinator * HELD_WRITER_COUNT
+        for group in itertools.islice(itertools.cycle(self.keys_by_group), first_index,
+                                      first_index + HELD_WRITER_COUNT):
             yield (workloads.run_counter_write, 0, Client(self, coordinator), "held_write", group,
                    next(slots))
 
@@ -102,7 +115,7 @@ class Recorder:
             if isinstance(client, Client):
                 await client.connect()
         start_barrier.wait(START_TIMEOUT)
-        self.deadline = get_time() + self.options.duration
+        self.start_time = get_time()
         clients = asyncio.gather(*itertools.starmap(self.repeat_step, steps))
         await asyncio.gather(clients, *(self.query_statuses(coordinator, clients)
                                         for coordinator in range(len(self.urls))))
@@ -119,9 +132,15 @@ def parse_options():
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
     parser.add_argument("--duration", type=float, default=60, help="seconds")
     parser.add_argument("--clients", type=int, default=4,
-                        help="transfer clients, and list clients, per coordinator")
+                        help="transfer clients, and list clients, per coordinator; half as many "
+                             "run payments, and locking list transactions")
     parser.add_argument("--pause", type=float, default=0.02,
                         help="mean seconds between a client's transactions")
+    parser.add_argument("--probe-interval", type=float, default=0.02,
+                        help="seconds between a probe's writes; raise it for many groups")
+    parser.add_argument("--snapshot-fraction", type=float, default=1,
+                        help="of the transactions that fetch their ID, those that record their "
+                             "snapshot; lower it if thousands of IDs are in flight")
     parser.add_argument("--isolation-level", default="REPEATABLE READ")
     return parser.parse_args()
 

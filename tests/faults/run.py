@@ -5,6 +5,7 @@ By default it applies each fault once. It needs root unless --no-isolate is give
 """
 
 import argparse
+import collections
 import dataclasses
 import json
 import os
@@ -82,6 +83,7 @@ def draw_faults(options, generator):
 def inject_fault(testbed, writer, generator, kind, duration):
     """Returns whether the cluster has recovered."""
     nodes = kind.select_nodes(testbed, generator, generator.choice(testbed.groups))
+    earlier_values = testbed.read_path_counters()
     injection = Injection(kind.name, testbed, nodes, generator, duration)
     fault = injection.fault
     print(time.strftime("%T", time.gmtime()), kind.name, *fault.nodes[:7], flush=True)
@@ -91,6 +93,10 @@ def inject_fault(testbed, writer, generator, kind, duration):
         testbed.wait_until_recovered()
         for coordinator in testbed.coordinators:
             injection.expect(testbed.wait_for_writes(coordinator, 30), "writes did not resume")
+        counts = collections.Counter()
+        for (process, name), value in testbed.read_path_counters().items():
+            counts[name] += value - earlier_values.get((process, name), 0)
+        writer.write("path_counts", **counts)
         time.sleep(SETTLING_TIME)
         return True
     except Exception:
@@ -155,6 +161,10 @@ def parse_options():
     add("--seed", type=int, default=1, help="determines the order, targets and durations")
     add("--isolate", action=argparse.BooleanOptionalAction, default=True,
         help="give each node a network namespace and a file system")
+    add("--shared-hosts", action="store_true",
+        help="put the nodes on three addresses, within which they use Unix-domain sockets; "
+             "requires --no-isolate")
+    add("--setting", action="append", default=[], help="KEY=VALUE, a top-level key of cluster.toml")
     add("--port", type=int, default=7432, help="the first of three ports on each node's address")
     add("--coordinators", type=int, default=3)
     add("--accounts", type=int, default=200_000, help="of the load generator")
@@ -163,6 +173,8 @@ def parse_options():
     add("--load-duration", type=int, default=90, help="seconds of each run of the load generator")
     add("--pause", type=float, default=0.02, help="passed to record.py")
     options = parser.parse_args(namespace=argparse.Namespace(groups=GROUP_COUNT))
+    if options.shared_hosts and options.isolate:
+        parser.error("--shared-hosts requires --no-isolate")
     options.output = options.output.resolve()
     return options
 

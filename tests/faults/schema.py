@@ -40,6 +40,7 @@ def create_tables(url):
         for table, columns in TABLES.items():
             connection.execute(f"DROP TABLE IF EXISTS {table}")
             connection.execute(f"CREATE TABLE {table} ({columns})")
+        connection.execute("DROP SEQUENCE IF EXISTS fault_sequence; CREATE SEQUENCE fault_sequence")
         keys_by_group = find_keys_by_group(connection)
         # The padding makes a report's cursor larger than the buffers between the nodes.
         copy_rows(connection, "fault_accounts",

@@ -1,4 +1,4 @@
-"""Checks the results of pg_current_xact_id() and pg_current_snapshot()."""
+"""Checks the results of pg_current_xact_id(), pg_current_snapshot() and nextval()."""
 
 import bisect
 import itertools
@@ -26,18 +26,34 @@ def get_identified(history):
     return [transaction for transaction in history.transactions if "id" in transaction]
 
 
+def get_with_snapshot(history):
+    return [transaction for transaction in history.transactions if "snapshot" in transaction]
+
+
 def check_unique_ids(history):
     owners = {}
     for transaction in get_identified(history):
         if (owner := owners.setdefault(transaction["id"], transaction)) is not transaction:
             yield f"two transactions have one ID: {owner}, {transaction}"
+    for transaction in get_with_snapshot(history):
         if transaction["id"] < Snapshot.parse(transaction).xmin:
             yield f"a transaction got an ID that its snapshot shows as finished: {transaction}"
 
 
+def check_sequence(history):
+    draws = [draw for draw in history.get_transactions("sequence") if "value" in draw]
+    observed = RunningMaximum((draw["end"], draw["value"]) for draw in draws)
+    owners = {}
+    for draw in draws:
+        if (owner := owners.setdefault(draw["value"], draw)) is not draw:
+            yield f"a sequence returned one value twice: {owner}, {draw}"
+        elif draw["value"] < observed.get_maximum(draw["start"]):
+            yield f"a sequence went backward: {draw}"
+
+
 def check_snapshot_order(history):
     """All snapshots form one chain, which agrees with real time."""
-    transactions = get_identified(history)
+    transactions = get_with_snapshot(history)
     counts = [Snapshot.parse(transaction).count_finished() for transaction in transactions]
     earlier = earlier_transaction = None
     for index in sorted(range(len(transactions)), key=counts.__getitem__):
@@ -56,7 +72,7 @@ def check_snapshot_order(history):
 
 
 def has_written(transaction):
-    return (transaction["workload"] in ("transfer", "held_write")
+    return (transaction["workload"] in ("transfer", "held_write", "schema_change")
             or any(kind == "append" for kind, *_ in transaction.get("operations", [])))
 
 
@@ -64,7 +80,7 @@ def check_commit_visibility(history):
     commit_times = {transaction["id"]: transaction["end"] for transaction in get_identified(history)
                     if transaction["outcome"] == "committed" and has_written(transaction)}
     committed = RunningMaximum((time, key) for key, time in commit_times.items())
-    for transaction in get_identified(history):
+    for transaction in get_with_snapshot(history):
         snapshot = Snapshot.parse(transaction)
         start = transaction["start"]
         for other_id in [committed.get_maximum(start), *snapshot.in_flight]:
@@ -77,9 +93,8 @@ def find_in_flight_periods(history):
 
     The period of a transaction that its client keeps open starts when the client has finished.
     """
-    transactions = get_identified(history)
     periods = {}
-    for transaction in transactions:
+    for transaction in get_with_snapshot(history):
         for other_id in Snapshot.parse(transaction).in_flight:
             period = periods.setdefault(other_id, [float("inf"), 0])
             period[:] = min(period[0], transaction["snapshot_time"]), transaction["start"]

@@ -4,8 +4,8 @@ import collections
 
 import pytest
 
-from check import CHECKS
-from history import ACCOUNT_COUNT, HOT_ACCOUNT_COUNT, INITIAL_BALANCE, History
+from check import CHECKS, WORKLOADS
+from history import ACCOUNT_COUNT, COPY_ROW_COUNT, HOT_ACCOUNT_COUNT, INITIAL_BALANCE, History
 from measurements import measure_faults
 
 TOTAL = ACCOUNT_COUNT * INITIAL_BALANCE
@@ -28,8 +28,8 @@ def make_stored(entries=(), lists=(), counters=(), balance_changes=None):
             "accounts": [[key, INITIAL_BALANCE + changes[key]] for key in range(ACCOUNT_COUNT)]}
 
 
-def make_transfer(outcome="committed", **fields):
-    return make_transaction("transfer", outcome=outcome, transfer_id=1,
+def make_transfer(outcome="committed", workload="transfer", **fields):
+    return make_transaction(workload, outcome=outcome, transfer_id=1,
                             amounts=[[10, -5], [11, 5]], **fields)
 
 
@@ -67,15 +67,21 @@ def make_report(*results, **fields):
 
 UNKNOWN_TRANSFER = make_transfer("unknown", id=7)
 FAILED = {"outcome": "aborted", "error": "40001"}
+UNKNOWN_PAYMENT = make_transfer("unknown", "payment")
+DUPLICATE_PAYMENT = make_transfer("aborted", "payment", start=2, error="23505")
 STUCK_ID = [make_snapshot(9, "7:10:7"), make_snapshot(20, "7:21:7", start=40, end=41)]
 TIMED_OUT = make_transfer("aborted", end=15, error="timeout", timeout=15)
 
 # check: [(description, is_valid, records)]
 CASES = {
     "check_coverage": [
-        ("every workload", True, [make_transaction(workload) for workload in (
-            "transfer", "total", "list", "probe", "held_write", "report")]),
+        ("every workload", True, [make_transaction(workload) for workload in WORKLOADS]),
         ("no transaction", False, []),
+    ],
+    "check_path_coverage": [
+        (f"{count} retries", count > 0, [{"type": "path_counts", "retries": 0},
+                                         {"type": "path_counts", "retries": count}])
+        for count in (0, 1)
     ],
     "check_transfers": [
         ("stored", True, [make_transfer(), make_stored(ENTRIES)]),
@@ -85,6 +91,16 @@ CASES = {
         ("aborted but stored", False, [make_transfer("aborted"), make_stored(ENTRIES)]),
         ("partly stored", False, [UNKNOWN_TRANSFER, make_stored(ENTRIES[:1])]),
         ("never sent", False, [make_stored(ENTRIES)]),
+        ("a payment", True, [UNKNOWN_PAYMENT, make_stored(ENTRIES)]),
+    ],
+    "check_payments": [
+        ("found committed", True, [UNKNOWN_PAYMENT, DUPLICATE_PAYMENT, make_stored(ENTRIES)]),
+        ("unknown and absent", True, [UNKNOWN_PAYMENT]),
+        ("lost", False, [make_transfer(workload="payment")]),
+        ("found committed, but lost", False, [UNKNOWN_PAYMENT, DUPLICATE_PAYMENT]),
+        ("an aborted attempt is stored", False,
+         [make_transfer("aborted", "payment"), DUPLICATE_PAYMENT, make_stored(ENTRIES)]),
+        ("partly stored", False, [UNKNOWN_PAYMENT, make_stored(ENTRIES[:1])]),
     ],
     "check_balances": [
         ("consistent", True, [make_stored(ENTRIES)]),
@@ -113,6 +129,14 @@ CASES = {
          [make_probe(0, 1), make_probe(1, 2), make_stored(counters=[[0, 0, 1]])]),
         ("applied twice", False, [make_probe(0, 1, 2), make_stored(counters=[[0, 0, 2]])]),
         ("lost at the end", False, [make_probe(0, 1)]),
+    ],
+    "check_schema_changes": [
+        (description, is_valid, [make_transaction("schema_change", value=5, copied_values=values)])
+        for description, is_valid, values in [
+            ("the last committed table", True, [4] * COPY_ROW_COUNT),
+            ("an aborted attempt's table", False, [5] * COPY_ROW_COUNT),
+            ("missing rows", False, [4]),
+        ]
     ],
     "check_replicas": [
         ("equal", True, [make_stored(ENTRIES), make_stored(ENTRIES)]),
@@ -184,7 +208,17 @@ CASES = {
     "check_unique_ids": [
         ("distinct", True, [make_snapshot(7, "7:9:8"), make_snapshot(8, "7:9:7")]),
         ("reused", False, [make_snapshot(7, "7:8:"), make_snapshot(7, "7:8:", start=5)]),
+        ("reused without a snapshot", False, [make_transfer(id=7), make_transfer(id=7, start=5)]),
         ("below xmin", False, [make_snapshot(7, "8:9:8")]),
+    ],
+    "check_sequence": [
+        (description, is_valid, [make_transaction("sequence", value=5),
+                                 make_transaction("sequence", start, 3, value=value)])
+        for description, is_valid, start, value in [
+            ("concurrent", True, 0.5, 4),
+            ("repeated", False, 0.5, 5),
+            ("backward", False, 2, 4),
+        ]
     ],
     "check_snapshot_order": [
         ("concurrent", True, [make_snapshot(9, "9:10:"), make_snapshot(8, "7:9:7")]),
@@ -221,7 +255,14 @@ CASES = {
         ("its coordinator paused", True, [TIMED_OUT, make_fault(coordinators=[0])]),
         ("another coordinator paused", False, [TIMED_OUT, make_fault(coordinators=[1])]),
     ],
+    "check_internal_retries": [
+        ("interactive", True, [make_transfer(**FAILED)]),
+        ("after 20 s", True, [make_transfer(**FAILED, is_whole=True, end=20)]),
+        ("not retried", False, [make_transfer(**FAILED, is_whole=True)]),
+    ],
     "check_errors": [
+        ("a repeated payment", True, [DUPLICATE_PAYMENT]),
+        ("a duplicate transfer", False, [make_transfer("aborted", error="23505")]),
         ("conflict", True, [make_transfer(**FAILED)]),
         ("internal error", False, [make_transfer("aborted", error="XX000")]),
         ("its group failed over", True, [make_probe(0, 1, **FAILED), make_fault(groups=[0])]),

@@ -3,11 +3,13 @@
 import dataclasses
 import json
 import os
+import re
 import signal
 import subprocess
 import threading
 import time
 import tomllib
+import urllib.request
 
 import psycopg
 
@@ -16,12 +18,15 @@ from history import get_time
 
 RESTART_DELAY = 2  # As RestartSec in the systemd unit.
 MANAGER = "manager"
+PATH_COUNTERS = ["early_prepares", "withdrawn_prepares", "repeated_first_statements", "retries",
+                 "client_retries"]
 
 
 @dataclasses.dataclass(eq=False)
 class Node:
     name: str
     address: str
+    metrics_port: int
     data_directory: object
     log_file: object
     host: hosts.NetworkHost = None
@@ -48,15 +53,24 @@ class Testbed:
         prefix = hosts.SUBNET_PREFIX if options.isolate else "127.0.0."
         addresses = [f"{prefix}{10 + index}"
                      for index in range(3 + options.coordinators + 3 * options.groups)]
+        if options.shared_hosts:
+            addresses = [addresses[index % 3] for index in range(len(addresses))]
         data_index = 3 + options.coordinators
         self.run("init", "--manager-hosts", ",".join(addresses[:3]),
                  "--coordinator-hosts", ",".join(addresses[3:data_index]),
-                 "--hosts", ",".join(addresses[data_index:]), "--groups", options.groups,
-                 "--coordinators", options.coordinators, "--event-loops", 2, "--port", options.port)
-        config = tomllib.loads((self.directory / "cluster.toml").read_text())
+                 "--hosts", ",".join(dict.fromkeys(addresses[data_index:])),
+                 "--groups", options.groups, "--coordinators", options.coordinators,
+                 "--event-loops", 2, "--port", options.port)
+        config_file = self.directory / "cluster.toml"
+        config_text = config_file.read_text()
+        for setting in options.setting:
+            config_text = re.sub(rf"(?m)^{setting.split('=')[0].strip()} *=.*", "", config_text)
+            config_text = f"{setting}\n{config_text}"
+        config_file.write_text(config_text)
+        config = tomllib.loads(config_text)
         (self.directory / "logs").mkdir(exist_ok=True)
-        self.nodes = [Node(name, fields["host"], self.directory / "data" / name,
-                           self.directory / "logs" / f"{name}.log")
+        self.nodes = [Node(name, fields["host"], fields["metrics_port"],
+                           self.directory / "data" / name, self.directory / "logs" / f"{name}.log")
                       for name, fields in config["nodes"].items()]
         self.groups = list(range(options.groups))
         self.coordinators = self.get_members(None)
@@ -82,8 +96,8 @@ class Testbed:
                                **parameters)
 
     def create_cluster(self):
-        for node in self.nodes:
-            self.run("prepare", "--host", node.address)
+        for address in {node.address for node in self.nodes}:
+            self.run("prepare", "--host", address)
         self.start(self.nodes)
         self.wait_until_recovered()
         threading.Thread(target=self.restart_exited_nodes, daemon=True).start()
@@ -137,6 +151,18 @@ class Testbed:
     def get_states(self, directory=None):
         status = json.loads(self.run("status", "--json", directory=directory))
         return {node["name"]: node["state"] for node in status["nodes"]}
+
+    def read_path_counters(self):
+        """Returns {(a coordinator's process, a name in PATH_COUNTERS): value}."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        values = {}
+        for node in self.coordinators:
+            with opener.open(f"http://{node.address}:{node.metrics_port}/metrics") as response:
+                text = response.read().decode()
+            for name in PATH_COUNTERS:
+                match = re.search(rf"(?m)^snapshard_coordinator_{name}_total\S* (\d+)", text)
+                values[node.process, name] = int(match[1])
+        return values
 
     def get_primary(self, group):
         for _ in range(300):

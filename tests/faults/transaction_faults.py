@@ -80,6 +80,42 @@ def interrupt_commit(injection, signal_number, prepare_count, decision_count=Non
                          f"{transaction_id} is {status}, but its client got {sqlstate or 'COMMIT'}")
 
 
+def delay_first_snapshot(injection):
+    """A first statement is answered by a primary that is replaced before the snapshot arrives.
+
+    Meanwhile all marker rows are incremented. The transaction must fail, or read equal values.
+    """
+    testbed = injection.testbed
+    coordinator = injection.generator.choice(testbed.coordinators)
+    injection.add_affected([coordinator])
+    keys = list(testbed.marker_keys)
+    locked_key = keys.pop(injection.node.group)
+    query = "SELECT value FROM fault_markers WHERE id = {}"
+    with contextlib.closing(testbed.connect(coordinator)) as connection:
+        connection.pgconn.prepare(b"lock", f"{query.format(locked_key)} FOR UPDATE".encode())
+        connection.pgconn.exec_prepared(b"lock", [])
+        connection.execute("BEGIN")
+        testbed.cut_input([coordinator], testbed.get_members(MANAGER))
+        connection.pgconn.send_query_prepared(b"lock", [])
+        connection.pgconn.flush()
+        time.sleep(0.03)
+        testbed.stop(injection.nodes)
+        testbed.wait_for_writes(injection.get_healthy_coordinators()[0], 1)
+        testbed.heal_network()
+        response, _ = connection.pgconn.get_result(), connection.pgconn.get_result()
+        sqlstate = response.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+        print(f"  the first statement got {response.error_message.decode().strip() or 'a row'}",
+              flush=True)
+        injection.expect(sqlstate in (None, b"40001"), f"the first statement got {sqlstate}")
+        if sqlstate is None:
+            with contextlib.suppress(psycopg.errors.SerializationFailure):
+                values = {int(response.get_value(0, 0)),
+                          *connection.execute(query.format(keys[0])).fetchone()}
+                injection.expect(len(values) == 1, f"a snapshot has the marker values {values}")
+    injection.wait_for_failover()
+    testbed.start(injection.nodes)
+
+
 @contextlib.contextmanager
 def abandon_transaction(injection, release_limit, settings=""):
     """Yields a connection that holds the marker rows' locks, then expects their release."""
