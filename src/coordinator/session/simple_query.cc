@@ -34,7 +34,8 @@ Task<> Session::HandleQuery(std::string_view body) {
     if (state_.block.GetState() == TransactionBlock::State::kImplicit)
       co_return co_await HandleSync();
   }
-  for (; index < statements.size(); ++index) {
+  // A connection that closes during a commit does not destroy the session, so it must stop itself.
+  for (; index < statements.size() && state_.connection.IsOpen(); ++index) {
     if ((index + 1) % kMaxStepsPerTurn == 0)
       co_await Sleep(state_.host.GetLoop(), Duration::zero());
     Status status = co_await RunSimpleStatement(*query, index);

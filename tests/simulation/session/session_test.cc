@@ -55,6 +55,20 @@ TEST(SessionTest, VanishedClientLeavesAllOrNothing) {
   EXPECT_EQ(cluster.GetConnectionCount(), 1);
 }
 
+TEST(SessionTest, DisconnectDuringACommitEndsTheRestOfTheQuery) {
+  SqlCluster cluster(/*seed=*/1);
+  const auto observer = cluster.LogIn();
+  ASSERT_EQ(observer->RunQuery(kSetup), "CREATE TABLE;INSERT 0 8;Z;");
+  for (int iteration = 0; iteration < 200; ++iteration) {
+    auto client = cluster.LogIn();
+    client->SendQuery(fmt::format("BEGIN; {0}; COMMIT; {0}; COPY t FROM STDIN", kIncrement));
+    RunForRandomPartOfATransaction(cluster.simulation);
+    client.reset();
+    cluster.simulation.RunFor(std::chrono::milliseconds(100));
+    ASSERT_EQ(cluster.GetConnectionCount(), 1) << "iteration " << iteration;
+  }
+}
+
 TEST(SessionTest, TimeoutNeverReportsACommittedStatementAsCanceled) {
   SqlCluster cluster(/*seed=*/1);
   const auto client = cluster.LogIn();
