@@ -85,7 +85,7 @@ class SubqueryResultOperator final : public ReadingOperator<physical::SubqueryRe
   bool Restart() override {
     result_ = GetEmptyResult();
     is_finished_ = has_row_ = false;
-    return operation_.kind != SubqueryKind::kArray && input_.Restart();
+    return !IsArray() && input_.Restart();
   }
 
   Task<Status> Produce(RowBatch& batch, size_t /*row_count_hint*/) override {
@@ -96,12 +96,20 @@ class SubqueryResultOperator final : public ReadingOperator<physical::SubqueryRe
       is_finished_ |= input_.IsAtEnd();
     } while (!is_finished_ && !state_.ShouldPause());
     if (!is_finished_) co_return {};
-    const bool is_array = operation_.kind == SubqueryKind::kArray;
-    batch.AddRow()[0] = is_array ? Value::FromArray(std::move(elements_)) : std::move(result_);
+    batch.AddRow()[0] =
+        IsArray() && !IsTooLarge() ? Value::FromArray(std::move(elements_)) : std::move(result_);
     co_return {};
   }
 
  private:
+  bool IsArray() const {
+    return operation_.kind == SubqueryKind::kArray || operation_.kind == SubqueryKind::kSmallArray;
+  }
+  bool IsTooLarge() const {
+    return operation_.kind == SubqueryKind::kSmallArray &&
+           array_size_bytes_ > kMaxSmallArraySizeBytes;
+  }
+
   Value GetEmptyResult() const {
     const bool is_test =
         operation_.kind == SubqueryKind::kExists || operation_.kind == SubqueryKind::kAny;
@@ -129,18 +137,22 @@ class SubqueryResultOperator final : public ReadingOperator<physical::SubqueryRe
         if (is_finished_ || value.IsNull()) result_ = std::move(value);
         break;
       case SubqueryKind::kArray:
+      case SubqueryKind::kSmallArray:
         array_size_bytes_ += value.GetMemorySize();
         if (array_size_bytes_ > kMaxArraySizeBytes) {
           return MakeError(sql_state::kProgramLimitExceeded,
                            "array size exceeds the maximum allowed ({})", kMaxArraySizeBytes);
         }
         elements_.push_back(std::move(value));
+        is_finished_ = IsTooLarge();
         break;
     }
     return {};
   }
 
   static constexpr size_t kMaxArraySizeBytes = size_t{1} << 30;
+  // Each group sorts it, which takes about a millisecond at this size.
+  static constexpr size_t kMaxSmallArraySizeBytes = size_t{256} << 10;
 
   Value result_ = GetEmptyResult();
   bool has_row_ = false;

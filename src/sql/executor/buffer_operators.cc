@@ -226,7 +226,7 @@ OperatorPtr MakeOperator(const physical::Cache& operation, OperatorSetup& setup)
 
 OperatorPtr MakeOperator(const physical::BufferScan& operation, OperatorSetup& setup) {
   SharedBuffer& buffer = setup.state.GetBuffer(operation.buffer);
-  const auto& producer = setup.state.coordinator->plan.buffers[operation.buffer].producer;
+  const auto& producer = setup.state.coordinator->plan->buffers[operation.buffer].producer;
   if (producer && !buffer.is_started) StartBuffer(buffer, *producer, setup.state);
   return CreateBufferOperator(buffer, setup.GetColumnCount());
 }

@@ -31,7 +31,7 @@ struct PendingWrite {
 
 // The part of an execution's state that exists only on a coordinator.
 struct CoordinatorState {
-  const ExecutablePlan& plan;
+  const ExecutablePlan* plan = nullptr;
   Transaction& transaction;
   VirtualTableSource& virtual_tables;
   RowSource* row_source = nullptr;

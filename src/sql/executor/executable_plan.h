@@ -46,6 +46,8 @@ struct ExecutablePlan {
   bool acquires_locks = false;
   bool returns_rows = true;
   std::vector<PlanColumn> columns;  // By ColumnId, for EXPLAIN.
+  // If it is set, it runs instead when an initial step yields NULL. Those steps have no effects.
+  std::shared_ptr<const ExecutablePlan> fallback;
 };
 
 enum class FragmentResult : uint8_t { kAllRows, kFirstRow, kNoRows };

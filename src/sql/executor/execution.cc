@@ -11,7 +11,7 @@ class StatementExecution final : public Execution {
   StatementExecution(std::shared_ptr<const ExecutablePlan> plan,
                      const ExecutionArguments& arguments)
       : plan_(std::move(plan)),
-        coordinator_{.plan = *plan_,
+        coordinator_{.plan = plan_.get(),
                      .transaction = arguments.transaction,
                      .virtual_tables = arguments.virtual_tables,
                      .row_source = arguments.row_source,
@@ -89,12 +89,22 @@ class StatementExecution final : public Execution {
           co_await RunToEnd(step.node, [&](RowView row) { return rows.AddRow(row); }));
       if (step.parameter) {
         CO_ASSIGN_OR_RETURN(const RowView row, rows.GetRow(0));
+        if (plan_->fallback && row[0].IsNull()) co_return co_await SwitchToFallback();
         state_.parameters[*step.parameter] = row[0];
       } else {
         state_.GetBuffer(step.buffer).rows = std::move(rows);
       }
     }
     co_return {};
+  }
+
+  Task<Status> SwitchToFallback() {
+    state_.ClearBuffers();
+    plan_ = plan_->fallback;
+    coordinator_.plan = plan_.get();
+    state_.parameters.resize(plan_->parameter_names.size());
+    state_.context.parameters = state_.parameters;
+    return RunInitialSteps();
   }
 
   Task<Status> RunDeferredSteps() {

@@ -194,7 +194,7 @@ class NodeDescriber : NodeFormatter {
   std::string operator()(const AdaptiveJoin&) const { return "Adaptive Join"; }
 
   std::string operator()(const SubqueryResult& result) const {
-    constexpr std::string_view kKinds[] = {"Scalar", "Exists", "Any", "Array"};
+    constexpr std::string_view kKinds[] = {"Scalar", "Exists", "Any", "Array", "Small Array"};
     return fmt::format("{} Subquery: {}", kKinds[static_cast<int>(result.kind)],
                        Format(result.value));
   }
@@ -244,10 +244,10 @@ class NodeDescriber : NodeFormatter {
   }
 
   std::string operator()(const BufferScan& scan) const {
-    return "Buffer Scan on " + state_.coordinator->plan.buffers[scan.buffer].name;
+    return "Buffer Scan on " + state_.coordinator->plan->buffers[scan.buffer].name;
   }
   std::string operator()(const Enqueue& enqueue) const {
-    return "Enqueue for " + state_.coordinator->plan.buffers[enqueue.buffer].name;
+    return "Enqueue for " + state_.coordinator->plan->buffers[enqueue.buffer].name;
   }
   std::string operator()(const RecursiveUnion&) const { return "Recursive Union"; }
   std::string operator()(const SplitBatches&) const { return "Split Batches at Duplicate Keys"; }
@@ -283,7 +283,7 @@ class NodeDescriber : NodeFormatter {
     bool is_known = true;
     VisitExpression(**route.key, [&](const Expression& part) {
       is_known &= part.kind != ExpressionKind::kParameter ||
-                  part.index < state_.coordinator->plan.statement_parameter_count;
+                  part.index < state_.coordinator->plan->statement_parameter_count;
     });
     if (!is_known) return std::nullopt;
     if (route.kind == RouteKind::kKey) {
@@ -305,9 +305,9 @@ class NodeDescriber : NodeFormatter {
 class PlanPrinter {
  public:
   explicit PlanPrinter(const ExecutionState& state) : state_(state) {
-    for (const PlanColumn& column : state.coordinator->plan.columns)
+    for (const PlanColumn& column : state.coordinator->plan->columns)
       names_.columns.push_back(column.name);
-    names_.parameters = state.coordinator->plan.parameter_names;
+    names_.parameters = state.coordinator->plan->parameter_names;
   }
 
   void AddTree(const PhysicalNode& node, size_t depth) {
@@ -386,7 +386,7 @@ class PlanPrinter {
 }  // namespace
 
 std::vector<std::string> ExplainPlan(const ExecutionState& state) {
-  const ExecutablePlan& plan = state.coordinator->plan;
+  const ExecutablePlan& plan = *state.coordinator->plan;
   PlanPrinter printer(state);
   printer.AddTree(plan.root, 0);
   for (const BufferPlan& buffer : plan.buffers) {

@@ -303,6 +303,7 @@ enum class SubqueryKind : uint8_t {
   kExists,
   kAny,    // The three-valued OR of `value` over all rows. IN is kAny; x > ALL is NOT (x <= ANY).
   kArray,  // The array of `value` over all rows, in their order.
+  kSmallArray,  // As kArray, but NULL if it is too large to be sent to every group.
 };
 
 // A subquery in an expression. The expression holds only a column reference to `result`.

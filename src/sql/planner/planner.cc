@@ -1,6 +1,7 @@
 #include "sql/planner/planner.h"
 
 #include "sql/planner/estimation.h"
+#include "sql/planner/list_broadcast.h"
 #include "sql/planner/normalization.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/predicate_pushdown.h"
@@ -20,11 +21,7 @@ Status CheckSubqueryCount(StatementAnalysis& analysis) {
                    "statement has more than {} correlated or IN subqueries", kMaxCount);
 }
 
-}  // namespace
-
-Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
-                                                            const Catalog& catalog) {
-  RETURN_IF_ERROR(NormalizeStatement(statement));
+Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catalog) {
   StatementAnalysis analysis(statement);
   RETURN_IF_ERROR(CheckSubqueryCount(analysis));
   const auto optimize = [&](PlanNode& root) {
@@ -38,7 +35,21 @@ Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement state
   }
   for (Subquery& subquery : statement.subqueries) optimize(subquery.plan);
   optimize(statement.root);
-  ASSIGN_OR_RETURN(ExecutablePlan plan, PlanBuilder(analysis, catalog).BuildStatement());
+  return PlanBuilder(analysis, catalog).BuildStatement();
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
+                                                            const Catalog& catalog) {
+  RETURN_IF_ERROR(NormalizeStatement(statement));
+  std::optional<BoundStatement> variant = BroadcastNotInLists(statement);
+  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlan(statement, catalog));
+  if (variant) {
+    auto fallback = std::make_shared<const ExecutablePlan>(std::move(plan));
+    ASSIGN_OR_RETURN(plan, BuildPlan(*variant, catalog));
+    plan.fallback = std::move(fallback);
+  }
   return std::make_shared<const ExecutablePlan>(std::move(plan));
 }
 

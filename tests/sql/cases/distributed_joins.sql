@@ -61,3 +61,16 @@ with recursive c (n) as (select 1 union all select n + 1 from c) select * from c
 with c as (select * from r where n = 1) select * from c join c as d on c.k = d.id;
 select * from l ${kind} r on (l.k = r.k and l.id = 1) or (r.n = 2 and l.k = r.k) or (l.k = r.k and l.v is null);
 select * from l, r where l.k = r.k or (l.k = r.k and r.n = 2);
+
+-- NOT IN with lists that are small enough to be sent to the groups, and with others.
+create table members (id int primary key, code bigint, label text);
+insert into members select g, nullif(g % 90, 7), 'm' || g % 40 from generate_series(1, 700) g;
+-- let list: select id from members where id % 3 = 0 ; select code from members ; select id from members where false ; select 2.0
+-- let list: select g from generate_series(50, 30000) g ; select nullif(g, 29000) from generate_series(50, 30000) g
+select count(*), sum(id) from members where code not in (${list});
+select id from members where id < 9 and id not in (${list}) and label not in (select 'm' || code from members where code < 3);
+select count(*) from members where id not in (${list}) or code = 1;
+select count(*) from members m where id not in (select code from members where label = m.label and code is not null);
+select count(*) from members where id not in (select code from members where code not in (${list}));
+-- parameters: [20000, 3]
+select count(*) from members where id + $2 not in (select g from generate_series(100, $1::int) g);

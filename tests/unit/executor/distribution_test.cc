@@ -138,6 +138,12 @@ TEST(DistributionTest, ReportsRunOnDataNodes) {
        17,
        25000,
        100},
+      {"SELECT count(*) FROM accounts WHERE id NOT IN (SELECT account_id FROM staging)",
+       {},
+       "1997",
+       16,
+       2003,
+       11},
       {"SELECT count(DISTINCT region) FROM accounts", {}, "10", 8, 2000, 80},
       {"SELECT name, count(*) FROM accounts LEFT JOIN regions r ON r.id = region GROUP BY 1 ORDER "
        "BY 1 LIMIT 1",
