@@ -232,7 +232,10 @@ Task<Result<std::optional<Completion>>> RunPortal(SessionState& session, Portal&
     --portal.remaining_row_limit;
     if (!sends_rows) continue;
     CO_RETURN_IF_ERROR(WriteDataRow(portal, row, settings, session.connection.GetOutput()));
-    if (session.connection.IsOutputFull()) CO_RETURN_IF_ERROR(co_await session.DrainOutput());
+    if (!session.connection.IsOutputFull()) continue;
+    CO_RETURN_IF_ERROR(co_await session.DrainOutput());
+    // Otherwise one turn formats a chunk of every group while the other sessions wait.
+    co_await Sleep(session.host.GetLoop(), {});
   }
   if (session.GetSequenceState().NeedsFinishStatement()) {
     co_await session.GetSequenceState().FinishStatement();
