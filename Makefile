@@ -11,7 +11,7 @@ PRESET ?= release
 BUILD_DIRECTORY := build/$(PRESET)
 BINARY := $(BUILD_DIRECTORY)/snapshard
 
-.PHONY: build configure demo lint package test
+.PHONY: build configure demo lint package profile test
 .NOTPARALLEL:
 
 build: configure
@@ -30,6 +30,12 @@ lint: configure
 
 package: build
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake
+
+# Rewrites the profile that guides the optimization of the release preset.
+profile:
+	$(MAKE) build PRESET=instrumented
+	scripts/install-packages test profile
+	benchmarks/train_profile.py build/instrumented/snapshard cmake/snapshard.profdata
 
 test: configure
 	scripts/install-packages test

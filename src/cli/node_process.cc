@@ -1,5 +1,6 @@
 #include "cli/node_process.h"
 
+#include <profile/instr_prof_interface.h>
 #include <pthread.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -32,7 +33,10 @@ Gauge ready_gauge("node_is_ready", "1 if the node has recovered and is not shutt
 
 // A node must survive SIGKILL at any moment, so a shutdown has nothing to save. Taking the same
 // path keeps one way to recover, which every restart tests.
-[[noreturn]] void ExitProcess(int exit_status) { _exit(exit_status); }
+[[noreturn]] void ExitProcess(int exit_status) {
+  std::ignore = __llvm_profile_dump();  // Only `make profile` builds a program in which it acts.
+  _exit(exit_status);
+}
 
 // Every later thread inherits these settings.
 sigset_t PrepareThreads() {

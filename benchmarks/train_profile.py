@@ -1,0 +1,58 @@
+#!/usr/bin/python3
+"""Runs a mix of workloads on an instrumented build, and writes the compiler's profile.
+
+The compiler treats a branch that the mix never takes as rare, so the mix covers all that should be
+fast. A function that never runs is left out of the profile, and is optimized as without one.
+"""
+
+import argparse
+import os
+import sys
+import tempfile
+from pathlib import Path
+
+from compare_with_postgres import set_sslmode
+from scenarios import BENCHMARK_DIRECTORY, SCENARIOS
+from servers import BenchmarkError, Server, run_command, run_sql, start_snapshard
+from wallet_pgbench import Workload, load_accounts, run_workload
+
+ACCOUNT_COUNT = 200_000
+# For each scenario: the query protocol, the sslmode and the seconds of each run.
+RUNS = {
+    "wallet": [("prepared", "disable", 10), ("extended", "require", 3), ("simple", "require", 3)],
+    "payments": [("prepared", "require", 6)],
+}
+
+
+def run_scenario(server: Server, name: str) -> None:
+    scenario = SCENARIOS[name]
+    load_accounts(server.urls[0], ACCOUNT_COUNT, scenario)
+    run_sql(server.urls[0], f"SELECT * FROM {scenario.account_table}")
+    run_sql(server.urls[0], f"COPY {scenario.account_table} TO STDOUT")
+    for protocol, sslmode, duration_s in RUNS[name]:
+        workload = Workload(ACCOUNT_COUNT, 128, 4, protocol, 2, duration_s, scenario)
+        urls = [set_sslmode(url, sslmode) for url in server.urls]
+        if not run_workload(Server(urls, server.process_ids_by_role), workload).is_correct():
+            raise BenchmarkError(f"{name} with protocol {protocol} gave a wrong result")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path, help="built with the preset `instrumented`")
+    parser.add_argument("output", type=Path)
+    parser.add_argument("--port", type=int, default=25432, help="first of the loopback ports")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="profile-") as directory:
+        os.environ["LLVM_PROFILE_FILE"] = f"{directory}/%p.profraw"
+        with start_snapshard(arguments.binary, arguments.port, 4, 2, loop_count=2) as server:
+            for name in RUNS:
+                run_scenario(server, name)
+            # With the same server on both sides, this only runs each family of statements.
+            script = BENCHMARK_DIRECTORY / "compare_queries.py"
+            run_command(sys.executable, script, *server.urls, "--accounts", 5000)
+        raw_files = Path(directory).iterdir()
+        run_command("llvm-profdata-19", "merge", "--sparse", "-o", arguments.output, *raw_files)
+
+
+if __name__ == "__main__":
+    main()
