@@ -32,6 +32,8 @@ those of their day; [docs](../docs) has the current ones.
 ## Runtime and operations
 
 - [The event loop: Asio, then epoll](event-loop.md)
+- [Server CPU on one machine](coordinator-cpu.md)
+- [Who protects TLS records](tls-records.md)
 - [Creating, finding and stopping nodes](cluster-lifecycle.md)
 - [Authenticating and encrypting node links](node-security.md)
 - [Backup at one snapshot, in parallel](backup.md)

@@ -64,7 +64,9 @@ Task<Status> Session::ServeMessages() {
       state_.EndStatement();
       state_.StartClientTimeout();
       is_waiting_for_message_ = true;
+      state_.host.GetSerialClientDetector().RecordActivity(state_.identity.process_id);
       co_await connection.WaitForInput();
+      state_.host.GetSerialClientDetector().RecordActivity(state_.identity.process_id);
       is_waiting_for_message_ = false;
       state_.StopClientTimeout();
       message_count = 0;

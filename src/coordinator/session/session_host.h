@@ -10,6 +10,7 @@
 #include "coordinator/session/background_thread.h"
 #include "coordinator/session/catalog_cache.h"
 #include "coordinator/session/literal_extractor.h"
+#include "coordinator/session/serial_client_detector.h"
 #include "coordinator/session/session_directory.h"
 #include "coordinator/session/session_server.h"
 #include "coordinator/session/statement_cache.h"
@@ -38,6 +39,7 @@ class SessionHost {
   BackgroundThread& GetBackgroundThread() { return background_thread_; }
   CatalogCache& GetCatalogCache() { return catalog_cache_; }
   AdmissionControl& GetAdmissionControl() { return admission_control_; }
+  SerialClientDetector& GetSerialClientDetector() { return serial_client_detector_; }
   SessionDirectory& GetDirectory() { return directory_; }
   // For the duration of one synchronous call; sharing it keeps its vectors in the CPU cache.
   pgwire::BindMessage& GetBindMessageBuffer() { return bind_message_; }
@@ -76,6 +78,7 @@ class SessionHost {
   pgwire::BindMessage bind_message_;
   std::shared_ptr<const VariableValues> last_initial_variables_ = VariableValues::GetDefaults();
   AdmissionControl admission_control_;
+  SerialClientDetector serial_client_detector_{environment_.loop, options_.allows_busy_polling};
   SessionDirectory directory_;
   HashMap<int32_t, std::unique_ptr<Session>> sessions_;
   uint16_t last_session_number_ = 0;

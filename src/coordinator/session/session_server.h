@@ -64,6 +64,8 @@ struct SessionServerOptions {
   std::optional<TlsContext> tls_context;
   // Refuses unencrypted sessions from any address but loopback.
   bool requires_tls = true;
+  // See SerialClientDetector. Off for simulated loops, whose clock stands still while they poll.
+  bool allows_busy_polling = false;
   // The initial log_min_duration_statement. Zero turns the log off.
   Duration slow_statement_threshold{};
 };
