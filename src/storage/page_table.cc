@@ -156,6 +156,10 @@ void PageTable::Put(std::string_view records) {
       changes.push_back({key, record, FindSlot(key)->page.get()});
       __builtin_prefetch(changes.back().page);
     }
+    for (const Change& change : changes) {
+      const std::lock_guard page_lock(change.page->mutex);
+      Prefetch(change.page->records);
+    }
     for (const auto& [key, record, page] : changes) {
       const std::lock_guard page_lock(page->mutex);
       PutRecord(*page, key, record);
