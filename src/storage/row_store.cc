@@ -10,7 +10,6 @@ namespace snapshard {
 namespace {
 
 constexpr size_t kSweepKeyCount = 20'000;
-constexpr size_t kMaxOverlappingReadCount = 32;
 constexpr size_t kRowCountIncrement = 16;
 
 // An element of a value in Keyspace::kHistory, which is a sequence of them. One without a writer
@@ -129,17 +128,6 @@ Status SweepSlice(KeyValueStore& store, Keyspace keyspace, KeyRange& range, Scan
   return {};
 }
 
-// Removes the writes of the first key from `writes`, which are sorted, and returns them.
-template <typename Write>
-std::span<const Write> TakeWritesOfKey(std::span<const Write>& writes) {
-  size_t count = 1;
-  while (count < writes.size() && writes[count].prefix == writes[0].prefix &&
-         writes[count].write.key == writes[0].write.key) {
-    ++count;
-  }
-  return std::exchange(writes, writes.subspan(count)).first(count);
-}
-
 }  // namespace
 
 struct RowStore::CommittedWrite {
@@ -236,58 +224,36 @@ Status RowStore::AddCommits(std::span<const WriteSet* const> write_sets,
     return std::tie(left.write.key, left.position) < std::tie(right.write.key, right.position);
   });
 
-  if (!pinned_snapshots.empty()) RETURN_IF_ERROR(AddHistory(writes, pinned_snapshots, batch));
-
   std::string stored_row;
-  for (std::span<const CommittedWrite> rest = writes; !rest.empty();) {
-    const CommittedWrite& newest = TakeWritesOfKey(rest).back();
-    const std::string_view key = newest.write.key;
-    if (newest.write.value) {
+  for (auto first = writes.begin(); first != writes.end();) {
+    const std::string_view key = first->write.key;
+    const auto last = std::find_if(first, writes.end(),
+                                   [&](const auto& write) { return write.write.key != key; });
+    if (!pinned_snapshots.empty()) {
+      RETURN_IF_ERROR(AddSupersededVersions({first, last}, pinned_snapshots, batch));
+    }
+    if (const CommittedWrite& newest = *std::prev(last); newest.write.value) {
       EncodeStoredRow(newest.GetWriteSet().transaction_id, 2 * newest.write.key_writer_offset,
                       *newest.write.value, stored_row);
       batch.Put(Keyspace::kRows, key, stored_row);
     } else {
       batch.Delete(Keyspace::kRows, key);
     }
-  }
-  return {};
-}
-
-Status RowStore::AddHistory(std::span<const CommittedWrite> writes,
-                            std::span<const PinnedSnapshot> pinned_snapshots,
-                            WriteBatch& batch) const {
-  // A non-blocking read that fails has started its disk read, so those of the deferred keys
-  // overlap.
-  std::vector<std::span<const CommittedWrite>> deferred_writes;
-  while (!writes.empty()) {
-    while (!writes.empty() && deferred_writes.size() < kMaxOverlappingReadCount) {
-      const auto key_writes = TakeWritesOfKey(writes);
-      const Status status =
-          AddSupersededVersions(key_writes, pinned_snapshots, ReadMode::kNonBlocking, batch);
-      if (IsWouldBlock(status)) {
-        deferred_writes.push_back(key_writes);
-      } else {
-        RETURN_IF_ERROR(status);
-      }
-    }
-    for (const auto key_writes : std::exchange(deferred_writes, {})) {
-      RETURN_IF_ERROR(
-          AddSupersededVersions(key_writes, pinned_snapshots, ReadMode::kBlocking, batch));
-    }
+    first = last;
   }
   return {};
 }
 
 Status RowStore::AddSupersededVersions(std::span<const CommittedWrite> writes,
                                        std::span<const PinnedSnapshot> pinned_snapshots,
-                                       ReadMode mode, WriteBatch& batch) const {
+                                       WriteBatch& batch) const {
   const std::string_view key = writes.front().write.key;
   std::string buffer;
   RowVersion previous;
   // Later snapshots have no lower xmax.
   if (writes.front().write.MayReplaceRowBelow(writes.front().GetWriteSet().transaction_id,
                                               pinned_snapshots.back().xmax)) {
-    ASSIGN_OR_RETURN(previous, ReadNewest(key, mode, buffer));
+    ASSIGN_OR_RETURN(previous, ReadNewest(key, ReadMode::kBlocking, buffer));
   }
   std::string history;
   for (const CommittedWrite& write : writes) {
@@ -304,9 +270,8 @@ Status RowStore::AddSupersededVersions(std::span<const CommittedWrite> writes,
   if (!previous.value && IsPinned(deletion, pinned_snapshots)) Encoder(history).Write(deletion);
   if (history.empty()) return {};
 
-  std::string earlier_history;
-  RETURN_IF_ERROR(store_.Read(Keyspace::kHistory, key, mode, earlier_history).GetStatus());
-  VisitRecords<SupersededVersion>(earlier_history, [&](const auto& version) {
+  ASSIGN_OR_RETURN(const auto earlier_history, store_.Get(Keyspace::kHistory, key));
+  VisitRecords<SupersededVersion>(earlier_history.value_or(""), [&](const auto& version) {
     if (version.value) Encoder(history).Write(version);
   });
   batch.Put(Keyspace::kHistory, key, history);

@@ -89,11 +89,8 @@ class RowStore {
  private:
   struct CommittedWrite;
 
-  Status AddHistory(std::span<const CommittedWrite> writes,
-                    std::span<const PinnedSnapshot> pinned_snapshots, WriteBatch& batch) const;
-  // For the writes of one key. Adds nothing if it fails.
   Status AddSupersededVersions(std::span<const CommittedWrite> writes,
-                               std::span<const PinnedSnapshot> pinned_snapshots, ReadMode mode,
+                               std::span<const PinnedSnapshot> pinned_snapshots,
                                WriteBatch& batch) const;
 
   KeyValueStore& store_;
