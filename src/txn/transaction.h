@@ -23,10 +23,11 @@ namespace snapshard {
 // An encoded Fragment. A link carries the bytes once, and afterwards only the ID.
 struct FragmentCode {
   // Assigns an ID that is unique within the process. Thread-safe.
-  static std::shared_ptr<const FragmentCode> Create(std::string bytes);
+  static std::shared_ptr<const FragmentCode> Create(std::string bytes, bool is_large_scan = false);
 
   uint64_t id = 0;
   std::string bytes;
+  bool is_large_scan = false;
 };
 
 struct FragmentRequest {
