@@ -208,12 +208,6 @@ Status CoordinatorLink::Handle(const protocol::ReleaseRows& message) {
   return {};
 }
 
-Status CoordinatorLink::Handle(const protocol::GetReadIndex& message) {
-  SendReply(protocol::Response{.request_id = message.request_id,
-                               .chunk = {.bytes = Encode(context_.transactions.GetReadIndex())}});
-  return {};
-}
-
 Status CoordinatorLink::Handle(const protocol::GetActivity& message) {
   SendReply(
       protocol::Response{.request_id = message.request_id,

@@ -52,7 +52,6 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   Status Handle(const data_protocol::ReleaseRows& message);
   Status Handle(const data_protocol::DeclareOtherLocks& message);
   Status Handle(const data_protocol::GetActivity& message);
-  Status Handle(const data_protocol::GetReadIndex& message);
 
   Result<std::shared_ptr<Request>> CreateRequest(data_protocol::RequestId request_id);
   void RemoveRowWaits(TransactionId age);

@@ -7,7 +7,6 @@
 #include "datanode/group_state.h"
 #include "datanode/manager_probe.h"
 #include "datanode/primary.h"
-#include "datanode/standby_reader.h"
 
 namespace snapshard {
 namespace datanode {
@@ -50,10 +49,6 @@ class Member final : public DataNode, private ReplicatedStateMachine {
       probe_responders_[peer.index].emplace(environment_, std::move(link));
     } else if (primary_) {
       primary_->AcceptLink(std::move(link));
-    } else if (log_->GetState() == MemberState::kStandby) {
-      if (!standby_reader_)
-        standby_reader_.emplace(environment_, *state_, *log_, fragment_decoder_, options_);
-      standby_reader_->AcceptLink(std::move(link));
     }
   }
 
@@ -67,7 +62,6 @@ class Member final : public DataNode, private ReplicatedStateMachine {
 
   void Apply(LogIndex index, std::string_view payload) override { state_->Apply(index, payload); }
   void HandlePromotion(Term term) override {
-    standby_reader_.reset();
     primary_.emplace(environment_, term, *state_, *log_, fragment_decoder_, options_);
   }
   void HandleDemotion() override { primary_.reset(); }
@@ -83,7 +77,6 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   }
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done) override {
     CHECK(!primary_);
-    standby_reader_.reset();
     state_->InstallCheckpoint(directory, std::move(done));
   }
 
@@ -93,7 +86,6 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   const DataNodeOptions options_;
   std::unique_ptr<ReplicatedLog> log_;
   std::optional<Primary> primary_;
-  std::optional<StandbyReader> standby_reader_;
   std::array<std::optional<ManagerProbeResponder>, kMemberCount> probe_responders_;
   GaugeSampler sampler_{[this] { SampleGauges(); }};
 };

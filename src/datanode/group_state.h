@@ -55,7 +55,6 @@ class GroupState {
   void Apply(LogIndex index, std::string_view payload);
   LogIndex GetDurableIndex() const { return durable_index_; }
   void RequestFlush();
-  LogIndex GetAppliedIndex() const { return applied_index_; }
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done);
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done);
 

@@ -24,7 +24,7 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
   } else {
     owner_.SendReply(data_protocol::SnapshotMiss{request_id_});
   }
-  if (!snapshot_ || message.read_index != 0 || !HasTurn() || MustDrainSpills()) {
+  if (!snapshot_ || !HasTurn() || MustDrainSpills()) {
     message_.arguments = argument_copy_.assign(message.arguments);
   }
   task_ = Run();
@@ -93,7 +93,6 @@ Task<> Request::DrainSpills() {
 
 Task<> Request::Run() {
   while (fragment_ != nullptr && !snapshot_) co_await signal_.Wait();
-  if (message_.read_index != 0) co_await context_.transactions.WaitForIndex(message_.read_index);
   Result<ResultChunk> result = ResultChunk();
   if (transaction_ != nullptr) {
     while (!HasTurn()) co_await transaction_->changed.Wait();

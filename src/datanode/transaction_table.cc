@@ -8,7 +8,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLateDecisionTimeout = 20ms;
-constexpr Duration kStandbyPollInterval = 1ms;
 // Every heartbeat asks for the outcome of a transaction that has been here this long.
 constexpr Duration kUnresolvedAge = 400ms;
 
@@ -46,19 +45,16 @@ TransactionTable::TransactionTable(EventLoop& loop, const DataNodeOptions& optio
   for (const auto& [transaction_id, logged] : state.GetPreparedTransactions()) {
     // This member may have seen the outcome as an earlier primary, without logging it.
     logged->write_set.outcome = TransactionOutcome::kInProgress;
-    if (!IsOnStandby()) InheritTransaction(transaction_id, logged->age);
+    InheritTransaction(transaction_id, logged->age);
     InheritParts(*logged);
     if (!logged->locks.empty())
       inherited_parts_.push_back({nullptr, transaction_id, logged->locks});
   }
   for (const auto& [transaction_id, load] : state.GetBulkLoads().ExportLoads()) {
-    if (!IsOnStandby() && load.outcome == TransactionOutcome::kInProgress &&
-        Find(transaction_id) == nullptr) {
+    if (load.outcome == TransactionOutcome::kInProgress && Find(transaction_id) == nullptr) {
       InheritTransaction(transaction_id, load.age);
     }
   }
-  // Entries keep arriving on a standby, and have to be indexed after the earlier ones.
-  while (IsOnStandby() && IsRestoring()) RestoreSlice();
   state.SetListener(this);
   RunCleanupSlice();
 }
@@ -267,7 +263,6 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
 
 void TransactionTable::HandlePreparePart(LoggedTransaction& logged, std::string_view segment) {
   overlay_.AddSegment(logged.write_set, segment);
-  if (IsOnStandby()) return;
   LocalTransaction* transaction = Find(logged.write_set.transaction_id);
   if (transaction != nullptr && transaction->withdrawn_part_count > 0) {
     --transaction->withdrawn_part_count;
@@ -342,21 +337,7 @@ void TransactionTable::EndTransaction(const DecisionRecord& decision, const Stat
   }
 }
 
-LogIndex TransactionTable::GetReadIndex() {
-  log_writer_.Flush();
-  return state_.GetAppliedIndex();
-}
-
-Task<> TransactionTable::WaitForIndex(LogIndex index) {
-  while (state_.GetAppliedIndex() < index || state_.GetPendingSpillCount() > 0) {
-    co_await Sleep(loop_, kStandbyPollInterval);
-  }
-}
-
 Task<> TransactionTable::WaitForDecision(TransactionId transaction_id) {
-  while (IsOnStandby() && state_.GetPreparedTransactions().contains(transaction_id)) {
-    co_await Sleep(loop_, kStandbyPollInterval);
-  }
   while (LocalTransaction* transaction = Find(transaction_id)) {
     MarkAwaited(*transaction);
     co_await transaction->changed.Wait();

@@ -27,8 +27,7 @@ struct TransactionStatistics {
 class TransactionTable final : private GroupStateListener {
  public:
   // Takes over the prepared transactions of `state`. `handle_late_decision` is called when a
-  // request has awaited a decision for longer than its delivery should take. It is null on a
-  // standby, whose table only indexes the write sets.
+  // request has awaited a decision for longer than its delivery should take.
   TransactionTable(EventLoop& loop, const DataNodeOptions& options, GroupState& state,
                    LogWriter& log_writer, Function<void()> handle_late_decision);
   ~TransactionTable();
@@ -79,10 +78,6 @@ class TransactionTable final : private GroupStateListener {
 
   // Returns once the rows of `transaction_id` show its outcome.
   Task<> WaitForDecision(TransactionId transaction_id);
-  // Logs the decisions that a standby needs, and returns the index that it has to apply.
-  LogIndex GetReadIndex();
-  // On a standby: returns once the overlay and the store have every entry up to `index`.
-  Task<> WaitForIndex(LogIndex index);
   // Records that a request waits for the decision of a transaction that has left the list.
   void MarkAwaited(LocalTransaction& transaction);
   // Returns the transactions whose outcome the manager should be asked for.
@@ -107,7 +102,6 @@ class TransactionTable final : private GroupStateListener {
   void HandleSpillStored(TransactionId transaction_id) override;
   void HandleBulkLoadDecision() override { bulk_load_decided_.NotifyAll(); }
 
-  bool IsOnStandby() const { return handle_late_decision_ == nullptr; }
   void InheritTransaction(TransactionId transaction_id, TransactionId age);
   void InheritParts(const LoggedTransaction& logged);
   void RestoreSlice();

@@ -21,9 +21,6 @@ namespace snapshard::data_protocol {
 // Unique within a link.
 using RequestId = uint64_t;
 
-// In Open: the link is for a standby, and carries only reads with a read_index.
-inline constexpr Term kStandbyTerm = 0;
-
 // The first message of a link: the term in which the manager's routing names this member as the
 // primary. The primary of exactly that term answers Opened. Any other member closes the link, as
 // does a demotion. Closing a link aborts its transactions that are not prepared.
@@ -74,14 +71,13 @@ struct Execute {
   bool is_snapshot_provisional = false;
   uint32_t lock_timeout_ms = 0;
   uint64_t skipped_row_count = 0;
-  uint64_t read_index = 0;  // For a standby: the result of GetReadIndex.
   uint64_t fragment_id = 0;
   std::string_view arguments;
 
   SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot_version, command_id,
                    locking_request_count, acquires_locks, has_no_other_locks, prepares,
-                   is_snapshot_provisional, lock_timeout_ms, skipped_row_count, read_index,
-                   fragment_id, arguments)
+                   is_snapshot_provisional, lock_timeout_ms, skipped_row_count, fragment_id,
+                   arguments)
 };
 
 // Withdraws has_no_other_locks from the transaction's outstanding requests, because it is now
@@ -164,16 +160,9 @@ struct GetActivity {
   SNAPSHARD_FIELDS(request_id)
 };
 
-// Answered by a Response whose chunk holds the primary's encoded applied index.
-struct GetReadIndex {
-  RequestId request_id = 0;
-  SNAPSHARD_FIELDS(request_id)
-};
-
-using Request =
-    std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute, Fetch,
-                 Cancel, RollBackToCommand, Prepare, Decide, WaitForRow, ReleaseRows,
-                 DeclareOtherLocks, GetActivity, WithdrawPrepare, GetReadIndex>;
+using Request = std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute,
+                             Fetch, Cancel, RollBackToCommand, Prepare, Decide, WaitForRow,
+                             ReleaseRows, DeclareOtherLocks, GetActivity, WithdrawPrepare>;
 
 struct Response {
   RequestId request_id = 0;

@@ -4,10 +4,10 @@
 
 namespace snapshard {
 
-std::shared_ptr<const FragmentCode> FragmentCode::Create(std::string bytes, bool is_large_scan) {
+std::shared_ptr<const FragmentCode> FragmentCode::Create(std::string bytes) {
   static std::atomic<uint64_t> next_id = 1;
-  return std::make_shared<const FragmentCode>(FragmentCode{
-      .id = next_id.fetch_add(1), .bytes = std::move(bytes), .is_large_scan = is_large_scan});
+  return std::make_shared<const FragmentCode>(
+      FragmentCode{.id = next_id.fetch_add(1), .bytes = std::move(bytes)});
 }
 
 }  // namespace snapshard

@@ -23,11 +23,10 @@ namespace snapshard {
 // An encoded Fragment. A link carries the bytes once, and afterwards only the ID.
 struct FragmentCode {
   // Assigns an ID that is unique within the process. Thread-safe.
-  static std::shared_ptr<const FragmentCode> Create(std::string bytes, bool is_large_scan = false);
+  static std::shared_ptr<const FragmentCode> Create(std::string bytes);
 
   uint64_t id = 0;
   std::string bytes;
-  bool is_large_scan = false;
 };
 
 struct FragmentRequest {

@@ -16,7 +16,6 @@ Counter conflict_counter("coordinator_conflicts_total", "Requests that failed on
 FragmentStream::FragmentStream(GroupClient& client, FragmentRequest request, Attempt& attempt,
                                WaitContext& context)
     : GroupCall(client),
-      primary_client_(client),
       request_(std::move(request)),
       attempt_(attempt),
       context_(context),
@@ -63,9 +62,6 @@ void FragmentStream::SendRequest() {
                 /*is_fatal=*/true);
   }
 
-  awaits_read_index_ = participant == nullptr && CanUseStandby();
-  if (awaits_read_index_) return GetClient().Send(data_protocol::GetReadIndex{GetRequestId()});
-
   data_protocol::Execute execute{
       .request_id = GetRequestId(),
       .transaction_id = attempt_.start.id,
@@ -77,28 +73,11 @@ void FragmentStream::SendRequest() {
       .is_snapshot_provisional = is_snapshot_provisional_,
       .lock_timeout_ms = static_cast<uint32_t>(context_.lock_timeout.count()),
       .skipped_row_count = received_row_count_,
-      .read_index = read_index_,
       .fragment_id = request_.code->id,
       .arguments = request_.arguments};
   if (request_.acquires_locks) RegisterLockingRequest(execute);
   GetClient().SendPrerequisites(shared_snapshot_->snapshot, *request_.code);
   GetClient().Send(execute);
-}
-
-bool FragmentStream::CanUseStandby() const {
-  return request_.code->is_large_scan && !request_.acquires_locks && !has_tried_standby_ &&
-         primary_client_.GetStandbyClient()->IsOpen();
-}
-
-void FragmentStream::MoveToStandby(const data_protocol::Response& response) {
-  Finish();
-  const Result<uint64_t> read_index = Decode<uint64_t>(response.chunk.bytes);
-  if (read_index.IsOk() && CanUseStandby()) {
-    read_index_ = *read_index;
-    SetClient(*primary_client_.GetStandbyClient());
-  }
-  has_tried_standby_ = true;
-  Start();
 }
 
 void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
@@ -126,7 +105,6 @@ void FragmentStream::ReleasePrivilege() {
 }
 
 void FragmentStream::HandleResponse(data_protocol::Response& response) {
-  if (awaits_read_index_) return MoveToStandby(response);
   if (!response.status.IsOk()) {
     if (!response.conflict_key.empty() && (response.is_fatal || !is_snapshot_provisional_) &&
         attempt_.fatal_status.IsOk()) {
@@ -165,8 +143,6 @@ void FragmentStream::HandleSnapshotMiss() {
 
 void FragmentStream::HandleFailure(const Status& status) {
   is_fetch_due_ = false;
-  SetClient(primary_client_);
-  read_index_ = 0;
   const bool is_link_lost = status.HasCode(sql_state::kSerializationFailure);
   const bool holds_state = attempt_.FindParticipant(GetClient()) != nullptr;
   if (is_link_lost && !holds_state) return Start();

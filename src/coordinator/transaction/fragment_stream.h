@@ -28,16 +28,10 @@ class FragmentStream final : public ResultStream, private GroupCall {
   void HandleSnapshotMiss() override;
   void HandleFailure(const Status& status) override;
 
-  bool CanUseStandby() const;
-  void MoveToStandby(const data_protocol::Response& response);
   void RegisterLockingRequest(data_protocol::Execute& execute);
   void ReleasePrivilege();
   void Fail(const Status& status, bool is_fatal);
 
-  GroupClient& primary_client_;
-  bool awaits_read_index_ = false;
-  uint64_t read_index_ = 0;  // 0 unless the request is on the standby.
-  bool has_tried_standby_ = false;
   FragmentRequest request_;
   Attempt& attempt_;
   WaitContext& context_;

@@ -23,28 +23,25 @@ constexpr size_t kMaxCachedFragmentSize = size_t{4} << 20;
 }  // namespace
 
 void GroupCall::Start() {
-  if (client_->is_open_) return client_->Dispatch(*this);
-  queue_time_ = client_->environment_.loop.GetTime();
-  client_->queued_calls_.push_back(*this);
+  if (client_.is_open_) return client_.Dispatch(*this);
+  queue_time_ = client_.environment_.loop.GetTime();
+  client_.queued_calls_.push_back(*this);
 }
 
 void GroupCall::Finish() {
-  if (request_id_ != 0) client_->sent_calls_.erase(std::exchange(request_id_, 0));
+  if (request_id_ != 0) client_.sent_calls_.erase(std::exchange(request_id_, 0));
   unlink();
 }
 
 void GroupCall::Cancel() {
-  if (request_id_ != 0) client_->Send(data_protocol::Cancel{request_id_});
+  if (request_id_ != 0) client_.Send(data_protocol::Cancel{request_id_});
   Finish();
 }
 
 GroupClient::GroupClient(NodeEnvironment& environment, GroupId group,
-                         const SnapshotCache& snapshots, bool is_for_standby)
+                         const SnapshotCache& snapshots)
     : environment_(environment),
       snapshots_(snapshots),
-      standby_client_(is_for_standby
-                          ? nullptr
-                          : std::make_unique<GroupClient>(environment, group, snapshots, true)),
       route_{.group = group},
       outage_start_time_(environment.loop.GetTime()),
       timer_(environment.loop.CreateTimer([this] { HandleTimer(); })) {
@@ -54,10 +51,6 @@ GroupClient::GroupClient(NodeEnvironment& environment, GroupId group,
 void GroupClient::SetRoute(const session_protocol::Route& route) {
   if (route.term <= route_.term) return;
   route_ = route;
-  if (standby_client_ != nullptr) {
-    standby_client_->SetRoute(
-        {route.group, route.term, static_cast<uint16_t>((route.member_index + 1) % kMemberCount)});
-  }
   Disconnect();
   outage_start_time_ = environment_.loop.GetTime();
   unreachable_time_ = outage_start_time_ + kNewPrimaryTimeout;
@@ -109,8 +102,7 @@ void GroupClient::Dispatch(GroupCall& call) {
 void GroupClient::Connect() {
   const NodeId primary{NodeRole::kData, route_.group, route_.member_index};
   link_ = environment_.network.Connect(primary, Service::kData, *this);
-  link_->Send(data_protocol::Request(
-      data_protocol::Open{standby_client_ != nullptr ? route_.term : data_protocol::kStandbyTerm}));
+  link_->Send(data_protocol::Request(data_protocol::Open{route_.term}));
 }
 
 void GroupClient::Disconnect() {

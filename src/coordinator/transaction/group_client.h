@@ -24,7 +24,7 @@ class GroupCall : public boost::intrusive::list_base_hook<
   GroupCall& operator=(const GroupCall&) = delete;
 
  protected:
-  explicit GroupCall(GroupClient& client) : client_(&client) {}
+  explicit GroupCall(GroupClient& client) : client_(client) {}
   ~GroupCall() { Cancel(); }
 
   // Has SendRequest() called now, or when a link to the primary opens.
@@ -33,9 +33,7 @@ class GroupCall : public boost::intrusive::list_base_hook<
   void Finish();
   void Cancel();
 
-  GroupClient& GetClient() const { return *client_; }
-  // Requires: the call has finished or has not started.
-  void SetClient(GroupClient& client) { client_ = &client; }
+  GroupClient& GetClient() const { return client_; }
   data_protocol::RequestId GetRequestId() const { return request_id_; }
 
   virtual void SendRequest() = 0;
@@ -48,7 +46,7 @@ class GroupCall : public boost::intrusive::list_base_hook<
  private:
   friend class GroupClient;
 
-  GroupClient* client_;
+  GroupClient& client_;
   data_protocol::RequestId request_id_ = 0;  // 0 unless the request was sent and is unanswered.
   TimePoint queue_time_;
 };
@@ -59,11 +57,7 @@ class GroupClient final : private LinkHandler {
  public:
   static constexpr std::chrono::seconds kTimeout{30};
 
-  GroupClient(NodeEnvironment& environment, GroupId group, const SnapshotCache& snapshots,
-              bool is_for_standby = false);
-
-  // The link to the member after the primary, for large scans. Null in such a client.
-  GroupClient* GetStandbyClient() const { return standby_client_.get(); }
+  GroupClient(NodeEnvironment& environment, GroupId group, const SnapshotCache& snapshots);
 
   void SetRoute(const session_protocol::Route& route);
   const session_protocol::Route& GetRoute() const { return route_; }
@@ -93,7 +87,6 @@ class GroupClient final : private LinkHandler {
 
   NodeEnvironment& environment_;
   const SnapshotCache& snapshots_;
-  std::unique_ptr<GroupClient> standby_client_;
   session_protocol::Route route_;
   std::unique_ptr<Link> link_;
   bool is_open_ = false;

@@ -55,7 +55,7 @@ physical::RemoteCall EncodeFragment(FragmentPlan& fragment, Route route, bool ac
   fragment.uses_settings = UsesSettings(fragment.root);
   fragment.is_large_scan &= !acquires_locks;
   return {.route = std::move(route),
-          .code = FragmentCode::Create(Encode(fragment), fragment.is_large_scan),
+          .code = FragmentCode::Create(Encode(fragment)),
           .shared_parameters = shared,
           .uses_settings = fragment.uses_settings,
           .acquires_locks = acquires_locks};

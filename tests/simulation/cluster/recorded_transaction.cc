@@ -15,8 +15,7 @@ constexpr ObjectId kTableId = 1;
 
 // The IDs are fixed, because FragmentCode::Create() would make messages depend on earlier runs.
 std::shared_ptr<const FragmentCode> GetCode(FragmentType type) {
-  return std::make_shared<FragmentCode>(
-      FragmentCode{static_cast<uint64_t>(type), Encode(type), type == FragmentType::kLargeScan});
+  return std::make_shared<FragmentCode>(FragmentCode{static_cast<uint64_t>(type), Encode(type)});
 }
 
 }  // namespace
