@@ -27,10 +27,7 @@ Raft::Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered,
 Duration Raft::GetDeadline() const {
   if (!IsPrimary()) return election_deadline_;
   Duration deadline = contact_time_ + kElectionTimeout;
-  for (const Peer& peer : peers_) {
-    deadline = std::min(
-        {deadline, peer.progress.heartbeat_deadline, GetDeferredSendTime(peer).value_or(deadline)});
-  }
+  for (const Peer& peer : peers_) deadline = std::min(deadline, peer.progress.heartbeat_deadline);
   deadline = std::min(deadline, GetPipelinedFlushTime().value_or(deadline));
   return pending_copy_ ? std::min(deadline, pending_copy_->deadline) : deadline;
 }

@@ -148,7 +148,6 @@ class Raft {
     LogIndex rejoin_index = 0;
     Duration rejoin_deadline{};
     Duration heartbeat_deadline{};
-    Duration batch_send_time{};
     // Near the minimum of the recent samples, so that it excludes queueing for a busy CPU.
     std::optional<Duration> round_trip_time;
   };
@@ -199,9 +198,7 @@ class Raft {
   // raft_primary.cc
   void BecomePrimary();
   void ProducePrimaryBatch();
-  std::optional<Duration> GetPipeliningInterval() const;
   std::optional<Duration> GetPipelinedFlushTime() const;
-  std::optional<Duration> GetDeferredSendTime(const Peer& peer) const;
   void ResetProgress(Peer& peer);
   void Rewind(Progress& progress, LogIndex next_index);
   void SendEntries(Peer& peer);
@@ -261,10 +258,6 @@ class Raft {
   LogIndex first_index_of_term_ = 0;
   uint64_t probe_count_ = 0;
   size_t unwritten_size_ = 0;
-  // The standby whose reply last advanced the commit index, and a moving average of such replies'
-  // delays.
-  MemberIndex leading_standby_index_ = 0;
-  Duration batch_time_{};
   // When a standby completed the flush that is still outstanding here.
   std::optional<Duration> flush_lag_start_time_;
   Duration total_flush_lag_{};

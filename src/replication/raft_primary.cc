@@ -11,11 +11,6 @@ using namespace std::chrono_literals;
 
 // Limits the unacknowledged bytes per standby, as a multiple of the batch size.
 constexpr size_t kWindowBatchCount = 4;
-constexpr int kDeferredBatchCount = 5;
-constexpr Duration kMinDeferral = 5ms;
-constexpr Duration kMaxDeferral = 40ms;
-constexpr size_t kLargeBatchDivisor = 8;
-constexpr int kBatchTimeDivisor = 16;
 // An estimate of the round trip time rises by this fraction of a sample's excess.
 constexpr int kRoundTripRiseDivisor = 64;
 
@@ -68,14 +63,15 @@ void Raft::ProducePrimaryBatch() {
   if (CanStartFlush()) StartFlush();
   if (total_flush_lag_ + GetFlushLag() >= kMaxTotalFlushLag) TransferPrimary(std::nullopt);
   for (Peer& peer : peers_) {
-    if (!GetDeferredSendTime(peer)) SendEntries(peer);
+    SendEntries(peer);
     if (now_ >= peer.progress.heartbeat_deadline) SendAppend(peer, {});
   }
   if (transfer_) AttemptTransfer();
 }
 
 // Batches are at least half a round trip apart, which bounds the packets when flushes are fast.
-std::optional<Duration> Raft::GetPipeliningInterval() const {
+std::optional<Duration> Raft::GetPipelinedFlushTime() const {
+  if (is_flushing_ || written_index_ == log_.GetLast().index) return std::nullopt;
   std::optional<Duration> round_trip_time;
   for (const Peer& peer : peers_) {
     const std::optional<Duration> time = peer.progress.round_trip_time;
@@ -84,30 +80,7 @@ std::optional<Duration> Raft::GetPipeliningInterval() const {
     }
   }
   if (!round_trip_time || *round_trip_time < kMinPipeliningRoundTrip) return std::nullopt;
-  return *round_trip_time / 2;
-}
-
-std::optional<Duration> Raft::GetPipelinedFlushTime() const {
-  if (is_flushing_ || written_index_ == log_.GetLast().index) return std::nullopt;
-  const std::optional<Duration> interval = GetPipeliningInterval();
-  return interval ? std::optional(flush_start_time_ + *interval) : std::nullopt;
-}
-
-// Over a short round trip, CPU time and flushes matter more than the tail of the delay. The second
-// standby then receives several batches at once. If the leading one stalls, the next of these
-// appends commits its entries, and the standbys change places.
-std::optional<Duration> Raft::GetDeferredSendTime(const Peer& peer) const {
-  const Progress& progress = peer.progress;
-  const Progress& other_progress = peers_[&peer == peers_.data() ? 1 : 0].progress;
-  if (peer.index == leading_standby_index_ || progress.next_index > written_index_ ||
-      !progress.is_synchronous || !other_progress.is_synchronous || transfer_ ||
-      second_standby_wait_ > Duration::zero() || GetPipeliningInterval() ||
-      other_progress.unacknowledged_size >= max_batch_size_ / kLargeBatchDivisor) {
-    return std::nullopt;
-  }
-  const Duration time = progress.batch_send_time +
-                        std::clamp(kDeferredBatchCount * batch_time_, kMinDeferral, kMaxDeferral);
-  return time > now_ ? std::optional(time) : std::nullopt;
+  return flush_start_time_ + *round_trip_time / 2;
 }
 
 void Raft::ResetProgress(Peer& peer) {
@@ -149,7 +122,6 @@ void Raft::SendAppend(Peer& peer, std::vector<EntryView> entries) {
       needs_checkpoint ? log_.GetBase() : log_.GetPosition(progress.next_index - 1);
   if (!entries.empty()) {
     const size_t size = GetTotalSize(entries);
-    progress.batch_send_time = now_;
     progress.next_index += entries.size();
     progress.unacknowledged_batches.push_back({progress.next_index - 1, size});
     progress.unacknowledged_size += size;
@@ -173,11 +145,6 @@ void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
   progress.round_trip_time =
       UpdateRoundTripTime(progress.round_trip_time, now_ - reply.send_time_us * 1us);
   progress.is_stalled = reply.is_stalled;
-  if (reply.flushed_index >
-      std::max(peers_[0].progress.flushed_index, peers_[1].progress.flushed_index)) {
-    leading_standby_index_ = peer.index;
-    batch_time_ += (now_ - progress.batch_send_time - batch_time_) / kBatchTimeDivisor;
-  }
   progress.flushed_index = std::max(progress.flushed_index, reply.flushed_index);
   progress.next_index = std::max(progress.next_index, progress.flushed_index + 1);
   auto& batches = progress.unacknowledged_batches;
