@@ -16,6 +16,10 @@ those of their day; [docs](../docs) has the current ones.
 
 - [Members that lose data](replication-recovery.md)
 - [The cost of one replicated batch](replication-hot-path.md)
+- [Replication between machines, and 195 logs on one disk](replication-latency.md)
+- [Waiting for both standbys, or for the first](standby-quorum.md)
+- [Reports on primaries, or on standbys](standby-reports.md)
+- [Handing over when the store hangs](store-stall.md)
 - [Where row versions live](row-versions.md)
 - [RocksDB alone, or a row cache in front of it](row-cache.md)
 

@@ -39,8 +39,8 @@ for the standby's previous flush. One batch costs 22% less CPU, so that is the r
 starts only when 1 MiB has queued up. With 64 KiB entries at 2,000/s this costs latency (p50 1.1-1.3 ms
 before, 1.3-1.5 ms after) and still saves 9% of the CPU.
 
-Not measured: between machines, an entry waits half a round trip on average for the batch before it.
-That should add about 0.3 ms per log at a 1 ms round trip, against a budget of 50 ms.
+Between machines, an entry waits half a batch on average for the one before it. The estimate was 0.3 ms
+per log. It was about 1 ms, and [batches are now pipelined there](replication-latency.md).
 
 ## Fewer wake-ups: flushing on the standby's loop (rejected)
 
@@ -67,7 +67,8 @@ the commit "Flush a standby's log on its event loop", and the commit after it re
 
 Direct I/O would save about 10 us of the 240 that a member spends per lone entry, and needs aligned
 frames and a fallback for file systems without it. io_uring would replace the flush thread, but is slower
-here and is disabled in many containers. Plain `fdatasync` stays.
+here and is disabled in many containers. Plain `fdatasync` stayed,
+until [a measurement with 195 logs](replication-latency.md) reversed that.
 
 A suspicion that did not hold: zero-filling in large writes makes the kernel use large folios, and
 `/proc` then charges 64 KiB or 1 MiB per 1 KiB flush. The time per flush barely moves (124 to 144 us).

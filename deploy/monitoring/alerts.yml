@@ -39,7 +39,7 @@ groups:
         expr: snapshard_replication_synchronous_standbys < 2 and snapshard_node_is_primary == 1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Group {{ $labels.group }} commits with two copies, not three."}
+        annotations: {summary: "Group {{ $labels.group }} keeps two current copies, not three."}
       - alert: SnapshardFrequentElections
         expr: max by (group) (delta(snapshard_replication_term[10m])) > 4
         labels: {severity: warning}
