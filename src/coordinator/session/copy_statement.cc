@@ -223,9 +223,9 @@ class CopyOutput {
   std::vector<pgwire::CopyWriter::Field> fields_;
 };
 
-// Lets the loop's other sessions run, for longer while they are busy.
 Task<Status> PaceExport(SessionState& session, Duration work_duration) {
   const Duration pause = session.host.GetAdmissionControl().ChargeBulkWork(work_duration);
+  if (pause == Duration::zero()) co_return Status();
   co_return co_await session.interrupter.RunInterruptibly(Sleep(session.host.GetLoop(), pause));
 }
 
