@@ -61,7 +61,9 @@ CASES = {
     ),
     "random text": Case(RANDOM_TABLE.format("", "PRIMARY KEY"), "random.text", {}),
     "random uuid, index": Case(f"{UUID_TABLE}; CREATE INDEX ON t (merchant)", "random.text", {}),
-    "random uuid, unique text": Case(RANDOM_TABLE.format("PRIMARY KEY", "UNIQUE"), "random.text", {}),
+    "random uuid, unique text": Case(
+        RANDOM_TABLE.format("PRIMARY KEY", "UNIQUE"), "random.text", {}
+    ),
 }
 
 

@@ -100,7 +100,8 @@ def print_table(systems: list[str], results: dict[tuple[str, str], list[str]]) -
     print("| Case |", " | ".join(Path(system).name for system in systems), "|")
     print("|---" * (len(systems) + 1) + "|")
     for name in dict.fromkeys(name for name, _ in results):
-        print(f"| {name} |", " | ".join(", ".join(results[name, system]) for system in systems), "|")
+        cells = (", ".join(results[name, system]) for system in systems)
+        print(f"| {name} |", " | ".join(cells), "|")
 
 
 def main() -> None:

@@ -413,6 +413,7 @@ Subplan BuildNode(const BuildIndex& operation, const BuildArguments& arguments) 
     builder.SetRoute(plan, {.kind = RouteKind::kEveryReplica});
   // The store checks and adds ascending keys several times faster than scattered ones.
   std::vector<SortKey> keys;
+  keys.reserve(index.keys.size());
   for (const IndexKey& key : index.keys)
     keys.push_back({BindToColumns(key.expression, row.columns), key.order});
   AddSort(builder, plan, ComputeOrdering(builder, plan, keys));
