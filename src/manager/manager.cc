@@ -3,6 +3,18 @@
 #include "common/codec.h"
 
 namespace snapshard {
+namespace {
+
+std::vector<manager::Command> DecodeStep(std::string_view payload) {
+  std::vector<manager::Command> commands;
+  Decoder decoder(payload);
+  while (!decoder.IsAtEnd()) decoder.Read(commands.emplace_back());
+  // The entry has passed its checksum, and a primary encoded it.
+  CHECK(!decoder.HasFailed());
+  return commands;
+}
+
+}  // namespace
 
 Result<std::unique_ptr<Manager>> Manager::Open(NodeEnvironment& environment,
                                                const ReplicationOptions& options,
@@ -42,12 +54,9 @@ void Manager::Tick() {
 }
 
 void Manager::Apply(LogIndex index, std::string_view payload) {
-  std::vector<manager::Command> commands;
-  Decoder decoder(payload);
-  while (!decoder.IsAtEnd()) decoder.Read(commands.emplace_back());
-  // The entry has passed its checksum, and a primary encoded it.
-  CHECK(!decoder.HasFailed());
-  const auto opened_session_ids = store_->ApplyStep(index, commands);
+  auto commands = primary_ != nullptr ? primary_->TakeProposedCommands(index) : std::nullopt;
+  if (!commands) commands = DecodeStep(payload);
+  const auto opened_session_ids = store_->ApplyStep(index, *commands);
   if (primary_ != nullptr) primary_->HandleStepApplied(index, opened_session_ids);
 }
 

@@ -121,8 +121,8 @@ Status ManagerPrimary::Handle(Connection& connection, SubmitBatch& submit) {
                                             std::move(submit.unreachable_routes));
   // The reply needs only the batch's name.
   Batch name{.session_id = submit.batch.session_id, .sequence = submit.batch.sequence};
-  const Command command = std::exchange(submit.batch, std::move(name));
-  AddCommand(command, {connection.id, std::move(submit)});
+  Batch batch = std::exchange(submit.batch, std::move(name));
+  AddCommand(std::move(batch), {connection.id, std::move(submit)});
   return {};
 }
 
@@ -148,10 +148,11 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
   return {};
 }
 
-void ManagerPrimary::AddCommand(const Command& command, PendingRequest request) {
+void ManagerPrimary::AddCommand(Command command, PendingRequest request) {
   Encoder(next_step_bytes_).Write(command);
-  next_step_requests_.push_back(std::move(request));
-  if (next_step_requests_.size() == kMaxStepCommandCount ||
+  next_step_.commands.push_back(std::move(command));
+  next_step_.requests.push_back(std::move(request));
+  if (next_step_.commands.size() == kMaxStepCommandCount ||
       next_step_bytes_.size() >= kStepSizeThreshold) {
     ProposeStep();
   } else {
@@ -160,9 +161,14 @@ void ManagerPrimary::AddCommand(const Command& command, PendingRequest request) 
 }
 
 void ManagerPrimary::ProposeStep() {
-  if (next_step_requests_.empty()) return;
-  proposed_steps_.push_back({.index = log_.Propose(std::exchange(next_step_bytes_, {})),
-                             .requests = std::exchange(next_step_requests_, {})});
+  if (next_step_.commands.empty()) return;
+  next_step_.index = log_.Propose(std::exchange(next_step_bytes_, {}));
+  proposed_steps_.push_back(std::exchange(next_step_, {}));
+}
+
+std::optional<std::vector<Command>> ManagerPrimary::TakeProposedCommands(LogIndex index) {
+  if (proposed_steps_.empty() || proposed_steps_.front().index != index) return std::nullopt;
+  return std::move(proposed_steps_.front().commands);
 }
 
 void ManagerPrimary::HandleStepApplied(LogIndex index,

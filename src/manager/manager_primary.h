@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <variant>
@@ -26,6 +27,8 @@ class ManagerPrimary {
   ~ManagerPrimary();
 
   void AcceptLink(Service service, std::unique_ptr<Link> link);
+  // Returns the commands that this primary proposed at `index`, which need no decoding then.
+  std::optional<std::vector<Command>> TakeProposedCommands(LogIndex index);
   void HandleStepApplied(LogIndex index, std::span<const SessionId> opened_session_ids);
   // Called every kTickInterval.
   void Tick();
@@ -42,6 +45,7 @@ class ManagerPrimary {
 
   struct PendingStep {
     LogIndex index = 0;
+    std::vector<Command> commands;
     std::vector<PendingRequest> requests;
   };
 
@@ -54,7 +58,7 @@ class ManagerPrimary {
   Status HandleHeartbeat(Connection& connection, std::string_view message);
   void CloseConnection(Connection& connection);
 
-  void AddCommand(const Command& command, PendingRequest request);
+  void AddCommand(Command command, PendingRequest request);
   void ProposeStep();
 
   void SendReply(Connection& connection, const session_protocol::SubmitBatch& request);
@@ -67,7 +71,7 @@ class ManagerPrimary {
   ConnectionId next_connection_id_ = 1;
   std::map<ConnectionId, std::unique_ptr<Connection>> connections_;
   std::string next_step_bytes_;
-  std::vector<PendingRequest> next_step_requests_;
+  PendingStep next_step_;
   std::deque<PendingStep> proposed_steps_;
   DeferredCall propose_step_;
   SnapshotVersion announced_routes_version_;

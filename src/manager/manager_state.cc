@@ -1,5 +1,7 @@
 #include "manager/manager_state.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 #include <algorithm>
 #include <functional>
 
@@ -27,7 +29,8 @@ StepResult ManagerState::ApplyStep(std::span<const Command> commands) {
   step.delta.begin_count = xmax_ - previous_xmax;
   if (step.delta.begin_count > 0 || !step.delta.finished_ids.empty() ||
       routes_version_ == step.version) {
-    std::ranges::sort(step.delta.finished_ids, std::greater());
+    auto& ids = step.delta.finished_ids;
+    boost::sort::pdqsort_branchless(ids.begin(), ids.end(), std::greater());
     step.result.encoded_delta = EncodeDelta(step.delta, previous_xmax);
     version_ = step.version;
   }
