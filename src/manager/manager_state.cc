@@ -82,9 +82,8 @@ void ManagerState::Apply(const Batch& batch, Step& step) {
   for (const TransactionId id : batch.abort_ids) {
     if (Finish(id, batch.session_id, step)) step.result.aborted_ids.push_back(id);
   }
-  for (uint32_t index = 0; index < batch.begin_count; ++index) {
-    owners_.emplace(xmax_++, batch.session_id);
-  }
+  in_flight_.Add(xmax_, batch.begin_count, batch.session_id);
+  xmax_ += batch.begin_count;
   for (const auto& operation : batch.counter_operations) {
     result.previous_counter_values.push_back(catalog_.ApplyCounterOperation(operation));
   }
@@ -95,12 +94,7 @@ void ManagerState::Apply(const ExpireSession& command, Step& step) {
   const auto entry = sessions_.find(command.session_id);
   if (entry == sessions_.end()) return;
   entry->second.is_expired = true;
-
-  std::vector<TransactionId> owned_ids;
-  for (const auto& [id, owner] : owners_) {
-    if (owner == command.session_id) owned_ids.push_back(id);
-  }
-  for (const TransactionId id : owned_ids) {
+  for (const TransactionId id : in_flight_.ListOwnedIds(command.session_id)) {
     Finish(id, command.session_id, step);
     step.result.aborted_ids.push_back(id);
   }
@@ -121,9 +115,7 @@ void ManagerState::Apply(const ForgetDroppedStorage& command, Step& /*step*/) {
 }
 
 bool ManagerState::Finish(TransactionId transaction_id, SessionId session_id, Step& step) {
-  const auto entry = owners_.find(transaction_id);
-  if (entry == owners_.end() || entry->second != session_id) return false;
-  owners_.erase(entry);
+  if (!in_flight_.Remove(transaction_id, session_id)) return false;
   step.delta.finished_ids.push_back(transaction_id);
   return true;
 }
@@ -139,14 +131,6 @@ void ManagerState::UpdateRetention(const Retention& report, Retention& retention
   }
   retention.pinned_snapshots = std::move(pinned_snapshots);
   retention.horizon = std::clamp(report.horizon, retention.horizon, version_);
-}
-
-Snapshot ManagerState::BuildSnapshot() const {
-  std::vector<TransactionId> ids;
-  ids.reserve(owners_.size());
-  for (const auto& [id, owner] : owners_) ids.push_back(id);
-  std::ranges::sort(ids);
-  return {version_, xmax_, std::move(ids)};
 }
 
 const Session* ManagerState::FindLiveSession(SessionId session_id) const {

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "common/fields.h"
-#include "common/hash_map.h"
 #include "manager/catalog_state.h"
 #include "manager/command.h"
+#include "manager/in_flight_list.h"
 #include "txn/delta.h"
 #include "txn/retention.h"
 #include "txn/snapshot.h"
@@ -49,9 +49,11 @@ class ManagerState {
 
   SnapshotVersion GetVersion() const { return version_; }
   TransactionId GetXmax() const { return xmax_; }
-  size_t GetInFlightCount() const { return owners_.size(); }
-  bool IsInFlight(TransactionId transaction_id) const { return owners_.contains(transaction_id); }
-  Snapshot BuildSnapshot() const;
+  size_t GetInFlightCount() const { return in_flight_.GetSize(); }
+  bool IsInFlight(TransactionId transaction_id) const {
+    return in_flight_.Contains(transaction_id);
+  }
+  Snapshot BuildSnapshot() const { return {version_, xmax_, in_flight_.ListIds()}; }
 
   const std::map<SessionId, Session>& GetSessions() const { return sessions_; }
   // Returns null if the session has expired.
@@ -65,8 +67,8 @@ class ManagerState {
 
   const CatalogState& GetCatalog() const { return catalog_; }
 
-  SNAPSHARD_FIELDS(version_, xmax_, owners_, next_session_id_, sessions_, routes_, routes_version_,
-                   catalog_)
+  SNAPSHARD_FIELDS(version_, xmax_, in_flight_, next_session_id_, sessions_, routes_,
+                   routes_version_, catalog_)
 
  private:
   struct Step;
@@ -90,7 +92,7 @@ class ManagerState {
 
   SnapshotVersion version_ = 0;
   TransactionId xmax_ = kFirstTransactionId;
-  HashMap<TransactionId, SessionId> owners_;  // The in-flight list.
+  InFlightList in_flight_;
   SessionId next_session_id_ = 1;
   std::map<SessionId, Session> sessions_;
   std::map<GroupId, RegisteredRoute> routes_;
