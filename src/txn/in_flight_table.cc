@@ -1,26 +1,45 @@
 #include "txn/in_flight_table.h"
 
-#include <algorithm>
-
 #include "common/check.h"
 
 namespace snapshard {
+namespace {
+
+// With exponential lifetimes, 98% of a list lies within this many times its length of xmax.
+constexpr uint64_t kDenseSlotCountPerBaseId = 4;
+
+TransactionId ChooseDenseBegin(TransactionId base_xmax, std::span<const TransactionId> base_ids) {
+  const uint64_t max_distance = std::min(base_xmax, kDenseSlotCountPerBaseId * base_ids.size());
+  const auto first_dense_id = std::ranges::lower_bound(base_ids, base_xmax - max_distance);
+  return first_dense_id == base_ids.end() ? base_xmax : *first_dense_id;
+}
+
+}  // namespace
 
 InFlightTable::InFlightTable(SnapshotVersion base_version, TransactionId base_xmax,
-                             std::vector<TransactionId> base_ids, size_t new_id_capacity)
+                             std::span<const TransactionId> base_ids, size_t new_id_capacity)
     : base_version_(base_version),
-      base_xmax_(base_xmax),
-      base_ids_(std::move(base_ids)),
-      finish_offsets_(base_ids_.size() + new_id_capacity) {}
+      dense_begin_(ChooseDenseBegin(base_xmax, base_ids)),
+      sparse_ids_(base_ids.begin(), std::ranges::lower_bound(base_ids, dense_begin_)),
+      finish_offsets_(FindLowerBound(base_xmax) + new_id_capacity) {
+  const size_t end_slot = FindLowerBound(base_xmax);
+  for (size_t slot = sparse_ids_.size(); slot < end_slot; ++slot) {
+    finish_offsets_[slot].store(kFinishedAtBase, std::memory_order_relaxed);
+  }
+  for (const TransactionId id : base_ids.subspan(sparse_ids_.size())) {
+    finish_offsets_[FindLowerBound(id)].store(kInFlight, std::memory_order_relaxed);
+  }
+}
 
 bool InFlightTable::CanRepresent(SnapshotVersion version, TransactionId xmax) const {
-  return version - base_version_ <= UINT32_MAX && FindLowerBound(xmax) <= finish_offsets_.size();
+  return version - base_version_ <= UINT32_MAX - kFinishedAtBase &&
+         FindLowerBound(xmax) <= finish_offsets_.size();
 }
 
 void InFlightTable::Finish(TransactionId transaction_id, SnapshotVersion version) {
   const size_t slot = FindSlot(transaction_id);
   CHECK_LT(slot, finish_offsets_.size());
-  finish_offsets_[slot].store(static_cast<uint32_t>(version - base_version_),
+  finish_offsets_[slot].store(kFinishedAtBase + static_cast<uint32_t>(version - base_version_),
                               std::memory_order_relaxed);
 }
 
@@ -41,11 +60,6 @@ std::vector<TransactionId> InFlightTable::ListInFlight(TransactionId begin, Tran
     if (IsSlotInFlight(slot, version)) ids.push_back(GetSlotId(slot));
   }
   return ids;
-}
-
-size_t InFlightTable::FindLowerBound(TransactionId transaction_id) const {
-  if (transaction_id >= base_xmax_) return base_ids_.size() + (transaction_id - base_xmax_);
-  return std::ranges::lower_bound(base_ids_, transaction_id) - base_ids_.begin();
 }
 
 }  // namespace snapshard

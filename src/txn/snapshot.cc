@@ -7,11 +7,11 @@
 namespace snapshard {
 
 Snapshot::Snapshot(SnapshotVersion version, TransactionId xmax,
-                   std::vector<TransactionId> in_flight_ids)
+                   const std::vector<TransactionId>& in_flight_ids)
     : version_(version),
       xmin_(in_flight_ids.empty() ? xmax : in_flight_ids.front()),
       xmax_(xmax),
-      table_(std::make_shared<InFlightTable>(version, xmax, std::move(in_flight_ids),
+      table_(std::make_shared<InFlightTable>(version, xmax, in_flight_ids,
                                              /*new_id_capacity=*/0)) {}
 
 std::vector<TransactionId> Snapshot::ListInFlightIds() const {
@@ -33,7 +33,7 @@ void Snapshot::DecodeFrom(Decoder& decoder) {
   std::vector<TransactionId> ids;
   if (!DecodeDecreasingIds(encoded_ids, xmax, ids)) return decoder.Fail();
   std::ranges::reverse(ids);
-  *this = Snapshot(version, xmax, std::move(ids));
+  *this = Snapshot(version, xmax, ids);
 }
 
 }  // namespace snapshard

@@ -16,7 +16,8 @@ class Snapshot {
   // The snapshot of version 0, before any transaction.
   Snapshot() = default;
   // Requires: `in_flight_ids` is strictly increasing and below `xmax`.
-  Snapshot(SnapshotVersion version, TransactionId xmax, std::vector<TransactionId> in_flight_ids);
+  Snapshot(SnapshotVersion version, TransactionId xmax,
+           const std::vector<TransactionId>& in_flight_ids);
 
   // The only visibility rule: whether the transaction had finished when the snapshot was taken.
   // The writes of aborted transactions are never stored, so a stored row of a finished one is

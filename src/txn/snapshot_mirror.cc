@@ -52,10 +52,9 @@ Status SnapshotMirror::ApplyDelta(std::string_view encoded_delta) {
   next.xmax_ = previous.xmax_ + delta_.begin_count;
 
   if (table_ == nullptr || !table_->CanRepresent(next.version_, next.xmax_)) {
-    std::vector<TransactionId> ids = previous.ListInFlightIds();
+    const std::vector<TransactionId> ids = previous.ListInFlightIds();
     const size_t capacity = kMinNewIdCapacity + kNewIdsPerBaseId * ids.size() + delta_.begin_count;
-    table_ = std::make_shared<InFlightTable>(previous.version_, previous.xmax_, std::move(ids),
-                                             capacity);
+    table_ = std::make_shared<InFlightTable>(previous.version_, previous.xmax_, ids, capacity);
   }
   for (const TransactionId id : delta_.finished_ids) table_->Finish(id, next.version_);
   next.xmin_ = table_->FindFirstInFlight(previous.xmin_, next.xmax_, next.version_);
