@@ -53,7 +53,8 @@ def measure_rates(nodes: list[Node], duration_s: float) -> dict[str, float]:
     first, first_time = take_sample()
     time.sleep(max(0, end_time - time.monotonic()))
     last, last_time = take_sample()
-    return {name: (last[name] - first[name]) / (last_time - first_time) for name in sorted(first)}
+    names = sorted(first.keys() & last.keys())  # An overloaded cluster may have lost its links.
+    return {name: (last[name] - first[name]) / (last_time - first_time) for name in names}
 
 
 def run_load(wallet: list[str], nodes: list[Node], options: argparse.Namespace) -> bool:
