@@ -8,6 +8,7 @@
 #include "manager/manager.h"
 #include "sql/executor/fragment.h"
 #include "storage/rocksdb_store.h"
+#include "storage/row_cache.h"
 
 namespace snapshard::cli {
 namespace {
@@ -42,7 +43,13 @@ class AdministrationLink final : private LinkHandler {
 };
 
 KeyValueStoreFactory CreateStoreFactory(NodeEnvironment& environment, size_t cache_size) {
-  return CreateRocksDbFactory(environment.file_system, {.cache_size = cache_size});
+  if (environment.node_id.role == NodeRole::kManager) {
+    return CreateRocksDbFactory(environment.file_system, {.cache_size = cache_size});
+  }
+  const size_t block_cache_size = cache_size / 4;
+  return AddRowCache(
+      CreateRocksDbFactory(environment.file_system, {.cache_size = block_cache_size}),
+      {.capacity = cache_size - block_cache_size});
 }
 
 class MemberRole final : public Role {
