@@ -62,9 +62,6 @@ class NodeProcess {
     const bool is_coordinator = node_id_.role == NodeRole::kCoordinator;
     loops_.resize(is_coordinator ? ChooseEventLoopCount(*config, node_id_) : 1);
     for (auto& loop : loops_) loop = std::make_unique<NodeLoop>(config_, node_id_, cluster_key);
-    std::vector<SharedLinkNetwork*> networks;
-    for (const auto& loop : loops_) networks.push_back(&loop->shared_network);
-    for (SharedLinkNetwork* network : networks) network->SetPeers(networks);
     if (directory.IsNew() && !is_coordinator) {
       LogWarning(
           "the data directory is empty, so this member copies its group's state; the members of a "
@@ -197,7 +194,7 @@ NodeLoop::NodeLoop(const SharedConfig& config, NodeId node_id, const std::string
                 return ConnectToNode(*loop, *config.Get(), host, peer);
               }),
       environment{.loop = *loop,
-                  .network = shared_network,
+                  .network = network,
                   .file_system = GetSystemFileSystem(),
                   .node_id = node_id,
                   .cluster_id = config.Get()->cluster_id,

@@ -8,7 +8,6 @@
 #include "cluster/config.h"
 #include "cluster/node_status.h"
 #include "rpc/node_environment.h"
-#include "rpc/shared_links.h"
 #include "rpc/stream_network.h"
 #include "rpc/system_event_loop.h"
 
@@ -40,7 +39,6 @@ struct NodeLoop {
 
   std::unique_ptr<SystemEventLoop> loop = SystemEventLoop::Create();
   StreamNetwork network;
-  SharedLinkNetwork shared_network{*loop, network};
   NodeEnvironment environment;
 };
 
