@@ -39,9 +39,11 @@ void AdmissionControl::Ticket::Release() {
   if (!control_.queue_.empty()) control_.admission_call_.Schedule();
 }
 
-AdmissionControl::AdmissionControl(EventLoop& loop, size_t max_running_count)
+AdmissionControl::AdmissionControl(EventLoop& loop, size_t max_running_count,
+                                   size_t max_turn_admission_count)
     : loop_(loop),
       max_running_count_(max_running_count),
+      max_turn_admission_count_(max_turn_admission_count),
       admission_call_(loop, TurnPhase::kResume, [this] { AdmitQueuedTickets(); }),
       end_of_turn_call_(loop, TurnPhase::kOutput, [this] { EndTurn(); }),
       next_turn_timer_(loop.CreateTimer([this] {
@@ -59,7 +61,7 @@ Duration AdmissionControl::ChargeBulkWork(Duration duration) {
 }
 
 bool AdmissionControl::HasCapacity() {
-  if (turn_admission_count_ == kMaxAdmissionsPerTurn) return false;
+  if (turn_admission_count_ == max_turn_admission_count_) return false;
   while (running_.size() >= max_running_count_) {
     if (loop_.GetTime() - running_.front().start_time_ < kMaxCountedDuration) return false;
     running_.pop_front();

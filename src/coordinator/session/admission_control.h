@@ -21,10 +21,6 @@ class AdmissionControl {
   // failover, and must not keep other transactions out.
   static constexpr Duration kMaxCountedDuration = std::chrono::milliseconds(100);
 
-  // When the loop itself is the bottleneck, open transactions wait in its sockets, where they are
-  // not counted. Limiting each turn's admissions keeps turns short, and so those few.
-  static constexpr size_t kMaxAdmissionsPerTurn = 64;
-
   // Bulk work is paced for this long after a statement has started on the loop.
   static constexpr Duration kContentionWindow = std::chrono::milliseconds(20);
   // It then pauses for this multiple of its duration (journal/backup.md), up to kMaxBulkPause.
@@ -55,7 +51,9 @@ class AdmissionControl {
     bool is_queued_ = false;
   };
 
-  AdmissionControl(EventLoop& loop, size_t max_running_count);
+  // When the loop itself is the bottleneck, open transactions wait in its sockets, where they are
+  // not counted. `max_turn_admission_count` keeps turns short, and so those few.
+  AdmissionControl(EventLoop& loop, size_t max_running_count, size_t max_turn_admission_count);
 
   // Records that an export has occupied the loop for `duration`, and returns how long it must
   // pause. All exports of the loop share one budget, so that they cannot saturate it.
@@ -70,6 +68,7 @@ class AdmissionControl {
 
   EventLoop& loop_;
   const size_t max_running_count_;
+  const size_t max_turn_admission_count_;
   boost::intrusive::list<Ticket> running_;  // In order of their start.
   boost::intrusive::list<Ticket> queue_;
   size_t turn_admission_count_ = 0;

@@ -14,6 +14,10 @@ constexpr size_t kMaxSessionCount = 65000;
 // Of a coordinator. At 2 ms per statement it allows 500,000 statements a second.
 constexpr size_t kMaxRunningStatementCount = 1024;
 constexpr size_t kMinRunningStatementsPerLoop = 128;
+// A turn admits about one transaction for each group. Fewer would leave the writes to the groups'
+// links unbatched, and more would lengthen the time for which locks are held.
+constexpr size_t kMinAdmissionsPerTurn = 16;
+constexpr size_t kMaxAdmissionsPerTurn = 64;
 
 Gauge connection_gauge("coordinator_connections", "Open client connections.");
 Counter authentication_failure_counter("coordinator_authentication_failures_total",
@@ -37,7 +41,9 @@ SessionHost::SessionHost(NodeEnvironment& environment, TransactionService& trans
       superuser_verifier_(CreateSuperuserVerifier(options_, environment.cluster_id)),
       admission_control_(
           environment.loop,
-          std::max(kMaxRunningStatementCount / group.GetLoopCount(), kMinRunningStatementsPerLoop)),
+          std::max(kMaxRunningStatementCount / group.GetLoopCount(), kMinRunningStatementsPerLoop),
+          std::clamp<size_t>(environment.group_count, kMinAdmissionsPerTurn,
+                             kMaxAdmissionsPerTurn)),
       directory_(*this),
       removal_call_(environment.loop, TurnPhase::kResume, [this] { RemoveSessions(); }) {
   CHECK_LT(environment.node_id.index, SessionServerOptions::kMaxCoordinatorCount);

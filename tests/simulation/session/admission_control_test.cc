@@ -13,13 +13,15 @@ namespace {
 using std::chrono::milliseconds;
 using testing::ElementsAre;
 
+constexpr size_t kMaxAdmissionsPerTurn = 16;
+
 class AdmissionControlTest : public testing::Test {
  protected:
   void CreateControl(size_t max_running_count) {
     SimulatedNode& node =
         simulation_.AddNode({}, [](NodeEnvironment&) { return std::make_unique<int>(); });
     CHECK_OK(node.Start());
-    control_.emplace(node.GetLoop(), max_running_count);
+    control_.emplace(node.GetLoop(), max_running_count, kMaxAdmissionsPerTurn);
   }
 
   void BeginTransactions(size_t count) {
@@ -85,7 +87,7 @@ TEST_F(AdmissionControlTest, BlockedStatementsStopCounting) {
 TEST_F(AdmissionControlTest, SpreadsABurstOverSeveralTurns) {
   CreateControl(10000);
   BeginTransactions(1000);
-  EXPECT_EQ(admitted_indexes_.size(), AdmissionControl::kMaxAdmissionsPerTurn);
+  EXPECT_EQ(admitted_indexes_.size(), kMaxAdmissionsPerTurn);
   simulation_.RunFor(milliseconds(50));
   EXPECT_EQ(admitted_indexes_.size(), 1000);
 }
