@@ -11,6 +11,7 @@ those of their day; [docs](../docs) has the current ones.
 - [One proxy per event loop](coordinator-loops.md)
 - [Retrying and overlapping the statements of a whole transaction](session-retries.md)
 - [Admission control](admission-control.md)
+- [Hot rows](hot-rows.md)
 
 ## Replication and storage
 
@@ -50,4 +51,5 @@ those of their day; [docs](../docs) has the current ones.
 - [The baseline](baseline.md)
 - [What bounds the wallet on one machine](roofline.md)
 - [64 groups on separate machines](scale-out.md)
+- [The full topology on one machine](full-topology-on-one-machine.md)
 - [Continuous integration within 15 minutes](continuous-integration.md)
