@@ -8,6 +8,7 @@ those of their day; [docs](../docs) has the current ones.
 - [How a snapshot is stored and moved](snapshot-representation.md)
 - [The manager's protocol](manager-protocol.md)
 - [Begins without the log, and pipelined batches](begin-path.md)
+- [Fewer round trips per transaction](round-trips.md)
 - [One proxy per event loop](coordinator-loops.md)
 - [Retrying and overlapping the statements of a whole transaction](session-retries.md)
 - [Admission control](admission-control.md)

@@ -59,6 +59,9 @@ struct LocalTransaction {
   TimePoint start_time;
   TimePoint prepare_time = start_time;
   TransactionPhase phase = TransactionPhase::kActive;
+  // Its latest request had a provisional snapshot. The coordinator may be relying on its locks, and
+  // cannot know in time that a link has closed, so only the outcome releases them.
+  bool is_provisional = false;
   bool is_awaited = false;  // A request waits for its decision.
 
   // Locking requests are numbered on receipt. Those below next_request_index have ended.

@@ -64,6 +64,7 @@ Status Request::JoinTransaction(uint64_t link_id) {
   }
   transaction_ = transaction;
   transaction->users.push_back(*this);
+  if (fragment_ != nullptr) transaction->is_provisional = message_.is_snapshot_provisional;
   if (message_.acquires_locks) {
     is_locking_ = true;
     ++transaction->request_count;

@@ -291,7 +291,8 @@ void TransactionTable::Abort(TransactionId transaction_id, const Status& reason)
 void TransactionTable::AbortUnprepared(uint64_t link_id) {
   std::vector<TransactionId> transaction_ids;
   for (const auto& [transaction_id, transaction] : transactions_) {
-    if (transaction->link_id == link_id && transaction->phase != TransactionPhase::kPrepared) {
+    if (transaction->link_id == link_id && transaction->phase != TransactionPhase::kPrepared &&
+        !transaction->is_provisional) {
       transaction_ids.push_back(transaction_id);
     }
   }

@@ -73,7 +73,7 @@ class TransactionTable final : private GroupStateListener {
   SnapshotVersion GetLatestCommitVersion() const { return latest_commit_version_; }
   // Ends a transaction that can never commit, and fails its requests with `reason`.
   void Abort(TransactionId transaction_id, const Status& reason);
-  // Aborts the transactions of a closed link that have not voted.
+  // Aborts the transactions of a closed link that have not voted and are not provisional.
   void AbortUnprepared(uint64_t link_id);
 
   // Returns once the rows of `transaction_id` show its outcome.

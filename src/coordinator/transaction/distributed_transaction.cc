@@ -78,15 +78,15 @@ void DistributedTransaction::PrepareEarly(const GroupClient& client, uint64_t fr
 // A withdrawal is lost with its link, and then only an abort removes the prepare.
 void DistributedTransaction::HandleEarlyPrepareTimeout() {
   early_prepares_.WithdrawAll();
-  const auto lost = std::ranges::find_if(attempt_.participants, &Participant::HasLostState);
-  if (lost == attempt_.participants.end()) return early_prepare_timer_->Start(kEarlyPrepareTimeout);
-  if (attempt_.fatal_status.IsOk()) attempt_.fatal_status = lost->MakeLostStateError();
-  Abort();
+  if (!CheckAlive().IsOk()) return Abort();
+  early_prepare_timer_->Start(kEarlyPrepareTimeout);
 }
 
 Task<Status> DistributedTransaction::ConfirmSnapshot() {
   CO_ASSIGN_OR_RETURN(attempt_.start.shared_snapshot, co_await cluster_.proxy.TakeSnapshot());
   attempt_.start.is_provisional = false;
+  // The provisional results hold if their locks were held until this snapshot. A primary keeps them
+  // until the ID has finished or its term has ended, and the snapshot would show either.
   co_return CheckAlive();
 }
 
@@ -108,6 +108,10 @@ Status DistributedTransaction::CheckAlive() {
     attempt_.fatal_status = MakeError(
         sql_state::kSerializationFailure,
         "transaction {} was aborted when the coordinator's manager session expired", GetId());
+  }
+  const auto lost = std::ranges::find_if(attempt_.participants, &Participant::HasLostState);
+  if (attempt_.fatal_status.IsOk() && lost != attempt_.participants.end()) {
+    attempt_.fatal_status = lost->MakeLostStateError();
   }
   return attempt_.fatal_status;
 }

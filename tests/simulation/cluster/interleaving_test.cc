@@ -344,6 +344,40 @@ TEST_F(EarlyPrepareTest, IdleTransactionDoesNotStayPreparedOnANewPrimary) {
   EXPECT_EQ(Run(0, transaction.Commit()), "40001");
 }
 
+class ProvisionalSnapshotTest : public InterleavingTest {
+ protected:
+  // The row is locked under a provisional snapshot, whose confirmation cannot arrive yet.
+  ProvisionalSnapshotTest() {
+    for (int begin_count = 0; begin_count < 300; ++begin_count) {
+      cluster_.Begin(0).GetTransaction().Abort();
+      simulation_.RunFor(milliseconds(2));
+    }
+    simulation_.Block(manager_, coordinator_);
+    begin_ = Start(0, transaction_.BeginProvisionally({{kLockShared, kRow0}}));
+  }
+
+  RecordedTransaction& transaction_ = cluster_.GetCoordinator(0).CreateTransaction();
+  Future begin_;
+};
+
+TEST_F(ProvisionalSnapshotTest, ResultOfAnEarlierPrimaryIsNotUsed) {
+  GetPrimary(0).Kill();
+  ASSERT_EQ(Run(1, BeginTransfer(1).Commit()), "OK");
+  simulation_.HealNetwork();
+  EXPECT_EQ(Await(begin_), "40001");
+  transaction_.GetTransaction().Abort();
+}
+
+TEST_F(ProvisionalSnapshotTest, LockOutlastsItsLink) {
+  simulation_.GetNetwork().BreakLinksBetween(coordinator_.GetHost(), GetPrimary(0).GetHost());
+  const Future write = Start(1, cluster_.Begin(1).Execute({{kAdd, kRow0}}));
+  EXPECT_FALSE(write->has_value());
+  simulation_.HealNetwork();
+  EXPECT_EQ(Await(begin_), "40001");
+  transaction_.GetTransaction().Abort();
+  EXPECT_EQ(Await(write), "OK");
+}
+
 TEST_F(InterleavingTest, TransactionInFlightSurvivesAManagerFailover) {
   RecordedTransaction& transaction = BeginTransfer(0);
   manager_.LosePower();
