@@ -47,7 +47,7 @@ connection goes on to TCP. The handshake is the same. Clients stay on TCP, as Po
 against 268 and 271 at the same throughput, in one run. With cores to spare it only lengthens each of a transaction's hops.
 
 **Huge pages** make a distant load cheaper, and gave a coordinator 3 to 5% in the comparison described next. The whole cluster
-showed no gain, for the second time.
+showed no gain with a million accounts. [The row cache](row-cache.md) has the measurements that later turned them on.
 
 ## Prefetching (added in 60773e4, removed in 00f183c)
 

@@ -1,24 +1,56 @@
 # What bounds the wallet on one machine
 
-The estimate was 80 us of server CPU per transaction. The measured figure is 205 us at 85,000 tps.
+The estimate was 80 us of server CPU per transaction, and the first measurement 205 us at 85,000 tps.
+[The changes since](coordinator-cpu.md) gave these medians on an otherwise idle 32-core virtual machine, in us:
 
-| Part | Estimate, us | Measured, us | Why |
-|---|--:|--:|---|
-| Coordinators | about 37 | 100 | A profile puts 57% in system calls, 42% in `sendto` alone. A loopback send runs the receiver's TCP input and wakes it, and a transaction has 3.4 client round trips. |
-| Data primaries | about 20 | 75 | About half is the report: it repeats back to back, so its scan threads stay busy however fast they are. |
-| Data standbys | about 20 | 15 | Short-lived versions never reach RocksDB. |
-| Manager group | about 3 | 14 | Per batch and not per transaction: flushes, and the snapshot reads of 10 loops. |
+| Part | Estimate | At first | Unix-domain sockets | And a compiler profile | No profile, 2,048 clients |
+|---|--:|--:|--:|--:|--:|
+| Coordinators | 37 | 100 | 93 | 84 | 84 |
+| Data primaries, with the report | 20 | 70 | 64 | 56 | 51 |
+| Data standbys | 20 | 15 | 15 | 13 | 12 |
+| Manager group | 3 | 13 | 11 | 9 | 9 |
+| Server | 80 | 198 | 182 | 163 | 156 |
+| pgbench | | 90 | 88 | 84 | 91 |
+| tps | | 85,091 | 91,072 | 99,146 | 102,511 |
 
-The profile was taken before the snapshot read existed, on a machine that other jobs shared. Apart from
-the kernel's wake-up and task switch (15%), no function had more than 2%, and the top ones were those
-that first touch a session's state, which suggests cache misses. Huge pages did not help.
+## The profile
 
-The machine is slower than the one behind the estimate: PostgreSQL takes 464 us here against 350, and
-pgbench 109 against 75. Scaled by that factor, 205 us would be about 150.
+A coordinator, before these changes, on 11 reserved cores of a shared machine:
 
-Not tried: link-time and profile-guided optimization, io_uring for the sends, fewer allocations per
-statement in the session, and preparing a pipeline's other groups early. Pacing the report's scans
-would lower the figure by about 35 us, but would only make reports slower on cores that are idle anyway.
+| Share | Where |
+|--:|---|
+| 47% | `send`. A loopback send also runs the receiver's TCP input (21%) and wakes it (7%). |
+| 6% | `recv` |
+| 5% | `epoll_wait` |
+| 42% | Our code, of which no function has more than 2% |
+
+A data primary's loop spends 38% in the kernel, 17% in wake-ups alone, and about 12% in the first load of a row or its versions.
+A standby's loop spends 42% in wake-ups.
+
+The estimate took 8 us for the server's side of a client round trip, from an echo test whose state stays in the cache. With hundreds of
+connections it does not, and on this machine a load that misses the second-level cache takes 180 to 470 ns. pgbench shows the
+same effect: it does little besides those 3.4 round trips, and takes 75 to 90 us for them.
+
+## Why not 100 us
+
+Two parts do not depend on the speed of our code:
+
+| Part | us | Arithmetic |
+|---|--:|---|
+| The kernel's work for the clients | about 40 | 58% of a coordinator's 100 us was in the kernel. The links' part is estimated at a third of that. |
+| The report | about 30 | It repeats back to back, so about 3 cores scan however fast they are: 3 cores / 100,000 tps. |
+
+That leaves 30 us for 3.4 statements on a coordinator, 2.2 fragments on the primaries, three copies of each write, and the manager. They
+take about 90. Per-batch costs fall with more clients, at the price of latency. Pacing the report would remove most of its 30 us, but
+would only make reports slower on cores that are otherwise idle.
+
+## Why 3 times PostgreSQL is near the limit
+
+PostgreSQL's 36,000 tps make the aim 108,000. The clients share the 32 cores, so with every core busy the limit is
+32 cores / (163 + 84 us) = 130,000 tps. The runs kept 25 cores busy. With 1,024 clients the rest is latency: a write waits for two
+replicated flushes in series, and 15 logs share one disk. With 2,048 the coordinators' ten loops are 86% busy.
+
+## 203 processes
 
 With 203 processes on the machine it reaches 27,000 tps. That was not profiled. The likely bound is the
 disk: 195 logs share about 22,000 flushes a second.
