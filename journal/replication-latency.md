@@ -64,5 +64,5 @@ its last partial block in memory and writes it again, as the page cache did. The
 | Its p99 | 46, 108, 70 | 41, 33, 45 | 27, 31, 25 |
 | `--rate 300`, mostly lone entries | 1.49, 1.47, 1.43 | 1.21, 1.17, 1.38 | 1.46, 1.42, 1.15 |
 
-A lone entry gained little, and nothing from direct I/O. It still takes 16 wake-ups, 7 of them in sequence. Two per member are the disk's write and cache flush. The other two could go only with a flush on the loop
+A lone entry gained little, and nothing from direct I/O. It still takes 16 wake-ups, 6 of them in sequence. Two per member are the disk's write and cache flush. The other two could go only with a flush on the loop
 or with io_uring, and [both were rejected](replication-hot-path.md).

@@ -28,5 +28,5 @@ Its one read of the store is on its loop, so a hang there is a silent primary, w
 ## A data primary that no coordinator reaches
 
 The 3.5 s were the link's silence (2 to 2.5 s), then 1 s before a coordinator reported the primary, then a heartbeat. That second is for a new primary
-that is not ready yet. After the loss of an open link it is now 250 ms, and the simulated outage fell from 3.0-3.3 s to 2.5 s. The goal of 2 s needs a
+that is not ready yet. After the loss of an open link it is now 250 ms, and the simulated outage fell from 3.0-3.3 s to 2.5 s. One run with real processes gave 2.9 s, against 3.5-3.7. The goal of 2 s needs a
 shorter timeout on every link, whose heartbeats can be 1 s apart. That would turn short pauses into aborts, so it was left.
