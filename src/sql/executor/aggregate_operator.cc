@@ -24,15 +24,25 @@ class AggregateOperator : public ReadingOperator<physical::Aggregate> {
     }
   }
 
-  [[gnu::always_inline]] RowView GatherArguments(const Call& call, RowView row) {
-    if (call.arguments.size() > 1) return GatherValues(row, call.arguments, arguments_);
-    return call.arguments.empty() ? RowView() : row.subspan(call.arguments[0], 1);
+  RowView GatherArguments(const Call& call, RowView row) {
+    return GatherValues(row, call.arguments, arguments_);
   }
 
-  [[gnu::always_inline]] Status Accumulate(const Call& call, RowView row,
-                                           Accumulator& accumulator) {
+  Status Accumulate(const Call& call, RowView row, Accumulator& accumulator) {
     if (operation_.step == AggregateStep::kFinal) return accumulator.Merge(row[call.arguments[0]]);
     return accumulator.Add(GatherArguments(call, row));
+  }
+
+  // Narrows `rows`, which has all columns of the input, to the arguments of `call`. Returns nothing
+  // if the call does more than Accumulator::Add() of at most one column.
+  std::optional<ArgumentRows> SelectPlainArguments(const Call& call, ArgumentRows rows) const {
+    if (call.filter || !call.order.empty() || call.arguments.size() > 1 ||
+        operation_.step == AggregateStep::kFinal) {
+      return std::nullopt;
+    }
+    rows.argument_count = call.arguments.size();
+    if (!call.arguments.empty()) rows.first_argument += call.arguments[0];
+    return rows;
   }
 
   Status EmitGroup(RowView key, std::span<const AccumulatorPtr> accumulators, RowBatch& batch) {
@@ -105,11 +115,8 @@ class SortedAggregateOperator final : public AggregateOperator {
   Status AddRows(size_t call_index, ArgumentRows rows) {
     const Call& call = operation_.calls[call_index];
     Accumulator& accumulator = *accumulators_[call_index];
-    if (!call.filter && call.order.empty() && call.arguments.size() <= 1 &&
-        operation_.step != AggregateStep::kFinal) {
-      rows.argument_count = call.arguments.size();
-      if (!call.arguments.empty()) rows.first_argument += call.arguments[0];
-      return accumulator.AddRows(rows);
+    if (const auto arguments = SelectPlainArguments(call, rows)) {
+      return accumulator.AddRows(*arguments);
     }
     for (size_t index = 0; index < rows.row_count; ++index) {
       const RowView row = rows.Get(index);
@@ -184,7 +191,10 @@ class HashAggregateOperator final : public AggregateOperator {
       co_return {};
     }
     batch.Reset(GetColumnCount());
-    CO_RETURN_IF_ERROR(co_await input_.ConsumeRows([this](RowView row) { return AddRow(row); }));
+    while (input_.NeedsFetch() && !state_.ShouldPause()) {
+      CO_RETURN_IF_ERROR(co_await input_.Fetch());
+      CO_RETURN_IF_ERROR(AddFetchedRows());
+    }
     if (!input_.IsAtEnd()) co_return {};
     const size_t call_count = operation_.calls.size();
     for (; next_group_ < groups_.GetKeyCount() && batch.GetRowCount() < row_count_hint;
@@ -211,28 +221,64 @@ class HashAggregateOperator final : public AggregateOperator {
     return group;
   }
 
-  [[gnu::always_inline]] Status AddRow(RowView row) {
-    uint32_t group = FindGroup(row);
-    const size_t call_count = operation_.calls.size();
-    if (group == HashIndex::kNoRow) {
-      if (!overflow_rows_ &&
-          groups_.GetMemorySize() + accumulator_size_bytes_ > state_.memory_budget_bytes) {
-        overflow_rows_.emplace(MakeAscendingOrder(operation_.keys), state_.memory_budget_bytes);
+  // Returns the new group of `row`, or kNoRow after adding it to the overflow rows.
+  [[gnu::noinline]] Result<uint32_t> AddGroup(RowView row) {
+    if (!overflow_rows_ &&
+        groups_.GetMemorySize() + accumulator_size_bytes_ > state_.memory_budget_bytes) {
+      overflow_rows_.emplace(MakeAscendingOrder(operation_.keys), state_.memory_budget_bytes);
+    }
+    if (overflow_rows_) {
+      RETURN_IF_ERROR(overflow_rows_->AddRow(row));
+      return HashIndex::kNoRow;
+    }
+    const uint32_t group = groups_.Add(row);
+    AddAccumulators(accumulators_);
+    accumulator_size_bytes_ += MeasureAccumulators(group * operation_.calls.size());
+    return group;
+  }
+
+  // Some accumulators grow, so they are measured again after an interval that keeps the cost per
+  // row constant. It depends on no batch boundary, because a fragment must be deterministic.
+  Status AddFetchedRows() {
+    while (input_.HasRow()) {
+      const RowView first_row = input_.GetRow();
+      const size_t max_row_count = rows_until_measurement_;
+      row_groups_.clear();
+      while (input_.HasRow() && row_groups_.size() < max_row_count) {
+        const RowView row = input_.TakeRow();
+        uint32_t group = FindGroup(row);
+        if (group == HashIndex::kNoRow) {
+          ASSIGN_OR_RETURN(group, AddGroup(row));
+        }
+        row_groups_.push_back(group);
       }
-      if (overflow_rows_) return overflow_rows_->AddRow(row);
-      group = groups_.Add(row);
-      AddAccumulators(accumulators_);
-      accumulator_size_bytes_ += MeasureAccumulators(group * call_count);
+      const ArgumentRows rows{first_row.data(), first_row.size(), first_row.size(),
+                              row_groups_.size()};
+      for (size_t index = 0; index < operation_.calls.size(); ++index) {
+        RETURN_IF_ERROR(AccumulateRows(index, rows));
+      }
+      rows_until_measurement_ -= rows.row_count;
+      if (rows_until_measurement_ == 0) {
+        accumulator_size_bytes_ = MeasureAccumulators(0);
+        rows_until_measurement_ = kBatchRowCount + 8 * groups_.GetKeyCount();
+      }
     }
-    for (size_t index = 0; index < call_count; ++index) {
-      const Call& call = operation_.calls[index];
-      if (!PassesFilter(call, row)) continue;
-      RETURN_IF_ERROR(Accumulate(call, row, *accumulators_[group * call_count + index]));
-    }
-    // Some accumulators grow. The interval keeps the cost of measuring them constant per row.
-    if (++unmeasured_row_count_ > kBatchRowCount + 8 * groups_.GetKeyCount()) {
-      accumulator_size_bytes_ = MeasureAccumulators(0);
-      unmeasured_row_count_ = 0;
+    return {};
+  }
+
+  // `rows` has all columns of the input, and row_groups_ has their groups.
+  Status AccumulateRows(size_t call_index, ArgumentRows rows) {
+    const Call& call = operation_.calls[call_index];
+    const size_t call_count = operation_.calls.size();
+    const std::optional<ArgumentRows> arguments = SelectPlainArguments(call, rows);
+    for (size_t index = 0; index < rows.row_count; ++index) {
+      if (row_groups_[index] == HashIndex::kNoRow) continue;
+      Accumulator& accumulator = *accumulators_[row_groups_[index] * call_count + call_index];
+      if (arguments) {
+        RETURN_IF_ERROR(accumulator.Add(arguments->Get(index)));
+      } else if (PassesFilter(call, rows.Get(index))) {
+        RETURN_IF_ERROR(Accumulate(call, rows.Get(index), accumulator));
+      }
     }
     return {};
   }
@@ -260,7 +306,8 @@ class HashAggregateOperator final : public AggregateOperator {
   std::array<uint32_t, 256> small_integer_groups_{};
   std::vector<AccumulatorPtr> accumulators_;  // By group, then by call.
   size_t accumulator_size_bytes_ = 0;
-  size_t unmeasured_row_count_ = 0;
+  size_t rows_until_measurement_ = kBatchRowCount;
+  std::vector<uint32_t> row_groups_;  // Of the current batch; kNoRow for an overflow row.
   size_t next_group_ = 0;
   std::optional<Sorter> overflow_rows_;
   OperatorPtr overflow_operator_;
