@@ -43,7 +43,8 @@ void CompleteRequest(LockRequest& request, LockResult result) {
 
 LockResult LockTable::Acquire(std::string_view key, LockRequest& request) {
   RowLock& lock = GetOrCreateLock(key);
-  if (!IsReservation(*request.owner)) RemoveReservation(lock, request.owner->age);
+  const bool was_reserved =
+      !IsReservation(*request.owner) && RemoveReservation(lock, request.owner->age);
   request.result = JudgeRequest(lock, request);
   if (request.result == LockResult::kWaiting) {
     request.lock = &lock;
@@ -51,12 +52,15 @@ LockResult LockTable::Acquire(std::string_view key, LockRequest& request) {
   } else if (request.result == LockResult::kGranted && request.takes_lock) {
     GrantLock(lock, *request.owner, request.mode);
   }
-  ServeWaiters(lock);
+  // Otherwise the holders have not changed, and a long queue need not be visited.
+  if (was_reserved || request.result == LockResult::kGranted) ServeWaiters(lock);
   return request.result;
 }
 
 void LockTable::ReviewRequest(LockRequest& request) {
-  if (request.is_linked()) ServeWaiters(*request.lock);
+  if (request.is_linked() && JudgeRequest(*request.lock, request) == LockResult::kMustAbort) {
+    CompleteRequest(request, LockResult::kMustAbort);
+  }
 }
 
 void LockTable::Restore(std::string_view key, LockOwner& owner, LockMode mode) {
@@ -111,11 +115,13 @@ RowLock& LockTable::GetOrCreateLock(std::string_view key) {
   return *locks_.insert(Slot{hash, std::move(lock)}).first->lock;
 }
 
-void LockTable::RemoveReservation(RowLock& lock, TransactionId age) {
+bool LockTable::RemoveReservation(RowLock& lock, TransactionId age) {
   // A reservation conflicts with every mode, so it is the only holder.
-  if (lock.holders.empty()) return;
+  if (lock.holders.empty()) return false;
   LockOwner& owner = *lock.holders.front().owner;
-  if (IsReservation(owner) && owner.age == age) UndoLastAcquisition(owner);
+  if (!IsReservation(owner) || owner.age != age) return false;
+  UndoLastAcquisition(owner);
+  return true;
 }
 
 LockResult LockTable::JudgeRequest(const RowLock& lock, const LockRequest& request) const {
@@ -170,6 +176,10 @@ void LockTable::ServeWaiters(RowLock& lock) {
         GrantLock(lock, *request.owner, request.mode);
       }
       CompleteRequest(request, verdict);
+      // That mode conflicts with every other request.
+      if (verdict == LockResult::kGranted && request.takes_lock &&
+          request.mode == LockMode::kUpdate)
+        break;
     }
   }
   if (!lock.holders.empty()) return;

@@ -142,7 +142,8 @@ class LockTable {
 
   RowLock* FindLock(const SearchKey& key) const;
   RowLock& GetOrCreateLock(std::string_view key);
-  void RemoveReservation(RowLock& lock, TransactionId age);
+  // Returns whether there was one.
+  bool RemoveReservation(RowLock& lock, TransactionId age);
   LockResult JudgeRequest(const RowLock& lock, const LockRequest& request) const;
   void GrantLock(RowLock& lock, LockOwner& owner, LockMode mode);
   void UndoLastAcquisition(LockOwner& owner);
