@@ -13,7 +13,7 @@ Result<Client> Client::Connect(const Options& options, size_t index, Duration ti
   Client client;
   pgclient::Connector connector(*client.loop_, std::move(url));
   ASSIGN_OR_RETURN(client.connection_,
-                   pgclient::RunUntilDone(*client.loop_, connector.Connect(kConnectTimeout)));
+                   RunUntilDone(*client.loop_, connector.Connect(kConnectTimeout)));
   client.connection_->SetTimeout(timeout);
   RETURN_IF_ERROR(client
                       .Query("SET timezone = 'UTC'; SET statement_timeout = 0;"
@@ -23,7 +23,7 @@ Result<Client> Client::Connect(const Options& options, size_t index, Duration ti
 }
 
 Result<uint64_t> Client::Query(std::string_view sql, pgclient::ResponseHandler handler) {
-  return pgclient::RunUntilDone(*loop_, connection_->Query(sql, std::move(handler)));
+  return RunUntilDone(*loop_, connection_->Query(sql, std::move(handler)));
 }
 
 Result<std::vector<std::vector<std::string>>> Client::ReadRows(std::string_view sql,

@@ -110,13 +110,13 @@ class Loader {
 Status LoadAccounts(const Options& options) {
   const auto loop = SystemEventLoop::Create();
   Loader loader(*loop, options);
-  return pgclient::RunUntilDone(*loop, loader.Load());
+  return RunUntilDone(*loop, loader.Load());
 }
 
 Result<uint64_t> CountAccounts(const Options& options) {
   const auto loop = SystemEventLoop::Create();
   Loader loader(*loop, options);
-  return pgclient::RunUntilDone(*loop, loader.Count());
+  return RunUntilDone(*loop, loader.Count());
 }
 
 }  // namespace snapshard::bench

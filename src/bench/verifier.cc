@@ -193,8 +193,7 @@ Status CheckTotal(const Dataset& dataset, uint64_t total, uint64_t account_count
 
 void VerifyStoredData(const Options& options, RunResult& result) {
   const auto loop = SystemEventLoop::Create();
-  const Result<Evidence> evidence =
-      pgclient::RunUntilDone(*loop, VerifyWithRetries(*loop, options, result));
+  const Result<Evidence> evidence = RunUntilDone(*loop, VerifyWithRetries(*loop, options, result));
   result.is_verified = true;
   if (evidence.IsOk()) return result.evidence.Merge(*evidence);
   using enum CheckType;

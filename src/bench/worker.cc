@@ -40,7 +40,7 @@ void RunWorker(const Options& options, const DriverFactory& create_driver, Chann
   DriverContext context{.options = options, .loop = *loop, .servers = {*loop, options.urls}};
   const std::unique_ptr<Driver> driver = create_driver(context);
   // The main process has received any error, or has ended.
-  std::ignore = pgclient::RunUntilDone(*loop, RunDriver(context, *driver, channel));
+  std::ignore = RunUntilDone(*loop, RunDriver(context, *driver, channel));
 }
 
 }  // namespace snapshard::bench

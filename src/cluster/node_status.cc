@@ -34,11 +34,6 @@ NodeStatus ParseNodeStatus(uint64_t cluster_id, NodeId node_id, std::string_view
           .reaches_all_groups = fields["reaches_all_groups"] == true};
 }
 
-Task<> QueryAndStop(SystemEventLoop& loop, Task<ClusterStatus> query, ClusterStatus& status) {
-  status = co_await query;
-  loop.Stop();
-}
-
 }  // namespace
 
 std::string_view GetStateName(NodeState state) { return kStateNames[static_cast<size_t>(state)]; }
@@ -71,10 +66,7 @@ Task<ClusterStatus> QueryStatus(SystemEventLoop& loop, const Config& config,
 
 ClusterStatus QueryStatus(const Config& config, const std::vector<NodeId>& node_ids) {
   const auto loop = SystemEventLoop::Create();
-  ClusterStatus cluster_status;
-  Task<> task = QueryAndStop(*loop, QueryStatus(*loop, config, node_ids), cluster_status);
-  task.Start();
-  loop->Run();
+  ClusterStatus cluster_status = RunUntilDone(*loop, QueryStatus(*loop, config, node_ids));
   for (auto& [node_id, status] : cluster_status) {
     if (!status.pid) status.pid = FindNodeProcess(config, node_id);
   }

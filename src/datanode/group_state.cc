@@ -4,6 +4,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "rpc/blocking_call.h"
 #include "storage/key_range.h"
 
 namespace snapshard::datanode {
@@ -294,35 +295,33 @@ void GroupState::FinishWriteBack(WriteBackJob& job) {
 }
 
 void GroupState::CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) {
-  auto result = std::make_shared<Result<LogIndex>>(0);
   const auto create_checkpoint = [this, directory]() -> Result<LogIndex> {
     // No batch is written in between, because only this worker writes.
     RETURN_IF_ERROR(store_->CreateCheckpoint(directory));
     ASSIGN_OR_RETURN(const Progress progress, LoadProgress());
     return progress.replay_index;
   };
-  worker_->Submit([=] { *result = create_checkpoint(); },
-                  [this, result, done = std::move(done)]() mutable {
-                    if (result->GetStatus().HasCode(sql_state::kDataCorrupted))
-                      return environment_.stop_node(result->GetStatus());
-                    done(std::move(*result));
+  RunBlockingCall(*worker_, create_checkpoint,
+                  [this, done = std::move(done)](Result<LogIndex> index) mutable {
+                    if (index.GetStatus().HasCode(sql_state::kDataCorrupted))
+                      return environment_.stop_node(index.GetStatus());
+                    done(std::move(index));
                   });
 }
 
 void GroupState::InstallCheckpoint(const Path& directory, Function<void(Status)> done) {
   is_installing_ = true;
-  auto result = std::make_shared<Result<Progress>>(Progress());
   const auto install_checkpoint = [this, directory]() -> Result<Progress> {
     RETURN_IF_ERROR(store_->InstallCheckpoint(directory));
     return LoadProgress();
   };
-  worker_->Submit([=] { *result = install_checkpoint(); },
-                  [this, result, done = std::move(done)]() mutable {
-                    if (result->IsOk()) {
-                      ResetTo(**result);
+  RunBlockingCall(*worker_, install_checkpoint,
+                  [this, done = std::move(done)](const Result<Progress>& progress) mutable {
+                    if (progress.IsOk()) {
+                      ResetTo(*progress);
                       is_installing_ = false;
                     }
-                    done(result->GetStatus());
+                    done(progress.GetStatus());
                   });
 }
 

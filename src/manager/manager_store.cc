@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/codec.h"
+#include "rpc/blocking_call.h"
 
 namespace snapshard::manager {
 namespace {
@@ -75,35 +76,32 @@ void ManagerStore::Save() {
     return store_->Flush();
   };
   ++running_save_count_;
-  RunOnWorker(std::move(write), [this, aborted_ids, index = applied_index_](const Status& status) {
-    --running_save_count_;
-    if (save_status_.IsOk()) save_status_ = status;
-    if (!save_status_.IsOk()) return environment_.stop_node(save_status_);
-    durable_index_ = index;
-    for (const TransactionId id : aborted_ids) unsaved_aborted_ids_.erase(id);
-  });
+  RunBlockingCall(*worker_, std::move(write),
+                  [this, aborted_ids, index = applied_index_](const Status& status) {
+                    --running_save_count_;
+                    if (save_status_.IsOk()) save_status_ = status;
+                    if (!save_status_.IsOk()) return environment_.stop_node(save_status_);
+                    durable_index_ = index;
+                    for (const TransactionId id : aborted_ids) unsaved_aborted_ids_.erase(id);
+                  });
 }
 
 void ManagerStore::CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) {
   Save();
-  RunOnWorker([this, directory] { return store_->CreateCheckpoint(directory); },
-              [this, index = applied_index_, done = std::move(done)](const Status& status) mutable {
-                const Status& failure = save_status_.IsOk() ? status : save_status_;
-                done(failure.IsOk() ? Result<LogIndex>(index) : failure);
-              });
+  RunBlockingCall(
+      *worker_, [this, directory] { return store_->CreateCheckpoint(directory); },
+      [this, index = applied_index_, done = std::move(done)](const Status& status) mutable {
+        const Status& failure = save_status_.IsOk() ? status : save_status_;
+        done(failure.IsOk() ? Result<LogIndex>(index) : failure);
+      });
 }
 
 void ManagerStore::InstallCheckpoint(const Path& directory, Function<void(Status)> done) {
-  RunOnWorker([this, directory] { return store_->InstallCheckpoint(directory); },
-              [this, done = std::move(done)](const Status& status) mutable {
-                done(status.IsOk() ? Load() : status);
-              });
-}
-
-void ManagerStore::RunOnWorker(Function<Status()> job, Function<void(Status)> done) {
-  auto status = std::make_shared<Status>();
-  worker_->Submit([status, job = std::move(job)]() mutable { *status = job(); },
-                  [status, done = std::move(done)]() mutable { done(*status); });
+  RunBlockingCall(
+      *worker_, [this, directory] { return store_->InstallCheckpoint(directory); },
+      [this, done = std::move(done)](const Status& status) mutable {
+        done(status.IsOk() ? Load() : status);
+      });
 }
 
 }  // namespace snapshard::manager

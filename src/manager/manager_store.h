@@ -41,7 +41,6 @@ class ManagerStore {
 
   Status Load();
   void Save();
-  void RunOnWorker(Function<Status()> job, Function<void(Status)> done);
 
   NodeEnvironment& environment_;
   ManagerState state_;

@@ -35,17 +35,4 @@ class Connector {
   std::optional<TlsContext> tls_context_;
 };
 
-// Runs `loop` until `task` has finished, and returns its result.
-template <typename T>
-T RunUntilDone(SystemEventLoop& loop, Task<T> task) {
-  Task<T> root = [](SystemEventLoop& loop, Task<T> task) -> Task<T> {
-    T result = co_await task;
-    loop.Stop();
-    co_return result;
-  }(loop, std::move(task));
-  loop.Post([&] { root.Start(); });
-  loop.Run();
-  return root.TakeResult();
-}
-
 }  // namespace snapshard::pgclient

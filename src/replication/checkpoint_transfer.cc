@@ -4,8 +4,8 @@
 #include <utility>
 #include <variant>
 
-#include "replication/blocking_call.h"
 #include "replication/log_format.h"
+#include "rpc/blocking_call.h"
 
 namespace snapshard::replication {
 namespace {

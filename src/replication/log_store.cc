@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "replication/blocking_call.h"
+#include "rpc/blocking_call.h"
 
 namespace snapshard::replication {
 namespace {

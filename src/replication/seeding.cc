@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "common/logging.h"
-#include "replication/blocking_call.h"
 #include "replication/peer_link.h"
+#include "rpc/blocking_call.h"
 
 namespace snapshard::replication {
 

@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "rpc/blocking_call.h"
 #include "rpc/epoll_event_loop.h"
 #include "rpc/lifetime.h"
 #include "rpc/socket_address.h"
@@ -62,9 +63,9 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
     peer_address_ = address.ToString();
     if (address.host.empty()) return Close("the peer has no address");
     if (IsIpAddress(address.host)) return ConnectToAny(SocketAddress::Resolve(address));
-    const auto result = std::make_shared<std::optional<Result<std::vector<SocketAddress>>>>();
-    loop_.GetResolver().Submit([result, address] { *result = SocketAddress::Resolve(address); },
-                               lifetime_.Guard([this, result] { ConnectToAny(**result); }));
+    RunBlockingCall(
+        loop_.GetResolver(), [address] { return SocketAddress::Resolve(address); },
+        lifetime_.Guard([this](const auto& addresses) { ConnectToAny(addresses); }));
   }
 
   void ConnectLocally(const Address& address) {

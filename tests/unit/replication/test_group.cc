@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "replication/blocking_call.h"
 #include "replication/log_format.h"
+#include "rpc/blocking_call.h"
 
 namespace snapshard::replication {
 namespace {

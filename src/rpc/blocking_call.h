@@ -7,7 +7,7 @@
 
 #include "rpc/event_loop.h"
 
-namespace snapshard::replication {
+namespace snapshard {
 
 // Runs `job` on `worker`, and passes its result to `done` on the event loop.
 template <typename Job, typename Done>
@@ -17,4 +17,4 @@ void RunBlockingCall(Worker& worker, Job job, Done done) {
                 [result, done = std::move(done)]() mutable { done(std::move(**result)); });
 }
 
-}  // namespace snapshard::replication
+}  // namespace snapshard
