@@ -3,12 +3,12 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <boost/json.hpp>
-#include <openssl/sha.h>
 #include <zstd.h>
 
 #include <algorithm>
 
 #include "cluster/files.h"
+#include "rpc/crypto.h"
 #include "rpc/system_file_system.h"
 
 namespace snapshard::backup {
@@ -23,10 +23,7 @@ constexpr int kCompressionLevel = 1;
 constexpr size_t kMaxFileSize = size_t{1} << 30;
 
 std::string ComputeChecksum(std::string_view bytes) {
-  std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
-         reinterpret_cast<unsigned char*>(digest.data()));
-  return absl::BytesToHexString(digest);
+  return absl::BytesToHexString(ComputeSha256(bytes));
 }
 
 Error MakeDamageError(const Path& path, std::string_view problem) {

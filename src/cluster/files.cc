@@ -7,6 +7,7 @@
 #include <array>
 
 #include "rpc/system_file_system.h"
+#include "rpc/whole_file.h"
 
 namespace snapshard::cluster {
 
@@ -32,13 +33,7 @@ Result<std::string> ReadFile(const Path& path, size_t max_size) {
 }
 
 Status ReplaceFile(const Path& path, std::string_view contents) {
-  FileSystem& file_system = GetSystemFileSystem();
-  const Path temporary_path = path.string() + ".new";
-  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(temporary_path, OpenMode::kCreate));
-  RETURN_IF_ERROR(file->Write(0, contents));
-  RETURN_IF_ERROR(file->Sync());
-  RETURN_IF_ERROR(file_system.Rename(temporary_path, path));
-  return file_system.SyncDirectory(path.parent_path());
+  return snapshard::ReplaceFile(GetSystemFileSystem(), path, contents);
 }
 
 Status CreatePrivateDirectories(const Path& path) {

@@ -21,12 +21,6 @@ unsigned char* GetMutableBytes(std::string& text) {
   return reinterpret_cast<unsigned char*>(text.data());
 }
 
-std::string ComputeHash(std::string_view data) {
-  std::string digest(kKeySize, 0);
-  CHECK(SHA256(GetBytes(data), data.size(), GetMutableBytes(digest)) != nullptr);
-  return digest;
-}
-
 std::string ComputeSaltedPassword(std::string_view password, std::string_view salt,
                                   uint32_t iteration_count) {
   std::string key(kKeySize, 0);
@@ -84,7 +78,7 @@ ScramVerifier ScramVerifier::Create(std::string_view password, std::string salt,
   const std::string salted_password = ComputeSaltedPassword(password, salt, iteration_count);
   return {.iteration_count = iteration_count,
           .salt = std::move(salt),
-          .stored_key = ComputeHash(ComputeHmac(salted_password, "Client Key")),
+          .stored_key = ComputeSha256(ComputeHmac(salted_password, "Client Key")),
           .server_key = ComputeHmac(salted_password, "Server Key")};
 }
 
@@ -156,7 +150,7 @@ Result<std::string> ScramServer::HandleClientFinal(std::string_view message) {
   if (nonce != nonce_) return MakeMalformedError("nonce differs");
 
   const std::string client_key = ComputeXor(proof, ComputeHmac(verifier_.stored_key, transcript_));
-  if (!AreSecretsEqual(ComputeHash(client_key), verifier_.stored_key)) {
+  if (!AreSecretsEqual(ComputeSha256(client_key), verifier_.stored_key)) {
     return MakeError(sql_state::kInvalidPassword, "password authentication failed");
   }
   return "v=" + EncodeBase64(ComputeHmac(verifier_.server_key, transcript_));
@@ -185,7 +179,7 @@ Result<std::string> ScramClient::HandleServerFirst(std::string_view message) {
   const std::string& salted_password = key_cache_.salted_password;
   const std::string client_key = ComputeHmac(salted_password, "Client Key");
   const std::string proof =
-      ComputeXor(client_key, ComputeHmac(ComputeHash(client_key), transcript));
+      ComputeXor(client_key, ComputeHmac(ComputeSha256(client_key), transcript));
   expected_server_final_ =
       "v=" + EncodeBase64(ComputeHmac(ComputeHmac(salted_password, "Server Key"), transcript));
   return fmt::format("{},p={}", reply, EncodeBase64(proof));

@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "common/codec.h"
+#include "rpc/whole_file.h"
 
 namespace snapshard::replication {
 namespace {
@@ -88,11 +89,6 @@ size_t FindFrame(std::string_view bytes, size_t offset, uint64_t salt) {
   return bytes.find(std::string_view(marker.data(), marker.size()), offset);
 }
 
-Result<std::string> ReadWholeFile(File& file) {
-  ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
-  return file.Read(0, size);
-}
-
 LogDirectory::LogDirectory(const NodeEnvironment& environment)
     : file_system_(environment.file_system),
       path_(environment.data_directory / "log"),
@@ -108,17 +104,13 @@ Status LogDirectory::Create() const {
 
 Result<DurableState> LogDirectory::ReadState() const {
   const Path path = path_ / kStateFileName;
-  ASSIGN_OR_RETURN(const auto file, file_system_.OpenFile(path, OpenMode::kExisting));
-  ASSIGN_OR_RETURN(const std::string contents, ReadWholeFile(*file));
+  ASSIGN_OR_RETURN(const std::string contents, ReadWholeFile(file_system_, path));
   ASSIGN_OR_RETURN(const std::string_view body, DecodeHeader(path, contents));
   return Decode<DurableState>(body);
 }
 
 Status LogDirectory::WriteState(const DurableState& state) const {
-  const Path temporary_path = path_ / "state.new";
-  ASSIGN_OR_RETURN(const auto file, file_system_.OpenFile(temporary_path, OpenMode::kCreate));
-  RETURN_IF_ERROR(file->Write(0, EncodeHeader(Encode(state))));
-  return PublishFile(*file, temporary_path, path_ / kStateFileName);
+  return ReplaceFile(file_system_, path_ / kStateFileName, EncodeHeader(Encode(state)));
 }
 
 Result<std::vector<uint64_t>> LogDirectory::ListSegments() const {
@@ -136,6 +128,10 @@ Result<std::vector<uint64_t>> LogDirectory::ListSegments() const {
 
 Result<std::unique_ptr<File>> LogDirectory::OpenSegment(uint64_t number) const {
   return file_system_.OpenFile(GetSegmentPath(number), OpenMode::kExisting);
+}
+
+Result<std::string> LogDirectory::ReadSegment(uint64_t number) const {
+  return ReadWholeFile(file_system_, GetSegmentPath(number));
 }
 
 Result<Segment> LogDirectory::DecodeSegmentHeader(uint64_t number,
@@ -158,7 +154,9 @@ Result<std::unique_ptr<File>> LogDirectory::CreateSegment(
   const std::string header = EncodeHeader(Encode(segment.salt));
   CHECK_LE(header.size(), kSegmentHeaderSize);
   RETURN_IF_ERROR(file->Write(0, header));
-  RETURN_IF_ERROR(PublishFile(*file, temporary_path, GetSegmentPath(segment.number)));
+  RETURN_IF_ERROR(file->Sync());
+  RETURN_IF_ERROR(file_system_.Rename(temporary_path, GetSegmentPath(segment.number)));
+  RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
   return file;
 }
 
@@ -197,12 +195,6 @@ Result<std::string_view> LogDirectory::DecodeHeader(const Path& path,
                      cluster_id_);
   }
   return header.body;
-}
-
-Status LogDirectory::PublishFile(File& file, const Path& temporary_path, const Path& path) const {
-  RETURN_IF_ERROR(file.Sync());
-  RETURN_IF_ERROR(file_system_.Rename(temporary_path, path));
-  return file_system_.SyncDirectory(path_);
 }
 
 }  // namespace snapshard::replication

@@ -53,6 +53,7 @@ class LogDirectory {
 
   Result<std::vector<uint64_t>> ListSegments() const;
   Result<std::unique_ptr<File>> OpenSegment(uint64_t number) const;
+  Result<std::string> ReadSegment(uint64_t number) const;
   // Has the errors of ReadState().
   Result<Segment> DecodeSegmentHeader(uint64_t number, std::string_view contents) const;
   // Writes every block of the file, so that later flushes need not update file system metadata.
@@ -65,14 +66,11 @@ class LogDirectory {
   Path GetSegmentPath(uint64_t number) const;
   std::string EncodeHeader(std::string_view body) const;
   Result<std::string_view> DecodeHeader(const Path& path, std::string_view contents) const;
-  Status PublishFile(File& file, const Path& temporary_path, const Path& path) const;
 
   FileSystem& file_system_;
   Path path_;
   uint64_t cluster_id_;
   NodeId node_id_;
 };
-
-Result<std::string> ReadWholeFile(File& file);
 
 }  // namespace snapshard::replication

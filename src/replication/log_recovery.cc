@@ -28,8 +28,7 @@ struct LogReplay {
 };
 
 Status LogReplay::ReplaySegment(const LogDirectory& directory, uint64_t number) {
-  ASSIGN_OR_RETURN(const auto file, directory.OpenSegment(number));
-  ASSIGN_OR_RETURN(const std::string contents, ReadWholeFile(*file));
+  ASSIGN_OR_RETURN(const std::string contents, directory.ReadSegment(number));
   const Result<Segment> segment = directory.DecodeSegmentHeader(number, contents);
   if (segment.GetStatus().HasCode(sql_state::kDataCorrupted)) {
     is_damaged = true;

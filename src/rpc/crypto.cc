@@ -24,6 +24,13 @@ uint64_t GenerateSecureInteger() {
   return value;
 }
 
+std::string ComputeSha256(std::string_view bytes) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  CHECK(SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+               reinterpret_cast<unsigned char*>(digest.data())) != nullptr);
+  return digest;
+}
+
 std::string ComputeHmac(std::string_view key, std::string_view message) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
   CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),

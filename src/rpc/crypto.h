@@ -11,7 +11,8 @@ namespace snapshard {
 std::string GenerateSecureBytes(size_t size);
 uint64_t GenerateSecureInteger();
 
-// Returns the 32 bytes of HMAC-SHA-256.
+// Each returns 32 bytes: the SHA-256 digest, and HMAC-SHA-256.
+std::string ComputeSha256(std::string_view bytes);
 std::string ComputeHmac(std::string_view key, std::string_view message);
 
 // Takes a time that depends only on the sizes.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/codec.h"
+#include "rpc/whole_file.h"
 
 namespace snapshard {
 namespace {
@@ -28,21 +29,14 @@ Table& GetTable(Tables& tables, Keyspace keyspace) { return tables[static_cast<s
 
 Status SaveTables(FileSystem& file_system, const Path& directory, const Tables& tables) {
   const std::string bytes = Encode(tables);
-  const Path temporary_path = directory / "temporary";
   RETURN_IF_ERROR(file_system.CreateDirectories(directory));
-  ASSIGN_OR_RETURN(auto file, file_system.OpenFile(temporary_path, OpenMode::kCreate));
-  RETURN_IF_ERROR(
-      file->Write(0, Encode(StoreFile{XXH3_64bits(bytes.data(), bytes.size()), bytes})));
-  RETURN_IF_ERROR(file->Sync());
-  RETURN_IF_ERROR(file_system.Rename(temporary_path, directory / kFileName));
-  RETURN_IF_ERROR(file_system.SyncDirectory(directory));
+  const StoreFile contents{XXH3_64bits(bytes.data(), bytes.size()), bytes};
+  RETURN_IF_ERROR(ReplaceFile(file_system, directory / kFileName, Encode(contents)));
   return file_system.SyncDirectory(directory.parent_path());
 }
 
 Result<Tables> LoadTables(FileSystem& file_system, const Path& directory) {
-  ASSIGN_OR_RETURN(auto file, file_system.OpenFile(directory / kFileName, OpenMode::kExisting));
-  ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
-  ASSIGN_OR_RETURN(const std::string bytes, file->Read(0, size));
+  ASSIGN_OR_RETURN(const std::string bytes, ReadWholeFile(file_system, directory / kFileName));
   ASSIGN_OR_RETURN(const StoreFile contents, Decode<StoreFile>(bytes));
   if (contents.checksum != XXH3_64bits(contents.tables.data(), contents.tables.size())) {
     return MakeError(sql_state::kDataCorrupted, "checksum mismatch in {}", directory.string());

@@ -5,6 +5,7 @@
 
 #include "replication/log_format.h"
 #include "rpc/blocking_call.h"
+#include "rpc/whole_file.h"
 
 namespace snapshard::replication {
 namespace {
@@ -99,18 +100,15 @@ void HashingMember::InstallCheckpoint(const Path& directory, Function<void(Statu
 Status HashingMember::SaveState(const Path& directory, State state) {
   FileSystem& file_system = environment_.file_system;
   const std::string body = Encode(state) + std::string(kPaddingSize, 'x');
-  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(directory / "new", OpenMode::kCreate));
-  RETURN_IF_ERROR(file->Write(0, Encode(std::pair(ComputeChecksum(body), body))));
-  RETURN_IF_ERROR(file->Sync());
-  RETURN_IF_ERROR(file_system.Rename(directory / "new", directory / "hash"));
-  return file_system.SyncDirectory(directory);
+  return ReplaceFile(file_system, directory / "hash",
+                     Encode(std::pair(ComputeChecksum(body), body)));
 }
 
 Result<HashingMember::State> HashingMember::LoadState(const Path& directory) {
   using Contents = std::pair<uint64_t, std::string>;
-  ASSIGN_OR_RETURN(const auto file,
-                   environment_.file_system.OpenFile(directory / "hash", OpenMode::kExisting));
-  ASSIGN_OR_RETURN(const Contents contents, Decode<Contents>(*ReadWholeFile(*file)));
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   ReadWholeFile(environment_.file_system, directory / "hash"));
+  ASSIGN_OR_RETURN(const Contents contents, Decode<Contents>(bytes));
   if (contents.first != ComputeChecksum(contents.second)) {
     return MakeError(sql_state::kDataCorrupted, "invalid checksum");
   }
