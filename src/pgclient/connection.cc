@@ -2,11 +2,13 @@
 
 #include <charconv>
 
+#include "pgwire/frontend_messages.h"
 #include "pgwire/message_writer.h"
 
 namespace snapshard::pgclient {
 namespace {
 
+namespace frontend = pgwire::frontend;
 using pgwire::MessageReader;
 using pgwire::MessageWriter;
 
@@ -53,29 +55,32 @@ void Connection::SetTimeout(Duration timeout) {
 }
 
 void Connection::SendQuery(std::string_view sql) {
-  MessageWriter(output_, 'Q').WriteString(sql);
+  MessageWriter(output_, frontend::kQuery).WriteString(sql);
   FlushOutput();
 }
 
 void Connection::SendPrepare(std::string_view statement_name, std::string_view sql) {
-  MessageWriter(output_, 'P').WriteString(statement_name).WriteString(sql).WriteInteger<int16_t>(0);
+  MessageWriter(output_, frontend::kParse)
+      .WriteString(statement_name)
+      .WriteString(sql)
+      .WriteInteger<int16_t>(0);
 }
 
 void Connection::SendExecute(std::string_view statement_name,
                              std::span<const std::string_view> parameters) {
   {
-    MessageWriter bind(output_, 'B');
+    MessageWriter bind(output_, frontend::kBind);
     bind.WriteString("").WriteString(statement_name).WriteInteger<int16_t>(0);
     bind.WriteInteger<uint16_t>(parameters.size());
     for (const std::string_view parameter : parameters) bind.WriteValue(parameter);
     bind.WriteInteger<int16_t>(0);
   }
-  MessageWriter(output_, 'D').WriteString("P");
-  MessageWriter(output_, 'E').WriteString("").WriteInteger<int32_t>(0);
+  MessageWriter(output_, frontend::kDescribe).WriteString("P");
+  MessageWriter(output_, frontend::kExecute).WriteString("").WriteInteger<int32_t>(0);
 }
 
 void Connection::SendSync() {
-  MessageWriter(output_, 'S').WriteBytes("");
+  MessageWriter(output_, frontend::kSync).WriteBytes("");
   FlushOutput();
 }
 
@@ -214,13 +219,13 @@ Task<> Connection::SendCopyInput(ResponseHandler* handler) {
     data.clear();
     status = handler->produce_copy_data(data);
     if (data.empty()) break;
-    MessageWriter(output_, 'd').WriteBytes(data);
+    MessageWriter(output_, frontend::kCopyData).WriteBytes(data);
     FlushOutput();
   }
   if (status.IsOk()) {
-    MessageWriter(output_, 'c').WriteBytes("");
+    MessageWriter(output_, frontend::kCopyDone).WriteBytes("");
   } else {
-    MessageWriter(output_, 'f').WriteString(status.GetError().message);
+    MessageWriter(output_, frontend::kCopyFail).WriteString(status.GetError().message);
   }
   FlushOutput();
 }

@@ -5,17 +5,11 @@
 namespace snapshard::pgclient {
 namespace {
 
+using pgwire::AuthenticationCode;
 using pgwire::MessageWriter;
 
-constexpr int32_t kProtocolVersion = 3 << 16;
-constexpr int32_t kSslRequestCode = 1234 << 16 | 5679;
-constexpr int32_t kAuthenticationOk = 0;
-constexpr int32_t kAuthenticationSasl = 10;
-constexpr int32_t kAuthenticationSaslContinue = 11;
-constexpr int32_t kAuthenticationSaslFinal = 12;
-
 struct AuthenticationRequest {
-  int32_t code;
+  AuthenticationCode code;
   std::string_view payload;
 };
 
@@ -23,7 +17,7 @@ Result<AuthenticationRequest> ParseAuthenticationRequest(const Result<pgwire::Me
   RETURN_IF_ERROR(message.GetStatus());
   if (message->type == 'E') return ParseErrorResponse(message->body);
   pgwire::MessageReader reader(message->body);
-  const auto code = reader.ReadInteger<int32_t>();
+  const auto code = static_cast<AuthenticationCode>(reader.ReadInteger<int32_t>());
   if (message->type != 'R' || reader.HasFailed()) {
     return MakeError(sql_state::kProtocolViolation, "expected an authentication request");
   }
@@ -45,7 +39,7 @@ Task<Status> Connector::StartSession(Connection& connection) {
   if (url_.ssl_mode != SslMode::kDisable) CO_RETURN_IF_ERROR(co_await NegotiateTls(connection));
   {
     MessageWriter startup(connection.output_);
-    startup.WriteInteger<int32_t>(kProtocolVersion);
+    startup.WriteInteger<uint32_t>(pgwire::kProtocolVersion);
     startup.WriteString("user").WriteString(url_.user);
     startup.WriteString("database").WriteString(url_.database);
     startup.WriteString("application_name").WriteString(url_.application_name);
@@ -57,7 +51,7 @@ Task<Status> Connector::StartSession(Connection& connection) {
 }
 
 Task<Status> Connector::NegotiateTls(Connection& connection) {
-  MessageWriter(connection.output_).WriteInteger<int32_t>(kSslRequestCode);
+  MessageWriter(connection.output_).WriteInteger<uint32_t>(pgwire::kTlsRequestCode);
   connection.FlushOutput();
   while (connection.IsOpen() && connection.GetInput().empty()) co_await connection.WaitForEvent();
   if (!connection.IsOpen()) co_return connection.close_reason_;
@@ -84,36 +78,37 @@ Result<TlsContext> Connector::CreateTlsContext() const {
 Task<Status> Connector::Authenticate(Connection& connection) {
   CO_ASSIGN_OR_RETURN(const AuthenticationRequest request,
                       ParseAuthenticationRequest(co_await connection.ReadMessage()));
-  if (request.code == kAuthenticationOk) co_return Status();
-  if (request.code != kAuthenticationSasl) {
+  if (request.code == AuthenticationCode::kOk) co_return Status();
+  if (request.code != AuthenticationCode::kSasl) {
     co_return MakeError(sql_state::kFeatureNotSupported,
                         "authentication method {} is not supported; use SCRAM-SHA-256",
-                        request.code);
+                        fmt::underlying(request.code));
   }
   pgwire::ScramClient scram(url_.password, scram_key_cache_);
-  MessageWriter(connection.output_, 'p')
+  MessageWriter(connection.output_, pgwire::frontend::kPassword)
       .WriteString(pgwire::kScramMechanism)
       .WriteValue(scram.GetClientFirst());
   connection.FlushOutput();
-  CO_ASSIGN_OR_RETURN(const std::string_view challenge,
-                      co_await ReadAuthenticationStep(connection, kAuthenticationSaslContinue));
+  CO_ASSIGN_OR_RETURN(
+      const std::string_view challenge,
+      co_await ReadAuthenticationStep(connection, AuthenticationCode::kSaslContinue));
   CO_ASSIGN_OR_RETURN(const std::string proof, scram.HandleServerFirst(challenge));
-  MessageWriter(connection.output_, 'p').WriteBytes(proof);
+  MessageWriter(connection.output_, pgwire::frontend::kPassword).WriteBytes(proof);
   connection.FlushOutput();
   CO_ASSIGN_OR_RETURN(const std::string_view signature,
-                      co_await ReadAuthenticationStep(connection, kAuthenticationSaslFinal));
+                      co_await ReadAuthenticationStep(connection, AuthenticationCode::kSaslFinal));
   CO_RETURN_IF_ERROR(scram.HandleServerFinal(signature));
-  co_return (co_await ReadAuthenticationStep(connection, kAuthenticationOk)).GetStatus();
+  co_return (co_await ReadAuthenticationStep(connection, AuthenticationCode::kOk)).GetStatus();
 }
 
 Task<Result<std::string_view>> Connector::ReadAuthenticationStep(Connection& connection,
-                                                                 int32_t expected_code) {
+                                                                 AuthenticationCode expected_code) {
   CO_ASSIGN_OR_RETURN(const AuthenticationRequest request,
                       ParseAuthenticationRequest(co_await connection.ReadMessage()));
   if (request.code != expected_code) {
     co_return MakeError(sql_state::kProtocolViolation,
-                        "expected authentication request {}, received {}", expected_code,
-                        request.code);
+                        "expected authentication request {}, received {}",
+                        fmt::underlying(expected_code), fmt::underlying(request.code));
   }
   co_return request.payload;
 }

@@ -5,6 +5,7 @@
 
 #include "pgclient/connection.h"
 #include "pgclient/connection_url.h"
+#include "pgwire/backend_messages.h"
 #include "pgwire/scram.h"
 #include "rpc/system_event_loop.h"
 #include "rpc/tls_context.h"
@@ -26,8 +27,8 @@ class Connector {
   Result<TlsContext> CreateTlsContext() const;
   Task<Status> Authenticate(Connection& connection);
   // Returns the payload of the next authentication request, whose code must be `expected_code`.
-  static Task<Result<std::string_view>> ReadAuthenticationStep(Connection& connection,
-                                                               int32_t expected_code);
+  static Task<Result<std::string_view>> ReadAuthenticationStep(
+      Connection& connection, pgwire::AuthenticationCode expected_code);
 
   SystemEventLoop& loop_;
   ConnectionUrl url_;

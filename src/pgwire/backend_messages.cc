@@ -25,9 +25,9 @@ void WriteAuthentication(std::string& output, AuthenticationCode code, std::stri
 
 void WriteNegotiateProtocolVersion(std::string& output,
                                    std::span<const std::string_view> unrecognized_options) {
-  constexpr int32_t kNewestVersion = 3 << 16;
   MessageWriter writer(output, 'v');
-  writer.WriteInteger<int32_t>(kNewestVersion).WriteInteger<int32_t>(unrecognized_options.size());
+  writer.WriteInteger<uint32_t>(kProtocolVersion)
+      .WriteInteger<int32_t>(unrecognized_options.size());
   for (const std::string_view option : unrecognized_options) writer.WriteString(option);
 }
 

@@ -12,11 +12,15 @@ namespace snapshard::pgwire {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-constexpr std::string_view kEndMarker = "\\.";
 
 template <typename... Arguments>
 Error MakeFormatError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   return MakeError(sql_state::kBadCopyFileFormat, format, std::forward<Arguments>(arguments)...);
+}
+
+Error MakeRowSizeError() {
+  return MakeError(sql_state::kProgramLimitExceeded, "COPY row exceeds the limit of {} bytes",
+                   CopyReader::kMaxRowSize);
 }
 
 // Returns the index of the first of `bytes` in `text` from `index` on, or text.size(). It tests 8
@@ -53,8 +57,8 @@ char ConsumeEscapeSequence(std::string_view& text) {
   const char letter = text.front();
   text.remove_prefix(1);
   if (letter == 'x') return ConsumeByteValue(text, 2, 16).value_or('x');
-  const size_t index = std::string_view("bfnrtv").find(letter);
-  return index == std::string_view::npos ? letter : "\b\f\n\r\t\v"[index];
+  const size_t index = kControlLetters.find(letter);
+  return index == std::string_view::npos ? letter : kControlBytes[index];
 }
 
 Status AppendUnescapedText(std::string_view text, std::string& output) {
@@ -115,8 +119,7 @@ void CopyReader::ConsumeData(size_t size) {
 Result<bool> CopyReader::RequestMoreData(std::string_view message_at_end) const {
   if (has_all_data_) return MakeFormatError("{}", message_at_end);
   if (GetUnreadData().size() > kMaxRowSize) {
-    return MakeError(sql_state::kProgramLimitExceeded, "COPY row exceeds the limit of {} bytes",
-                     kMaxRowSize);
+    return MakeRowSizeError();
   }
   return false;
 }
@@ -338,8 +341,7 @@ Result<bool> CopyReader::ReadBinaryRow() {
     // The row is not parsed again before this field is complete.
     scanned_size_ = data.size() - reader.GetRemainingBytes().size() + std::max(size, 0);
     if (scanned_size_ > kMaxRowSize) {
-      return MakeError(sql_state::kProgramLimitExceeded, "COPY row exceeds the limit of {} bytes",
-                       kMaxRowSize);
+      return MakeRowSizeError();
     }
     fields_.push_back(size == -1 ? Field() : reader.ReadBytes(size));
   }

@@ -7,12 +7,6 @@
 #include "pgwire/message_writer.h"
 
 namespace snapshard::pgwire {
-namespace {
-
-constexpr std::string_view kControlBytes = "\b\f\n\r\t\v";
-constexpr std::string_view kControlLetters = "bfnrtv";
-
-}  // namespace
 
 CopyWriter::CopyWriter(const CopyFormat& format) : format_(format) {
   const bool is_csv = format.kind == CopyFormat::Kind::kCsv;
@@ -65,9 +59,9 @@ void CopyWriter::WriteLine(std::span<const Field> fields, bool is_header,
     const bool has_special_byte =
         std::ranges::any_of(text, [&](uint8_t byte) { return is_special_byte_[byte]; });
     // Without quotes, the second and third would be read back as NULL and as the end marker.
-    if (is_csv &&
-        (has_special_byte || text == format_.null_text || (fields.size() == 1 && text == "\\.") ||
-         (format_.columns[index].force_quote && !is_header))) {
+    if (is_csv && (has_special_byte || text == format_.null_text ||
+                   (fields.size() == 1 && text == kEndMarker) ||
+                   (format_.columns[index].force_quote && !is_header))) {
       AppendQuotedText(text, output);
     } else if (has_special_byte) {
       AppendEscapedText(text, output);

@@ -7,11 +7,6 @@
 namespace snapshard::pgwire {
 namespace {
 
-constexpr uint32_t kCancelRequestCode = 80877102;
-constexpr uint32_t kTlsRequestCode = 80877103;
-constexpr uint32_t kGssEncryptionRequestCode = 80877104;
-constexpr uint32_t kMajorVersion = 3;
-
 Status ReadStartupBody(MessageReader& reader, StartupPacket& packet) {
   const auto code = reader.ReadInteger<uint32_t>();
   if (code == kTlsRequestCode) {
@@ -22,7 +17,7 @@ Status ReadStartupBody(MessageReader& reader, StartupPacket& packet) {
     packet.kind = StartupPacket::Kind::kCancelRequest;
     packet.cancel_key.process_id = reader.ReadInteger<int32_t>();
     packet.cancel_key.secret = reader.ReadInteger<uint32_t>();
-  } else if (code >> 16 == kMajorVersion) {
+  } else if (code >> 16 == kProtocolVersion >> 16) {
     packet.minor_version = code & 0xffff;
     for (std::string_view name = reader.ReadString(); !name.empty(); name = reader.ReadString()) {
       packet.parameters.emplace_back(name, reader.ReadString());

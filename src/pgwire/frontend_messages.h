@@ -32,6 +32,12 @@ inline constexpr char kSync = 'S';
 inline constexpr char kTerminate = 'X';
 }  // namespace frontend
 
+// The codes with which a startup packet begins.
+inline constexpr uint32_t kProtocolVersion = 3 << 16;
+inline constexpr uint32_t kCancelRequestCode = 80877102;
+inline constexpr uint32_t kTlsRequestCode = 80877103;
+inline constexpr uint32_t kGssEncryptionRequestCode = 80877104;
+
 // The limit of every message before authentication has succeeded.
 inline constexpr size_t kMaxStartupMessageSize = 10000;
 inline constexpr size_t kMaxMessageSize = size_t{64} << 20;
