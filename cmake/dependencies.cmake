@@ -15,7 +15,7 @@ endfunction()
 snapshard_import_library(absl_crash_report absl_failure_signal_handler absl_examine_stack
                          absl_symbolize absl_stacktrace absl_debugging_internal
                          absl_demangle_internal absl_malloc_internal)
-snapshard_import_library(absl_time absl_time absl_civil_time absl_time_zone absl_strings
+snapshard_import_library(absl absl_time absl_civil_time absl_time_zone absl_strings
                          absl_strings_internal absl_int128 absl_base absl_spinlock_wait
                          absl_raw_logging_internal absl_throw_delegate)
 snapshard_import_library(boost_json boost_json boost_container)

@@ -1,7 +1,6 @@
 #include "bench/runner.h"
 
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -19,15 +18,12 @@ namespace snapshard::bench {
 namespace {
 
 // Descriptors that a process needs besides its clients' connections.
-constexpr rlim_t kReservedDescriptorCount = 512;
+constexpr size_t kReservedDescriptorCount = 512;
 
-// Raises the limit on open files, and returns how many processes the connections need under it.
+// Returns how many processes the connections need under the limit on open files.
 size_t ChooseProcessCount(const Options& options) {
-  rlimit limit{};
-  CHECK_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
-  limit.rlim_cur = limit.rlim_max;
-  CHECK_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
-  const rlim_t capacity = limit.rlim_max - std::min(kReservedDescriptorCount, limit.rlim_max / 2);
+  const size_t limit = sysconf(_SC_OPEN_MAX);
+  const size_t capacity = limit - std::min(kReservedDescriptorCount, limit / 2);
   return std::max<size_t>(options.process_count, 1 + (options.connection_count - 1) / capacity);
 }
 

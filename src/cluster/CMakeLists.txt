@@ -1,1 +1,1 @@
-snapshard_add_library(cluster rpc external::absl_time external::boost_json)
+snapshard_add_library(cluster rpc external::absl external::boost_json)

@@ -1,1 +1,1 @@
-snapshard_add_library(pgwire rpc external::absl_time)
+snapshard_add_library(pgwire rpc external::absl)

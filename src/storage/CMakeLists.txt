@@ -1,1 +1,1 @@
-snapshard_add_library(storage rpc txn external::rocksdb external::absl_time)
+snapshard_add_library(storage rpc txn external::rocksdb external::absl)

@@ -22,7 +22,7 @@ std::vector<std::pair<std::string_view, std::string_view>> ListVariables(
 
 // Whether SetVariable() checks privileges for it. Such a variable cannot be set at start-up.
 bool IsPrivilegedVariable(std::string_view name);
-// An empty `text` restores the initial value.
+// std::nullopt as `text` restores the initial value.
 Task<Status> SetVariable(SessionState& session, std::string_view name,
                          std::optional<std::string_view> text, bool is_local);
 // Converts the comma-separated items of a SET statement into the variable's text.

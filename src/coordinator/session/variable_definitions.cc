@@ -284,7 +284,7 @@ std::span<const VariableDefinition> GetVariableDefinitions() { return kDefinitio
 
 const VariableDefinition* FindVariableDefinition(std::string_view name) {
   const auto* definition = std::ranges::find_if(kDefinitions, [&](const Definition& candidate) {
-    return candidate.name.size() == name.size() && ToLowerCase(candidate.name) == ToLowerCase(name);
+    return candidate.name.size() == name.size() && boost::iequals(candidate.name, name);
   });
   return definition == std::end(kDefinitions) ? nullptr : definition;
 }

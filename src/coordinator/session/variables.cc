@@ -1,5 +1,7 @@
 #include "coordinator/session/variables.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "sql/types/value_io.h"
@@ -30,9 +32,7 @@ Result<std::shared_ptr<const VariableValues>> CopyWithText(const VariableValues&
 }  // namespace
 
 std::string ToLowerCase(std::string_view text) {
-  std::string result(text);
-  for (char& byte : result) byte = byte >= 'A' && byte <= 'Z' ? byte - 'A' + 'a' : byte;
-  return result;
+  return absl::AsciiStrToLower({text.data(), text.size()});
 }
 
 Result<IsolationLevel> ParseIsolationLevel(std::string_view text) {

@@ -84,7 +84,7 @@ class SessionVariables {
   const State& GetState() const { return state_; }
   void RestoreState(State state) { state_ = std::move(state); }
 
-  // An empty `text` restores the initial value.
+  // std::nullopt as `text` restores the initial value.
   Status Set(std::string_view name, std::optional<std::string_view> text, bool is_local);
   // Keeps the role, as PostgreSQL does.
   void ResetAll();

@@ -1,1 +1,1 @@
-snapshard_add_library(sql_types common external::absl_time external::gmp)
+snapshard_add_library(sql_types common external::absl external::gmp)
