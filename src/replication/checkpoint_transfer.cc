@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <utility>
-#include <variant>
 
 #include "replication/log_format.h"
 #include "rpc/blocking_call.h"

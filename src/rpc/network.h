@@ -49,8 +49,6 @@ class Link {
   // Queues a copy of `message`; the queue is written once per turn. Valid before the connection is
   // established, and ignored after it has closed. Requires: size <= kMaxLinkMessageSize.
   virtual void SendBytes(std::string_view message) = 0;
-  // The number of bytes that the socket has not accepted yet, for flow control by the sender.
-  virtual size_t GetQueuedSize() const = 0;
   virtual NodeId GetPeer() const = 0;
   virtual void SetHandler(LinkHandler& handler) = 0;
 

@@ -37,7 +37,6 @@ class PrimaryLink final : private LinkHandler {
   bool IsOpen() const { return link_ != nullptr; }
   // The member of the current connection, or of the next one.
   NodeId GetPeer() const { return peer_; }
-  size_t GetQueuedSize() const { return link_ ? link_->GetQueuedSize() : 0; }
 
   template <typename Message>
   void Send(const Message& message) {

@@ -62,10 +62,6 @@ void StreamLink::SendBytes(std::string_view message) {
   }
 }
 
-size_t StreamLink::GetQueuedSize() const {
-  return stream_ ? stream_->GetQueuedSize() + early_output_.size() : 0;
-}
-
 void StreamLink::WriteFrame(std::string_view frame) {
   stream_->Write(FrameHeader(frame.size()).GetBytes());
   stream_->Write(frame);
@@ -77,10 +73,11 @@ void StreamLink::HandleInterval() {
     return HandleClose(MakeError(sql_state::kConnectionFailure, "connection with {}: timeout",
                                  stream_->GetPeerAddress()));
   }
-  if (GetQueuedSize() > kMaxQueuedSize) {
+  const size_t queued_size = stream_->GetQueuedSize() + early_output_.size();
+  if (queued_size > kMaxQueuedSize) {
     return HandleClose(MakeError(sql_state::kConnectionFailure,
                                  "connection with {}: {} bytes of output are queued",
-                                 stream_->GetPeerAddress(), GetQueuedSize()));
+                                 stream_->GetPeerAddress(), queued_size));
   }
   if (!std::exchange(has_sent_in_interval_, false) && state_ == State::kOpen) {
     stream_->Write(FrameHeader(kHeartbeatSize).GetBytes());

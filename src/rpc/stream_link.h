@@ -23,7 +23,6 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   void HandleInterval();
 
   void SendBytes(std::string_view message) override;
-  size_t GetQueuedSize() const override;
   NodeId GetPeer() const override { return peer_; }
   void SetHandler(LinkHandler& handler) override { handler_ = &handler; }
 

@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <string>
-#include <string_view>
 
 #include "common/status.h"
 #include "rpc/file_system.h"

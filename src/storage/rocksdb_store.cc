@@ -31,6 +31,7 @@ constexpr std::string_view kDamagedName = "damaged";
 constexpr std::string_view kDamageMarkerName = "DAMAGED";
 
 constexpr uint64_t kMinReclaimedSize = uint64_t{1} << 20;
+constexpr size_t kWriteBufferSize = size_t{32} << 20;
 constexpr int kBloomBitsPerKey = 10;
 // A non-blocking scan gives up after this many deletion markers and overwritten values in a row.
 constexpr uint64_t kMaxNonBlockingSkipCount = 2000;
@@ -89,7 +90,7 @@ rocksdb::ColumnFamilyOptions BuildFamilyOptions(const RocksDbOptions& store_opti
 
   rocksdb::ColumnFamilyOptions options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  options.write_buffer_size = store_options.write_buffer_size;
+  options.write_buffer_size = kWriteBufferSize;
   options.max_write_buffer_number = 4;
   options.level_compaction_dynamic_level_bytes = true;
   options.compression = rocksdb::kNoCompression;

@@ -7,10 +7,8 @@
 
 namespace snapshard {
 
-// Sizes are in bytes, for each store. Memory is allocated as it is used.
 struct RocksDbOptions {
-  size_t cache_size = size_t{256} << 20;
-  size_t write_buffer_size = size_t{32} << 20;
+  size_t cache_size = size_t{256} << 20;  // In bytes, for each store. Allocated as it is used.
 };
 
 // Returns a factory of RocksDB stores. `file_system` must be the operating system's.

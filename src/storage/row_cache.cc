@@ -2,7 +2,6 @@
 
 #include <array>
 #include <atomic>
-#include <ranges>
 #include <vector>
 
 #include "storage/page_table.h"

@@ -3,7 +3,6 @@
 // The messages of Service::kManagerGroup, between a data node and the manager primary. Any other
 // manager member closes the link, and the data node tries the next one.
 
-#include <cstdint>
 #include <vector>
 
 #include "common/fields.h"

@@ -4,7 +4,6 @@
 #include <optional>
 #include <span>
 #include <string_view>
-#include <vector>
 
 #include "common/hash_map.h"
 #include "coordinator/session/session_state.h"

@@ -50,7 +50,6 @@ class SessionState final : public sql::FunctionHost,
   // subject to statement_timeout. BeginStatement() starts an implicit transaction if there is none.
   void BeginStatement();
   void EndStatement();
-  int64_t GetStatementTimestamp() const { return statement_timestamp_; }
   // The text to which error positions refer, and that pg_stat_activity shows.
   void SetStatementText(const std::shared_ptr<const std::string>& text) {
     if (text != statement_text_) statement_text_ = text;

@@ -7,7 +7,6 @@
 // after it has ended, an importer's read may fail with 40001.
 
 #include <string>
-#include <string_view>
 
 #include "coordinator/session/session_state.h"
 

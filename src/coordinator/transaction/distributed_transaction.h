@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "coordinator/transaction/attempt.h"
 #include "coordinator/transaction/early_prepares.h"

@@ -3,7 +3,6 @@
 #include <boost/intrusive/list.hpp>
 
 #include <memory>
-#include <optional>
 #include <variant>
 
 #include "rpc/event_loop.h"

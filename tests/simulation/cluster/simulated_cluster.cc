@@ -6,8 +6,8 @@
 
 #include "datanode/data_node.h"
 #include "manager/manager.h"
+#include "simulation/memory_store/memory_store.h"
 #include "storage/key_range.h"
-#include "storage/memory_store.h"
 #include "storage/row_cache.h"
 
 namespace snapshard::simulation {

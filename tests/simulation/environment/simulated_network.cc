@@ -43,7 +43,6 @@ class SimulatedNetwork::Endpoint : public std::enable_shared_from_this<Endpoint>
   std::shared_ptr<Endpoint> peer;    // Null once this end has closed.
   std::shared_ptr<Process> process;  // Null until the connection has been accepted.
   LinkHandler* handler = nullptr;
-  size_t incoming_size = 0;
 
  private:
   void ScheduleDelivery(Duration delay);
@@ -73,9 +72,6 @@ class SimulatedNetwork::SimulatedLink final : public Link {
     }
   }
 
-  size_t GetQueuedSize() const override {
-    return endpoint_->peer == nullptr ? 0 : endpoint_->peer->incoming_size;
-  }
   NodeId GetPeer() const override { return endpoint_->peer_host->node_id; }
   void SetHandler(LinkHandler& handler) override { endpoint_->handler = &handler; }
 
@@ -142,7 +138,6 @@ void SimulatedNetwork::Endpoint::Enqueue(PacketType type, std::string_view bytes
   const Duration delay =
       network.packet_delay_.Generate(scheduler.GetRandom()) + peer_host->extra_delay;
   incoming_.push_back({type, scheduler.GetTime() + delay, std::string(bytes)});
-  incoming_size += bytes.size();
   ScheduleDelivery(delay);
 }
 
@@ -189,7 +184,6 @@ void SimulatedNetwork::Endpoint::Deliver() {
     if (!process->is_alive) return;
     const Packet packet = std::move(incoming_.front());
     incoming_.pop_front();
-    incoming_size -= packet.bytes.size();
     if (packet.type == PacketType::kClose) return CloseAndNotify("closed by the peer");
     handler->HandleMessage(packet.bytes);
   }
@@ -219,7 +213,6 @@ void SimulatedNetwork::Endpoint::Accept() {
 void SimulatedNetwork::Endpoint::DropIncomingSuffix() {
   const size_t kept_count = network.scheduler_.GetRandom().GenerateBetween(0, incoming_.size());
   while (incoming_.size() > kept_count) {
-    incoming_size -= incoming_.back().bytes.size();
     incoming_.pop_back();
   }
 }

@@ -1,1 +1,1 @@
-snapshard_add_test(datanode_test datanode simulation)
+snapshard_add_test(datanode_test datanode simulation memory_store)

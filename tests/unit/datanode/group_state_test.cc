@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/environment/simulation.h"
-#include "storage/memory_store.h"
+#include "simulation/memory_store/memory_store.h"
 
 namespace snapshard::datanode {
 namespace {

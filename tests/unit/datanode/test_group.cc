@@ -2,8 +2,8 @@
 
 #include <list>
 
+#include "simulation/memory_store/memory_store.h"
 #include "storage/key_range.h"
-#include "storage/memory_store.h"
 #include "storage/row_cache.h"
 #include "unit/datanode/script_fragment.h"
 

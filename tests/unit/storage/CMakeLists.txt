@@ -1,2 +1,2 @@
-snapshard_add_test(storage_test storage external::rapidcheck)
+snapshard_add_test(storage_test memory_store external::rapidcheck)
 set_tests_properties(storage_test PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")

@@ -11,8 +11,8 @@
 
 #include "rpc/file_descriptor.h"
 #include "rpc/system_file_system.h"
+#include "simulation/memory_store/memory_store.h"
 #include "storage/key_range.h"
-#include "storage/memory_store.h"
 #include "storage/rocksdb_store.h"
 #include "storage/row_cache.h"
 #include "unit/storage/temporary_directory.h"

@@ -1,1 +1,1 @@
-snapshard_add_library(session_harness simulation session manager datanode coordinator_transaction)
+snapshard_add_library(session_harness simulation session manager datanode coordinator_transaction memory_store)

@@ -7,8 +7,8 @@
 #include "pgwire/frontend_messages.h"
 #include "pgwire/message_reader.h"
 #include "pgwire/message_writer.h"
+#include "simulation/memory_store/memory_store.h"
 #include "sql/executor/fragment.h"
-#include "storage/memory_store.h"
 
 namespace snapshard::simulation {
 namespace {

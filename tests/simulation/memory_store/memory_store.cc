@@ -1,4 +1,4 @@
-#include "storage/memory_store.h"
+#include "simulation/memory_store/memory_store.h"
 
 #include <xxhash.h>
 
