@@ -22,55 +22,56 @@ void ExitOnError(const Status& status) {
 class ClusterCommand {
  public:
   ClusterCommand(CLI::App& app, Status (*run)(const ClusterOptions&)) : app_(app) {
-    RequiredOption("--dir", &ClusterOptions::directory, "The directory that holds cluster.toml");
+    AddRequiredOption("--dir", &ClusterOptions::directory, "The directory that holds cluster.toml");
     app_.callback([run, options = options_] { ExitOnError(run(*options)); });
   }
 
   template <typename T>
-  ClusterCommand& Option(const std::string& name, T ClusterOptions::* member,
-                         const std::string& description, const CLI::Validator& validator = {}) {
+  ClusterCommand& AddOption(const std::string& name, T ClusterOptions::* member,
+                            const std::string& description, const CLI::Validator& validator = {}) {
     CLI::Option* option = app_.add_option(name, (*options_).*member, description)->check(validator);
     if constexpr (std::is_same_v<T, std::vector<std::string>>) option->delimiter(',');
     return *this;
   }
 
   template <typename T>
-  ClusterCommand& RequiredOption(const std::string& name, T ClusterOptions::* member,
-                                 const std::string& description) {
-    Option(name, member, description).app_.get_option(name)->required();
+  ClusterCommand& AddRequiredOption(const std::string& name, T ClusterOptions::* member,
+                                    const std::string& description) {
+    AddOption(name, member, description).app_.get_option(name)->required();
     return *this;
   }
 
-  ClusterCommand& Flag(const std::string& name, bool ClusterOptions::* member,
-                       const std::string& description) {
+  ClusterCommand& AddFlag(const std::string& name, bool ClusterOptions::* member,
+                          const std::string& description) {
     app_.add_flag(name, (*options_).*member, description);
     return *this;
   }
 
   ClusterCommand& AddNodeName() {
-    return RequiredOption("NAME", &ClusterOptions::node_name, "A node, such as data-0-1");
+    return AddRequiredOption("NAME", &ClusterOptions::node_name, "A node, such as data-0-1");
   }
 
   ClusterCommand& AddPort() {
-    return Option("--port", &ClusterOptions::first_port,
-                  "The first port on each host (default 7432, or the existing cluster's)",
-                  CLI::Range(1, 65535));
+    return AddOption("--port", &ClusterOptions::first_port,
+                     "The first port on each host (default 7432, or the existing cluster's)",
+                     CLI::Range(1, 65535));
   }
 
   ClusterCommand& AddTimeout() {
-    return Option("--timeout", &ClusterOptions::timeout_s,
-                  "Seconds to wait for the cluster to serve SQL (default 120)",
-                  CLI::Range(0, 86'400));
+    return AddOption("--timeout", &ClusterOptions::timeout_s,
+                     "Seconds to wait for the cluster to serve SQL (default 120)",
+                     CLI::Range(0, 86'400));
   }
 
   ClusterCommand& AddTopology() {
-    return Option("--groups", &ClusterOptions::group_count,
-                  "Data groups of three nodes (default 2)", CLI::Range(1, cluster::kMaxGroupCount))
-        .Option("--coordinators", &ClusterOptions::coordinator_count, "Coordinators (default 2)",
-                CLI::Range(1, cluster::kMaxCoordinatorCount))
-        .Option("--event-loops", &ClusterOptions::event_loop_count,
-                "Threads of each coordinator (default: its share of the cores)",
-                CLI::Range(1, cluster::kMaxEventLoopCount))
+    return AddOption("--groups", &ClusterOptions::group_count,
+                     "Data groups of three nodes (default 2)",
+                     CLI::Range(1, cluster::kMaxGroupCount))
+        .AddOption("--coordinators", &ClusterOptions::coordinator_count, "Coordinators (default 2)",
+                   CLI::Range(1, cluster::kMaxCoordinatorCount))
+        .AddOption("--event-loops", &ClusterOptions::event_loop_count,
+                   "Threads of each coordinator (default: its share of the cores)",
+                   CLI::Range(1, cluster::kMaxEventLoopCount))
         .AddPort();
   }
 
@@ -90,30 +91,32 @@ void AddLifecycleCommands(CLI::App& app) {
              StartCluster)
       .AddTopology()
       .AddTimeout()
-      .Option("--host", &ClusterOptions::host, host_description)
-      .Flag("--create", &ClusterOptions::is_new_cluster, "Run `prepare` first");
+      .AddOption("--host", &ClusterOptions::host, host_description)
+      .AddFlag("--create", &ClusterOptions::is_new_cluster, "Run `prepare` first");
   AddCommand(app, "down", "Stop the nodes of this machine, and keep their data", StopCluster);
   AddCommand(app, "start", "Start one node of this machine", StartNode).AddNodeName();
   AddCommand(app, "stop", "Hand over or drain one node, and stop it", StopNode).AddNodeName();
   AddCommand(app, "init", "Write the configuration and secrets for separate machines",
              InitializeCluster)
-      .RequiredOption("--hosts", &ClusterOptions::hosts, "At least three hosts, with commas")
-      .Option("--manager-hosts", &ClusterOptions::manager_hosts, "Three hosts for the managers")
-      .Option("--coordinator-hosts", &ClusterOptions::coordinator_hosts, "Hosts for coordinators")
-      .Option("--data-dir", &ClusterOptions::data_directory, "Where each host keeps its data")
+      .AddRequiredOption("--hosts", &ClusterOptions::hosts, "At least three hosts, with commas")
+      .AddOption("--manager-hosts", &ClusterOptions::manager_hosts, "Three hosts for the managers")
+      .AddOption("--coordinator-hosts", &ClusterOptions::coordinator_hosts,
+                 "Hosts for coordinators")
+      .AddOption("--data-dir", &ClusterOptions::data_directory, "Where each host keeps its data")
       .AddTopology();
   AddCommand(app, "prepare", "Create this machine's data directories for a new cluster",
              PrepareHost)
-      .Option("--host", &ClusterOptions::host, host_description);
+      .AddOption("--host", &ClusterOptions::host, host_description);
 }
 
 void AddInspectionCommands(CLI::App& app) {
   AddCommand(app, "url", "Print a connection URL for each coordinator", PrintUrls);
   AddCommand(app, "status", "Print the state of each node", PrintStatus)
-      .Flag("--json", &ClusterOptions::is_json, "Print JSON");
+      .AddFlag("--json", &ClusterOptions::is_json, "Print JSON");
   AddCommand(app, "wait", "Wait until the cluster serves SQL", WaitForCluster)
       .AddTimeout()
-      .Flag("--all", &ClusterOptions::needs_all_members, "Also until every member has recovered");
+      .AddFlag("--all", &ClusterOptions::needs_all_members,
+               "Also until every member has recovered");
   AddCommand(app, "targets", "Print the nodes for Prometheus's file-based discovery",
              PrintPrometheusTargets);
 }
@@ -123,10 +126,10 @@ void AddMaintenanceCommands(CLI::App& app) {
   AddCommand(app, "rebalance", "Spread the primaries evenly over the hosts", RebalancePrimaries);
   AddCommand(app, "replace-member", "Move a lost member to a new machine", ReplaceMember)
       .AddNodeName()
-      .RequiredOption("--host", &ClusterOptions::host, "The new machine")
+      .AddRequiredOption("--host", &ClusterOptions::host, "The new machine")
       .AddPort();
   AddCommand(app, "add-coordinator", "Add a coordinator to the configuration", AddCoordinator)
-      .RequiredOption("--host", &ClusterOptions::host, "Its machine")
+      .AddRequiredOption("--host", &ClusterOptions::host, "Its machine")
       .AddPort();
   AddCommand(app, "remove-coordinator", "Drain a coordinator, and remove it", RemoveCoordinator)
       .AddNodeName();

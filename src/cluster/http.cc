@@ -47,10 +47,10 @@ void WriteMessage(ByteStream& stream, Message& message) {
   stream.Write(text.view());
 }
 
-class Fetch final : private ByteStreamHandler {
+class ClientConnection final : private ByteStreamHandler {
  public:
-  Fetch(SystemEventLoop& loop, const Address& address, std::string_view path,
-        Function<void(std::optional<std::string>)> done)
+  ClientConnection(SystemEventLoop& loop, const Address& address, std::string_view path,
+                   Function<void(std::optional<std::string>)> done)
       : stream_(loop.Connect(address)), done_(std::move(done)) {
     http::request<http::empty_body> request(http::verb::get, path, 11);
     request.set(http::field::host, address.ToString());
@@ -91,7 +91,7 @@ class HttpServer::Connection final : private ByteStreamHandler {
   void HandleInput(std::string_view bytes) override {
     if (!reader_.Read(bytes)) return;
     stream_->SetInputPaused(true);
-    HttpResponse response = Respond();
+    HttpResponse response = BuildResponse();
     http::response<http::string_body> message(static_cast<http::status>(response.status_code), 11,
                                               std::move(response.body));
     message.set(http::field::content_type, response.content_type);
@@ -105,7 +105,7 @@ class HttpServer::Connection final : private ByteStreamHandler {
   void HandleDrain() override { Close(); }
   void HandleClose(const Status&) override { Close(); }
 
-  HttpResponse Respond() {
+  HttpResponse BuildResponse() {
     const auto* request = reader_.GetMessage();
     if (request == nullptr) return {.status_code = 400, .body = "invalid request\n"};
     if (request->method() != http::verb::get && request->method() != http::verb::head) {
@@ -144,9 +144,9 @@ Task<std::vector<std::optional<std::string>>> FetchAll(SystemEventLoop& loop,
   Condition finished(loop);
   const auto timer = loop.CreateTimer([&] { finished.NotifyAll(); });
   timer->Start(timeout);
-  std::list<Fetch> fetches;
+  std::list<ClientConnection> connections;
   for (size_t index = 0; index < addresses.size(); ++index) {
-    fetches.emplace_back(loop, addresses[index], path, [&, index](auto body) {
+    connections.emplace_back(loop, addresses[index], path, [&, index](auto body) {
       bodies[index] = std::move(body);
       if (--pending_count == 0) finished.NotifyAll();
     });

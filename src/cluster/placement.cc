@@ -65,7 +65,7 @@ Status CheckTopology(const Topology& topology) {
                    kMemberCount);
 }
 
-// Deals the members of consecutive groups to consecutive hosts.
+// Assigns the members of consecutive groups to consecutive hosts.
 class HostRotation {
  public:
   explicit HostRotation(const std::vector<std::string>& hosts) : hosts_(hosts) {}

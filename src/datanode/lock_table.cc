@@ -45,7 +45,7 @@ LockResult LockTable::Acquire(std::string_view key, LockRequest& request) {
   RowLock& lock = GetOrCreateLock(key);
   const bool was_reserved =
       !IsReservation(*request.owner) && RemoveReservation(lock, request.owner->age);
-  request.result = JudgeRequest(lock, request);
+  request.result = EvaluateRequest(lock, request);
   if (request.result == LockResult::kWaiting) {
     request.lock = &lock;
     EnqueueRequest(lock, request);
@@ -58,7 +58,7 @@ LockResult LockTable::Acquire(std::string_view key, LockRequest& request) {
 }
 
 void LockTable::ReviewRequest(LockRequest& request) {
-  if (request.is_linked() && JudgeRequest(*request.lock, request) == LockResult::kMustAbort) {
+  if (request.is_linked() && EvaluateRequest(*request.lock, request) == LockResult::kMustAbort) {
     CompleteRequest(request, LockResult::kMustAbort);
   }
 }
@@ -124,7 +124,7 @@ bool LockTable::RemoveReservation(RowLock& lock, TransactionId age) {
   return true;
 }
 
-LockResult LockTable::JudgeRequest(const RowLock& lock, const LockRequest& request) const {
+LockResult LockTable::EvaluateRequest(const RowLock& lock, const LockRequest& request) const {
   const LockOwner& owner = *request.owner;
   LockResult result = LockResult::kGranted;
   for (const LockHolder& holder : lock.holders) {
@@ -167,17 +167,17 @@ void LockTable::UndoLastAcquisition(LockOwner& owner) {
 }
 
 void LockTable::ServeWaiters(RowLock& lock) {
-  // A grant adds a holder, so the verdict on the remaining waiters needs a second pass.
-  for (const LockResult verdict : {LockResult::kGranted, LockResult::kMustAbort}) {
+  // A grant adds a holder, so the decision on the remaining waiters needs a second pass.
+  for (const LockResult decision : {LockResult::kGranted, LockResult::kMustAbort}) {
     for (auto position = lock.waiters.begin(); position != lock.waiters.end();) {
       LockRequest& request = *position++;
-      if (JudgeRequest(lock, request) != verdict) continue;
-      if (verdict == LockResult::kGranted && request.takes_lock) {
+      if (EvaluateRequest(lock, request) != decision) continue;
+      if (decision == LockResult::kGranted && request.takes_lock) {
         GrantLock(lock, *request.owner, request.mode);
       }
-      CompleteRequest(request, verdict);
+      CompleteRequest(request, decision);
       // That mode conflicts with every other request.
-      if (verdict == LockResult::kGranted && request.takes_lock &&
+      if (decision == LockResult::kGranted && request.takes_lock &&
           request.mode == LockMode::kUpdate)
         break;
     }

@@ -85,14 +85,14 @@ struct RowLock {
 //
 // A request waits only for holders, never for other waiters. It may wait for a holder that is not
 // older, or that has finished; or for any holder if its owner holds no lock at all. No cycle can
-// consist of such edges. Waiters are judged again whenever the holders change.
+// consist of such edges. Waiters are evaluated again whenever the holders change.
 class LockTable {
  public:
   // Sets and returns request.result. A reservation of the owner's age on `key` is replaced by the
   // lock. Requires: the owner has no other request that waits.
   LockResult Acquire(std::string_view key, LockRequest& request);
 
-  // Judges `request` again, if it waits, after its owner has lost has_no_other_locks.
+  // Evaluates `request` again, if it waits, after its owner has lost has_no_other_locks.
   void ReviewRequest(LockRequest& request);
 
   // Grants a lock regardless of other holders: for a transaction that an earlier primary prepared,
@@ -144,7 +144,7 @@ class LockTable {
   RowLock& GetOrCreateLock(std::string_view key);
   // Returns whether there was one.
   bool RemoveReservation(RowLock& lock, TransactionId age);
-  LockResult JudgeRequest(const RowLock& lock, const LockRequest& request) const;
+  LockResult EvaluateRequest(const RowLock& lock, const LockRequest& request) const;
   void GrantLock(RowLock& lock, LockOwner& owner, LockMode mode);
   void UndoLastAcquisition(LockOwner& owner);
   // Also removes `lock` if it is no longer held.

@@ -10,7 +10,7 @@ namespace snapshard::datanode {
 // Restricts a request under a provisional snapshot to what gives the same result under every later
 // snapshot: reading rows that it then locks against writers. Lock() has checked that such a row's
 // newest version is visible, and no other can follow. Anything else fails the request, as does a
-// lock that is not free.
+// Lock() that would have to wait.
 class ProvisionalAccess final : public ShardAccess {
  public:
   explicit ProvisionalAccess(ShardAccess& access) : access_(access) {}

@@ -26,7 +26,7 @@ void ClearBuffer(std::string& buffer) {
 
 void ConfigureSocket(int socket) {
   SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  // A client whose machine has vanished releases its locks after 30 + 3 * 10 seconds.
+  // A client whose machine has become unreachable releases its locks after 30 + 3 * 10 seconds.
   SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
   SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
@@ -36,7 +36,7 @@ void ConfigureSocket(int socket) {
 // Keepalive does not run while output is unacknowledged, and the kernel retransmits for 15 minutes.
 // TCP_USER_TIMEOUT would bound that, but it also closes a live client that reads a result slowly.
 // Such a client answers window probes, so this asks for repeated attempts without an answer.
-bool HasPeerVanished(int socket) {
+bool IsPeerUnresponsive(int socket) {
   constexpr uint32_t kSilenceLimitMs = 45'000;
   tcp_info info = {};
   socklen_t size = sizeof(info);
@@ -257,8 +257,8 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
     if (state_ == State::kOpen) ioctl(GetSocket(), SIOCOUTQ, &undelivered_size);
     is_delivery_check_pending_ = undelivered_size > 0;
     if (!is_delivery_check_pending_) return;
-    HasPeerVanished(GetSocket()) ? Close(ETIMEDOUT)
-                                 : delivery_timer_->Start(kDeliveryCheckInterval);
+    IsPeerUnresponsive(GetSocket()) ? Close(ETIMEDOUT)
+                                    : delivery_timer_->Start(kDeliveryCheckInterval);
   }
 
   void Close(int error) { Close(std::generic_category().message(error)); }

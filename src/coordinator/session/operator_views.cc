@@ -50,7 +50,7 @@ Task<Result<std::map<GroupId, GroupActivity>>> CollectGroupActivity(SessionState
 // Returns the process ID of each transaction whose session the role may inspect.
 Task<Result<std::map<TransactionId, Value>>> CollectProcessIds(SessionState& session) {
   CO_ASSIGN_OR_RETURN(const SessionReply reply,
-                      co_await session.AskSessions(SessionRequest::Kind::kList));
+                      co_await session.QuerySessions(SessionRequest::Kind::kList));
   std::map<TransactionId, Value> process_ids;
   for (const SessionActivity& activity : reply.sessions) {
     if (!activity.transaction_id) continue;
@@ -99,7 +99,7 @@ Task<Result<Rows>> ReadPreparedTransactions(SessionState& session) {
 // Every snapshot retains row versions, and the one with the lowest xmin retains the most.
 Task<Result<Rows>> ReadSnapshots(SessionState& session) {
   CO_ASSIGN_OR_RETURN(SessionReply reply,
-                      co_await session.AskSessions(SessionRequest::Kind::kList));
+                      co_await session.QuerySessions(SessionRequest::Kind::kList));
   std::erase_if(reply.sessions, [](const SessionActivity& activity) { return !activity.xmin; });
   std::ranges::sort(reply.sessions, {}, &SessionActivity::transaction_id);
   Rows rows;

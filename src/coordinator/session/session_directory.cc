@@ -54,9 +54,9 @@ Task<Result<SessionReply>> SessionDirectory::SendRequest(SessionRequest request)
   for (const uint16_t index : host_.GetOptions().get_coordinator_indexes()) {
     if (request.kind != SessionRequest::Kind::kList && index != target_index) continue;
     if (index == host_.GetEnvironment().node_id.index) {
-      AskLocalLoops(call_id, request);
+      QueryLocalLoops(call_id, request);
     } else {
-      AskCoordinator(call_id, index, request);
+      QueryCoordinator(call_id, index, request);
     }
   }
   AddReply(call_id, {});
@@ -70,7 +70,7 @@ uint64_t SessionDirectory::StartCall(Function<void(SessionReply)> on_reply) {
   return next_id_++;
 }
 
-void SessionDirectory::AskLocalLoops(uint64_t call_id, const SessionRequest& request) {
+void SessionDirectory::QueryLocalLoops(uint64_t call_id, const SessionRequest& request) {
   SessionServerGroup& group = host_.GetGroup();
   const auto answer = [call_id, request,
                        origin_index = host_.GetOptions().loop_index](SessionHost& target) {
@@ -86,8 +86,8 @@ void SessionDirectory::AskLocalLoops(uint64_t call_id, const SessionRequest& req
   }
 }
 
-void SessionDirectory::AskCoordinator(uint64_t call_id, uint16_t coordinator_index,
-                                      const SessionRequest& request) {
+void SessionDirectory::QueryCoordinator(uint64_t call_id, uint16_t coordinator_index,
+                                        const SessionRequest& request) {
   const SessionReply failure{.unreachable_coordinators = {coordinator_index}};
   ++calls_.at(call_id).missing_reply_count;
   if (exchanges_.size() >= kMaxExchangeCount) return AddReply(call_id, failure);
@@ -138,7 +138,7 @@ void SessionDirectory::ServeRequest(uint64_t exchange_id, const SessionRequest& 
     const auto exchange = exchanges_.find(exchange_id);
     if (exchange != exchanges_.end()) exchange->second->link->Send(reply);
   });
-  AskLocalLoops(call_id, request);
+  QueryLocalLoops(call_id, request);
   AddReply(call_id, {});
 }
 

@@ -106,8 +106,9 @@ class SessionDirectory {
   };
 
   uint64_t StartCall(Function<void(SessionReply)> on_reply);
-  void AskLocalLoops(uint64_t call_id, const SessionRequest& request);
-  void AskCoordinator(uint64_t call_id, uint16_t coordinator_index, const SessionRequest& request);
+  void QueryLocalLoops(uint64_t call_id, const SessionRequest& request);
+  void QueryCoordinator(uint64_t call_id, uint16_t coordinator_index,
+                        const SessionRequest& request);
   void AddReply(uint64_t call_id, SessionReply reply);
   void AcceptLink(std::unique_ptr<Link> link);
   void ServeRequest(uint64_t exchange_id, const SessionRequest& request);

@@ -108,7 +108,7 @@ template <SessionRequest::Kind kKind>
 Task<Result<Value>> SignalSession(const FunctionCall& call) {
   SessionState& session = GetSession(call);
   const auto process_id = static_cast<int32_t>(call[0].AsInteger());
-  CO_ASSIGN_OR_RETURN(const SessionReply reply, co_await session.AskSessions(kKind, process_id));
+  CO_ASSIGN_OR_RETURN(const SessionReply reply, co_await session.QuerySessions(kKind, process_id));
   if (reply.is_denied) {
     co_return MakeError(sql_state::kInsufficientPrivilege,
                         "must be a superuser or the role of process {} to signal it", process_id);

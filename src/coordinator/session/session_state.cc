@@ -169,8 +169,8 @@ void SessionState::HandleClientTimeout() {
                             "terminating connection due to idle-in-transaction timeout"));
 }
 
-Task<Result<SessionReply>> SessionState::AskSessions(SessionRequest::Kind kind,
-                                                     int32_t process_id) {
+Task<Result<SessionReply>> SessionState::QuerySessions(SessionRequest::Kind kind,
+                                                       int32_t process_id) {
   co_return co_await interrupter.RunInterruptibly(host.GetDirectory().SendRequest(
       {.kind = kind,
        .process_id = process_id,

@@ -74,7 +74,7 @@ class SessionState final : public sql::FunctionHost,
 
   // Sends a request about other sessions with the current role's privileges. Requires:
   // block.HasSnapshot().
-  Task<Result<SessionReply>> AskSessions(SessionRequest::Kind kind, int32_t process_id = 0);
+  Task<Result<SessionReply>> QuerySessions(SessionRequest::Kind kind, int32_t process_id = 0);
   SessionActivity DescribeActivity(bool includes_details);
 
   SessionHost& host;

@@ -33,8 +33,9 @@ Task<Status> ImportSnapshot(SessionState& session, std::string identifier) {
   CO_RETURN_IF_ERROR(co_await block.TakeSnapshot());
   int32_t process_id = 0;
   std::from_chars(identifier.data(), identifier.data() + identifier.size(), process_id);
-  CO_ASSIGN_OR_RETURN(const SessionReply reply,
-                      co_await session.AskSessions(SessionRequest::Kind::kGetSnapshot, process_id));
+  CO_ASSIGN_OR_RETURN(
+      const SessionReply reply,
+      co_await session.QuerySessions(SessionRequest::Kind::kGetSnapshot, process_id));
   if (!reply.snapshot ||
       FormatIdentifier(process_id, reply.snapshot->transaction_id) != identifier) {
     co_return MakeError(sql_state::kInvalidParameterValue, R"(invalid snapshot identifier: "{}")",

@@ -21,7 +21,7 @@ Value MakeNullableInteger(std::optional<Integer> value) {
 
 Task<Result<Rows>> ReadActivity(SessionState& session) {
   CO_ASSIGN_OR_RETURN(SessionReply reply,
-                      co_await session.AskSessions(SessionRequest::Kind::kList));
+                      co_await session.QuerySessions(SessionRequest::Kind::kList));
   for (const uint16_t index : reply.unreachable_coordinators) {
     session.SendNotice(pgwire::Severity::kWarning,
                        MakeError(sql_state::kWarning,

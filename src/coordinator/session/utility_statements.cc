@@ -77,7 +77,7 @@ class UtilityRunner {
   Task<Status> Run(const ast::SetTransaction& statement) {
     portal_.command_tag = "SET";
     if (statement.is_session_default) co_return SetDefaultModes(statement.modes);
-    WarnIfAlone("SET TRANSACTION");
+    WarnOutsideBlock("SET TRANSACTION");
     if (statement.snapshot_identifier)
       co_return co_await ImportSnapshot(session_, *statement.snapshot_identifier);
     co_return block_.SetModes(statement.modes);
@@ -90,7 +90,7 @@ class UtilityRunner {
       session_.variables.ResetAll();
       co_return Status();
     }
-    if (statement.is_local) WarnIfAlone("SET LOCAL");
+    if (statement.is_local) WarnOutsideBlock("SET LOCAL");
     std::optional<std::string> text;
     if (statement.kind == Kind::kSet) {
       CO_ASSIGN_OR_RETURN(text, JoinVariableItems(statement.name, statement.values));
@@ -340,7 +340,7 @@ class UtilityRunner {
                      command);
   }
 
-  void WarnIfAlone(std::string_view command) {
+  void WarnOutsideBlock(std::string_view command) {
     const Status status = position_.has_other_statements ? Status() : RequireBlock(command);
     if (!status.IsOk()) session_.SendNotice(pgwire::Severity::kWarning, status.GetError());
   }

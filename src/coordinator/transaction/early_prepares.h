@@ -23,7 +23,8 @@ class EarlyPrepares {
   // Called before a request or a rollback goes to the group of `client`.
   void Withdraw(GroupClient& client);
   void WithdrawAll();
-  // Called after `request` was sent to `participant`. Returns whether a prepare has followed it.
+  // Called after a locking request was sent to `participant`. Returns whether a prepare has
+  // followed it.
   bool HandleLockingRequest(const Participant& participant, uint64_t fragment_id);
   // Returns the prepare that covers all requests to the group of `client`, or null.
   ControlCall* FindPrepare(const GroupClient& client);

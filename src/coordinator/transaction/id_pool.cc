@@ -6,7 +6,7 @@
 namespace snapshard::coordinator {
 namespace {
 
-// The pool and its orders cover the demand of this many trips through the log.
+// The pool and its outstanding refills cover the demand of this many trips through the log.
 constexpr int kCoveredRefillCount = 3;
 constexpr std::chrono::nanoseconds kMinCoveredTime = std::chrono::milliseconds(25);
 // Below this demand per interval, each begin goes through the log.
@@ -22,16 +22,16 @@ size_t IdPool::GetTargetCount() const {
   return std::max<size_t>(demand * covered_time / kInterval, kMinTargetCount);
 }
 
-uint32_t IdPool::Order(uint32_t max_count) {
+uint32_t IdPool::RequestRefill(uint32_t max_count) {
   const size_t target_count = GetTargetCount();
-  const size_t missing_count = target_count - std::min(target_count, ids_.size() + ordered_count_);
+  const size_t missing_count = target_count - std::min(target_count, ids_.size() + refill_count_);
   const auto count = static_cast<uint32_t>(std::min<size_t>(missing_count, max_count));
-  ordered_count_ += count;
+  refill_count_ += count;
   return count;
 }
 
-void IdPool::Add(TransactionId first_id, uint32_t count, uint32_t ordered_count) {
-  ordered_count_ -= ordered_count;
+void IdPool::Add(TransactionId first_id, uint32_t count, uint32_t refill_count) {
+  refill_count_ -= refill_count;
   for (uint32_t index = 0; index < count; ++index) ids_.push_back(first_id + index);
 }
 

@@ -18,17 +18,17 @@ class IdPool {
   static constexpr std::chrono::milliseconds kInterval{200};
 
   void RecordDemand() { ++demand_; }
-  // Sets how long an order takes.
+  // Sets how long a refill takes.
   void SetRefillLatency(std::chrono::nanoseconds latency) { refill_latency_ = latency; }
   // Whether IDs are being kept ahead of use.
-  bool HasSupply() const { return GetTargetCount() > 0 && !ids_.empty(); }
-  // Whether a batch should be sent just to order more.
-  bool IsLow() const { return 2 * (ids_.size() + ordered_count_) < GetTargetCount(); }
+  bool HasPrefetchedIds() const { return GetTargetCount() > 0 && !ids_.empty(); }
+  // Whether a batch should be sent only for a refill.
+  bool NeedsRefill() const { return 2 * (ids_.size() + refill_count_) < GetTargetCount(); }
 
   // Returns how many IDs to request ahead of use, at most `max_count`.
-  uint32_t Order(uint32_t max_count);
-  // Adds `count` consecutive IDs, of which Order() asked for `ordered_count`.
-  void Add(TransactionId first_id, uint32_t count, uint32_t ordered_count);
+  uint32_t RequestRefill(uint32_t max_count);
+  // Adds `count` consecutive IDs, of which RequestRefill() asked for `refill_count`.
+  void Add(TransactionId first_id, uint32_t count, uint32_t refill_count);
   // Returns the lowest ID, after dropping those that a session expiry has finished by `latest`.
   std::optional<TransactionId> Take(const Snapshot& latest);
   // Returns the IDs that went unused for the whole interval. The caller must finish them.
@@ -38,7 +38,7 @@ class IdPool {
   size_t GetTargetCount() const;
 
   std::deque<TransactionId> ids_;
-  size_t ordered_count_ = 0;
+  size_t refill_count_ = 0;
   std::chrono::nanoseconds refill_latency_{};
   size_t demand_ = 0;
   size_t previous_demand_ = 0;

@@ -18,15 +18,17 @@ class LastRequestPredictor {
     return (fragment_id * 131 + request_count * 17 + group_request_count) % kSlotCount;
   }
 
-  bool IsLikelyLast(Slot slot) const { return streaks_[slot] == kRequiredStreak; }
-  void RecordLast(Slot slot) { streaks_[slot] += IsLikelyLast(slot) ? 0 : 1; }
-  void RecordNotLast(Slot slot) { streaks_[slot] = 0; }
+  bool IsLikelyLast(Slot slot) const {
+    return consecutive_counts_[slot] == kRequiredConsecutiveCount;
+  }
+  void RecordLast(Slot slot) { consecutive_counts_[slot] += IsLikelyLast(slot) ? 0 : 1; }
+  void RecordNotLast(Slot slot) { consecutive_counts_[slot] = 0; }
 
  private:
   static constexpr Slot kSlotCount = 4093;
-  static constexpr uint8_t kRequiredStreak = 3;
+  static constexpr uint8_t kRequiredConsecutiveCount = 3;
 
-  std::array<uint8_t, kSlotCount> streaks_{};
+  std::array<uint8_t, kSlotCount> consecutive_counts_{};
 };
 
 }  // namespace snapshard::coordinator

@@ -100,12 +100,12 @@ bool ManagerProxy::IsConnected() const {
 Task<Result<TransactionStart>> ManagerProxy::Begin(std::optional<MinimumSnapshot> minimum) {
   const TimePoint start_time = loop_.GetTime();
   ids_.RecordDemand();
-  if (ids_.IsLow()) RequestBatch();
+  if (ids_.NeedsRefill()) RequestBatch();
   std::shared_ptr<const SharedSnapshot> snapshot;
   if (minimum && minimum->batch_index < answered_batch_count_ &&
       minimum->version <= snapshots_.GetLatest().GetVersion()) {
     snapshot = snapshots_.ShareLatest(start_time);
-  } else if (ids_.HasSupply() && reader_.IsAvailable()) {
+  } else if (ids_.HasPrefetchedIds() && reader_.IsAvailable()) {
     snapshot = co_await reader_.Read();
   }
 
@@ -119,11 +119,11 @@ Task<Result<TransactionStart>> ManagerProxy::Begin(std::optional<MinimumSnapshot
 }
 
 std::optional<TransactionStart> ManagerProxy::BeginProvisionally() {
-  if (!ids_.HasSupply() || !reader_.IsAvailable() || !IsConnected()) return std::nullopt;
+  if (!ids_.HasPrefetchedIds() || !reader_.IsAvailable() || !IsConnected()) return std::nullopt;
   const std::optional<TransactionId> id = ids_.Take(snapshots_.GetLatest());
   if (!id) return std::nullopt;
   ids_.RecordDemand();
-  if (ids_.IsLow()) RequestBatch();
+  if (ids_.NeedsRefill()) RequestBatch();
   return TransactionStart{*id, snapshots_.ShareLatest(loop_.GetTime()), /*is_provisional=*/true};
 }
 
@@ -239,7 +239,7 @@ void ManagerProxy::SendNextBatches() {
 
     batch.send_time = loop_.GetTime();
     batch.spare_id_count =
-        ids_.Order(session_protocol::kMaxBatchBeginCount - batch.waiting_begin_count);
+        ids_.RequestRefill(session_protocol::kMaxBatchBeginCount - batch.waiting_begin_count);
     batch.request.batch.begin_count = batch.waiting_begin_count + batch.spare_id_count;
     if (std::exchange(is_report_due_, false)) {
       batch.request.batch.retention = snapshots_.ComputeRetention(loop_.GetTime());
@@ -268,7 +268,7 @@ void ManagerProxy::SendOutstandingRequests() {
 void ManagerProxy::Tick() {
   tick_timer_->Start(kTickInterval);
   for (const TransactionId id : ids_.EndInterval()) CommitReadOnly(id);
-  if (ids_.HasSupply()) reader_.Probe();
+  if (ids_.HasPrefetchedIds()) reader_.Probe();
   is_report_due_ = true;
   RequestBatch();
   for (const auto& batch : outstanding_batches_) batch->answered.NotifyAll();

@@ -65,7 +65,7 @@ const std::shared_ptr<SnapshotReader::Round>& SnapshotReader::RequestRound() {
 
 void SnapshotReader::StartRound() {
   if (next_round_ == nullptr || outstanding_rounds_.size() >= kMaxOutstandingRoundCount) return;
-  const bool is_primary_late = primary_answer_.round_number < last_failed_round_number_;
+  const bool is_primary_late = primary_reply_.round_number < last_failed_round_number_;
   if (is_primary_late || !primary_link_.IsOpen()) return FailRounds();
   if (!pacer_.Admit(!outstanding_rounds_.empty())) return;
   if (outstanding_rounds_.empty()) timeout_timer_->Start(kRoundTimeout);
@@ -75,7 +75,7 @@ void SnapshotReader::StartRound() {
   primary_link_.Send(session_protocol::Request(
       session_protocol::ReadSnapshot{.known_version = snapshots_.GetLatest().GetVersion()}));
   primary_index_ = primary_link_.GetPeer().index;
-  AskWitness();
+  QueryWitness();
 }
 
 uint16_t SnapshotReader::GetOtherWitnessIndex() const {
@@ -83,7 +83,7 @@ uint16_t SnapshotReader::GetOtherWitnessIndex() const {
   return index == primary_index_ ? (index + 1) % kMemberCount : index;
 }
 
-void SnapshotReader::AskWitness() {
+void SnapshotReader::QueryWitness() {
   // A primary that has stepped down is a standby of the same term, and would confirm itself.
   if (witness_index_ == primary_index_) witness_index_ = GetOtherWitnessIndex();
   Witness& witness = witnesses_[witness_index_];
@@ -97,18 +97,18 @@ void SnapshotReader::AskWitness() {
 
 void SnapshotReader::SwitchWitness() {
   witness_index_ = GetOtherWitnessIndex();
-  if (!outstanding_rounds_.empty()) AskWitness();
+  if (!outstanding_rounds_.empty()) QueryWitness();
 }
 
 void SnapshotReader::HandlePrimaryEpoch(const MemberEpoch& epoch) {
-  primary_answer_ = {primary_answer_.round_number + 1, epoch};
+  primary_reply_ = {primary_reply_.round_number + 1, epoch};
   CompleteRounds();
 }
 
 void SnapshotReader::Witness::HandleMessage(std::string_view message) {
   const Result<MemberEpoch> epoch = Decode<MemberEpoch>(message);
   if (!epoch.IsOk() || unanswered_round_numbers.empty()) return reader->HandleWitnessClose(*this);
-  answer = {unanswered_round_numbers.front(), *epoch};
+  reply = {unanswered_round_numbers.front(), *epoch};
   unanswered_round_numbers.pop_front();
   reader->CompleteRounds();
 }
@@ -131,17 +131,17 @@ void SnapshotReader::HandleWitnessClose(Witness& witness) {
 
 void SnapshotReader::CompleteRounds() {
   if (outstanding_rounds_.empty()) return;
-  const Answer& witness_answer =
+  const MemberReply& witness_reply =
       std::ranges::max_element(witnesses_, {}, [](const Witness& witness) {
-        return witness.answer.round_number;
-      })->answer;
+        return witness.reply.round_number;
+      })->reply;
   const uint64_t answered_number =
-      std::min(primary_answer_.round_number, witness_answer.round_number);
+      std::min(primary_reply_.round_number, witness_reply.round_number);
   const auto is_next_round_within = [&](uint64_t round_number) {
     return !outstanding_rounds_.empty() && outstanding_rounds_.front()->number <= round_number;
   };
   if (is_next_round_within(answered_number)) {
-    if (primary_answer_.epoch != witness_answer.epoch) return FailRounds();
+    if (primary_reply_.epoch != witness_reply.epoch) return FailRounds();
     const auto snapshot = snapshots_.ShareLatest(environment_.loop.GetTime());
     for (; is_next_round_within(answered_number); outstanding_rounds_.pop_front()) {
       pacer_.RecordReply(outstanding_rounds_.front()->start_time);
@@ -154,8 +154,7 @@ void SnapshotReader::CompleteRounds() {
     if (!outstanding_rounds_.empty()) timeout_timer_->Start(kRoundTimeout);
     start_round_.Schedule();
   }
-  if (is_next_round_within(primary_answer_.round_number) &&
-      !std::exchange(is_witness_late_, true)) {
+  if (is_next_round_within(primary_reply_.round_number) && !std::exchange(is_witness_late_, true)) {
     late_witness_timer_->Start(kLateWitnessDelay);
   }
 }
@@ -173,7 +172,7 @@ void SnapshotReader::FailRounds() {
 }
 
 void SnapshotReader::Reset() {
-  primary_answer_.round_number = last_round_number_;  // The old connection's replies are lost.
+  primary_reply_.round_number = last_round_number_;  // The old connection's replies are lost.
   FailRounds();
 }
 

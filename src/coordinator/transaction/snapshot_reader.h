@@ -40,7 +40,7 @@ class SnapshotReader final {
   struct Round;
 
   // A member's latest reply.
-  struct Answer {
+  struct MemberReply {
     uint64_t round_number = 0;
     MemberEpoch epoch;
   };
@@ -53,14 +53,14 @@ class SnapshotReader final {
     SnapshotReader* reader = nullptr;
     std::unique_ptr<Link> link;
     std::deque<uint64_t> unanswered_round_numbers;
-    Answer answer;
+    MemberReply reply;
   };
 
   const std::shared_ptr<Round>& RequestRound();
   void StartRound();
   // Returns the member that is neither the primary nor the current witness.
   uint16_t GetOtherWitnessIndex() const;
-  void AskWitness();
+  void QueryWitness();
   void SwitchWitness();
   void HandleWitnessClose(Witness& witness);
   void CompleteRounds();
@@ -78,7 +78,7 @@ class SnapshotReader final {
 
   uint64_t last_round_number_ = 0;
   uint64_t last_failed_round_number_ = 0;
-  Answer primary_answer_;
+  MemberReply primary_reply_;
   std::deque<std::shared_ptr<Round>> outstanding_rounds_;
   std::shared_ptr<Round> next_round_;
   DeferredCall start_round_;
