@@ -1,3 +1,4 @@
+#include <absl/strings/match.h>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
@@ -284,7 +285,8 @@ std::span<const VariableDefinition> GetVariableDefinitions() { return kDefinitio
 
 const VariableDefinition* FindVariableDefinition(std::string_view name) {
   const auto* definition = std::ranges::find_if(kDefinitions, [&](const Definition& candidate) {
-    return candidate.name.size() == name.size() && boost::iequals(candidate.name, name);
+    return absl::EqualsIgnoreCase({candidate.name.data(), candidate.name.size()},
+                                  {name.data(), name.size()});
   });
   return definition == std::end(kDefinitions) ? nullptr : definition;
 }
