@@ -24,6 +24,10 @@ those of their day; [docs](../docs) has the current ones.
 - [Handing over when the store hangs](store-stall.md)
 - [Where row versions live](row-versions.md)
 - [RocksDB alone, or a row cache in front of it](row-cache.md)
+- [The cost of a scanned row](scan-speed.md)
+- [Keeping scans out of the way of transactions](scan-priority.md)
+- [Data that is larger than memory](larger-than-memory.md)
+- [A report that holds its snapshot for an hour](long-report.md)
 
 ## SQL
 

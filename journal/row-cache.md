@@ -90,7 +90,32 @@ members. Now it reads only rows that the snapshot may see. In the benchmark, cha
 and no cache, write-back fell from 3486, 3051, 3607 to 1125, 1429, 1204 ns per row. A 20-second cluster run showed nothing (29.3, 28.8, 23.0
 and 26.8, 27.3, 26.9 us per transaction): early in a report nearly every account still needs its read.
 
+**Prefetching a group's pages (d5ad8fd).** Write-back prefetched the headers of eight pages together, but then waited for the records of
+each. Prefetching those together too lowered the benchmark's write-back on a primary from 1394, 1469, 1502 to 1089, 1197, 1338 ns per
+row. A standby's did not change (688, 855, 919 and 735, 759, 874). The runs were simultaneous, on 11 reserved cores.
+
+**Huge pages** (jemalloc's `thp:always`; added in f704fd8, removed in 4a4d377). A cached point read takes 1.3 us, mostly in misses on
+the way to its page, and a TLB miss is costly in a virtual machine. The evidence conflicts:
+
+| Run | Ordinary pages | Huge pages |
+|---|---|---|
+| Benchmark, read of an account, ns | 1286, 1413, 1421 | 1127, 1147, 1400 |
+| 4 million accounts, no report, shared machine, primary's loop, us per transaction | 69, 61, 57 | 62, 52, 53 |
+| The same with the report and 4 arenas | 58, 59, 61, 53 | 56, 53, 56, 58 |
+| 1 million accounts, quiet machine, all roles, us per transaction | 182, 190, 177 | 196, 192, 182 |
+| An idle data node, MiB | 19 | 47, or 27 with 2 arenas |
+
+A gain that a quiet machine does not confirm is not worth the memory of 203 processes. `MALLOC_CONF=thp:always` in the environment
+turns them on.
+
+**What is left.** Storage takes about a sixth of the primary's loop: 4% to find the page, 2% within the page, and 7% for the overlay's
+B-tree. Write-back takes 6 to 7 us per transaction on the primary and 8 to 11 on the two standbys together: a third for the pages, a third for
+writing table files, and an eighth for sorting. Compaction adds about 0.7 us per row in the benchmark. A flat page index and a hash filter
+in front of the overlay might each save 1 to 2 us. Neither was built.
+
 ## Larger runs
+
+[Data that is larger than memory](larger-than-memory.md) and [the long report](long-report.md) have later ones.
 
 | Run | Result |
 |---|---|

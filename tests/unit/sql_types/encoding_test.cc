@@ -166,6 +166,25 @@ TEST(EncodingTest, StoredFormatsAreStable) {
   }
 }
 
+// The padding decides whether a whole word follows the start of each integer.
+TEST(EncodingTest, RowDecoderReadsAndSkipsIntegersOfEveryLength) {
+  const StoredColumn columns[] = {{1}, {2}};
+  for (int bit = 0; bit < 64; ++bit) {
+    const uint64_t power = uint64_t{1} << bit;
+    for (const uint64_t bits : {power, power - 1, -power, ~power, 0x5a3c'96e1'0f78'2d4bU >> bit}) {
+      for (size_t padding_size = 0; padding_size < 8; ++padding_size) {
+        const Value integer = Value::FromInteger(static_cast<int64_t>(bits));
+        const Value padding = Value::FromString(std::string(padding_size, '\xff'));
+        std::string bytes;
+        AppendRow(Row{integer, integer, padding}, bytes);
+        Row output(std::size(columns));
+        ASSERT_TRUE(RowDecoder(columns).Decode(bytes, output).IsOk());
+        ASSERT_EQ(output, (Row{integer, padding})) << bits << " " << padding_size;
+      }
+    }
+  }
+}
+
 TEST(EncodingTest, RowDecoderSkipsRepeatsAndSuppliesColumns) {
   const Row row = {Parse(kNumeric, "1.5"),
                    Value(),
