@@ -7,9 +7,10 @@ those of their day; [docs](../docs) has the current ones.
 
 - [How a snapshot is stored and moved](snapshot-representation.md)
 - [The manager's protocol](manager-protocol.md)
+- [What bounds the manager alone](manager-throughput.md)
 - [Begins without the log, and pipelined batches](begin-path.md)
 - [Fewer round trips per transaction](round-trips.md)
-- [One proxy per event loop](coordinator-loops.md)
+- [One proxy and one set of links per event loop](coordinator-loops.md)
 - [Retrying and overlapping the statements of a whole transaction](session-retries.md)
 - [Admission control](admission-control.md)
 - [Hot rows](hot-rows.md)

@@ -61,6 +61,45 @@ The same command with `--warmup 4`, 4 loops per coordinator:
 These are one or two runs each, not three. A second unflushed log batch on top gave 39,011 tps at 256
 clients: more flushes slow the shared disk for everybody.
 
+## Both designs, three runs each
+
+e65503f sends every begin through the log, and 1708e8b removes that again. Both keep eight outstanding batches. `benchmarks/compare_versions.py` with load A
+on 4 groups and 2 coordinators of 2 loops, a report every second, alternating runs of 3 s on 11 reserved cores of a shared machine. Every verdict was `pass`.
+The first two tables compare 67d829a, which has overlapping snapshot reads and commits with the first standby, with the same change applied to it.
+
+On one host, with the logs on its disk:
+
+| Load | Begins | tps | Point read p50, ms | Transfer p50, ms | Manager group, us/tx |
+|---|---|---|---|---|---|
+| 50/s | Log | | 1.9, 1.8, 2.0 | 5.1, 5.3, 5.3 | 2,125, 2,128, 2,185 |
+| | Read | | 1.8, 1.9, 1.9 | 4.9, 5.1, 5.3 | 2,111, 2,365, 2,573 |
+| 2,000/s | Log | | 1.4, 1.6, 1.6 | 4.3, 5.1, 5.1 | 460, 376, 436 |
+| | Read | | 0.5, 0.5, 0.6 | 3.4, 3.3, 3.7 | 358, 357, 357 |
+| 256 connections | Log | 20,931, 20,700, 20,726 | 4.8, 5.0, 4.9 | 18.2, 18.7, 18.2 | 31, 31, 30 |
+| | Read | 24,217, 22,243, 23,214 | 2.8, 3.6, 3.6 | 15.2, 17.9, 17.4 | 31, 32, 31 |
+
+With 2 ms added to every round trip, the clients' included, and flushes of 1 to 2 ms in `/dev/shm` (`delayed_loopback --delay 1 --jitter 0
+--stall-probability 0`, and the libraries `tcp_links` and `slow_flush`):
+
+| Load | Begins | tps | Point read p50, ms | Transfer p50, ms | Packets to and from the manager group per transaction |
+|---|---|---|---|---|---|
+| 50/s | Log | | 11.9, 12.0, 12.2 | 41.5, 40.5, 41.5 | 5.2 |
+| | Read | | 11.8, 12.2, 11.8 | 40.5, 41.5, 40.5 | 5.2 |
+| 1,000/s | Log | | 12.9, 12.8, 13.3 | 42.0, 41.5, 43.0 | 3.2 |
+| | Read | | 7.2, 7.3, 7.4 | 35.8, 35.8, 36.4 | 5.9 |
+| 256 connections | Log | 7,581, 8,232, 6,205 | 15.5, 14.3, 19.2 | 51.7, 47.1, 62.0 | 0.5 |
+| | Read | 8,601, 8,499, 8,708 | 10.5, 10.5, 10.2 | 48.6, 49.2, 48.1 | 1.7 |
+
+At 50/s the pool is empty, so both take the log. Above that the read saves a replicated flush per transaction: 1 ms on one host and 5.5 ms here, for two to three times the
+packets to the manager. It stays.
+
+An earlier set of these runs used the shared disk in place of `slow_flush`, and other jobs spoiled it: transfer p50 at 1,000/s was 36, 97 and 37 ms with the read and 79, 39 and 37 with the log. With 256 connections
+it gave 5,414, 4,042 and 5,709 tps against 6,448, 5,067 and 7,159, in favor of the log. The controlled runs did not repeat that.
+
+**The read as first built gained almost nothing on a slow network.** On 1708e8b against e65503f, with the same delay and the real disk, transfer p50 at 1,000/s was 59, 59 and 62 ms with the read and
+58, 57 and 79 ms with the log, and 256 connections gave 3,454, 3,512 and 3,389 tps against 3,690, 3,308 and 3,438. (One forwarding thread carried all packets then, and bounded the latter.) Only point reads gained:
+12.0, 11.9 and 12.5 ms against 14.6, 14.6 and 20.5. On one host those two commits gave 18,421, 19,058 and 18,208 tps against 16,503, 17,705 and 16,775.
+
 ## Event loops per coordinator
 
 With both changes, two coordinators on the same 32 cores as everything else:

@@ -74,6 +74,18 @@ In a cluster (4 groups, 4 million accounts, closed loop with a report, data in m
 The throughput figures are noise. The transaction thread is far above the storage cost because at this rate it is woken for
 almost every message: about 60% of its profile is system calls and the scheduler, and no function of the data node exceeds 5%.
 
+That comparison was repeated end to end later, since its throughput was noise. b6b1058 takes the cache out, and 305d5f1 restores it; the change was measured on 4ba446e.
+`benchmarks/compare_versions.py --accounts 4000000 --cluster "--groups 4 --coordinators 2 --event-loops 2" --load "--connections 256 --threads 2"`, with the report repeating,
+on disk and on 11 reserved cores of a shared machine. Three alternating runs of 5 s, each with the verdict `pass`:
+
+| | RocksDB alone | With the cache |
+|---|---|---|
+| Transactions per second | 13,774, 15,005, 15,364 | 16,158, 14,469, 17,453 |
+| Data nodes with their scans, us per transaction | 334, 372, 358 | 275, 283, 294 |
+| Transfer p99, ms | 61, 56, 53 | 49, 56, 46 |
+
+The cache saves a fifth of the data nodes' CPU time. The ranges of throughput overlap.
+
 ## Later changes, each by itself
 
 **The per-row path of a scan (c9bfa56).** The visibility check built a whole row version, and each merge allocated a vector. The report,
