@@ -28,9 +28,27 @@ and the user docs, before the first binary existed. It read server code only to 
 | A stalled or vanished client's locks are released | Fault list | `abandon_transaction` |
 | A saturated cluster has no failover or session expiry | Bounds | `saturate` reads the logs; `check_errors` |
 | Clients see only errors that they were told to handle | guarantees.md | `check_errors` |
+| A retry under the same unique key commits once, or gets 23505 | guarantees.md | `check_payments`, `check_balances` |
+| A transaction that arrives whole is retried for 20 s, without a 40001 | clients.md | `check_internal_retries` |
+| DDL commits or aborts with its transaction's writes | sql.md | `check_schema_changes`, `check_counters` |
+| A sequence neither repeats nor goes back, also across failovers | sql.md (as in PostgreSQL) | `check_sequence` |
+| Writes that were rolled back to a savepoint stay invisible, also if they had been prepared | sql.md (as in PostgreSQL) | `check_list_contents` |
+| A first statement's result belongs to the transaction's snapshot | P1, P2 | `check_snapshot_isolation`, `check_reads_match_snapshots`, `delay_first_snapshot` |
+| Unique and foreign keys hold across groups | sql.md | `test_constraints_under_faults.py` |
 
-Not checked here: that old row versions are really removed once `xmin` advances (clients cannot see it), and
-a flush that fails once and then succeeds.
+Other suites check these promises, without a recorded history:
+
+| Promise | Source | Test |
+|---|---|---|
+| A backup has one snapshot, and survives a failover | operations.md | `tests/cluster/test_backup.py` |
+| Switchover, rolling restart, draining and member replacement lose nothing | operations.md | `tests/cluster/test_maintenance.py` |
+| An online index build is complete or absent | sql.md | `tests/cluster/test_schema_changes.py` |
+| One member restores a group, and three empty disks form none | operations.md | `tests/cluster/test_commands.py` |
+| A client's retry keeps its age, and its reservations expire | clients.md | `ClientRetryTest`, simulated only |
+| A primary whose store hangs hands over | guarantees.md | `OutageTest`, simulated only: freezing a file system also stops the log |
+
+Not checked here: that old row versions are really removed once `xmin` advances (clients cannot see it),
+a flush that fails once and then succeeds, pipelines of the extended protocol under faults, and the throughput targets.
 
 ## Decisions
 
@@ -52,13 +70,22 @@ run, the four transactions that were stopped before the manager's step were abor
 **A file system per node.** On an ext4 image, `fallocate` fills the disk, `fsfreeze` hangs a flush, and the shutdown ioctl without a
 log flush gives EIO and drops unflushed writes. A FUSE file system could do more, but would add Python to every flush.
 
+**Count the paths.** After the speed work, the history no longer covered the protocol: every interactive transaction fetched its ID
+first, so none ran under a provisional snapshot, none used a savepoint, and no link was a Unix-domain socket. `payment` and the locking
+list transactions were added beside the existing clients, and `--shared-hosts` beside the existing layout. `run.py` now reads the
+coordinators' counters around each fault, and fails if one never rose. They include the load generator, so the recorder was also run alone: in 20 s,
+its 14,026 commits had 9,783 early prepares, 739 withdrawals, 502 repeated first statements, 663 client retries and 162 internal ones.
+
+**DDL in bursts.** The first `schema_change` workload ran all the time, and hid bug 8: any DDL invalidates every plan, so a provisional
+result was discarded whenever its snapshot was slow. It now runs for 5 s of every 20.
+
 **What did not work.** libfaketime deadlocks in jemalloc's initialization, so a 30-line preloaded library moves the clock. The
 kernel has no netem, so wirefilter adds the delay. `damage_table_files` first found no file, since a store flushes only after 64 MiB of log;
 that also showed that the empty-disk faults had only replayed the log, so `erase_disk_after_flush` now forces a checkpoint.
 
 ## Bugs in the server
 
-No run found a lost commit, a wrong read, a reused ID or a snapshot that went backward. All findings concern availability and errors.
+No run found a lost commit, a reused ID or a snapshot that went backward. Bug 8 was a wrong read. The others concern availability and errors.
 
 | # | Symptom | Cause | Fix, and how it was verified |
 |---|---|---|---|
@@ -69,6 +96,27 @@ No run found a lost commit, a wrong read, a reused ID or a snapshot that went ba
 | 5 | One data machine's disk at 10 IOPS took the whole cluster from 10,000 to 1,000 tps until it recovered | No single flush reached the 1.5 s limit for a handover | Hand over on accumulated lag behind the standbys. The first version reset the sum after one fast flush, and `slow_disk` still failed; now it decays. Outage 0.7-1.7 s. Not repeated on separate machines |
 | 6 | With the manager primary and a coordinator cut off together, outcomes settled in 5.7 s and locks stayed for 6.8 s | The new primary gave inherited sessions 5 s | 3 s: now 3.6 s and 4.6 s on one machine |
 | 7 | A primary that no coordinator reached caused an outage of 3.8 s; the goal is 2 s | | The manager: 1.7 s in later runs. **A data primary: still 3.5-3.7 s** |
+| 8 | **A snapshot showed half of a transaction** (P2): `SELECT ... FOR UPDATE` returned 18 from one group, and the next read 19 from another. The reader could not commit, but got no error until it tried | A first statement's result is valid under the confirmed snapshot only while its lock is held. The primary answered and was replaced, another transaction committed, and then the snapshot arrived. Found by reading `e5dfb57`. The same reading gave a second interleaving, which only link timeouts prevented: the primary closes the link and frees the lock before the coordinator notices | `10e03ba`: a lost participant fails the confirmation, and a closed link does not release a provisional lock. `delay_first_snapshot` showed the bug in 2 of 5 injections before, and in 0 of 17 after. The second interleaving has a simulated test |
+
+Only the targeted fault showed bug 8. The other 139 faults of that run did not, and neither had the simulation.
+
+## Reviews of changed fault tests
+
+Model-labelled, by reading. The reviewer of each change had not written it.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `a33d5dd` | One recorder process per coordinator | As strict. The clients, timeouts and checks are the same. Only the first connections now precede the recording, and a reconnection still counts against its coordinator's probes. The control run on PostgreSQL went from one URL to two |
+| `9ac7a1a`, `05252c9`, `4ed8023`, `7c72539`, `10e03ba` | New simulated faults, tests and mutations | Stricter: nothing was removed |
+| `0b87093` | The snapshot reader's mutations follow its rewrite | As strict: each rule keeps a mutation that breaks it, and one rule is new |
+| `0dbeba1` | Three quarters of the seeds commit with the first standby; the mutation "waits for both standbys" applies only with `second_standby_wait` | The checks of P1 to P5 are unchanged, and now run with fewer copies. The default that this mutation guarded is gone, and guarantees.md says so |
+| `f1e0324` | A simulated client repeats a transaction after 40001, where it gave up | Stricter: more attempts are recorded and checked |
+| `e5dfb57` | A third of the simulated transactions begin provisionally | As strict for the others. It did not find bug 8 |
+| `9047d56` | The log's mutation and the simulated disk follow `AppendDurably` | As strict. The simulated disk does not write the zeros that pad a block, so only the real-process disk faults cover those |
+| `6df5c6e` | The admission limit per turn becomes a parameter of its test | As strict: the same assertions |
+| `a1585d5` | The new workloads, checks and options of `tests/faults` | As strict: the defaults are the old values, and `check_payments` closes both exemptions for payments. The reviewer noted that `delay_first_snapshot` passes trivially if its write does not commit in time, so the fault now prints that |
+
+Several of these draw further random numbers, so a simulation seed no longer names the same schedule as before.
 
 ## Mistakes in the test
 
@@ -96,6 +144,8 @@ The single machine was shared, with load averages of 45 to 130 on 32 cores. The 
 | 30 minutes of random faults, seed 2, 2,000 tps, **before** the last fixes of bugs 2 and 3 | 257 | 635,000 | Fails `check_errors` with one occurrence of each of them. The other 19 checks pass; the longest outage was 5.9 s, after a restart of all nodes |
 | 8 minutes of random faults, seed 3, 1,200 tps, after all fixes | 63 | 237,000 | All checks pass |
 | 30 minutes of random faults, seed 1, 3,000 tps, on commit `d423709` | 244 | 1,530,000 | All checks pass; the longest outage was 3.7 s. Checking took 7 minutes |
+| The seed 2 run again, on commit `d423709` | 257 | | All 20 checks pass |
+| 15 minutes of random faults, seed 11, 1,000 tps, `cache_size_mb=16`, `store_flush_mb=2`, **before** the fix of bug 8 | 140 | 386,000 | Fails `check_fault_assertions` with bug 8. The other 24 checks pass |
 | Control: `fdatasync` preloaded as a no-op, then `cut_power:all` | 1 | | Fails, as it must: the cluster refuses to resume |
 
 On the saturated machine, p99 was above 50 ms even without a fault. Its recovery was measured later, on 18 quieter cores, in one run

@@ -19,7 +19,7 @@ ISOLATED_FAULTS = [
     "isolate_with_coordinator:manager_primary", "keep_coordinator_on_old_primary:data_primary",
     "drop_inbound:data_primary", "cut_from_managers:data_primary", "cut_power:all",
     "hang_disk:data_primary", "kill_after_2_prepares:coordinator",
-    "pause_after_2_decisions:coordinator",
+    "pause_after_2_decisions:coordinator", "delay_first_snapshot:data_primary",
 ]
 
 

@@ -103,7 +103,7 @@ class Testbed:
         threading.Thread(target=self.restart_exited_nodes, daemon=True).start()
 
     def spawn(self, node, directory, environment=None):
-        # As under `cluster up`, each node has its own session, and so its own scheduler group.
+        # As under systemd, each node has its own session, and so its own scheduler group.
         with open(node.log_file, "a") as log_file:
             return subprocess.Popen(
                 [*(node.host.command_prefix if node.host else []), self.binary, "node",

@@ -100,12 +100,13 @@ def delay_first_snapshot(injection):
         connection.pgconn.flush()
         time.sleep(0.03)
         testbed.stop(injection.nodes)
-        testbed.wait_for_writes(injection.get_healthy_coordinators()[0], 1)
+        # An early prepare keeps the lock across the failover, so this write may not commit.
+        is_written = testbed.wait_for_writes(injection.get_healthy_coordinators()[0], 1)
         testbed.heal_network()
         response, _ = connection.pgconn.get_result(), connection.pgconn.get_result()
         sqlstate = response.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
-        print(f"  the first statement got {response.error_message.decode().strip() or 'a row'}",
-              flush=True)
+        print(f"  the rows were {'incremented' if is_written else 'not incremented'}, and the "
+              f"statement got {response.error_message.decode().strip() or 'a row'}", flush=True)
         injection.expect(sqlstate in (None, b"40001"), f"the first statement got {sqlstate}")
         if sqlstate is None:
             with contextlib.suppress(psycopg.errors.SerializationFailure):
