@@ -59,3 +59,4 @@ those of their day; [docs](../docs) has the current ones.
 - [64 groups on separate machines](scale-out.md)
 - [The full topology on one machine](full-topology-on-one-machine.md)
 - [Continuous integration within 15 minutes](continuous-integration.md)
+- [Design review of the source outside `src/sql`](design-review.md)
