@@ -36,5 +36,43 @@ smaller batches. With 64 the pairs were +7, -20 and 0%. So 64 stays, although 32
 A statement stops counting after 100 ms, so that sessions blocked on a lock or a failed group slow new
 transactions to no fewer than 10,000 a second per coordinator.
 
-Not shown: that goodput at twice the capacity stays above 90% of the peak. That needs quiet machines
-and a client that is not starved itself.
+## Overload, measured
+
+### Admissions per turn
+
+On an otherwise idle machine with 32 cores: 4 groups, 2 coordinators, 4 million accounts, closed loop, 3 s after 2 s of warm-up. The runs alternated. With a backlog, an
+open loop keeps every connection busy, so it is a closed loop with that many connections.
+
+| Per turn | Clients | tps, 1,000 connections | 3,000 | 12,000 | 12,000 against the best | Conflicts at 12,000 |
+|---|---|---|---|---|---|---|
+| 64 | Interactive | 96,669, 98,522, 94,697 | 108,954, 120,950, 108,374 | 93,044, 104,737, 96,720 | 85, 87, 89% | 2.8% |
+| 16 | Interactive | 94,841, 84,975, 109,058 | 111,046, 95,309, 111,926 | 109,968, 93,518, 106,336 | 99, 98, 95% | 1.9% |
+| 64 | Pipelined | 125,589, 124,224, 125,421 | 145,695, 124,167, 142,525 | 129,068, 145,241, 132,033 | 89, 100, 93% | |
+| 16 | Pipelined | 132,922, 112,665, 136,084 | 147,061, 142,248, 150,014 | 149,436, 120,373, 151,893 | 100, 85, 100% | |
+
+The host withheld the most CPU from the second run of each row. 16 is kept for small clusters (6df5c6e), which reverses the choice above, made on a far noisier machine. The limit
+rises with the number of groups to 64, so that a turn still has several messages for each link. That part is reasoning: 16 was not run with 64 groups. With 256 per turn, on a shared
+machine, conflicts at 8,000 connections were 5.0%, against 1.1% with 64 and 0.3% with 16.
+
+The limit of 1,024 running statements stays. With 256 there was no difference beyond the noise, and it would throttle a cluster with slow round trips.
+
+### Open loop on a shared machine
+
+2 groups, 2 coordinators of one loop, 11 reserved cores, e752f57 with 16 per turn. The peak is a closed loop of 1,000 or 1,500 connections. Multiples of it were then offered through
+6,000 connections, for 2 or 3 s. [Hot rows](hot-rows.md) describes the delay.
+
+| Round trip | Clients | Peak tps | Goodput at twice the peak | At four times |
+|---|---|---|---|---|
+| Loopback | Interactive | 27,403, 27,206, 29,028 | 88, 93, 83% | 86, 102, 83% |
+| Loopback | Pipelined | 51,264, 45,206, 46,353 | 78, 71, 84% | 77, 93, 89% |
+| 2.6 ms, 130 hot accounts | Interactive | 21,556 | 99% | 100% |
+| 2.6 ms, 130 hot accounts | Pipelined | 40,149 | 89% | 90% |
+
+**On loopback this misses 90%.** Goodput depends on the number of connections and not on the offered rate, and conflicts stay at 0.6%. One saturated loop serves 3,000 sessions there,
+and `perf` shows the same flat profile with a larger share in the first functions that touch a session. The likely cause is cache misses, on a cache that was shared with compilers; no counter
+confirmed it. Admission control cannot help with that. Nothing failed, and the two coordinators' peak memory stayed between 109 and 127 MiB at any rate: the backlog is the client's, and a
+queued session costs only its buffers.
+
+After a burst of 40,000 transactions within a second, on top of 11,000/s with the delay, the transfer p99 rose from 0.19 to 1.6 s, and was back five seconds after the burst began.
+
+Wrong guess: that the collapse on separate machines needed a limit that adapts to latency. It came from the retries on [hot rows](hot-rows.md), and went away with them.

@@ -46,8 +46,9 @@ On half of the topology (32 groups, 4 coordinators) and 11 reserved cores, on di
 values. Once the priority applied, the queue moved to the data nodes: the primaries' wake-ups fell from 26,000 to 8,000 a second and the flush threads' from
 72,000 to 32,000, for 1.5 times the work. A minimum turn adds almost nothing to that, and would slow an idle cluster, so it was dropped.
 
-Each part by itself, with 24 groups, 3 coordinators and 700 connections, in three alternating rounds: unchanged 15,770, 15,962, 17,212; nice 10 alone
-19,050, 18,698, 15,306; nice 19 alone 20,030, 19,329, 15,843; nice 10 with `SCHED_BATCH` 21,628, 19,029, 19,497. The last is kept (b587b15). It applies
+Each part by itself, with 24 groups, 3 coordinators and 700 connections, in two alternating rounds: unchanged 15,770, 15,962; nice 10 alone 19,050, 18,698;
+nice 19 alone 20,030, 19,329; nice 10 with `SCHED_BATCH` 21,628, 19,029. (In a third round, with 17,212, 15,306, 15,843 and 19,497, another of my scripts had
+deleted the cluster's directory.) The last is kept (b587b15). It applies
 only where data nodes far outnumber the cores and share their host with a coordinator. The nodes have shared one session since 3068f88.
 
 ## Result

@@ -47,7 +47,7 @@ reservation end after 1 s. A retry that has timed out fails once more and return
 
 Not covered: a retry on another connection, and one whose first statement changes, such as an insert with a new random key. They behave as before.
 
-## Result
+## Result for the hot set
 
 The same set-up with 100 hot accounts, three alternating runs of one executable with the change switched off and on:
 
@@ -62,3 +62,41 @@ Throughput no longer falls with the number of connections. A session that waits 
 how many sessions are active. The p99 that remains is the queue: 19 locks a second on a row that is held for about 50 ms.
 
 With 6,000 pipelined connections and 200 hot accounts (one pair of runs), the slowest transfer went from 6.9 to 1.8 s, at 27,896 and 26,870 tps.
+
+After an outage (the manager group stopped for 1.5 s; open loop at 11,000/s, about half of the capacity; 130 hot accounts, 4,000 connections; one run each), the
+transfer p99 of successive seconds from the resumption was 1.9, 3.0, 4.0, 4.6, 2.1 and 0.15 s before, and 2.1, 2.0, 1.2 and 0.17 s after. It is 0.15 s without a fault.
+
+## One row
+
+One account took only 58 pipelined transfers a second under load. **The reason is latency, not a defect of the queue.** Under snapshot isolation the next writer
+needs a snapshot that includes the previous commit, so commits on one row cannot overlap or share a flush. Each waits for this chain:
+
+| Step | Round trips |
+|---|---|
+| The decision reaches the row's primary, which grants the reservation | 1 |
+| A snapshot is read from the manager | 1 |
+| The statements, and the prepare's replication | 2 and a flush |
+| The prepare of the other group | 2 and a flush |
+| The commit, and its replication | 2 and a flush |
+
+The maximum is therefore about one over the latency of a pipelined transfer, and 58/s means 17 ms on busy event loops. Early prepares (05252c9) have since
+removed the fourth step. e752f57 removes the second when it can: the grant names the version of the group's latest commit, and if the loop's mirror already has
+it, and a batch has been answered since the retry began, the mirror's snapshot is used. By itself that gained little: 143 to 147/s and 141 to 146/s in two pairs. (The third pair is
+invalid, because another of my scripts stopped its cluster.)
+
+2 groups, 2 coordinators of 2 loops, a million accounts, on disk, 11 reserved cores of a shared machine, beside load A at 12,000/s on 500 connections:
+
+| `--merchant-rate 5000` | Merchant transfers/s |
+|---|---|
+| 3ac5e45, alternating with the next row | 163, 159, 171 |
+| 9a3d475 | 230, 219, 286 |
+| The same with 4 and with 256 merchant connections, in place of 16 | 279 and 270 |
+| e752f57 without other load | 462 |
+| e752f57 with a round trip of 2.6 ms, in `/dev/shm`, beside 3,000/s | 35 |
+
+The other transfers' p99 without and with `--merchant-rate 50`, in alternation: 39 and 55, 23 and 14, 14 and 12 ms. An earlier series had 84 and 51, 26 and 70, 46 and
+30 ms. No effect shows, but the shared machine's noise would hide a small one.
+
+**Thousands of waiters on one row do cost throughput.** Every change of a row's holders judges all its waiters again. With `--hot-accounts 1 --pipeline`, 200 and 4,000
+connections gave 4,102 and 2,098 tps. 9a3d475 skips the walks that cannot change a verdict, and gave 5,524 and 2,485 (one run each, so the gain is not established). A separate
+list for the waiters that hold other locks, which alone can die, would make the rest constant. Not built.
