@@ -7,7 +7,7 @@ The earlier run with 40 million accounts had its files in the kernel's page cach
 privilege, and proves it by the nodes' `read_bytes`. A group's 10 million accounts are 370 MB as rows and 133 MB as compressed files; a
 node has 32 MiB of cache.
 
-All figures are from 11 reserved cores of a shared virtual machine, with 256 closed-loop clients for 8 s. All 12 data nodes, and unrelated
+Unless stated otherwise, the figures are from 11 reserved cores of a shared virtual machine, with 256 closed-loop clients for 8 s. All 12 data nodes, and unrelated
 builds and clusters, used one virtual disk, so identical runs differ by up to a factor of two. Whether the host cached that disk
 is unknown. The runs called the script's `run_round` on clusters that were loaded once.
 
@@ -26,6 +26,20 @@ with 4 million accounts, so **the aim of 70% is missed**. Reading from the disk 
 **A disk read blocks no other transaction.** The script samples the state of the primaries' threads up to 100 times a second. In each of
 the 11 runs with evicted files, the mean number of event loops in a disk wait was 0.000, and that of read workers 0.3 to 1.8. The loop
 does pay for submitting the read: `iowrite16`, the virtual disk's notification, is 5% of its profile.
+
+## On machines of their own
+
+The script itself at commit 10e03ba, with `--rounds 3 --duration 15`, on two otherwise idle 8-core virtual machines. The 4 million accounts
+(`--accounts 4000000 --cache-mb 0`) ran separately, and did not alternate with the 40 million. All checks passed, with the report repeated.
+
+| Transactions/s | First machine | Second machine |
+|---|---|---|
+| 4 million, median and range of six runs | 11,900 (8,700 to 15,200) | 8,900 (7,600 to 10,000) |
+| 40 million in the page cache | 10,100, 8,600, 9,600 (81%) | 7,500, 6,500, 8,900 (83%) |
+| 40 million, evicted | 7,000, 6,700, 7,800 (**59%**) | 5,800, 6,700, 5,800 (**65%**) |
+
+The evicted runs read 18 to 27 KB from the disk per commit, and their reports took 5 to 19 s. On average at most 0.001 event loops and 0.6 to
+1.7 read workers were in a disk wait.
 
 ## What bounds it
 
