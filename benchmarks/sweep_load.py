@@ -16,7 +16,7 @@ from pathlib import Path
 from compare_with_postgres import DEFAULT_BINARY, parse_positive_integer
 from servers import BenchmarkError, Server, run_command, start_snapshard
 
-CLIENT_OPTIONS = {"interactive": [], "pipelined": ["--pipeline"]}
+CLIENT_OPTIONS: dict[str, list[str]] = {"interactive": [], "pipelined": ["--pipeline"]}
 COLUMNS = [
     "series", "offered_tps", "committed_tps", "transfer_p50_ms", "transfer_p99_ms",
     "conflict_percent", "failed", "unsent", "coordinator_mib", "other_nodes_mib",
