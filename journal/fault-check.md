@@ -114,6 +114,8 @@ Model-labelled, by reading. The reviewer of each change had not written it.
 | `e5dfb57` | A third of the simulated transactions begin provisionally | As strict for the others. It did not find bug 8 |
 | `9047d56` | The log's mutation and the simulated disk follow `AppendDurably` | As strict. The simulated disk does not write the zeros that pad a block, so only the real-process disk faults cover those |
 | `6df5c6e` | The admission limit per turn becomes a parameter of its test | As strict: the same assertions |
+| `395991d`, `7d3def8`, `f4d1a8e`, `fec3bb8` | Renames in the mutations; the memory store moves to the tests | As strict |
+| `91eeae0` | The store's model test accepts any prefix of the unflushed batches after a reopening, where it required none | **Looser, and right.** The old assertion exceeded the contract in `key_value_store.h`, which did not change. It still rejects a lost flushed batch, a partial batch and a gap. It would no longer notice that RocksDB's own log is on, which costs only speed |
 | `a1585d5` | The new workloads, checks and options of `tests/faults` | As strict: the defaults are the old values, and `check_payments` closes both exemptions for payments. The reviewer noted that `delay_first_snapshot` passes trivially if its write does not commit in time, so the fault now prints that |
 
 Several of these draw further random numbers, so a simulation seed no longer names the same schedule as before.
