@@ -35,6 +35,8 @@ those of their day; [docs](../docs) has the current ones.
 - [Parser and binder](parser-and-binder.md)
 - [Values, numerics and the evaluator](value-representation.md)
 - [Distributed execution](distributed-execution.md)
+- [Bulk loading and index builds](bulk-loading.md)
+- [A workload that nothing was tuned to](untuned-workload.md)
 - [Schema changes and sequences](schema-changes.md)
 - [Statement cache, literals and large statements](statement-cache.md)
 - [The system catalog](system-catalog.md)

@@ -71,3 +71,16 @@ turns then waits in the run queue. Two changes take work off the loops:
 Only the factor 8 was tried. Formatting on a worker was not built: it costs two wake-ups per batch and leaves decoding and TLS on the loop. The rest of the
 increase also appears when the backup uses another coordinator, and even a data loop that does no extra work then waits three times as long for a core. That
 points to competition for cores, but only an idle machine can show it. The run with 40 million accounts was not repeated. A large SELECT is not paced.
+
+## On reserved cores
+
+With 11 cores to itself and tmpfs, 4 million accounts, 5,000 transactions per second on one coordinator with 2 loops, transfer p99 was 4.6 ms without
+a backup (one run). With 8-job backups back to back it was 10.0, 6.8, 10.4 and 11.0 ms, and 5.6, 8.7 and 6.8 ms in a later version that alternated
+with the last three. So the 80 to 140 ms above were mostly competition for cores.
+
+A yield after each 64 KiB of `COPY TO` (8d130ee) was removed again (40cb54d). Beside traffic the statement already pauses there, so it cannot have caused
+that difference, and alone the export took 0.85-0.95 s against 0.60-0.77 s.
+
+A large `SELECT` had no pause, and formatted a chunk of every group in one turn. It now yields after each 64 KiB. With `SELECT *` of all accounts back to
+back, transfer p99 was 10.5, 13.8 and 15.0 ms before, and 10.6, 9.1 and 8.4 ms after. The versions differed in other changes too, and the backup gained
+as much from those, so the yield's own gain is not established. A million rows alone took 0.5 s either way.

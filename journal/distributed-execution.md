@@ -81,3 +81,34 @@ deleter above either, because a reference locks only the copy beside the new row
 `test_constraints_under_faults.py` found no bug in 7 runs of roughly 15,000 writes each (20 to 26 s, on a shared machine). Two deliberate bugs
 showed that it can fail: checking a removal under the transaction's own snapshot left 80 orphans, and committing in spite of a participant's
 lost locks failed at the first kill of a data primary.
+
+## The slowest statements, measured again
+
+These are medians of `benchmarks/compare_queries.py --accounts 500000` on 11 reserved cores of a shared machine, in milliseconds. PostgreSQL alternated
+with each version, but the versions ran once each. The last column of ours also has a faster scan, which took `sum(balance)` from 21 to 5 ms.
+
+| Statement | Before | b567afc | 7b358ad | PostgreSQL |
+|---|--:|--:|--:|--:|
+| `ROLLUP` of two keys | 660 | 35 | 21 | 188 to 213 |
+| Replicated left join under `ROLLUP` | 795 | 101 | 25 | 176 to 201 |
+| `NOT IN` with 100 values | 149 | 115 | 11 | 51 to 54 |
+
+**Grouping sets** were an aggregate over a right join with the list of sets, so that the empty set has a row. That join cannot run on the groups, so
+every `ROLLUP` sent all its rows to the coordinator; we had blamed the replicated join alone. Now the groups compute partial states by all keys, and
+only those are joined with the sets. The test that counts rows read then found that two sets scanned the table twice, as a look-up join without a
+condition. That was the 101 ms.
+
+**A replicated left join.** The first idea was to let each group pad its own unmatched rows, where the aggregates ignore padding. It was dropped on
+reading the ledger's report, which groups by a column of the right side and has `max()` of a left one: false padding would add groups. The aggregate
+is now split exactly, into the inner join on the groups and an anti join against the right side's distinct keys. It costs a second scan, so it
+is not used where an index serves the join.
+
+**NOT IN.** Reusing the subquery's operators for each row gave 149 to 115 ms. Its profile was then flat, with about a third in work that any plan
+on the coordinator needs. Sending the list to the groups is far better, but without statistics its size is unknown, and the choice moves every node
+above the filter, which `AdaptiveJoin` cannot do. So the statement is planned twice, and the executor switches to the old plan if the list passes
+256 KiB. A long list wastes that much reading, and is still about twice as slow as on PostgreSQL. Only statements on one table are planned this way:
+inside a look-up join the array would be searched linearly for each row.
+
+**Not fixed.** The recursive query takes 11.9 ms against 1.2. Its 100 steps depend on each other, and each is a round trip of about 120 µs to another
+process; only reading the table in advance could avoid them. Statements on a few rows take 1.1 to 1.7 times as long, for their two or three round
+trips. A median takes 1.5 times as long, because one coordinator thread sorts.

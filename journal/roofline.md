@@ -54,12 +54,3 @@ replicated flushes in series, and 15 logs share one disk. With 2,048 the coordin
 
 With 203 processes on the machine it reaches 27,000 tps. That was not profiled. The likely bound is the
 disk: 195 logs share about 22,000 flushes a second.
-
-## COPY
-
-Loading 4 million rows went from 3.1 s at the baseline to 6.3 s. No thread is saturated: the
-coordinator uses a third of a core and each primary a quarter, so it is bound by latency. On a heavily
-shared machine, four times as many spill batches in flight gave nothing (6.3-6.6 s against 5.9-6.5 s).
-Thirty-two outstanding requests per group in place of four gave 5.0 and 4.2 s against 6.6 and 6.4 s,
-but the baseline took 7 s there too, so that machine cannot show the cause. A larger window also needs
-a bound in bytes. Neither change was kept.
