@@ -87,7 +87,7 @@ lost locks failed at the first kill of a data primary.
 These are medians of `benchmarks/compare_queries.py --accounts 500000` on 11 reserved cores of a shared machine, in milliseconds. PostgreSQL alternated
 with each version, but the versions ran once each. The last column of ours also has a faster scan, which took `sum(balance)` from 21 to 5 ms.
 
-| Statement | Before | b567afc | 7b358ad | PostgreSQL |
+| Statement | Before | First draft of b567afc | 7b358ad | PostgreSQL |
 |---|--:|--:|--:|--:|
 | `ROLLUP` of two keys | 660 | 35 | 21 | 188 to 213 |
 | Replicated left join under `ROLLUP` | 795 | 101 | 25 | 176 to 201 |
@@ -96,7 +96,7 @@ with each version, but the versions ran once each. The last column of ours also 
 **Grouping sets** were an aggregate over a right join with the list of sets, so that the empty set has a row. That join cannot run on the groups, so
 every `ROLLUP` sent all its rows to the coordinator; we had blamed the replicated join alone. Now the groups compute partial states by all keys, and
 only those are joined with the sets. The test that counts rows read then found that two sets scanned the table twice, as a look-up join without a
-condition. That was the 101 ms.
+condition. The 101 ms include that second scan.
 
 **A replicated left join.** The first idea was to let each group pad its own unmatched rows, where the aggregates ignore padding. It was dropped on
 reading the ledger's report, which groups by a column of the right side and has `max()` of a left one: false padding would add groups. The aggregate
@@ -106,7 +106,7 @@ is not used where an index serves the join.
 **NOT IN.** Reusing the subquery's operators for each row gave 149 to 115 ms. Its profile was then flat, with about a third in work that any plan
 on the coordinator needs. Sending the list to the groups is far better, but without statistics its size is unknown, and the choice moves every node
 above the filter, which `AdaptiveJoin` cannot do. So the statement is planned twice, and the executor switches to the old plan if the list passes
-256 KiB. A long list wastes that much reading, and is still about twice as slow as on PostgreSQL. Only statements on one table are planned this way:
+256 KiB. A long list wastes that much reading, and then gets the plan of the 115 ms. Only statements on one table are planned this way:
 inside a look-up join the array would be searched linearly for each row.
 
 **Not fixed.** The recursive query takes 11.9 ms against 1.2. Its 100 steps depend on each other, and each is a round trip of about 120 µs to another

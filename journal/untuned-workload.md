@@ -45,4 +45,4 @@ a primary's loop, while system calls had 25% and finding keys in the cache and t
 run on 32 cores used about 15 of them and was not profiled.
 
 Fewer requests need another design, of which none was built: a cache of global index entries on the coordinator, checked by the row's group, or global
-indexes that are not unique. A schema can avoid both today, by distributing `wallets` on the handle and `payments` on the payer.
+indexes that are not unique.
