@@ -76,6 +76,16 @@ Pinning each loop to a core, in case migrations emptied the cache, gave 282, 289
 | Edge-triggered epoll | At most half of the 3.5% of a coordinator that polls ready sockets. |
 | Fewer clock reads, cheaper metrics, a pool of coroutine frames, the codec | 0.5%, 0.2%, 0.9% (all of `new` and `delete`) and 0.5% of a coordinator. |
 
+## How the compiler gets its profile
+
+| Option | Verdict |
+|---|---|
+| `make build` builds twice and trains in between | Never stale, but the instrumented build alone took 112 s on 32 cores. The program would differ from build to build, and every edit would defeat the compiler cache. |
+| A profile in the repository, which `make profile` rewrites | Chosen. One reproducible build, and the tests run the program that is shipped. The file has 2.7 MB. |
+
+The training includes other key types, TLS, all query protocols, COPY and the query families, because a branch that it never takes
+is compiled as rare. The 19 us above are from a profile of the wallet alone, together with ThinLTO.
+
 ## One client on an idle cluster
 
 A trace of all nodes' system calls during one hold of 2.8 ms, on a disk that other jobs shared:
