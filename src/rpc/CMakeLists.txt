@@ -1,1 +1,1 @@
-snapshard_add_library(rpc common external::absl external::openssl)
+snapshard_add_library(rpc common external::openssl)

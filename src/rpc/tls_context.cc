@@ -6,7 +6,6 @@
 #include <array>
 
 #include "rpc/crypto.h"
-#include "rpc/tls_session.h"
 
 namespace snapshard {
 namespace {
@@ -18,7 +17,6 @@ std::shared_ptr<SSL_CTX> CreateContext(int min_version) {
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_num_tickets(context.get(), 0);
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_keylog_callback(context.get(), TlsSession::HandleKeyLogLine);
   // An idle connection then holds no record buffers.
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
   return context;

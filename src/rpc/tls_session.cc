@@ -1,6 +1,5 @@
 #include "rpc/tls_session.h"
 
-#include <absl/strings/escaping.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
@@ -10,12 +9,12 @@
 
 namespace snapshard {
 
-TlsSession::TlsSession(const TlsContext& context, std::string& output)
+TlsSession::TlsSession(const TlsContext& context, std::string& output, uint64_t max_records_per_key)
     : shared_key_(context.shared_key_),
       output_(output),
+      max_records_per_key_(max_records_per_key),
       ssl_(SSL_new(context.context_.get()), SSL_free) {
   CHECK(ssl_ != nullptr);
-  SSL_set_app_data(ssl_.get(), this);
   BIO* bio = CreateBio();
   SSL_set_bio(ssl_.get(), bio, bio);
   if (!shared_key_.empty()) UseSharedKey();
@@ -64,6 +63,7 @@ void TlsSession::UseSharedKey() {
     const std::string& shared_key = static_cast<TlsSession*>(SSL_get_app_data(ssl))->shared_key_;
     return static_cast<unsigned int>(shared_key.copy(reinterpret_cast<char*>(key), capacity));
   };
+  SSL_set_app_data(ssl_.get(), this);
   SSL_set_psk_server_callback(ssl_.get(), kCopyKey);
   SSL_set_psk_client_callback(
       ssl_.get(), [](SSL* ssl, const char* hint, char* identity, unsigned int identity_capacity,
@@ -73,71 +73,33 @@ void TlsSession::UseSharedKey() {
       });
 }
 
-void TlsSession::HandleKeyLogLine(const SSL* ssl, const char* line) {
-  auto& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
-  const std::string_view text = line;
-  const char* const secret = line + text.rfind(' ') + 1;
-  if (text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) {
-    session.client_secret_ = absl::HexStringToBytes(secret);
-  } else if (text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) {
-    session.server_secret_ = absl::HexStringToBytes(secret);
-  }
-}
-
-// Our servers send no tickets, and OpenSSL does not read ahead, so it has neither written nor read
-// a record under these secrets.
-void TlsSession::StartRecordLayer() {
-  SSL* const ssl = ssl_.get();
-  const bool is_server = SSL_is_server(ssl) == 1;
-  const auto* suite =
-      TlsRecordLayer::FindCipherSuite(SSL_CIPHER_get_protocol_id(SSL_get_current_cipher(ssl)));
-  const uint8_t fragment_limit = SSL_SESSION_get_max_fragment_length(SSL_get_session(ssl));
-  const bool may_receive_tickets = !is_server && shared_key_.empty();
-  if (suite == nullptr || may_receive_tickets ||
-      fragment_limit != TLSEXT_max_fragment_length_DISABLED)
-    return;
-  record_layer_.emplace(*suite, std::move(is_server ? client_secret_ : server_secret_),
-                        std::move(is_server ? server_secret_ : client_secret_), output_);
-  ssl_.reset();
-}
-
 Status TlsSession::Decrypt(std::string_view ciphertext, std::string& plaintext) {
-  if (record_layer_) return record_layer_->Decrypt(ciphertext, plaintext);
   input_ = ciphertext;
   ERR_clear_error();  // SSL_get_error() requires it.
-  if (!has_handshake_ended_) {
-    if (SSL_do_handshake(ssl_.get()) != 1) return CheckOpenSslError();
-    has_handshake_ended_ = true;
-    StartRecordLayer();
-    return Decrypt(std::exchange(input_, {}), plaintext);
-  }
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
   size_t size = 0;
   while (SSL_read_ex(ssl_.get(), record.data(), record.size(), &size) == 1) {
     plaintext.append(record.data(), size);
     if (input_.empty()) return {};
   }
-  return CheckOpenSslError();
-}
-
-Status TlsSession::CheckOpenSslError() {
   if (SSL_get_error(ssl_.get(), 0) == SSL_ERROR_WANT_READ) return {};
   input_ = {};
   return MakeError(sql_state::kConnectionFailure, "TLS: {}", TakeOpenSslError());
 }
 
 bool TlsSession::Encrypt(std::string_view plaintext) {
-  if (record_layer_) {
-    record_layer_->Encrypt(plaintext);
-    return true;
+  if (SSL_is_init_finished(ssl_.get()) != 1) return false;
+  if (key_record_count_ >= max_records_per_key_ && SSL_version(ssl_.get()) == TLS1_3_VERSION) {
+    // The write below sends the KeyUpdate first.
+    CHECK_EQ(SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED), 1);
+    key_record_count_ = 0;
   }
+  key_record_count_ += (plaintext.size() + SSL3_RT_MAX_PLAIN_LENGTH - 1) / SSL3_RT_MAX_PLAIN_LENGTH;
   size_t size = 0;
-  return SSL_is_init_finished(ssl_.get()) == 1 &&
-         SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size) == 1;
+  return SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size) == 1;
 }
 
 void TlsSession::Close() {
-  if (record_layer_) return record_layer_->Close();
   if (SSL_is_init_finished(ssl_.get()) == 1) SSL_shutdown(ssl_.get());
 }
 

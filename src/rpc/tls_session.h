@@ -1,25 +1,29 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 
 #include "common/status.h"
 #include "rpc/tls_context.h"
-#include "rpc/tls_record_layer.h"
 
 struct bio_st;
 struct ssl_st;
 
 namespace snapshard {
 
-// One side of a TLS connection, as a transformation of bytes without I/O. OpenSSL runs the
-// handshake. A TlsRecordLayer then replaces it where it can, which is for all usual peers.
+// One side of a TLS connection, as a transformation of bytes without I/O.
 class TlsSession {
  public:
-  // All records for the peer are appended to `output`, which must outlive the session.
-  TlsSession(const TlsContext& context, std::string& output);
+  // At most 64 GiB. RFC 8446, section 5.5, allows AES-GCM 2^24.5 records, and OpenSSL 3.0 does not
+  // count them.
+  static constexpr uint64_t kMaxRecordsPerKey = uint64_t{1} << 22;
+
+  // All records for the peer are appended to `output`, which must outlive the session. Under
+  // TLS 1.3, the sending key is replaced once it has protected `max_records_per_key`.
+  TlsSession(const TlsContext& context, std::string& output,
+             uint64_t max_records_per_key = kMaxRecordsPerKey);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
@@ -31,24 +35,16 @@ class TlsSession {
   // Tells the peer that the output is complete.
   void Close();
 
-  // OpenSSL's key log callback, which is its only interface to the traffic secrets.
-  static void HandleKeyLogLine(const ssl_st* ssl, const char* line);
-
  private:
-  // Requires: the handshake has just ended.
-  void StartRecordLayer();
-  Status CheckOpenSslError();
   bio_st* CreateBio();
   void UseSharedKey();
 
-  std::optional<TlsRecordLayer> record_layer_;
-  bool has_handshake_ended_ = false;
   std::string shared_key_;
-  std::string client_secret_;
-  std::string server_secret_;
   std::string& output_;
-  std::string_view input_;  // The part of Decrypt()'s ciphertext that OpenSSL has not read.
-  std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;  // Null once record_layer_ is set.
+  uint64_t max_records_per_key_;
+  uint64_t key_record_count_ = 0;  // Records sent under the current key.
+  std::string_view input_;         // The part of Decrypt()'s ciphertext that OpenSSL has not read.
+  std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
 };
 
 }  // namespace snapshard

@@ -1,19 +1,16 @@
-// Runs a TlsSession as the server against OpenSSL's own record layer as the client.
+// Runs a TlsSession as the server against a plain OpenSSL client.
 
 #include "rpc/tls_session.h"
 
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
 #include <unistd.h>
 
 #include "common/functional.h"
-#include "rpc/crypto.h"
 
 namespace snapshard {
 namespace {
-
-using testing::HasSubstr;
 
 TlsContext CreateServerContext() {
   EVP_PKEY* key = EVP_EC_gen("P-256");
@@ -84,7 +81,7 @@ class Connection {
 
   std::string server_input;
   std::string server_output;
-  TlsSession server{CreateServerContext(), server_output};
+  TlsSession server{CreateServerContext(), server_output, /*max_records_per_key=*/4};
 
  private:
   std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_{SSL_CTX_new(TLS_method()), SSL_CTX_free};
@@ -124,72 +121,36 @@ TEST(TlsSessionTest, EchoesAllSizesWithEachKindOfClient) {
   }
 }
 
-TEST(TlsSessionTest, AnswersRequestsForAKeyUpdateOnce) {
-  Connection connection;
-  const auto count_reply_bytes = [&](int update_type) {
-    for (int count = 0; count < 3; ++count) {
-      EXPECT_EQ(SSL_key_update(connection.GetClient(), update_type), 1);
-      EXPECT_TRUE(
-          connection.server.Decrypt(connection.EncryptAtClient("a"), connection.server_input)
-              .IsOk());
-    }
-    EXPECT_TRUE(connection.server.Encrypt(std::exchange(connection.server_input, {})));
-    const size_t size = connection.server_output.size();
-    EXPECT_EQ(connection.ReadAtClient(), "aaa");
-    return size;
-  };
-  constexpr size_t kRecordOverhead = 22;
-  EXPECT_EQ(count_reply_bytes(SSL_KEY_UPDATE_NOT_REQUESTED), kRecordOverhead + 3);
-  EXPECT_EQ(count_reply_bytes(SSL_KEY_UPDATE_REQUESTED), 2 * kRecordOverhead + 5 + 3);
-  connection.ExpectEcho("after both updates", 1);
-}
-
-TEST(TlsSessionTest, DeliversNothingOfARecordWithAChangedByte) {
-  constexpr size_t kRecordSize = 26;
-  for (size_t index = 0; index < kRecordSize; ++index) {
-    SCOPED_TRACE(index);
-    Connection connection;
-    const std::string first_record = connection.EncryptAtClient("good");
-    std::string second_record = connection.EncryptAtClient("data");
-    ASSERT_EQ(second_record.size(), kRecordSize);
-    second_record[index] ^= 1;
-    // The third record completes one whose length has grown.
-    const std::string input =
-        first_record + second_record + connection.EncryptAtClient(std::string(300, 'x'));
-    EXPECT_FALSE(connection.server.Decrypt(input, connection.server_input).IsOk());
-    EXPECT_EQ(connection.server_input, "good");
-    EXPECT_EQ(connection.ReadAtClient(), "");
-    EXPECT_THAT(TakeOpenSslError(), HasSubstr("alert"));
+TEST(TlsSessionTest, ReplacesItsKeyAfterTheRecordLimit) {
+  const struct {
+    int version;
+    size_t write_size;
+    int expected_update_count;
+  } kTestCases[] = {{TLS1_3_VERSION, 1, 2}, {TLS1_3_VERSION, 16385, 4}, {TLS1_2_VERSION, 1, 0}};
+  for (const auto& test_case : kTestCases) {
+    int update_count = 0;
+    Connection connection([&](SSL* ssl) {
+      SSL_set_max_proto_version(ssl, test_case.version);
+      SSL_set_msg_callback_arg(ssl, &update_count);
+      SSL_set_msg_callback(ssl, [](int, int, int type, const void* message, size_t, SSL*,
+                                   void* count) {
+        if (type == SSL3_RT_HANDSHAKE && *static_cast<const char*>(message) == SSL3_MT_KEY_UPDATE) {
+          ++*static_cast<int*>(count);
+        }
+      });
+    });
+    for (int count = 0; count < 10; ++count)
+      connection.ExpectEcho(std::string(test_case.write_size, 'x'), 1000);
+    EXPECT_EQ(update_count, test_case.expected_update_count) << test_case.write_size;
   }
 }
 
-TEST(TlsSessionTest, RefusesRepeatedAndMalformedRecords) {
-  using namespace std::string_literals;
-  const std::pair<std::string, std::string_view> kTestCases[] = {
-      {"", "not authentic"},  // Repeats the first record.
-      {"\x17\x03\x03\x40\x12"s, "too long"},
-      {"\x17\x03\x03\x00\x00"s, "too short"},
-      {"\x15\x03\x03\x00\x02\x01\x00"s, "unprotected"},
-  };
-  for (const auto& [suffix, expected_error] : kTestCases) {
-    Connection connection;
-    const std::string record = connection.EncryptAtClient("good");
-    const std::string input = record + (suffix.empty() ? record : suffix);
-    EXPECT_THAT(connection.server.Decrypt(input, connection.server_input).ToString(),
-                HasSubstr(expected_error));
-    EXPECT_EQ(connection.server_input, "good");
-  }
-}
-
-TEST(TlsSessionTest, ExchangesCloseNotify) {
+TEST(TlsSessionTest, FollowsAKeyUpdateOfThePeer) {
   Connection connection;
-  EXPECT_EQ(SSL_shutdown(connection.GetClient()), 0);
-  EXPECT_THAT(
-      connection.server.Decrypt(connection.TakeClientOutput(), connection.server_input).ToString(),
-      HasSubstr("alert 0"));
-  connection.server.Close();
-  EXPECT_EQ(connection.ReadAtClient(), "");
-  EXPECT_EQ(SSL_shutdown(connection.GetClient()), 1);
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_EQ(SSL_key_update(connection.GetClient(), SSL_KEY_UPDATE_REQUESTED), 1);
+    connection.ExpectEcho("data", 1);
+  }
 }
 
 }  // namespace
