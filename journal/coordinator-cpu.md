@@ -86,6 +86,19 @@ Pinning each loop to a core, in case migrations emptied the cache, gave 282, 289
 The training includes other key types, TLS, all query protocols, COPY and the query families, because a branch that it never takes
 is compiled as rare. The 19 us above are from a profile of the wallet alone, together with ThinLTO.
 
+The flags that are shipped have no ThinLTO. Three alternating rounds on the idle machine at 60f543f, with 4 million accounts and all checks
+passing. The profile was older than a rewrite of the scan and of a transaction's first statement:
+
+| | tps | Server us/tx | Transfer p99, ms | Report, ms |
+|---|---|---|---|---|
+| No profile | 93,658, 93,109, 91,800 | 179, 179, 179 | 85, 65, 77 | 43, 46, 42 |
+| Profile | 103,051, 102,391, 107,743 | 164, 164, 157 | 49, 48, 51 | 52, 51, 51 |
+| Profile, 2,048 clients | 98,886, 111,214, 108,751 | 159, 144, 148 | 160, 128, 126 | 39, 38, 38 |
+
+So the profile alone gives 15 us, and did not lengthen the build (186 against 187 s, side by side). The report was slower with it at 1,024 clients,
+either from the old profile or from fewer idle cores. The ThinLTO build of that run failed, and the cause was not examined. From the two
+tables it would add about 4 us, and it would make each test program's link a compilation.
+
 ## One client on an idle cluster
 
 A trace of all nodes' system calls during one hold of 2.8 ms, on a disk that other jobs shared:

@@ -13,6 +13,9 @@ The estimate was 80 us of server CPU per transaction, and the first measurement 
 | pgbench | | 90 | 88 | 84 | 91 |
 | tps | | 85,091 | 91,072 | 99,146 | 102,511 |
 
+With 4 million accounts, the shipped flags and the other changes of that day, the medians were 103,051 tps at 164 us with 1,024 clients, and
+108,751 tps at 148 us with 2,048. The limit of 150 us is therefore met only with the latter.
+
 ## The profile
 
 A coordinator, before these changes, on 11 reserved cores of a shared machine:

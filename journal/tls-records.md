@@ -18,9 +18,9 @@ contexts. These are cold at every statement, and [a miss takes 180 ns or more](c
 | Keeping the record buffers | A released buffer is reused by the next connection, so it is the one part that is cached. Not built. |
 | AES-128 in place of AES-256, not clearing the error queue | The cipher's rounds are about 1% of the profile, and `ERR_clear_error` 0.1%. Not built. |
 | Kernel TLS | The test machines' kernel lacks it, so it would be a second path that nothing here could test. |
-| OpenSSL for the handshake and the ciphers, and our own framing of TLS 1.3 records | Chosen (22e679b). Its parent is the alternative. |
+| OpenSSL for the handshake and the ciphers, and our own framing of TLS 1.3 records | Added in 22e679b, and removed in 4de9bb7. |
 
-It divides the work as kernel TLS does. A connection keeps two keys, two nonces and two counters, and frees its `SSL` object. Each
+The last one divides the work as kernel TLS does. A connection keeps two keys, two nonces and two counters, and frees its `SSL` object. Each
 thread has one cipher context, which gets the connection's key for every record: expanding a key again costs less than
 loading the expanded one from memory.
 
@@ -36,15 +36,19 @@ pgbench clients, on 11 reserved cores of a shared machine. Each cell has three i
 | No TLS | 125, 127, 123 | Own records | 146, 157, 153 |
 | No TLS | 112, 119, 109 | Own records | 139, 138, 121 |
 
-That is 20 us of about 46. The TLS functions now have about 7% of the profile, or 9 us; the largest is `strcmp`, with which OpenSSL 3
+That is 20 us of about 46. The TLS functions then had about 7% of the profile, or 9 us; the largest is `strcmp`, with which OpenSSL 3
 looks up a cipher's parameters. The rest of the difference is spread over all functions. The likely cause is that pgbench is slower
-with TLS, so that a turn holds fewer statements. Encrypted node links use the same code; their gain was not measured.
+with TLS, so that a turn holds fewer statements. The gain on encrypted node links was not measured.
 
-## The price
+On an otherwise idle machine, with the compiler profile and 4 million accounts, the own records gave 87,174, 95,703 and 91,042 tps at
+184, 172 and 177 us, against 103,051, 102,391 and 107,743 tps at 164, 164 and 157 us without TLS.
 
-About 250 lines of a security protocol are ours: the framing, padding, nonces, alerts and key updates of RFC 8446. They hold no
-cryptographic primitive and no negotiation. `tls_session_test` runs them against OpenSSL's record layer with all three cipher suites,
-padding, key updates, input split at every byte, and each byte of a record changed. `tests/clients` adds libpq and the other drivers that use TLS by default.
+## Why it was removed
 
-OpenSSL still protects the records of TLS 1.2, of a peer that limits the fragment size, and of our own PostgreSQL client, whose
-server may send tickets. The traffic secrets come from OpenSSL's key log callback, which is the only interface to them.
+About 300 lines of a security protocol were ours: the framing, padding, nonces, alerts and key updates of RFC 8446. They passed tests
+against OpenSSL with all three cipher suites, padding, key updates, input split at every byte, and each byte of a record changed. But they
+were a second path, since TLS 1.2 stayed with OpenSSL, and they took the traffic secrets from a callback that is meant for debugging. A
+payments firm cannot be asked to trust that for 20 us. So TLS costs what it did.
+
+One finding stayed. RFC 8446 limits an AES-GCM key to 2^24.5 records, which a busy node link reaches within hours, and OpenSSL 3.0 does not
+count them. A TLS 1.3 session now replaces its sending key after 2^22 records, which are at most 64 GiB. TLS 1.2 has no such update.
