@@ -13,7 +13,8 @@ from support.cluster import BINARY, kill_processes, run_snapshard, wait_until
 from support.wallet import ACCOUNT_COUNT, INITIAL_BALANCE, read_totals, run_transfers
 
 SCHEMA_FILE = Path(__file__).parent / "data/backup_schema.sql"
-RELATIONS = ["currencies", "customers", '"odd ""schema"."Order"', "duplicates", "empty", "summary"]
+RELATIONS = ["currencies", "customers", '"odd ""schema"."Order"', "duplicates", "empty", "summary",
+             "casts"]
 SEQUENCES = ["unused", "restarted", "countdown", "not_called", "customers_id_seq"]
 
 
@@ -64,6 +65,11 @@ def test_a_restore_on_other_groups_equals_the_source(connection, backup_director
     ]:
         with pytest.raises(expected_error):
             restored.execute(f"INSERT INTO customers (email, rating, parent) VALUES ({values})")
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        restored.execute("INSERT INTO casts (created) VALUES ('2026-03-01 11:00')")
+    assert restored.execute(
+        "INSERT INTO casts DEFAULT VALUES RETURNING created = current_date"
+    ).fetchone() == (True,)
     finance = target.connect(user="Finance Team", password="finance")
     assert finance.execute(
         f"INSERT INTO {RELATIONS[2]} (customer) VALUES (130) RETURNING \"select\", tags"

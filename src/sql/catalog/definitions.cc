@@ -13,6 +13,13 @@ const IndexDefinition* FindIndexIf(const TableDefinition& table, Predicate predi
 
 }  // namespace
 
+ExpressionPtr ColumnDefinition::GetWrittenDefault() const {
+  const bool is_converted = default_value != nullptr &&
+                            default_value->kind == ExpressionKind::kCast &&
+                            !default_value->is_explicit;
+  return is_converted ? default_value->arguments[0] : default_value;
+}
+
 std::optional<ColumnPosition> TableDefinition::FindColumn(std::string_view column_name) const {
   for (ColumnPosition position = 0; position < columns.size(); ++position) {
     if (!columns[position].is_dropped && columns[position].name == column_name) return position;

@@ -73,6 +73,9 @@ struct ColumnDefinition {
   Value missing_value;  // In rows that were stored before the column was added.
   std::string comment;
 
+  // `default_value` without its conversion to `type`, or null.
+  ExpressionPtr GetWrittenDefault() const;
+
   SNAPSHARD_FIELDS(name, type, is_not_null, is_dropped, identity, default_value, is_generated,
                    missing_value, comment)
 };

@@ -45,11 +45,7 @@ std::string FormatOriginalColumns(const Relation& relation, const ViewReference&
 
 std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& access,
                                    const TableDefinition& table, const ExpressionPtr& expression) {
-  ExpressionPtr written = expression;  // Without the conversion to the column's type.
-  while (written->kind == ExpressionKind::kCast && !written->is_explicit) {
-    written = ExpressionPtr(written->arguments[0]);
-  }
-  const ExpressionPtr renamed = RewriteExpression(written, [&](const ExpressionPtr& node) {
+  const ExpressionPtr renamed = RewriteExpression(expression, [&](const ExpressionPtr& node) {
     if (!IsRelationConstant(*node)) return ExpressionPtr();
     const auto id = static_cast<ObjectId>(node->value.AsInteger());
     const Relation relation = catalog.FindRelation(id);

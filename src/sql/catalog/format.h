@@ -8,7 +8,8 @@
 
 namespace snapshard::sql {
 
-// As pg_get_expr(), for a default, a check, an index key or an index predicate of `table`.
+// As pg_get_expr(), for a check, an index key, an index predicate or a GetWrittenDefault() of
+// `table`.
 std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& access,
                                    const TableDefinition& table, const ExpressionPtr& expression);
 

@@ -198,11 +198,9 @@ Status DdlEditor::SetColumnType(TableDefinition table, ColumnPosition position,
                                               StoredExpressionKind::kConversion));
   }
   ASSIGN_OR_RETURN(value, ConvertToNewType(std::move(value), column, "column"));
-  if (ExpressionPtr& default_value = column.default_value; default_value != nullptr) {
-    while (default_value->kind == ExpressionKind::kCast && !default_value->is_explicit) {
-      default_value = ExpressionPtr(default_value->arguments[0]);
-    }
-    ASSIGN_OR_RETURN(default_value, ConvertToNewType(default_value, column, "default for column"));
+  if (column.default_value != nullptr) {
+    ASSIGN_OR_RETURN(column.default_value,
+                     ConvertToNewType(column.GetWrittenDefault(), column, "default for column"));
   }
   RETURN_IF_ERROR(RebindExpressions(*old_table, table, position));
   if (column.identity != IdentityKind::kNone) {

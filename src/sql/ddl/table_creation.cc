@@ -97,6 +97,12 @@ Result<ExpressionPtr> DdlEditor::BindDefault(const TableDefinition& table, Colum
   if (value->kind == ExpressionKind::kConstant && value->value.IsNull() && !column.is_generated) {
     return nullptr;
   }
+  // GetWrittenDefault() must tell a written cast from the conversion to the column's type.
+  if (value->kind == ExpressionKind::kCast) {
+    Expression cast = *value;
+    cast.is_explicit = true;
+    value = MakeExpression(std::move(cast));
+  }
   ExpressionResolver resolver(nullptr, &options_.evaluation.settings);
   return CoerceToColumn(resolver, std::move(value), column, "default expression");
 }

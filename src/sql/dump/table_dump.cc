@@ -48,10 +48,10 @@ class TableDumper {
     if (column.identity != IdentityKind::kNone) {
       text += FormatIdentity(position);
     } else if (column.is_generated) {
-      text += fmt::format(" GENERATED ALWAYS AS ({}) STORED", Format(column.default_value));
+      text += fmt::format(" GENERATED ALWAYS AS ({}) STORED", Format(column.GetWrittenDefault()));
     } else if (column.default_value != nullptr) {
       statements_.expressions.push_back(fmt::format("ALTER TABLE {} ALTER {} SET DEFAULT {}", name_,
-                                                    name, Format(column.default_value)));
+                                                    name, Format(column.GetWrittenDefault())));
     }
     elements_.push_back(std::move(text));
     AddComment("COLUMN", name_ + "." + name, column.comment, statements_.after_data);

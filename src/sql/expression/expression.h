@@ -85,7 +85,9 @@ struct Expression {
 
   ExpressionKind kind = ExpressionKind::kConstant;
   Comparison comparison = Comparison::kEqual;
-  bool is_explicit = false;  // For kCast.
+  // For a written kCast that applies a modifier, or that is the root of a column's default. Other
+  // written casts equal the implicit ones.
+  bool is_explicit = false;
   uint8_t properties = 0;
   uint32_t index = 0;
   Type type;

@@ -254,7 +254,7 @@ void WriteDefaults(RowWriter& writer) {
       if (!HasDefault(column)) continue;
       writer.AddRow({{"adrelid", table->id},
                      {"adnum", position + 1},
-                     {"adbin", FormatTree(writer, *table, column.default_value)}});
+                     {"adbin", FormatTree(writer, *table, column.GetWrittenDefault())}});
     }
   }
 }

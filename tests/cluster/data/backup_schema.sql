@@ -64,6 +64,14 @@ CREATE TABLE duplicates (value int, padding text);
 INSERT INTO duplicates SELECT n % 2, repeat('x', 10000) FROM generate_series(1, 2000) n;
 CREATE TABLE empty (value int);
 
+CREATE TABLE casts (
+    created timestamp DEFAULT current_date, amount numeric, code text,
+    rounded numeric GENERATED ALWAYS AS (amount::int) STORED,
+    number int GENERATED ALWAYS AS (code::int) STORED CHECK (number::boolean)
+);
+CREATE UNIQUE INDEX ON casts ((created::date));
+INSERT INTO casts VALUES ('2026-03-01 10:00', 2.5, '7');
+
 CREATE VIEW summary AS SELECT 1::bigint AS customer_count;
 CREATE VIEW emails (address) AS SELECT email FROM customers WHERE score < 0;
 CREATE OR REPLACE VIEW summary AS SELECT count(*) AS customer_count FROM emails;

@@ -121,3 +121,12 @@ ALTER TABLE renamed DROP CONSTRAINT renamed_pkey;
 ALTER TABLE child ADD x int;
 ALTER TABLE IF EXISTS child ADD x int;
 SELECT * FROM renamed;
+
+-- A cast at the root of a stored expression survives a change of the column's type.
+CREATE TABLE casts (id int, created timestamp, flag int CHECK (flag::boolean), whole int DEFAULT 2.5::int);
+CREATE UNIQUE INDEX ON casts ((created::date));
+ALTER TABLE casts ALTER created TYPE timestamp(3), ALTER whole TYPE numeric;
+ALTER TABLE casts ALTER flag TYPE int USING flag + 1;
+INSERT INTO casts (id, created, flag) VALUES (1, '2026-03-01 10:00', 1) RETURNING whole;
+INSERT INTO casts (id, created, flag) VALUES (2, '2026-03-01 11:00', 1);
+INSERT INTO casts (id, created, flag) VALUES (3, '2026-03-02 10:00', 0);
