@@ -52,14 +52,6 @@ void CheckRow(std::string_view bytes) {
   if (sql::ReadRow(bytes, row).IsOk()) CHECK(status.IsOk() && last_column[0] == row[2]);
 }
 
-void CheckKey(std::string_view bytes) {
-  for (const sql::TypeId type : {sql::TypeId::kBool, sql::TypeId::kInt8, sql::TypeId::kBytea}) {
-    std::string_view input = bytes;
-    const auto value = sql::DecodeKey(type, {.is_descending = bytes.size() % 2 == 1}, input);
-    if (value.IsOk()) sql::CheckValue(type, *value);
-  }
-}
-
 }  // namespace
 }  // namespace snapshard
 
@@ -71,7 +63,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
         CheckCodec<replication::Message>, CheckCodec<datanode::LogRecord>,
         CheckCodec<manager::Command>, CheckCodec<Snapshot>, CheckCodec<sql::Value>,
         CheckCodec<sql::Expression>, CheckCodec<sql::SessionSettings>, CheckDelta, CheckFrame,
-        CheckRow, CheckKey}) {
+        CheckRow}) {
     check({reinterpret_cast<const char*>(data), size});
   }
   return 0;

@@ -127,8 +127,7 @@ inline void CheckValue(Type type, const Value& value) {
   CHECK_OK(ValidateUtf8(FormatValue(type, value)));
   std::string key;
   AppendKey(value, key);
-  std::string_view remaining_key = key;
-  if (IsKeyDecodable(type)) CHECK(*DecodeKey(type, {}, remaining_key) == value);
+  CHECK(key[0] != kKeyUpperBound);
 }
 
 }  // namespace snapshard::sql

@@ -5,6 +5,7 @@
 #include "coordinator/session/session_host.h"
 #include "coordinator/session/sql_scanner.h"
 #include "coordinator/session/system_views.h"
+#include "sql/types/text.h"
 
 namespace snapshard {
 namespace {
@@ -14,13 +15,6 @@ constexpr size_t kMaxShownTextSize = 1024;
 
 Histogram statement_histogram("coordinator_statement_seconds",
                               "Time from a statement's first message to its completion.");
-
-// Cuts at a character boundary.
-std::string_view TruncateUtf8(std::string_view text, size_t max_size) {
-  if (text.size() <= max_size) return text;
-  while (max_size > 0 && (text[max_size] & 0xc0) == 0x80) --max_size;
-  return text.substr(0, max_size);
-}
 
 Task<> WaitForConnectionInput(ClientConnection& connection) {
   while (!connection.ExtendInput()) co_await connection.WaitForInput();
@@ -91,7 +85,7 @@ void SessionState::EndStatement() {
   if (duration >= threshold && threshold.count() >= 0 && statement_text_ != nullptr) [[unlikely]] {
     LogInfo("slow statement: duration_ms={} pid={} user={:?} statement={:?}",
             duration.count() / 1000, identity.process_id, identity.user,
-            RedactLiterals(TruncateUtf8(*statement_text_, kMaxShownTextSize)));
+            RedactLiterals(sql::TruncateUtf8(*statement_text_, kMaxShownTextSize)));
   }
 }
 
@@ -201,7 +195,7 @@ SessionActivity SessionState::DescribeActivity(bool includes_details) {
   }
   if (includes_details) {
     activity.client_address = identity.client_address;
-    activity.query = statement_text_ ? TruncateUtf8(*statement_text_, kMaxShownTextSize) : "";
+    activity.query = statement_text_ ? sql::TruncateUtf8(*statement_text_, kMaxShownTextSize) : "";
   }
   return activity;
 }

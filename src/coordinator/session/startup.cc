@@ -12,8 +12,6 @@ namespace {
 using pgwire::AuthenticationCode;
 using pgwire::StartupPacket;
 
-constexpr size_t kMaxNameSize = 63;
-
 // What the server knows about the role that a client names.
 struct Account {
   std::optional<pgwire::ScramVerifier> verifier;
@@ -160,9 +158,9 @@ class Startup {
     }
     if (identity.database.empty()) identity.database = identity.user;
     if (identity.user.empty() ||
-        std::max(identity.user.size(), identity.database.size()) > kMaxNameSize) {
+        std::max(identity.user.size(), identity.database.size()) > sql::kMaxNameSize) {
       return MakeError(sql_state::kInvalidAuthorizationSpecification,
-                       "the user and database names must have 1 to {} bytes", kMaxNameSize);
+                       "the user and database names must have 1 to {} bytes", sql::kMaxNameSize);
     }
     return {};
   }

@@ -66,7 +66,8 @@ Status StatementBinder::BindCommonTable(Scope& scope, CommonTableEntry& entry,
   const ast::CommonTableExpression& definition = *entry.definition;
   const ScopedValue current(current_common_table_,
                             may_be_recursive ? &entry : current_common_table_);
-  const ScopedValue obstacle(recursion_obstacle_, may_be_recursive ? "" : "a nested WITH query");
+  const ScopedValue restriction(recursion_restriction_,
+                                may_be_recursive ? "" : "a nested WITH query");
   const ScopedValue subquery_depth(subquery_depth_, entry.subquery_depth);
   const ScopedValue max_depth(max_depth_, depth_);
   entry.state = State::kInBody;
@@ -151,13 +152,13 @@ Status StatementBinder::CheckSelfReference(CommonTableEntry& entry) const {
                      "recursive-term",
                      name);
   }
-  std::string_view obstacle = recursion_obstacle_;
-  if (subquery_depth_ != entry.subquery_depth) obstacle = "a subquery";
-  if (entry.state == State::kInNonRecursiveTerm) obstacle = "its non-recursive term";
-  if (obstacle.empty() && ++entry.self_reference_count == 1) return {};
+  std::string_view restriction = recursion_restriction_;
+  if (subquery_depth_ != entry.subquery_depth) restriction = "a subquery";
+  if (entry.state == State::kInNonRecursiveTerm) restriction = "its non-recursive term";
+  if (restriction.empty() && ++entry.self_reference_count == 1) return {};
   return MakeError(sql_state::kInvalidRecursion,
                    "recursive reference to query \"{}\" must not appear {}{}", name,
-                   obstacle.empty() ? "more than once" : "within ", obstacle);
+                   restriction.empty() ? "more than once" : "within ", restriction);
 }
 
 Result<bool> StatementBinder::ScanCommonTable(Scope& scope, const ast::QualifiedName& name,
@@ -193,9 +194,10 @@ Result<bool> StatementBinder::ScanCommonTable(Scope& scope, const ast::Qualified
 Status StatementBinder::BindSetOperands(Scope& scope, const ast::SetOperation& operation,
                                         size_t operand_count, BoundQuery& output) {
   if (operand_count == 1) return BindQuery(&scope, *operation.operands[0], output);
-  const ScopedValue obstacle(recursion_obstacle_, operation.kind == ast::SetOperation::Kind::kUnion
-                                                      ? recursion_obstacle_
-                                                      : GetOperationName(operation));
+  const ScopedValue restriction(recursion_restriction_,
+                                operation.kind == ast::SetOperation::Kind::kUnion
+                                    ? recursion_restriction_
+                                    : GetOperationName(operation));
   std::vector<BoundQuery> operands(operand_count);
   for (size_t index = 0; index < operand_count; ++index) {
     RETURN_IF_ERROR(BindQuery(&scope, *operation.operands[index], operands[index]));

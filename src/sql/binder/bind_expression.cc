@@ -16,11 +16,6 @@ ExpressionPtr NegateIf(bool is_negated, ExpressionPtr operand) {
   return is_negated ? MakeNot(std::move(operand)) : operand;
 }
 
-bool IsNullLiteral(const ExpressionPtr& expression) {
-  return expression->kind == ExpressionKind::kConstant && expression->type.Is(TypeId::kUnknown) &&
-         expression->value.IsNull();
-}
-
 Error MakeMissingColumnError(std::string_view name, std::string_view displayed_name) {
   if (IsSystemColumn(name)) {
     return MakeError(sql_state::kFeatureNotSupported, "system column \"{}\" is not supported",
@@ -294,11 +289,11 @@ ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::ValueFunctio
       {"localtime", TypeId::kTime},
       {"localtimestamp", TypeId::kTimestamp}};
   for (const auto& [name, function] : kSessionFunctions) {
-    if (name == node.name) return CallFunction(function);
+    if (name == node.name) return resolver_.ResolveScalarCall(function, {});
   }
   for (const auto& [name, type] : kClockFunctions) {
     if (name != node.name) continue;
-    ASSIGN_OR_RETURN(ExpressionPtr now, CallFunction("now"));
+    ASSIGN_OR_RETURN(ExpressionPtr now, resolver_.ResolveScalarCall("now", {}));
     const int32_t modifier = node.precision ? std::min(*node.precision, 6) : Type::kNoModifier;
     return resolver_.Coerce(std::move(now), Type(type, modifier), CoercionContext::kExplicit);
   }
@@ -319,7 +314,8 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Conditional& nod
   ASSIGN_OR_RETURN(Expressions operands, BindList(scope, node.operands));
   if (node.kind == kNullIf) return resolver_.ResolveNullIf(operands[0], operands[1]);
   if (node.kind != kCoalesce) {
-    return CallFunction(node.kind == kGreatest ? "greatest" : "least", std::move(operands));
+    return resolver_.ResolveScalarCall(node.kind == kGreatest ? "greatest" : "least",
+                                       std::move(operands));
   }
   ASSIGN_OR_RETURN(ExpressionPtr result, resolver_.ResolveCoalesce(std::move(operands)));
   RETURN_IF_ERROR(RejectSetCalls(scope, result, "COALESCE"));

@@ -157,7 +157,7 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
       scan.columns.push_back(output.columns.back().expression->index);
     }
     output.plan.operation = std::move(scan);
-    output.lock_info.obstacle = "a system table";
+    output.lock_info.restriction = "a system table";
   }
   for (size_t index = 0; index < output.columns.size(); ++index) {
     ColumnInfo& info = columns_[output.columns[index].expression->index];
@@ -227,13 +227,6 @@ NamedExpressions StatementBinder::GetTableColumns(const TableDefinition& table,
       columns.push_back({column.name, MakeColumn(ids[position], column.type)});
   }
   return columns;
-}
-
-StatementBinder::Expressions StatementBinder::GetColumnValues(std::span<const ColumnId> ids) const {
-  Expressions values;
-  values.reserve(ids.size());
-  for (const ColumnId id : ids) values.push_back(MakeColumn(id, statement_.columns[id].type));
-  return values;
 }
 
 Status StatementBinder::BindDerivedTable(Scope& scope, const ast::DerivedTable& table,

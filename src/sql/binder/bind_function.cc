@@ -142,11 +142,6 @@ Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
   return call;
 }
 
-ExpressionResult StatementBinder::CallFunction(std::string_view name, Expressions arguments) {
-  ASSIGN_OR_RETURN(ResolvedCall call, resolver_.ResolveFunction(name, std::move(arguments)));
-  return MakeCall(std::move(call.function), std::move(call.arguments));
-}
-
 ExpressionResult StatementBinder::PrepareKey(ExpressionPtr key, bool is_for_ordering,
                                              ast::Position position) {
   ASSIGN_OR_RETURN(key, resolver_.CoerceUnknownToText(RefreshParameter(key)));
@@ -264,7 +259,7 @@ ExpressionResult StatementBinder::AddSetCall(Scope& scope, ResolvedCall call) {
     }
     pending = scope.set_calls.insert(pending, {std::move(scan), static_cast<int>(nesting_level)});
   }
-  Expressions fields = GetColumnValues(pending->call.columns);
+  Expressions fields = statement_.MakeReferences(pending->call.columns);
   if (fields.size() == 1) return fields.front();
   std::vector<std::string> names;
   names.reserve(outputs.size());

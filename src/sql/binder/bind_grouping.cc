@@ -175,8 +175,7 @@ Status StatementBinder::CheckGroupedColumn(const Scope& scope, Grouping& groupin
                      "a correlated subquery above grouping sets is not supported");
   }
   if (IsFunctionallyDependent(scope, grouping.key_columns, column)) {
-    grouping.aggregate.keys.push_back(
-        {column, MakeColumn(column, statement_.columns[column].type)});
+    grouping.aggregate.keys.push_back({column, statement_.MakeReference(column)});
     grouping.key_columns.insert(column);
     return {};
   }

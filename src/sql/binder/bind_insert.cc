@@ -231,7 +231,7 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
   }
   ASSIGN_OR_RETURN(const ExpressionPtr predicate,
                    BindCondition(scope, {"index predicates", 0}, node.target_predicate));
-  const Expressions columns = GetColumnValues(existing.columns);
+  const Expressions columns = statement_.MakeReferences(existing.columns);
   for (const IndexDefinition& index : table.indexes) {
     if (!index.is_unique || index.state != BuildState::kValid) continue;
     Expressions index_keys;

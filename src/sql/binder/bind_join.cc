@@ -42,8 +42,8 @@ Status StatementBinder::BindJoin(Scope& scope, const ast::Join& join, PlanNode& 
   const bool is_left_nullable = join.kind == kRight || join.kind == kFull;
   const bool is_right_nullable = join.kind == kLeft || join.kind == kFull;
   const auto bind_side = [&](const ast::FromItem& item, bool is_nullable, PlanNode& side) {
-    const ScopedValue obstacle(recursion_obstacle_,
-                               is_nullable ? "an outer join" : recursion_obstacle_);
+    const ScopedValue restriction(recursion_restriction_,
+                                  is_nullable ? "an outer join" : recursion_restriction_);
     return BindFromItem(scope, item, side);
   };
   const size_t left_index = scope.ranges.size();

@@ -184,7 +184,7 @@ Status StatementBinder::AddGeneratedAssignments(const TableReference& target,
                                                 std::vector<Assignment>& assignments) {
   const std::vector<ColumnDefinition>& columns = target.table->columns;
   if (std::ranges::none_of(columns, &ColumnDefinition::is_generated)) return {};
-  Expressions new_row = GetColumnValues(target.columns);
+  Expressions new_row = statement_.MakeReferences(target.columns);
   for (const Assignment& assignment : assignments) new_row[assignment.position] = assignment.value;
   for (ColumnPosition position = 0; position < columns.size(); ++position) {
     if (!columns[position].is_generated) continue;

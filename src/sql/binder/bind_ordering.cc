@@ -65,15 +65,15 @@ std::string_view GetLockName(const ast::LockingClause& clause) {
   return kNames[static_cast<size_t>(clause.strength)];
 }
 
-Error MakeLockObstacleError(const ast::LockingClause& clause, std::string_view obstacle) {
+Error MakeLockRestrictionError(const ast::LockingClause& clause, std::string_view restriction) {
   return MakeError(sql_state::kFeatureNotSupported, "{} is not allowed with {}",
-                   GetLockName(clause), obstacle);
+                   GetLockName(clause), restriction);
 }
 
 // A table that several clauses name gets the strongest mode, and NOWAIT before SKIP LOCKED.
 Status AddLockTargets(const ast::LockingClause& clause, const LockInfo& info, LockRows& locks) {
   using enum ast::LockingClause::WaitPolicy;
-  if (!info.obstacle.empty()) return MakeLockObstacleError(clause, info.obstacle);
+  if (!info.restriction.empty()) return MakeLockRestrictionError(clause, info.restriction);
   for (const LockableTable& table : info.tables) {
     if (table.is_nullable) {
       return MakeError(sql_state::kFeatureNotSupported,
@@ -157,8 +157,8 @@ Status StatementBinder::BindDistinct(Scope& scope, const ast::Select& select,
 Status StatementBinder::SortResult(Scope& scope, const ast::Query& query, BoundQuery& output) {
   const bool is_values = std::holds_alternative<ast::Values>(query.body);
   if (!query.locking.empty()) {
-    return MakeLockObstacleError(query.locking[0],
-                                 is_values ? "VALUES" : output.lock_info.obstacle);
+    return MakeLockRestrictionError(query.locking[0],
+                                    is_values ? "VALUES" : output.lock_info.restriction);
   }
   scope.ranges.push_back({.columns = output.columns});
   scope.clause = {};
@@ -213,7 +213,7 @@ Status StatementBinder::AddLocking(const Scope& scope, const ast::Query& query,
   LockRows locks;
   LockInfo& info = output.lock_info;
   for (const ast::LockingClause& clause : query.locking) {
-    if (!info.obstacle.empty()) return MakeLockObstacleError(clause, info.obstacle);
+    if (!info.restriction.empty()) return MakeLockRestrictionError(clause, info.restriction);
     for (const ast::QualifiedName& name : clause.tables) {
       const auto range = std::ranges::find(scope.ranges, name.name, &Range::name);
       if (!name.schema.empty()) {
@@ -225,7 +225,7 @@ Status StatementBinder::AddLocking(const Scope& scope, const ast::Query& query,
                            "relation \"{}\" in {} clause not found in FROM clause", name.name,
                            GetLockName(clause));
       }
-      if (range->lock_info.tables.empty() && range->lock_info.obstacle.empty()) {
+      if (range->lock_info.tables.empty() && range->lock_info.restriction.empty()) {
         return MakeErrorAt(name.position, sql_state::kFeatureNotSupported,
                            "{} cannot be applied to \"{}\", which reads no table directly",
                            GetLockName(clause), name.name);
@@ -240,7 +240,7 @@ Status StatementBinder::AddLocking(const Scope& scope, const ast::Query& query,
   if (!locks.targets.empty()) AddParent(output.plan, std::move(locks));
   for (const Range& range : scope.ranges) {
     std::ranges::copy(range.lock_info.tables, std::back_inserter(info.tables));
-    if (info.obstacle.empty()) info.obstacle = range.lock_info.obstacle;
+    if (info.restriction.empty()) info.restriction = range.lock_info.restriction;
   }
   return {};
 }

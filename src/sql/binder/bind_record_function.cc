@@ -9,8 +9,6 @@
 namespace snapshard::sql {
 namespace {
 
-constexpr size_t kMaxColumnCount = 1600;  // As in PostgreSQL.
-
 Status CheckColumnDefinitions(const ast::TableFunction& function) {
   if (function.has_ordinality) {
     return MakeError(sql_state::kSyntaxError,
@@ -72,14 +70,13 @@ Result<ExpressionPtr> StatementBinder::BindRecordColumn(const ExpressionPtr& obj
                        "an array in a column definition list is not supported");
   }
   const bool is_json = type.Is(TypeId::kJson) || type.Is(TypeId::kJsonb);
-  ASSIGN_OR_RETURN(ResolvedCall call,
-                   resolver_.ResolveFunction(
+  ASSIGN_OR_RETURN(ExpressionPtr member,
+                   resolver_.ResolveScalarCall(
                        is_json ? kNonNullMemberFunction : "->>",
                        {object, MakeConstant(Value::FromString(column.name), TypeId::kText)}));
   // An explicit cast would truncate a string that is too long for the column.
-  ASSIGN_OR_RETURN(ExpressionPtr value,
-                   resolver_.Coerce(MakeCall(std::move(call.function), std::move(call.arguments)),
-                                    type.WithoutModifier(), CoercionContext::kExplicit));
+  ASSIGN_OR_RETURN(ExpressionPtr value, resolver_.Coerce(std::move(member), type.WithoutModifier(),
+                                                         CoercionContext::kExplicit));
   return resolver_.Coerce(std::move(value), type, CoercionContext::kAssignment);
 }
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaxOutputColumnCount = 1664;  // As in PostgreSQL.
 
-std::string_view GetLockObstacle(const Scope& scope, const ast::Select& select) {
+std::string_view GetLockRestriction(const Scope& scope, const ast::Select& select) {
   if (select.is_distinct) return "DISTINCT clause";
   if (select.has_group_by) return "GROUP BY clause";
   if (select.having != nullptr) return "HAVING clause";
@@ -91,7 +91,7 @@ Status StatementBinder::BindQuery(Scope* parent, const ast::Query& query, BoundQ
   } else {
     const auto& operation = std::get<ast::SetOperation>(query.body);
     RETURN_IF_ERROR(BindSetOperands(*scope, operation, operation.operands.size(), output));
-    output.lock_info.obstacle = "UNION/INTERSECT/EXCEPT";
+    output.lock_info.restriction = "UNION/INTERSECT/EXCEPT";
   }
   return SortResult(*scope, query, output);
 }
@@ -115,7 +115,7 @@ Status StatementBinder::BindSelect(Scope& scope, const ast::Query& query, const 
   RETURN_IF_ERROR(BindGroupBy(scope, select, output.columns, clauses));
   RETURN_IF_ERROR(BindDistinct(scope, select, output.columns, clauses));
   output.has_aggregates = !scope.aggregates.empty();
-  output.lock_info.obstacle = GetLockObstacle(scope, select);
+  output.lock_info.restriction = GetLockRestriction(scope, select);
 
   if (select.has_group_by || select.having != nullptr || !scope.aggregates.empty() ||
       !scope.grouping_masks.empty()) {

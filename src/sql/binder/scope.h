@@ -46,7 +46,7 @@ struct LockableTable {
 
 struct LockInfo {
   std::vector<LockableTable> tables;
-  std::string_view obstacle;  // What prevents locking: "DISTINCT clause".
+  std::string_view restriction;  // What prevents locking: "DISTINCT clause".
 };
 
 // A bound query. Its columns are expressions that have yet to be computed over `plan`, so that a

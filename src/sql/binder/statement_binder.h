@@ -136,7 +136,6 @@ class StatementBinder {
   ExpressionResult Bind(Scope& scope, const ast::FunctionCall& node);
   Result<Expressions> BindArguments(Scope& scope, const ast::FunctionCall& node);
   Result<ResolvedCall> ResolveCall(const ast::FunctionCall& node, Expressions arguments);
-  ExpressionResult CallFunction(std::string_view name, Expressions arguments = {});
   ExpressionResult BindAggregate(Scope& scope, const ast::FunctionCall& node, ResolvedCall call,
                                  const Expressions& arguments, size_t first_reference);
   // An aggregate belongs to the innermost level whose columns it reads.
@@ -177,7 +176,6 @@ class StatementBinder {
   TableReference MakeTableReference(const Scope& scope, ObjectId table_id, std::string alias);
   static NamedExpressions GetTableColumns(const TableDefinition& table,
                                           std::span<const ColumnId> ids);
-  Expressions GetColumnValues(std::span<const ColumnId> ids) const;
 
   // bind_join.cc
   Status BindJoin(Scope& scope, const ast::Join& join, PlanNode& plan);
@@ -222,10 +220,9 @@ class StatementBinder {
   Status AddGrouping(Scope& scope, SelectClauses& clauses, BoundQuery& output);
   void AddSetCallsOfKeys(Scope& scope, const Expressions& keys, PlanNode& plan);
   ExpressionResult Bind(Scope& scope, const ast::GroupingMask& node);
-  // Repeats each row once per set, with NULL for the keys outside the set. Returns the set's
-  // number.
   // Aggregates `plan` by all keys, and makes `aggregate` the final step above that.
   void AddPartialAggregate(const Scope& scope, Aggregate& aggregate, PlanNode& plan);
+  // Repeats each row once per set, with NULL for the keys outside it. Returns the set's number.
   ExpressionResult ExpandGroupingSets(Scope& scope, const SelectClauses& clauses,
                                       Aggregate& aggregate, PlanNode& plan);
   Status AddGroupingMasks(const Scope& scope, const SelectClauses& clauses,
@@ -308,7 +305,7 @@ class StatementBinder {
   int max_depth_ = 0;
   int subquery_depth_ = 0;
   const CommonTableEntry* current_common_table_ = nullptr;
-  std::string_view recursion_obstacle_;  // "an outer join", if a self-reference is in one.
+  std::string_view recursion_restriction_;  // "an outer join", if a self-reference is in one.
 
   const ViewDefinition* current_view_ = nullptr;
   int view_expansion_count_ = 0;

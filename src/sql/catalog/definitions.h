@@ -22,6 +22,8 @@ namespace snapshard::sql {
 
 using ColumnPosition = uint32_t;
 
+inline constexpr size_t kMaxColumnCount = 1600;  // As in PostgreSQL, including dropped columns.
+
 enum Privilege : uint16_t {
   kSelectPrivilege = 1 << 0,
   kInsertPrivilege = 1 << 1,

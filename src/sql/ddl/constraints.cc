@@ -80,7 +80,7 @@ bool IsSatisfiedByMissingValue(const TableDefinition& table, ColumnPosition posi
   return result.IsOk() && (result->IsNull() || result->AsBool());
 }
 
-// The executor's referential actions do not recompute generated columns.
+// Refuses an action that would assign a generated column or one of its inputs.
 Status CheckReferentialActions(const TableDefinition& table, const ForeignKeyDefinition& key) {
   using enum ReferentialAction;
   const bool updates_row = (key.on_update != kNoAction && key.on_update != kRestrict) ||

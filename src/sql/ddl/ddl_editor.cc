@@ -3,17 +3,10 @@
 #include <algorithm>
 
 #include "common/codec.h"
+#include "sql/types/text.h"
 
 namespace snapshard::sql {
 namespace {
-
-constexpr size_t kMaxNameSize = 63;
-
-// Keeps UTF-8 characters whole.
-std::string_view ClipName(std::string_view name, size_t size) {
-  while (size < name.size() && (name[size] & 0xc0) == 0x80) --size;
-  return name.substr(0, size);
-}
 
 // Shortens the longer part first, as PostgreSQL does.
 std::string JoinName(std::string_view table, std::string_view detail, std::string_view suffix) {
@@ -23,8 +16,8 @@ std::string JoinName(std::string_view table, std::string_view detail, std::strin
   while (table_size + detail_size > available_size) {
     --(table_size > detail_size ? table_size : detail_size);
   }
-  return fmt::format("{}{}{}_{}", ClipName(table, table_size), detail.empty() ? "" : "_",
-                     ClipName(detail, detail_size), suffix);
+  return fmt::format("{}{}{}_{}", TruncateUtf8(table, table_size), detail.empty() ? "" : "_",
+                     TruncateUtf8(detail, detail_size), suffix);
 }
 
 }  // namespace

@@ -20,13 +20,6 @@ TableReference AddReference(BoundStatement& statement,
   return reference;
 }
 
-std::vector<ExpressionPtr> GetValues(const BoundStatement& statement,
-                                     std::span<const ColumnId> columns) {
-  std::vector<ExpressionPtr> values;
-  for (const ColumnId id : columns) values.push_back(MakeColumn(id, statement.columns[id].type));
-  return values;
-}
-
 // Makes the statement a scan of `table`.
 TableReference StartWithScan(BoundStatement& statement,
                              std::shared_ptr<const TableDefinition> table) {
@@ -39,7 +32,7 @@ Limit MakeLimitOne() { return {.count = MakeConstant(Value::FromInteger(1), Type
 
 void PlanCheck(const TableReference& table, const CheckDefinition& check, RowWork& work) {
   BoundStatement& statement = work.statement;
-  const auto values = GetValues(statement, table.columns);
+  const auto values = statement.MakeReferences(table.columns);
   AddParent(statement.root, Filter{MakeNot(SubstituteColumns(check.condition, values))});
   AddParent(statement.root, MakeLimitOne());
   Error error{
@@ -63,8 +56,8 @@ void PlanForeignKey(const TableReference& child, const ForeignKeyDefinition& key
   BoundStatement& statement = work.statement;
   const TableReference parent =
       AddReference(statement, work.catalog->GetTable(key.referenced_table_id));
-  const auto child_values = GetValues(statement, child.columns);
-  const auto parent_values = GetValues(statement, parent.columns);
+  const auto child_values = statement.MakeReferences(child.columns);
+  const auto parent_values = statement.MakeReferences(parent.columns);
   std::vector<ExpressionPtr> presence_tests;
   std::vector<ExpressionPtr> equalities;
   for (size_t index = 0; index < key.columns.size(); ++index) {
@@ -129,7 +122,7 @@ RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
   RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
   BoundStatement& statement = work.statement;
   const auto old_values =
-      GetValues(statement, StartWithScan(statement, std::move(old_table)).columns);
+      statement.MakeReferences(StartWithScan(statement, std::move(old_table)).columns);
   // Foreign keys are validated separately where a value changes, and existing rows may violate a
   // check that is not valid.
   auto target = std::make_shared<TableDefinition>(*work.catalog->GetTable(table_id));
@@ -149,7 +142,7 @@ RowWork PlanFill(std::shared_ptr<const Catalog> catalog, ObjectId table_id, Boun
   RowWork work{.catalog = std::move(catalog), .statement = std::move(query)};
   BoundStatement& statement = work.statement;
   Insert insert{.target = AddReference(statement, work.catalog->GetTable(table_id)),
-                .values = GetValues(statement, std::exchange(statement.output_columns, {}))};
+                .values = statement.MakeReferences(std::exchange(statement.output_columns, {}))};
   AddParent(statement.root, std::move(insert));
   return work;
 }

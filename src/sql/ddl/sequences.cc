@@ -188,13 +188,11 @@ Status DdlEditor::AddColumnSequence(ObjectId table_id, ColumnPosition position,
   Store(sequence.id, sequence);
 
   ExpressionResolver resolver;
-  ASSIGN_OR_RETURN(ResolvedCall call,
-                   resolver.ResolveFunction(
+  ASSIGN_OR_RETURN(ExpressionPtr call,
+                   resolver.ResolveScalarCall(
                        "nextval", {MakeConstant(Value::FromNamedOid(sequence.id, sequence.name),
                                                 TypeId::kRegclass)}));
-  ASSIGN_OR_RETURN(
-      column.default_value,
-      CoerceToColumn(resolver, MakeCall(call.function, std::move(call.arguments)), column));
+  ASSIGN_OR_RETURN(column.default_value, CoerceToColumn(resolver, std::move(call), column));
   if (identity != nullptr) {
     column.identity = identity->is_always ? IdentityKind::kAlways : IdentityKind::kByDefault;
   }

@@ -8,8 +8,6 @@
 namespace snapshard::sql {
 namespace {
 
-constexpr size_t kMaxColumnCount = 1600;  // As in PostgreSQL, including dropped columns.
-
 std::optional<Type> GetSerialType(const ast::TypeName& type) {
   static constexpr std::pair<std::string_view, TypeId> kSerialTypes[] = {
       {"smallserial", TypeId::kInt2}, {"serial2", TypeId::kInt2},   {"serial", TypeId::kInt4},

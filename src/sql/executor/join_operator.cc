@@ -53,7 +53,7 @@ class JoinOperator : public ReadingOperator<physical::Join> {
     is_left_row_started_ = false;
   }
 
-  bool IsFull() const { return operation_.kind == JoinKind::kFull; }
+  bool IsFullJoin() const { return operation_.kind == JoinKind::kFull; }
   void EmitUnmatchedRightRow(RowView row, RowBatch& batch) const {
     CopyRightColumns(row, batch.AddRow());
   }
@@ -95,7 +95,7 @@ class MergeJoinOperator final : public JoinOperator {
     do {
       if (input_.NeedsFetch()) {
         CO_RETURN_IF_ERROR(co_await input_.Fetch());
-      } else if (input_.IsAtEnd() && !IsFull()) {
+      } else if (input_.IsAtEnd() && !IsFullJoin()) {
         is_finished_ = true;
       } else if (right_.NeedsFetch()) {
         CO_RETURN_IF_ERROR(co_await right_.Fetch());
@@ -136,7 +136,7 @@ class MergeJoinOperator final : public JoinOperator {
       first_group_row_.assign(right_.GetRow().begin(), right_.GetRow().end());
       return AddGroupRow();
     }
-    if (IsFull()) EmitUnmatchedRightRow(right_.GetRow(), batch);
+    if (IsFullJoin()) EmitUnmatchedRightRow(right_.GetRow(), batch);
     right_.Advance();
     return {};
   }
@@ -152,14 +152,14 @@ class MergeJoinOperator final : public JoinOperator {
   }
 
   Status AddGroupRow() {
-    if (IsFull()) is_matched_.push_back(false);
+    if (IsFullJoin()) is_matched_.push_back(false);
     return group_.AddRow(right_.TakeRow());
   }
 
   Status JoinNextCandidate(RowBatch& batch) {
     ASSIGN_OR_RETURN(const RowView candidate, group_.GetRow(next_candidate_));
     ASSIGN_OR_RETURN(const bool is_match, JoinCandidate(candidate, batch));
-    if (is_match && IsFull()) is_matched_[next_candidate_] = true;
+    if (is_match && IsFullJoin()) is_matched_[next_candidate_] = true;
     if (++next_candidate_ == group_.GetRowCount() || !NeedsCandidates()) FinishLeftRow(batch);
     return {};
   }
@@ -202,7 +202,7 @@ class HashJoinOperator final : public JoinOperator {
     // The left side goes first: without a left row, the right side is not needed.
     if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch());
     if (input_.NeedsFetch()) co_return {};
-    if (input_.HasRow() || IsFull()) {
+    if (input_.HasRow() || IsFullJoin()) {
       CO_RETURN_IF_ERROR(
           co_await right_.ConsumeRows([this](auto row) { return AddRightRow(row); }));
       if (!right_.IsAtEnd()) co_return {};
@@ -218,11 +218,11 @@ class HashJoinOperator final : public JoinOperator {
 
  private:
   Status AddRightRow(std::span<Value> row) {
-    if (!IsFull() && HasNullKey(row, right_keys_)) return {};
+    if (!IsFullJoin() && HasNullKey(row, right_keys_)) return {};
     if (sorter_) return sorter_->AddRow(row);
     index_.AddRow(HashKeys(row, right_keys_));
     size_bytes_ += GetMemorySize(rows_.MoveRow(row)) + HashIndex::kBytesPerRow;
-    if (IsFull()) is_matched_.push_back(false);
+    if (IsFullJoin()) is_matched_.push_back(false);
     if (size_bytes_ <= state_.memory_budget_bytes) return {};
 
     index_ = {};
@@ -263,7 +263,7 @@ class HashJoinOperator final : public JoinOperator {
         const RowView right_row = rows_.GetRow(candidate);
         if (CompareKeys(left_row, left_keys, right_row, right_keys_) == 0) {
           ASSIGN_OR_RETURN(const bool is_match, JoinCandidate(right_row, batch));
-          if (is_match && IsFull()) is_matched_[candidate] = true;
+          if (is_match && IsFullJoin()) is_matched_[candidate] = true;
         }
       }
       if (next_candidate_ == HashIndex::kNoRow || !NeedsCandidates()) FinishLeftRow(batch);

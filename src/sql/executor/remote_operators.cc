@@ -100,43 +100,44 @@ class MergingRemoteOperator final : public RemoteOperator {
       if (operation_.call.acquires_locks) CO_RETURN_IF_ERROR(co_await ReceiveAll());
       heads_.Reset(GetColumnCount());
       heads_.Resize(streams_.size());
-      for (size_t index = streams_.size(); index > 0; --index) headless_.push_back(index - 1);
+      for (size_t index = streams_.size(); index > 0; --index)
+        pending_streams_.push_back(index - 1);
     }
     const auto is_after = [this](size_t left, size_t right) {
       const int order =
           CompareRows(heads_.GetRow(left), heads_.GetRow(right), operation_.merge_keys);
       return order != 0 ? order > 0 : left > right;
     };
-    while (batch.GetRowCount() < row_count_hint && !(heap_.empty() && headless_.empty())) {
-      if (headless_.empty()) {
+    while (batch.GetRowCount() < row_count_hint && !(heap_.empty() && pending_streams_.empty())) {
+      if (pending_streams_.empty()) {
         std::ranges::pop_heap(heap_, is_after);
         batch.MoveRow(heads_.GetRow(heap_.back()));
-        headless_.push_back(heap_.back());
+        pending_streams_.push_back(heap_.back());
         heap_.pop_back();
         continue;
       }
-      const size_t index = headless_.back();
+      const size_t index = pending_streams_.back();
       GroupStream& stream = streams_[index];
       if (stream.NeedsChunk()) {
         CO_RETURN_IF_ERROR(co_await stream.ReadChunk(state_));
         // While a group has no row yet, the others must not wait for it to finish.
-        if (stream.NeedsChunk()) std::ranges::rotate(headless_, headless_.end() - 1);
+        if (stream.NeedsChunk()) std::ranges::rotate(pending_streams_, pending_streams_.end() - 1);
         continue;
       }
-      headless_.pop_back();
+      pending_streams_.pop_back();
       if (stream.IsAtEnd()) continue;
       CO_RETURN_IF_ERROR(stream.ReadRow(heads_.GetRow(index)));
       heap_.push_back(index);
       std::ranges::push_heap(heap_, is_after);
     }
-    is_finished_ = heap_.empty() && headless_.empty();
+    is_finished_ = heap_.empty() && pending_streams_.empty();
     co_return {};
   }
 
  private:
-  RowBatch heads_;                // The first row of each stream.
-  std::vector<size_t> heap_;      // The streams that have a head.
-  std::vector<size_t> headless_;  // The streams whose head must be read.
+  RowBatch heads_;                       // The first row of each stream.
+  std::vector<size_t> heap_;             // The streams that have a head.
+  std::vector<size_t> pending_streams_;  // The streams whose head must be read.
 };
 
 // Works in rounds: it sends the parameters of a batch of left rows, and joins the results.

@@ -14,12 +14,6 @@ constexpr size_t kCachedBlockCount = 61;
 
 }  // namespace
 
-size_t GetMemorySize(RowView row) {
-  size_t size = 0;
-  for (const Value& value : row) size += value.GetMemorySize();
-  return size;
-}
-
 RowBuffer::RowBuffer(size_t column_count, size_t memory_budget_bytes)
     : memory_budget_bytes_(memory_budget_bytes) {
   memory_rows_.Reset(column_count);

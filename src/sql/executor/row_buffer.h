@@ -9,8 +9,6 @@
 
 namespace snapshard::sql {
 
-size_t GetMemorySize(RowView row);
-
 // A list of rows with access by index, which continues on disk past a memory budget.
 class RowBuffer {
  public:

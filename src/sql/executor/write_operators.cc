@@ -30,7 +30,7 @@ class EntryWriter {
     if (entry.is_unique || index_.is_global || index_.state != BuildState::kValid) {
       CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(entry, LockWaitPolicy::kWait));
       // During a build, the key can belong to a duplicate of a row that has no entry yet.
-      if (locked.value && !NameSameRow(*locked.value, entry.value)) co_return {};
+      if (locked.value && !HaveSameRowKey(*locked.value, entry.value)) co_return {};
     }
     co_return shard_.Write(entry.key, std::nullopt);
   }
@@ -39,7 +39,7 @@ class EntryWriter {
     if (index_.is_unique && index_.state == BuildState::kBuilding) {
       // An entry in the snapshot is maintained by the writers, whatever they have done since.
       CO_ASSIGN_OR_RETURN(const auto existing, co_await shard_.Read(entry.key));
-      if (existing && NameSameRow(*existing, entry.value)) co_return {};
+      if (existing && HaveSameRowKey(*existing, entry.value)) co_return {};
     }
     const Status status = co_await InsertUnlessPresent(entry, row);
     if (!status.HasCode(sql_state::kSerializationFailure)) co_return status;
@@ -57,11 +57,11 @@ class EntryWriter {
     CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await shard_.Insert(entry.key, entry.value));
     if (is_inserted || !entry.is_unique) co_return {};
     CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(entry, LockWaitPolicy::kWait));
-    if (locked.value && NameSameRow(*locked.value, entry.value)) co_return {};
+    if (locked.value && HaveSameRowKey(*locked.value, entry.value)) co_return {};
     co_return table_.MakeDuplicateError(index_, row, true, state_.context);
   }
 
-  static bool NameSameRow(std::string_view left_value, std::string_view right_value) {
+  static bool HaveSameRowKey(std::string_view left_value, std::string_view right_value) {
     return Decoder(left_value).Read<Value>() == Decoder(right_value).Read<Value>();
   }
 

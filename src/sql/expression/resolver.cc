@@ -62,6 +62,11 @@ Result<std::vector<ExpressionPtr>> GetComparedOperands(const Expression& compari
 
 }  // namespace
 
+bool IsNullLiteral(const ExpressionPtr& expression) {
+  return expression->kind == kConstant && expression->type.Is(TypeId::kUnknown) &&
+         expression->value.IsNull();
+}
+
 std::vector<Type> GetTypes(std::span<const ExpressionPtr> expressions) {
   std::vector<Type> types;
   for (const ExpressionPtr& expression : expressions) types.push_back(expression->type);
@@ -114,8 +119,8 @@ Result<ResolvedCall> ExpressionResolver::ResolveFunction(std::string_view name,
   return function.GetStatus();
 }
 
-Result<ExpressionPtr> ExpressionResolver::ResolveSyntaxFunction(
-    std::string_view name, std::vector<ExpressionPtr> arguments) {
+Result<ExpressionPtr> ExpressionResolver::ResolveScalarCall(std::string_view name,
+                                                            std::vector<ExpressionPtr> arguments) {
   ASSIGN_OR_RETURN(ResolvedCall call, ResolveFunction(name, std::move(arguments)));
   return MakeCall(std::move(call.function), std::move(call.arguments));
 }
@@ -212,12 +217,9 @@ Result<ExpressionPtr> ExpressionResolver::ResolveIsDistinct(ExpressionPtr left,
     }
     return MakeOr(std::move(fields));
   }
-  const auto is_null_literal = [](const ExpressionPtr& node) {
-    return node->kind == kConstant && node->type.Is(TypeId::kUnknown) && node->value.IsNull();
-  };
   std::vector<ExpressionPtr> operands = {std::move(left), std::move(right)};
   // A comparison with the literal NULL needs no equality operator.
-  if (std::ranges::none_of(operands, is_null_literal)) {
+  if (std::ranges::none_of(operands, IsNullLiteral)) {
     ASSIGN_OR_RETURN(const ExpressionPtr equality, ResolveOperator("=", operands[0], operands[1]));
     operands = equality->arguments;
   }
@@ -298,7 +300,7 @@ Result<ExpressionPtr> ExpressionResolver::ResolveSubscript(ExpressionPtr contain
                                                            ExpressionPtr subscript) {
   if (container->type.Is(TypeId::kJsonb)) {
     ASSIGN_OR_RETURN(subscript, Coerce(std::move(subscript), TypeId::kText, kAssignment));
-    return ResolveSyntaxFunction("jsonb_extract_path", {container, subscript});
+    return ResolveScalarCall("jsonb_extract_path", {container, subscript});
   }
   return ResolveArrayAccess(kSubscriptFunctionName, {std::move(container), subscript});
 }

@@ -17,6 +17,7 @@ struct ResolvedCall {
 // Types a numeric literal as integer, bigint or numeric. A string literal is a kString constant of
 // TypeId::kUnknown, and NULL is a null constant of that type.
 Result<ExpressionPtr> MakeNumberLiteral(std::string_view text);
+bool IsNullLiteral(const ExpressionPtr& expression);
 
 // Returns the type to which UNION, VALUES, CASE and the like convert `types`: text if all are
 // unknown. It keeps a modifier that all share. Fails with 42804, naming `construct`.
@@ -54,6 +55,9 @@ class ExpressionResolver {
   // count(*) is "count" without arguments. Pass a scalar function's result to MakeCall().
   // GREATEST and LEAST are the functions "greatest" and "least".
   Result<ResolvedCall> ResolveFunction(std::string_view name, std::vector<ExpressionPtr> arguments);
+  // Requires: every overload of `name` is a scalar function.
+  Result<ExpressionPtr> ResolveScalarCall(std::string_view name,
+                                          std::vector<ExpressionPtr> arguments);
   // `left` is null for a prefix operator. LIKE is "~~". Two kRow operands are compared by field.
   Result<ExpressionPtr> ResolveOperator(std::string_view name, ExpressionPtr left,
                                         ExpressionPtr right);
@@ -85,8 +89,6 @@ class ExpressionResolver {
   Result<ResolvedCall> ResolveTypeNameCall(Type target, ExpressionPtr operand);
   Result<ExpressionPtr> ResolveRowComparison(Comparison comparison, const Expression& left,
                                              const Expression& right);
-  Result<ExpressionPtr> ResolveSyntaxFunction(std::string_view name,
-                                              std::vector<ExpressionPtr> arguments);
 
   Result<ExpressionPtr> ResolveArrayAccess(std::string_view name,
                                            std::vector<ExpressionPtr> operands);

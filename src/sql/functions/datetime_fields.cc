@@ -89,7 +89,7 @@ Field ExtractFromDate(TimeUnit unit, int64_t date) {
     case kJulianDay:
       return Numeric(date + kJulianDayOfOrigin);
     case kEpoch:
-      return Numeric(date * kSecondsPerDay + kUnixToTimestampMicroseconds / kMicrosecondsPerSecond);
+      return Numeric(date * kSecondsPerDay + kUnixToTimestampSeconds);
     default:
       return std::nullopt;
   }

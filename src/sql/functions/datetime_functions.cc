@@ -164,8 +164,7 @@ Result<Interval> BuildInterval(std::optional<int64_t> years, std::optional<int64
 Result<int64_t> ConvertUnixTime(double seconds) {
   if (std::isinf(seconds)) return seconds < 0 ? INT64_MIN : INT64_MAX;
   if (!(std::abs(seconds) < 1e15)) return MakeRangeError("timestamp out of range");
-  constexpr int64_t kOriginSeconds = kUnixToTimestampMicroseconds / kMicrosecondsPerSecond;
-  return MakeTimestamp(static_cast<Int128>(std::rint((seconds - kOriginSeconds) * 1e6)));
+  return MakeTimestamp(static_cast<Int128>(std::rint((seconds - kUnixToTimestampSeconds) * 1e6)));
 }
 
 Result<int64_t> FindTimeBin(Interval stride, int64_t timestamp, int64_t origin) {
@@ -231,15 +230,16 @@ void AddZoneConversion(FunctionSet& set, TypeId source, TypeId target) {
             ASSIGN_OR_RETURN(const TimeZone zone, TimeZone::LoadWithAbbreviations(name));
             return kConvert(time, zone);
           });
-  set.Add("timezone", {kInterval, source}, target,
-          [](Interval offset, int64_t time) -> Result<int64_t> {
-            const int64_t seconds = offset.microseconds / kMicrosecondsPerSecond;
-            if (offset.months != 0 || offset.days != 0 || std::abs(seconds) >= 168 * 3600) {
-              return MakeError(sql_state::kInvalidParameterValue,
-                               "interval time zone must not include months or days");
-            }
-            return kConvert(time, TimeZone::FromOffset(seconds));
-          });
+  set.Add(
+      "timezone", {kInterval, source}, target,
+      [](Interval offset, int64_t time) -> Result<int64_t> {
+        const int64_t seconds = offset.microseconds / kMicrosecondsPerSecond;
+        if (offset.months != 0 || offset.days != 0 || std::abs(seconds) >= kMaxUtcOffsetSeconds) {
+          return MakeError(sql_state::kInvalidParameterValue,
+                           "interval time zone must not include months or days");
+        }
+        return kConvert(time, TimeZone::FromOffset(seconds));
+      });
 }
 
 template <TypeId kType>

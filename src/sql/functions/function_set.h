@@ -124,7 +124,6 @@ class Overloads {
   Overloads& MarkVariadic() { return Set(&FunctionDefinition::is_variadic, true); }
   Overloads& MarkOrderedSet() { return Set(&FunctionDefinition::is_ordered_set, true); }
   Overloads& MarkStable() { return Set(&FunctionDefinition::volatility, Volatility::kStable); }
-  // Volatile functions run on the coordinator or a data node; none has a side effect.
   Overloads& MarkVolatile() { return Set(&FunctionDefinition::volatility, Volatility::kVolatile); }
   Overloads& SetColumns(const std::vector<OutputColumn>& columns) {
     return Set(&FunctionDefinition::output_columns, columns);

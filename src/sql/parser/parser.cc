@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "sql/parser/tree_converter.h"
+#include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
 // PostgreSQL's utils/builtins.h declares it, along with much that does not compile as C++.
@@ -70,7 +71,7 @@ uint32_t ConvertToBytePosition(std::string_view text, int character_position) {
   if (character_position <= 0) return 0;
   size_t offset = 0;
   for (; offset < text.size(); ++offset) {
-    if ((text[offset] & 0xc0) != 0x80 && --character_position == 0) break;
+    if (!IsContinuationByte(text[offset]) && --character_position == 0) break;
   }
   return static_cast<uint32_t>(offset + 1);
 }

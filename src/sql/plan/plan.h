@@ -334,6 +334,15 @@ struct BoundStatement {
     columns.push_back({.name = std::move(name), .type = type});
     return static_cast<ColumnId>(columns.size() - 1);
   }
+  ExpressionPtr MakeReference(ColumnId column) const {
+    return MakeColumn(column, columns[column].type);
+  }
+  std::vector<ExpressionPtr> MakeReferences(std::span<const ColumnId> ids) const {
+    std::vector<ExpressionPtr> references;
+    references.reserve(ids.size());
+    for (const ColumnId id : ids) references.push_back(MakeReference(id));
+    return references;
+  }
 
   PlanNode root;
   std::vector<ColumnId> output_columns;  // Empty for a modification without RETURNING.

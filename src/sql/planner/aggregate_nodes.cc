@@ -55,7 +55,7 @@ std::vector<PlanNode> SplitExtremes(const Aggregate& aggregate, const PlanNode& 
   return parts;
 }
 
-// Hands out columns for expressions, and computes all of them in one projection.
+// Assigns columns to expressions, and computes all of them in one projection.
 class InputColumns {
  public:
   InputColumns(PlanBuilder& builder, const Subplan& plan) : builder_(builder), plan_(plan) {}
@@ -115,8 +115,8 @@ physical::Aggregate::Call MakeCall(const AggregateCall& call, InputColumns& inpu
 }
 
 // Sets the properties of `plan`, whose root has become an aggregate of `keys`.
-void DescribeGroups(Subplan& plan, const std::vector<ColumnId>& keys,
-                    const std::vector<ColumnId>& columns, bool is_input_sorted) {
+void SetAggregateProperties(Subplan& plan, const std::vector<ColumnId>& keys,
+                            const std::vector<ColumnId>& columns, bool is_input_sorted) {
   const auto rename = [&](const ColumnSet& input_columns) {
     ColumnSet result;
     for (size_t index = 0; index < keys.size(); ++index) {
@@ -223,7 +223,7 @@ Subplan BuildNode(const Aggregate& operation, const BuildArguments& arguments) {
       operation.step == AggregateStep::kComplete && !plan.IsPartitionedBy(keys);
   if (needs_final_step) aggregate.step = AggregateStep::kPartial;
   builder.AddReplacingNode(plan, std::move(aggregate), columns);
-  DescribeGroups(plan, keys, columns, is_input_sorted);
+  SetAggregateProperties(plan, keys, columns, is_input_sorted);
   if (needs_final_step) AddFinalStep(builder, plan, operation);
   return plan;
 }

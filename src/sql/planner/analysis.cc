@@ -107,8 +107,7 @@ ExpressionPtr MakeBuiltinCall(std::string_view name, std::vector<ExpressionPtr> 
   ExpressionResolver resolver;
   if (std::isalpha(name.front()) == 0)
     return *resolver.ResolveOperator(name, arguments[0], arguments[1]);
-  ResolvedCall call = *resolver.ResolveFunction(name, std::move(arguments));
-  return MakeCall(std::move(call.function), std::move(call.arguments));
+  return *resolver.ResolveScalarCall(name, std::move(arguments));
 }
 
 PlanNode MakeFilter(Conjuncts conjuncts, PlanNode input) {

@@ -108,9 +108,7 @@ class StatementAnalysis {
   explicit StatementAnalysis(BoundStatement& statement);
 
   BoundStatement& GetStatement() const { return statement_; }
-  ExpressionPtr MakeReference(ColumnId column) const {
-    return MakeColumn(column, statement_.columns[column].type);
-  }
+  ExpressionPtr MakeReference(ColumnId column) const { return statement_.MakeReference(column); }
   // Returns null unless `column` is the result of a subquery.
   const Subquery* FindSubquery(ColumnId column) const;
 

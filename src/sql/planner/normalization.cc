@@ -39,8 +39,7 @@ Project MakeRenaming(const BoundStatement& statement, std::span<const ColumnId> 
                      std::span<const ColumnId> sources) {
   Project project;
   for (size_t index = 0; index < targets.size(); ++index) {
-    project.columns.push_back(
-        {targets[index], MakeColumn(sources[index], statement.columns[sources[index]].type)});
+    project.columns.push_back({targets[index], statement.MakeReference(sources[index])});
   }
   return project;
 }

@@ -82,9 +82,7 @@ class NodePusher {
   }
 
   void operator()(const SetOperation& operation) {
-    std::vector<ExpressionPtr> keys;
-    keys.reserve(operation.columns.size());
-    for (const ColumnId column : operation.columns) keys.push_back(analysis_.MakeReference(column));
+    const auto keys = analysis_.GetStatement().MakeReferences(operation.columns);
     const Conjuncts pushed =
         operation.keeps_duplicates ? std::exchange(conjuncts_, {}) : TakeConjunctsOnKeys(keys);
     for (const size_t index : {0, 1}) {
@@ -211,7 +209,7 @@ bool IsUniformWithinGroups(const Expression& conjunct) {
   }
   bool is_uniform = true;
   VisitExpression(conjunct, [&](const Expression& part) {
-    is_uniform &= part.kind != kColumn || IsKeyDecodable(part.type);
+    is_uniform &= part.kind != kColumn || AreEqualValuesIdentical(part.type);
   });
   return is_uniform;
 }

@@ -1,1 +1,1 @@
-snapshard_add_library(sql_types common external::absl external::gmp)
+snapshard_add_library(sql_types txn external::absl external::gmp)

@@ -141,13 +141,9 @@ uint64_t HashValue(const Value& value, uint64_t seed) {
   }
 }
 
-uint64_t HashRow(RowView row, uint64_t seed) {
-  for (const Value& value : row) seed = HashValue(value, seed);
-  return seed;
-}
-
-bool RowEqual::operator()(RowView left, RowView right) const {
-  return CompareRows(left, right) == 0;
+bool AreEqualValuesIdentical(Type type) {
+  const ValueKind kind = GetValueKind(type);
+  return kind == ValueKind::kBool || kind == ValueKind::kInteger || kind == ValueKind::kString;
 }
 
 }  // namespace snapshard::sql

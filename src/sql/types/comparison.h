@@ -44,20 +44,12 @@ struct ValueLess {
 // Values that compare equal have the same hash, as do an integer, a numeric and a float of the same
 // integral value. Part of the stored format.
 uint64_t HashValue(const Value& value, uint64_t seed = 0);
-uint64_t HashRow(RowView row, uint64_t seed = 0);
 
-// The bucket of a distribution key. GetBucket(value) equals GetBucket of a row of that one value.
+// The bucket of a distribution key.
 inline BucketId GetBucket(const Value& value) { return HashValue(value) % kBucketCount; }
-inline BucketId GetBucket(RowView key) { return HashRow(key) % kBucketCount; }
 
-// For hash tables with the semantics of GROUP BY.
-struct RowHash {
-  using is_transparent = void;
-  size_t operator()(RowView row) const { return HashRow(row); }
-};
-struct RowEqual {
-  using is_transparent = void;
-  bool operator()(RowView left, RowView right) const;
-};
+// Whether values of `type` that compare equal are identical. They are not for numeric (scale),
+// floats (negative zero), char(n), interval, jsonb, arrays and records.
+bool AreEqualValuesIdentical(Type type);
 
 }  // namespace snapshard::sql

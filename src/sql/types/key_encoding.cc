@@ -146,44 +146,6 @@ void AppendAscending(const Value& value, std::string& output) {
   }
 }
 
-// Reads the bytes of one key column, and undoes the inversion of a descending order.
-class KeyReader {
- public:
-  KeyReader(std::string_view input, bool is_descending)
-      : decoder_(input), mask_(is_descending ? 0xff : 0) {}
-
-  const Decoder& GetDecoder() const { return decoder_; }
-
-  Value ReadValue() {
-    const int marker = ReadByte();
-    if (marker == kFalse || marker == kTrue) return Value::FromBool(marker == kTrue);
-    if (marker == kString) return ReadString();
-    const bool is_negative = marker < kIntegerZero;
-    const int size = is_negative ? kIntegerZero - 1 - marker : marker - kIntegerZero;
-    if (size > 8) decoder_.Fail();
-    uint64_t bits = is_negative ? UINT64_MAX : 0;
-    for (int index = 0; index < size; ++index) bits = bits << 8 | ReadByte();
-    return Value::FromInteger(static_cast<int64_t>(bits));
-  }
-
- private:
-  int ReadByte() {
-    const std::string_view byte = decoder_.ReadBytes(1);
-    return byte.empty() ? kTerminator : static_cast<uint8_t>(byte[0]) ^ mask_;
-  }
-
-  Value ReadString() {
-    std::string bytes;
-    for (int byte = ReadByte(); byte != kTerminator; byte = ReadByte()) {
-      AppendByte(byte == kEscape ? ReadByte() - 1 : byte, bytes);
-    }
-    return Value::FromString(bytes);
-  }
-
-  Decoder decoder_;
-  uint8_t mask_;
-};
-
 }  // namespace
 
 void AppendKey(const Value& value, SortOrder order, std::string& output) {
@@ -191,24 +153,6 @@ void AppendKey(const Value& value, SortOrder order, std::string& output) {
   const size_t start = output.size();
   AppendAscending(value, output);
   if (order.is_descending) InvertSuffix(start, output);
-}
-
-bool IsKeyDecodable(Type type) {
-  const ValueKind kind = GetValueKind(type);
-  return kind == ValueKind::kBool || kind == ValueKind::kInteger || kind == ValueKind::kString;
-}
-
-Result<Value> DecodeKey(Type type, SortOrder order, std::string_view& input) {
-  if (ConsumeByte(input, static_cast<char>(order.is_nulls_first ? kNullFirst : kNullLast))) {
-    return Value();
-  }
-  KeyReader reader(input, order.is_descending);
-  Value value = reader.ReadValue();
-  if (reader.GetDecoder().HasFailed() || value.GetKind() != GetValueKind(type)) {
-    return MakeError(sql_state::kDataCorrupted, "malformed key of type {}", type.ToString());
-  }
-  input = reader.GetDecoder().GetRemainingBytes();
-  return value;
 }
 
 }  // namespace snapshard::sql

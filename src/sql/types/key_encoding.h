@@ -9,7 +9,6 @@
 // last, and between them for every other value.
 
 #include <string>
-#include <string_view>
 
 #include "sql/types/comparison.h"
 
@@ -19,12 +18,5 @@ inline constexpr char kKeyUpperBound = '\xff';
 
 void AppendKey(const Value& value, SortOrder order, std::string& output);
 inline void AppendKey(const Value& value, std::string& output) { AppendKey(value, {}, output); }
-
-// Whether a key determines the representation of its value. It does not for numeric (scale),
-// floats (negative zero), char(n), interval, jsonb, arrays and records.
-bool IsKeyDecodable(Type type);
-
-// Removes one encoded value from the front of `input`. Requires: IsKeyDecodable(type).
-Result<Value> DecodeKey(Type type, SortOrder order, std::string_view& input);
 
 }  // namespace snapshard::sql

@@ -52,6 +52,12 @@ std::string_view TakeCharacters(std::string_view text, size_t count) {
   return text.substr(0, size);
 }
 
+std::string_view TruncateUtf8(std::string_view text, size_t max_size) {
+  if (text.size() <= max_size) return text;
+  while (max_size > 0 && IsContinuationByte(text[max_size])) --max_size;
+  return text.substr(0, max_size);
+}
+
 char32_t ConsumeCharacter(std::string_view& text) {
   const size_t size = std::min(GetSequenceSize(text[0]), text.size());
   char32_t code_point = static_cast<uint8_t>(text[0]) & (size == 1 ? 0x7f : 0xff >> (size + 1));

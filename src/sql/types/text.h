@@ -34,6 +34,8 @@ constexpr bool IsContinuationByte(char byte) { return (byte & 0xc0) == 0x80; }
 size_t CountCharacters(std::string_view text);
 // The first `count` characters, or all of `text` if it has fewer.
 std::string_view TakeCharacters(std::string_view text, size_t count);
+// The longest prefix of whole characters that has at most `max_size` bytes. Accepts invalid UTF-8.
+std::string_view TruncateUtf8(std::string_view text, size_t max_size);
 // Removes the first character and returns its code point. Requires: !text.empty().
 char32_t ConsumeCharacter(std::string_view& text);
 void AppendCharacter(char32_t code_point, std::string& output);

@@ -13,7 +13,6 @@
 namespace snapshard::sql {
 namespace {
 
-constexpr size_t kMaxNameSize = 63;
 constexpr size_t kUuidSize = 16;
 
 Error MakeRangeError(Type type, std::string_view text) {
@@ -107,13 +106,6 @@ void AppendUuid(std::string_view bytes, std::string& output) {
   }
 }
 
-// Truncates at a character boundary.
-Value TruncateString(std::string_view text, size_t max_size) {
-  size_t size = std::min(text.size(), max_size);
-  while (size < text.size() && IsContinuationByte(text[size])) --size;
-  return Value::FromString(text.substr(0, size));
-}
-
 template <typename Float>
 void AppendFloat(Float number, std::string& output) {
   if (!std::isfinite(number)) {
@@ -155,9 +147,9 @@ Result<Value> ParseScalar(Type type, std::string_view text, const SessionSetting
     case kUuid:
       return ParseUuid(text);
     case kChar:
-      return TruncateString(text, 1);
+      return Value::FromString(TruncateUtf8(text, 1));
     case kName:
-      return TruncateString(text, kMaxNameSize);
+      return Value::FromString(TruncateUtf8(text, kMaxNameSize));
     case kDate:
     case kTime:
     case kTimestamp:

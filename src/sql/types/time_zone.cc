@@ -24,9 +24,6 @@ struct TimeZone::Rules {
 
 namespace {
 
-constexpr int32_t kMaxOffset = 168 * 3600;
-constexpr int64_t kUnixToTimestampSeconds = kUnixToTimestampMicroseconds / kMicrosecondsPerSecond;
-
 // The zones and links of the time zone database. Only these names reach Abseil, which would open
 // any path.
 std::vector<std::string> ReadZoneNames() {
@@ -55,7 +52,7 @@ std::optional<int32_t> ParseFixedOffset(std::string_view name) {
   double hours = 0;
   const auto [end, error] = std::from_chars(number.begin(), number.end(), hours);
   if (error == std::errc() && end == number.end()) {
-    if (!(std::abs(hours) * 3600 < kMaxOffset)) return std::nullopt;
+    if (!(std::abs(hours) * 3600 < kMaxUtcOffsetSeconds)) return std::nullopt;
     return static_cast<int32_t>(hours * 3600);
   }
   if (name.starts_with('<')) name.remove_prefix(name.find('>') + 1);
@@ -68,7 +65,7 @@ std::optional<int32_t> ParseFixedOffset(std::string_view name) {
     offset += std::stoi(std::string(digits)) * unit;
     if (!ConsumeByte(name, ':')) break;
   }
-  if (!name.empty() || offset >= kMaxOffset) return std::nullopt;
+  if (!name.empty() || offset >= kMaxUtcOffsetSeconds) return std::nullopt;
   return is_east ? offset : -offset;
 }
 
@@ -157,7 +154,8 @@ void TimeZone::EncodeTo(Encoder& encoder) const {
 void TimeZone::DecodeFrom(Decoder& decoder) {
   const auto [name, offset] = decoder.Read<std::pair<std::string_view, int32_t>>();
   const Result<TimeZone> zone = name.empty() ? FromOffset(offset) : Load(name);
-  if (!zone.IsOk() || offset <= -kMaxOffset || offset >= kMaxOffset) return decoder.Fail();
+  if (!zone.IsOk() || offset <= -kMaxUtcOffsetSeconds || offset >= kMaxUtcOffsetSeconds)
+    return decoder.Fail();
   *this = *zone;
 }
 

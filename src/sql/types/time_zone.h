@@ -8,8 +8,11 @@
 
 namespace snapshard::sql {
 
-// Microseconds from 1970-01-01 to 2000-01-01, the origin of timestamps.
-inline constexpr int64_t kUnixToTimestampMicroseconds = int64_t{946'684'800} * 1'000'000;
+// The time from 1970-01-01 to 2000-01-01, the origin of timestamps.
+inline constexpr int64_t kUnixToTimestampSeconds = 946'684'800;
+inline constexpr int64_t kUnixToTimestampMicroseconds = kUnixToTimestampSeconds * 1'000'000;
+
+inline constexpr int32_t kMaxUtcOffsetSeconds = 168 * 3600;  // Exclusive.
 
 // A handle to an interned time zone; trivially copyable. The default is UTC.
 class TimeZone {
@@ -21,7 +24,7 @@ class TimeZone {
   static Result<TimeZone> Load(std::string_view name);
   // For AT TIME ZONE and timestamp input, which also accept abbreviations such as "PST".
   static Result<TimeZone> LoadWithAbbreviations(std::string_view name);
-  // Requires: |seconds_east| < 168 hours.
+  // Requires: |seconds_east| < kMaxUtcOffsetSeconds.
   static TimeZone FromOffset(int32_t seconds_east);
 
   // The canonical spelling, as SHOW prints it.

@@ -11,6 +11,9 @@
 
 namespace snapshard::sql {
 
+// The limit in bytes on an identifier, and on a value of type name.
+inline constexpr size_t kMaxNameSize = 63;
+
 // The values are PostgreSQL's OIDs. The comments name the ValueKind of a non-null value.
 enum class TypeId : uint16_t {
   kBool = 16,           // kBool

@@ -5,15 +5,12 @@
 #include "sql/types/numeric.h"
 
 namespace snapshard::sql {
-namespace {
 
-size_t GetElementsSize(RowView elements) {
+size_t GetMemorySize(RowView row) {
   size_t size = 0;
-  for (const Value& element : elements) size += element.GetMemorySize();
+  for (const Value& value : row) size += value.GetMemorySize();
   return size;
 }
-
-}  // namespace
 
 ValueKind GetValueKind(Type type) {
   using enum TypeId;
@@ -68,7 +65,7 @@ Value Value::FromString(std::string_view bytes, ValueKind kind) {
 
 Value Value::FromArray(std::vector<Value> elements, int32_t lower_bound) {
   Value value(ValueKind::kArray, int64_t{0});
-  value.data_[0] = GetElementsSize(elements);
+  value.data_[0] = sql::GetMemorySize(elements);
   // All empty arrays are equal.
   if (elements.empty()) lower_bound = 1;
   new (value.AllocateShared(sizeof(Array))) Array{std::move(elements), lower_bound};
@@ -77,7 +74,7 @@ Value Value::FromArray(std::vector<Value> elements, int32_t lower_bound) {
 
 Value Value::FromRecord(Record record) {
   Value value(ValueKind::kRecord, int64_t{0});
-  value.data_[0] = GetElementsSize(record.fields) + record.types.size() * sizeof(Type) +
+  value.data_[0] = sql::GetMemorySize(record.fields) + record.types.size() * sizeof(Type) +
                    record.names.size() * sizeof(std::string);
   new (value.AllocateShared(sizeof(Record))) Record(std::move(record));
   return value;

@@ -175,6 +175,8 @@ class Value {
 
 static_assert(sizeof(Value) == 24);
 
+size_t GetMemorySize(RowView row);
+
 struct Array {
   std::vector<Value> elements;
   int32_t lower_bound = 1;

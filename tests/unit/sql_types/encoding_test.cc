@@ -41,12 +41,8 @@ void ExpectOrder(Type type, const Value& left, const Value& right, int expected)
     EXPECT_EQ(GetSign(left_key.compare(right_key)), GetSign(CompareValues(left, right, order)));
     EXPECT_EQ(left_key.starts_with(right_key), expected == 0);
     EXPECT_NE(left_key[0], kKeyUpperBound);
-    if (!IsKeyDecodable(type)) continue;
-    const std::string both_keys = left_key + right_key;
-    std::string_view input = both_keys;
-    EXPECT_EQ(*DecodeKey(type, order, input), left);
-    EXPECT_EQ(input, right_key);
   }
+  if (AreEqualValuesIdentical(type)) EXPECT_EQ(left == right, expected == 0);
 }
 
 TEST(EncodingTest, KeysAndHashesAgreeWithComparison) {
@@ -138,7 +134,7 @@ TEST(EncodingTest, EqualValuesOfDifferentTypesShareTheirBucket) {
   for (const TypeId type : {kInt8, kNumeric, kFloat4, kFloat8}) {
     EXPECT_EQ(GetBucket(Parse(type, "-300")), bucket);
   }
-  EXPECT_EQ(GetBucket(Row{Parse(kNumeric, "-300.00")}), bucket);
+  EXPECT_EQ(GetBucket(Parse(kNumeric, "-300.00")), bucket);
   EXPECT_EQ(GetBucket(Parse(kBpchar, "a  ")), GetBucket(Parse(kVarchar, "a")));
 }
 
