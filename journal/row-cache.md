@@ -6,7 +6,7 @@ Throughput on it varied by a factor of two between identical runs, so only CPU t
 ## Problem
 
 The first end-to-end version ran the balance report in 300 to 440 ms, against about 130 ms for PostgreSQL, and RocksDB's point reads
-were 15% of the primary's transaction thread. `tests/benchmarks/storage` replays one group's share of the wallet (1 million accounts,
+were 15% of the primary's transaction thread. `benchmarks/storage` replays one group's share of the wallet (1 million accounts,
 2 million updates and inserts) against the row store:
 
 | RocksDB alone | CPU time | Per transaction of the mix | Sum |
