@@ -17,9 +17,10 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from client_paths import add_system_arguments, print_table, start_server
-from compare_with_postgres import parse_positive_integer
-from servers import BenchmarkError, Server, build_psql_command, measure_cpu_seconds, run_sql
+from commands import BenchmarkError, build_psql_command, run_sql, set_sslmode
+from options import parse_positive_integer
+from servers import Server
+from system_comparison import add_system_options, print_table, start_server
 
 SORTED_TABLE = "CREATE TABLE t (id bigint PRIMARY KEY, amount bigint, merchant int, name text)"
 RANDOM_TABLE = (
@@ -85,23 +86,23 @@ def write_files(directory: Path, row_count: int) -> None:
 
 
 def run_case(server: Server, case: Case, directory: Path) -> Iterator[tuple[str, str]]:
-    url = server.urls[0].partition("?")[0] + "?sslmode=disable"
+    url = set_sslmode(server.urls[0], "disable")
     run_sql(url, case.schema)
     file = directory / case.file_name
     load = f"\\copy t from '{file}' (FORMAT {file.suffix[1:]})"
     for name, statement in {"COPY in": load, **case.statements}.items():
-        start_cpu = sum(measure_cpu_seconds(server.process_ids_by_role).values())
+        start_cpu = server.measure_total_cpu_seconds()
         start_time = time.monotonic()
         command = [*build_psql_command(url), "-c", statement]
         subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
         seconds = time.monotonic() - start_time
-        cpu_seconds = sum(measure_cpu_seconds(server.process_ids_by_role).values()) - start_cpu
+        cpu_seconds = server.measure_total_cpu_seconds() - start_cpu
         yield name, f"{seconds:.2f} ({cpu_seconds:.0f})"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    add_system_arguments(parser)
+    add_system_options(parser)
     parser.add_argument("--rows", type=parse_positive_integer, default=4_000_000)
     parser.add_argument("--filter", default="", help="a pattern for the names of the cases")
     arguments = parser.parse_args()

@@ -6,18 +6,23 @@ lists every round as "wall time (server CPU time)", in microseconds per operatio
 """
 
 import argparse
-import contextlib
 import functools
 import re
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from pathlib import Path
 
-import servers
-from compare_with_postgres import DEFAULT_BINARY, parse_positive_integer
+from commands import (
+    POSTGRES_BINARY_DIRECTORY,
+    BenchmarkError,
+    build_psql_command,
+    run_command,
+    set_sslmode,
+)
+from options import parse_positive_integer
 from scenarios import WALLET
-from servers import BenchmarkError, Server, build_psql_command, measure_cpu_seconds, run_command
+from servers import Server
+from system_comparison import add_system_options, print_table, start_server
 from wallet_pgbench import load_accounts
 
 # Takes a URL and the account count. Returns the number of operations and the seconds they took.
@@ -40,7 +45,7 @@ def read_accounts(statement: str, url: str, account_count: int) -> tuple[int, fl
 def run_pgbench(script: str, options: str, url: str, account_count: int) -> tuple[int, float]:
     duration_s = 3
     output = run_command(
-        servers.POSTGRES_BINARY_DIRECTORY / "pgbench", "-n", "--max-tries=10", f"-T{duration_s}",
+        POSTGRES_BINARY_DIRECTORY / "pgbench", "-n", "--max-tries=10", f"-T{duration_s}",
         f"-Daccount_count={account_count}", f"-f{WALLET.directory / script}.pgbench",
         *options.split(), url,
     )  # fmt: skip
@@ -48,7 +53,7 @@ def run_pgbench(script: str, options: str, url: str, account_count: int) -> tupl
 
 
 def connect_with_tls(url: str, account_count: int) -> tuple[int, float]:
-    return run_pgbench("balance", "-C", url.replace("=disable", "=require"), account_count)
+    return run_pgbench("balance", "-C", set_sslmode(url, "require"), account_count)
 
 
 CASES: dict[str, Case] = {
@@ -69,44 +74,18 @@ CASES: dict[str, Case] = {
 
 
 def run_cases(server: Server, account_count: int) -> Iterator[tuple[str, str]]:
-    url = server.urls[0].partition("?")[0] + "?sslmode=disable"
+    url = set_sslmode(server.urls[0], "disable")
     for name, run_case in CASES.items():
-        start_cpu = sum(measure_cpu_seconds(server.process_ids_by_role).values())
+        start_cpu = server.measure_total_cpu_seconds()
         operation_count, seconds = run_case(url, account_count)
-        cpu_seconds = sum(measure_cpu_seconds(server.process_ids_by_role).values()) - start_cpu
+        cpu_seconds = server.measure_total_cpu_seconds() - start_cpu
         wall_us, cpu_us = (1e6 * total / operation_count for total in (seconds, cpu_seconds))
         yield name, f"{float(f'{wall_us:.3g}'):g} ({float(f'{cpu_us:.3g}'):g})"
 
 
-def start_server(system: str, port: int) -> contextlib.AbstractContextManager[Server]:
-    if system == "postgres":
-        return servers.start_postgres(port, 2, {"shared_buffers": "1GB"})
-    return servers.start_snapshard(Path(system), port, group_count=4, coordinator_count=1)
-
-
-def add_system_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
-        "systems",
-        nargs="*",
-        default=["postgres", str(DEFAULT_BINARY)],
-        help='"postgres", or the path of a snapshard executable',
-    )
-    parser.add_argument("--rounds", type=parse_positive_integer, default=3)
-    parser.add_argument("--port", type=parse_positive_integer, default=25432)
-
-
-def print_table(systems: list[str], results: dict[tuple[str, str], list[str]]) -> None:
-    """`results` has the cells of all rounds, by case and system."""
-    print("| Case |", " | ".join(Path(system).name for system in systems), "|")
-    print("|---" * (len(systems) + 1) + "|")
-    for name in dict.fromkeys(name for name, _ in results):
-        cells = (", ".join(results[name, system]) for system in systems)
-        print(f"| {name} |", " | ".join(cells), "|")
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    add_system_arguments(parser)
+    add_system_options(parser)
     parser.add_argument("--accounts", type=parse_positive_integer, default=1_000_000)
     arguments = parser.parse_args()
 

@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """Times each statement of query_families.sql on two servers, and checks that the results agree."""
 
 import argparse
@@ -68,8 +69,9 @@ def main() -> None:
     print("| Statement | Snapshard, ms | PostgreSQL, ms | Ratio |\n|---|---:|---:|---:|")
     for name, statement in statements:
         if re.search(options.filter, name):
-            ours, theirs = compare_statement(connections, statement)
-            print(f"| {name} | {ours * 1e3:.2f} | {theirs * 1e3:.2f} | {ours / theirs:.1f} |")
+            seconds = compare_statement(connections, statement)
+            cells = " | ".join(f"{value * 1e3:.2f}" for value in seconds)
+            print(f"| {name} | {cells} | {seconds[0] / seconds[1]:.1f} |")
 
 
 if __name__ == "__main__":

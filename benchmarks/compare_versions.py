@@ -8,17 +8,16 @@ import re
 import shlex
 import subprocess
 import sys
-import tempfile
 import time
 from collections import Counter, defaultdict
-from typing import Any
+from pathlib import Path
 
-from servers import measure_cpu_seconds, run_command
+from commands import run_command
+from local_cluster import Json, start_cluster
+from processes import measure_cpu_seconds
 
-Node = dict[str, Any]
 
-
-def count_link_traffic(nodes: list[Node]) -> Counter[str]:
+def count_link_traffic(nodes: list[Json]) -> Counter[str]:
     """Returns the coordinators' TCP segments and bytes in both directions, by the peer's role."""
     roles = {node["link_address"]: node["role"] for node in nodes if node["role"] != "coordinator"}
     process_ids = {str(node["pid"]) for node in nodes if node["role"] == "coordinator"}
@@ -36,7 +35,7 @@ def count_link_traffic(nodes: list[Node]) -> Counter[str]:
     return totals
 
 
-def measure_rates(nodes: list[Node], duration_s: float) -> dict[str, float]:
+def measure_rates(nodes: list[Json], duration_s: float) -> dict[str, float]:
     """Returns microseconds of CPU, packets and bytes per second."""
     process_ids = defaultdict(list)
     for node in nodes:
@@ -57,7 +56,7 @@ def measure_rates(nodes: list[Node], duration_s: float) -> dict[str, float]:
     return {name: (last[name] - first[name]) / (last_time - first_time) for name in names}
 
 
-def run_load(wallet: list[str], nodes: list[Node], options: argparse.Namespace) -> bool:
+def run_load(wallet: list[str], nodes: list[Json], options: argparse.Namespace) -> bool:
     """Prints one line of results, and returns whether the verdict is `pass`."""
     start_time = int(time.time()) + options.connect_time
     timing = ["--start-at", start_time, "--warmup", options.warmup, "--duration", options.duration]
@@ -80,26 +79,16 @@ def run_load(wallet: list[str], nodes: list[Node], options: argparse.Namespace) 
 
 def run_version(version: str, options: argparse.Namespace) -> bool:
     binary, *cluster_options = shlex.split(version)
-    client = options.client or binary
-    with tempfile.TemporaryDirectory() as directory:
-
-        def run_cluster_command(verb: str, *arguments: str) -> str:
-            return run_command(binary, "cluster", verb, "--dir", directory, *arguments)
-
-        try:
-            run_cluster_command("up", *cluster_options, *shlex.split(options.cluster))
-            urls = " ".join(f"{url}?sslmode=disable" for url in run_cluster_command("url").split())
-            wallet = [client, "bench", "wallet", "--quiet", "--url", urls]
-            run_command(*wallet, "--load", "--accounts", options.accounts, "--duration", 0)
-            nodes = json.loads(run_cluster_command("status", "--json"))["nodes"]
-            verdicts = []
-            for load in options.load:
-                print(f"{version} | {load} |", end=" ")
-                verdicts.append(run_load([*wallet, *shlex.split(load)], nodes, options))
-                sys.stdout.flush()
-            return all(verdicts)
-        finally:
-            run_cluster_command("down")
+    with start_cluster(Path(binary), *cluster_options, *shlex.split(options.cluster)) as cluster:
+        cluster.load_wallet(options.accounts, options.client)
+        wallet = cluster.build_bench_command("--quiet", sslmode="disable", client=options.client)
+        nodes = cluster.list_nodes()
+        verdicts = []
+        for load in options.load:
+            print(f"{version} | {load} |", end=" ")
+            verdicts.append(run_load([*wallet, *shlex.split(load)], nodes, options))
+            sys.stdout.flush()
+        return all(verdicts)
 
 
 def main() -> int:
@@ -107,7 +96,7 @@ def main() -> int:
     parser.add_argument("versions", nargs="+", help="an executable and its `cluster up` options")
     parser.add_argument("--cluster", default="", help="`cluster up` options of all versions")
     parser.add_argument("--load", action="append", required=True, help="`bench wallet` options")
-    parser.add_argument("--client", help="the load generator's executable; default: the version's")
+    parser.add_argument("--client", type=Path, help="the load generator; default: the version")
     parser.add_argument("--accounts", type=int, default=1_000_000)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--connect-time", type=int, default=2, help="seconds before each load")

@@ -7,25 +7,16 @@ The exit status is 1 after a failed transaction or a wrong total, and 2 after an
 
 import argparse
 import contextlib
-import dataclasses
-import signal
 import statistics
 import sys
-import urllib.parse
-from pathlib import Path
 
+from commands import BenchmarkError, run_sql
+from options import add_cluster_options, add_integer_options, list_cluster_options
 from scenarios import SCENARIOS
-from servers import BenchmarkError, Server, run_sql, start_postgres, start_snapshard
+from servers import Server, start_postgres, start_snapshard
 from wallet_pgbench import RunResult, Workload, load_accounts, run_workload
 
 SYSTEMS = ["postgres", "snapshard"]
-DEFAULT_BINARY = Path(__file__).resolve().parent.parent / "build" / "release" / "snapshard"
-
-
-def parse_positive_integer(text: str) -> int:
-    if not text.isdigit() or int(text) == 0:
-        raise argparse.ArgumentTypeError(f"{text} is not a positive integer")
-    return int(text)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -34,7 +25,8 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--only", choices=SYSTEMS, help="run one system instead of both")
     parser.add_argument("--workload", choices=SCENARIOS, default="wallet", help="see scenarios.py")
-    for name, default, description in [
+    add_integer_options(
+        parser,
         ("--rounds", 1, "runs of each system, in alternation"),
         ("--accounts", 4_000_000, "number of accounts, at least 1000"),
         ("--duration", 20, "measured seconds"),
@@ -42,12 +34,8 @@ def parse_arguments() -> argparse.Namespace:
         ("--postgres-clients", 128, "connections to PostgreSQL"),
         ("--snapshard-clients", 1024, "connections to Snapshard, over all coordinators"),
         ("--threads", 16, "pgbench threads in total"),
-        ("--groups", 4, "Snapshard's data groups"),
-        ("--coordinators", 2, "Snapshard's coordinators"),
-        ("--event-loops", None, "of each coordinator; None is Snapshard's default"),
-        ("--port", 25432, "first of the loopback ports to use"),
-    ]:
-        parser.add_argument(name, type=parse_positive_integer, default=default, help=description)
+    )
+    add_cluster_options(parser)
     parser.add_argument(
         "--protocol", choices=["simple", "extended", "prepared"], default="prepared", help="-M"
     )
@@ -55,7 +43,6 @@ def parse_arguments() -> argparse.Namespace:
         "--sslmode", choices=["disable", "require"], default="disable", help="for both systems"
     )
     parser.add_argument("--shared-buffers", default="8GB", help="of each PostgreSQL node")
-    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY, help="snapshard executable")
     arguments = parser.parse_args()
     if arguments.accounts < 1000:
         parser.error("--accounts must be at least 1000")
@@ -64,21 +51,11 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def set_sslmode(url: str, sslmode: str) -> str:
-    parts = urllib.parse.urlsplit(url)
-    parameters = {**dict(urllib.parse.parse_qsl(parts.query)), "sslmode": sslmode}
-    query = urllib.parse.urlencode(parameters, quote_via=urllib.parse.quote)
-    return parts._replace(query=query).geturl()
-
-
 def start_system(
     system: str, arguments: argparse.Namespace
 ) -> contextlib.AbstractContextManager[Server]:
     if system == "snapshard":
-        return start_snapshard(
-            arguments.binary, arguments.port, arguments.groups, arguments.coordinators,
-            arguments.event_loops,
-        )  # fmt: skip
+        return start_snapshard(arguments.binary, *list_cluster_options(arguments))
     settings = {
         "shared_buffers": arguments.shared_buffers,
         "max_connections": str(arguments.postgres_clients + 20),
@@ -97,13 +74,14 @@ def measure_system(system: str, arguments: argparse.Namespace) -> RunResult:
         scenario=SCENARIOS[arguments.workload],
     )
     with start_system(system, arguments) as server:
-        urls = [set_sslmode(url, arguments.sslmode) for url in server.urls]
-        load_s = load_accounts(urls[0], workload.account_count, workload.scenario)
+        server = server.with_sslmode(arguments.sslmode)
+        url = server.urls[0]
+        load_s = load_accounts(url, workload.account_count, workload.scenario)
         print(f"{system}: loaded {workload.account_count} accounts in {load_s:.1f} s", flush=True)
-        run_sql(urls[0], f"VACUUM ANALYZE {workload.scenario.account_table}")
+        run_sql(url, f"VACUUM ANALYZE {workload.scenario.account_table}")
         if system == "postgres":
-            run_sql(urls[0], "CHECKPOINT")
-        return run_workload(dataclasses.replace(server, urls=urls), workload)
+            run_sql(url, "CHECKPOINT")
+        return run_workload(server, workload)
 
 
 def format_result(system: str, result: RunResult) -> str:
@@ -138,8 +116,6 @@ def format_headline(results: dict[str, list[RunResult]]) -> str:
 
 def main() -> int:
     arguments = parse_arguments()
-    # SIGTERM must stop the servers too.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     results: dict[str, list[RunResult]] = {}
     try:
         for system in ([arguments.only] if arguments.only else SYSTEMS) * arguments.rounds:

@@ -17,13 +17,9 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from local_cluster import (
-    Json,
-    LocalCluster,
-    add_cluster_arguments,
-    get_resident_size_mb,
-    start_loaded_cluster,
-)
+from local_cluster import Json, LocalCluster
+from processes import measure_resident_mib
+from wallet_cluster import add_wallet_options, start_loaded_cluster
 
 WARMUP_S = 5
 EVICTION_INTERVAL_S = 0.1
@@ -47,11 +43,15 @@ def repeat_in_background(action: Callable[[], None], interval_s: float) -> Itera
         thread.join()
 
 
-def evict_table_files(nodes: list[Json]) -> None:
+def list_table_files(nodes: list[Json]) -> Iterator[Path]:
     for node in nodes:
-        for path in Path(node["data_dir"], "store", "current").glob("*.sst"):
-            with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        yield from Path(node["data_dir"], "store", "current").glob("*.sst")
+
+
+def evict_table_files(nodes: list[Json]) -> None:
+    for path in list_table_files(nodes):
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def count_read_bytes(nodes: list[Json]) -> int:
@@ -112,20 +112,19 @@ def run_round(cluster: LocalCluster, options: argparse.Namespace, evicts: bool) 
         "reports": result["reports"],
         "disk_bytes_per_commit": (count_read_bytes(primaries) - start_byte_count) // commit_count,
         "threads_in_disk_wait": sampler.get_mean_counts(),
-        "max_rss_mb": max(get_resident_size_mb(node["pid"]) for node in data_nodes),
+        "max_rss_mb": max(measure_resident_mib([node["pid"]]) for node in data_nodes),
     }
 
 
 def load_table_files(cluster: LocalCluster) -> None:
-    for node in cluster.list_nodes():
-        for path in Path(node["data_dir"], "store", "current").glob("*.sst"):
-            with contextlib.suppress(FileNotFoundError):
-                path.read_bytes()
+    for path in list_table_files(cluster.list_nodes()):
+        with contextlib.suppress(FileNotFoundError):
+            path.read_bytes()
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    add_cluster_arguments(parser, account_count=40_000_000, cache_size_mb=32)
+    add_wallet_options(parser, account_count=40_000_000, cache_size_mb=32)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--duration", type=int, default=20, help="seconds of each run")
     parser.add_argument("--connections", type=int, default=256)

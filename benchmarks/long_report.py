@@ -20,13 +20,9 @@ import urllib.request
 from pathlib import Path
 from typing import TextIO
 
-from local_cluster import (
-    Json,
-    LocalCluster,
-    add_cluster_arguments,
-    get_resident_size_mb,
-    start_loaded_cluster,
-)
+from local_cluster import Json, LocalCluster
+from processes import measure_resident_mib
+from wallet_cluster import add_wallet_options, start_loaded_cluster
 
 WARMUP_S = 10
 MAX_WINDOW_S = 300
@@ -54,7 +50,7 @@ def get_metric(node: Json, name: str) -> float:
 def take_sample(cluster: LocalCluster, start_time: float) -> Json:
     nodes = [node for node in cluster.list_nodes() if node["state"] != "down"]
     data_nodes = [node for node in nodes if node["role"] == "data"]
-    sizes_mb = {node["name"]: get_resident_size_mb(node["pid"]) for node in nodes}
+    sizes_mb = {node["name"]: measure_resident_mib([node["pid"]]) for node in nodes}
     while True:
         # The log and the store remove directories while they are listed.
         with contextlib.suppress(FileNotFoundError):
@@ -157,7 +153,7 @@ def evaluate_checks(bench: Json, samples: list[Json], final_sample: Json) -> Jso
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    add_cluster_arguments(parser, account_count=4_000_000, cache_size_mb=128)
+    add_wallet_options(parser, account_count=4_000_000, cache_size_mb=128)
     parser.add_argument("--duration", type=int, default=3600, help="seconds")
     parser.add_argument("--rate", type=int, default=10_000, help="transactions per second")
     parser.add_argument("--connections", type=int, default=256)

@@ -1,19 +1,19 @@
 """Starts and stops the servers that the benchmarks compare. All listen on loopback only."""
 
 import contextlib
-import json
 import os
 import secrets
 import shutil
-import subprocess
-import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-POSTGRES_BINARY_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+from commands import POSTGRES_BINARY_DIRECTORY, BenchmarkError, run_command, run_sql, set_sslmode
+from local_cluster import start_cluster
+from processes import create_server_directory, measure_cpu_seconds
+
 STANDBY_TIMEOUT_S = 60
 
 # Durability is at its defaults: fsync, synchronous_commit and full_page_writes are on.
@@ -30,10 +30,6 @@ POSTGRES_SETTINGS = {
 }
 
 
-class BenchmarkError(Exception):
-    """A command failed, or a server did not behave as the benchmark requires."""
-
-
 @dataclass(frozen=True)
 class Server:
     """A running system. The descendants of a process belong to the same role."""
@@ -41,33 +37,11 @@ class Server:
     urls: list[str]
     process_ids_by_role: dict[str, list[int]]
 
+    def with_sslmode(self, sslmode: str) -> "Server":
+        return Server([set_sslmode(url, sslmode) for url in self.urls], self.process_ids_by_role)
 
-def run_command(*arguments: object, user: str | None = None, stdin_text: str = "") -> str:
-    """Returns the command's standard output. `user` is the operating system user that runs it."""
-    command = [str(argument) for argument in arguments]
-    result = subprocess.run(
-        command,
-        input=stdin_text,
-        capture_output=True,
-        text=True,
-        check=False,
-        user=user,
-        cwd="/" if user else None,
-    )
-    if result.returncode != 0:
-        raise BenchmarkError(
-            f"{command[0]} exited with status {result.returncode}: {result.stderr.strip()}"
-        )
-    return result.stdout
-
-
-def build_psql_command(url: str) -> list[str]:
-    """Returns a psql command that prints bare rows and exits at the first error."""
-    return [str(POSTGRES_BINARY_DIRECTORY / "psql"), "-XqAt", "-v", "ON_ERROR_STOP=1", "-d", url]
-
-
-def run_sql(url: str, sql: str) -> str:
-    return run_command(*build_psql_command(url), "-c", sql).strip()
+    def measure_total_cpu_seconds(self) -> float:
+        return sum(measure_cpu_seconds(self.process_ids_by_role).values())
 
 
 def get_postgres_user() -> str | None:
@@ -120,7 +94,7 @@ def wait_for_standbys(url: str, standby_count: int) -> None:
 def start_postgres(port: int, standby_count: int, settings: Mapping[str, str]) -> Iterator[Server]:
     """Runs a primary on `port` and standbys on the next ports. A commit waits for one standby."""
     with contextlib.ExitStack() as cleanup:
-        directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="postgres-")))
+        directory = cleanup.enter_context(create_server_directory("postgres-"))
         if user := get_postgres_user():
             shutil.chown(directory, user)
         password = secrets.token_hex(16)
@@ -142,52 +116,13 @@ def start_postgres(port: int, standby_count: int, settings: Mapping[str, str]) -
 
 
 @contextlib.contextmanager
-def start_snapshard(
-    binary: Path, port: int, group_count: int, coordinator_count: int, loop_count: int | None = None
-) -> Iterator[Server]:
-    """A `loop_count` of None leaves the event loops per coordinator at their default."""
-    loop_options = ["--event-loops", loop_count] if loop_count else []
-    with tempfile.TemporaryDirectory(prefix="snapshard-") as directory:
-
-        def run_cluster_command(verb: str, *arguments: object) -> str:
-            return run_command(binary, "cluster", verb, "--dir", f"{directory}/cluster", *arguments)
-
-        try:
-            run_cluster_command(
-                "up", "--groups", group_count, "--coordinators", coordinator_count, "--port", port,
-                *loop_options,
-            )  # fmt: skip
-            process_ids = defaultdict(list)
-            for node in json.loads(run_cluster_command("status", "--json"))["nodes"]:
-                role = node["role"]
-                if role != "coordinator":
-                    role += " primary" if node["state"] == "primary" else " standby"
-                process_ids[role].append(node["pid"])
-            yield Server(run_cluster_command("url").split(), dict(process_ids))
-        finally:
-            # If `up` has failed, there may be no cluster, and its error is the one to report.
-            with contextlib.suppress(BenchmarkError):
-                run_cluster_command("down")
-
-
-def measure_cpu_seconds(process_ids_by_role: Mapping[str, list[int]]) -> dict[str, float]:
-    """Returns each role's user and system time, including descendants that have exited."""
-    children = defaultdict(list)
-    tick_counts = {}
-    for stat_file in Path("/proc").glob("[0-9]*/stat"):
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            # proc(5): after the command name come state and ppid; utime to cstime are 14 to 17.
-            fields = stat_file.read_text().rpartition(")")[2].split()
-            process_id = int(stat_file.parent.name)
-            children[int(fields[1])].append(process_id)
-            tick_counts[process_id] = sum(map(int, fields[11:15]))
-
-    def count_ticks(process_id: int) -> int:
-        if process_id not in tick_counts:
-            raise BenchmarkError(f"process {process_id} has exited")
-        return tick_counts[process_id] + sum(map(count_ticks, children[process_id]))
-
-    return {
-        role: sum(map(count_ticks, process_ids)) / os.sysconf("SC_CLK_TCK")
-        for role, process_ids in process_ids_by_role.items()
-    }
+def start_snapshard(binary: Path, *cluster_options: object) -> Iterator[Server]:
+    """`cluster_options` are those of `snapshard cluster up`."""
+    with start_cluster(binary, *cluster_options) as cluster:
+        process_ids = defaultdict(list)
+        for node in cluster.list_nodes():
+            role = node["role"]
+            if role != "coordinator":
+                role += " primary" if node["state"] == "primary" else " standby"
+            process_ids[role].append(node["pid"])
+        yield Server(cluster.list_urls(), dict(process_ids))

@@ -8,13 +8,17 @@ to `snapshard bench wallet`. The exit status is 1 after a failed check or anothe
 import argparse
 import csv
 import json
-import re
-import signal
 import sys
-from pathlib import Path
 
-from compare_with_postgres import DEFAULT_BINARY, parse_positive_integer
-from servers import BenchmarkError, Server, run_command, start_snapshard
+from commands import BenchmarkError, run_command
+from local_cluster import LocalCluster, start_cluster
+from options import (
+    add_cluster_options,
+    add_integer_options,
+    list_cluster_options,
+    parse_positive_integer,
+)
+from processes import measure_resident_mib
 
 CLIENT_OPTIONS: dict[str, list[str]] = {"interactive": [], "pipelined": ["--pipeline"]}
 COLUMNS = [
@@ -35,64 +39,45 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument(
         "--clients", choices=CLIENT_OPTIONS, nargs="+", default=list(CLIENT_OPTIONS), help="series"
     )
-    for name, default, description in [
+    add_integer_options(
+        parser,
         ("--rounds", 1, "runs of each rate"),
         ("--accounts", 4_000_000, "number of accounts"),
         ("--connections", 4000, "client connections"),
-        ("--groups", 4, "data groups"),
-        ("--coordinators", 2, "coordinators"),
-        ("--event-loops", None, "event loops per coordinator"),
-        ("--port", 25432, "first of the loopback ports to use"),
-    ]:
-        parser.add_argument(name, type=parse_positive_integer, default=default, help=description)
-    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY, help="snapshard executable")
+    )
+    add_cluster_options(parser)
     return parser.parse_known_args()
 
 
-def measure_resident_mib(process_ids: list[int]) -> int:
-    statuses = "".join(Path(f"/proc/{pid}/status").read_text() for pid in process_ids)
-    return sum(map(int, re.findall(r"VmRSS:\s*(\d+) kB", statuses))) // 1024
-
-
-def measure_rate(command: list[object], server: Server, rate: int) -> list[object]:
+def measure_rate(command: list[str], cluster: LocalCluster, rate: int) -> list[object]:
     """Returns the values of COLUMNS after `series`. Memory is measured after the run."""
     result = json.loads(run_command(*command, "--rate", rate, "--json"))
     for warning in result["warnings"]:
         print(f"WARNING at {rate}/s: {warning}", file=sys.stderr)
     latency_ms = result["types"]["transfer"]["latency_ms"]
-    mib_by_role = {
-        role: measure_resident_mib(process_ids)
-        for role, process_ids in server.process_ids_by_role.items()
-    }
-    coordinator_mib = mib_by_role.pop("coordinator")
+    nodes = cluster.list_nodes()
+    coordinator_mib = measure_resident_mib(n["pid"] for n in nodes if n["role"] == "coordinator")
+    other_nodes_mib = measure_resident_mib(n["pid"] for n in nodes if n["role"] != "coordinator")
     return [
         rate, round(result["tps"]), latency_ms["p50"], latency_ms["p99"],
         round(100 * result["conflict_rate"], 2), result["failed"], result["unsent"],
-        coordinator_mib, sum(mib_by_role.values()),
+        coordinator_mib, other_nodes_mib,
     ]  # fmt: skip
 
 
 def main() -> None:
     arguments, wallet_options = parse_arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the cluster.
     writer = csv.writer(sys.stdout, lineterminator="\n")
     writer.writerow(COLUMNS)
     for series in arguments.clients * arguments.rounds:
-        with start_snapshard(
-            arguments.binary,
-            arguments.port,
-            arguments.groups,
-            arguments.coordinators,
-            arguments.event_loops,
-        ) as server:
-            urls = " ".join(url.partition("?")[0] + "?sslmode=disable" for url in server.urls)
-            command = [arguments.binary, "bench", "wallet", "--url", urls, "--quiet"]
-            command += ["--accounts", arguments.accounts]
-            run_command(*command, "--load", "--duration", 0)
-            command += ["--connections", arguments.connections]
-            command += CLIENT_OPTIONS[series] + wallet_options
+        with start_cluster(arguments.binary, *list_cluster_options(arguments)) as cluster:
+            cluster.load_wallet(arguments.accounts)
+            command = cluster.build_bench_command(
+                "--quiet", "--accounts", arguments.accounts, "--connections", arguments.connections,
+                *CLIENT_OPTIONS[series], *wallet_options, sslmode="disable",
+            )  # fmt: skip
             for rate in arguments.rates:
-                writer.writerow([series, *measure_rate(command, server, rate)])
+                writer.writerow([series, *measure_rate(command, cluster, rate)])
                 sys.stdout.flush()
 
 

@@ -11,9 +11,10 @@ import sys
 import tempfile
 from pathlib import Path
 
-from compare_with_postgres import set_sslmode
+from commands import BenchmarkError, run_command, run_sql
+from options import add_port_option
 from scenarios import BENCHMARK_DIRECTORY, SCENARIOS
-from servers import BenchmarkError, Server, run_command, run_sql, start_snapshard
+from servers import Server, start_snapshard
 from wallet_pgbench import Workload, load_accounts, run_workload
 
 ACCOUNT_COUNT = 200_000
@@ -31,8 +32,7 @@ def run_scenario(server: Server, name: str) -> None:
     run_sql(server.urls[0], f"COPY {scenario.account_table} TO STDOUT")
     for protocol, sslmode, duration_s in RUNS[name]:
         workload = Workload(ACCOUNT_COUNT, 128, 4, protocol, 2, duration_s, scenario)
-        urls = [set_sslmode(url, sslmode) for url in server.urls]
-        if not run_workload(Server(urls, server.process_ids_by_role), workload).is_correct():
+        if not run_workload(server.with_sslmode(sslmode), workload).is_correct():
             raise BenchmarkError(f"{name} with protocol {protocol} gave a wrong result")
 
 
@@ -40,11 +40,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="built with the preset `instrumented`")
     parser.add_argument("output", type=Path)
-    parser.add_argument("--port", type=int, default=25432, help="first of the loopback ports")
+    add_port_option(parser)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="profile-") as directory:
         os.environ["LLVM_PROFILE_FILE"] = f"{directory}/%p.profraw"
-        with start_snapshard(arguments.binary, arguments.port, 4, 2, loop_count=2) as server:
+        topology = ["--groups", 4, "--coordinators", 2, "--event-loops", 2]
+        with start_snapshard(arguments.binary, "--port", arguments.port, *topology) as server:
             for name in RUNS:
                 run_scenario(server, name)
             # With the same server on both sides, this only runs each family of statements.

@@ -12,16 +12,16 @@ from dataclasses import dataclass
 from decimal import Decimal
 from pathlib import Path
 
-from scenarios import INITIAL_BALANCE, WALLET, Scenario
-from servers import (
+from commands import (
     POSTGRES_BINARY_DIRECTORY,
     BenchmarkError,
-    Server,
     build_psql_command,
-    measure_cpu_seconds,
     run_command,
     run_sql,
 )
+from processes import measure_cpu_seconds
+from scenarios import INITIAL_BALANCE, WALLET, Scenario
+from servers import Server
 
 # pgbench's log names a script by its index in Scenario.script_weights.
 TRANSFER_SCRIPT_INDEX = 0

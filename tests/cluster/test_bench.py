@@ -20,7 +20,8 @@ from support.ports import reserve_ports
 
 BENCHMARK_DIRECTORY = REPOSITORY / "benchmarks"
 sys.path.insert(0, str(BENCHMARK_DIRECTORY))
-from servers import Server, run_sql, start_postgres  # noqa: E402
+from commands import run_sql  # noqa: E402
+from servers import Server, start_postgres  # noqa: E402
 from wallet_pgbench import Workload, load_accounts, run_workload  # noqa: E402
 
 ACCOUNT_COUNT = 2000
