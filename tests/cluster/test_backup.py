@@ -14,7 +14,7 @@ from support.wallet import ACCOUNT_COUNT, INITIAL_BALANCE, read_totals, run_tran
 
 SCHEMA_FILE = Path(__file__).parent / "data/backup_schema.sql"
 RELATIONS = ["currencies", "customers", '"odd ""schema"."Order"', "duplicates", "empty", "summary",
-             "casts"]
+             "casts", "special_syntax"]
 SEQUENCES = ["unused", "restarted", "countdown", "not_called", "customers_id_seq"]
 
 

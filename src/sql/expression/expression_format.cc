@@ -2,6 +2,7 @@
 
 #include "sql/expression/expression.h"
 #include "sql/functions/registry.h"
+#include "sql/parser/parser.h"
 #include "sql/types/text.h"
 
 namespace snapshard::sql {
@@ -10,25 +11,29 @@ namespace {
 using enum ExpressionKind;
 
 std::string FormatConstant(const Value& value, Type type) {
-  if (value.IsNull()) return fmt::format("NULL::{}", type.ToString());
+  if (value.IsNull()) return fmt::format("NULL::{}", type.ToSql());
   if (type.Is(TypeId::kBool)) return value.AsBool() ? "true" : "false";
   std::string text = FormatValue(type, value);
   const bool is_literal_of_type =
       type.Is(TypeId::kInt4) || (type.Is(TypeId::kNumeric) && text.find('.') != std::string::npos);
   if (is_literal_of_type && IsDigit(text[0])) return text;
   if (type.Is(TypeId::kUnknown)) return QuoteText(text, '\'');
-  return fmt::format("{}::{}", QuoteText(text, '\''),
-                     type == TypeId::kBpchar ? "bpchar" : type.ToString());
+  return fmt::format("{}::{}", QuoteText(text, '\''), type.ToSql());
 }
 
-std::string FormatCall(const std::string& name, const std::vector<std::string>& arguments) {
-  if (name == kSubscriptFunctionName) return fmt::format("{}[{}]", arguments[0], arguments[1]);
-  if (name == kSliceFunctionName) {
-    return fmt::format("{}[{}:{}]", arguments[0], arguments[1], arguments[2]);
+std::string FormatList(std::string_view name, const std::vector<std::string>& arguments) {
+  return fmt::format("{}({})", name, fmt::join(arguments, ", "));
+}
+
+std::string FormatCall(const Expression& call, const std::vector<std::string>& arguments) {
+  const std::string& name = call.function.definition->name;
+  if (name == kSubscriptFunctionName || name == kSliceFunctionName) {
+    const bool is_column = call.arguments[0]->kind == kColumn;
+    return fmt::format("{}[{}]", is_column ? arguments[0] : FormatList("", {arguments[0]}),
+                       fmt::join(std::span(arguments).subspan(1), ":"));
   }
-  if (IsLetter(name[0]) || name[0] == '_') {
-    return fmt::format("{}({})", name, fmt::join(arguments, ", "));
-  }
+  // A keyword such as extract or current_user has a syntax of its own unless it is quoted.
+  if (IsLetter(name[0]) || name[0] == '_') return FormatList(QuoteIdentifier(name), arguments);
   if (arguments.size() == 1) return fmt::format("({} {})", name, arguments[0]);
   return fmt::format("({} {} {})", arguments[0], name, arguments[1]);
 }
@@ -86,7 +91,7 @@ class Formatter {
       case kParameter:
         return fmt::format("${}", uint64_t{node.index} + 1);
       case kCast:
-        return fmt::format("({})::{}", arguments[0], node.type.ToString());
+        return fmt::format("({})::{}", arguments[0], node.type.ToSql());
       case kRowComparison:
         return FormatRowComparison(name, arguments);
       case kIsDistinct:
@@ -102,18 +107,20 @@ class Formatter {
       case kCase:
         return FormatCase(arguments);
       case kCoalesce:
-        return FormatCall("COALESCE", arguments);
+        return FormatList("COALESCE", arguments);
       case kAny:
       case kAll:
         return fmt::format("({} {} {} ({}))", arguments[0], name, node.kind == kAny ? "ANY" : "ALL",
                            arguments[1]);
       case kArray:
         return fmt::format("ARRAY[{}]{}", fmt::join(arguments, ", "),
-                           arguments.empty() ? "::" + node.type.ToString() : "");
+                           arguments.empty() ? "::" + node.type.ToSql() : "");
       case kRow:
-        return FormatCall("ROW", arguments);
+        return FormatList("ROW", arguments);
+      case kCall:
+        return FormatCall(node, arguments);
       default:
-        return FormatCall(name, arguments);
+        return fmt::format("({} {} {})", arguments[0], name, arguments[1]);
     }
   }
 

@@ -32,10 +32,7 @@ OptionalText FormatTypeName(const Value& oid, const Value& modifier) {
   if (!type) return oid.AsInteger() == 0 ? "-" : "???";
   if (modifier.IsNull()) return type->ToString();
   type->modifier = static_cast<int32_t>(std::max<int64_t>(modifier.AsInteger(), Type::kNoModifier));
-  // "character" alone would mean character(1).
-  if (type->id == kBpchar && type->modifier == Type::kNoModifier)
-    return type->is_array ? "bpchar[]" : "bpchar";
-  return type->ToString();
+  return type->ToSql();
 }
 
 OptionalText DescribeIndex(const FunctionCall& call) {

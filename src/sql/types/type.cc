@@ -142,6 +142,11 @@ std::string Type::ToString() const {
   return is_array ? text + "[]" : text;
 }
 
+std::string Type::ToSql() const {
+  if (id != kBpchar || modifier != kNoModifier) return ToString();
+  return is_array ? "bpchar[]" : "bpchar";
+}
+
 void Type::EncodeTo(Encoder& encoder) const { encoder.Write(std::tie(id, is_array, modifier)); }
 
 void Type::DecodeFrom(Decoder& decoder) {

@@ -127,6 +127,8 @@ struct Type {
   bool IsObjectReference() const;
   // As format_type(): "numeric(18,2)", "character varying(5)[]".
   std::string ToString() const;
+  // The same, but "bpchar" without a modifier, since "character" parses as character(1).
+  std::string ToSql() const;
 
   bool operator==(const Type&) const = default;
   void EncodeTo(Encoder& encoder) const;

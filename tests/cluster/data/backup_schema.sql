@@ -71,6 +71,12 @@ CREATE TABLE casts (
 );
 CREATE UNIQUE INDEX ON casts ((created::date));
 INSERT INTO casts VALUES ('2026-03-01 10:00', 2.5, '7');
+CREATE TABLE special_syntax (
+    author text DEFAULT current_user, day date CHECK (extract(year FROM day) > 2000),
+    path text CHECK (position('/' IN path) > 0 AND (string_to_array(path, '/'))[1] <> ''),
+    currency char(3) CHECK (currency = ANY ('{EUR,JPY}'))
+);
+INSERT INTO special_syntax VALUES (DEFAULT, '2026-03-01', 'a/b', 'EUR');
 
 CREATE VIEW summary AS SELECT 1::bigint AS customer_count;
 CREATE VIEW emails (address) AS SELECT email FROM customers WHERE score < 0;

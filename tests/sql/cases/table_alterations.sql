@@ -130,3 +130,13 @@ ALTER TABLE casts ALTER flag TYPE int USING flag + 1;
 INSERT INTO casts (id, created, flag) VALUES (1, '2026-03-01 10:00', 1) RETURNING whole;
 INSERT INTO casts (id, created, flag) VALUES (2, '2026-03-01 11:00', 1);
 INSERT INTO casts (id, created, flag) VALUES (3, '2026-03-02 10:00', 0);
+
+-- So does syntax whose function has a keyword for a name, a subscript, and char without a length.
+CREATE TABLE syntax (
+    day date CHECK (extract(year FROM day) > 2000), currency char(3) CHECK (currency = ANY ('{EUR}')),
+    path varchar(9) CHECK (position('/' IN path) > 0 AND (string_to_array(path, '/'))[1] <> ''));
+ALTER TABLE syntax ALTER day TYPE timestamp, ALTER currency TYPE char(4), ALTER path TYPE text;
+INSERT INTO syntax VALUES ('2026-03-01', 'EUR', 'a/b');
+INSERT INTO syntax VALUES ('1999-03-01', 'EUR', 'a/b');
+INSERT INTO syntax VALUES ('2026-03-01', 'E', 'a/b');
+INSERT INTO syntax VALUES ('2026-03-01', 'EUR', '/b');
