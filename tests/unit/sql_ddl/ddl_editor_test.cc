@@ -198,7 +198,7 @@ TEST(DdlEditorTest, FormatsDefinitionsWithCurrentNames) {
       ALTER TABLE t RENAME b TO "B"; ALTER TABLE u RENAME TO w; ALTER TABLE t_a_seq RENAME TO "S")"));
   const TableDefinition& table = *database.Find("t").table;
   EXPECT_EQ(FormatStoredExpression(*database.catalog, database.access, table,
-                                   table.columns[0].default_value),
+                                   table.columns[0].GetWrittenDefault()),
             R"(nextval('"S"'::regclass))");
   const std::string query =
       FormatViewQuery(*database.catalog, database.access, *database.Find("v").view);
