@@ -56,6 +56,23 @@ machine, conflicts at 8,000 connections were 5.0%, against 1.1% with 64 and 0.3%
 
 The limit of 1,024 running statements stays. With 256 there was no difference beyond the noise, and it would throttle a cluster with slow round trips.
 
+### Open loop on an idle machine
+
+cc41504, the same 32 cores and cluster, two sweeps of each kind of client. Every check passed, and nothing failed. [The rows](../docs/figures/latency-one-machine.csv) are
+[plotted](../docs/figures/latency-one-machine.svg). The peak is the best rate of a sweep. Each run measured only 3 s.
+
+```sh
+benchmarks/sweep_load.py --rates 30000 60000 100000 160000 360000 720000 --connections 6000 --threads 8 --warmup 1 --duration 3 --rounds 2
+```
+
+| Clients | Peak tps | Goodput at 360,000/s | At 720,000/s |
+|---|---|---|---|
+| Interactive | 115,645, 125,151 | 97, 95% | 100, 93% |
+| Pipelined | 166,078, 169,586 | 100, 100% | 92, 94% |
+
+The coordinators together had 110 to 144 MiB at any rate, and the other nodes 0.8 to 1.3 GiB. Load B is not throttled: 60,000/s on 30,000 connections gave 59,600 tps with 22,527
+in flight and nothing unsent. Its transfer p99 beyond the pause was 182 ms.
+
 ### Open loop on a shared machine
 
 2 groups, 2 coordinators of one loop, 11 reserved cores, e752f57 with 16 per turn. The peak is a closed loop of 1,000 or 1,500 connections. Multiples of it were then offered through

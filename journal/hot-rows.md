@@ -97,6 +97,16 @@ invalid, because another of my scripts stopped its cluster.)
 The other transfers' p99 without and with `--merchant-rate 50`, in alternation: 39 and 55, 23 and 14, 14 and 12 ms. An earlier series had 84 and 51, 26 and 70, 46 and
 30 ms. No effect shows, but the shared machine's noise would hide a small one.
 
+On an otherwise idle machine with 32 cores (cc41504; 4 groups, 2 coordinators, 4 million accounts, load A at 60,000/s on 1,000 connections):
+
+| | Result |
+|---|---|
+| Other transfers' p99 without a merchant | 60, 49, 50 ms |
+| With `--merchant-rate 50`, alternating with those | 45, 49, 48 ms |
+| One-row maximum, with `--merchant-rate 5000` | 158, 135, 162/s |
+| The same with 256 merchant connections | 180/s |
+| Without other load | 618/s |
+
 **Thousands of waiters on one row do cost throughput.** Every change of a row's holders judges all its waiters again. With `--hot-accounts 1 --pipeline`, 200 and 4,000
 connections gave 4,102 and 2,098 tps. 9a3d475 skips the walks that cannot change a verdict, and gave 5,524 and 2,485 (one run each, so the gain is not established). A separate
 list for the waiters that hold other locks, which alone can die, would make the rest constant. Not built.
