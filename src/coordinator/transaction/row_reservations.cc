@@ -31,7 +31,7 @@ Task<Status> RowReservations::Acquire(TransactionId age) {
       continue;
     }
     Release();
-    const Status status = version.GetStatus();
+    const Status& status = version.GetStatus();
     const bool is_held_by_older_transaction = status.HasCode(sql_state::kObjectInUse);
     if (is_held_by_older_transaction && index > 0) {
       // Wait-die allows that wait only without reservations, so the row has to come first.
