@@ -62,3 +62,4 @@ those of their day; [docs](../docs) has the current ones.
 - [The full topology on one machine](full-topology-on-one-machine.md)
 - [Continuous integration within 15 minutes](continuous-integration.md)
 - [Design review of the source outside `src/sql`](design-review.md)
+- [Design review of `src/sql`, the benchmarks and the scripts](design-review-sql.md)
