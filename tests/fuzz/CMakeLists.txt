@@ -1,3 +1,8 @@
+# libFuzzer links the static libstdc++ before ThreadSanitizer's runtime. Both define __cxa_guard_*.
+if(CMAKE_CXX_FLAGS MATCHES "-fsanitize=thread")
+  add_link_options(LINKER:--allow-multiple-definition)
+endif()
+
 # Defines a libFuzzer executable, and a test that runs it for a fixed seed and `run_count` inputs.
 function(snapshard_add_fuzzer name run_count)
   add_executable(${name} ${name}.cc)
