@@ -34,11 +34,11 @@ package: build
 # Rewrites the profile that guides the optimization of the release preset.
 profile:
 	$(MAKE) build PRESET=instrumented
-	scripts/install-packages test profile
+	scripts/install-packages test llvm
 	benchmarks/train_profile.py build/instrumented/snapshard cmake/snapshard.profdata
 
 test: configure
-	scripts/install-packages test
+	scripts/install-packages test $(if $(filter asan tsan,$(PRESET)),llvm)
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure
 	SNAPSHARD_BINARY=$(BINARY) /usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --dist loadfile
