@@ -136,8 +136,8 @@ def test_tls_is_required_from_any_address_but_loopback(tmp_path):
         psql -XAt "$url&sslmode=disable" -c "SELECT 'permitted'"
     """
     output = subprocess.check_output(
-        ["unshare", "--map-root-user", "--net", "--pid", "--kill-child", "bash", "-ec", script,
-         BINARY], cwd=tmp_path, text=True, timeout=300)
+        ["unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc",
+         "bash", "-ec", script, BINARY], cwd=tmp_path, text=True, timeout=300)
     first_line, *refusal, last_line = output.splitlines()
     assert (first_line, last_line) == ("encrypted", "permitted")
     assert "FATAL" in refusal[0] and "TLS" in refusal[0]
