@@ -5,6 +5,20 @@ import pytest
 
 from support.cluster import run_cluster
 from support.postgresql import run_postgresql
+from support.sanitizers import collect_sanitizer_reports
+
+
+@pytest.fixture(scope="session")
+def sanitizer_reports():
+    with collect_sanitizer_reports() as reports:
+        yield reports
+
+
+@pytest.fixture(autouse=True)
+def check_sanitizer_reports(sanitizer_reports):
+    """Fails the test during which a process wrote a report."""
+    yield
+    sanitizer_reports.assert_no_new_reports()
 
 
 @pytest.fixture

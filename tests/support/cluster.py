@@ -113,9 +113,8 @@ class Cluster:
         shutil.rmtree(self.directory / "data", ignore_errors=True)
         for log_file in self.directory.glob("logs/*.log"):
             text = log_file.read_text(errors="replace")
-            for marker in ("received at time=", "Sanitizer", "runtime error:"):
-                index = text.find(marker)
-                assert index < 0, f"{log_file}:\n{text[max(index - 500, 0):index + 5000]}"
+            index = text.find("received at time=")
+            assert index < 0, f"{log_file}:\n{text[max(index - 500, 0):index + 5000]}"
 
 
 @contextlib.contextmanager
