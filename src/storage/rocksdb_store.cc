@@ -11,6 +11,7 @@
 #include <array>
 #include <atomic>
 #include <cstdio>
+#include <future>
 #include <optional>
 #include <thread>
 #include <vector>
@@ -325,9 +326,9 @@ class RocksDbStore final : public KeyValueStore {
         size < (keyspace == Keyspace::kHistory ? 1 : kMinReclaimedSize)) {
       return;
     }
-    reclamation_ =
-        std::jthread([this, family, range, previous = std::move(reclamation_)]() mutable {
-          if (previous.joinable()) previous.join();
+    std::packaged_task<void()> task(
+        [this, family, range, previous = std::move(reclamation_)]() mutable {
+          if (previous.valid()) previous.get();
           rocksdb::CompactRangeOptions options;
           options.exclusive_manual_compaction = false;
           options.canceled = &is_closing_;
@@ -336,6 +337,9 @@ class RocksDbStore final : public KeyValueStore {
           // After a failure that matters, the next write fails too.
           database_->CompactRange(options, family, &begin, &end).PermitUncheckedError();
         });
+    reclamation_ = task.get_future();
+    // A joinable thread would keep its stack until the next reclamation, which may never come.
+    std::thread(std::move(task)).detach();
   }
 
   Status ConvertStatus(const rocksdb::Status& status) {
@@ -365,7 +369,7 @@ class RocksDbStore final : public KeyValueStore {
 
   void Close() {
     is_closing_ = true;
-    reclamation_ = {};
+    if (reclamation_.valid()) reclamation_.get();
     is_closing_ = false;
     for (rocksdb::ColumnFamilyHandle* family : families_) {
       CHECK(database_->DestroyColumnFamilyHandle(family).ok());
@@ -380,7 +384,7 @@ class RocksDbStore final : public KeyValueStore {
   std::unique_ptr<rocksdb::DB> database_;
   Families families_;  // Indexed by Keyspace.
   std::atomic<bool> is_closing_ = false;
-  std::jthread reclamation_;  // The last of a chain.
+  std::future<void> reclamation_;  // The last of a chain.
 };
 
 }  // namespace
