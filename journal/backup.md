@@ -84,3 +84,30 @@ that difference, and alone the export took 0.85-0.95 s against 0.60-0.77 s.
 A large `SELECT` had no pause, and formatted a chunk of every group in one turn. It now yields after each 64 KiB. With `SELECT *` of all accounts back to
 back, transfer p99 was 10.5, 13.8 and 15.0 ms before, and 10.6, 9.1 and 8.4 ms after. The versions differed in other changes too, and the backup gained
 as much from those, so the yield's own gain is not established. A million rows alone took 0.5 s either way.
+
+## Definitions that did not survive a restore
+
+[A review](design-review-sql.md) found three bugs in the printing of stored expressions by reading, which suggested more.
+`tests/cluster/test_backup_round_trip.py` now puts about 130 expressions into a default, a view and, where they are allowed, a check, a generated column
+and a partial expression index, beside a schema of unusual objects. After a restore it inserts a row on both sides, and compares rows, views, the
+backup's steps and `information_schema.columns`. The steps alone would not do, since both sides can be wrong alike. Each check asserts the value of its
+expression, so a changed meaning fails the restore. The test takes 4 to 8 s on a shared machine. These cases failed with the earlier program:
+
+| Definition | Result | Fix |
+|---|---|---|
+| An operand of more than 1,000 bytes in `BETWEEN`, `NULLIF`, `CASE x WHEN`, or `IN` with arrays | Printed as `...`: a syntax error | The printer recognizes the construct by its bound form, and prints the operand once |
+| `DEFAULT NULLIF(nextval('s'), 0)`, or `CASE nextval('s') % 2 WHEN` | **No error**, but the restored default drew several values | The same |
+| A column of type `bpchar` without a length | Restored as `character(1)`, so longer rows failed to load | `Type::ToSql()` |
+| `CHECK (to_jsonb(t) ? 'a')` | Printed as `ROW(a, b)`, without field names, so rows failed to load | Printed as the table's name |
+| A view with `TABLE t`, `ONLY (t)` or `public.t.a`, after a column of `t` was added or renamed | The subquery that replaces `t` is invalid there | `ReplaceRelationNames` rewrites that syntax too |
+
+Marking the construct in the bound node was the alternative to recognizing it. That changes the stored format and misses existing definitions. A body
+that the planner has changed is not recognized, and `EXPLAIN` shows it as `LET VALUE = ... IN ...`. Stored expressions never pass through the planner.
+
+Three expressions come back equivalent but with another text (`- 3`, a cast of `ARRAY[...]`, `NULL IS DISTINCT FROM NULL`). For those the test compares
+only behavior.
+
+Not fixed, and listed in [the operations guide](../docs/operations.md#backup-and-restore): `regclass` literals in views, indexes and generated columns
+(the dump does not order by them, and a view does not record them); whole-row references after a change of columns (SQL cannot name the old row); and
+printed text that exceeds the limit on nesting (seen with 300 nested `IS NOT DISTINCT FROM`). The test also found a bug outside backups, which is open: a
+view that writes `public.t.a` fails in the source cluster once `t` moves to another schema.

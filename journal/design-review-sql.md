@@ -45,16 +45,9 @@ differed.
 where a server's directory is created. Checked once with `client_paths.py` on both systems; there
 is no test of it.
 
-## One bug that is open
-
-`BETWEEN`, `NULLIF` and `CASE x WHEN` are bound as comparisons that share an operand, and the
-printer repeats that operand. To keep nested ones from growing exponentially, it prints `...` for
-an operand of more than 1,000 bytes. That suits `EXPLAIN`, but not a stored expression. With
-`CHECK ((n + n + ... + n) BETWEEN 0 AND 9)` of 400 terms, the backup succeeded and the restore
-stopped with a syntax error. Views keep their text and are not affected.
-
-The fix is to print the original construct, with its operand once. It did not fit before the final
-checks. [The operations guide](../docs/operations.md#backup-and-restore) states the fault.
+**A long operand of `BETWEEN`, `NULLIF` or `CASE x WHEN` was printed as `...`**, so that the backup
+succeeded and the restore stopped with a syntax error. [The backup's journal](backup.md#definitions-that-did-not-survive-a-restore)
+has the fix, and the further bugs that a round-trip test then found.
 
 ## What else was changed
 

@@ -15,6 +15,26 @@ bool IsRelationConstant(const Expression& node) {
          !node.value.IsNull();
 }
 
+// Whether `node` is what a reference to the whole row of `table` is bound as. ROW(...) would lose
+// the names of its fields.
+bool IsWholeRow(const TableDefinition& table, const Expression& node) {
+  if (node.kind != ExpressionKind::kRow || node.value.IsNull()) return false;
+  std::vector<std::string_view> column_names;
+  for (const ColumnDefinition& column : table.columns) {
+    if (!column.is_dropped) column_names.emplace_back(column.name);
+  }
+  return std::ranges::equal(column_names, node.value.AsArray().elements, {}, {},
+                            [](const Value& name) { return name.AsString(); });
+}
+
+// A column hides the bare name, and ROW(name.*) expands to the columns.
+std::string FormatWholeRow(const TableDefinition& table) {
+  const bool is_hidden = std::ranges::any_of(table.columns, [&](const ColumnDefinition& column) {
+    return !column.is_dropped && column.name == table.name;
+  });
+  return QuoteIdentifier(table.name) + (is_hidden ? ".*" : "");
+}
+
 // Returns a select list that presents the relation's columns as the view knows them, or an empty
 // string if they are unchanged.
 std::string FormatOriginalColumns(const Relation& relation, const ViewReference& reference) {
@@ -45,7 +65,9 @@ std::string FormatOriginalColumns(const Relation& relation, const ViewReference&
 
 std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& access,
                                    const TableDefinition& table, const ExpressionPtr& expression) {
+  const auto whole_row_position = static_cast<uint32_t>(table.columns.size());
   const ExpressionPtr renamed = RewriteExpression(expression, [&](const ExpressionPtr& node) {
+    if (IsWholeRow(table, *node)) return MakeColumn(whole_row_position, node->type);
     if (!IsRelationConstant(*node)) return ExpressionPtr();
     const auto id = static_cast<ObjectId>(node->value.AsInteger());
     const Relation relation = catalog.FindRelation(id);
@@ -53,30 +75,32 @@ std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& 
     return MakeConstant(Value::FromNamedOid(id, FormatRelationName(catalog, access, relation)),
                         node->type);
   });
-  return FormatExpression(*renamed, [&](ColumnPosition position) {
+  return FormatExpression(*renamed, [&](uint32_t position) {
+    if (position == whole_row_position) return FormatWholeRow(table);
     return QuoteIdentifier(table.columns[position].name);
   });
 }
 
 std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
                             const ViewDefinition& view) {
-  std::vector<ViewReference> references = view.references;
-  std::ranges::sort(references, std::greater(), &ViewReference::text_offset);
-  std::string text = view.query_text;
-  for (const ViewReference& reference : references) {
+  std::vector<RelationReplacement> replacements;
+  replacements.reserve(view.references.size());
+  for (const ViewReference& reference : view.references) {
     const Relation relation = catalog.FindRelation(reference.relation_id);
-    std::string replacement = FormatRelationName(catalog, access, relation);
+    std::string text = FormatRelationName(catalog, access, relation);
     const std::string columns = FormatOriginalColumns(relation, reference);
-    if (!columns.empty()) replacement = fmt::format("(SELECT {} FROM {})", columns, replacement);
-    if (!reference.implicit_alias.empty() &&
-        (!columns.empty() || reference.implicit_alias != relation.GetName())) {
-      replacement += " " + QuoteIdentifier(reference.implicit_alias);
-    }
-    const size_t name_size =
-        GetQualifiedNameSize(std::string_view(text).substr(reference.text_offset));
-    text.replace(reference.text_offset, name_size, replacement);
+    if (!columns.empty()) text = fmt::format("(SELECT {} FROM {})", columns, text);
+    const bool needs_alias = !reference.implicit_alias.empty() &&
+                             (!columns.empty() || reference.implicit_alias != relation.GetName());
+    if (needs_alias) text += " " + QuoteIdentifier(reference.implicit_alias);
+    replacements.push_back(
+        {.offset = reference.text_offset,
+         .text = std::move(text),
+         .is_name = columns.empty() && !needs_alias,
+         .implicit_alias = reference.implicit_alias,
+         .schema_name = catalog.Find<SchemaDefinition>(relation.GetOwnedObject().schema_id)->name});
   }
-  return text;
+  return ReplaceRelationNames(view.query_text, replacements);
 }
 
 bool UsesColumn(const ExpressionPtr& expression, ColumnPosition position) {

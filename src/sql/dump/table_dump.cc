@@ -44,7 +44,7 @@ class TableDumper {
     const ColumnDefinition& column = table_.columns[position];
     const std::string name = QuoteIdentifier(column.name);
     std::string text =
-        fmt::format("{} {}{}", name, column.type.ToString(), column.is_not_null ? " NOT NULL" : "");
+        fmt::format("{} {}{}", name, column.type.ToSql(), column.is_not_null ? " NOT NULL" : "");
     if (column.identity != IdentityKind::kNone) {
       text += FormatIdentity(position);
     } else if (column.is_generated) {

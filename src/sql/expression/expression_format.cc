@@ -1,5 +1,7 @@
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
 #include "sql/expression/expression.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
@@ -38,8 +40,7 @@ std::string FormatCall(const Expression& call, const std::vector<std::string>& a
   return fmt::format("({} {} {})", arguments[0], name, arguments[1]);
 }
 
-std::string FormatCase(const std::vector<std::string>& arguments) {
-  std::string text = "CASE";
+std::string FormatCase(std::string text, const std::vector<std::string>& arguments) {
   for (size_t index = 0; index + 1 < arguments.size(); index += 2) {
     text += fmt::format(" WHEN {} THEN {}", arguments[index], arguments[index + 1]);
   }
@@ -55,28 +56,104 @@ std::string FormatRowComparison(std::string_view name, const std::vector<std::st
                      fmt::join(rows[1], ", "));
 }
 
+// Whether `node` is `comparison` with a kLetValue on the left, apart from its implicit casts.
+bool IsLetComparison(const Expression& node, Comparison comparison) {
+  if (node.kind != kComparison || node.comparison != comparison) return false;
+  const Expression* left = node.arguments[0].get();
+  while (left->kind == kCast) left = left->arguments[0].get();
+  return left->kind == kLetValue;
+}
+
+bool IsCondition(const Expression& case_node, size_t index) {
+  return index % 2 == 0 && index + 1 < case_node.arguments.size();
+}
+
+// The body of `CASE x WHEN` or NULLIF.
+bool IsSimpleCase(const Expression& body) {
+  if (body.kind != kCase) return false;
+  for (size_t index = 0; IsCondition(body, index); index += 2) {
+    if (!IsLetComparison(*body.arguments[index], Comparison::kEqual)) return false;
+  }
+  return true;
+}
+
+// The body of [NOT] IN with a list that cannot be an array.
+bool IsInList(const Expression& body) {
+  if (body.kind != kOr && body.kind != kAnd) return false;
+  return std::ranges::all_of(body.arguments, [&](const ExpressionPtr& test) {
+    return IsLetComparison(*test, body.kind == kOr ? Comparison::kEqual : Comparison::kNotEqual);
+  });
+}
+
+// The body of [NOT] BETWEEN.
+bool IsRangeTest(const Expression& body) {
+  using enum Comparison;
+  if ((body.kind != kOr && body.kind != kAnd) || body.arguments.size() != 2) return false;
+  return IsLetComparison(*body.arguments[0], body.kind == kOr ? kLess : kGreaterOrEqual) &&
+         IsLetComparison(*body.arguments[1], body.kind == kOr ? kGreater : kLessOrEqual);
+}
+
+// The body of [NOT] BETWEEN SYMMETRIC.
+bool IsSymmetricRangeTest(const Expression& body) {
+  return (body.kind == kOr || body.kind == kAnd) && body.arguments.size() == 2 &&
+         IsRangeTest(*body.arguments[0]) && IsRangeTest(*body.arguments[1]);
+}
+
 class Formatter {
  public:
   explicit Formatter(absl::FunctionRef<std::string(uint32_t)> format_column)
       : format_column_(format_column) {}
 
-  std::string Format(const Expression& node, const std::string& let_value) const {
-    if (node.kind == kLetValue) return let_value;
-    if (node.kind == kLet) {
-      // Repeating a long operand would let nested nodes grow the text exponentially.
-      const std::string value = Format(*node.arguments[0], let_value);
-      return Format(*node.arguments[1], value.size() <= kMaxRepeatedSize ? value : "...");
-    }
+  std::string Format(const Expression& node) const {
+    if (node.kind == kLet) return FormatLet(node);
     std::vector<std::string> arguments;
     arguments.reserve(node.arguments.size());
-    for (const ExpressionPtr& argument : node.arguments) {
-      arguments.push_back(Format(*argument, let_value));
-    }
+    for (const ExpressionPtr& argument : node.arguments) arguments.push_back(Format(*argument));
     return FormatNode(node, arguments);
   }
 
  private:
-  static constexpr size_t kMaxRepeatedSize = 1000;
+  // Prints the construct that was bound as `node`, with its operand once: a repeated operand would
+  // be evaluated repeatedly, and nested ones would grow the text exponentially.
+  [[gnu::noinline]] std::string FormatLet(const Expression& node) const {
+    const std::string operand = Format(*node.arguments[0]);
+    const Expression& body = *node.arguments[1];
+    if (IsSimpleCase(body)) return FormatSimpleCase(operand, body);
+    if (IsInList(body)) {
+      std::vector<std::string> items;
+      items.reserve(body.arguments.size());
+      for (const ExpressionPtr& test : body.arguments) items.push_back(FormatRightOperand(*test));
+      return fmt::format("({} {})", operand,
+                         FormatList(body.kind == kOr ? "IN " : "NOT IN ", items));
+    }
+    const bool is_symmetric = IsSymmetricRangeTest(body);
+    if (is_symmetric || IsRangeTest(body)) {
+      const Expression& range = is_symmetric ? *body.arguments[0] : body;
+      return fmt::format("({} {}BETWEEN {}{} AND {})", operand, range.kind == kOr ? "NOT " : "",
+                         is_symmetric ? "SYMMETRIC " : "", FormatRightOperand(*range.arguments[0]),
+                         FormatRightOperand(*range.arguments[1]));
+    }
+    // Only the planner produces another body, so this form appears in EXPLAIN alone.
+    return fmt::format("(LET VALUE = {} IN {})", operand, Format(body));
+  }
+
+  std::string FormatSimpleCase(const std::string& operand, const Expression& body) const {
+    if (body.arguments.back()->kind == kLetValue) {
+      return FormatList("NULLIF", {operand, FormatRightOperand(*body.arguments[0])});
+    }
+    std::vector<std::string> arguments;
+    arguments.reserve(body.arguments.size());
+    for (size_t index = 0; index < body.arguments.size(); ++index) {
+      const Expression& argument = *body.arguments[index];
+      arguments.push_back(IsCondition(body, index) ? FormatRightOperand(argument)
+                                                   : Format(argument));
+    }
+    return FormatCase("CASE " + operand, arguments);
+  }
+
+  std::string FormatRightOperand(const Expression& comparison) const {
+    return Format(*comparison.arguments[1]);
+  }
 
   [[gnu::noinline]] std::string FormatNode(const Expression& node,
                                            const std::vector<std::string>& arguments) const {
@@ -90,6 +167,8 @@ class Formatter {
         return format_column_(node.index);
       case kParameter:
         return fmt::format("${}", uint64_t{node.index} + 1);
+      case kLetValue:
+        return "VALUE";
       case kCast:
         return fmt::format("({})::{}", arguments[0], node.type.ToSql());
       case kRowComparison:
@@ -105,7 +184,7 @@ class Formatter {
       case kIsNotNull:
         return fmt::format("({} IS {}NULL)", arguments[0], node.kind == kIsNull ? "" : "NOT ");
       case kCase:
-        return FormatCase(arguments);
+        return FormatCase("CASE", arguments);
       case kCoalesce:
         return FormatList("COALESCE", arguments);
       case kAny:
@@ -131,7 +210,7 @@ class Formatter {
 
 std::string FormatExpression(const Expression& expression,
                              absl::FunctionRef<std::string(uint32_t index)> format_column) {
-  return Formatter(format_column).Format(expression, "");
+  return Formatter(format_column).Format(expression);
 }
 
 }  // namespace snapshard::sql

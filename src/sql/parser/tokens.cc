@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
+#include <set>
 #include <span>
 
 #include "sql/parser/parser.h"
@@ -85,6 +87,102 @@ Result<DistributionClause> ParseDistributionClause(std::string_view text,
                .position = clause.position};
 }
 
+class QueryRewriter {
+ public:
+  explicit QueryRewriter(std::string_view text) : text_(text), tokens_(ScanTokens(text)) {}
+
+  void ReplaceName(const RelationReplacement& replacement) {
+    size_t first =
+        std::ranges::lower_bound(tokens_, replacement.offset, {}, &Token::offset) - tokens_.begin();
+    size_t last = first;
+    while (IsToken(last + 1, ".")) last += 2;
+    std::string text = replacement.text;
+    if (!replacement.is_name) {
+      // Without inheritance, ONLY and * have no effect.
+      if (IsToken(first - 1, "only")) {
+        --first;
+      } else if (IsToken(first - 1, "(") && IsToken(first - 2, "only")) {
+        first -= 2;
+        ++last;
+      } else if (IsToken(last + 1, "*")) {
+        ++last;
+      }
+      if (IsToken(first - 1, "table")) {
+        --first;
+        text.insert(0, "SELECT * FROM ");
+      }
+    }
+    edits_[first] = {last, std::move(text)};
+  }
+
+  // `schema.name.column` requires a relation of that schema and name that has no alias.
+  void RemoveStaleQualifiers(const std::vector<RelationReplacement>& replacements) {
+    std::map<std::string, std::set<std::string>> valid_schemas_by_name;
+    for (const RelationReplacement& replacement : replacements) {
+      std::set<std::string>& schemas = valid_schemas_by_name[replacement.implicit_alias];
+      if (replacement.is_name) schemas.insert(replacement.schema_name);
+    }
+    for (size_t first = 0; first < tokens_.size(); ++first) {
+      if (const auto edit = edits_.find(first); edit != edits_.end()) {
+        first = edit->second.last_token;
+        continue;
+      }
+      size_t last = first;
+      while (IsToken(last + 1, ".")) last += 2;
+      if (last >= first + 4 && !IsToken(last + 1, "(")) {
+        const auto schemas = valid_schemas_by_name.find(ParseName(last - 2));
+        if (schemas != valid_schemas_by_name.end() &&
+            !schemas->second.contains(ParseName(last - 4))) {
+          edits_[first] = {last - 2, QuoteIdentifier(schemas->first)};
+        }
+      }
+      first = last;
+    }
+  }
+
+  std::string GetText() const {
+    std::string result;
+    size_t offset = 0;
+    for (const auto& [first, edit] : edits_) {
+      result.append(text_.substr(offset, tokens_[first].offset - offset)).append(edit.text);
+      offset = GetEndOffset(edit.last_token);
+    }
+    return result.append(text_.substr(offset));
+  }
+
+ private:
+  struct Edit {
+    size_t last_token = 0;
+    std::string text;
+  };
+
+  // False for an index that is out of range, including one that has wrapped around.
+  bool IsToken(size_t index, std::string_view word) const {
+    return index < tokens_.size() && tokens_[index].Is(word);
+  }
+
+  size_t GetEndOffset(size_t index) const {
+    const Token& token = tokens_[index];
+    if (!Token{.text = text_.substr(token.offset, 3)}.Is("u&\"")) {
+      return token.offset + token.text.size();
+    }
+    // The scanner reports a wrong end for U&"...".
+    const size_t end = index + 1 < tokens_.size() ? tokens_[index + 1].offset : text_.size();
+    return text_.find_last_of("\"'", end - 1) + 1;
+  }
+
+  std::string ParseName(size_t index) const {
+    const size_t offset = tokens_[index].offset;
+    const std::string_view text = text_.substr(offset, GetEndOffset(index) - offset);
+    // After a dot, a reserved keyword needs no quotes.
+    return ParseColumnName(text).value_or(absl::AsciiStrToLower(std::string(text)));
+  }
+
+  std::string_view text_;
+  std::vector<Token> tokens_;
+  std::map<size_t, Edit> edits_;  // By the index of the first token that each replaces.
+};
+
 }  // namespace
 
 Result<std::vector<DistributionClause>> ExtractDistributionClauses(std::string& text) {
@@ -120,11 +218,12 @@ std::optional<uint32_t> FindViewQueryOffset(std::string_view statement_text) {
   return std::nullopt;
 }
 
-size_t GetQualifiedNameSize(std::string_view text) {
-  const std::vector<Token> tokens = ScanTokens(text);
-  if (tokens.empty()) return 0;
-  const Token& last = tokens[tokens.size() > 2 && tokens[1].text == "." ? 2 : 0];
-  return last.offset + last.text.size();
+std::string ReplaceRelationNames(std::string_view query_text,
+                                 const std::vector<RelationReplacement>& replacements) {
+  QueryRewriter rewriter(query_text);
+  for (const RelationReplacement& replacement : replacements) rewriter.ReplaceName(replacement);
+  rewriter.RemoveStaleQualifiers(replacements);
+  return rewriter.GetText();
 }
 
 std::string GetStatementName(std::string_view statement_text) {

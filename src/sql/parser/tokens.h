@@ -25,8 +25,19 @@ Result<std::vector<DistributionClause>> ExtractDistributionClauses(std::string& 
 // Returns the offset of the query in a CREATE VIEW statement, or nothing for a recursive view.
 std::optional<uint32_t> FindViewQueryOffset(std::string_view statement_text);
 
-// Returns the size of the possibly qualified name with which `text` starts.
-size_t GetQualifiedNameSize(std::string_view text);
+struct RelationReplacement {
+  uint32_t offset = 0;  // Of the possibly qualified name in the query.
+  std::string text;
+  // Whether `text` is only a name, rather than a subquery or a name with an alias.
+  bool is_name = true;
+  std::string implicit_alias;  // As in ViewReference.
+  std::string schema_name;     // The relation's current one.
+};
+
+// Replaces relation names in a query, and rewrites the syntax that would not accept the result:
+// `TABLE name`, `ONLY name`, `name *` and `schema.name.column`.
+std::string ReplaceRelationNames(std::string_view query_text,
+                                 const std::vector<RelationReplacement>& replacements);
 
 // Returns the leading keywords that name a statement: "CREATE TRIGGER", "LISTEN".
 std::string GetStatementName(std::string_view statement_text);

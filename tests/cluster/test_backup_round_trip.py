@@ -1,0 +1,95 @@
+"""Every kind of stored expression and schema object must survive a backup and a restore."""
+
+from pathlib import Path
+from string import Template
+
+from psycopg.sql import quote
+
+from support.cluster import run_snapshard
+
+DATA_DIRECTORY = Path(__file__).parent / "data"
+INPUTS = {
+    "n": ("int", "3"), "small": ("smallint", "2"), "amount": ("numeric(6, 2)", "1.5"),
+    "ratio": ("float8", "0.25"), "flag": ("boolean", "true"), "label": ("text", "abc"),
+    "short": ("varchar(5)", "ab"), "code": ("char(4)", "ab"), "bytes": ("bytea", "a"),
+    "day": ("date", "2026-03-01"), "moment": ("timestamp", "2026-03-01 10:00:00.6"),
+    "duration": ("interval", "1 day 02:03"), "document": ("jsonb", '{"a": [1]}'),
+    "numbers": ("int[]", "{1,2,3}"),
+}
+COLUMNS = {name: f'"{name}"' for name in INPUTS}
+LITERALS = {name: f"{quote(value)}::{type_name}" for name, (type_name, value) in INPUTS.items()}
+LONG_SUM = " + ".join(["$n"] * 400)
+TYPES_WITHOUT_ORDER = {"json", "pg_snapshot"}
+DEFINITION_QUERIES = [
+    "SELECT phase, sql FROM snapshard_backup_steps "
+    "WHERE sql NOT LIKE 'SELECT setval%' AND sql !~ 'normalized_[0-9]'",
+    # Unlike the steps, this does not depend on the code that prints the backup.
+    "SELECT table_schema, table_name, column_name, udt_name, character_maximum_length, "
+    "numeric_precision, numeric_scale, datetime_precision, is_nullable, is_identity, is_generated "
+    "FROM information_schema.columns",
+]
+
+
+def read_expressions():
+    """Yields (section, expression)."""
+    section = None
+    for line in (DATA_DIRECTORY / "stored_expressions.sql").read_text().splitlines():
+        if line.startswith("["):
+            section = line.strip("[]")
+        elif not line.startswith("--"):
+            yield section, line.replace("$long_sum", LONG_SUM)
+
+
+def store_expression(connection, table, section, template):
+    """Puts the expression into each clause that accepts it. The check asserts its value."""
+    expression, constant = (Template(template).safe_substitute(x) for x in (COLUMNS, LITERALS))
+    type_name, value = connection.execute(
+        f"SELECT pg_typeof({constant})::text, ({constant})::text").fetchone()
+    type_name = "bpchar" if type_name == "character" else type_name
+    elements = ["id int"] + [f"{COLUMNS[name]} {INPUTS[name][0]} DEFAULT {LITERALS[name]}"
+                             for name in INPUTS if f"${name}" in template]
+    elements.append(f"from_default {type_name} DEFAULT ({constant})")
+    statements = [f"CREATE VIEW {table}_view AS SELECT ({expression}) AS value FROM {table}"]
+    if section != "session":
+        elements.append(f"CHECK (({expression})::text IS NOT DISTINCT FROM {quote(value)})")
+    if section == "immutable":
+        elements.append(f"generated {type_name} GENERATED ALWAYS AS ({expression}) STORED")
+        key = "id" if type_name in TYPES_WITHOUT_ORDER else f"({expression})"
+        statements.append(f"CREATE INDEX ON {table} ({key}) WHERE ({expression}) IS NOT NULL")
+    connection.execute(";".join([f"CREATE TABLE {table} ({', '.join(elements)})", *statements]))
+    connection.execute(f"INSERT INTO {table} DEFAULT VALUES")
+
+
+def create_schema(connection):
+    """Returns the tables into which a row of defaults can be inserted."""
+    connection.execute((DATA_DIRECTORY / "round_trip_schema.sql").read_text())
+    tables = ["defaults"]
+    for index, (section, template) in enumerate(read_expressions()):
+        expression = template.removesuffix(" -- normalized")
+        tables.append(f"{'normalized' if expression != template else 'expression'}_{index}")
+        store_expression(connection, tables[-1], section, expression)
+    return tables
+
+
+def read_rows(connection, query):
+    with connection.cursor().copy(f"COPY ({query}) TO STDOUT") as copy:
+        return sorted(bytes(row) for row in copy)
+
+
+def test_definitions_and_behavior_survive_a_restore(start_cluster, tmp_path):
+    clusters = [start_cluster(groups=1, coordinators=1) for _ in range(2)]
+    source, target = (cluster.connect() for cluster in clusters)
+    tables = create_schema(source)
+    # Makes the OIDs of the target differ from those of the source.
+    target.execute("CREATE TABLE dropped (id serial); DROP TABLE dropped")
+    for command, cluster in zip(["backup", "restore"], clusters):
+        run_snapshard(command, "--url", cluster.get_urls()[0], tmp_path)
+
+    for connection in source, target:
+        connection.execute(";".join(f"INSERT INTO {table} DEFAULT VALUES" for table in tables))
+    relations = source.execute(
+        "SELECT format('%I.%I', table_schema, table_name) FROM information_schema.tables "
+        "WHERE table_schema NOT IN ('pg_catalog', 'information_schema')").fetchall()
+    assert len(relations) > 2 * len(tables)
+    for query in [f"SELECT * FROM {name}" for name, in relations] + DEFINITION_QUERIES:
+        assert read_rows(target, query) == read_rows(source, query), query
