@@ -1,6 +1,9 @@
 # 64 groups on separate machines
 
-The machines and layouts are in [the performance page](../docs/performance-cluster.md). The hosts were shared, and each configuration ran
+Two series of runs; [the performance page](../docs/performance-cluster.md) has the figures of the second.
+
+The first series had two layouts, with clients on their own machines: 24 data machines of 8 cores with 8 coordinators, and 64 of 4 cores with
+32 coordinators. The hosts were shared, and each configuration ran
 once, so differences under about 20% mean little. The first layout ran a33d5dd, and the second 8eba631. No product code changed between runs.
 
 ## Following the operations guide
@@ -51,7 +54,7 @@ Transfer latency in ms. "Closed" gives the connections. Starred runs were not me
 
 Two more attempts ended before they began, because `--start-at` had passed.
 
-The scale-out table on the performance page has every complete run of that test. The clusters of 8, 16 and 32 groups ran at the same time on disjoint
+Scale-out on the second layout gave 15,690 and 17,053 tps at 8 groups, 17,430 at 16, 40,334 at 32 and 69,442 at 64: 64% per core. The clusters of 8, 16 and 32 groups ran at the same time on disjoint
 machines of the second layout, and the 32-group one held the restored 36 million rows. A first round at 16 and 32 groups is invalid, since 3 of 6 and 11 of 12
 clients missed `--start-at` (13,007 and 5,338 tps). The 64-group figure is from 17 minutes earlier. Without the manager's cores, the ratio per core is 53%, not 64%.
 
@@ -63,6 +66,31 @@ clients missed `--start-at` (13,007 and 5,338 tps). The 64-group figure is from 
 - **Wrong guess: four times the coordinators would give several times the throughput.** It gave 1.6 times. Latency rose, and with it the time for which hot rows are locked.
   At 60,000/s a begin took 7 to 10 ms, a commit 28 to 32 ms, and a flush 1 to 2 ms. A closed loop with uniform accounts would confirm the hot rows as the bound; it was not run.
 - **Interactive retries can starve.** The 611 timeouts were mostly transfers, and most frequent on the two client machines that lost the most CPU to other tenants. That fits
-  first-committer-wins on a hot row, where a slower client loses each time, but was not traced. Open.
+  first-committer-wins on a hot row, where a slower client loses each time, and was later [reproduced and fixed](hot-rows.md).
 - **Check who the primary is before a fault.** `manager-0` had handed over 1.5 s after the cluster's start, so the first failure run cut off a standby.
 - `bench merge` streams all tables. Ten at once on two cores, over 36 million rows, did not finish in 80 s; one per machine did.
+
+## The second series
+
+After [the changes to the protocol](round-trips.md), on 848a092. The round trip was 3 ms when idle, against 1 to 3 ms in the first series.
+
+**The clients moved to the coordinators' machines.** A transaction takes 6.8 packets to its client and about 7 to other nodes, and one tunnel
+carries about 80,000 a second. So 8 coordinators with remote clients cannot pass about 46,000/s there, whatever the server does. This is a change
+of the test and no gain of the server: with remote clients the final code gave 37,373/s, and 36,976/s with 2 loops and one of eight client
+processes missing. The first series gave 42,937/s on other machines. The two versions were not alternated with remote clients.
+
+**Event loops**, in a closed loop, two rounds in alternation: 8 loops gave 52,410 and 49,520 tps, 4 gave 62,552 and 56,080, and 3 gave 64,151 and
+58,236. Two gave 56,034 five minutes later, and one loop was saturated at 43,000 on the older code. The default stays at the number of cores, since
+the clients and the tunnel took 2.5 of these machines' 8.
+
+**Scale-out was measured again on machines that it saturates** (e5dfb57). The first test's cores were mostly idle, so it measured latency. With one
+core per data machine the ratio at 64 groups is 84%; the 64% of the first series is of another layout, so the two do not show a gain. Pipelined
+clients scale worse (61%), probably because their requests share packets at 8 groups and not at 64. The first run at 16, 64 and 256 groups is
+invalid, since most clients started before the table existed.
+
+At 256 groups, the two candidates against the cost of deltas are one feed per primary from the manager, and sending a link only the last few
+milliseconds in the hope that another coordinator has sent the rest. Neither was built: the hot accounts bound that run first, and uniform ones
+gave only a third more.
+
+**What would meet 50 ms.** The p99 is a transfer that conflicts: it waits for the holder, fails, and runs again, so it takes about 2.5 times
+the 7 round trips and 2 flushes. That needs a round trip under about 2.5 ms at full load. These machines have 10.
