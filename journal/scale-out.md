@@ -93,4 +93,4 @@ milliseconds in the hope that another coordinator has sent the rest. Neither was
 gave only a third more.
 
 **What would meet 50 ms.** The p99 is a transfer that conflicts: it waits for the holder, fails, and runs again, so it takes about 2.5 times
-the 7 round trips and 2 flushes. That needs a round trip under about 2.5 ms at full load. These machines have 10.
+the 7 round trips and 2 flushes. That needs a round trip under about 2.5 ms at full load. These machines have 14.
