@@ -160,3 +160,11 @@ tests alone: their interleavings are too narrow for a few hundred seeds.
 | The primary is not its own witness | `NeverAsksThePrimaryAsItsWitness` |  |
 | A caller does not join the outstanding witness round | `WritesResumeAndAReportSurvives` | cluster (P1) |
 | The primary's late reply does not count for a later witness round | `LateReplyOfThePrimaryDoesNotCompleteALaterRound` |  |
+
+## After the speed work
+
+Seeds 1 to 100,000 pass on 848a092. The workload has gained client retries and provisional first statements, so a seed no longer runs what it
+did before; a second model found each change at least as strict. There are now 93 mutations. The 20 that concern witnesses, early prepares,
+provisional snapshots, stalled stores, the standby quorum and the log's flush were run, and each was detected. The other 73 were not run again.
+
+The simulation missed [the one safety bug of that work](round-trips.md), which a reader found. Two scripted interleavings now cover it.
