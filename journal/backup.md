@@ -98,7 +98,7 @@ expression, so a changed meaning fails the restore. The test takes 4 to 8 s on a
 | An operand of more than 1,000 bytes in `BETWEEN`, `NULLIF`, `CASE x WHEN`, or `IN` with arrays | Printed as `...`: a syntax error | The printer recognizes the construct by its bound form, and prints the operand once |
 | `DEFAULT NULLIF(nextval('s'), 0)`, or `CASE nextval('s') % 2 WHEN` | **No error**, but the restored default drew several values | The same |
 | A column of type `bpchar` without a length | Restored as `character(1)`, so longer rows failed to load | `Type::ToSql()` |
-| `CHECK (to_jsonb(t) ? 'a')` | Printed as `ROW(a, b)`, without field names, so rows failed to load | Printed as the table's name |
+| `CHECK (to_jsonb(t) ? 'a')` | Printed as `ROW(a, b)`, without field names, so rows failed to load | Printed as the table's name at first, and now refused (see below) |
 | A view with `TABLE t`, `ONLY (t)` or `public.t.a`, after a column of `t` was added or renamed | The subquery that replaces `t` is invalid there | `ReplaceRelationNames` rewrites that syntax too |
 
 Marking the construct in the bound node was the alternative to recognizing it. That changes the stored format and misses existing definitions. A body
@@ -107,7 +107,21 @@ that the planner has changed is not recognized, and `EXPLAIN` shows it as `LET V
 Three expressions come back equivalent but with another text (`- 3`, a cast of `ARRAY[...]`, `NULL IS DISTINCT FROM NULL`). For those the test compares
 only behavior.
 
-Not fixed, and listed in [the operations guide](../docs/operations.md#backup-and-restore): `regclass` literals in views, indexes and generated columns
-(the dump does not order by them, and a view does not record them); whole-row references after a change of columns (SQL cannot name the old row); and
-printed text that exceeds the limit on nesting (seen with 300 nested `IS NOT DISTINCT FROM`). The test also found a bug outside backups, which is open: a
-view that writes `public.t.a` fails in the source cluster once `t` moves to another schema.
+## Backups that succeeded but could not be restored
+
+Three cases remained, at first only as a note in the operations guide. Nothing was released, so refusing a construct broke no user.
+
+| Definition | Fix | Rejected alternative |
+|---|---|---|
+| A `regclass` literal in an index, a generated column or a check | 0A000. So are `regrole` and `regnamespace` literals | Ordering the dump: a restore assigns other OIDs, so stored rows could still violate a check |
+| A `regclass` literal in a view that names a later or dropped relation, or needs another `search_path` | `CREATE VIEW` leaves a name that it does not find to the lookup on each use. Unlike in PostgreSQL, a misspelled name thus fails only then | Recording the relation changes the stored format. Failing the backup would let `DROP SEQUENCE` stop all backups |
+| One of these literals in a default, after its object was renamed or dropped | Printed as the current name, or as the OID | |
+| A whole-row reference in a check or an index, after a column was added or renamed | 0A000 at creation | Refusing `ADD COLUMN` and `RENAME COLUMN` instead, which surprises much later |
+| Printed text of more than 500 levels | DDL prints, parses and binds each expression, and fails with 54001 | Computing the printed depth, which repeats the printer's logic |
+| A view that `CREATE OR REPLACE` made cyclic, or whose printed text is too deep after `ALTER TABLE` | The dump binds each printed view, and fails with its name | |
+
+The dump also parses every statement. Running them all through `DdlEditor` would check more, but it copies the catalog for each statement, which is
+quadratic work on an event loop. It was not built.
+
+A view that wrote `public.t.a` with `FROM t` failed once `t` moved to another schema, because only a schema written in `FROM` was remembered.
+`CREATE VIEW` now stores the text with qualified relation names. Printing replaces those names anyway.

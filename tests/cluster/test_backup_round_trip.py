@@ -3,6 +3,8 @@
 from pathlib import Path
 from string import Template
 
+import psycopg
+import pytest
 from psycopg.sql import quote
 
 from support.cluster import run_snapshard
@@ -76,14 +78,22 @@ def read_rows(connection, query):
         return sorted(bytes(row) for row in copy)
 
 
+def copy_cluster(source, target, backup_directory):
+    for command, cluster in ("backup", source), ("restore", target):
+        run_snapshard(command, "--url", cluster.get_urls()[0], backup_directory)
+
+
+def nest_comparisons(depth):
+    return "(" * depth + "true" + " IS NOT DISTINCT FROM true)" * depth
+
+
 def test_definitions_and_behavior_survive_a_restore(start_cluster, tmp_path):
     clusters = [start_cluster(groups=1, coordinators=1) for _ in range(2)]
     source, target = (cluster.connect() for cluster in clusters)
     tables = create_schema(source)
     # Makes the OIDs of the target differ from those of the source.
     target.execute("CREATE TABLE dropped (id serial); DROP TABLE dropped")
-    for command, cluster in zip(["backup", "restore"], clusters):
-        run_snapshard(command, "--url", cluster.get_urls()[0], tmp_path)
+    copy_cluster(*clusters, tmp_path)
 
     for connection in source, target:
         connection.execute(";".join(f"INSERT INTO {table} DEFAULT VALUES" for table in tables))
@@ -93,3 +103,78 @@ def test_definitions_and_behavior_survive_a_restore(start_cluster, tmp_path):
     assert len(relations) > 2 * len(tables)
     for query in [f"SELECT * FROM {name}" for name, in relations] + DEFINITION_QUERIES:
         assert read_rows(target, query) == read_rows(source, query), query
+
+
+def test_ddl_refuses_expressions_that_a_restore_could_not_create(start_cluster):
+    connection = start_cluster(groups=1, coordinators=1).connect()
+    connection.execute("CREATE TABLE t (a int); CREATE TABLE later (); CREATE ROLE reader")
+    default = "ALTER TABLE t ADD b boolean DEFAULT ({})"
+    row_clauses = ["ALTER TABLE t ADD CHECK ({})", "CREATE INDEX ON t (({}))",
+                   "CREATE INDEX ON t (a) WHERE {}",
+                   "ALTER TABLE t ADD b boolean GENERATED ALWAYS AS ({}) STORED"]
+    all_clauses = [default, *row_clauses]
+    for expression, statements, sqlstate, message in [
+        ("'later'::regclass IS NULL", row_clauses, "0A000", "regclass literal"),
+        ("'reader'::regrole IS NULL", row_clauses, "0A000", "regrole literal"),
+        ("'public'::regnamespace IS NULL", row_clauses, "0A000", "regnamespace literal"),
+        ("t IS NULL", row_clauses, "0A000", "whole-row reference"),
+        ("to_jsonb(t.*) ? 'a'", row_clauses[:1], "0A000", "whole-row reference"),
+        (nest_comparisons(300), all_clauses, "54001", "explicit casts and negations"),
+    ]:
+        for statement in statements:
+            with pytest.raises(psycopg.Error, match=message) as error:
+                connection.execute(statement.format(expression))
+            assert error.value.sqlstate == sqlstate, statement
+
+
+def test_the_deepest_accepted_expression_is_restored(start_cluster, tmp_path):
+    clusters = [start_cluster(groups=1, coordinators=1) for _ in range(2)]
+    source, target = (cluster.connect() for cluster in clusters)
+    for depth in range(255, 240, -1):
+        expression = nest_comparisons(depth)
+        try:
+            source.execute(f"CREATE TABLE t (a boolean DEFAULT {expression} CHECK ({expression}), "
+                           f"b boolean GENERATED ALWAYS AS ({expression}) STORED); "
+                           f"CREATE INDEX ON t ({expression}) WHERE {expression}")
+            break
+        except psycopg.errors.StatementTooComplex:
+            continue
+    assert depth < 255
+    copy_cluster(*clusters, tmp_path)
+    assert target.execute("INSERT INTO t DEFAULT VALUES RETURNING *").fetchone() == (True, True)
+
+
+def test_object_names_that_do_not_resolve_are_restored(start_cluster, tmp_path):
+    clusters = [start_cluster(groups=1, coordinators=1) for _ in range(2)]
+    source, target = (cluster.connect() for cluster in clusters)
+    source.execute("""
+        CREATE SCHEMA other; SET search_path = other; CREATE SEQUENCE s; CREATE TABLE dropped ();
+        CREATE VIEW inner_view AS SELECT nextval('s') AS a;
+        CREATE VIEW outer_view AS SELECT a FROM inner_view;
+        CREATE VIEW broken_view AS SELECT 'dropped'::regclass::text AS a;
+        CREATE ROLE dropped; CREATE SCHEMA old_name;
+        CREATE TABLE t (a boolean DEFAULT (num_nulls('dropped'::regclass, 'dropped'::regrole,
+                                                     'old_name'::regnamespace) = 0));
+        DROP TABLE dropped; DROP ROLE dropped; ALTER SCHEMA old_name RENAME TO new_name""")
+    copy_cluster(*clusters, tmp_path)
+    for connection in source, target:
+        connection.execute("SET search_path = other")
+        assert connection.execute("TABLE outer_view").fetchall() == [(1,)]
+        assert connection.execute("INSERT INTO t DEFAULT VALUES RETURNING a").fetchone() == (True,)
+        with pytest.raises(psycopg.errors.UndefinedTable, match="dropped"):
+            connection.execute("TABLE broken_view")
+
+
+@pytest.mark.parametrize("statements", [
+    pytest.param("CREATE VIEW w AS SELECT 1 AS a; CREATE VIEW v AS TABLE w; "
+                 "CREATE OR REPLACE VIEW w AS TABLE v", id="cycle"),
+    pytest.param(f"CREATE TABLE t (a int); CREATE VIEW v AS SELECT {'NOT ' * 495}"
+                 "EXISTS (SELECT a FROM t); ALTER TABLE t ADD b int", id="depth"),
+])
+def test_a_backup_names_a_view_that_a_restore_could_not_create(start_cluster, tmp_path, statements):
+    cluster = start_cluster(groups=1, coordinators=1)
+    cluster.connect().execute(statements)
+    result = run_snapshard("backup", "--url", cluster.get_urls()[0], tmp_path, check=False)
+    assert result.returncode != 0
+    assert "a restore would fail at view public.v" in result.stderr
+    assert not (tmp_path / "SHA256SUMS").exists()

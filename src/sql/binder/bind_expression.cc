@@ -251,6 +251,14 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ArrayComparison&
                                      std::move(array));
 }
 
+ExpressionResult StatementBinder::ResolveObjectName(const ExpressionPtr& expression) const {
+  ExpressionResult result = FoldObjectName(catalog_, *access_, expression);
+  // A view looks the name up on each use. It does not depend on the object, so a restore must be
+  // able to create it while the object is missing.
+  if (!result.IsOk() && is_view_definition_) return expression;
+  return result;
+}
+
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
   ASSIGN_OR_RETURN(const Type type, ResolveTypeName(catalog_, *access_, node.type));
   ExpressionPtr operand;
@@ -262,7 +270,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
   }
   const bool is_literal = operand->type.Is(TypeId::kUnknown);
   ExpressionResult result = resolver_.Coerce(std::move(operand), type, CoercionContext::kExplicit);
-  if (result.IsOk()) result = FoldObjectName(catalog_, *access_, *std::move(result));
+  if (result.IsOk()) result = ResolveObjectName(*result);
   if (result.IsOk() || !is_literal) return result;
   return AddPosition(result.GetStatus(), node.operand->position);
 }

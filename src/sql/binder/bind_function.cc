@@ -1,7 +1,6 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
-#include "sql/catalog/catalog_functions.h"
 #include "sql/functions/registry.h"
 
 namespace snapshard::sql {
@@ -137,7 +136,7 @@ Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
                                              std::move(arguments)));
   RETURN_IF_ERROR(CheckCallSyntax(node, *call.function.definition));
   for (ExpressionPtr& argument : call.arguments) {
-    ASSIGN_OR_RETURN(argument, FoldObjectName(catalog_, *access_, argument));
+    ASSIGN_OR_RETURN(argument, ResolveObjectName(argument));
   }
   return call;
 }

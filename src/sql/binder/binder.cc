@@ -95,6 +95,7 @@ Result<BoundView> StatementBinder::BindViewDefinition(const ast::CreateView& vie
   }
   std::vector<std::pair<ViewReference, NamedExpressions>> references;
   const ScopedValue recording(recorded_references_, &references);
+  is_view_definition_ = true;
   ASSIGN_OR_RETURN(const BindResult bound, BindStatement(*view.query));
 
   HashSet<ColumnId> used_columns;

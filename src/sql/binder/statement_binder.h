@@ -120,6 +120,7 @@ class StatementBinder {
                                  const ExpressionPtr& upper, bool is_negated);
   // Gives an untyped parameter the type that was inferred since it was bound.
   ExpressionPtr RefreshParameter(const ExpressionPtr& expression) const;
+  Result<ExpressionPtr> ResolveObjectName(const ExpressionPtr& expression) const;
   Status RejectSetCalls(const Scope& scope, const ExpressionPtr& expression,
                         std::string_view construct) const;
 
@@ -311,6 +312,7 @@ class StatementBinder {
   int view_expansion_count_ = 0;
   // For CREATE VIEW: its references, each with the IDs of the relation's columns.
   std::vector<std::pair<ViewReference, NamedExpressions>>* recorded_references_ = nullptr;
+  bool is_view_definition_ = false;  // Also while the views that it reads are expanded.
 };
 
 }  // namespace snapshard::sql

@@ -10,29 +10,21 @@
 namespace snapshard::sql {
 namespace {
 
-bool IsRelationConstant(const Expression& node) {
-  return node.kind == ExpressionKind::kConstant && node.type.Is(TypeId::kRegclass) &&
-         !node.value.IsNull();
-}
-
-// Whether `node` is what a reference to the whole row of `table` is bound as. ROW(...) would lose
-// the names of its fields.
-bool IsWholeRow(const TableDefinition& table, const Expression& node) {
-  if (node.kind != ExpressionKind::kRow || node.value.IsNull()) return false;
-  std::vector<std::string_view> column_names;
-  for (const ColumnDefinition& column : table.columns) {
-    if (!column.is_dropped) column_names.emplace_back(column.name);
+// Returns the OID for a dropped object or an unfinished index, whose name a restore would not find.
+std::string FormatObjectName(const Catalog& catalog, const AccessContext& access, Type type,
+                             ObjectId id) {
+  if (type.Is(TypeId::kRegclass)) {
+    const Relation relation = catalog.FindRelation(id);
+    const bool is_unfinished =
+        relation.index != nullptr && relation.index->state != BuildState::kValid;
+    if (relation.Exists() && !is_unfinished) return FormatRelationName(catalog, access, relation);
+  } else if (type.Is(TypeId::kRegnamespace)) {
+    if (const auto* schema = catalog.Find<SchemaDefinition>(id))
+      return QuoteIdentifier(schema->name);
+  } else if (const auto* role = catalog.Find<RoleDefinition>(id)) {
+    return QuoteIdentifier(role->name);
   }
-  return std::ranges::equal(column_names, node.value.AsArray().elements, {}, {},
-                            [](const Value& name) { return name.AsString(); });
-}
-
-// A column hides the bare name, and ROW(name.*) expands to the columns.
-std::string FormatWholeRow(const TableDefinition& table) {
-  const bool is_hidden = std::ranges::any_of(table.columns, [&](const ColumnDefinition& column) {
-    return !column.is_dropped && column.name == table.name;
-  });
-  return QuoteIdentifier(table.name) + (is_hidden ? ".*" : "");
+  return std::to_string(id);
 }
 
 // Returns a select list that presents the relation's columns as the view knows them, or an empty
@@ -65,20 +57,14 @@ std::string FormatOriginalColumns(const Relation& relation, const ViewReference&
 
 std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& access,
                                    const TableDefinition& table, const ExpressionPtr& expression) {
-  const auto whole_row_position = static_cast<uint32_t>(table.columns.size());
   const ExpressionPtr renamed = RewriteExpression(expression, [&](const ExpressionPtr& node) {
-    if (IsWholeRow(table, *node)) return MakeColumn(whole_row_position, node->type);
-    if (!IsRelationConstant(*node)) return ExpressionPtr();
+    if (!IsObjectConstant(*node)) return ExpressionPtr();
     const auto id = static_cast<ObjectId>(node->value.AsInteger());
-    const Relation relation = catalog.FindRelation(id);
-    if (!relation.Exists()) return node;
-    return MakeConstant(Value::FromNamedOid(id, FormatRelationName(catalog, access, relation)),
+    return MakeConstant(Value::FromNamedOid(id, FormatObjectName(catalog, access, node->type, id)),
                         node->type);
   });
-  return FormatExpression(*renamed, [&](uint32_t position) {
-    if (position == whole_row_position) return FormatWholeRow(table);
-    return QuoteIdentifier(table.columns[position].name);
-  });
+  return FormatExpression(
+      *renamed, [&](uint32_t position) { return QuoteIdentifier(table.columns[position].name); });
 }
 
 std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
@@ -103,6 +89,12 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
   return ReplaceRelationNames(view.query_text, replacements);
 }
 
+bool IsObjectConstant(const Expression& node) {
+  return node.kind == ExpressionKind::kConstant && !node.value.IsNull() &&
+         (node.type.Is(TypeId::kRegclass) || node.type.Is(TypeId::kRegnamespace) ||
+          node.type.Is(TypeId::kRegrole));
+}
+
 bool UsesColumn(const ExpressionPtr& expression, ColumnPosition position) {
   if (expression == nullptr) return false;
   bool is_found = false;
@@ -116,7 +108,9 @@ std::vector<ObjectId> ListNamedRelations(const ExpressionPtr& expression) {
   std::vector<ObjectId> ids;
   if (expression == nullptr) return ids;
   VisitExpression(*expression, [&](const Expression& node) {
-    if (IsRelationConstant(node)) ids.push_back(static_cast<ObjectId>(node.value.AsInteger()));
+    if (IsObjectConstant(node) && node.type.Is(TypeId::kRegclass)) {
+      ids.push_back(static_cast<ObjectId>(node.value.AsInteger()));
+    }
   });
   return ids;
 }

@@ -18,6 +18,9 @@ std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& 
 std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
                             const ViewDefinition& view);
 
+// Whether `node` is a constant that holds the OID of a relation, a schema or a role.
+bool IsObjectConstant(const Expression& node);
+
 // In these, `expression` may be null.
 bool UsesColumn(const ExpressionPtr& expression, ColumnPosition position);
 // The values of its regclass constants.

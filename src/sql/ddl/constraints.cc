@@ -6,6 +6,7 @@
 
 #include "sql/catalog/format.h"
 #include "sql/ddl/ddl_editor.h"
+#include "sql/ddl/restorable_definition.h"
 #include "sql/expression/evaluator.h"
 
 namespace snapshard::sql {
@@ -136,9 +137,11 @@ Result<ExpressionPtr> DdlEditor::BindRowExpression(const TableDefinition& table,
                      "a function that reads the session or the catalog is not supported in a check "
                      "constraint");
   }
-  if (kind == kCheck || kind == kDefault || kind == kConversion ||
+  if (kind == kConversion) return value;
+  if (kind == kCheck || kind == kDefault ||
       !value->Has(Expression::kUsesSettings | Expression::kVolatile |
                   Expression::kCoordinatorOnly)) {
+    RETURN_IF_ERROR(CheckExpressionIsRestorable(value, kind, table, GetBindContext()));
     return value;
   }
   if (kind == kGeneration) {

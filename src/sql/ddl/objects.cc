@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/ddl/ddl_editor.h"
+#include "sql/ddl/restorable_definition.h"
 
 namespace snapshard::sql {
 namespace {
@@ -89,8 +90,12 @@ Status DdlEditor::Apply(const ast::CreateView& statement) {
   } else {
     ASSIGN_OR_RETURN(header, PrepareRelation(statement.name, false));
   }
-  Store(header->id, ViewDefinition{*header, std::move(bound.columns), statement.query_text,
-                                   std::move(bound.references)});
+  // With the schema in the text, `schema.name.column` still matches after the relation has moved.
+  ASSIGN_OR_RETURN(const ViewDefinition view,
+                   RebindView({*header, std::move(bound.columns), statement.query_text,
+                               std::move(bound.references)},
+                              GetBindContext()));
+  Store(view.id, view);
   return {};
 }
 

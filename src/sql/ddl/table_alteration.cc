@@ -2,8 +2,8 @@
 
 #include "sql/catalog/format.h"
 #include "sql/ddl/ddl_editor.h"
+#include "sql/ddl/restorable_definition.h"
 #include "sql/expression/evaluator.h"
-#include "sql/parser/parser.h"
 
 namespace snapshard::sql {
 namespace {
@@ -254,12 +254,9 @@ Status DdlEditor::RebindExpressions(const TableDefinition& old_table, TableDefin
                                     ColumnPosition position) const {
   const auto rebind = [&](ExpressionPtr& expression, StoredExpressionKind kind) -> Status {
     if (!UsesColumn(expression, position)) return {};
-    ASSIGN_OR_RETURN(const auto statements,
-                     ParseStatements("SELECT " + FormatStoredExpression(*catalog_, options_.access,
-                                                                        old_table, expression)));
-    if (const auto* rejected = statements[0]->GetIf<ast::Rejected>()) return rejected->error;
-    const auto& select = std::get<ast::Select>(statements[0]->GetIf<ast::Query>()->body);
-    ASSIGN_OR_RETURN(expression, BindRowExpression(table, *select.items[0].expression, kind));
+    ASSIGN_OR_RETURN(const auto statement,
+                     ReparseExpression(expression, old_table, GetBindContext()));
+    ASSIGN_OR_RETURN(expression, BindRowExpression(table, GetReparsedExpression(*statement), kind));
     return {};
   };
   const auto rebind_all = [&]() -> Status {

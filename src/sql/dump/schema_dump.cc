@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <set>
 
+#include "common/codec.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/sequence_state.h"
+#include "sql/ddl/restorable_definition.h"
 #include "sql/dump/table_dump.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
+#include "sql/types/text.h"
 
 namespace snapshard::sql {
 namespace {
@@ -18,6 +21,21 @@ std::string FormatPrivileges(PrivilegeMask privileges) {
     if ((privileges >> bit & 1) != 0) names.push_back(kPrivilegeNames[bit]);
   }
   return fmt::to_string(fmt::join(names, ", "));
+}
+
+Error MakeRestoreError(std::string_view description, const Status& status) {
+  return MakeError(status.GetError().code, "a restore would fail at {}: {}", description,
+                   status.GetError().message);
+}
+
+// DDL checks each expression, but a CREATE TABLE that combines them can exceed kMaxSqlTextSize.
+Status CheckStatements(const std::vector<std::string>& statements) {
+  constexpr size_t kPrefixSize = 200;  // Includes the qualified name of the object.
+  for (const std::string& statement : statements) {
+    const Status status = ParsePrintedStatement(statement).GetStatus();
+    if (!status.IsOk()) return MakeRestoreError(TruncateUtf8(statement, kPrefixSize), status);
+  }
+  return {};
 }
 
 class SchemaDumper {
@@ -88,6 +106,24 @@ class SchemaDumper {
     AddAttributes("SEQUENCE", name, object);
   }
 
+  // A change of the relations that a view reads can make it cyclic, ambiguous or too deep.
+  Status CheckViews() const {
+    Catalog restored_catalog = catalog_;
+    const AccessContext access{.is_administrator = true};
+    const SessionSettings settings;
+    for (const ViewDefinition* view : ordered_views_) {
+      Result<ViewDefinition> restored_view =
+          RebindView(*view, {.catalog = restored_catalog, .access = access, .settings = &settings});
+      if (!restored_view.IsOk()) {
+        return MakeRestoreError("view " + FormatName(*view), restored_view.GetStatus());
+      }
+      restored_view->owner.clear();  // The administrator owns it until the rows are loaded.
+      RETURN_IF_ERROR(restored_catalog.Apply(
+          {.definitions = {{view->id, Encode(CatalogObject(*restored_view))}}}));
+    }
+    return {};
+  }
+
   SchemaDump Finish() && {
     for (const RoleDefinition* role : catalog_.List<RoleDefinition>()) {
       if (role->can_login)
@@ -123,6 +159,7 @@ class SchemaDumper {
                                   FormatColumnList(names),
                                   FormatViewQuery(catalog_, {.search_path = {}}, view)));
     AddAttributes("VIEW", FormatName(view), view);
+    ordered_views_.push_back(&view);
   }
 
   void AddAttributes(std::string_view kind, const std::string& name, const OwnedObject& object) {
@@ -143,6 +180,7 @@ class SchemaDumper {
   std::vector<std::string> before_;
   std::vector<std::string> after_;
   std::set<ObjectId> dumped_view_ids_;
+  std::vector<const ViewDefinition*> ordered_views_;  // In order of creation by a restore.
 };
 
 }  // namespace
@@ -152,12 +190,16 @@ Task<Result<SchemaDump>> DumpSchema(const Catalog& catalog, TransactionService& 
   dumper.AddRoles();
   dumper.AddSchemas();
   dumper.AddRelations();
+  CO_RETURN_IF_ERROR(dumper.CheckViews());
   for (const SequenceDefinition* sequence : catalog.List<SequenceDefinition>()) {
     CO_ASSIGN_OR_RETURN(const uint64_t counter,
                         co_await service.AdvanceCounter(sequence->counter_id, 0));
     dumper.AddSequenceState(*sequence, counter);
   }
-  co_return std::move(dumper).Finish();
+  SchemaDump dump = std::move(dumper).Finish();
+  CO_RETURN_IF_ERROR(CheckStatements(dump.statements_before_data));
+  CO_RETURN_IF_ERROR(CheckStatements(dump.statements_after_data));
+  co_return dump;
 }
 
 std::string FormatQualifiedName(const Catalog& catalog, const OwnedObject& object) {

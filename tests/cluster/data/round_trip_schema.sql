@@ -20,12 +20,6 @@ CREATE TABLE only_generated (a int GENERATED ALWAYS AS (1) STORED);
 INSERT INTO only_generated DEFAULT VALUES;
 CREATE TABLE only_json (a json);
 INSERT INTO only_json VALUES ('1');
-CREATE TABLE whole_row (a int, b text, CHECK (to_jsonb(whole_row) ? 'a'),
-    CHECK (row_to_json(ROW(whole_row)) -> 'f1' ->> 'b' = 'x'));
-INSERT INTO whole_row VALUES (1, 'x');
-ALTER TABLE whole_row ALTER a TYPE numeric;
-CREATE TABLE same_name (same_name int, CHECK (to_jsonb(same_name.*) ? 'same_name'));
-INSERT INTO same_name VALUES (1);
 CREATE SEQUENCE counter;
 CREATE TABLE defaults (a bigint DEFAULT NULLIF(nextval('counter'), 0),
     b text DEFAULT CASE nextval('counter') % 2 WHEN 1 THEN 'odd' WHEN 0 THEN 'even' END,
@@ -87,3 +81,10 @@ COMMENT ON VIEW constants IS 'view';
 COMMENT ON SEQUENCE widest IS 'sequence';
 CREATE VIEW sequence_view AS SELECT last_value, is_called FROM exhausted;
 CREATE VIEW identity_view AS SELECT nextval('"Odd Schema".identities_a_seq') < 0 AS is_negative;
+CREATE VIEW names_later_view AS SELECT 'children'::regclass::text AS name;
+CREATE VIEW later_view AS SELECT 1 AS a;
+CREATE OR REPLACE VIEW names_later_view AS SELECT 'later_view'::regclass::text AS name;
+CREATE TABLE qualified_moved (a int);
+INSERT INTO qualified_moved VALUES (1);
+CREATE VIEW on_qualified_moved AS SELECT public.qualified_moved.a FROM qualified_moved;
+ALTER TABLE qualified_moved SET SCHEMA "Odd Schema";

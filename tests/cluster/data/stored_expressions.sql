@@ -46,7 +46,6 @@ $duration::interval day to hour
 '10:20:14'::pg_snapshot
 '7'::xid8
 'integer'::regtype::oid
-'public'::regnamespace::oid IS NULL
 text($n) || int4($amount)::text
 float8($n) / 2
 @ $n + ~ $n + (+ $n) + ($n # 1) + ($n & 2) + ($n | 8) + ($n << 2) + ($n >> 1)
@@ -138,3 +137,4 @@ pg_typeof($n)::text
 '"Odd Role"'::regrole::text
 'character varying[]'::regtype::text
 current_setting('TimeZone')
+'public'::regnamespace::oid IS NULL

@@ -1,0 +1,97 @@
+#include "sql/ddl/restorable_definition.h"
+
+#include "sql/catalog/format.h"
+#include "sql/parser/parser.h"
+
+namespace snapshard::sql {
+namespace {
+
+// A restore checks the expression that it has bound from the printed text, which can have more
+// casts than the original one. So the second printed text must be valid too.
+constexpr int kReparseCount = 2;
+
+// The position would refer to text that the client did not send.
+Error RemovePosition(Error error) {
+  error.position = 0;
+  return error;
+}
+
+// Returns an empty string if `node` is supported.
+std::string DescribeUnsupportedNode(const Expression& node, StoredExpressionKind kind) {
+  // It has the field names of the time of binding, which SQL cannot express after ALTER TABLE.
+  if (node.kind == ExpressionKind::kRow && !node.value.IsNull()) return "a whole-row reference";
+  // A restore assigns other OIDs, which changes the result for existing rows. A default affects
+  // none.
+  if (kind == StoredExpressionKind::kDefault || !IsObjectConstant(node)) return "";
+  return fmt::format("a {} literal", node.type.ToString());
+}
+
+std::string_view GetClauseName(StoredExpressionKind kind) {
+  if (kind == StoredExpressionKind::kCheck) return "a check constraint";
+  if (kind == StoredExpressionKind::kDefault) return "a DEFAULT expression";
+  return kind == StoredExpressionKind::kGeneration ? "a generated column" : "an index";
+}
+
+Status CheckPrintedText(ExpressionPtr expression, StoredExpressionKind kind,
+                        const TableDefinition& table, const BindContext& context) {
+  for (int count = 0; count < kReparseCount; ++count) {
+    ASSIGN_OR_RETURN(const auto statement, ReparseExpression(expression, table, context));
+    ASSIGN_OR_RETURN(expression,
+                     BindStoredExpression(GetReparsedExpression(*statement), kind, table, context));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<ast::StatementPointer> ParsePrintedStatement(std::string_view text) {
+  const auto statements = ParseStatements(text);
+  if (!statements.IsOk()) return RemovePosition(statements.GetStatus().GetError());
+  if (const auto* rejected = statements->front()->GetIf<ast::Rejected>()) {
+    return RemovePosition(rejected->error);
+  }
+  return statements->front();
+}
+
+Result<ast::StatementPointer> ReparseExpression(const ExpressionPtr& expression,
+                                                const TableDefinition& table,
+                                                const BindContext& context) {
+  return ParsePrintedStatement(
+      "SELECT " + FormatStoredExpression(context.catalog, context.access, table, expression));
+}
+
+const ast::Expression& GetReparsedExpression(const ast::Statement& statement) {
+  return *std::get<ast::Select>(statement.GetIf<ast::Query>()->body).items[0].expression;
+}
+
+Status CheckExpressionIsRestorable(const ExpressionPtr& expression, StoredExpressionKind kind,
+                                   const TableDefinition& table, const BindContext& context) {
+  std::string description;
+  VisitExpression(*expression, [&](const Expression& node) {
+    if (description.empty()) description = DescribeUnsupportedNode(node, kind);
+  });
+  if (!description.empty()) {
+    return MakeError(sql_state::kFeatureNotSupported, "{} is not supported in {}", description,
+                     GetClauseName(kind));
+  }
+  const Status status = CheckPrintedText(expression, kind, table, context);
+  if (status.IsOk()) return {};
+  return MakeError(status.GetError().code,
+                   "cannot store {} whose text, with explicit casts and negations, is invalid: {}",
+                   GetClauseName(kind), status.GetError().message);
+}
+
+Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& context) {
+  ASSIGN_OR_RETURN(
+      const auto statement,
+      ParsePrintedStatement("CREATE VIEW v AS " +
+                            FormatViewQuery(context.catalog, {.search_path = {}}, view)));
+  const auto& creation = std::get<ast::CreateView>(statement->GetIf<ast::Ddl>()->node);
+  Result<BoundView> bound = BindView(creation, context);
+  if (!bound.IsOk()) return RemovePosition(bound.GetStatus().GetError());
+  view.query_text = creation.query_text;
+  view.references = std::move(bound->references);
+  return view;
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,29 @@
+#pragma once
+
+// A backup stores definitions as printed SQL. These functions verify that a restore accepts it.
+
+#include <string_view>
+
+#include "sql/binder/definition_binder.h"
+
+namespace snapshard::sql {
+
+// Parses `text`, which is one printed statement. An error has no position.
+Result<ast::StatementPointer> ParsePrintedStatement(std::string_view text);
+
+// Prints `expression`, which is stored in `table`, and parses the text.
+Result<ast::StatementPointer> ReparseExpression(const ExpressionPtr& expression,
+                                                const TableDefinition& table,
+                                                const BindContext& context);
+// `statement` is a result of ReparseExpression().
+const ast::Expression& GetReparsedExpression(const ast::Statement& statement);
+
+// Fails with 0A000 if later DDL could make the printed text of `expression` invalid or change its
+// meaning, and with 54001 if that text exceeds kMaxNestingDepth.
+Status CheckExpressionIsRestorable(const ExpressionPtr& expression, StoredExpressionKind kind,
+                                   const TableDefinition& table, const BindContext& context);
+
+// Returns `view` as a restore would create it: each relation name in its query has a schema.
+Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& context);
+
+}  // namespace snapshard::sql
