@@ -95,7 +95,7 @@ No run found a lost commit, a reused ID or a snapshot that went backward. Bug 8 
 | 4 | A client that vanished before a response kept its locks for over 105 s, until the test reconnected it | TCP sends no keepalive while data is unacknowledged, and retransmits for about 15 minutes | The coordinator checks `TCP_INFO`: 60.0 s. `TCP_USER_TIMEOUT` was rejected, because it also ends a live client that reads slowly |
 | 5 | One data machine's disk at 10 IOPS took the whole cluster from 10,000 to 1,000 tps until it recovered | No single flush reached the 1.5 s limit for a handover | Hand over on accumulated lag behind the standbys. The first version reset the sum after one fast flush, and `slow_disk` still failed; now it decays. Outage 0.7-1.7 s. Not repeated on separate machines |
 | 6 | With the manager primary and a coordinator cut off together, outcomes settled in 5.7 s and locks stayed for 6.8 s | The new primary gave inherited sessions 5 s | 3 s: now 3.6 s and 4.6 s on one machine |
-| 7 | A primary that no coordinator reached caused an outage of 3.8 s; the goal is 2 s | | The manager: 1.7 s in later runs. **A data primary: still 3.5-3.7 s** |
+| 7 | A primary that no coordinator reached caused an outage of 3.8 s; the goal is 2 s | | The manager: 1.7 s in later runs. A data primary: 2.8-2.9 s since `92ca606`, **still above the goal** |
 | 8 | **A snapshot showed half of a transaction** (P2): `SELECT ... FOR UPDATE` returned 18 from one group, and the next read 19 from another. The reader could not commit, but got no error until it tried | A first statement's result is valid under the confirmed snapshot only while its lock is held. The primary answered and was replaced, another transaction committed, and then the snapshot arrived. Found by reading `e5dfb57`. The same reading gave a second interleaving, which only link timeouts prevented: the primary closes the link and frees the lock before the coordinator notices | `10e03ba`: a lost participant fails the confirmation, and a closed link does not release a provisional lock. `delay_first_snapshot` showed the bug in 2 of 5 injections before, and in 0 of 17 after. The second interleaving has a simulated test |
 
 Only the targeted fault showed bug 8. The other 139 faults of that run did not, and neither had the simulation.
@@ -150,8 +150,32 @@ The single machine was shared, with load averages of 45 to 130 on 32 cores. The 
 | 15 minutes of random faults, seed 11, 1,000 tps, `cache_size_mb=16`, `store_flush_mb=2`, **before** the fix of bug 8 | 140 | 386,000 | Fails `check_fault_assertions` with bug 8. The other 24 checks pass |
 | Control: `fdatasync` preloaded as a no-op, then `cut_power:all` | 1 | | Fails, as it must: the cluster refuses to resume |
 
+After the speed work and the fix of bug 8, on commit `848a092`, with 25 checks. Each run was made once, up to four at a time. Later commits (the reclamation thread, backup) were not part of them.
+
+| Run | Faults | Recorded transactions | Early prepares / withdrawn / repeated first statements / client retries during faults | Result |
+|---|---|---|---|---|
+| The catalog in three parts, 3,000 tps | 114 | 678,000 | 1,870,000 / 37,000 / 245,000 / 32,000 | All checks pass |
+| 24 minutes of random faults, seed 4, 3,000 tps | 191 | 1,518,000 | 3,197,000 / 78,000 / 388,000 / 55,000 | All checks pass |
+| 10 minutes, seed 5, 2,000 tps, `--no-isolate --shared-hosts`, `second_standby_wait_ms=10` | 99 | 678,000 | 1,066,000 / 28,000 / 145,000 / 21,000 | All checks pass |
+| 15 minutes, seed 6, 2,000 tps, 2 million accounts, `cache_size_mb=16`, `store_flush_mb=2` | 126 | 1,011,000 | 1,532,000 / 40,000 / 172,000 / 32,000 | All checks pass |
+| Separate machines, 64 x 3 + 8 + 3, 4 million accounts, 60,000 tps, 360 s | 8 | 744,000 | Not read | All checks pass. The load generators' 24.0 million commits pass their own checks, with none failed or unsent, and all 435 unknown outcomes settled |
+
+The longest outage was 3.0 s, after a power loss of all nodes. The slowest unknown outcome took 5.1 s, against a goal of 5 s: a coordinator that
+reaches only the manager's standbys keeps its session for 6 s, in case the primary is the one that is cut off.
+
+The faults on separate machines were a power loss and a pause of the manager primary; a power loss, a partition and a pause of a data machine;
+a partition of 21 data machines; and a kill and a pause of a coordinator. That run checks less than the others:
+
+- The power losses ended the processes silently, but discarded no unflushed writes.
+- Only a tenth of the fetched IDs came with a snapshot, since a list had about 5,000 IDs. The history still took 416 MB.
+- Only the final primaries were read, so `check_replicas` had nothing to compare. The time of recovery was taken as 10 s after each fault's end.
+- Under the pause, the manager's new primary was replaced again after 1.7 s. Its log gives no reason, and no second outage showed.
+
+The rest of this section is from before the speed work.
+
 On the saturated machine, p99 was above 50 ms even without a fault. Its recovery was measured later, on 18 quieter cores, in one run
-that passed all checks. The figures are in [guarantees](../docs/guarantees.md). That run also had one spike above 50 ms, 29 s into a
+at 10,000 tps that passed all checks. After a kill, a pause and a partition, it was under 50 ms again in 0.6, 2.8 and 3.0 s for the manager primary;
+in 1.1, 0.2 and 0.4 s for a coordinator; and in 0.3 s, not before the next fault, and 4.0 s for a data primary. This has not been measured again. That run also had one spike above 50 ms, 29 s into a
 `vanish_before_response` fault, whose cause is unknown; other jobs were still running.
 
 The separate machines cost 16.6 core-hours. Their tunnels used twice the CPU of the server, and the transfers' p99 was 78 ms at 1,000 tps
