@@ -52,6 +52,13 @@ def wait_until_blocked(connection, observer):
     assert not select.select([connection.socket], [], [], BLOCKED_CHECK_SECONDS)[0]
 
 
+def wait_until_youngest(connection):
+    """Wait-die orders transactions by ID, and a busy coordinator takes its IDs ahead of use."""
+    query = ("SELECT FROM pg_stat_activity "
+             "WHERE backend_xid::text::bigint > pg_current_xact_id()::text::bigint")
+    wait_until(lambda: "C SELECT 0" in connection.run_query(query))
+
+
 def run_scenario(urls, steps):
     with contextlib.ExitStack() as stack:
         connections = {
@@ -62,6 +69,8 @@ def run_scenario(urls, steps):
         }
         assert connections["a"].run_query(SETUP)[-2] == "C INSERT 0 2"
         for name, statement, expected in steps:
+            if statement == "BEGIN":
+                wait_until_youngest(connections[name])
             if statement:
                 connections[name].send(encode_query(statement))
             if expected == "blocks":
