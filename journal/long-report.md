@@ -1,6 +1,6 @@
 # A report that holds its snapshot for an hour
 
-`benchmarks/long_report.py` runs the test; [docs/performance.md](../docs/performance.md) has the result of the full hour.
+`benchmarks/long_report.py` runs the test; [the performance page](../docs/performance-cluster.md) has the result of a full hour, which ran on separate machines without this script.
 
 ## How it judges
 
@@ -23,3 +23,16 @@ The count still leaves out up to 16 MiB of records that are only in the row cach
 **The first long run was overloaded.** On an 8-core virtual machine with all 17 nodes, 10,000 transactions/s was more than it carried: about
 9,500 without the report and 8,500 with it, so latency measured only the backlog. After 21 minutes it had 3.06 million old versions, and the
 nodes' total memory had been level at 2.2 GB since minute 12, against 1.57 GB without the report.
+
+**A second run on such a machine, at 5,000/s, was abandoned after 19 minutes.** It held a p99 of 19 to 53 ms for 15 minutes, and then fell 20 s behind
+and caught up again. That machine lost 1.3 cores to other tenants on average and had little to spare, so the run could not tell the host from the server.
+
+## The full hour
+
+On 10e03ba and 39 machines, at about 40% of their peak. A first start at 20,000/s was stopped within two minutes, since one coordinator's machine had
+lost a third of its CPU. Medians of each second's transfer p99, by 5 minutes: 59, 67, 65, 66, 56, 88, 71, 70, 89, 67, 54, 63 ms. The mean rose from 68 to 80 ms,
+which is within 20%, but it was 122 to 168 ms while that machine was starved again. Without a report the median was 50 ms, so the aim of 10% is missed.
+
+The data nodes' memory, by 10 minutes: 7,600, 8,281, 9,197, 9,836, 10,122 and 10,346 MiB. This fails the script's rule of 10% over the second half. The
+growth was slowing, and fits caches of 64 MiB that a ledger of 26 million new rows was still filling; the 8-core machine, with 16 times the rows
+per group, was level from minute 12. No run has shown a whole level hour.
