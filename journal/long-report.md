@@ -29,10 +29,10 @@ and caught up again. That machine lost 1.3 cores to other tenants on average and
 
 ## The full hour
 
-On 10e03ba and 39 machines, at about 40% of their peak. A first start at 20,000/s was stopped within two minutes, since one coordinator's machine had
+On 10e03ba and 39 machines, at an estimated 40% of their peak. A first start at 20,000/s was stopped within two minutes, since one coordinator's machine had
 lost a third of its CPU. Medians of each second's transfer p99, by 5 minutes: 59, 67, 65, 66, 56, 88, 71, 70, 89, 67, 54, 63 ms. The mean rose from 68 to 80 ms,
 which is within 20%, but it was 122 to 168 ms while that machine was starved again. Without a report the median was 50 ms, so the aim of 10% is missed.
 
 The data nodes' memory, by 10 minutes: 7,600, 8,281, 9,197, 9,836, 10,122 and 10,346 MiB. This fails the script's rule of 10% over the second half. The
-growth was slowing, and fits caches of 64 MiB that a ledger of 26 million new rows was still filling; the 8-core machine, with 16 times the rows
+growth was slowing, and fits caches of 64 MiB that 39 million new rows were still filling; the 8-core machine, with six times the writes
 per group, was level from minute 12. No run has shown a whole level hour.
