@@ -1,10 +1,8 @@
 """The views that tell an operator who waits and who holds."""
 
-import os
-import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from support.cluster import wait_until
+from support.cluster import pause_processes, wait_until
 from support.wallet import create_accounts
 
 
@@ -44,8 +42,7 @@ def test_prepared_transactions_are_listed_while_another_group_is_out(start_clust
     # Without its standbys, the primary of group 1 cannot vote.
     standby_pids = [node["pid"] for node in cluster.get_nodes(group=1, state="standby")]
     query = "SELECT xid::text FROM snapshard_prepared_transactions WHERE group_id = 0"
-    for pid in standby_pids:
-        os.kill(pid, signal.SIGSTOP)
+    pause_processes(standby_pids)
     writer.pgconn.send_query(b"COMMIT")
     wait_until(lambda: (transaction_id,) in observer.execute(query).fetchall())
 

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from support.cluster import kill_processes, wait_until
+from support.cluster import kill_processes, pause_processes, wait_until
 
 ROW_COUNT = 2000
 LARGE_ROW_COUNT = 50_000
@@ -87,8 +87,7 @@ def run_writers(cluster, round_index=0):
 def pause_data_nodes(cluster):
     """Lets a build publish its definition, which needs only the manager, but not read rows."""
     pids = [node["pid"] for node in cluster.get_nodes(role="data")]
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+    pause_processes(pids)
     try:
         yield
     finally:

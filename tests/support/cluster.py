@@ -49,6 +49,21 @@ def kill_processes(pids):
         os.close(handle)
 
 
+def pause_processes(pids):
+    """Sends SIGSTOP, and waits for its effect: on a loaded machine, threads run on for a while."""
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all(has_stopped(pid) for pid in pids))
+
+
+def has_stopped(pid):
+    try:
+        return all("\nState:\tT" in status_file.read_text()
+                   for status_file in Path(f"/proc/{pid}/task").glob("*/status"))
+    except (FileNotFoundError, ProcessLookupError):  # A thread has exited meanwhile.
+        return False
+
+
 class Cluster:
     def __init__(self, directory, first_port):
         self.directory = directory
