@@ -38,3 +38,28 @@ pgbench threads for 12 s:
 
 So the gain is 1.7 times at equal settings, and not the 7 times that the first table would suggest.
 Loading became twice as slow.
+
+## The final comparison
+
+The baseline as marked (`62b404c`, 12 minutes of commits after `8c4e368`) against `848a092`, both driven by the latter's script, in three alternating
+rounds on an otherwise idle 32-core virtual machine. Default settings and 4 million accounts. No transaction failed, and no total was wrong.
+
+```sh
+benchmarks/compare_with_postgres.py --binary B --only snapshard --duration 12 --threads 12 --snapshard-clients 1024 --sslmode disable
+```
+
+| `sslmode` | Version | tps | Server CPU us/tx | Transfer p99 ms | Report ms | Load s |
+|---|---|---|---|---|---|---|
+| `disable` | `62b404c` | 54,462, 47,737, 51,185 | 307, 333, 321 | 66, 70, 75 | 497, 532, 541 | 2.8, 3.2, 3.1 |
+| `disable` | `848a092` | 101,866, 91,666, 92,819 | 163, 175, 176 | 56, 53, 60 | 51, 55, 55 | 1.4, 1.5, 1.5 |
+| `require` | `62b404c` | 50,388, 40,178, 45,464 | 348, 401, 376 | 80, 82, 70 | 521, 549, 548 | 2.8, 3.3, 3.1 |
+| `require` | `848a092` | 82,477, 76,017, 72,340 | 196, 212, 217 | 61, 69, 58 | 55, 57, 59 | 1.5, 1.5, 1.6 |
+
+| Median us/tx, `disable` | Coordinators | Data primaries | Data standbys | Manager group |
+|---|--:|--:|--:|--:|
+| `62b404c` | 143 | 134 | 30 | 14 |
+| `848a092` | 89 | 59 | 18 | 11 |
+
+By the medians the total gain is **1.8 times the throughput at 55% of the CPU per transaction**, and 1.7 times with TLS. The report is ten times as fast,
+and loading twice. The baseline was not run with 2,048 clients, where the final version is at its best. PostgreSQL gave 38,915 tps in the same
+rounds, so with enough clients the baseline already had 1.3 times its throughput. [The manual](../docs/performance.md#against-postgresql) has all runs.

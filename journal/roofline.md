@@ -14,7 +14,11 @@ The estimate was 80 us of server CPU per transaction, and the first measurement 
 | tps | | 85,091 | 91,072 | 99,146 | 102,511 |
 
 With 4 million accounts, the shipped flags and the other changes of that day, the medians were 103,051 tps at 164 us with 1,024 clients, and
-108,751 tps at 148 us with 2,048. The limit of 150 us is therefore met only with the latter.
+108,751 tps at 148 us with 2,048.
+
+[The final measurement](../docs/performance.md#against-postgresql), at 848a092, gave 92,819 tps at 175 us and 104,693 tps at 153 us (149 to 155).
+**The limit of 150 us is therefore missed**, and client TLS adds another 40 us. The two series ran on different virtual machines and did not alternate,
+and their ranges overlap, so they neither show nor exclude a regression.
 
 ## The profile
 
@@ -49,11 +53,11 @@ would only make reports slower on cores that are otherwise idle.
 
 ## Why 3 times PostgreSQL is near the limit
 
-PostgreSQL's 36,000 tps make the aim 108,000. The clients share the 32 cores, so with every core busy the limit is
-32 cores / (163 + 84 us) = 130,000 tps. The runs kept 25 cores busy. With 1,024 clients the rest is latency: a write waits for two
+PostgreSQL's 39,000 tps make the aim 117,000. The clients share the 32 cores, so with every core busy the limit is
+32 cores / (153 + 91 us) = 131,000 tps. The runs kept 25 cores busy. With 1,024 clients the rest is latency: a write waits for two
 replicated flushes in series, and 15 logs share one disk. With 2,048 the coordinators' ten loops are 86% busy.
 
 ## 203 processes
 
-With 203 processes on the machine it reaches 27,000 tps. That was not profiled. The likely bound is the
-disk: 195 logs share about 22,000 flushes a second.
+With 203 processes on the machine it reaches about 63,000 tps. The first guess was that the shared disk bounds it, but the profile
+showed the cores: few messages and log rounds share a batch. [The full topology](full-topology-on-one-machine.md) has the figures.
