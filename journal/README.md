@@ -63,3 +63,4 @@ those of their day; [docs](../docs) has the current ones.
 - [Continuous integration within 15 minutes](continuous-integration.md)
 - [Design review of the source outside `src/sql`](design-review.md)
 - [Design review of `src/sql`, the benchmarks and the scripts](design-review-sql.md)
+- [The suite under sanitizers, and a new user's first commands](final-audit.md)
