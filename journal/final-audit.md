@@ -118,3 +118,8 @@ rows into pages, so an overrun within one allocation is invisible. The other Deb
 - One test needs a user namespace, which the kernel refuses inside a chroot. It passes for an ordinary user outside one.
 - The README did not say that `make` must be installed first. It does now.
 - The quick start needs `psql`, which `make build` installs only as a dependency of `postgresql-server-dev-15`.
+
+## Afterwards
+
+The limit of 20 attempts for a step of an online index build is now 400, which takes about the 20 s that the docs promise. The failure that
+suggested it was not reproduced, so this fix has no test of its own.

@@ -10,8 +10,9 @@ namespace {
 
 // Above every ID that is ever assigned.
 constexpr ObjectId kFirstProvisionalId = 0xf0000000;
-// For each transaction of an online build, which other DDL or a failover can abort.
-constexpr int kMaxAttemptCount = 20;
+// For each transaction of an online build, which other DDL or a failover can abort. With the
+// backoff of Transaction::Retry(), that many attempts take about 20 s, as a session's retries do.
+constexpr int kMaxAttemptCount = 400;
 constexpr int kMaxRewriteAttemptCount = 3;
 
 using CatalogPointer = std::shared_ptr<const Catalog>;
