@@ -25,7 +25,7 @@ of the earlier rows. It takes up to 16 minutes under a sanitizer.
 - (b) The second test on a cluster, an isolation scenario, got 40001 instead of 23503. Two primaries were replaced 3 s after the start, under a load
   average of 100, and a failover aborts the transactions that hold locks there.
 - In extra runs under `tsan`, `test_concurrent_ddl_statements_are_retried` got 40001 once in 8 runs. The likely cause is that
-  a step of an index build gives up after 20 attempts, whereas other statements are retried for 20 s. This was not changed.
+  a step of an index build gives up after 20 attempts, whereas other statements are retried for 20 s. See the last section.
 - One extra run under `tsan` had an error in `test_a_writer_under_the_old_definition_cannot_commit` **whose text was not kept**.
   It may have been a report. Eleven more runs of that test did not repeat it.
 
@@ -123,3 +123,7 @@ rows into pages, so an overrun within one allocation is invisible. The other Deb
 
 The limit of 20 attempts for a step of an online index build is now 400, which takes about the 20 s that the docs promise. The failure that
 suggested it was not reproduced, so this fix has no test of its own.
+
+Four source commits followed the final promise check: the reclamation thread, two on backups, and this one. So the check ran once more, on 05ffb65:
+`tests/faults/run.py --random-minutes 7 --seed 5 --rate 2000` made 49 faults and passed all 25 checks. On that commit the 203 processes of the full
+topology started in 2.0 s, and 4 s later idled at 0.69 cores and 4.3 GiB (one run; it was 0.24 cores and 3.7 GiB before the speed work).
