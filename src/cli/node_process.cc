@@ -18,6 +18,7 @@
 #include "common/metrics.h"
 #include "rpc/system_file_system.h"
 #include "rpc/thread_worker.h"
+#include "sql/executor/spill_file.h"
 
 namespace snapshard::cli {
 namespace {
@@ -216,6 +217,9 @@ Status RunNode(const Path& config_file, const std::string& name, const Path& log
   }
   cluster::YieldCpuIfOversubscribed(config, node_id);
   ASSIGN_OR_RETURN(const auto directory, cluster::DataDirectory::Open(config, node_id));
+  sql::SpillFile::Configure(
+      config.GetDataDirectory(node_id),
+      config.spill_limit_mb == 0 ? UINT64_MAX : uint64_t{config.spill_limit_mb} << 20);
   NodeProcess process(std::move(config), node_id);
   RETURN_IF_ERROR(process.Open(directory));
   process.Run(signals);

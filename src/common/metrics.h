@@ -74,6 +74,12 @@ class Gauge final : public Metric {
   void Set(double value) { value_.store(value, std::memory_order_relaxed); }
   // For a name that ends with "_seconds".
   void Set(std::chrono::duration<double> value) { Set(value.count()); }
+  // Keeps the maximum of the values.
+  void RaiseTo(std::chrono::duration<double> value) {
+    double current = value_.load(std::memory_order_relaxed);
+    while (current < value.count() && !value_.compare_exchange_weak(current, value.count())) {
+    }
+  }
   void Add(double amount) { value_.fetch_add(amount, std::memory_order_relaxed); }
 
  private:

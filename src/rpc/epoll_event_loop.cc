@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/metrics.h"
 #include "rpc/crypto.h"
 #include "rpc/thread_worker.h"
 
@@ -16,6 +17,10 @@ constexpr size_t kReadBufferSize = size_t{128} << 10;
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);
 // One name that does not resolve should not delay the others.
 constexpr int kResolverThreadCount = 4;
+
+Histogram turn_histogram("node_turn_seconds", "Durations of the turns of the event loops.");
+Gauge longest_turn_gauge("node_longest_turn_seconds",
+                         "The longest turn of an event loop since the node started.");
 
 }  // namespace
 
@@ -85,9 +90,14 @@ void EpollEventLoop::Run() {
   RunScheduledCalls();
   while (!std::exchange(is_stopping_, false)) {
     PollSockets();
+    const TimePoint start_time = GetTime();
+    HandleSocketEvents();
     RunPostedCallbacks();
     RunExpiredTimers();
     RunScheduledCalls();
+    const Duration duration = GetTime() - start_time;
+    turn_histogram.Record(duration);
+    longest_turn_gauge.RaiseTo(duration);
   }
 }
 
@@ -123,6 +133,9 @@ void EpollEventLoop::PollSockets() {
     is_sleeping_ = false;
   }
   pending_events_ = std::span(events_).first(std::max(count, 0));
+}
+
+void EpollEventLoop::HandleSocketEvents() {
   while (!pending_events_.empty()) {
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);

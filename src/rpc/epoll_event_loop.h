@@ -102,6 +102,7 @@ class EpollEventLoop final : public SystemEventLoop {
   // Returns false if there is work already.
   bool PrepareToSleep();
   void PollSockets();
+  void HandleSocketEvents();
   void RunPostedCallbacks();
   void RunExpiredTimers();
 

@@ -1,7 +1,14 @@
-"""Statements that would take unbounded time in the planner or the executor."""
+"""Statements that would take unbounded time, memory or disk in the planner or the executor."""
+
+import contextlib
+import os
+from pathlib import Path
 
 import psycopg
 import pytest
+
+from support.cluster import run_cluster, wait_until
+from support.stability import expect_stable_cluster
 
 ENDLESS_COUNT = "(SELECT count(*) FROM generate_series(1, 1e15::int8 + t.v))"
 
@@ -45,3 +52,36 @@ def test_plan_size_is_limited(connection, table):
     levels = "".join(f", c{i + 1} AS (SELECT a.id FROM c{i} a, c{i} b)" for i in range(40))
     with pytest.raises(psycopg.errors.StatementTooComplex):
         connection.execute(f"SELECT (WITH c0 AS (SELECT t.id){levels} TABLE c40) FROM t")
+
+
+@pytest.fixture(scope="module")
+def small_cluster(tmp_path_factory):
+    """One group and one coordinator, with low limits."""
+    with run_cluster(tmp_path_factory.mktemp("cluster"), groups=1, coordinators=1) as cluster:
+        cluster.run("down")
+        config = cluster.config_file.read_text()
+        cluster.config_file.write_text(config.replace("spill_limit_mb = 0", "spill_limit_mb = 32"))
+        cluster.run("up")
+        yield cluster
+
+
+def list_unnamed_files(process_id):
+    paths = []
+    for descriptor in Path(f"/proc/{process_id}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            paths.append(Path(os.readlink(descriptor)))
+    return [path for path in paths if path.name.startswith("#")]
+
+
+def test_spill_files_are_in_the_data_directory_and_limited(small_cluster):
+    sort = "SELECT repeat('x', 1000) || g FROM generate_series(1, {}) g ORDER BY 1"
+    node = small_cluster.get_nodes(role="coordinator")[0]
+    connection = small_cluster.connect(options="-c work_mem=1MB")
+    with expect_stable_cluster(small_cluster):
+        with pytest.raises(psycopg.errors.ConfigurationLimitExceeded):
+            connection.execute(sort.format(40_000))
+        wait_until(lambda: not list_unnamed_files(node["pid"]))
+        with connection.transaction():
+            connection.execute(f"DECLARE c CURSOR FOR {sort.format(20_000)}; FETCH c")
+            directories = {path.parent for path in list_unnamed_files(node["pid"])}
+        assert directories == {small_cluster.directory / "data" / node["name"]}
