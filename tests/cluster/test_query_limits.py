@@ -82,6 +82,6 @@ def test_spill_files_are_in_the_data_directory_and_limited(small_cluster):
             connection.execute(sort.format(40_000))
         wait_until(lambda: not list_unnamed_files(node["pid"]))
         with connection.transaction():
-            connection.execute(f"DECLARE c CURSOR FOR {sort.format(20_000)}; FETCH c")
+            connection.execute(f"DECLARE c CURSOR FOR {sort.format(10_000)}; FETCH c")
             directories = {path.parent for path in list_unnamed_files(node["pid"])}
         assert directories == {small_cluster.directory / "data" / node["name"]}
