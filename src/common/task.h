@@ -1,11 +1,12 @@
 #pragma once
 
 #include <coroutine>
-#include <exception>
 #include <optional>
 #include <utility>
 
 #include "common/check.h"
+#include "common/computation.h"
+#include "common/scoped_value.h"
 
 namespace snapshard {
 namespace task_internal {
@@ -27,6 +28,9 @@ struct ResultSlot<void> {
   void TakeResult() {}
 };
 
+// Requires: an exception is being handled.
+void TerminateUnlessUnwinding() noexcept;
+
 }  // namespace task_internal
 
 // A coroutine that starts when it is awaited, or when Start() is called.
@@ -47,7 +51,11 @@ class [[nodiscard]] Task {
     Task get_return_object() { return Task(Handle::from_promise(*this)); }
     std::suspend_always initial_suspend() noexcept { return {}; }
     FinalAwaiter final_suspend() noexcept { return {}; }
-    void unhandled_exception() noexcept { std::terminate(); }
+    // The callers stay suspended, and are destroyed with their computation.
+    void unhandled_exception() noexcept {
+      task_internal::TerminateUnlessUnwinding();
+      continuation = std::noop_coroutine();
+    }
 
     std::coroutine_handle<> continuation = std::noop_coroutine();
   };
@@ -62,8 +70,12 @@ class [[nodiscard]] Task {
     if (handle_) handle_.destroy();
   }
 
-  // Runs a root coroutine until it first suspends or finishes.
-  void Start() { handle_.resume(); }
+  // Runs a root coroutine until it first suspends or finishes. It is no part of the caller's
+  // computation.
+  void Start() {
+    const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
+    handle_.resume();
+  }
   bool IsDone() const { return handle_.done(); }
 
   // Requires: IsDone().

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "datanode/group_state.h"
+#include "datanode/open_cursors.h"
 #include "datanode/transaction_table.h"
 #include "rpc/node_environment.h"
 #include "txn/shard_access.h"
@@ -19,6 +20,7 @@ struct PrimaryContext {
   FragmentDecoder& fragment_decoder;
   Worker& read_worker;  // Repeats the reads that would have blocked.
   Worker& scan_worker;  // Runs large scans at a low priority.
+  OpenCursors open_cursors;
 };
 
 }  // namespace snapshard::datanode

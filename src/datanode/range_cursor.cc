@@ -12,8 +12,9 @@ constexpr size_t kMaxLoopSliceKeyCount = 512;
 constexpr size_t kMaxWorkerSliceKeyCount = 1024;
 // A read-only request moves to the scan worker once one cursor has examined this many keys.
 constexpr size_t kLargeScanKeyCount = 1024;
-// After this many keys it returns to the loop, so that it can be cancelled and other scans can run.
-constexpr size_t kKeyCountPerWorkerJob = size_t{128} << 10;
+// After this time it returns to the loop, so that other scans get the worker.
+constexpr Duration kMaxWorkerJobDuration = std::chrono::milliseconds(5);
+constexpr size_t kKeyCost = 32;  // For AddWork().
 // Copying this many recent versions for the worker takes the loop about 0.2 ms.
 constexpr size_t kMaxCopiedKeyCount = 2048;
 
@@ -36,10 +37,9 @@ Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
   const size_t key_count_hint = std::max(min_row_count, examined_key_count_);
   const SliceLimit limit{
       std::min(key_count_hint, uses_worker ? kMaxWorkerSliceKeyCount : kMaxLoopSliceKeyCount)};
-  if (!uses_worker || IsEmpty(copied_range_) || worker_key_count_ >= kKeyCountPerWorkerJob) {
+  if (!uses_worker || IsEmpty(copied_range_) || HasOccupiedWorkerFor(kMaxWorkerJobDuration)) {
     co_await request_.ResumeOnLoop();
     CO_RETURN_IF_ERROR(request_.CheckSnapshotRetention());
-    worker_key_count_ = 0;
   }
   if (IsEmpty(copied_range_)) {
     co_await CopyRecentVersions(
@@ -64,11 +64,11 @@ Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
   }
 
   const size_t key_count = MergeRuns(slice);
-  if (uses_worker) {
-    worker_key_count_ += 1 + key_count;
-  } else if (access_.MustYield(1 + key_count)) {
-    co_await Sleep(request_.GetLoop(), {});
-  }
+  memory_charge_.SetSize(stored_slice_.records.capacity() + buffered_run_.GetMemorySize() +
+                         overlay_run_.GetMemorySize() + superseded_run_.GetMemorySize() +
+                         (stored_slice_.rows.capacity() + spare_rows_.capacity()) *
+                             sizeof(KeyValue));
+  AddWork((1 + key_count) * kKeyCost + memory_charge_.GetSize() / 16);
   co_return Status();
 }
 

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "common/query_memory.h"
 #include "datanode/request_access.h"
 #include "storage/row_run.h"
 
@@ -35,7 +36,6 @@ class RangeCursor final : public RowCursor {
   KeyRange remaining_range_;
   KeyRange copied_range_;  // The prefix of remaining_range_ that CopyRecentVersions() has covered.
   size_t examined_key_count_ = 0;
-  size_t worker_key_count_ = 0;  // Examined since the request was last on the loop's thread.
 
   RowRun buffered_run_;
   RowRun overlay_run_;
@@ -43,6 +43,7 @@ class RangeCursor final : public RowCursor {
   StoredSlice stored_slice_;  // The runs are merged into its rows.
   std::vector<KeyValue> spare_rows_;
   size_t next_row_index_ = 0;
+  MemoryCharge memory_charge_;
 };
 
 }  // namespace snapshard::datanode

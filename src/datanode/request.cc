@@ -1,5 +1,6 @@
 #include "datanode/request.h"
 
+#include "common/query_memory.h"
 #include "datanode/provisional_access.h"
 #include "datanode/request_access.h"
 
@@ -8,6 +9,7 @@ namespace snapshard::datanode {
 namespace {
 
 constexpr Duration kBacklogPollInterval = std::chrono::milliseconds(10);
+constexpr size_t kMaxChunkPartSize = size_t{512} << 10;
 
 }  // namespace
 
@@ -105,7 +107,12 @@ Task<> Request::Run() {
     if (MustDrainSpills()) co_await DrainSpills();
     if (is_locking_) TransactionTable::StartRequest(*transaction_, message_.command_id);
   }
-  if (fragment_ != nullptr) result = co_await RunFragment(message_.arguments);
+  if (fragment_ != nullptr) {
+    // If a checkpoint fails it on a worker, its frames must still be destroyed on the loop.
+    Task<Result<ResultChunk>> computation = computations_.Run(RunFragment(message_.arguments));
+    result = co_await computation;
+    co_await ResumeOnLoop();
+  }
   if (result.IsOk() && message_.prepares && transaction_ != nullptr) {
     if (transaction_->spills != nullptr) co_await DrainSpills();
     while (context_.state.GetBacklogSize() > context_.transactions.GetOptions().max_backlog_size) {
@@ -136,12 +143,39 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
     // A snapshot that is retained now was retained during every read so far.
     CO_RETURN_IF_ERROR(CheckSnapshotRetention());
     CO_RETURN_IF_ERROR(provisional_access.CheckResult());
+    if (chunk.IsOk() && chunk->bytes.size() > kMaxChunkPartSize) {
+      CO_RETURN_IF_ERROR(co_await SendLeadingParts(chunk->bytes));
+    }
     if (!chunk.IsOk() || chunk->is_last) co_return std::move(chunk);
-    owner_.SendReply(Response{.request_id = request_id_, .chunk = *std::move(chunk)});
-    while (!std::exchange(is_fetch_pending_, false)) co_await signal_.Wait();
+    CO_RETURN_IF_ERROR(co_await SendAndAwaitFetch({.chunk = *std::move(chunk)}));
     // A slice that the worker has read fills several chunks, which would be encoded on the loop.
     if (has_used_scan_worker_) co_await ResumeOnWorker(context_.scan_worker);
   }
+}
+
+Task<Status> Request::SendLeadingParts(std::string& bytes) {
+  MemoryCharge charge;
+  charge.SetSize(std::ssize(bytes));
+  std::string_view remaining_bytes = bytes;
+  while (remaining_bytes.size() > kMaxChunkPartSize) {
+    std::string part(remaining_bytes.substr(0, kMaxChunkPartSize));
+    remaining_bytes.remove_prefix(kMaxChunkPartSize);
+    CO_RETURN_IF_ERROR(
+        co_await SendAndAwaitFetch({.chunk = {.bytes = std::move(part), .is_last = false},
+                                    .remaining_chunk_size = remaining_bytes.size()}));
+  }
+  bytes.erase(0, bytes.size() - remaining_bytes.size());
+  co_return {};
+}
+
+Task<Status> Request::SendAndAwaitFetch(Response response) {
+  const OpenCursors::Entry cursor(context_.open_cursors, message_.transaction_id,
+                                  Computation::GetCurrent()->memory_size);
+  CO_RETURN_IF_ERROR(cursor.CheckLimits());
+  response.request_id = request_id_;
+  owner_.SendReply(std::move(response));
+  while (!std::exchange(is_fetch_pending_, false)) co_await signal_.Wait();
+  co_return {};
 }
 
 void Request::Finish(Result<ResultChunk> result) {
@@ -185,12 +219,14 @@ void Request::OfferSnapshot(const Snapshot& snapshot) {
 void Request::Cancel() {
   static const Status kCancelled = MakeError(sql_state::kQueryCanceled, "request was cancelled");
   LeaveTransaction(kCancelled);
+  computations_.Abandon();
   is_done_ = true;
 }
 
 void Request::HandleTransactionEnd(const Status& reason) {
   transaction_ = nullptr;
   is_locking_ = false;
+  computations_.Abandon();
   is_done_ = true;
   owner_.SendReply(Response{.request_id = request_id_, .status = reason, .is_fatal = true});
   owner_.DropRequest(request_id_);
@@ -217,10 +253,10 @@ Status Request::ReportConflict(std::string_view key, bool is_fatal) {
 void Request::SubmitTo(Worker& worker, std::coroutine_handle<> handle) {
   is_on_worker_ = true;
   has_used_scan_worker_ |= &worker == &context_.scan_worker;
-  worker.Submit([handle] { handle.resume(); },
+  worker.Submit([continuation = Continuation(handle)] { continuation.ResumeOnWorker(); },
                 [self = shared_from_this()] {
                   self->is_on_worker_ = false;
-                  if (!self->is_done_) self->continuation_.resume();
+                  if (!self->is_done_) self->continuation_.Resume();
                 });
 }
 

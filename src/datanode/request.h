@@ -7,6 +7,7 @@
 
 #include "common/task.h"
 #include "datanode/primary_context.h"
+#include "rpc/loop_computation.h"
 #include "txn/data_protocol.h"
 
 namespace snapshard::datanode {
@@ -76,7 +77,9 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   auto ResumeOnLoop() {
     struct Awaiter : std::suspend_always {
       bool await_ready() const { return !request.is_on_worker_; }
-      void await_suspend(std::coroutine_handle<> handle) { request.continuation_ = handle; }
+      void await_suspend(std::coroutine_handle<> handle) {
+        request.continuation_ = Continuation(handle);
+      }
       Request& request;
     };
     return Awaiter{{}, *this};
@@ -96,6 +99,9 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   Task<> Run();
   // Sends every chunk but the last, which it returns.
   Task<Result<ResultChunk>> RunFragment(std::string_view arguments);
+  // Sends all but the last part of `bytes`, and removes them from it.
+  Task<Status> SendLeadingParts(std::string& bytes);
+  Task<Status> SendAndAwaitFetch(data_protocol::Response response);
   void Finish(Result<ResultChunk> result);
 
   PrimaryContext& context_;
@@ -117,8 +123,9 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   Condition signal_;
 
   bool is_on_worker_ = false;
-  std::coroutine_handle<> continuation_;  // Set on the worker, resumed on the loop.
-  Task<> task_;                           // Last, because its frames refer to the other members.
+  ComputationContext computations_{GetLoop()};
+  Continuation continuation_;  // Set on the worker, resumed on the loop.
+  Task<> task_;                // Last, because its frames refer to the other members.
 };
 
 }  // namespace snapshard::datanode

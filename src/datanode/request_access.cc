@@ -5,8 +5,7 @@
 namespace snapshard::datanode {
 namespace {
 
-// A request lets others run after about a millisecond of work on the loop's thread.
-constexpr size_t kRowCountPerTurn = 512;
+constexpr size_t kRowAccessCost = 1000;  // Of a point read or a lock, for AddWork().
 
 using OptionalValue = std::optional<std::string_view>;
 
@@ -24,7 +23,7 @@ Status CheckRowSize(std::string_view key, std::string_view value) {
 
 Task<Result<OptionalValue>> RequestAccess::Read(std::string_view key) {
   co_await request_.ResumeOnLoop();
-  if (MustYield(1)) co_await Sleep(request_.GetLoop(), {});
+  AddWork(kRowAccessCost);
   std::string& buffer = SwitchResultBuffer();
   if (const LocalTransaction* transaction = request_.GetTransaction()) {
     if (const auto* write = transaction->writes.Find(key, request_.GetMessage().command_id)) {
@@ -86,7 +85,7 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
                                                                   LockMode mode,
                                                                   LockWaitPolicy policy,
                                                                   std::string& buffer) {
-  if (MustYield(1)) co_await Sleep(request_.GetLoop(), {});
+  AddWork(kRowAccessCost);
   LocalTransaction& transaction = *request_.GetTransaction();
   LockRequest& lock_request = transaction.lock_request;
   lock_request.mode = mode;
@@ -126,6 +125,7 @@ Task<> RequestAccess::RestoreSpilledLock(std::string_view key, TransactionId wri
 Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
                                             LockWaitPolicy policy) {
   CO_RETURN_IF_ERROR(CheckCapacity());
+  CO_RETURN_IF_ERROR(CheckRowSize(key, ""));  // A lock without a row is logged too.
   LocalTransaction& transaction = *request_.GetTransaction();
   if (transaction.spills != nullptr && transaction.spills->Contains(key)) {
     co_await request_.DrainSpills();
@@ -250,13 +250,6 @@ Task<Status> RequestAccess::WaitForLock() {
 void RequestAccess::ReleaseNewLock() {
   context_.transactions.GetLocks().ReleaseAfter(request_.GetTransaction()->owner,
                                                 acquisition_count_);
-}
-
-bool RequestAccess::MustYield(size_t row_count) {
-  row_count_since_yield_ += row_count;
-  if (row_count_since_yield_ <= kRowCountPerTurn) return false;
-  row_count_since_yield_ = 0;
-  return true;
 }
 
 bool RequestAccess::IsBelowHorizon() const {

@@ -28,8 +28,6 @@ class RequestAccess final : public ShardAccess {
 
   // The rest is for cursors, on the loop's thread.
 
-  // Counts work, and returns whether the request must let other requests run first.
-  bool MustYield(size_t row_count);
   // Whether the snapshot may see versions that have been superseded in the row store. Any thread
   // may call it, after it has read the newest versions.
   bool IsBelowHorizon() const;
@@ -75,7 +73,6 @@ class RequestAccess final : public ShardAccess {
   std::array<std::string, 2> result_buffers_;
   size_t buffer_index_ = 0;
   size_t acquisition_count_ = 0;  // Of the transaction, before the last LockNewest().
-  size_t row_count_since_yield_ = 0;
 };
 
 }  // namespace snapshard::datanode

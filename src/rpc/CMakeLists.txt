@@ -1,1 +1,2 @@
-snapshard_add_library(rpc common external::openssl)
+snapshard_import_library(boost_context boost_context)
+snapshard_add_library(rpc common external::boost_context external::openssl)

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "rpc/computation_scheduler.h"
 #include "rpc/system_event_loop.h"
 
 namespace snapshard {
@@ -56,6 +57,7 @@ class EpollEventLoop final : public SystemEventLoop {
   std::unique_ptr<Timer> CreateTimer(Function<void()> callback) override;
   std::unique_ptr<Worker> CreateWorker(const WorkerOptions& options) override;
   void Post(Function<void()> callback) override;
+  ComputationScheduler& GetComputationScheduler() override { return computation_scheduler_; }
 
   void Run() override;
   void Stop() override;
@@ -124,7 +126,9 @@ class EpollEventLoop final : public SystemEventLoop {
   std::vector<Function<void()>> posted_callbacks_;
   bool is_sleeping_ = false;
 
-  std::unique_ptr<Worker> resolver_;  // Last, because its threads call Post().
+  // Last, because their threads call Post().
+  ComputationScheduler computation_scheduler_{*this};
+  std::unique_ptr<Worker> resolver_;
 };
 
 }  // namespace snapshard

@@ -14,6 +14,8 @@
 
 namespace snapshard {
 
+class ComputationScheduler;
+
 using Duration = std::chrono::nanoseconds;
 using TimePoint = std::chrono::steady_clock::time_point;
 
@@ -44,9 +46,10 @@ class Worker {
 // After the I/O handlers and timers of a turn, the loop runs its scheduled calls, always from the
 // earliest phase that has one. Whatever a turn produces therefore leaves in one batch.
 enum class TurnPhase : uint8_t {
-  kResume,  // Coroutines continue.
-  kBatch,   // Queued work becomes a manager batch or a log entry.
-  kOutput,  // Sockets are written.
+  kResume,       // Coroutines continue.
+  kBatch,        // Queued work becomes a manager batch or a log entry.
+  kOutput,       // Sockets are written.
+  kComputation,  // Preempted computations get their share of the turn.
 };
 
 // An entry in one of the loop's queues. Destroying it removes it from the queue.
@@ -61,7 +64,7 @@ class ScheduledCall : public boost::intrusive::list_base_hook<
 };
 
 // One thread's source of time, randomness and scheduling. Production code uses no other, so that
-// the simulator can replace it. Only Post() is thread-safe.
+// the simulator can replace it. Only GetTime() and Post() are thread-safe.
 class EventLoop {
  public:
   virtual ~EventLoop() = default;
@@ -75,6 +78,7 @@ class EventLoop {
   virtual std::unique_ptr<Worker> CreateWorker(const WorkerOptions& options) = 0;
   // Runs `callback` on the loop's thread in a later turn.
   virtual void Post(Function<void()> callback) = 0;
+  virtual ComputationScheduler& GetComputationScheduler() = 0;
 
   // Has no effect if `call` is already scheduled.
   void Schedule(TurnPhase phase, ScheduledCall& call);
@@ -85,7 +89,7 @@ class EventLoop {
   void RunScheduledCalls();
 
  private:
-  std::array<ScheduledCall::Queue, 3> queues_;
+  std::array<ScheduledCall::Queue, 4> queues_;
   bool is_end_of_turn_requested_ = false;
 };
 
@@ -105,6 +109,25 @@ class DeferredCall final : private ScheduledCall {
   Function<void()> callback_;
 };
 
+// A suspended coroutine, with the computation that it belongs to, if any.
+class Continuation {
+ public:
+  Continuation() = default;
+  // Requires: `handle` is being suspended.
+  explicit Continuation(std::coroutine_handle<> handle)
+      : handle_(handle), computation_(Computation::GetCurrent()) {}
+
+  // On the loop's thread. A long computation first waits for its next slice.
+  void Resume() const { computation_ == nullptr ? handle_.resume() : ResumeComputation(); }
+  void ResumeOnWorker() const;
+
+ private:
+  void ResumeComputation() const;
+
+  std::coroutine_handle<> handle_;
+  Computation* computation_ = nullptr;
+};
+
 // A condition variable for the coroutines of one loop:
 //   while (!is_ready) co_await condition.Wait();
 // Waiters resume in TurnPhase::kResume, never inside NotifyAll().
@@ -114,14 +137,14 @@ class Condition {
    public:
     explicit Awaiter(Condition& condition) : condition_(condition) {}
     void await_suspend(std::coroutine_handle<> handle) {
-      handle_ = handle;
+      continuation_ = Continuation(handle);
       condition_.waiters_.push_back(*this);
     }
-    void Run() override { handle_.resume(); }
+    void Run() override { continuation_.Resume(); }
 
    private:
     Condition& condition_;
-    std::coroutine_handle<> handle_;
+    Continuation continuation_;
   };
 
   explicit Condition(EventLoop& loop) : loop_(loop) {}

@@ -35,6 +35,7 @@ class RowRun {
     return ++key_count_ < limit.key_count && size_ < SliceLimit::kMaxSize;
   }
   size_t GetKeyCount() const { return key_count_; }
+  size_t GetMemorySize() const { return bytes_.size() + entries_.capacity() * sizeof(Entry); }
 
   // Merges the entries within `range` into `rows`, which is in scan order. An entry replaces or
   // deletes the row of its key. The new views are valid until Clear(). `spare_rows` only lends its

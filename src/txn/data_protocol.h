@@ -173,7 +173,10 @@ struct Response {
   std::string conflict_key;
   // The transaction must abort as a whole (wait-die, lost state): no savepoint revives it.
   bool is_fatal = false;
-  SNAPSHARD_FIELDS(request_id, status, chunk, conflict_key, is_fatal)
+  // Unless it is 0, `chunk` holds only a part of a chunk's bytes, and this many follow in the next
+  // responses. So no message is large, and a wide row does not delay the link's other requests.
+  uint64_t remaining_chunk_size = 0;
+  SNAPSHARD_FIELDS(request_id, status, chunk, conflict_key, is_fatal, remaining_chunk_size)
 };
 
 // The mirror lacks the snapshot of an Execute, which waits for AddSnapshot or Cancel.

@@ -113,9 +113,10 @@ class Transaction {
   // effect on a commit that was sent to the manager.
   virtual void Interrupt(Status reason) = 0;
   virtual void ClearInterrupt() = 0;
-  // For long computations on the coordinator: lets other sessions run if this one has used its
-  // time slice, and returns the reason of an Interrupt().
-  virtual Task<Status> Yield() = 0;
+  // Runs `task` as a computation (common/computation.h), which an Interrupt() ends.
+  virtual Task<Status> RunComputation(Task<Status> task) = 0;
+  // Whether a computation has been suspended although it waits for no stream.
+  virtual bool IsPreempted() const = 0;
 
   // Returns OK once the commit is recorded, 08007 if the outcome is unknown, and any other error
   // only if the transaction can never commit.

@@ -24,7 +24,7 @@ bool EarlyStatements::SendRequests(Portal& portal) {
     return false;
   }
   portal.rows->StartRefill(session_.host.GetLoop());
-  return true;
+  return !session_.block.GetTransaction().IsPreempted();
 }
 
 bool EarlyStatements::StartEarly(Portal portal, bool is_last_statement) {
@@ -37,7 +37,7 @@ bool EarlyStatements::StartEarly(Portal portal, bool is_last_statement) {
   }
   portal.rows->StartRefill(session_.host.GetLoop());
   portals_.push_back(std::move(portal));
-  return portals_.size() < kMaxStatementCount &&
+  return portals_.size() < kMaxStatementCount && !session_.block.GetTransaction().IsPreempted() &&
          GetRequestPattern(prepared) == sql::RequestPattern::kOrderedAtOnce;
 }
 

@@ -9,6 +9,7 @@
 #include "coordinator/transaction/group_client.h"
 #include "coordinator/transaction/last_request_predictor.h"
 #include "coordinator/transaction/manager_proxy.h"
+#include "coordinator/transaction/primary_losses.h"
 #include "rpc/event_loop.h"
 
 namespace snapshard::coordinator {
@@ -66,6 +67,7 @@ struct WaitContext {
   std::chrono::milliseconds lock_timeout{0};
   // The groups on which rows may be reserved for the transaction.
   std::vector<GroupClient*> reservation_clients;
+  PrimaryLosses primary_losses;
 };
 
 }  // namespace snapshard::coordinator

@@ -12,7 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kTimeSlice = 1ms;
 // A prepared transaction keeps its groups from truncating their logs, so an idle one withdraws.
 constexpr Duration kEarlyPrepareTimeout = 500ms;
 // A retry without a row to queue on waits for a random time of up to this much per earlier retry.
@@ -143,18 +142,14 @@ void DistributedTransaction::SetCatalogChange(CatalogChange change) {
 }
 
 void DistributedTransaction::Interrupt(Status reason) {
+  computations_.Interrupt(reason);
   context_.interrupt = std::move(reason);
   context_.progress.NotifyAll();
 }
 
-Task<Status> DistributedTransaction::Yield() {
-  const TimePoint now = cluster_.loop.GetTime();
-  if (!time_slice_end_) time_slice_end_ = now + kTimeSlice;
-  if (now >= *time_slice_end_) {
-    co_await Sleep(cluster_.loop, Duration::zero());
-    time_slice_end_.reset();
-  }
-  co_return context_.interrupt;
+void DistributedTransaction::ClearInterrupt() {
+  context_.interrupt = {};
+  computations_.ClearInterrupt();
 }
 
 Task<Status> DistributedTransaction::Commit() {
@@ -254,7 +249,7 @@ Task<> DistributedTransaction::WaitForConflictingHolder() {
 
 bool DistributedTransaction::CanRetry(const Status& error) const {
   return error.HasCode(sql_state::kSerializationFailure) && !is_id_exposed_ &&
-         state_ != State::kDeciding;
+         state_ != State::kDeciding && !context_.primary_losses.IsRepeated();
 }
 
 Task<Status> DistributedTransaction::Retry() {

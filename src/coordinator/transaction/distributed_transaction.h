@@ -7,6 +7,7 @@
 #include "coordinator/transaction/group_client.h"
 #include "coordinator/transaction/manager_proxy.h"
 #include "coordinator/transaction/row_reservations.h"
+#include "rpc/loop_computation.h"
 #include "txn/transaction.h"
 
 namespace snapshard::coordinator {
@@ -43,8 +44,11 @@ class DistributedTransaction final : public Transaction {
     context_.lock_timeout = timeout;
   }
   void Interrupt(Status reason) override;
-  void ClearInterrupt() override { context_.interrupt = {}; }
-  Task<Status> Yield() override;
+  void ClearInterrupt() override;
+  Task<Status> RunComputation(Task<Status> task) override {
+    return computations_.Run(std::move(task));
+  }
+  bool IsPreempted() const override { return computations_.IsPreempted(); }
 
   Task<Status> Commit() override;
   void Abort() override;
@@ -84,7 +88,7 @@ class DistributedTransaction final : public Transaction {
   CommandId last_command_id_ = 0;
   session_protocol::TableIds written_table_ids_;
   std::shared_ptr<const CatalogChange> catalog_change_;
-  std::optional<TimePoint> time_slice_end_;
+  ComputationContext computations_{cluster_.loop};
 };
 
 }  // namespace snapshard::coordinator

@@ -23,6 +23,7 @@ FragmentStream::FragmentStream(GroupClient& client, FragmentRequest request, Att
                                                      : attempt.start.shared_snapshot) {
   CHECK(shared_snapshot_ != nullptr);
   const size_t size = request_.code->bytes.size() + request_.arguments.size();
+  memory_charge_.SetSize(std::ssize(request_.arguments));
   if (size <= kMaxRequestSize) {
     Start();
     return;
@@ -38,15 +39,23 @@ Task<Result<ResultChunk>> FragmentStream::ReadChunk() {
     if (!context_.interrupt.IsOk()) co_return context_.interrupt;
     if (next_chunk_index_ < chunks_.size()) break;
     if (!status_.IsOk()) co_return status_;
+    SendDueFetch();
     co_await context_.progress.Wait();
   }
-  ResultChunk chunk = std::move(chunks_[next_chunk_index_++]);
+  ResultChunk chunk = std::exchange(chunks_[next_chunk_index_++], {});
   if (next_chunk_index_ == chunks_.size()) {
     chunks_.clear();
     next_chunk_index_ = 0;
-    if (std::exchange(is_fetch_due_, false)) GetClient().Send(data_protocol::Fetch{GetRequestId()});
+    if (partial_chunk_.empty()) SendDueFetch();
   }
+  // It was charged outside the caller's computation, so it must not lower that one's share.
+  const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
+  memory_charge_.AddSize(-std::ssize(chunk.bytes));
   co_return chunk;
+}
+
+void FragmentStream::SendDueFetch() {
+  if (std::exchange(is_fetch_due_, false)) GetClient().Send(data_protocol::Fetch{GetRequestId()});
 }
 
 void FragmentStream::SendRequest() {
@@ -76,6 +85,7 @@ void FragmentStream::SendRequest() {
       .fragment_id = request_.code->id,
       .arguments = request_.arguments};
   if (request_.acquires_locks) RegisterLockingRequest(execute);
+  route_ = GetClient().GetRoute();
   GetClient().SendPrerequisites(shared_snapshot_->snapshot, *request_.code);
   GetClient().Send(execute);
 }
@@ -132,9 +142,29 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
   } else {
     is_fetch_due_ = true;
   }
-  received_row_count_ += response.chunk.row_count;
-  chunks_.push_back(std::move(response.chunk));
   context_.progress.NotifyAll();
+  AddChunk(response);
+}
+
+void FragmentStream::AddChunk(data_protocol::Response& response) {
+  ResultChunk& chunk = response.chunk;
+  const size_t size = chunk.bytes.size() + response.remaining_chunk_size;
+  if (partial_chunk_.empty()) memory_charge_.AddSize(static_cast<int64_t>(size));
+  if (!chunk.is_last && ExceedsQueryMemoryShare(memory_charge_.GetSize())) {
+    Cancel();
+    return Fail(MakeQueryMemoryError(), /*is_fatal=*/false);
+  }
+  if (response.remaining_chunk_size > 0 || !partial_chunk_.empty()) {
+    partial_chunk_.reserve(size);
+    partial_chunk_ += chunk.bytes;
+    if (response.remaining_chunk_size > 0) return;
+    chunk.bytes = std::exchange(partial_chunk_, {});
+  }
+  if (is_resent_ && (chunk.row_count > 0 || chunk.is_last)) {
+    context_.primary_losses.RecordProgress(request_.group);
+  }
+  received_row_count_ += chunk.row_count;
+  chunks_.push_back(std::move(chunk));
 }
 
 void FragmentStream::HandleSnapshotMiss() {
@@ -142,16 +172,24 @@ void FragmentStream::HandleSnapshotMiss() {
 }
 
 void FragmentStream::HandleFailure(const Status& status) {
-  is_fetch_due_ = false;
+  const bool was_running = !std::exchange(is_fetch_due_, false);
   const bool is_link_lost = status.HasCode(sql_state::kSerializationFailure);
+  if (is_link_lost && was_running) context_.primary_losses.RecordLoss(route_);
   const bool holds_state = attempt_.FindParticipant(GetClient()) != nullptr;
-  if (is_link_lost && !holds_state) return Start();
-  Fail(status, /*is_fatal=*/holds_state);
+  if (!is_link_lost || holds_state || context_.primary_losses.IsRepeated()) {
+    return Fail(status, /*is_fatal=*/holds_state);
+  }
+  partial_chunk_ = std::string();
+  memory_charge_.SetSize(std::ssize(request_.arguments));
+  for (const ResultChunk& chunk : chunks_) memory_charge_.AddSize(std::ssize(chunk.bytes));
+  is_resent_ = true;
+  Start();
 }
 
 void FragmentStream::Fail(const Status& status, bool is_fatal) {
   Finish();
   ReleasePrivilege();
+  is_fetch_due_ = false;
   status_ = status;
   if (is_fatal && attempt_.fatal_status.IsOk()) attempt_.fatal_status = status;
   context_.progress.NotifyAll();

@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "common/query_memory.h"
 #include "coordinator/transaction/attempt.h"
 #include "coordinator/transaction/group_client.h"
 #include "txn/transaction.h"
@@ -12,7 +13,8 @@ namespace snapshard::coordinator {
 //
 // A read stays one chunk ahead of its consumer, and resumes on a new primary after the rows that
 // it has received. A request that acquires locks is never resent, and fetches all its chunks at
-// once, because the transaction's later requests to the group queue behind it.
+// once, because the transaction's later requests to the group queue behind it. The parts of a
+// large chunk of a read are fetched only while the consumer waits for it.
 class FragmentStream final : public ResultStream, private GroupCall {
  public:
   // Sends the request. `attempt` and `context` outlive the stream.
@@ -29,6 +31,8 @@ class FragmentStream final : public ResultStream, private GroupCall {
   void HandleFailure(const Status& status) override;
 
   void RegisterLockingRequest(data_protocol::Execute& execute);
+  void AddChunk(data_protocol::Response& response);
+  void SendDueFetch();
   void ReleasePrivilege();
   void Fail(const Status& status, bool is_fatal);
 
@@ -40,9 +44,13 @@ class FragmentStream final : public ResultStream, private GroupCall {
   boost::container::small_vector<ResultChunk, 1> chunks_;
   size_t next_chunk_index_ = 0;
   uint64_t received_row_count_ = 0;
+  std::string partial_chunk_;      // The parts that have arrived of the next chunk.
+  MemoryCharge memory_charge_;     // For the arguments, `chunks_` and `partial_chunk_`.
+  session_protocol::Route route_;  // Of the primary that got the request.
   Status status_;
   bool is_privileged_ = false;
   bool is_fetch_due_ = false;
+  bool is_resent_ = false;
 };
 
 }  // namespace snapshard::coordinator

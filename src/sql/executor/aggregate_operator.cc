@@ -9,6 +9,8 @@ namespace {
 using Call = physical::Aggregate::Call;
 using AccumulatorPtr = std::unique_ptr<Accumulator>;
 
+constexpr size_t kAccumulationCost = 8;  // Of one row and call, for AddWork().
+
 bool PassesFilter(const Call& call, RowView row) {
   return !call.filter || row[*call.filter].IsTrue();
 }
@@ -74,7 +76,7 @@ class SortedAggregateOperator final : public AggregateOperator {
       CO_RETURN_IF_ERROR(ReadGroupRows());
       if (has_group_ && !input_.NeedsFetch()) CO_RETURN_IF_ERROR(FinishGroup(batch));
       is_finished_ = input_.IsAtEnd() && !has_group_;
-    } while (!is_finished_ && batch.GetRowCount() < row_count_hint && !state_.ShouldPause());
+    } while (!is_finished_ && !batch.IsFull(row_count_hint) && !state_.ShouldPause());
     co_return {};
   }
 
@@ -113,6 +115,7 @@ class SortedAggregateOperator final : public AggregateOperator {
 
   // `rows` has all columns of the input.
   Status AddRows(size_t call_index, ArgumentRows rows) {
+    AddWork(rows.row_count * kAccumulationCost);
     const Call& call = operation_.calls[call_index];
     Accumulator& accumulator = *accumulators_[call_index];
     if (const auto arguments = SelectPlainArguments(call, rows)) {
@@ -197,8 +200,7 @@ class HashAggregateOperator final : public AggregateOperator {
     }
     if (!input_.IsAtEnd()) co_return {};
     const size_t call_count = operation_.calls.size();
-    for (; next_group_ < groups_.GetKeyCount() && batch.GetRowCount() < row_count_hint;
-         ++next_group_) {
+    for (; next_group_ < groups_.GetKeyCount() && !batch.IsFull(row_count_hint); ++next_group_) {
       const auto accumulators =
           std::span(accumulators_).subspan(next_group_ * call_count, call_count);
       CO_RETURN_IF_ERROR(EmitGroup(groups_.GetKey(next_group_), accumulators, batch));
@@ -233,7 +235,9 @@ class HashAggregateOperator final : public AggregateOperator {
     }
     const uint32_t group = groups_.Add(row);
     AddAccumulators(accumulators_);
-    accumulator_size_bytes_ += MeasureAccumulators(group * operation_.calls.size());
+    const size_t size_bytes = MeasureAccumulators(group * operation_.calls.size());
+    accumulator_size_bytes_ += size_bytes;
+    memory_charge_.AddSize(size_bytes);
     return group;
   }
 
@@ -268,6 +272,7 @@ class HashAggregateOperator final : public AggregateOperator {
 
   // `rows` has all columns of the input, and row_groups_ has their groups.
   Status AccumulateRows(size_t call_index, ArgumentRows rows) {
+    AddWork(rows.row_count * kAccumulationCost);
     const Call& call = operation_.calls[call_index];
     const size_t call_count = operation_.calls.size();
     const std::optional<ArgumentRows> arguments = SelectPlainArguments(call, rows);
@@ -286,6 +291,7 @@ class HashAggregateOperator final : public AggregateOperator {
   size_t MeasureAccumulators(size_t first_index) const {
     size_t size_bytes = 0;
     for (size_t index = first_index; index < accumulators_.size(); ++index) {
+      AddWork(1);
       size_bytes += sizeof(AccumulatorPtr) + accumulators_[index]->GetMemorySize();
     }
     return size_bytes;
@@ -306,6 +312,7 @@ class HashAggregateOperator final : public AggregateOperator {
   std::array<uint32_t, 256> small_integer_groups_{};
   std::vector<AccumulatorPtr> accumulators_;  // By group, then by call.
   size_t accumulator_size_bytes_ = 0;
+  MemoryCharge memory_charge_;  // For empty accumulators. They charge their own growth.
   size_t rows_until_measurement_ = kBatchRowCount;
   std::vector<uint32_t> row_groups_;  // Of the current batch; kNoRow for an overflow row.
   size_t next_group_ = 0;

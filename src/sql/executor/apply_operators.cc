@@ -17,7 +17,7 @@ class ApplyOperator final : public ReadingOperator<physical::Apply> {
     if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count_hint));
     const ApplyKind kind = operation_.kind;
     const bool is_existence_test = kind == ApplyKind::kSemi || kind == ApplyKind::kAnti;
-    while (input_.HasRow() && batch.GetRowCount() < row_count_hint) {
+    while (input_.HasRow() && !batch.IsFull(row_count_hint)) {
       if (!is_right_running_) {
         CO_ASSIGN_OR_RETURN(const bool passes_guard,
                             BindParameters(operation_, input_.GetRow(), state_));
@@ -96,6 +96,7 @@ class SubqueryResultOperator final : public ReadingOperator<physical::SubqueryRe
       is_finished_ |= input_.IsAtEnd();
     } while (!is_finished_ && !state_.ShouldPause());
     if (!is_finished_) co_return {};
+    memory_charge_.SetSize(0);
     batch.AddRow()[0] =
         IsArray() && !IsTooLarge() ? Value::FromArray(std::move(elements_)) : std::move(result_);
     co_return {};
@@ -143,6 +144,7 @@ class SubqueryResultOperator final : public ReadingOperator<physical::SubqueryRe
           return MakeError(sql_state::kProgramLimitExceeded,
                            "array size exceeds the maximum allowed ({})", kMaxArraySizeBytes);
         }
+        ReserveValues(elements_, elements_.size() + 1, memory_charge_);
         elements_.push_back(std::move(value));
         is_finished_ = IsTooLarge();
         break;
@@ -157,6 +159,7 @@ class SubqueryResultOperator final : public ReadingOperator<physical::SubqueryRe
   Value result_ = GetEmptyResult();
   bool has_row_ = false;
   Row elements_;
+  MemoryCharge memory_charge_;
   size_t array_size_bytes_ = 0;
 };
 

@@ -37,7 +37,7 @@ class BufferOperator final : public Operator {
       next_row_ += batch.GetRowCount();
     } else {
       batch.Reset(column_count_);
-      while (next_row_ < buffer_.rows.GetRowCount() && batch.GetRowCount() < row_count_hint) {
+      while (next_row_ < buffer_.rows.GetRowCount() && !batch.IsFull(row_count_hint)) {
         CO_ASSIGN_OR_RETURN(const RowView row, buffer_.rows.GetRow(next_row_++));
         batch.CopyRow(row);
       }
@@ -67,7 +67,7 @@ class HashLookupOperator final : public NodeOperator<physical::Cache> {
     batch.Reset(GetColumnCount());
     if (buffer_.producer) co_return {};
     if (!std::exchange(is_probed_, true)) CO_RETURN_IF_ERROR(Probe());
-    while (HasCandidate() && batch.GetRowCount() < row_count_hint) {
+    while (HasCandidate() && !batch.IsFull(row_count_hint)) {
       CO_ASSIGN_OR_RETURN(const RowView row, buffer_.rows.GetRow(TakeCandidate()));
       batch.CopyRow(row);
     }

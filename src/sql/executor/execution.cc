@@ -32,6 +32,18 @@ class StatementExecution final : public Execution {
   }
 
   Task<Status> ReadBatch(RowBatch& batch) override {
+    return coordinator_.transaction.RunComputation(ComputeBatch(batch));
+  }
+
+  bool IsFinished() const override { return is_finished_; }
+  uint64_t GetAffectedRowCount() const override { return state_.affected_row_count; }
+  std::optional<uint64_t> GetFailedRowIndex() const override {
+    return coordinator_.failed_row_index;
+  }
+  std::vector<std::string> Explain() override { return ExplainPlan(state_); }
+
+ private:
+  Task<Status> ComputeBatch(RowBatch& batch) {
     if (!std::exchange(is_started_, true)) {
       for (const ObjectId id : plan_->written_table_ids)
         coordinator_.transaction.RecordTableWrite(id);
@@ -40,7 +52,7 @@ class StatementExecution final : public Execution {
     }
     if (stored_rows_) co_return ReadStoredRows(batch);
     do {
-      if (state_.ShouldPause()) CO_RETURN_IF_ERROR(co_await Pause());
+      state_.StartSlice();
       CO_RETURN_IF_ERROR(co_await root_->Produce(batch, kBatchRowCount));
       state_.AddWork(batch.GetRowCount() + 1);
       if (!plan_->returns_rows) batch.Reset(0);
@@ -58,19 +70,6 @@ class StatementExecution final : public Execution {
     co_return {};
   }
 
-  bool IsFinished() const override { return is_finished_; }
-  uint64_t GetAffectedRowCount() const override { return state_.affected_row_count; }
-  std::optional<uint64_t> GetFailedRowIndex() const override {
-    return coordinator_.failed_row_index;
-  }
-  std::vector<std::string> Explain() override { return ExplainPlan(state_); }
-
- private:
-  Task<Status> Pause() {
-    state_.StartSlice();
-    return coordinator_.transaction.Yield();
-  }
-
   // Passes each row of `node` to `consume`, which returns a Status.
   template <typename Consumer>
   Task<Status> RunToEnd(const PhysicalNode& node, Consumer consume) {
@@ -78,7 +77,7 @@ class StatementExecution final : public Execution {
     while (true) {
       CO_RETURN_IF_ERROR(co_await reader.ConsumeRows(consume));
       if (reader.IsAtEnd()) co_return {};
-      CO_RETURN_IF_ERROR(co_await Pause());
+      state_.StartSlice();
     }
   }
 
@@ -141,7 +140,7 @@ class StatementExecution final : public Execution {
 
   Status ReadStoredRows(RowBatch& batch) {
     batch.Reset(plan_->root.columns.size());
-    while (next_stored_row_ < stored_rows_->GetRowCount() && batch.GetRowCount() < kBatchRowCount) {
+    while (next_stored_row_ < stored_rows_->GetRowCount() && !batch.IsFull(kBatchRowCount)) {
       ASSIGN_OR_RETURN(const RowView row, stored_rows_->GetRow(next_stored_row_++));
       batch.CopyRow(row);
     }

@@ -3,14 +3,20 @@
 #include "sql/executor/executable_plan.h"
 #include "sql/executor/fragment_validation.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/row_limits.h"
 #include "sql/types/row_encoding.h"
+#include "sql/types/text.h"
 
 namespace snapshard::sql {
 namespace {
 
 constexpr size_t kChunkSizeBytes = 64 << 10;
-// A chunk ends after this many slices of work even without rows, so that the request can be
-// cancelled and does not hold its thread.
+// A chunk ends with its batch, or within it after the row that reaches this size.
+constexpr size_t kMaxChunkSizeBytes = 256 << 10;
+// Of each text of an error, which may quote a value of any size.
+constexpr size_t kMaxErrorTextSize = 64 << 10;
+// A chunk ends after this many slices of work even without rows, so that the coordinator turns to
+// the other groups.
 constexpr size_t kSliceCountPerChunk = 2;
 constexpr size_t kSliceCountPerPipelinedChunk = 16;
 constexpr size_t kSliceCountPerScanChunk = 64;
@@ -48,11 +54,13 @@ class PlanExecution final : public FragmentExecution {
                          : is_pipelined      ? kSliceCountPerPipelinedChunk
                                              : kSliceCountPerChunk;
     while (root_ && !IsFull(chunk) && slice_count > 0) {
-      if (Status status = co_await root_->Produce(rows_, GetRowCountHint(chunk)); !status.IsOk()) {
-        co_return AddOrdinal(status);
+      if (next_row_index_ == rows_.GetRowCount()) {
+        CO_RETURN_IF_ERROR(PrepareError(co_await root_->Produce(rows_, GetRowCountHint(chunk))));
+        next_row_index_ = 0;
+        state_.AddWork(rows_.GetRowCount() + 1);
       }
-      state_.AddWork(rows_.GetRowCount() + 1);
-      AppendRows(chunk);
+      CO_RETURN_IF_ERROR(AppendRows(chunk));
+      if (next_row_index_ < rows_.GetRowCount()) break;
       if (root_->IsFinished() || (plan_.result == FragmentResult::kFirstRow && !rows_.IsEmpty())) {
         if (remaining_arguments_.empty()) {
           root_.reset();
@@ -60,6 +68,7 @@ class PlanExecution final : public FragmentExecution {
           CO_RETURN_IF_ERROR(StartRun());
         }
       }
+      if (ExecutionState::MustReleaseWorker()) break;
       if (state_.ShouldPause()) {
         state_.StartSlice();
         --slice_count;
@@ -100,23 +109,32 @@ class PlanExecution final : public FragmentExecution {
     return std::min<uint64_t>(kBatchRowCount - 1, chunk_row_count_ - chunk.row_count) + 1;
   }
 
-  void AppendRows(ResultChunk& chunk) {
-    if (plan_.result == FragmentResult::kNoRows) return;
-    const size_t row_count = std::min<size_t>(
-        rows_.GetRowCount(), plan_.result == FragmentResult::kFirstRow ? 1 : SIZE_MAX);
-    const size_t first_index = std::min<uint64_t>(skipped_row_count_, row_count);
-    skipped_row_count_ -= first_index;
-    for (size_t index = first_index; index < row_count; ++index) {
+  Status AppendRows(ResultChunk& chunk) {
+    const size_t max_row_count = plan_.result == FragmentResult::kNoRows     ? 0
+                                 : plan_.result == FragmentResult::kFirstRow ? 1
+                                                                             : SIZE_MAX;
+    const size_t row_count = std::min(rows_.GetRowCount(), max_row_count);
+    const size_t skipped_count =
+        std::min<uint64_t>(skipped_row_count_, row_count - next_row_index_);
+    skipped_row_count_ -= skipped_count;
+    for (next_row_index_ += skipped_count; next_row_index_ < row_count; ++next_row_index_) {
+      if (chunk.bytes.size() >= kMaxChunkSizeBytes) return {};
+      RETURN_IF_ERROR(AdmitRowEncoding(rows_.GetRow(next_row_index_)));
       if (plan_.is_batched) Encoder(chunk.bytes).WriteVarint(ordinal_);
-      AppendRow(rows_.GetRow(index), chunk.bytes);
+      AppendRow(rows_.GetRow(next_row_index_), chunk.bytes);
       ++chunk.row_count;
     }
+    next_row_index_ = rows_.GetRowCount();
+    return {};
   }
 
-  Status AddOrdinal(const Status& status) const {
-    if (!plan_.is_batched) return status;
+  Status PrepareError(const Status& status) const {
+    if (status.IsOk()) return {};
     Error error = status.GetError();
-    error.position = ordinal_ + 1;
+    for (std::string* text : {&error.message, &error.detail, &error.hint, &error.context}) {
+      text->resize(TruncateUtf8(*text, kMaxErrorTextSize).size());
+    }
+    if (plan_.is_batched) error.position = ordinal_ + 1;
     return error;
   }
 
@@ -129,6 +147,7 @@ class PlanExecution final : public FragmentExecution {
   ExecutionState state_;
   OperatorPtr root_;  // Null after the last run.
   RowBatch rows_;
+  size_t next_row_index_ = 0;  // The first of `rows_` that is in no chunk yet.
 };
 
 class PlanFragment final : public Fragment {

@@ -58,8 +58,8 @@ class JoinOperator : public ReadingOperator<physical::Join> {
     CopyRightColumns(row, batch.AddRow());
   }
 
-  bool ShouldReturn(const RowBatch& batch, size_t row_count_hint) const {
-    return batch.GetRowCount() >= row_count_hint || state_.ShouldPause();
+  bool ShouldReturn(RowBatch& batch, size_t row_count_hint) const {
+    return batch.IsFull(row_count_hint) || state_.ShouldPause();
   }
 
   RowReader right_;
@@ -273,7 +273,7 @@ class HashJoinOperator final : public JoinOperator {
   }
 
   void EmitUnmatchedRightRows(RowBatch& batch, size_t row_count_hint) {
-    for (; next_unmatched_ < is_matched_.size() && batch.GetRowCount() < row_count_hint;
+    for (; next_unmatched_ < is_matched_.size() && !batch.IsFull(row_count_hint);
          ++next_unmatched_) {
       if (!is_matched_[next_unmatched_])
         EmitUnmatchedRightRow(rows_.GetRow(next_unmatched_), batch);

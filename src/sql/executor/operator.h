@@ -57,10 +57,15 @@ struct CoordinatorState;
 // What the operators of one execution of a statement or a fragment share.
 class ExecutionState {
  public:
-  // Counts rows that were processed. An operator that loops returns once ShouldPause(), and the
-  // owner of the root lets other work run.
-  void AddWork(size_t row_count) { slice_row_count_ += row_count; }
-  bool ShouldPause() const { return slice_row_count_ >= kSliceRowCount; }
+  // Counts rows that were processed, and may preempt the caller. An operator that loops returns
+  // once ShouldPause(), so that a fragment can end its chunk.
+  void AddWork(size_t row_count) {
+    slice_row_count_ += row_count;
+    snapshard::AddWork(row_count * kRowCost);
+  }
+  bool ShouldPause() const { return slice_row_count_ >= kSliceRowCount || MustReleaseWorker(); }
+  // For an execution that has not read the store for a while, which releases the worker sooner.
+  static bool MustReleaseWorker() { return HasOccupiedWorkerFor(std::chrono::milliseconds(50)); }
   void StartSlice() { slice_row_count_ = 0; }
 
   SharedBuffer& GetBuffer(uint32_t index) { return buffers_[index]; }
@@ -78,6 +83,7 @@ class ExecutionState {
 
  private:
   static constexpr size_t kSliceRowCount = 16384;
+  static constexpr size_t kRowCost = 16;
 
   size_t slice_row_count_ = 0;
   std::map<uint32_t, SharedBuffer> buffers_;

@@ -94,15 +94,25 @@ Result<ResultChunk> GroupStream::AcceptChunk(Result<ResultChunk> chunk, Executio
 }
 
 Task<Status> GroupStream::ReadChunk(ExecutionState& state) {
-  offset_ = 0;
+  ResultChunk chunk;
   if (spilled_chunks_.empty()) {
-    CO_ASSIGN_OR_RETURN(chunk_, AcceptChunk(co_await stream_->ReadChunk(), state));
-    co_return {};
+    CO_ASSIGN_OR_RETURN(chunk, AcceptChunk(co_await stream_->ReadChunk(), state));
+  } else {
+    const SpilledChunk spilled = spilled_chunks_.front();
+    spilled_chunks_.pop_front();
+    chunk.row_count = spilled.row_count;
+    CO_RETURN_IF_ERROR(spilled.file->Read(spilled.extent, chunk.bytes));
   }
-  const SpilledChunk spilled = spilled_chunks_.front();
-  spilled_chunks_.pop_front();
-  chunk_.row_count = spilled.row_count;
-  co_return spilled.file->Read(spilled.extent, chunk_.bytes);
+  SetChunk(std::move(chunk));
+  co_return {};
+}
+
+void GroupStream::SetChunk(ResultChunk chunk) {
+  // A move assignment could keep the old allocation.
+  chunk_.bytes.swap(chunk.bytes);
+  chunk_.row_count = chunk.row_count;
+  offset_ = 0;
+  memory_charge_.SetSize(std::ssize(chunk_.bytes));
 }
 
 void GroupStream::SkipOrdinal() {
@@ -115,7 +125,7 @@ Status GroupStream::ReadRow(std::span<Value> row) {
   std::string_view bytes = GetRemainingBytes();
   RETURN_IF_ERROR(sql::ReadRow(bytes, row));
   offset_ = chunk_.bytes.size() - bytes.size();
-  --chunk_.row_count;
+  if (--chunk_.row_count == 0) SetChunk({});
   return {};
 }
 
@@ -132,7 +142,7 @@ Task<Status> GroupStream::ReceiveAll(std::span<GroupStream> streams,
                           stream.AcceptChunk(co_await stream.stream_->ReadChunk(), state));
       is_receiving |= stream.stream_ != nullptr;
       if (!stream.HasRow()) {
-        stream.chunk_ = std::move(chunk);
+        stream.SetChunk(std::move(chunk));
       } else if (chunk.row_count > 0) {
         if (!file) file = std::make_unique<SpillFile>();
         CO_ASSIGN_OR_RETURN(const SpillFile::Extent extent, file->Append(chunk.bytes));

@@ -74,11 +74,13 @@ class GroupStream {
     return std::string_view(chunk_.bytes).substr(offset_);
   }
   Result<ResultChunk> AcceptChunk(Result<ResultChunk> chunk, ExecutionState& state);
+  void SetChunk(ResultChunk chunk);
 
   std::unique_ptr<ResultStream> stream_;  // Null after the last chunk.
   bool is_used_;
   ResultChunk chunk_;  // Its row_count counts the rows after `offset_`.
   size_t offset_ = 0;
+  MemoryCharge memory_charge_;
   std::list<SpilledChunk> spilled_chunks_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "sql/executor/operator_factories.h"
 #include "sql/executor/remote_call.h"
+#include "sql/executor/row_limits.h"
 
 namespace snapshard::sql {
 namespace {
@@ -26,7 +27,7 @@ class RemoteOperator : public NodeOperator<physical::Remote> {
     if (!streams_.empty()) {
       GroupStream& stream = streams_[next_stream_];
       if (stream.NeedsChunk()) CO_RETURN_IF_ERROR(co_await stream.ReadChunk(state_));
-      while (stream.HasRow() && batch.GetRowCount() < kBatchRowCount) {
+      while (stream.HasRow() && !batch.IsFull(kBatchRowCount)) {
         CO_RETURN_IF_ERROR(stream.ReadRow(batch.AddRow()));
       }
       if (stream.IsAtEnd()) {
@@ -43,6 +44,7 @@ class RemoteOperator : public NodeOperator<physical::Remote> {
  protected:
   Status SendRequests(size_t row_count_hint) {
     const physical::RemoteCall& call = operation_.call;
+    RETURN_IF_ERROR(AdmitRowEncoding(state_.parameters));
     // A caller that needs few rows should not wait for a full chunk of each group.
     first_chunk_row_count_ = row_count_hint < kBatchRowCount ? row_count_hint : 0;
     if (call.route.kind == RouteKind::kKeyArray) return SendKeyArrayRequests();
@@ -79,6 +81,7 @@ class RemoteOperator : public NodeOperator<physical::Remote> {
   void Send(GroupId group) {
     const physical::RemoteCall& call = operation_.call;
     std::string arguments = EncodeSharedArguments(call, first_chunk_row_count_, state_);
+    AddWork(arguments.size());
     streams_.emplace_back(SendRequest(node_, call, group, std::move(arguments), true, state_),
                           IsResultUsed(call.route, group));
   }
@@ -108,7 +111,7 @@ class MergingRemoteOperator final : public RemoteOperator {
           CompareRows(heads_.GetRow(left), heads_.GetRow(right), operation_.merge_keys);
       return order != 0 ? order > 0 : left > right;
     };
-    while (batch.GetRowCount() < row_count_hint && !(heap_.empty() && pending_streams_.empty())) {
+    while (!batch.IsFull(row_count_hint) && !(heap_.empty() && pending_streams_.empty())) {
       if (pending_streams_.empty()) {
         std::ranges::pop_heap(heap_, is_after);
         batch.MoveRow(heads_.GetRow(heap_.back()));
@@ -203,7 +206,7 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
         CO_RETURN_IF_ERROR(co_await GroupStream::ReceiveAll(streams_, file_, state_));
       }
     }
-    while (next_left_row_ < left_rows_.GetRowCount() && batch.GetRowCount() < kBatchRowCount) {
+    while (next_left_row_ < left_rows_.GetRowCount() && !batch.IsFull(kBatchRowCount)) {
       const GroupRange groups = row_groups_[next_left_row_];
       next_group_ = std::max(next_group_, groups.begin);
       if (next_group_ >= groups.end) {
@@ -237,6 +240,8 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
 
   // Moves the rows of a round from the input to `rows`, and fills `requests_`.
   Status EncodeRequests(size_t max_row_count, RowBatch& rows) {
+    RETURN_IF_ERROR(AdmitRowEncoding(state_.parameters));
+    MemoryCharge request_charge;  // Until the streams take it over.
     requests_.clear();
     row_groups_.clear();
     max_row_count = std::min(max_row_count, input_.GetBufferedRowCount());
@@ -253,13 +258,16 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
       }
       if (operation_.apply.kind != ApplyKind::kEffect) row_groups_.push_back(groups);
       for (GroupId group = groups.begin; group < groups.end; ++group) {
+        RETURN_IF_ERROR(AdmitRowEncoding(row));
         std::string& arguments = GetRequest(group).arguments;
         Encoder encoder(arguments);
         encoder.WriteVarint(ordinal);
         for (const ParameterBinding& binding : operation_.apply.bindings) {
           encoder.Write(row[binding.source]);
         }
-        is_full |= arguments.size() >= kMaxRequestSizeBytes;
+        if (arguments.size() < kMaxRequestSizeBytes) continue;
+        is_full = true;
+        request_charge.AddSize(std::ssize(arguments));
       }
     }
     input_.TakeRows(ordinal, rows);

@@ -13,7 +13,7 @@ enum class RequestPattern : uint8_t {
   kOther,
   // Every request acquires locks, and none depends on a result or on the session.
   kOrdered,
-  // Also, the first ReadBatch() sends all of them before it suspends.
+  // Also, the first ReadBatch() sends all of them before it suspends, unless it is preempted.
   kOrderedAtOnce,
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/row_limits.h"
 #include "sql/types/row_encoding.h"
 
 namespace snapshard::sql {
@@ -11,6 +12,7 @@ namespace {
 constexpr size_t kBlockSizeBytes = 16 << 10;
 // A window function reads at several distant indexes in turn.
 constexpr size_t kCachedBlockCount = 61;
+constexpr size_t kMaxCachedBlockSizeBytes = 256 << 10;
 
 }  // namespace
 
@@ -47,6 +49,7 @@ Status RowBuffer::WriteBlock() {
   RowBatch& rows = overflow_->last_rows;
   overflow_->bytes.clear();
   for (size_t index = 0; index < rows.GetRowCount(); ++index) {
+    RETURN_IF_ERROR(AdmitRowEncoding(rows.GetRow(index)));
     AppendRow(rows.GetRow(index), overflow_->bytes);
   }
   ASSIGN_OR_RETURN(const SpillFile::Extent extent, overflow_->file.Append(overflow_->bytes));
@@ -66,6 +69,10 @@ Result<RowView> RowBuffer::GetSpilledRow(size_t index) {
       std::ranges::upper_bound(blocks, index, {}, &Block::first_row_index) - blocks.begin() - 1;
   DecodedBlock& decoded = overflow_->cache[block_index % kCachedBlockCount];
   if (decoded.block_index != block_index) {
+    // Wide rows are not cached beside each other.
+    if (blocks[block_index].extent.size > kMaxCachedBlockSizeBytes) {
+      for (DecodedBlock& block : overflow_->cache) block = {};
+    }
     RETURN_IF_ERROR(overflow_->file.Read(blocks[block_index].extent, overflow_->bytes));
     decoded.rows.Reset(memory_rows_.GetColumnCount());
     for (std::string_view input = overflow_->bytes; !input.empty();) {

@@ -75,6 +75,7 @@ class HashIndex {
   void AddRow(uint64_t hash) {
     const auto row = static_cast<uint32_t>(next_rows_.size());
     next_rows_.push_back(kNoRow);
+    memory_charge_.AddSize(kBytesPerRow);
     const auto [entry, is_new] = chains_.try_emplace(hash, Chain{row, row});
     if (!is_new) next_rows_[std::exchange(entry->second.last_row, row)] = row;
   }
@@ -93,6 +94,7 @@ class HashIndex {
 
   HashMap<uint64_t, Chain> chains_;
   std::vector<uint32_t> next_rows_;
+  MemoryCharge memory_charge_;
 };
 
 // Numbers the distinct values of some columns, with the equality of GROUP BY.

@@ -47,7 +47,7 @@ class ValuesOperator final : public NodeOperator<physical::Values> {
 
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
     batch.Reset(GetColumnCount());
-    while (next_row_ < operation_.rows.size() && batch.GetRowCount() < row_count_hint) {
+    while (next_row_ < operation_.rows.size() && !batch.IsFull(row_count_hint)) {
       const std::vector<ExpressionPtr>& row = operation_.rows[next_row_++];
       if (HasAsyncExpression(row)) {
         CO_RETURN_IF_ERROR(co_await EvaluateRowAsync(row, {}, state_.context, batch.AddRow()));
@@ -116,7 +116,7 @@ class ProjectOperator final : public ReadingOperator<physical::Project> {
         folded_expressions_.empty() ? operation_.expressions : folded_expressions_;
     const bool is_async = HasAsyncExpression(expressions);
     // The hint is honored exactly, so that a LIMIT above prevents errors and side effects.
-    while (input_.HasRow() && batch.GetRowCount() < row_count_hint) {
+    while (input_.HasRow() && !batch.IsFull(row_count_hint)) {
       const RowView row = input_.TakeRow();
       if (is_async) {
         CO_RETURN_IF_ERROR(
@@ -150,7 +150,7 @@ class FunctionScanOperator final : public ReadingOperator<physical::FunctionScan
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
     batch.Reset(GetColumnCount());
     if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count_hint));
-    while (input_.HasRow() && batch.GetRowCount() < row_count_hint) {
+    while (input_.HasRow() && !batch.IsFull(row_count_hint)) {
       if (generators_.empty()) CO_RETURN_IF_ERROR(StartGenerators());
       CO_ASSIGN_OR_RETURN(const bool has_row, GenerateRow(batch.CopyRow(input_.GetRow())));
       if (has_row) continue;

@@ -35,7 +35,7 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
       } else {
         CO_RETURN_IF_ERROR(co_await ReadRange(max_row_count - batch.GetRowCount(), batch));
       }
-      if (batch.GetRowCount() >= max_row_count) break;
+      if (batch.IsFull(max_row_count)) break;
     }
     is_finished_ = next_prefix_ == prefix_count_;
     co_return {};

@@ -21,7 +21,7 @@ class SortOperator final : public Operator {
       input_.reset();
     }
     if (!std::exchange(is_sorted_, true)) CO_RETURN_IF_ERROR(sorter_.Sort());
-    while (!sorter_.IsAtEnd() && batch.GetRowCount() < row_count_hint) {
+    while (!sorter_.IsAtEnd() && !batch.IsFull(row_count_hint)) {
       CO_RETURN_IF_ERROR(sorter_.ReadRow(batch.AddRow()));
     }
     is_finished_ = sorter_.IsAtEnd();
@@ -53,7 +53,7 @@ class DistinctOperator final : public ReadingOperator<physical::Distinct> {
       co_return {};
     }
     if (!by_key_->IsAtEnd()) co_return RemoveDuplicates();
-    while (!by_number_->IsAtEnd() && batch.GetRowCount() < row_count_hint) {
+    while (!by_number_->IsAtEnd() && !batch.IsFull(row_count_hint)) {
       CO_RETURN_IF_ERROR(by_number_->ReadRow(row_));
       batch.MoveRow(row_);
     }

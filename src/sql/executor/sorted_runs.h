@@ -39,6 +39,7 @@ struct SortedRun {
   size_t offset = 0;
   std::vector<SpillFile::Extent> blocks;
   size_t next_block = 0;
+  size_t max_block_size = 0;
 };
 
 // Merges runs. Among equal keys, an earlier run comes first.

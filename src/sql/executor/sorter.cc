@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/row_limits.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/row_encoding.h"
 
@@ -10,6 +11,9 @@ namespace {
 
 constexpr size_t kRunSizeBytes = 512 << 10;
 constexpr size_t kBlockSizeBytes = 64 << 10;
+// Saves a small budget many passes over narrow rows.
+constexpr size_t kMinMergeBudgetBytes = 16 << 20;
+constexpr size_t kRecordCost = 64;  // Of sorting or merging one record, for AddWork().
 constexpr size_t kMinExcessRowCount = 256;
 
 std::pair<uint64_t, uint64_t> GetKeyPrefix(std::string_view key) {
@@ -29,6 +33,7 @@ Sorter::Sorter(std::vector<OrderedPosition> keys, size_t memory_budget_bytes,
       max_row_count_(std::max<uint64_t>(max_row_count, 1)) {}
 
 Status Sorter::AddRow(RowView row) {
+  RETURN_IF_ERROR(AdmitRowEncoding(row));
   const size_t offset = records_.size();
   const size_t key_offset = offset + sizeof(SortRecord::Header);
   records_.resize(key_offset);
@@ -55,6 +60,8 @@ Status Sorter::AddRow(RowView row) {
     cutoff_key_ = GetRecord(entries_.back()).key;
     records_ = CopyRecords();
   }
+  memory_charge_.SetSize(memory_runs_size_bytes_ + records_.capacity() +
+                         entries_.capacity() * sizeof(Entry));
   return records_.size() >= std::min(kRunSizeBytes, memory_budget_bytes_ / 4) ? FinishRun()
                                                                               : Status();
 }
@@ -66,6 +73,7 @@ void Sorter::SortEntries() {
     const int order = is_truncated ? GetRecord(left).key.compare(GetRecord(right).key) : 0;
     return order != 0 ? order < 0 : left.offset < right.offset;
   });
+  AddWork(entries_.size() * kRecordCost);
 }
 
 std::string Sorter::CopyRecords() {
@@ -82,38 +90,69 @@ std::string Sorter::CopyRecords() {
 Status Sorter::FinishRun() {
   SortEntries();
   memory_runs_.push_back({.bytes = CopyRecords()});
-  const size_t size_bytes = records_.size();
-  memory_runs_size_bytes_ += size_bytes;
+  memory_runs_size_bytes_ += records_.size();
   entries_.clear();
   records_.clear();
-  if (memory_runs_size_bytes_ <= memory_budget_bytes_ / 2) return SpillRecords(2 * size_bytes);
+  if (memory_runs_size_bytes_ <= memory_budget_bytes_) return {};
 
-  RETURN_IF_ERROR(SpillRecords(SIZE_MAX));
   if (!file_) file_ = std::make_unique<SpillFile>();
-  disk_runs_.emplace_back();
   memory_runs_size_bytes_ = 0;
-  return merger_.Start(std::exchange(memory_runs_, {}), nullptr);
+  ASSIGN_OR_RETURN(disk_runs_.emplace_back(), MergeRuns(std::exchange(memory_runs_, {}), *file_));
+  return {};
 }
 
-Status Sorter::SpillRecords(size_t size_bytes) {
+Result<SortedRun> Sorter::MergeRuns(std::vector<SortedRun> runs, SpillFile& output_file) {
+  RunMerger merger;
+  RETURN_IF_ERROR(merger.Start(std::move(runs), file_.get()));
+  SortedRun result;
   std::string block;
-  for (size_t written_size = 0; written_size < size_bytes && !merger_.IsAtEnd();
-       written_size += block.size()) {
+  for (uint64_t row_count = 0; row_count < max_row_count_ && !merger.IsAtEnd();) {
+    const SortRecord record = merger.GetFirstRecord();
+    block += record.bytes;
+    if (++row_count == max_row_count_) cutoff_key_ = record.key;
+    AddWork(kRecordCost + record.bytes.size() / 4);
+    RETURN_IF_ERROR(merger.Advance());
+    if (block.size() < kBlockSizeBytes && row_count < max_row_count_ && !merger.IsAtEnd()) continue;
+    ASSIGN_OR_RETURN(result.blocks.emplace_back(), output_file.Append(block));
+    result.max_block_size = std::max(result.max_block_size, block.size());
     block.clear();
-    while (block.size() < kBlockSizeBytes && !merger_.IsAtEnd()) {
-      block += merger_.GetFirstRecord().bytes;
-      RETURN_IF_ERROR(merger_.Advance());
-    }
-    ASSIGN_OR_RETURN(disk_runs_.back().blocks.emplace_back(), file_->Append(block));
   }
-  return {};
+  return result;
+}
+
+Status Sorter::ReduceDiskRuns() {
+  const size_t budget_bytes = std::max(memory_budget_bytes_, kMinMergeBudgetBytes);
+  while (true) {
+    std::vector<std::vector<SortedRun>> groups(1);
+    size_t group_size_bytes = 0;
+    size_t max_group_size_bytes = 0;
+    for (SortedRun& run : std::exchange(disk_runs_, {})) {
+      if (groups.back().size() >= 2 && group_size_bytes + run.max_block_size > budget_bytes) {
+        groups.emplace_back();
+        group_size_bytes = 0;
+      }
+      group_size_bytes += run.max_block_size;
+      max_group_size_bytes = std::max(max_group_size_bytes, group_size_bytes);
+      groups.back().push_back(std::move(run));
+    }
+    memory_charge_.SetSize(memory_runs_size_bytes_ + records_.capacity() + max_group_size_bytes);
+    if (groups.size() == 1) {
+      disk_runs_ = std::move(groups.front());
+      return {};
+    }
+    auto output_file = std::make_unique<SpillFile>();
+    for (std::vector<SortedRun>& group : groups) {
+      ASSIGN_OR_RETURN(disk_runs_.emplace_back(), MergeRuns(std::move(group), *output_file));
+    }
+    file_ = std::move(output_file);
+  }
 }
 
 Status Sorter::Sort() {
   SortEntries();
   if (disk_runs_.empty() && memory_runs_.empty()) return {};
+  RETURN_IF_ERROR(ReduceDiskRuns());
   std::vector<SortedRun> runs = std::move(disk_runs_);
-  std::ranges::move(merger_.TakeRuns(), std::back_inserter(runs));
   std::ranges::move(memory_runs_, std::back_inserter(runs));
   runs.push_back({.bytes = CopyRecords()});
   entries_.clear();

@@ -7,14 +7,15 @@
 #include <string>
 #include <vector>
 
+#include "common/query_memory.h"
 #include "sql/executor/physical_plan.h"
 #include "sql/executor/sorted_runs.h"
 
 namespace snapshard::sql {
 
-// A stable external merge sort on encoded keys. No call does more than about a megabyte of work, so
-// that a large sort does not hold an event loop: rows are sorted in small runs, and once those fill
-// half of the budget, each new run also pays for merging some of the earlier ones to disk.
+// A stable external merge sort on encoded keys. Rows are sorted in runs that fit a core's cache.
+// Those that fill the budget are merged into one run on disk. The final merge holds a block of each
+// run, so runs of wide rows are first merged in further passes.
 class Sorter {
  public:
   // The rows after the first `max_row_count` may be omitted.
@@ -44,8 +45,10 @@ class Sorter {
   // Returns the records of the entries in their order, and updates their offsets to match.
   std::string CopyRecords();
   Status FinishRun();
-  // Moves about `size_bytes` from `merger_` to the last of `disk_runs_`.
-  Status SpillRecords(size_t size_bytes);
+  // Merges `runs`, whose blocks are in `file_`, into one run in `output_file`.
+  Result<SortedRun> MergeRuns(std::vector<SortedRun> runs, SpillFile& output_file);
+  // Merges adjacent disk runs until one block of each fits the budget.
+  Status ReduceDiskRuns();
 
   std::vector<OrderedPosition> keys_;
   size_t memory_budget_bytes_;
@@ -55,12 +58,14 @@ class Sorter {
   // From the oldest rows to the newest.
   std::unique_ptr<SpillFile> file_;
   std::vector<SortedRun> disk_runs_;
-  RunMerger merger_;  // After Sort(), it has all runs.
   std::vector<SortedRun> memory_runs_;
   size_t memory_runs_size_bytes_ = 0;
   std::string records_;
   std::vector<Entry> entries_;
   size_t next_entry_ = 0;
+
+  RunMerger merger_;  // After Sort(), it has all runs.
+  MemoryCharge memory_charge_;
 };
 
 }  // namespace snapshard::sql

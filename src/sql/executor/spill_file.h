@@ -2,15 +2,18 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <string_view>
 
+#include "common/query_memory.h"
 #include "common/status.h"
+#include "sql/executor/temporary_file.h"
 
 namespace snapshard::sql {
 
-// An unnamed temporary file, which is created by the first Append() and disappears with this object
-// or with the process.
+// Blocks of bytes in a temporary file. A computation that uses it never makes its event loop wait
+// for the disk.
 class SpillFile {
  public:
   struct Extent {
@@ -20,25 +23,21 @@ class SpillFile {
 
   // Sets the directory of this process's files, and a limit on their total size. Without this
   // call, as in a unit test, they are in $TMPDIR. Requires: no other thread uses a SpillFile yet.
-  static void Configure(std::filesystem::path directory, uint64_t max_total_size);
+  static void Configure(std::filesystem::path directory, uint64_t max_total_size) {
+    TemporaryFile::Configure(std::move(directory), max_total_size);
+  }
 
-  SpillFile() = default;
-  SpillFile(const SpillFile&) = delete;
-  SpillFile& operator=(const SpillFile&) = delete;
-  ~SpillFile();
-
-  // Returns 53400 past the limit on the total size or on the number of files, and 53100 if the
-  // files would take more of their volume than they leave free.
+  // Fails as TemporaryFile::Append() does.
   Result<Extent> Append(std::string_view bytes);
   // Replaces `bytes`.
   Status Read(Extent extent, std::string& bytes) const;
 
  private:
-  Status Create();
-  Status Reserve(size_t size);
-
-  int descriptor_ = -1;
-  uint64_t size_ = 0;
+  // Shared with an access off the loop, which a cancellation does not wait for.
+  std::shared_ptr<TemporaryFile> file_ = std::make_shared<TemporaryFile>();
+  uint64_t written_size_ = 0;
+  std::string unwritten_bytes_;  // Whole blocks.
+  MemoryCharge memory_charge_;
 };
 
 }  // namespace snapshard::sql

@@ -22,7 +22,7 @@ class WindowOperator final : public ReadingOperator<physical::Window> {
         CO_RETURN_IF_ERROR(ReadPartition());
       }
       is_finished_ = input_.IsAtEnd() && partition_.GetRowCount() == 0;
-    } while (!is_finished_ && batch.GetRowCount() < row_count_hint && !state_.ShouldPause());
+    } while (!is_finished_ && !batch.IsFull(row_count_hint) && !state_.ShouldPause());
     co_return {};
   }
 
@@ -36,6 +36,7 @@ class WindowOperator final : public ReadingOperator<physical::Window> {
       if (!is_first && CompareKeys(row, keys, group_row_, keys) != 0) break;
       if (is_first || CompareRows(row, group_row_, operation_.order) != 0) {
         partition_.group_starts.push_back(partition_.GetRowCount());
+        memory_charge_.SetSize(partition_.group_starts.capacity() * sizeof(size_t));
         group_row_.assign(row.begin(), row.end());
       }
       RETURN_IF_ERROR(partition_.rows.AddRow(row));
@@ -79,6 +80,7 @@ class WindowOperator final : public ReadingOperator<physical::Window> {
   std::vector<WindowEvaluator> evaluators_;
   CurrentWindowRow current_;
   Row row_;
+  MemoryCharge memory_charge_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/expression/evaluator.h"
+#include "sql/functions/call_cost.h"
 
 namespace snapshard::sql {
 namespace {
@@ -8,6 +9,16 @@ namespace {
 using enum ExpressionKind;
 
 bool IsConstant(const ExpressionPtr& node) { return node->kind == kConstant; }
+
+// Planning cannot be preempted or cancelled, so it leaves an expensive call to the execution. A
+// cast costs about as much as the parsing of its literal. Requires: the operands are constants.
+bool IsTooExpensiveToPlan(const Expression& node) {
+  constexpr size_t kMaxCost = 4096;
+  if (node.function.definition == nullptr || node.kind == kCast) return false;
+  Row arguments;
+  for (const ExpressionPtr& argument : node.arguments) arguments.push_back(argument->value);
+  return EstimateCallCost(*node.function.definition, arguments) > kMaxCost;
+}
 
 class ConstantFolder {
  public:
@@ -27,6 +38,7 @@ class ConstantFolder {
     const bool is_foldable = node->kind == kLet ? IsConstant(node->arguments[0])
                                                 : std::ranges::all_of(node->arguments, IsConstant);
     if (IsConstant(node) || !is_foldable || node->Has(blocking_properties_)) return node;
+    if (Computation::GetCurrent() == nullptr && IsTooExpensiveToPlan(*node)) return node;
     Result<Value> value = Evaluate(*node, {}, context_);
     return value.IsOk() ? MakeConstant(*std::move(value), node->type) : node;
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/functions/call_cost.h"
 #include "sql/types/comparison.h"
 #include "sql/types/container_text.h"
 
@@ -11,6 +12,8 @@ namespace snapshard::sql {
 namespace {
 
 using enum ExpressionKind;
+
+constexpr size_t kOperandCost = 4;  // For AddWork(), in a list of any length.
 
 // The result of a condition, which is returned in a register instead of a Value.
 enum class Truth : uint8_t { kFalse, kTrue, kNull, kError };
@@ -38,6 +41,7 @@ template <typename Items, typename Function>
 Truth CombineTruths(bool is_conjunction, const Items& items, Function test) {
   Truth result = ToTruth(is_conjunction);
   for (const auto& item : items) {
+    AddWork(kOperandCost);
     const Truth truth = test(item);
     if (truth == Truth::kNull) {
       result = truth;
@@ -177,7 +181,8 @@ class Evaluator {
         [[unlikely]] {
       return Fail("function cannot be evaluated in this context");
     }
-    return Store((*scalar)({arguments, function.argument_types, function.result_type, context_}),
+    return Store(CallWithCost(EstimateCallCost(definition, arguments), *scalar,
+                              {arguments, function.argument_types, function.result_type, context_}),
                  result);
   }
 
@@ -239,6 +244,7 @@ class Evaluator {
   }
 
   [[gnu::noinline]] bool ComputeCase(const Expression& node, Value& result) {
+    AddWork(node.arguments.size() * kOperandCost);
     for (size_t index = 0; index + 1 < node.arguments.size(); index += 2) {
       const Truth condition = Test(*node.arguments[index]);
       if (condition == Truth::kError) return false;
@@ -248,6 +254,7 @@ class Evaluator {
   }
 
   [[gnu::noinline]] bool ComputeCoalesce(const Expression& node, Value& result) {
+    AddWork(node.arguments.size() * kOperandCost);
     for (const ExpressionPtr& operand : node.arguments) {
       if (!Evaluate(*operand, result)) return false;
       if (!result.IsNull()) break;
@@ -283,6 +290,7 @@ class Evaluator {
   }
 
   [[gnu::noinline]] bool ComputeContainer(const Expression& node, Value& result) {
+    AddWork(node.arguments.size() * kOperandCost);
     Row values(node.arguments.size());
     if (!EvaluateArguments(node, values)) return false;
     if (node.kind == kArray) return Store(MakeArray(std::move(values)), result);

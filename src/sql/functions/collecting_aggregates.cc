@@ -1,8 +1,10 @@
 // The aggregates that keep all their input.
 
+#include "sql/functions/call_cost.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/json_functions.h"
 #include "sql/types/container_text.h"
+#include "sql/types/value_vector.h"
 
 namespace snapshard::sql {
 namespace {
@@ -26,16 +28,18 @@ class CollectingAccumulator final : public Accumulator {
       return MakeError(sql_state::kProgramLimitExceeded,
                        "aggregate state exceeds the limit of {} bytes", kMaxStateSize);
     }
-    values_.insert(values_.end(), arguments.begin(), arguments.end());
+    ReserveValues(*values_, values_->size() + arguments.size(), memory_charge_);
+    values_->insert(values_->end(), arguments.begin(), arguments.end());
     return {};
   }
-  Value GetPartialState() const override { return Value::FromArray(values_); }
+  Value GetPartialState() const override { return Value::FromArray(*values_); }
   Status Merge(const Value& partial_state) override {
     return Add(partial_state.AsArray().elements);
   }
   Result<Value> GetResult() const override {
-    if (values_.empty()) return Value();
-    return kFinish({values_, argument_types_, result_type_, context_});
+    if (values_->empty()) return Value();
+    return CallWithCost(memory_size_ / 4, kFinish,
+                        {*values_, argument_types_, result_type_, context_}, values_);
   }
   size_t GetMemorySize() const override { return memory_size_; }
 
@@ -43,7 +47,8 @@ class CollectingAccumulator final : public Accumulator {
   std::vector<Type> argument_types_;
   Type result_type_;
   EvaluationContext context_;
-  Row values_;
+  std::shared_ptr<Row> values_ = std::make_shared<Row>();  // Shared with a call off the loop.
+  MemoryCharge memory_charge_;
   size_t memory_size_ = sizeof(*this);
 };
 

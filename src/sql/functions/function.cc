@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/functions/call_cost.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
 #include "sql/types/container_text.h"
@@ -30,8 +31,9 @@ Result<std::unique_ptr<RowGenerator>> BoundFunction::CreateGenerator(
   if (definition->is_strict && std::ranges::any_of(arguments, &Value::IsNull)) {
     return MakeListGenerator({});
   }
-  return std::get<SetReturningFunction>(definition->implementation)(
-      {arguments, argument_types, result_type, context});
+  return CallWithCost(EstimateCallCost(*definition, arguments),
+                      std::get<SetReturningFunction>(definition->implementation),
+                      {arguments, argument_types, result_type, context});
 }
 
 void BoundFunction::EncodeTo(Encoder& encoder) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/computation.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/json_functions.h"
 #include "sql/types/json_parser.h"
@@ -11,6 +12,8 @@ namespace {
 
 using enum TypeId;
 using std::string_view;
+
+constexpr size_t kComparisonCost = 8;  // For AddWork(): containment compares all pairs.
 
 Error MakeArgumentError(string_view message) {
   return MakeError(sql_state::kInvalidParameterValue, "{}", message);
@@ -56,6 +59,7 @@ bool HasElement(JsonbView json, Predicate predicate) {
 }
 
 bool ContainsNested(JsonbView outer, JsonbView inner) {
+  AddWork(kComparisonCost);
   if (outer.GetKind() != inner.GetKind()) return false;
   if (inner.GetKind() == JsonKind::kNumber)
     return outer.GetNumber().Compare(inner.GetNumber()) == 0;
@@ -81,6 +85,7 @@ bool Contains(JsonbView outer, JsonbView inner) {
 }
 
 bool IsString(JsonbView json, string_view text) {
+  AddWork(kComparisonCost);
   return json.GetKind() == JsonKind::kString && json.GetText() == text;
 }
 

@@ -1,5 +1,6 @@
 // LIKE, SIMILAR TO and the functions of regular expressions.
 
+#include "common/computation.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/regular_expression.h"
 #include "sql/functions/string_functions.h"
@@ -29,6 +30,7 @@ Result<bool> MatchLike(string_view text, string_view pattern) {
       text.remove_prefix(1);
     } else if (restart) {
       auto& [restart_text, restart_pattern] = *restart;
+      AddWork(1 + restart_text.size() - text.size());
       ConsumeCharacter(restart_text);
       if (const char first = restart_pattern[0]; first != '_' && first != '\\') {
         ConsumeWhile(restart_text, [&](char byte) { return byte != first; });

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/computation.h"
 #include "sql/types/datetime.h"
 #include "sql/types/jsonb.h"
 #include "sql/types/key_encoding.h"
@@ -80,6 +81,7 @@ uint64_t HashFloat(double value, uint64_t seed) {
 }  // namespace
 
 int comparison_internal::CompareGeneral(const Value& left, const Value& right) {
+  AddWork(left.GetMemorySize() / 4);
   const ValueKind kind = GetComparisonKind(left);
   if (kind != GetComparisonKind(right)) {
     if (left.IsNull() || right.IsNull()) return left.IsNull() ? 1 : -1;

@@ -2,15 +2,15 @@
 
 #include <memory>
 
+#include "common/query_memory.h"
 #include "sql/types/numeric.h"
 
 namespace snapshard::sql {
+namespace {
 
-size_t GetMemorySize(RowView row) {
-  size_t size = 0;
-  for (const Value& value : row) size += value.GetMemorySize();
-  return size;
-}
+constexpr int64_t kValueSize = sizeof(Value);
+
+}  // namespace
 
 ValueKind GetValueKind(Type type) {
   using enum TypeId;
@@ -68,6 +68,7 @@ Value Value::FromArray(std::vector<Value> elements, int32_t lower_bound) {
   value.data_[0] = sql::GetMemorySize(elements);
   // All empty arrays are equal.
   if (elements.empty()) lower_bound = 1;
+  ChargeQueryMemory(std::ssize(elements) * kValueSize);
   new (value.AllocateShared(sizeof(Array))) Array{std::move(elements), lower_bound};
   return value;
 }
@@ -76,6 +77,7 @@ Value Value::FromRecord(Record record) {
   Value value(ValueKind::kRecord, int64_t{0});
   value.data_[0] = sql::GetMemorySize(record.fields) + record.types.size() * sizeof(Type) +
                    record.names.size() * sizeof(std::string);
+  ChargeQueryMemory(std::ssize(record.fields) * kValueSize);
   new (value.AllocateShared(sizeof(Record))) Record(std::move(record));
   return value;
 }
@@ -100,6 +102,7 @@ char* Value::AllocateShared(size_t size) {
   CHECK_LE(size, UINT32_MAX);
   auto* header = new (operator new(sizeof(SharedHeader) + size)) SharedHeader;
   header->size = size;
+  ChargeQueryMemory(header->size);
   data_[1] = std::bit_cast<uint64_t>(header);
   data_[2] |= kSharedFlag;
   return reinterpret_cast<char*>(header + 1);
@@ -108,8 +111,15 @@ char* Value::AllocateShared(size_t size) {
 void Value::ReleaseShared(SharedHeader* header, ValueKind kind) {
   if (header->reference_count.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
   void* contents = header + 1;
-  if (kind == ValueKind::kArray) std::destroy_at(static_cast<Array*>(contents));
-  if (kind == ValueKind::kRecord) std::destroy_at(static_cast<Record*>(contents));
+  int64_t charged_size = header->size;
+  if (kind == ValueKind::kArray) {
+    charged_size += std::ssize(static_cast<Array*>(contents)->elements) * kValueSize;
+    std::destroy_at(static_cast<Array*>(contents));
+  } else if (kind == ValueKind::kRecord) {
+    charged_size += std::ssize(static_cast<Record*>(contents)->fields) * kValueSize;
+    std::destroy_at(static_cast<Record*>(contents));
+  }
+  ChargeQueryMemory(-charged_size);
   if (kind == ValueKind::kNumeric) Numeric::DestroyShared(contents);
   operator delete(header);
 }

@@ -175,7 +175,11 @@ class Value {
 
 static_assert(sizeof(Value) == 24);
 
-size_t GetMemorySize(RowView row);
+inline size_t GetMemorySize(RowView row) {
+  size_t size = 0;
+  for (const Value& value : row) size += value.GetMemorySize();
+  return size;
+}
 
 struct Array {
   std::vector<Value> elements;

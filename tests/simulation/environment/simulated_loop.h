@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "rpc/computation_scheduler.h"
 #include "rpc/event_loop.h"
 #include "simulation/environment/scheduler.h"
 #include "simulation/environment/simulated_disk.h"
@@ -26,6 +27,7 @@ class SimulatedLoop final : public EventLoop {
   std::unique_ptr<Timer> CreateTimer(Function<void()> callback) override;
   std::unique_ptr<Worker> CreateWorker(const WorkerOptions& options) override;
   void Post(Function<void()> callback) override;
+  ComputationScheduler& GetComputationScheduler() override { return computation_scheduler_; }
 
   // Advances the monotonic clock, so that timers expire early.
   void JumpClock(Duration step);
@@ -53,6 +55,7 @@ class SimulatedLoop final : public EventLoop {
   Duration wall_clock_offset_;
   std::map<std::string, Duration> hang_end_times_;
   boost::intrusive::list<TimerHook, boost::intrusive::constant_time_size<false>> timers_;
+  ComputationScheduler computation_scheduler_{*this};
 };
 
 }  // namespace snapshard::simulation

@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "rpc/computation_scheduler.h"
+
 namespace snapshard {
 namespace {
 
@@ -21,6 +23,7 @@ class ManualLoop final : public EventLoop {
   }
   std::unique_ptr<Worker> CreateWorker(const WorkerOptions&) override { return nullptr; }
   void Post(Function<void()>) override {}
+  ComputationScheduler& GetComputationScheduler() override { return computation_scheduler_; }
 
   // Returns the number of turns until the loop would sleep.
   int CountPollingTurns() {
@@ -46,6 +49,7 @@ class ManualLoop final : public EventLoop {
   void RequestEndOfTurn() override {}
 
   Function<void()> timer_callback_;
+  ComputationScheduler computation_scheduler_{*this};
   bool is_timer_due_ = false;
 };
 
