@@ -284,6 +284,7 @@ void GroupState::FinishWriteBack(WriteBackJob& job) {
   if (job.spill_sweep) bulk_loads_.RecordSweep(job.spill_sweep->first, job.spill_sweep->second);
   submitted_commit_count_ -= job.write_sets.size();
   for (size_t count = 0; count < job.write_sets.size(); ++count) {
+    committed_.front()->write_set.is_stored = true;
     RemoveTransaction(std::move(committed_.front()));
     committed_.pop_front();
   }

@@ -11,9 +11,6 @@ constexpr Duration kLateDecisionTimeout = 20ms;
 // Every heartbeat asks for the outcome of a transaction that has been here this long.
 constexpr Duration kUnresolvedAge = 400ms;
 
-// The bytes of write sets that one turn removes from the overlay.
-constexpr size_t kRemovalSliceSize = size_t{32} << 10;
-
 constexpr size_t kMaxWithdrawnWriteSize = size_t{64} << 10;
 constexpr size_t kMaxWithdrawnLockCount = 256;
 
@@ -425,7 +422,7 @@ void TransactionTable::RunCleanupSlice() {
   if (!releasing_transactions_.empty() && ReleaseLockSlice(*releasing_transactions_.front())) {
     releasing_transactions_.pop_front();
   }
-  for (size_t size = 0; size < kRemovalSliceSize && !removed_transactions_.empty();) {
+  for (size_t size = 0; size < options_.removal_slice_size && !removed_transactions_.empty();) {
     WriteSet& write_set = removed_transactions_.front()->write_set;
     size += write_set.segments.front().size();
     overlay_.RemoveSegment(write_set, write_set.segments.front());

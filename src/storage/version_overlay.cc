@@ -64,7 +64,7 @@ VersionOverlay::Lookup VersionOverlay::FindVersion(Entries::const_iterator entry
                                                    bool requires_visibility) const {
   for (; entry != entries_.end() && CompareWithPrefix(entry->key, key) == 0; ++entry) {
     const WriteSet& write_set = *entry->write_set;
-    if (write_set.outcome == TransactionOutcome::kAborted) continue;
+    if (write_set.outcome == TransactionOutcome::kAborted || write_set.is_stored) continue;
     const bool is_visible = snapshot.IsVisible(write_set.transaction_id);
     if (write_set.outcome == TransactionOutcome::kInProgress) {
       if (is_visible) return {.undecided_id = write_set.transaction_id};

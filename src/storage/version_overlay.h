@@ -15,8 +15,9 @@
 namespace snapshard {
 
 // An ordered index over the write sets that are not in the row store yet: the prepared ones, and
-// those committed since the cleanup horizon. It reads WriteSet::outcome at each lookup, so a
-// decision takes effect without touching the index. Not thread-safe.
+// those committed since the cleanup horizon. It reads WriteSet::outcome and is_stored at each
+// lookup, so a decision or a write-back takes effect for all keys at once, however long their
+// removal from the index takes. Not thread-safe.
 class VersionOverlay {
  public:
   struct Lookup {
@@ -28,7 +29,7 @@ class VersionOverlay {
   };
 
   // `segment` belongs to `write_set`, and both stay valid until RemoveSegment(). Committed write
-  // sets must be removed oldest first, or an older version would hide a stored one.
+  // sets must be stored oldest first, or an older version would hide a stored one.
   void AddSegment(const WriteSet& write_set, std::string_view segment);
   void RemoveSegment(const WriteSet& write_set, std::string_view segment);
 

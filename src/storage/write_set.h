@@ -58,6 +58,8 @@ struct WriteSet {
   // Orders the write sets of a key: a writer prepares after its predecessor has released the lock.
   uint64_t prepare_index = 0;
   TransactionOutcome outcome = TransactionOutcome::kInProgress;
+  // The row store has its writes, and may have newer ones.
+  bool is_stored = false;
   // After a commit, a version whose snapshot shows the transaction as finished.
   SnapshotVersion commit_version = 0;
   // Each is a sequence of encoded RowWrites. No key occurs twice in a write set.

@@ -15,6 +15,8 @@ using std::chrono::microseconds;
 // Time passes between turns, so that a loop that keeps yielding cannot stop the simulation.
 constexpr Duration kMinTurnDuration = microseconds(1);
 constexpr Duration kMaxTurnDuration = microseconds(40);
+// Work in slices takes long enough for messages to arrive between its slices.
+constexpr Duration kMinTimerDelay = kMaxTurnDuration;
 constexpr Duration kMaxTimerDelay = std::chrono::years(1);
 
 }  // namespace
@@ -25,7 +27,7 @@ class SimulatedLoop::LoopTimer final : public Timer, public TimerHook {
       : loop_(loop), callback_(std::make_shared<Function<void()>>(std::move(callback))) {}
 
   void Start(Duration delay) override {
-    deadline_ = loop_.GetTime() + std::clamp(delay, kMinTurnDuration, kMaxTimerDelay);
+    deadline_ = loop_.GetTime() + std::clamp(delay, kMinTimerDelay, kMaxTimerDelay);
     ScheduleExpiry();
   }
 

@@ -7,12 +7,16 @@
 #include <ranges>
 
 #include "unit/datanode/test_group.h"
+#include "unit/storage/temporary_directory.h"
 
 namespace snapshard::datanode {
 namespace {
 
 using namespace std::chrono_literals;
 namespace protocol = data_protocol;
+
+// Gives a reader of a transaction's snapshot an ID that no transaction has.
+constexpr TransactionId kReaderIdOffset = 1'000'000;
 
 using Rows = std::map<std::string, std::string>;
 
@@ -26,18 +30,23 @@ struct ModelState {
 struct ModelTransaction {
   TestTransaction transaction;
   ModelState state;
+  Rows snapshot_rows = state.rows;
   std::optional<std::pair<CommandId, ModelState>> savepoint;
   bool is_prepared = false;
 };
 
 class RandomHistory {
  public:
-  explicit RandomHistory(uint64_t seed)
-      : group_({.seed = seed}, {.spill_threshold = seed % 4,
-                                .spill_batch_size = 1 + seed % 50,
-                                .prepare_part_size = 1 + seed % 70,
-                                .lock_slice_count = 1 + seed % 9,
-                                .max_backlog_size = 1 + seed % 1000}),
+  RandomHistory(uint64_t seed, const std::optional<Path>& rocksdb_directory)
+      : group_({.seed = seed},
+               {.spill_threshold = seed % 4,
+                .spill_batch_size = 1 + seed % 50,
+                .prepare_part_size = 1 + seed % 70,
+                .lock_slice_count = 1 + seed % 9,
+                .removal_slice_size = 1 + seed % 30,
+                .max_backlog_size = seed % 2 == 0 ? 1 + seed % 1000 : 1'000'000},
+               rocksdb_directory),
+        uses_rocksdb_(rocksdb_directory.has_value()),
         random_(group_.GetSimulation().GetRandom()) {}
 
   void Run() {
@@ -75,7 +84,8 @@ class RandomHistory {
   void RunStep() {
     const uint64_t kind = Draw(100);
     if (kind < 2) return InjectFault();
-    if (kind < 10) return RunCleanup();
+    if (kind < 4) return CrashAndPromoteMember();
+    if (kind < 12) return RunCleanup();
     if (transactions_.size() < 2 || (kind < 22 && transactions_.size() < 6)) {
       transactions_.push_back({group_.GetManager().Begin(), {committed_rows_}});
       return;
@@ -85,7 +95,8 @@ class RandomHistory {
     const auto position = std::next(transactions_.begin(), static_cast<int>(index));
     if (position->is_prepared) return Finish(position, Draw(5) > 0);
     if (kind < 45) return CheckRead(*position);
-    if (kind < 73) return CheckWrite(*position);
+    if (kind < 69) return CheckWrite(*position, DrawKey(), /*may_delete=*/Draw(3) == 0);
+    if (kind < 73) return DeleteLoadedRows(*position);
     if (kind < 80) return CheckLoad(*position);
     if (kind < 85) return UseSavepoint(*position);
     if (kind < 88) return Finish(position, false);
@@ -116,12 +127,11 @@ class RandomHistory {
            !model.transaction.snapshot.IsVisible(last_writers_.at(key));
   }
 
-  void CheckWrite(ModelTransaction& model) {
-    const std::string key = DrawKey();
+  void CheckWrite(ModelTransaction& model, const std::string& key, bool may_delete) {
     if (IsLockedByOther(model, key)) return;
     ModelState& state = model.state;
     const bool exists = state.rows.contains(key);
-    const bool deletes = exists && Draw(3) == 0;
+    const bool deletes = exists && may_delete;
     const std::string value = std::to_string(Draw(1000));
     const char* operation = deletes ? "delete" : exists ? "update" : "insert";
     const std::string result =
@@ -137,6 +147,11 @@ class RandomHistory {
     if (deletes) state.rows.erase(key);
     state.written_keys.insert(key);
     state.locked_keys.insert(key);
+  }
+
+  void DeleteLoadedRows(ModelTransaction& model) {
+    const Rows rows(model.state.rows.lower_bound("l"), model.state.rows.end());
+    for (const auto& [key, value] : rows) CheckWrite(model, key, /*may_delete=*/true);
   }
 
   void CheckLoad(ModelTransaction& model) {
@@ -189,12 +204,16 @@ class RandomHistory {
     }
   }
 
-  void RunCleanup() {
+  void AdvanceHorizon() {
     std::vector<const TestTransaction*> pinned_transactions;
     for (const ModelTransaction& model : transactions_) {
       pinned_transactions.push_back(&model.transaction);
     }
     group_.GetManager().AdvanceHorizon(pinned_transactions);
+  }
+
+  void RunCleanup() {
+    AdvanceHorizon();
     group_.GetSimulation().RunFor(std::chrono::milliseconds(Draw(600)));
   }
 
@@ -204,9 +223,28 @@ class RandomHistory {
     for (int index = 0; index < kMemberCount; ++index) {
       if (kind == 0 || &group_.GetMember(index) == &primary) group_.GetMember(index).LosePower();
     }
-    if (kind == 1) primary.GetDisk().Erase();
+    if (kind == 1 && !uses_rocksdb_) primary.GetDisk().Erase();
     for (int index = 0; index < kMemberCount; ++index) CHECK_OK(group_.GetMember(index).Start());
     group_.Connect();
+    CheckNewPrimary();
+  }
+
+  // The crash follows a cleanup by a random number of events, so that it interrupts write-backs,
+  // sweeps and flushes. The member is promoted while its replay may still be writing to the store.
+  void CrashAndPromoteMember() {
+    simulation::SimulatedNode& member = group_.GetMember(static_cast<int>(Draw(kMemberCount)));
+    AdvanceHorizon();
+    std::ignore = group_.GetSimulation().RunUntil(
+        [event_count = Draw(200)]() mutable { return event_count-- == 0; }, 1s);
+    Draw(2) == 0 ? member.Kill() : member.LosePower();
+    CHECK_OK(member.Start());
+    member.HangStore(std::chrono::milliseconds(Draw(500)));
+    group_.Promote(member);
+    CheckNewPrimary();
+  }
+
+  // Reads all rows under a new snapshot, and under every retained one.
+  void CheckNewPrimary() {
     for (auto position = transactions_.begin(); position != transactions_.end();) {
       if (position->is_prepared || position->transaction.locking_request_count == 0) {
         ++position;
@@ -216,10 +254,15 @@ class RandomHistory {
       }
     }
     EXPECT_EQ(group_.RunAlone("scan a z"), FormatRows(committed_rows_));
+    for (ModelTransaction& model : transactions_) {
+      TestTransaction reader{model.transaction.id + kReaderIdOffset, model.transaction.snapshot};
+      EXPECT_EQ(group_.Run(reader, "scan a z"), FormatRows(model.snapshot_rows));
+    }
     group_.GetSimulation().RunFor(5s);
   }
 
   TestGroup group_;
+  const bool uses_rocksdb_;
   simulation::Random& random_;
   Rows committed_rows_;
   std::map<std::string, TransactionId> last_writers_;
@@ -227,14 +270,20 @@ class RandomHistory {
 };
 
 // SNAPSHARD_SEED_COUNT selects a longer run.
-TEST(RandomHistoryTest, MatchesModel) {
+void RunHistories(uint64_t default_seed_count, bool uses_rocksdb) {
   const char* seed_count_text = std::getenv("SNAPSHARD_SEED_COUNT");
-  const uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 200;
-  for (uint64_t seed = 1; seed <= seed_count && !HasFailure(); ++seed) {
+  const uint64_t seed_count =
+      seed_count_text != nullptr ? std::stoull(seed_count_text) : default_seed_count;
+  for (uint64_t seed = 1; seed <= seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    RandomHistory(seed).Run();
+    const TemporaryDirectory directory;
+    RandomHistory(seed, uses_rocksdb ? std::optional(directory.GetPath()) : std::nullopt).Run();
   }
 }
+
+TEST(RandomHistoryTest, MatchesModel) { RunHistories(200, /*uses_rocksdb=*/false); }
+
+TEST(RandomHistoryTest, MatchesModelOnRocksDb) { RunHistories(3, /*uses_rocksdb=*/true); }
 
 }  // namespace
 }  // namespace snapshard::datanode

@@ -265,6 +265,23 @@ TEST(PromotionTest, RestoringPrimaryDoesNotHandOver) {
   EXPECT_EQ(manager.registered_term, term);
 }
 
+TEST(PromotionTest, StoredDeletionDoesNotHideRowsSpilledAfterIt) {
+  TestGroup group({}, {.spill_threshold = 10, .prepare_part_size = 1, .removal_slice_size = 1});
+  simulation::Simulation& simulation = group.GetSimulation();
+  group.RunAlone("load k 100 old");
+  for (int index = 0; index < 100; ++index) group.RunAlone(fmt::format("delete k{:05}", index));
+  simulation.RunFor(1s);
+  group.GetManager().AdvanceHorizon();
+  // This member inherits the deletions in its overlay, and stores them as the primary.
+  simulation::SimulatedNode& member =
+      group.GetMember((group.GetManager().primary_index + 1) % kMemberCount);
+  member.HangStore(3s);
+  simulation.RunFor(1s);
+  ASSERT_EQ(group.RunAlone("load k 100 new"), "100");
+  group.Promote(member);
+  EXPECT_EQ(group.RunAlone("count k l; read k00099; insert k00098 other"), "100 new exists");
+}
+
 TEST(BacklogTest, StandbyWithAHungStoreStopsAcknowledging) {
   constexpr size_t kMaxBacklogSize = 10'000;
   TestGroup group({}, {.max_backlog_size = kMaxBacklogSize});

@@ -2,8 +2,10 @@
 
 #include <list>
 
+#include "rpc/system_file_system.h"
 #include "simulation/memory_store/memory_store.h"
 #include "storage/key_range.h"
+#include "storage/rocksdb_store.h"
 #include "storage/row_cache.h"
 #include "unit/datanode/script_fragment.h"
 
@@ -93,17 +95,26 @@ group_protocol::HeartbeatReply ManagerModel::Answer(NodeId sender,
 }
 
 TestGroup::TestGroup(const simulation::SimulationOptions& options,
-                     const DataNodeOptions& node_options)
+                     const DataNodeOptions& node_options,
+                     const std::optional<Path>& rocksdb_directory)
     : simulation_(options) {
+  ReplicationOptions replication_options = kReplicationOptions;
+  // Without flushes, a restarted member replays its whole log.
+  if (options.seed % 3 == 0) replication_options.flush_request_size = size_t{1} << 30;
+  if (rocksdb_directory) replication_options.max_retained_size = size_t{1} << 30;
   for (uint16_t index = 0; index < kMemberCount; ++index) {
     simulation_.AddNode({NodeRole::kData, 0, index}, [=, this](NodeEnvironment& environment) {
       KeyValueStoreFactory factory = [&](const Path& directory) {
-        auto store = AddRowCache(CreateMemoryStoreFactory(environment.file_system),
-                                 kRowCacheOptions)(directory);
+        auto store =
+            rocksdb_directory
+                ? AddRowCache(CreateRocksDbFactory(GetSystemFileSystem()),
+                              kRowCacheOptions)(*rocksdb_directory / environment.node_id.GetName())
+                : AddRowCache(CreateMemoryStoreFactory(environment.file_system),
+                              kRowCacheOptions)(directory);
         if (store.IsOk()) stores_[index] = store->get();
         return store;
       };
-      return DataNode::Open(environment, kReplicationOptions, factory, DecodeScriptFragment,
+      return DataNode::Open(environment, replication_options, factory, DecodeScriptFragment,
                             node_options);
     });
   }
@@ -123,13 +134,27 @@ size_t TestGroup::CountStoredKeys(int member_index, Keyspace keyspace) {
   return key_count;
 }
 
-void TestGroup::Connect() {
+void TestGroup::Promote(simulation::SimulatedNode& member) {
+  const Duration deadline = simulation_.GetTime() + 20s;
+  ReplicatedLog& log = member.Get<DataNode>()->GetLog();
+  const auto is_registered = [&] {
+    return log.GetState() == MemberState::kPrimary &&
+           manager_.registered_term == log.GetEpoch().term;
+  };
+  while (!simulation_.RunUntil(is_registered, 20ms)) {
+    CHECK(simulation_.GetTime() < deadline);
+    GetPrimary().Get<DataNode>()->GetLog().TransferPrimary(member.GetId().index);
+  }
+  Connect(/*retry_interval=*/{});
+}
+
+void TestGroup::Connect(Duration retry_interval) {
   const Duration deadline = simulation_.GetTime() + 20s;
   Network& network = simulation_.GetNodes().back().GetEnvironment().network;
   for (is_opened_ = false; !is_opened_;) {
     CHECK(simulation_.GetTime() < deadline);
     link_.reset();
-    simulation_.RunFor(20ms);
+    simulation_.RunFor(retry_interval);
     link_ = network.Connect(GetPrimary().GetId(), Service::kData, *this);
     SendMessage(protocol::Open{manager_.registered_term});
     std::ignore = simulation_.RunUntil([&] { return is_opened_ || link_ == nullptr; }, 200ms);

@@ -46,9 +46,12 @@ class TestGroup : private LinkHandler {
  public:
   using RequestId = data_protocol::RequestId;
 
-  // Returns once the coordinator is connected to a primary.
+  // Returns once the coordinator is connected to a primary. With `rocksdb_directory`, the members
+  // keep their rows in RocksDB under it. Their disks must then not be erased, because a checkpoint
+  // of RocksDB is outside the simulated file system.
   explicit TestGroup(const simulation::SimulationOptions& options = {},
-                     const DataNodeOptions& node_options = {});
+                     const DataNodeOptions& node_options = {},
+                     const std::optional<Path>& rocksdb_directory = {});
 
   simulation::Simulation& GetSimulation() { return simulation_; }
   ManagerModel& GetManager() { return manager_; }
@@ -60,7 +63,9 @@ class TestGroup : private LinkHandler {
   size_t CountStoredKeys(int member_index, Keyspace keyspace);
 
   // Replaces the link, and waits until a primary accepts the new one.
-  void Connect();
+  void Connect(Duration retry_interval = std::chrono::milliseconds(20));
+  // Makes `member` the primary, and connects to it as soon as it accepts a link.
+  void Promote(simulation::SimulatedNode& member);
   void Disconnect() { link_.reset(); }
   bool IsConnected() const { return link_ != nullptr; }
   void SendMessage(const data_protocol::Request& message);
