@@ -39,7 +39,11 @@ boost::json::object MakeIdentity(const Config& config, NodeId node_id) {
           {"group_count", config.GetGroupCount()}};
 }
 
-Status CheckIdentity(const Path& path, const boost::json::object& expected_identity) {
+Status WriteIdentity(const Path& path, const boost::json::object& identity) {
+  return ReplaceFile(path / kIdentityFileName, serialize(identity) + "\n");
+}
+
+Status CheckAndUpgradeIdentity(const Path& path, const boost::json::object& expected_identity) {
   ASSIGN_OR_RETURN(const std::string text, ReadFile(path / kIdentityFileName));
   boost::json::error_code error;
   boost::json::value identity = boost::json::parse(text, error);
@@ -47,6 +51,10 @@ Status CheckIdentity(const Path& path, const boost::json::object& expected_ident
     return MakeError(sql_state::kDataCorrupted, "\"{}\" is not a JSON object",
                      (path / kIdentityFileName).string());
   }
+  boost::json::value& version = identity.get_object()["format_version"];
+  const bool is_older_format = version.is_int64() && version.get_int64() >= kMinDataFormatVersion &&
+                               version.get_int64() < kDataFormatVersion;
+  if (is_older_format) version = kDataFormatVersion;
   for (const auto& [key, expected_value] : expected_identity) {
     const boost::json::value& value = identity.get_object()[key];
     if (value == expected_value) continue;
@@ -54,7 +62,7 @@ Status CheckIdentity(const Path& path, const boost::json::object& expected_ident
                      path.string(), std::string_view(key), serialize(value),
                      serialize(expected_value));
   }
-  return {};
+  return is_older_format ? WriteIdentity(path, expected_identity) : Status();
 }
 
 Status InitializeDirectory(const Path& path, const boost::json::object& identity) {
@@ -67,7 +75,7 @@ Status InitializeDirectory(const Path& path, const boost::json::object& identity
                      "state from its peers",
                      path.string(), name, kIdentityFileName);
   }
-  return ReplaceFile(path / kIdentityFileName, serialize(identity) + "\n");
+  return WriteIdentity(path, identity);
 }
 
 }  // namespace
@@ -81,7 +89,7 @@ Result<DataDirectory> DataDirectory::Open(const Config& config, NodeId node_id) 
   directory.is_founding_member_ = DoesFileExist(path / kFoundingMemberFileName);
   const boost::json::object identity = MakeIdentity(config, node_id);
   RETURN_IF_ERROR(directory.is_new_ ? InitializeDirectory(path, identity)
-                                    : CheckIdentity(path, identity));
+                                    : CheckAndUpgradeIdentity(path, identity));
   return directory;
 }
 

@@ -10,13 +10,16 @@
 namespace snapshard::cluster {
 
 // The version of the layout of a data directory, and of everything in it.
-inline constexpr int kDataFormatVersion = 1;
+inline constexpr int kDataFormatVersion = 2;
+// Directories from this version on are readable without conversion.
+inline constexpr int kMinDataFormatVersion = 1;
 
 // A node's data directory, locked until this object or its process ends.
 class DataDirectory {
  public:
   // Checks that the directory belongs to this cluster, node, member generation and format. A
   // missing or empty one is initialized, as that of a member which must copy its peers' state.
+  // An older format version is raised to kDataFormatVersion, so that older binaries refuse it.
   static Result<DataDirectory> Open(const Config& config, NodeId node_id);
 
   // The explicit step that creates a cluster: lets this member form its group with no data.

@@ -11,10 +11,13 @@
 //   optional, smart pointer        presence flag, then the value
 //   variant                        index, then the alternative
 //   struct                         the members named by SNAPSHARD_FIELDS; nothing if it is empty
+//   struct with added fields       extension marker, the number of SNAPSHARD_ADDED_FIELDS, the
+//                                  SNAPSHARD_FIELDS, then the SNAPSHARD_ADDED_FIELDS
 //
 // A class with its own encoding defines EncodeTo(Encoder&) const and DecodeFrom(Decoder&).
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <concepts>
 #include <cstdint>
@@ -46,6 +49,33 @@ concept TupleLike = requires { std::tuple_size<T>::value; };
 template <typename T>
 concept SmartPointer = kIsInstance<T, std::unique_ptr> || kIsInstance<T, std::shared_ptr>;
 
+template <typename T>
+concept HasAddedFields = requires(T value) { value.GetAddedFields(); };
+
+// Returns the number of nested structs and tuples whose encodings start at the first byte of T.
+template <typename T>
+consteval uint8_t CountLeadingLevels() {
+  static_assert(
+      !std::is_empty_v<T> && !requires { &T::DecodeFrom; },
+      "the encoding of a struct with SNAPSHARD_ADDED_FIELDS must start with a varint");
+  if constexpr (requires(T value) { value.GetFields(); }) {
+    return CountLeadingLevels<decltype(std::declval<T&>().GetFields())>();
+  } else if constexpr (TupleLike<T>) {
+    return 1 + CountLeadingLevels<std::remove_cvref_t<std::tuple_element_t<0, T>>>();
+  } else {
+    return 0;
+  }
+}
+
+// An overlong varint, which WriteVarint() never emits, so no encoding of T without added fields
+// starts with it. Its value distinguishes it from the marker of T's first member.
+template <typename T>
+inline constexpr std::array kExtensionMarkerBytes = {
+    static_cast<char>(0x80 | CountLeadingLevels<T>()), '\0'};
+template <typename T>
+inline constexpr std::string_view kExtensionMarker(kExtensionMarkerBytes<T>.data(),
+                                                   kExtensionMarkerBytes<T>.size());
+
 }  // namespace codec_internal
 
 // Appends encoded values to a string.
@@ -66,6 +96,10 @@ class Encoder {
     using namespace codec_internal;
     if constexpr (requires { value.EncodeTo(*this); }) {
       value.EncodeTo(*this);
+    } else if constexpr (HasAddedFields<T>) {
+      WriteBytes(kExtensionMarker<T>);
+      WriteVarint(std::tuple_size_v<decltype(value.GetAddedFields())>);
+      Write(std::tuple_cat(value.GetFields(), value.GetAddedFields()));
     } else if constexpr (requires { value.GetFields(); }) {
       Write(value.GetFields());
     } else if constexpr (std::is_enum_v<T>) {
@@ -144,6 +178,8 @@ class Decoder {
     using namespace codec_internal;
     if constexpr (requires { value.DecodeFrom(*this); }) {
       ReadNested([&] { value.DecodeFrom(*this); });
+    } else if constexpr (HasAddedFields<T>) {
+      ReadNested([&] { ReadExtendedStruct(value); });
     } else if constexpr (requires { value.GetFields(); }) {
       ReadNested([&] { ReadElements(value.GetFields()); });
     } else if constexpr (std::is_enum_v<T>) {
@@ -200,6 +236,22 @@ class Decoder {
   template <typename Tuple>
   void ReadElements(Tuple&& tuple) {
     std::apply([&](auto&... elements) { (Read(elements), ...); }, tuple);
+  }
+
+  template <typename T>
+  void ReadExtendedStruct(T& value) {
+    constexpr std::string_view kMarker = codec_internal::kExtensionMarker<T>;
+    uint64_t added_count = 0;
+    if (input_.starts_with(kMarker)) {
+      input_.remove_prefix(kMarker.size());
+      added_count = ReadVarint();
+    }
+    // A field of a later version has no length prefix, so it cannot be skipped.
+    if (added_count > std::tuple_size_v<decltype(value.GetAddedFields())>) return Fail();
+    ReadElements(value.GetFields());
+    uint64_t index = 0;
+    std::apply([&](auto&... fields) { ((index++ < added_count ? Read(fields) : void()), ...); },
+               value.GetAddedFields());
   }
 
   template <size_t kIndex, typename Variant>

@@ -19,7 +19,7 @@
 namespace snapshard {
 
 // The version of the framing and of every service's messages.
-inline constexpr uint32_t kNodeProtocolVersion = 1;
+inline constexpr uint32_t kNodeProtocolVersion = 2;
 
 struct LinkCredentials {
   uint64_t cluster_id = 0;

@@ -84,6 +84,7 @@ def test_a_cluster_of_format_1_opens(tmp_path, postgresql_connection):
         config = cluster.config_file.read_text()
         cluster.config_file.write_text(re.sub('"[0-9a-f]{16}"', cluster_id, config))
         cluster.run("up")
+        assert '"format_version":2' in (tmp_path / "data/manager-0/node.json").read_text()
 
         connection = cluster.connect()
         for database in (connection, postgresql_connection):

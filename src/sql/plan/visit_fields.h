@@ -19,7 +19,11 @@ void VisitFields(Object& object, Visitor&& visit) {
   if constexpr (std::is_same_v<Plain, Target>) {
     visit(object);
   } else if constexpr (requires { object.GetFields(); }) {
-    std::apply([&](auto&... members) { (recurse(members), ...); }, object.GetFields());
+    const auto visit_members = [&](auto&... members) { (recurse(members), ...); };
+    std::apply(visit_members, object.GetFields());
+    if constexpr (codec_internal::HasAddedFields<Plain>) {
+      std::apply(visit_members, object.GetAddedFields());
+    }
   } else if constexpr (codec_internal::kIsInstance<Plain, std::vector>) {
     for (auto& element : object) recurse(element);
   } else if constexpr (codec_internal::kIsInstance<Plain, std::optional>) {

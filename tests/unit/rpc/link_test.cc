@@ -114,7 +114,7 @@ TEST_F(LinkTest, ClosesAConnectionWithoutAValidHandshake) {
     std::string name, first_input, second_input, expected_output;
   } kTestCases[] = {
       {"other protocol", "GET / HTTP/1.1\r\n\r\n"},
-      {"other version", make_frame(Encode(Hello{.protocol_version = 2})), "", "version 2 is not"},
+      {"other version", make_frame(Encode(Hello{.protocol_version = 1})), "", "version 1 is not"},
       {"wrong proof", hello, make_frame(std::string(32, 'x'))},
       {"no proof", hello},
   };
