@@ -23,6 +23,8 @@ those of their day; [docs](../docs) has the current ones.
 - [Waiting for both standbys, or for the first](standby-quorum.md)
 - [Reports on primaries, or on standbys](standby-reports.md)
 - [Handing over when the store hangs](store-stall.md)
+- [Rows that a new primary hid](promotion-overlay.md)
+- [Verifying replicas, indexes and foreign keys online](cluster-verification.md)
 - [Where row versions live](row-versions.md)
 - [RocksDB alone, or a row cache in front of it](row-cache.md)
 - [The cost of a scanned row](scan-speed.md)

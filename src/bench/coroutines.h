@@ -6,6 +6,7 @@
 #include "common/functional.h"
 #include "common/status.h"
 #include "common/task.h"
+#include "rpc/concurrent_tasks.h"
 #include "rpc/event_loop.h"
 
 namespace snapshard::bench {
@@ -23,10 +24,5 @@ inline uint64_t CountMicroseconds(Duration duration) {
 
 // Does not suspend if `deadline` has passed.
 Task<> SleepUntil(EventLoop& loop, TimePoint deadline);
-
-// Runs create_task(0) to create_task(task_count - 1) at the same time. The first error cancels the
-// other tasks and is returned.
-Task<Status> RunConcurrently(EventLoop& loop, size_t task_count,
-                             Function<Task<Status>(size_t)> create_task);
 
 }  // namespace snapshard::bench

@@ -10,6 +10,7 @@
 #include "cluster/placement.h"
 #include "cluster/secrets.h"
 #include "rpc/crypto.h"
+#include "verify/verify.h"
 
 namespace snapshard::cli {
 namespace {
@@ -215,6 +216,11 @@ Status PrintPrometheusTargets(const ClusterOptions& options) {
   return {};
 }
 
+Status VerifyCluster(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  return verify::VerifyCluster(config, std::chrono::seconds(options.timeout_s));
+}
+
 Status ReloadNodes(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
   ASSIGN_OR_RETURN(const size_t node_count, SignalNodes(config, config.GetNodes(), SIGHUP));
@@ -230,7 +236,8 @@ Status SwitchPrimary(const ClusterOptions& options) {
 
 Status RebalancePrimaries(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
-  RETURN_IF_ERROR(WaitUntilServing(config, Duration::zero(), /*needs_all_members=*/false));
+  RETURN_IF_ERROR(WaitUntilServing(config, std::chrono::seconds(options.timeout_s),
+                                   /*needs_all_members=*/false));
   for (const NodeId target : PlanRebalance(config, QueryStatus(config, config.GetNodes()))) {
     RETURN_IF_ERROR(PromoteAndReport(config, target));
   }

@@ -41,6 +41,7 @@ Status StopNode(const ClusterOptions& options);
 Status PrintUrls(const ClusterOptions& options);
 Status PrintStatus(const ClusterOptions& options);
 Status PrintPrometheusTargets(const ClusterOptions& options);
+Status VerifyCluster(const ClusterOptions& options);
 Status ReloadNodes(const ClusterOptions& options);
 Status SwitchPrimary(const ClusterOptions& options);
 Status RebalancePrimaries(const ClusterOptions& options);

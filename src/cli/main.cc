@@ -8,6 +8,7 @@
 #include "cli/node_process.h"
 #include "cluster/config.h"
 #include "cluster/process.h"
+#include "coordinator/session/snapshot_sharing.h"
 
 namespace snapshard::cli {
 namespace {
@@ -59,7 +60,7 @@ class ClusterCommand {
 
   ClusterCommand& AddTimeout() {
     return AddOption("--timeout", &ClusterOptions::timeout_s,
-                     "Seconds to wait for the cluster to serve SQL (default 120)",
+                     "Seconds to wait for nodes that are not ready (default 120)",
                      CLI::Range(0, 86'400));
   }
 
@@ -117,13 +118,17 @@ void AddInspectionCommands(CLI::App& app) {
       .AddTimeout()
       .AddFlag("--all", &ClusterOptions::needs_all_members,
                "Also until every member has recovered");
+  AddCommand(app, "verify", "Check the replicas, indexes and foreign keys against the rows",
+             VerifyCluster)
+      .AddTimeout();
   AddCommand(app, "targets", "Print the nodes for Prometheus's file-based discovery",
              PrintPrometheusTargets);
 }
 
 void AddMaintenanceCommands(CLI::App& app) {
   AddCommand(app, "switchover", "Make a standby its group's primary", SwitchPrimary).AddNodeName();
-  AddCommand(app, "rebalance", "Spread the primaries evenly over the hosts", RebalancePrimaries);
+  AddCommand(app, "rebalance", "Spread the primaries evenly over the hosts", RebalancePrimaries)
+      .AddTimeout();
   AddCommand(app, "replace-member", "Move a lost member to a new machine", ReplaceMember)
       .AddNodeName()
       .AddRequiredOption("--host", &ClusterOptions::host, "The new machine")
@@ -147,8 +152,10 @@ void AddNodeCommand(CLI::App& parent) {
   app.add_option("--config", options->config_file, "The cluster's TOML configuration")->required();
   app.add_option("--name", options->name, "The node, such as data-0-1")->required();
   app.add_option("--log-file", options->log_file, "Log to this file, rotated, and not to stderr");
-  app.callback(
-      [options] { ExitOnError(RunNode(options->config_file, options->name, options->log_file)); });
+  app.callback([options] {
+    RegisterVerificationFunction();
+    ExitOnError(RunNode(options->config_file, options->name, options->log_file));
+  });
 }
 
 void AddBackupCommand(CLI::App& parent, const std::string& name, const std::string& description,

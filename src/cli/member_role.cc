@@ -1,7 +1,7 @@
-#include <list>
+#include <optional>
 
+#include "cli/administration_server.h"
 #include "cli/node_role.h"
-#include "cluster/administration.h"
 #include "cluster/machine_share.h"
 #include "common/logging.h"
 #include "datanode/data_node.h"
@@ -16,31 +16,6 @@ namespace {
 constexpr Duration kHandoverPollInterval = std::chrono::milliseconds(10);
 // Without a standby that can take over, waiting longer would only delay the restart.
 constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
-
-// The link of one operator's command.
-class AdministrationLink final : private LinkHandler {
- public:
-  AdministrationLink(ReplicatedLog& log, std::unique_ptr<Link> link)
-      : log_(log), link_(std::move(link)) {
-    link_->SetHandler(*this);
-  }
-
-  bool IsClosed() const { return link_ == nullptr; }
-
- private:
-  void HandleMessage(std::string_view message) override {
-    const auto request = Decode<cluster::HandoverRequest>(message);
-    if (request.IsOk() && request->member_index < kMemberCount) {
-      log_.TransferPrimary(request->member_index);
-      link_->SendBytes({});
-    }
-    link_.reset();
-  }
-  void HandleClose(const Status&) override { link_.reset(); }
-
-  ReplicatedLog& log_;
-  std::unique_ptr<Link> link_;
-};
 
 KeyValueStoreFactory CreateStoreFactory(NodeEnvironment& environment, size_t cache_size) {
   if (environment.node_id.role == NodeRole::kManager) {
@@ -64,10 +39,7 @@ class MemberRole final : public Role {
       ASSIGN_OR_RETURN(data_node_,
                        DataNode::Open(environment_, options, store_factory_, sql::DecodeFragment));
     }
-    environment_.network.Listen(Service::kAdministration, [this](std::unique_ptr<Link> link) {
-      administration_links_.remove_if(std::mem_fn(&AdministrationLink::IsClosed));
-      administration_links_.emplace_back(GetLog(), std::move(link));
-    });
+    administration_server_.emplace(environment_, GetLog(), data_node_.get());
     return {};
   }
 
@@ -117,7 +89,7 @@ class MemberRole final : public Role {
   // Exactly one of the two is set.
   std::unique_ptr<Manager> manager_;
   std::unique_ptr<DataNode> data_node_;
-  std::list<AdministrationLink> administration_links_;
+  std::optional<AdministrationServer> administration_server_;
   Task<> handover_;
 };
 

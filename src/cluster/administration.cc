@@ -5,10 +5,10 @@
 #include <map>
 #include <set>
 
+#include "cluster/administration_client.h"
 #include "cluster/launcher.h"
 #include "cluster/placement.h"
 #include "cluster/secrets.h"
-#include "rpc/stream_network.h"
 #include "rpc/system_event_loop.h"
 
 namespace snapshard::cluster {
@@ -17,35 +17,12 @@ namespace {
 constexpr int kMaxHandoverAttemptCount = 10;
 constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
 
-class ReplyHandler final : public LinkHandler {
- public:
-  explicit ReplyHandler(SystemEventLoop& loop) : loop_(loop) {}
-
-  const Status& GetStatus() const { return *status_; }
-
- private:
-  void HandleMessage(std::string_view) override { HandleClose({}); }
-  void HandleClose(const Status& reason) override {
-    if (!status_) status_ = reason;
-    loop_.Stop();
-  }
-
-  SystemEventLoop& loop_;
-  std::optional<Status> status_;
-};
-
 Status RequestHandover(const Config& config, const std::string& cluster_key, NodeId primary,
                        NodeId target) {
   const auto loop = SystemEventLoop::Create();
-  // A command has no NodeId, so it names the receiver as the sender too.
-  StreamNetwork network(*loop, {config.cluster_id, primary, cluster_key}, [&](NodeId peer) {
-    return PeerStream{loop->Connect(config.nodes.at(peer).GetLinkAddress()), true};
-  });
-  ReplyHandler handler(*loop);
-  const auto link = network.Connect(primary, Service::kAdministration, handler);
-  link->Send(HandoverRequest{.member_index = target.index});
-  loop->Run();
-  return handler.GetStatus();
+  AdministrationClient client(*loop, config, cluster_key, primary);
+  return RunUntilDone(*loop, client.SendRequest(HandoverRequest{target.index}, kHandoverTimeout))
+      .GetStatus();
 }
 
 // Finds chains of handovers that take one primary from a host to another with at least two fewer.

@@ -8,17 +8,8 @@
 
 #include "cluster/config.h"
 #include "cluster/node_status.h"
-#include "common/fields.h"
 
 namespace snapshard::cluster {
-
-// The message of Service::kAdministration. The member answers with an empty message once it has
-// started the handover.
-struct HandoverRequest {
-  uint16_t member_index = 0;
-
-  SNAPSHARD_FIELDS(member_index)
-};
 
 // Makes the standby `target` its group's primary, and returns when it is.
 Status SwitchPrimary(const Config& config, NodeId target);

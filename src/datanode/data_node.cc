@@ -7,6 +7,7 @@
 #include "datanode/group_state.h"
 #include "datanode/manager_probe.h"
 #include "datanode/primary.h"
+#include "datanode/replica_reader.h"
 
 namespace snapshard {
 namespace datanode {
@@ -41,6 +42,8 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   }
 
   ReplicatedLog& GetLog() override { return *log_; }
+  LogIndex GetAppliedIndex() const override { return state_->GetAppliedIndex(); }
+  ReplicaReader& GetReplicaReader() override { return replica_reader_; }
 
  private:
   void AcceptLink(std::unique_ptr<Link> link) {
@@ -77,11 +80,13 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   }
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done) override {
     CHECK(!primary_);
+    replica_reader_.CancelReads();
     state_->InstallCheckpoint(directory, std::move(done));
   }
 
   NodeEnvironment& environment_;
   std::unique_ptr<GroupState> state_;
+  ReplicaReader replica_reader_{environment_, *state_};
   FragmentDecoder fragment_decoder_;
   const DataNodeOptions options_;
   std::unique_ptr<ReplicatedLog> log_;

@@ -10,6 +10,9 @@
 #include "txn/shard_access.h"
 
 namespace snapshard {
+namespace datanode {
+class ReplicaReader;
+}  // namespace datanode
 
 // One member of a data group. Owned by the thread of environment.loop.
 class DataNode {
@@ -24,6 +27,8 @@ class DataNode {
   virtual ~DataNode() = default;
 
   virtual ReplicatedLog& GetLog() = 0;
+  virtual LogIndex GetAppliedIndex() const = 0;
+  virtual datanode::ReplicaReader& GetReplicaReader() = 0;
 };
 
 }  // namespace snapshard

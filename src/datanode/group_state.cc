@@ -148,14 +148,14 @@ void GroupState::ApplyRecord(const SpillRecord& record) {
   bulk_loads_.AddRows(record.transaction_id, record.transaction_id - record.age_offset, *first_key,
                       last_key);
   spills_.push_back({record.transaction_id, record.command_id, std::string(record.rows)});
-  ++pending_spill_count_;
+  pending_spill_ids_.push_back(record.transaction_id);
 }
 
 void GroupState::ApplyRecord(const SpillRollbackRecord& record) {
   if (applied_index_ <= progress_.spill_index) return;
   bulk_loads_.RollBack(record.transaction_id, record.first_command_id, record.last_command_id);
   spills_.push_back({record.transaction_id});
-  ++pending_spill_count_;
+  pending_spill_ids_.push_back(record.transaction_id);
 }
 
 void GroupState::RemoveTransaction(std::unique_ptr<LoggedTransaction> transaction) {
@@ -170,6 +170,21 @@ size_t GroupState::GetBacklogSize() const {
 bool GroupState::IsRetained(SnapshotVersion version) const {
   return version >= progress_.retention.horizon ||
          ContainsVersion(progress_.retention.pinned_snapshots, version);
+}
+
+bool GroupState::HasStoredCommitsOf(const Snapshot& snapshot) const {
+  const auto has_finished = [&](TransactionId id) { return snapshot.IsVisible(id); };
+  const BulkLoads loads = bulk_loads_.ExportLoads();
+  return !is_installing_ &&
+         std::ranges::none_of(prepared_, has_finished, &PreparedTransactions::value_type::first) &&
+         std::ranges::none_of(
+             committed_, has_finished,
+             [](const auto& logged) { return logged->write_set.transaction_id; }) &&
+         std::ranges::none_of(pending_spill_ids_, has_finished) &&
+         std::ranges::none_of(loads, [&](const auto& entry) {
+           return entry.second.outcome == TransactionOutcome::kInProgress &&
+                  has_finished(entry.first);
+         });
 }
 
 bool GroupState::IsUseful(const CleanupRecord& record) const {
@@ -289,7 +304,7 @@ void GroupState::FinishWriteBack(WriteBackJob& job) {
     committed_.pop_front();
   }
   for (const Spill& spill : job.spills) {
-    --pending_spill_count_;
+    pending_spill_ids_.pop_front();
     if (listener_ != nullptr) listener_->HandleSpillStored(spill.transaction_id);
   }
   StartWriteBack();

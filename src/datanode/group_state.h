@@ -61,13 +61,14 @@ class GroupState {
   // `listener` may be null.
   void SetListener(GroupStateListener* listener) { listener_ = listener; }
 
+  LogIndex GetAppliedIndex() const { return applied_index_; }
   const RowStore& GetRowStore() const { return row_store_; }
   // The bytes of commits and spills that queue behind the running job, or 0 if the worker is idle.
   size_t GetBacklogSize() const;
   Duration GetWriteBackStallTime() const { return worker_->GetStallTime(); }
   const BulkLoadTable& GetBulkLoads() const { return bulk_loads_; }
   // The applied spill records that HandleSpillStored() has not reported yet.
-  size_t GetPendingSpillCount() const { return pending_spill_count_; }
+  size_t GetPendingSpillCount() const { return pending_spill_ids_.size(); }
   const PreparedTransactions& GetPreparedTransactions() const { return prepared_; }
   // In commit order.
   const CommittedTransactions& GetCommittedTransactions() const { return committed_; }
@@ -79,6 +80,9 @@ class GroupState {
   // Whether the reads of the row store so far can have met a commit that the snapshot does not see.
   // Thread-safe.
   bool IsBelowHorizon(SnapshotVersion version) const { return version < shared_horizon_; }
+  // Whether each applied transaction that has finished in `snapshot` is aborted or in the row
+  // store.
+  bool HasStoredCommitsOf(const Snapshot& snapshot) const;
   // Whether applying `record` would let the group release memory or disk space.
   bool IsUseful(const CleanupRecord& record) const;
 
@@ -141,7 +145,7 @@ class GroupState {
   CommittedTransactions committed_;
   size_t submitted_commit_count_ = 0;  // The prefix of committed_ that jobs are writing.
   size_t unsubmitted_size_ = 0;
-  size_t pending_spill_count_ = 0;
+  std::deque<TransactionId> pending_spill_ids_;  // One for each record, in log order.
 
   // Work for the next job.
   std::vector<StorageId> dropped_storage_ids_;

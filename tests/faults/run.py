@@ -31,6 +31,7 @@ RECORDING_LIMIT = 24 * 3600
 # The load generator verifies its data at the end of a run, when no fault should be in place.
 FAULT_TIME_RESERVE = 12
 SETTLING_TIME = 1
+PROMOTION_READ_TIME = 0.3
 
 
 class LoadGenerator:
@@ -80,6 +81,20 @@ def draw_faults(options, generator):
             yield kind, generator.choice([0.1, 0.5, 1, 2, 4]) * generator.uniform(0.5, 1.5)
 
 
+def promote_recovered_members(injection):
+    """Only a primary is read, so each affected member becomes one while the clients run."""
+    testbed = injection.testbed
+    members = [node for node in testbed.nodes
+               if node.name in injection.fault.nodes and node.group is not None]
+    while members:
+        for node in {node.group: node for node in members}.values():
+            testbed.run("switchover", node.name)
+            members.remove(node)
+        injection.expect(testbed.wait_for_writes(testbed.coordinators[0], 30),
+                         "writes did not resume on the recovered members")
+        time.sleep(PROMOTION_READ_TIME)
+
+
 def inject_fault(testbed, writer, generator, kind, duration):
     """Returns whether the cluster has recovered."""
     nodes = kind.select_nodes(testbed, generator, generator.choice(testbed.groups))
@@ -91,6 +106,7 @@ def inject_fault(testbed, writer, generator, kind, duration):
         kind.action(injection)
         fault.end = get_time()
         testbed.wait_until_recovered()
+        promote_recovered_members(injection)
         for coordinator in testbed.coordinators:
             injection.expect(testbed.wait_for_writes(coordinator, 30), "writes did not resume")
         counts = collections.Counter()
@@ -146,6 +162,7 @@ def record_history(options, testbed):
         recorder.wait()
     assert recorder.returncode == 0, "the recorder failed"
     read_every_replica(testbed, HistoryWriter(history_directory / "replicas.jsonl"))
+    subprocess.run([options.binary, "cluster", "verify", "--dir", testbed.directory], check=True)
     assert not testbed.exits, f"nodes have exited: {testbed.exits}"
 
 

@@ -203,12 +203,12 @@ def inject_fault(cluster, action, target):
         node = cluster.wait_for_primary(None if target == "manager" else target)
     if action == "kill":
         cluster.kill(node["name"])
-        yield
+        yield node
         cluster.run("start", node["name"])
     else:
         os.kill(node["pid"], signal.SIGSTOP)
         try:
-            yield
+            yield node
         finally:
             os.kill(node["pid"], signal.SIGCONT)
 
@@ -271,13 +271,16 @@ def test_constraints_hold_under_faults(start_cluster):
         for action, target in FAULTS:
             open_transactions = OpenTransactions(cluster, workload, negative_keys)
             workload.wait_for_required_outcomes()
-            with inject_fault(cluster, action, target):
+            with inject_fault(cluster, action, target) as node:
                 workload.wait_for_required_outcomes()
                 open_transactions.run_conflicting_writes()
             outcomes = open_transactions.commit_all()
             if isinstance(target, int):
                 assert "40001" in outcomes, f"{action} of group {target} has dropped no lock"
             cluster.wait_until_recovered()
+            if target != "coordinator":
+                cluster.run("switchover", node["name"])
+                cluster.wait_until_recovered()
         workload.wait_for_required_outcomes()
 
     # The transaction ID selects the copy of a replicated table that is read.
@@ -287,3 +290,4 @@ def test_constraints_hold_under_faults(start_cluster):
             writes = [write for write in workload.writes if write.schema == schema]
             check_schema(connection, schema, writes)
         connection.rollback()
+    cluster.run("verify")

@@ -1,1 +1,1 @@
-snapshard_add_library(sql_dump sql_ddl sql_system_catalog)
+snapshard_add_library(sql_dump sql_ddl sql_executor sql_system_catalog)

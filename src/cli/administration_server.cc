@@ -1,0 +1,65 @@
+#include "cli/administration_server.h"
+
+#include "cluster/administration_client.h"
+#include "rpc/lifetime.h"
+#include "verify/request_handler.h"
+
+namespace snapshard::cli {
+
+class AdministrationServer::CommandLink final : private LinkHandler {
+ public:
+  CommandLink(AdministrationServer& server, std::unique_ptr<Link> link)
+      : server_(server), link_(std::move(link)) {
+    link_->SetHandler(*this);
+  }
+
+  bool IsClosed() const { return link_ == nullptr; }
+
+ private:
+  void HandleMessage(std::string_view message) override {
+    const auto request = Decode<cluster::AdministrationRequest>(message);
+    if (!request.IsOk()) return SendReply(request.GetStatus());
+    std::visit([this](const auto& alternative) { HandleRequest(alternative); }, *request);
+  }
+  void HandleClose(const Status&) override { link_.reset(); }
+
+  void HandleRequest(const cluster::HandoverRequest& request) {
+    if (request.member_index >= kMemberCount) {
+      return SendReply(
+          MakeError(sql_state::kProtocolViolation, "member_index is {}", request.member_index));
+    }
+    server_.log_.TransferPrimary(request.member_index);
+    SendReply(std::string());
+  }
+
+  void HandleRequest(const cluster::VerificationRequest& request) {
+    if (server_.data_node_ == nullptr)
+      return SendReply(MakeError(sql_state::kWrongObjectType, "a manager stores no rows"));
+    verify::HandleRequest(
+        server_.environment_, *server_.data_node_, request.bytes,
+        lifetime_.Guard([this](Result<std::string> reply) { SendReply(std::move(reply)); }));
+  }
+
+  void SendReply(Result<std::string> result) {
+    if (link_ == nullptr) return;
+    link_->Send(
+        cluster::AdministrationReply{result.GetStatus(), result.IsOk() ? *std::move(result) : ""});
+  }
+
+  AdministrationServer& server_;
+  std::unique_ptr<Link> link_;
+  Lifetime lifetime_;
+};
+
+AdministrationServer::AdministrationServer(NodeEnvironment& environment, ReplicatedLog& log,
+                                           DataNode* data_node)
+    : environment_(environment), log_(log), data_node_(data_node) {
+  environment.network.Listen(Service::kAdministration, [this](std::unique_ptr<Link> link) {
+    links_.remove_if(std::mem_fn(&CommandLink::IsClosed));
+    links_.emplace_back(*this, std::move(link));
+  });
+}
+
+AdministrationServer::~AdministrationServer() = default;
+
+}  // namespace snapshard::cli

@@ -1,0 +1,58 @@
+#pragma once
+
+// Service::kAdministration, from an operator's command to the member of a group.
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "cluster/config.h"
+#include "common/fields.h"
+#include "rpc/stream_network.h"
+#include "rpc/system_event_loop.h"
+
+namespace snapshard::cluster {
+
+// Answered once the member has started the handover.
+struct HandoverRequest {
+  uint16_t member_index = 0;
+  SNAPSHARD_FIELDS(member_index)
+};
+
+struct VerificationRequest {
+  std::string bytes;  // An encoded verify::Request.
+  SNAPSHARD_FIELDS(bytes)
+};
+
+// A link has one outstanding request at most.
+using AdministrationRequest = std::variant<HandoverRequest, VerificationRequest>;
+
+struct AdministrationReply {
+  Status status;
+  std::string bytes;
+  SNAPSHARD_FIELDS(status, bytes)
+};
+
+// A command's link to one member. It connects again after a failure.
+class AdministrationClient final : private LinkHandler {
+ public:
+  AdministrationClient(SystemEventLoop& loop, const Config& config, const std::string& cluster_key,
+                       NodeId member);
+
+  // Returns AdministrationReply::bytes. Requires: no other request is outstanding.
+  Task<Result<std::string>> SendRequest(AdministrationRequest request, Duration timeout);
+
+ private:
+  void HandleMessage(std::string_view message) override;
+  void HandleClose(const Status& reason) override;
+
+  EventLoop& loop_;
+  const NodeId member_;
+  StreamNetwork network_;
+  std::unique_ptr<Link> link_;
+  std::optional<AdministrationReply> reply_;
+  Condition replied_;
+};
+
+}  // namespace snapshard::cluster

@@ -1,0 +1,74 @@
+#include "datanode/replica_reader.h"
+
+#include "rpc/blocking_call.h"
+#include "storage/key_range.h"
+
+namespace snapshard::datanode {
+namespace {
+
+constexpr SliceLimit kChunkLimit{.key_count = 1024};
+// A chunk is bounded in keys and in bytes.
+constexpr size_t kChunkCountPerSlice = 32;
+
+Error MakeNotStoredError() {
+  return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                   "it has not stored all commits of the snapshot");
+}
+
+}  // namespace
+
+void ReplicaReader::ReadSlice(Snapshot snapshot, LogIndex prepared_index, KeyRange range,
+                              RowVisitor visitor, Completion done) {
+  if (state_.GetAppliedIndex() < prepared_index || !state_.HasStoredCommitsOf(snapshot)) {
+    return done(MakeNotStoredError());
+  }
+  if (worker_ == nullptr) {
+    worker_ = environment_.loop.CreateWorker({.name = "verify", .is_low_priority = true});
+  }
+  completions_.push_back(std::move(done));
+  const SnapshotVersion version = snapshot.GetVersion();
+  RunBlockingCall(
+      *worker_,
+      [this, snapshot = std::move(snapshot), range = std::move(range),
+       visitor = std::move(visitor)]() mutable { return VisitRows(snapshot, range, visitor); },
+      [this, version](Result<KeyRange> result) { FinishSlice(version, std::move(result)); });
+}
+
+Result<KeyRange> ReplicaReader::VisitRows(const Snapshot& snapshot, KeyRange range,
+                                          RowVisitor& visitor) const {
+  const RowStore& store = state_.GetRowStore();
+  StoredSlice newest;
+  RowRun superseded;
+  std::vector<KeyValue> spare_rows;
+  for (size_t count = 0; count < kChunkCountPerSlice && !IsEmpty(range); ++count) {
+    KeyRange chunk = range;
+    // The snapshot's commits are stored, so a finished writer that is undecided here has aborted.
+    RETURN_IF_ERROR(store.ScanNewest(chunk, {snapshot}, kChunkLimit, ReadMode::kSequential, newest)
+                        .GetStatus());
+    if (state_.IsBelowHorizon(snapshot.GetVersion())) {
+      RETURN_IF_ERROR(store.ScanSuperseded(chunk, snapshot,
+                                           {kChunkLimit.key_count + newest.key_count},
+                                           ReadMode::kSequential, superseded));
+      std::erase_if(newest.rows, [&](const KeyValue& row) { return !Contains(chunk, row.key); });
+      superseded.MergeInto(chunk, newest.rows, spare_rows);
+    }
+    for (const KeyValue& row : newest.rows) visitor(row);
+    RemovePrefix(range, chunk);
+  }
+  return range;
+}
+
+void ReplicaReader::FinishSlice(SnapshotVersion version, Result<KeyRange> remaining_range) {
+  if (!remaining_range.IsOk()) return environment_.stop_node(remaining_range.GetStatus());
+  Completion done = std::move(completions_.front());
+  completions_.pop_front();
+  if (state_.IsRetained(version)) return done(std::move(remaining_range));
+  done(MakeError(sql_state::kSnapshotTooOld, "snapshot version {} is no longer retained", version));
+}
+
+void ReplicaReader::CancelReads() {
+  worker_.reset();
+  for (Completion& done : std::exchange(completions_, {})) done(MakeNotStoredError());
+}
+
+}  // namespace snapshard::datanode

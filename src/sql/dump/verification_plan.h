@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+#include "sql/executor/stored_table.h"
+#include "txn/snapshot.h"
+
+namespace snapshard::sql {
+
+// What `snapshard cluster verify` checks under one snapshot.
+struct VerificationPlan {
+  struct Table {
+    std::string qualified_name;
+    StoredTable stored_table;  // Without the indexes that are not valid yet.
+    SNAPSHARD_FIELDS(qualified_name, stored_table)
+  };
+
+  struct ForeignKey {
+    std::string description;
+    // Returns one row: the number of rows that violate the constraint, and the key of one of them.
+    std::string query;
+    SNAPSHARD_FIELDS(description, query)
+  };
+
+  Snapshot snapshot;
+  std::vector<Table> tables;
+  std::vector<ForeignKey> foreign_keys;  // The validated ones.
+  SNAPSHARD_FIELDS(snapshot, tables, foreign_keys)
+};
+
+// `catalog` is that of `snapshot`.
+VerificationPlan PlanVerification(const Catalog& catalog, const Snapshot& snapshot);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,119 @@
+#include "verify/verify.h"
+
+#include <absl/strings/escaping.h>
+
+#include "cluster/launcher.h"
+#include "cluster/secrets.h"
+#include "pgclient/connector.h"
+#include "rpc/concurrent_tasks.h"
+#include "verify/table_verifier.h"
+
+namespace snapshard::verify {
+namespace {
+
+constexpr Duration kConnectTimeout = std::chrono::seconds(10);
+// The query of a foreign key returns nothing until it has read both tables.
+constexpr Duration kQueryTimeout = std::chrono::hours(24);
+
+// A transaction that keeps the plan's snapshot retained.
+struct Session {
+  std::unique_ptr<pgclient::Connection> connection;
+  sql::VerificationPlan plan;
+};
+
+Task<Result<std::vector<std::string>>> ReadRow(pgclient::Connection& connection, std::string query,
+                                               size_t column_count) {
+  std::vector<std::string> values;
+  const auto handle_row = [&](pgclient::Row row) {
+    for (const auto& value : row) values.emplace_back(value.value_or(""));
+  };
+  CO_RETURN_IF_ERROR((co_await connection.Query(query, {.handle_row = handle_row})).GetStatus());
+  if (values.size() == column_count) co_return values;
+  co_return MakeError(sql_state::kProtocolViolation, "received {} values, expected {}: {}",
+                      values.size(), column_count, query);
+}
+
+Task<Result<Session>> OpenSession(SystemEventLoop& loop, std::string url_text) {
+  CO_ASSIGN_OR_RETURN(auto url, pgclient::ConnectionUrl::Parse(url_text));
+  pgclient::Connector connector(loop, std::move(url));
+  Session session;
+  CO_ASSIGN_OR_RETURN(session.connection, co_await connector.Connect(kConnectTimeout));
+  session.connection->SetTimeout(kConnectTimeout);
+  CO_ASSIGN_OR_RETURN(
+      const auto values,
+      co_await ReadRow(
+          *session.connection,
+          "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET statement_timeout = 0; "
+          "SET idle_in_transaction_session_timeout = 0; SELECT snapshard_plan_verification()",
+          1));
+  session.connection->SetTimeout(kQueryTimeout);
+  CO_ASSIGN_OR_RETURN(const sql::Value bytes, sql::ParseText(sql::TypeId::kBytea, values[0], {}));
+  CO_ASSIGN_OR_RETURN(session.plan, Decode<sql::VerificationPlan>(bytes.AsString()));
+  co_return session;
+}
+
+Result<Session> OpenSessionOnAnyCoordinator(SystemEventLoop& loop, const cluster::Config& config,
+                                            Duration timeout) {
+  ASSIGN_OR_RETURN(const std::string password, ReadPassword(config));
+  Result<Session> session = Session();
+  RETURN_IF_ERROR(cluster::PollUntilOk(timeout, [&] {
+    for (const NodeId node_id : config.GetNodes(NodeRole::kCoordinator)) {
+      session =
+          RunUntilDone(loop, OpenSession(loop, FormatUrl(config.nodes.at(node_id), password)));
+      if (session.IsOk()) break;
+    }
+    return session.GetStatus();
+  }));
+  return session;
+}
+
+Task<Status> AddGroup(VerificationState& state, GroupId group) {
+  if (const Status status = co_await state.scanner.FindPreparedIndex(group); !status.IsOk()) {
+    co_return MakeError(sql_state::kCannotConnectNow, "group {} could not be checked: {}", group,
+                        status.GetError().message);
+  }
+  for (const NodeId member : cluster::GetGroupMembers({NodeRole::kData, group}))
+    state.members.insert(member);
+  co_return Status();
+}
+
+Task<Status> RunChecks(VerificationState& state, Session& session, GroupId group_count) {
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(state.loop, group_count, [&](size_t group) {
+    return AddGroup(state, static_cast<GroupId>(group));
+  }));
+  for (const auto& table : session.plan.tables) {
+    TableVerifier verifier(state, table);
+    CO_RETURN_IF_ERROR(co_await verifier.RunChecks());
+  }
+  for (const auto& [description, query] : session.plan.foreign_keys) {
+    const auto values = co_await ReadRow(*session.connection, query, 2);
+    if (!values.IsOk()) {
+      state.ReportProblem(description + " could not be checked");
+      co_return values.GetStatus();
+    }
+    if (values->front() == "0") continue;
+    state.ReportProblem(fmt::format("{}: {} rows reference no row\n  missing: key ({})",
+                                    description, values->front(),
+                                    absl::Utf8SafeCHexEscape(values->back())));
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Status VerifyCluster(const cluster::Config& config, Duration timeout) {
+  ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(config));
+  const auto loop = SystemEventLoop::Create();
+  ASSIGN_OR_RETURN(Session session, OpenSessionOnAnyCoordinator(*loop, config, timeout));
+  MemberScanner scanner(*loop, config, cluster_key, session.plan.snapshot, timeout);
+  VerificationState state{.loop = *loop, .scanner = scanner};
+  RETURN_IF_ERROR(RunUntilDone(*loop, RunChecks(state, session, config.GetGroupCount())));
+  fmt::print(
+      "Checked {} tables with {} rows and {} index entries on {} replicas, and {} foreign keys\n",
+      session.plan.tables.size(), state.row_count, state.entry_count, state.members.size(),
+      session.plan.foreign_keys.size());
+  if (state.problem_count == 0) return {};
+  return MakeError(sql_state::kDataCorrupted, "{} checks failed", state.problem_count);
+}
+
+}  // namespace snapshard::verify
