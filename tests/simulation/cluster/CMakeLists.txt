@@ -1,1 +1,1 @@
-snapshard_add_test(simulation_test simulation manager datanode coordinator_transaction memory_store)
+snapshard_add_test(simulation_test base_cluster)

@@ -7,27 +7,10 @@
 #include <vector>
 
 #include "coordinator/transaction/distributed_transaction_service.h"
-#include "datanode/data_node_options.h"
+#include "simulation/base_cluster/base_cluster.h"
 #include "simulation/cluster/workload.h"
-#include "simulation/environment/deployment.h"
 
 namespace snapshard::simulation {
-
-struct ClusterOptions {
-  SimulationOptions simulation{.group_count = 2};
-  ReplicationOptions replication{.initial_segment_size = 4096};
-  DataNodeOptions data_node;
-  uint16_t coordinator_count = 2;
-  uint16_t loop_count = 1;
-  // Of each loop, while a workload runs.
-  int client_count = 2;
-};
-
-inline NodeId GetManagerId(uint16_t index) { return {NodeRole::kManager, 0, index}; }
-inline NodeId GetDataNodeId(GroupId group, uint16_t index) {
-  return {NodeRole::kData, group, index};
-}
-inline NodeId GetCoordinatorId(uint16_t index) { return {NodeRole::kCoordinator, 0, index}; }
 
 // The result of a task, once it has finished. It stays empty if the coordinator crashes first.
 using Future = std::shared_ptr<std::optional<Status>>;
@@ -57,15 +40,13 @@ class Coordinator final : public Application {
 };
 
 // The production manager, data nodes and transaction services, with loaded accounts.
-class SimulatedCluster {
+class SimulatedCluster final : public BaseCluster {
  public:
   explicit SimulatedCluster(const ClusterOptions& options = {});
-  ~SimulatedCluster();
+  ~SimulatedCluster() override;
 
-  SimulatedNode& GetNode(NodeId node_id) const { return deployment.GetNode(node_id); }
   // Requires: the coordinator is running.
   Coordinator& GetCoordinator(uint16_t index) const;
-  GroupId GetGroupCount() const { return options_.simulation.group_count; }
 
   // Runs the simulation until `future` has a result. Returns 57014 after `timeout`.
   Status Await(const Future& future, Duration timeout = std::chrono::seconds(10));
@@ -84,23 +65,17 @@ class SimulatedCluster {
   std::vector<std::string> Finish();
 
   History history;
-  Simulation simulation;
-  Deployment deployment;
 
  private:
-  Result<std::unique_ptr<Application>> OpenNode(NodeEnvironment& environment,
-                                                const ReplicationOptions& options);
+  std::unique_ptr<Application> OpenCoordinator(NodeEnvironment& environment) override;
+  FragmentDecoder GetFragmentDecoder() const override { return DecodeTestFragment; }
   void StartClients(Coordinator& coordinator);
-  // Like Simulation::RunUntil(), for a costly condition.
-  bool PollUntil(Function<bool()> condition, Duration timeout);
 
   Status CheckWritesResume();
   Status CheckClientsFinish();
   Status CheckOutcomesSettle();
   Status CheckCleanupResumes();
-  Status FindPendingCleanup() const;
 
-  const ClusterOptions options_;
   Workload workload_;
   bool is_workload_started_ = false;
 };

@@ -23,7 +23,8 @@ bool AreInSameGroup(NodeId left, NodeId right) {
 FaultInjector::FaultInjector(Deployment& deployment)
     : deployment_(deployment),
       simulation_(deployment.GetSimulation()),
-      random_(simulation_.GetRandom()) {
+      random_(simulation_.GetRandom()),
+      promotes_recovered_members_(random_.IsOneIn(2)) {
   constexpr auto kKinds = std::to_array<FaultKind>({
       {"kill", &FaultInjector::Kill},
       {"cut power", &FaultInjector::CutPower},
@@ -125,15 +126,29 @@ void FaultInjector::Supervise() {
   });
   for (SimulatedNode* node : deployment_.GetNodes()) {
     if (!node->IsRunning() && !held_down_nodes_.contains(node->GetId())) StartNode(*node);
+    if (promotes_recovered_members_) PromoteIfRecovered(node->GetId());
     if (node->GetId().role != NodeRole::kCoordinator && random_.IsOneIn(100)) {
       old_images_[node->GetId()] = node->GetDisk().CreateImage();
     }
   }
 }
 
+void FaultInjector::PromoteIfRecovered(NodeId member) {
+  const std::optional<MemberState> state = deployment_.GetState(member);
+  if (state == MemberState::kPrimary) restarted_nodes_.erase(member);
+  if (state != MemberState::kStandby || !restarted_nodes_.contains(member)) return;
+  SimulatedNode* const primary = deployment_.FindPrimary(member);
+  if (primary == nullptr) return;
+  LogInfo("promoting the recovered {}", member.GetName());
+  ++fault_counts_["promote a recovered member"];
+  primary->Get<Application>()->GetLog()->TransferPrimary(member.index);
+  restarted_nodes_.erase(member);
+}
+
 void FaultInjector::StartNode(SimulatedNode& node) {
   if (node.IsRunning() || &deployment_.GetNode(node.GetId()) != &node) return;
   const Status status = node.Start();
+  restarted_nodes_.insert(node.GetId());
   LogInfo("started {}: {}", node.GetId().GetName(), status.ToString());
   if (!status.IsOk() && !status.HasCode(sql_state::kIoError) &&
       !status.HasCode(sql_state::kDiskFull)) {
@@ -339,6 +354,7 @@ void FaultInjector::ReplaceMachine(SimulatedNode& node) {
   if (!BeginDataLoss(node)) return;
   if (!random_.IsOneIn(3)) random_.IsOneIn(2) ? Pause(node) : Isolate(node);
   deployment_.ReplaceMember(node.GetId());
+  restarted_nodes_.insert(node.GetId());
 }
 
 bool FaultInjector::BeginDataLoss(SimulatedNode& node) {

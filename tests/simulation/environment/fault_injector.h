@@ -15,6 +15,9 @@ namespace snapshard::simulation {
 //
 // Faults overlap freely, with the one limit that the promises have too: a member loses durable
 // data only after the last member of its group that did so has recovered.
+//
+// Only a primary is read, so in half of the seeds each restarted member is promoted once it has
+// recovered.
 class FaultInjector {
  public:
   explicit FaultInjector(Deployment& deployment);
@@ -41,6 +44,7 @@ class FaultInjector {
   Duration GenerateDuration();
   void ScheduleUndo(Function<void()> undo);
   void Supervise();
+  void PromoteIfRecovered(NodeId member);
   void StartNode(SimulatedNode& node);
   void EndFaults();
 
@@ -79,11 +83,13 @@ class FaultInjector {
   Simulation& simulation_;
   Random& random_;
   std::vector<FaultKind> enabled_kinds_;
+  const bool promotes_recovered_members_;
   bool is_running_ = false;
   std::map<std::string_view, uint64_t> fault_counts_;
   // Nodes that stay down until their fault ends. Any other stopped node is restarted soon.
   std::multiset<NodeId> held_down_nodes_;
   std::set<NodeId> members_missing_data_;
+  std::set<NodeId> restarted_nodes_;  // Those that have not been primary since.
   std::map<NodeId, SimulatedDisk::Image> old_images_;
 };
 

@@ -1,1 +1,1 @@
-snapshard_add_library(session_harness simulation session manager datanode coordinator_transaction memory_store)
+snapshard_add_library(session_harness base_cluster session)

@@ -1,19 +1,17 @@
 #include "simulation/session/harness/sql_cluster.h"
 
+#include <deque>
+#include <numeric>
+
 #include "coordinator/session/session_server.h"
 #include "coordinator/transaction/distributed_transaction_service.h"
-#include "datanode/data_node.h"
-#include "manager/manager.h"
 #include "pgwire/frontend_messages.h"
 #include "pgwire/message_reader.h"
 #include "pgwire/message_writer.h"
-#include "simulation/memory_store/memory_store.h"
 #include "sql/executor/fragment.h"
 
 namespace snapshard::simulation {
 namespace {
-
-constexpr GroupId kGroupCount = 2;
 
 class ServerStream final : public ByteStream {
  public:
@@ -32,40 +30,28 @@ class ServerStream final : public ByteStream {
   std::shared_ptr<SqlClient::Socket> socket_;
 };
 
-template <typename Node>
-struct MemberApplication final : Application {
-  explicit MemberApplication(std::unique_ptr<Node> opened_node) : node(std::move(opened_node)) {}
-  ReplicatedLog* GetLog() override { return &node->GetLog(); }
-
-  std::unique_ptr<Node> node;
-};
-
+// The loops of the process share one simulated event loop.
 struct SqlCoordinator final : Application {
-  explicit SqlCoordinator(NodeEnvironment& environment)
-      : transactions(environment, {.process_incarnation = environment.loop.GenerateRandom()}),
-        server(environment, transactions, group,
-               {.get_coordinator_indexes = [] { return std::vector<uint16_t>{0}; }}) {}
+  SqlCoordinator(NodeEnvironment& environment, const ClusterOptions& options)
+      : group(options.loop_count) {
+    std::vector<uint16_t> coordinator_indexes(options.coordinator_count);
+    std::iota(coordinator_indexes.begin(), coordinator_indexes.end(), 0);
+    const uint64_t incarnation = environment.loop.GenerateRandom();
+    for (uint16_t index = 0; index < options.loop_count; ++index) {
+      services.emplace_back(environment, ProcessIdentity{index, incarnation});
+      servers.emplace_back(
+          environment, services.back(), group,
+          SessionServerOptions{.get_coordinator_indexes = [=] { return coordinator_indexes; },
+                               .loop_index = index});
+    }
+  }
   ReplicatedLog* GetLog() override { return nullptr; }
 
-  DistributedTransactionService transactions;
-  SessionServerGroup group{1};
-  SessionServer server;
+  std::deque<DistributedTransactionService> services;
+  SessionServerGroup group;
+  std::deque<SessionServer> servers;
+  size_t accepted_count = 0;
 };
-
-Result<std::unique_ptr<Application>> OpenNode(NodeEnvironment& environment,
-                                              const ReplicationOptions& options) {
-  KeyValueStoreFactory open_store = CreateMemoryStoreFactory(environment.file_system);
-  if (environment.node_id.role == NodeRole::kManager) {
-    ASSIGN_OR_RETURN(auto manager, Manager::Open(environment, options, open_store));
-    return std::make_unique<MemberApplication<Manager>>(std::move(manager));
-  }
-  if (environment.node_id.role == NodeRole::kData) {
-    ASSIGN_OR_RETURN(auto node,
-                     DataNode::Open(environment, options, open_store, sql::DecodeFragment));
-    return std::make_unique<MemberApplication<DataNode>>(std::move(node));
-  }
-  return std::make_unique<SqlCoordinator>(environment);
-}
 
 std::string SummarizeMessage(const pgwire::Message& message) {
   pgwire::MessageReader reader(message.body);
@@ -131,24 +117,27 @@ std::string SqlClient::RunQuery(std::string_view text) {
   return AwaitReplies();
 }
 
-SqlCluster::SqlCluster(uint64_t seed)
-    : simulation({.seed = seed, .group_count = kGroupCount}),
-      deployment(simulation, {.initial_segment_size = 4096}, OpenNode) {
-  deployment.AddGroup(NodeRole::kManager, 0);
-  for (GroupId group = 0; group < kGroupCount; ++group) deployment.AddGroup(NodeRole::kData, group);
-  deployment.AddNode(kCoordinatorId);
-  const auto& service = deployment.GetApplication<SqlCoordinator>(kCoordinatorId)->transactions;
+SqlCluster::SqlCluster(const ClusterOptions& options) : BaseCluster(options) {
+  StartNodes();
+  const auto& service = deployment.GetApplication<SqlCoordinator>(kCoordinatorId)->services.front();
   CHECK(simulation.RunUntil([&] { return service.IsReady(); }, std::chrono::minutes(1)));
 }
 
-SqlCluster::~SqlCluster() {
-  for (SimulatedNode& node : simulation.GetNodes()) node.Kill();
+std::unique_ptr<Application> SqlCluster::OpenCoordinator(NodeEnvironment& environment) {
+  return std::make_unique<SqlCoordinator>(environment, GetOptions());
+}
+
+FragmentDecoder SqlCluster::GetFragmentDecoder() const { return sql::DecodeFragment; }
+
+void SqlCluster::AddConnection(NodeId coordinator_id, std::unique_ptr<ByteStream> stream) {
+  auto& coordinator = *deployment.GetApplication<SqlCoordinator>(coordinator_id);
+  const size_t loop_index = coordinator.accepted_count++ % coordinator.servers.size();
+  coordinator.servers[loop_index].AddConnection(std::move(stream));
 }
 
 std::unique_ptr<SqlClient> SqlCluster::Connect() {
   auto socket = std::make_shared<SqlClient::Socket>();
-  deployment.GetApplication<SqlCoordinator>(kCoordinatorId)
-      ->server.AddConnection(std::make_unique<ServerStream>(socket));
+  AddConnection(kCoordinatorId, std::make_unique<ServerStream>(socket));
   return std::make_unique<SqlClient>(simulation, socket);
 }
 
@@ -166,7 +155,14 @@ std::unique_ptr<SqlClient> SqlCluster::LogIn() {
 }
 
 size_t SqlCluster::GetConnectionCount() const {
-  return deployment.GetApplication<SqlCoordinator>(kCoordinatorId)->server.GetConnectionCount();
+  size_t connection_count = 0;
+  for (uint16_t index = 0; index < GetOptions().coordinator_count; ++index) {
+    const auto& coordinator = *deployment.GetApplication<SqlCoordinator>(GetCoordinatorId(index));
+    for (const SessionServer& server : coordinator.servers) {
+      connection_count += server.GetConnectionCount();
+    }
+  }
+  return connection_count;
 }
 
 }  // namespace snapshard::simulation

@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "rpc/byte_stream.h"
-#include "simulation/environment/deployment.h"
+#include "simulation/base_cluster/base_cluster.h"
 
 namespace snapshard::simulation {
 
@@ -39,21 +39,28 @@ class SqlClient {
   std::shared_ptr<Socket> socket_;
 };
 
-// Two data groups and one coordinator, without authentication.
-class SqlCluster {
+// Authentication is off.
+class SqlCluster final : public BaseCluster {
  public:
   static constexpr NodeId kCoordinatorId{NodeRole::kCoordinator};
 
-  explicit SqlCluster(uint64_t seed);
-  ~SqlCluster();
+  explicit SqlCluster(const ClusterOptions& options);
+  // Two data groups and one coordinator.
+  explicit SqlCluster(uint64_t seed)
+      : SqlCluster({.simulation = {.seed = seed, .group_count = 2}, .coordinator_count = 1}) {}
+  ~SqlCluster() override { KillNodes(); }
 
-  // The client has sent nothing yet.
+  // Requires: the coordinator is running.
+  void AddConnection(NodeId coordinator_id, std::unique_ptr<ByteStream> stream);
+  // Connects to kCoordinatorId. The client has sent nothing yet.
   std::unique_ptr<SqlClient> Connect();
   std::unique_ptr<SqlClient> LogIn();
+  // Of all coordinators. Requires: they are running.
   size_t GetConnectionCount() const;
 
-  Simulation simulation;
-  Deployment deployment;
+ private:
+  std::unique_ptr<Application> OpenCoordinator(NodeEnvironment& environment) override;
+  FragmentDecoder GetFragmentDecoder() const override;
 };
 
 }  // namespace snapshard::simulation

@@ -1,0 +1,137 @@
+#include "simulation/base_cluster/base_cluster.h"
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+
+#include "datanode/data_node.h"
+#include "manager/manager.h"
+#include "simulation/memory_store/memory_store.h"
+#include "storage/key_range.h"
+#include "storage/row_cache.h"
+
+namespace snapshard::simulation {
+namespace {
+
+// Exceeds the grace period of a lost session's pinned snapshots.
+constexpr Duration kCleanupTimeout = std::chrono::seconds(90);
+
+struct ManagerApplication final : Application {
+  ReplicatedLog* GetLog() override { return &manager->GetLog(); }
+
+  std::unique_ptr<Manager> manager;
+};
+
+struct DataApplication final : Application {
+  ReplicatedLog* GetLog() override { return &node->GetLog(); }
+
+  std::unique_ptr<DataNode> node;
+  KeyValueStore* store = nullptr;  // Owned by `node`.
+};
+
+}  // namespace
+
+BaseCluster::BaseCluster(const ClusterOptions& options)
+    : simulation(options.simulation),
+      deployment(simulation, options.replication, std::bind_front(&BaseCluster::OpenNode, this)),
+      options_(options) {}
+
+void BaseCluster::StartNodes() {
+  deployment.AddGroup(NodeRole::kManager, 0);
+  for (GroupId group = 0; group < GetGroupCount(); ++group) {
+    deployment.AddGroup(NodeRole::kData, group);
+  }
+  for (uint16_t index = 0; index < options_.coordinator_count; ++index) {
+    deployment.AddNode(GetCoordinatorId(index));
+  }
+}
+
+void BaseCluster::KillNodes() {
+  for (SimulatedNode& node : simulation.GetNodes()) node.Kill();
+}
+
+Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& environment,
+                                                           const ReplicationOptions& options) {
+  KeyValueStoreFactory open_store = CreateMemoryStoreFactory(environment.file_system);
+  if (environment.node_id.role == NodeRole::kManager) {
+    auto application = std::make_unique<ManagerApplication>();
+    ASSIGN_OR_RETURN(application->manager, Manager::Open(environment, options, open_store));
+    return application;
+  }
+  if (environment.node_id.role == NodeRole::kData) {
+    auto application = std::make_unique<DataApplication>();
+    // Tiny sizes, so that pages are split, evicted and written back all the time.
+    Random& random = simulation.GetRandom();
+    open_store = AddRowCache(std::move(open_store),
+                             {.capacity = size_t{256} << random.GenerateBelow(10),
+                              .max_dirty_size = size_t{16} << random.GenerateBelow(10),
+                              .page_size = size_t{32} << random.GenerateBelow(5)});
+    KeyValueStoreFactory open_and_keep_store = [&](const Path& directory) {
+      Result<std::unique_ptr<KeyValueStore>> store = open_store(directory);
+      if (store.IsOk()) application->store = store->get();
+      return store;
+    };
+    ASSIGN_OR_RETURN(application->node, DataNode::Open(environment, options, open_and_keep_store,
+                                                       GetFragmentDecoder(), options_.data_node));
+    return application;
+  }
+  return OpenCoordinator(environment);
+}
+
+std::map<std::string, std::string> BaseCluster::ReadKeyspace(NodeId node_id,
+                                                             Keyspace keyspace) const {
+  KeyValueStore& store = *deployment.GetApplication<DataApplication>(node_id)->store;
+  std::map<std::string, std::string> entries;
+  CHECK_OK(store.Scan(keyspace, GetFullRange(), ReadMode::kBlocking,
+                      [&](std::string_view key, std::string_view value) {
+                        return entries.emplace(key, value).second;
+                      }));
+  return entries;
+}
+
+Status BaseCluster::PollUntilOk(Function<Status()> check, Duration timeout) {
+  const Duration deadline = simulation.GetTime() + timeout;
+  while (true) {
+    Status status = check();
+    if (status.IsOk() || simulation.GetTime() >= deadline) return status;
+    simulation.RunFor(std::chrono::milliseconds(100));
+  }
+}
+
+Status BaseCluster::WaitForCleanup(Function<bool(std::string_view key) const> is_dropped) {
+  const auto check_members = [&]() -> Status {
+    for (const SimulatedNode* node : deployment.GetNodes()) {
+      if (node->GetId().role == NodeRole::kCoordinator) continue;
+      RETURN_IF_ERROR(CheckMemberCleanup(node->GetId(), is_dropped));
+    }
+    return {};
+  };
+  return PollUntilOk(check_members, kCleanupTimeout);
+}
+
+Status BaseCluster::CheckMemberCleanup(
+    NodeId node_id, const Function<bool(std::string_view key) const>& is_dropped) const {
+  if (deployment.GetState(node_id).value_or(MemberState::kRecovering) == MemberState::kRecovering) {
+    return MakeViolation("cleanup: {} does not recover", node_id.GetName());
+  }
+  if (node_id.role == NodeRole::kManager) {
+    const auto& state = deployment.GetApplication<ManagerApplication>(node_id)->manager->GetState();
+    if (state.GetInFlightCount() == 0 &&
+        state.ComputeRetention().GetOldestVersion() == state.GetVersion()) {
+      return {};
+    }
+    return MakeViolation("cleanup: {} has {} transactions in flight, or retains an old snapshot",
+                         node_id.GetName(), state.GetInFlightCount());
+  }
+  if (!ReadKeyspace(node_id, Keyspace::kHistory).empty()) {
+    return MakeViolation("cleanup: {} keeps superseded versions", node_id.GetName());
+  }
+  const auto rows = ReadKeyspace(node_id, Keyspace::kRows);
+  if (std::ranges::any_of(rows | std::views::keys, std::cref(is_dropped))) {
+    return MakeViolation("cleanup: {} keeps rows of dropped storage", node_id.GetName());
+  }
+  if (rows == ReadKeyspace(GetDataNodeId(node_id.group, 0), Keyspace::kRows)) return {};
+  return MakeViolation("P1: {} stores other rows than member 0", node_id.GetName());
+}
+
+}  // namespace snapshard::simulation
