@@ -19,6 +19,8 @@ MUTATIONS_FILE = Path(__file__).with_name("mutations.toml")
 REPOSITORY = Path(__file__).resolve().parents[3]
 TEST_TIMEOUT_S = 600
 
+Edits = list[dict[str, str]]
+
 
 @dataclasses.dataclass(frozen=True)
 class Suite:
@@ -52,6 +54,23 @@ def apply_edit(text: str, old: str, new: str) -> str:
     return mutated
 
 
+def load_mutations() -> dict[str, Edits]:
+    """Returns the edits of each rule."""
+    entries = tomllib.loads(MUTATIONS_FILE.read_text())["mutation"]
+    mutations = {entry["rule"]: entry["edits"] for entry in entries}
+    if len(mutations) != len(entries):
+        raise MutationError("two mutations have the same rule")
+    return mutations
+
+
+def compute_mutated_files(tree: Path, edits: Edits) -> dict[Path, str]:
+    texts = {tree / edit["file"]: (tree / edit["file"]).read_text() for edit in edits}
+    for edit in edits:
+        path = tree / edit["file"]
+        texts[path] = apply_edit(texts[path], edit["old"], edit["new"])
+    return texts
+
+
 def build_executables(tree: Path, output_directory: Path, job_count: int) -> None:
     build = tree / "build/release"
     result = subprocess.run(
@@ -65,14 +84,12 @@ def build_executables(tree: Path, output_directory: Path, job_count: int) -> Non
         shutil.copy(build / name, output_directory)
 
 
-def build_mutant(
-    tree: Path, edits: list[dict[str, str]], output_directory: Path, job_count: int
-) -> None:
-    originals = {tree / edit["file"]: (tree / edit["file"]).read_text() for edit in edits}
+def build_mutant(tree: Path, edits: Edits, output_directory: Path, job_count: int) -> None:
+    mutated_files = compute_mutated_files(tree, edits)
+    originals = {path: path.read_text() for path in mutated_files}
     try:
-        for edit in edits:
-            path = tree / edit["file"]
-            path.write_text(apply_edit(path.read_text(), edit["old"], edit["new"]))
+        for path, text in mutated_files.items():
+            path.write_text(text)
         build_executables(tree, output_directory, job_count)
     finally:
         for path, text in originals.items():
@@ -131,8 +148,9 @@ def main() -> int:
     parser.add_argument("--match", default="", help="a regular expression that selects rules")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
-    mutations = tomllib.loads(MUTATIONS_FILE.read_text())["mutation"]
-    mutations = [mutation for mutation in mutations if re.search(arguments.match, mutation["rule"])]
+    mutations = {
+        rule: edits for rule, edits in load_mutations().items() if re.search(arguments.match, rule)
+    }
 
     directory: Path = arguments.directory.resolve()
     directory.mkdir()
@@ -146,12 +164,12 @@ def main() -> int:
     problem_count = 0
     results = {}
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
-        for index, mutation in enumerate(mutations):
+        for index, (rule, edits) in enumerate(mutations.items()):
             try:
-                build_mutant(tree, mutation["edits"], directory / str(index), arguments.jobs)
-                results[mutation["rule"]] = executor.submit(run_suites, directory / str(index))
+                build_mutant(tree, edits, directory / str(index), arguments.jobs)
+                results[rule] = executor.submit(run_suites, directory / str(index))
             except MutationError as error:
-                print(f"| {mutation['rule']} | INVALID: {error} |", flush=True)
+                print(f"| {rule} | INVALID: {error} |", flush=True)
                 problem_count += 1
         for rule, result in results.items():
             print(f"| {rule} | {'; '.join(result.result()) or 'NOT DETECTED'} |", flush=True)
