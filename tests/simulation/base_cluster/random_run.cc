@@ -12,6 +12,7 @@ DataNodeOptions GenerateDataNodeOptions(Random& random) {
           .spill_batch_size = size_t{1} << random.GenerateBelow(8),
           .prepare_part_size = size_t{1} << random.GenerateBelow(8),
           .lock_slice_count = size_t{1} << random.GenerateBelow(4),
+          .removal_slice_size = size_t{1} << random.GenerateBelow(6),
           .max_backlog_size = size_t{1} << random.GenerateBelow(20)};
 }
 

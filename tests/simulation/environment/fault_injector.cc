@@ -20,6 +20,16 @@ bool AreInSameGroup(NodeId left, NodeId right) {
 
 }  // namespace
 
+bool RequestPromotion(const Deployment& deployment, NodeId member) {
+  SimulatedNode* const primary = deployment.GetState(member) == MemberState::kStandby
+                                     ? deployment.FindPrimary(member)
+                                     : nullptr;
+  if (primary == nullptr) return false;
+  LogInfo("promoting {}", member.GetName());
+  primary->Get<Application>()->GetLog()->TransferPrimary(member.index);
+  return true;
+}
+
 FaultInjector::FaultInjector(Deployment& deployment)
     : deployment_(deployment),
       simulation_(deployment.GetSimulation()),
@@ -44,6 +54,7 @@ FaultInjector::FaultInjector(Deployment& deployment)
       {"fail flushes", &FaultInjector::FailFlushes},
       {"hang flushes", &FaultInjector::HangFlushes},
       {"hang the store", &FaultInjector::HangStore},
+      {"promote a member whose store lags", &FaultInjector::PromoteWithLaggingStore},
       {"delay flushes", &FaultInjector::DelayFlushes},
       {"fill the disk", &FaultInjector::FillDisk},
       {"erase the disk", &FaultInjector::EraseDisk},
@@ -137,11 +148,8 @@ void FaultInjector::PromoteIfRecovered(NodeId member) {
   const std::optional<MemberState> state = deployment_.GetState(member);
   if (state == MemberState::kPrimary) restarted_nodes_.erase(member);
   if (state != MemberState::kStandby || !restarted_nodes_.contains(member)) return;
-  SimulatedNode* const primary = deployment_.FindPrimary(member);
-  if (primary == nullptr) return;
-  LogInfo("promoting the recovered {}", member.GetName());
+  if (!RequestPromotion(deployment_, member)) return;
   ++fault_counts_["promote a recovered member"];
-  primary->Get<Application>()->GetLog()->TransferPrimary(member.index);
   restarted_nodes_.erase(member);
 }
 
@@ -315,6 +323,15 @@ void FaultInjector::HangFlushes(SimulatedNode& node) {
 }
 
 void FaultInjector::HangStore(SimulatedNode& node) { node.HangStore(GenerateDuration()); }
+
+// As after the replay of a long log, whose write-back takes no time in the simulation.
+void FaultInjector::PromoteWithLaggingStore(SimulatedNode& node) {
+  const Duration duration = GenerateDuration();
+  node.HangStore(duration + milliseconds(300));
+  simulation_.Schedule(duration, [this, member = node.GetId()] {
+    if (is_running_) RequestPromotion(deployment_, member);
+  });
+}
 
 void FaultInjector::DelayFlushes(SimulatedNode& node) {
   node.GetDisk().SetExtraFlushDelay(GenerateDuration() / 8);

@@ -10,6 +10,10 @@
 
 namespace snapshard::simulation {
 
+// Asks the group's primary to hand over to `member`. Returns false unless the group has a primary
+// and `member` is a standby.
+bool RequestPromotion(const Deployment& deployment, NodeId member);
+
 // Injects random faults into a deployment, independently of its workload. Each seed enables its own
 // subset of the kinds, which lets rare combinations occur often in some runs.
 //
@@ -70,6 +74,7 @@ class FaultInjector {
   void FailFlushes(SimulatedNode& node);
   void HangFlushes(SimulatedNode& node);
   void HangStore(SimulatedNode& node);
+  void PromoteWithLaggingStore(SimulatedNode& node);
   void DelayFlushes(SimulatedNode& node);
   void FillDisk(SimulatedNode& node);
   void EraseDisk(SimulatedNode& node);
