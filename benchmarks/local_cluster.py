@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import urllib.request
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,6 +13,15 @@ from commands import BenchmarkError, run_command, set_sslmode
 from processes import create_server_directory
 
 Json = dict[str, Any]
+
+
+def read_metrics(node: Json) -> dict[str, float]:
+    """Returns the samples of `node`, an entry of list_nodes(), by their name and labels."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{node['metrics_address']}/metrics", timeout=10) as response:
+        lines = response.read().decode().splitlines()
+    samples = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+    return {name: float(value) for name, value in samples}
 
 
 @dataclass(frozen=True)

@@ -16,11 +16,10 @@ import sys
 import tempfile
 import threading
 import time
-import urllib.request
 from pathlib import Path
 from typing import TextIO
 
-from local_cluster import Json, LocalCluster
+from local_cluster import Json, LocalCluster, read_metrics
 from processes import measure_resident_mib
 from wallet_cluster import add_wallet_options, start_loaded_cluster
 
@@ -41,10 +40,8 @@ def get_directory_size_mb(directory: Path) -> int:
 
 
 def get_metric(node: Json, name: str) -> float:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://{node['metrics_address']}/metrics", timeout=10) as response:
-        lines = response.read().decode().splitlines()
-    return sum(float(line.split()[-1]) for line in lines if line.startswith(f"snapshard_{name}"))
+    samples = read_metrics(node).items()
+    return sum(value for key, value in samples if key.startswith(f"snapshard_{name}"))
 
 
 def take_sample(cluster: LocalCluster, start_time: float) -> Json:
