@@ -1,16 +1,28 @@
 """Statements that would take unbounded time, memory or disk in the planner or the executor."""
 
 import contextlib
+import hashlib
 import os
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from support.cluster import run_cluster, wait_until
+from support.cluster import run_cluster, run_snapshard, wait_until
 from support.stability import expect_stable_cluster
 
 ENDLESS_COUNT = "(SELECT count(*) FROM generate_series(1, 1e15::int8 + t.v))"
+# One function call that takes minutes. The argument decides on which node it runs.
+ENDLESS_MATCH = "repeat('a', 4000000 + {}) LIKE '%' || repeat('a', 200000) || 'b'"
+MEBIBYTE = 1 << 20
+MEMORY_METRIC = "snapshard_node_query_memory_bytes"
+
+
+@pytest.fixture(scope="module", autouse=True)
+def check_cluster_stability(cluster):
+    with expect_stable_cluster(cluster):
+        yield
 
 
 @pytest.fixture
@@ -30,6 +42,14 @@ def table(connection):
         f"INSERT INTO t VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET v = {ENDLESS_COUNT}",
         "WITH RECURSIVE c (n) AS (SELECT 1 UNION ALL SELECT n FROM c) SELECT count(*) FROM c",
         "SELECT FROM generate_series(1, 300000) a, generate_series(1, 300000) b WHERE a + b < 0",
+        f"SELECT {ENDLESS_MATCH.format(0)}",
+        f"SELECT FROM t WHERE {ENDLESS_MATCH.format('id')}",
+        f"DELETE FROM t WHERE id = 1 AND {ENDLESS_MATCH.format('v::int')}",
+        "SELECT sum(ln(round(g, 16000))) FROM generate_series(1, 1000000) g",
+        "SELECT max(length(s)) FROM (SELECT string_agg(g::text, ',') OVER (ORDER BY g) s"
+        " FROM generate_series(1, 600000) g) w",
+        "SELECT repeat(md5(g::text), 437500) FROM generate_series(1, 2000) g ORDER BY 1",
+        "SELECT j @> j FROM (SELECT jsonb_agg(g) j FROM generate_series(1, 200000) g) a",
     ],
 )
 def test_timeout_ends_the_work_on_every_node(connection, table, statement):
@@ -52,6 +72,93 @@ def test_plan_size_is_limited(connection, table):
     levels = "".join(f", c{i + 1} AS (SELECT a.id FROM c{i} a, c{i} b)" for i in range(40))
     with pytest.raises(psycopg.errors.StatementTooComplex):
         connection.execute(f"SELECT (WITH c0 AS (SELECT t.id){levels} TABLE c40) FROM t")
+
+
+def test_a_preempted_statement_is_not_overtaken_by_the_next_one(connection, table):
+    key = "length(repeat('x', 2000000)) - 1999990"  # Computed off the loop, before the request.
+    connection.execute(
+        f"INSERT INTO t VALUES ({key}, 1); UPDATE t SET v = v + 1 WHERE id = 10;"
+        f"UPDATE t SET v = v * 10 WHERE id = {key}; UPDATE t SET v = v + 3 WHERE id = 10"
+    )
+    assert connection.execute("SELECT v FROM t WHERE id = 10").fetchall() == [(23,)]
+
+
+def test_results_larger_than_a_message_between_nodes(connection):
+    connection.execute("CREATE TABLE narrow (shard int, id int, PRIMARY KEY (shard, id))")
+    connection.execute("INSERT INTO narrow SELECT 1, generate_series(1, 1000)")
+    # With random(), the coordinator needs the values and not only their lengths.
+    sum_lengths = (
+        "SELECT sum(octet_length(CASE WHEN random() < 2 THEN body END))"
+        " FROM (SELECT repeat(md5(id::text), {}) body FROM narrow WHERE shard = 1 LIMIT {}) w"
+    )
+    for size, row_count in [(320_000, 1000), (256 * MEBIBYTE, 1)]:
+        result = connection.execute(sum_lengths.format(size // 32, row_count)).fetchone()
+        assert result == (size * row_count,)
+
+
+def test_the_widest_rows_can_be_read_and_restored(cluster, connection, start_cluster, tmp_path):
+    connection.execute(
+        "CREATE TABLE wide (id int PRIMARY KEY, body bytea);"
+        "INSERT INTO wide SELECT g, repeat(md5(g::text), 9375)::bytea"
+        " FROM generate_series(2, 40) g;"
+        "INSERT INTO wide VALUES (1, repeat(md5('1'), 1048575)::bytea)"
+    )
+    list_digests = "SELECT id, md5(body) FROM wide ORDER BY id"
+    expected_digests = connection.execute(list_digests).fetchall()
+    for suffix in ["", "ORDER BY body", "FOR UPDATE"]:
+        rows = connection.execute(f"SELECT id, body FROM wide {suffix}", binary=True)
+        digests = sorted((key, hashlib.md5(body).hexdigest()) for key, body in rows)
+        assert digests == expected_digests
+    run_snapshard("backup", "--url", cluster.get_urls()[0], tmp_path)
+    connection.execute("DROP TABLE wide")
+    target = start_cluster(groups=1, coordinators=1)
+    run_snapshard("restore", "--url", target.get_urls()[0], tmp_path)
+    assert target.connect().execute(list_digests).fetchall() == expected_digests
+
+
+def test_a_sort_of_wide_rows_merges_in_several_passes(connection):
+    connection.execute("SET work_mem = '64kB'")
+    rows = connection.execute(
+        "SELECT left(body, 32) FROM (SELECT repeat(md5(g::text), 32768) body"
+        " FROM generate_series(1, 40) g ORDER BY 1 LIMIT 30) s"
+    )
+    digests = sorted(hashlib.md5(b"%d" % number).hexdigest() for number in range(1, 41))
+    assert [digest for digest, in rows] == digests[:30]
+
+
+@pytest.mark.parametrize("source", ["t WHERE id = 1", "generate_series(1, 1) id"])
+def test_a_row_of_many_references_to_one_value_is_refused(connection, table, source):
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        connection.execute(
+            f"SELECT {', '.join(['body'] * 1000)}"
+            f" FROM (SELECT repeat(md5(id::text), 100000) body FROM {source} LIMIT 1) w"
+        )
+
+
+def test_an_error_from_a_data_node_is_truncated(connection, table):
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation) as error:
+        connection.execute("SELECT FROM t WHERE repeat(md5(id::text), 100000)::int = 0")
+    assert len(error.value.diag.message_primary) <= 65536
+
+
+@pytest.mark.parametrize("command", ["SELECT", "DELETE"])
+def test_a_statement_is_not_repeated_after_two_primaries_were_lost(start_cluster, command):
+    cluster = start_cluster(groups=1, coordinators=1)
+    connection = cluster.connect(options="-c statement_timeout=120s")
+    connection.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+
+    def kill_primary_during_statement():
+        name = cluster.wait_for_primary(0)["name"]
+        wait_until(lambda: cluster.get_metrics(name)[MEMORY_METRIC] > MEBIBYTE)
+        cluster.kill(name)
+
+    with ThreadPoolExecutor() as executor:
+        statement = f"{command} FROM t WHERE {ENDLESS_MATCH.format('id')}"
+        result = executor.submit(connection.execute, statement)
+        kill_primary_during_statement()
+        kill_primary_during_statement()
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            result.result()
 
 
 @pytest.fixture(scope="module")

@@ -6,6 +6,7 @@ namespace snapshard {
 namespace {
 
 constexpr size_t kMaxIdleBufferCapacity = 4096;
+constexpr size_t kMaxWriteSize = size_t{256} << 10;
 
 void ReleaseUnusedBuffer(std::string& buffer) {
   if (buffer.empty() && buffer.capacity() > kMaxIdleBufferCapacity) buffer.shrink_to_fit();
@@ -53,12 +54,20 @@ Condition::Awaiter ClientConnection::WaitForInput() {
 }
 
 void ClientConnection::Flush() {
-  if (IsOpen() && !output_.empty()) stream_->Write(output_);
+  if (IsOpen() && !output_.empty()) stream_->Write(std::string_view(output_).substr(flushed_size_));
+  flushed_size_ = 0;
   output_.clear();
   RemoveCheckpoint();
 }
 
 Task<> ClientConnection::DrainOutput() {
+  // Copying and encrypting a wide row at once would hold the loop.
+  while (IsOpen() && output_.size() - flushed_size_ > kMaxWriteSize) {
+    RemoveCheckpoint();
+    stream_->Write(std::string_view(output_).substr(flushed_size_, kMaxWriteSize));
+    flushed_size_ += kMaxWriteSize;
+    while (IsCongested()) co_await has_event_.Wait();
+  }
   Flush();
   static_assert(kOutputWindowSize >= ByteStream::kDrainThreshold);
   while (IsCongested()) co_await has_event_.Wait();

@@ -70,6 +70,7 @@ class ClientConnection final : private ByteStreamHandler {
   // Separate from `input_`, into which a suspended coroutine may hold views.
   std::string new_input_;
   std::string output_;
+  size_t flushed_size_ = 0;  // The prefix of `output_` that DrainOutput() has written.
   uint64_t discarded_size_ = 0;
   size_t read_offset_ = 0;
   size_t checkpoint_read_offset_ = 0;

@@ -8,8 +8,10 @@
 #include "coordinator/session/session_host.h"
 #include "coordinator/session/statement_runner.h"
 #include "coordinator/session/value_formats.h"
+#include "coordinator/session/wide_rows.h"
 #include "pgwire/copy_reader.h"
 #include "pgwire/copy_writer.h"
+#include "rpc/computation_scheduler.h"
 
 namespace snapshard {
 namespace {
@@ -225,8 +227,9 @@ class CopyOutput {
 
 Task<Status> PaceExport(SessionState& session, Duration work_duration) {
   const Duration pause = session.host.GetAdmissionControl().ChargeBulkWork(work_duration);
-  if (pause == Duration::zero()) co_return Status();
-  co_return co_await session.interrupter.RunInterruptibly(Sleep(session.host.GetLoop(), pause));
+  EventLoop& loop = session.host.GetLoop();
+  co_return co_await session.interrupter.RunInterruptibly(
+      pause == Duration::zero() ? loop.GetComputationScheduler().Yield() : Sleep(loop, pause));
 }
 
 Task<Result<uint64_t>> RunCopyTo(SessionState& session, PreparedStatement& prepared,
@@ -244,10 +247,19 @@ Task<Result<uint64_t>> RunCopyTo(SessionState& session, PreparedStatement& prepa
   for (sql::RowBatch batch; !execution->IsFinished(); row_count += batch.GetRowCount()) {
     CO_RETURN_IF_ERROR(co_await execution->ReadBatch(batch));
     for (size_t index = 0; index < batch.GetRowCount();) {
+      if (IsWideRow(batch.GetRow(index))) [[unlikely]] {
+        auto write = [format, result = prepared.plan->result, settings = session.GetSettings()](
+                         sql::RowView row, std::string& row_output) {
+          CopyOutput(format, result->types, settings).WriteRow(row, row_output);
+          return Status();
+        };
+        CO_RETURN_IF_ERROR(co_await WriteWideRow(session, batch.GetRow(index++), std::move(write)));
+      }
       const TimePoint start_time = loop.GetTime();
-      do {
+      while (index < batch.GetRowCount() && !session.connection.IsOutputFull() &&
+             !IsWideRow(batch.GetRow(index))) {
         encoder.WriteRow(batch.GetRow(index++), output);
-      } while (index < batch.GetRowCount() && !session.connection.IsOutputFull());
+      }
       work_duration += loop.GetTime() - start_time;
       if (!session.connection.IsOutputFull()) continue;
       CO_RETURN_IF_ERROR(co_await session.DrainOutput());

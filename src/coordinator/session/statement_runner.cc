@@ -4,7 +4,9 @@
 #include "coordinator/session/session_host.h"
 #include "coordinator/session/utility_statements.h"
 #include "coordinator/session/value_formats.h"
+#include "coordinator/session/wide_rows.h"
 #include "pgwire/message_writer.h"
+#include "rpc/computation_scheduler.h"
 
 namespace snapshard {
 namespace {
@@ -34,8 +36,8 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> PlanInBackground(
       session.host.GetBackgroundThread().Run(std::move(job)));
 }
 
-Status WriteDataRow(const Portal& portal, sql::RowView row, const sql::SessionSettings& settings,
-                    std::string& output) {
+Status WriteDataRow(const ResultDescription& result, std::span<const pgwire::Format> formats,
+                    sql::RowView row, const sql::SessionSettings& settings, std::string& output) {
   const size_t start_size = output.size();
   {
     pgwire::MessageWriter writer(output, pgwire::backend::kDataRow);
@@ -47,9 +49,8 @@ Status WriteDataRow(const Portal& portal, sql::RowView row, const sql::SessionSe
         continue;
       }
       pgwire::AppendValueWith(output, [&] {
-        AppendFormattedValue(portal.result->types[index], row[index],
-                             pgwire::GetColumnFormat(portal.result_formats, index), settings,
-                             output);
+        AppendFormattedValue(result.types[index], row[index],
+                             pgwire::GetColumnFormat(formats, index), settings, output);
       });
     }
   }
@@ -231,11 +232,21 @@ Task<Result<std::optional<Completion>>> RunPortal(SessionState& session, Portal&
     ++row_count;
     --portal.remaining_row_limit;
     if (!sends_rows) continue;
-    CO_RETURN_IF_ERROR(WriteDataRow(portal, row, settings, session.connection.GetOutput()));
+    if (IsWideRow(row)) [[unlikely]] {
+      auto write = [result = portal.result, formats = portal.result_formats, settings](
+                       sql::RowView wide_row, std::string& output) {
+        return WriteDataRow(*result, formats, wide_row, settings, output);
+      };
+      CO_RETURN_IF_ERROR(co_await WriteWideRow(session, row, std::move(write)));
+    } else {
+      CO_RETURN_IF_ERROR(WriteDataRow(*portal.result, portal.result_formats, row, settings,
+                                      session.connection.GetOutput()));
+    }
     if (!session.connection.IsOutputFull()) continue;
     CO_RETURN_IF_ERROR(co_await session.DrainOutput());
     // Otherwise one turn formats a chunk of every group while the other sessions wait.
-    co_await Sleep(session.host.GetLoop(), {});
+    CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
+        session.host.GetLoop().GetComputationScheduler().Yield()));
   }
   if (session.GetSequenceState().NeedsFinishStatement()) {
     co_await session.GetSequenceState().FinishStatement();

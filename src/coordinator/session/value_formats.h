@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/preemptible_copy.h"
 #include "pgwire/frontend_messages.h"
 #include "sql/types/value_io.h"
 
@@ -16,12 +17,25 @@ inline void AppendFormattedValue(sql::Type type, const sql::Value& value, pgwire
   sql::AppendText(type, value, settings, output);
 }
 
+// A computation parses a larger value off the loop.
+inline constexpr size_t kMaxOnLoopParseSize = size_t{64} << 10;
+
 inline Result<sql::Value> ParseFormattedValue(sql::Type type, std::optional<std::string_view> bytes,
                                               pgwire::Format format,
                                               const sql::SessionSettings& settings) {
   if (!bytes) return sql::Value();
-  if (format == pgwire::Format::kBinary) return sql::ParseBinary(type, *bytes);
-  return sql::ParseText(type, *bytes, settings);
+  const auto parse = [type, format](std::string_view input,
+                                    const sql::SessionSettings& input_settings) {
+    if (format == pgwire::Format::kBinary) return sql::ParseBinary(type, input);
+    return sql::ParseText(type, input, input_settings);
+  };
+  AddWork(sizeof(sql::Value) + bytes->size());
+  if (bytes->size() <= kMaxOnLoopParseSize) [[likely]]
+    return parse(*bytes, settings);
+  std::string copy;
+  AppendPreemptibly(*bytes, copy);
+  return RunOffLoop(OffLoopWork::kFunctionCall,
+                    [parse, copy = std::move(copy), settings] { return parse(copy, settings); });
 }
 
 // Returns the error of `status` with `context` as its outermost context line.

@@ -35,6 +35,8 @@ class PlanExecution final : public FragmentExecution {
   }
 
   Status DecodeArguments(std::string_view arguments) {
+    // `arguments` would not outlive a preemption.
+    const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
     Decoder decoder(arguments);
     state_.memory_budget_bytes = decoder.ReadVarint() << 10;
     chunk_row_count_ = decoder.ReadVarint();
@@ -43,10 +45,11 @@ class PlanExecution final : public FragmentExecution {
     if (decoder.HasFailed() || plan_.is_batched == decoder.IsAtEnd()) return MakeArgumentsError();
     batch_arguments_ = decoder.GetRemainingBytes();
     remaining_arguments_ = batch_arguments_;
-    return StartRun();
+    return {};
   }
 
   Task<Result<ResultChunk>> ProduceChunk() override {
+    if (!root_) CO_RETURN_IF_ERROR(StartRun());
     ResultChunk chunk;
     // A pipelined write stalls between chunks until the coordinator reads it.
     const bool is_pipelined = plan_.is_batched && plan_.result == FragmentResult::kNoRows;
@@ -145,7 +148,7 @@ class PlanExecution final : public FragmentExecution {
   std::string_view remaining_arguments_;
   uint64_t ordinal_ = 0;
   ExecutionState state_;
-  OperatorPtr root_;  // Null after the last run.
+  OperatorPtr root_;  // Null before the first run and after the last.
   RowBatch rows_;
   size_t next_row_index_ = 0;  // The first of `rows_` that is in no chunk yet.
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/preemptible_copy.h"
 #include "sql/executor/row_limits.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/row_encoding.h"
@@ -82,7 +83,7 @@ std::string Sorter::CopyRecords() {
   for (Entry& entry : entries_) {
     const std::string_view bytes = GetRecord(entry).bytes;
     entry.offset = records.size();
-    records += bytes;
+    AppendPreemptibly(bytes, records);
   }
   return records;
 }
@@ -108,7 +109,7 @@ Result<SortedRun> Sorter::MergeRuns(std::vector<SortedRun> runs, SpillFile& outp
   std::string block;
   for (uint64_t row_count = 0; row_count < max_row_count_ && !merger.IsAtEnd();) {
     const SortRecord record = merger.GetFirstRecord();
-    block += record.bytes;
+    AppendPreemptibly(record.bytes, block);
     if (++row_count == max_row_count_) cutoff_key_ = record.key;
     AddWork(kRecordCost + record.bytes.size() / 4);
     RETURN_IF_ERROR(merger.Advance());

@@ -1,6 +1,7 @@
 #include "sql/executor/spill_file.h"
 
 #include "common/computation.h"
+#include "common/preemptible_copy.h"
 
 namespace snapshard::sql {
 namespace {
@@ -13,7 +14,7 @@ constexpr size_t kMaxOnLoopReadSize = size_t{1} << 20;
 
 Result<SpillFile::Extent> SpillFile::Append(std::string_view bytes) {
   const Extent extent{.offset = written_size_ + unwritten_bytes_.size(), .size = bytes.size()};
-  unwritten_bytes_ += bytes;
+  AppendPreemptibly(bytes, unwritten_bytes_);
   memory_charge_.SetSize(std::ssize(unwritten_bytes_));
   if (unwritten_bytes_.size() < kWriteSize) return extent;
   written_size_ += unwritten_bytes_.size();

@@ -18,11 +18,13 @@ constexpr size_t kLargeNumericCost = 4096;
 // How the cost of a function differs from the total size of its arguments.
 enum class Growth : uint8_t {
   kConstant,
-  kLookup,      // Constant for jsonb; json is parsed.
-  kMatch,       // The text's size times the pattern's, in the worst case.
-  kRepetition,  // The text's size times the second argument.
-  kPadding,     // The second argument.
-  kFormat,      // A field's width.
+  kLookup,             // Constant for jsonb; json is parsed.
+  kRegularExpression,  // As kMatch, but a repetition count can make a short pattern slow.
+  kMatch,              // The text's size times the pattern's, in the worst case.
+  kRepetition,         // The text's size times the second argument.
+  kPadding,            // The second argument.
+  kSeries,             // About quadratic in the digits of a numeric.
+  kFormat,             // A field's width.
 };
 
 const StringMap<Growth>& GetGrowthByName() {
@@ -35,12 +37,14 @@ const StringMap<Growth>& GetGrowthByName() {
         {kIdentityFunctionName, kSubscriptFunctionName, "array_length", "array_lower",
          "array_upper", "cardinality", "jsonb_array_length", "jsonb_typeof", "octet_length"});
     add(Growth::kLookup, {"->", "#>"});
-    add(Growth::kMatch,
+    add(Growth::kRegularExpression,
         {"~", "~*", "!~", "!~*", "regexp_count", "regexp_like", "regexp_match", "regexp_matches",
          "regexp_replace", "regexp_split_to_array", "regexp_split_to_table", "regexp_substr",
-         "substring", "btrim", "ltrim", "rtrim", "replace", "array_to_string"});
+         "substring"});
+    add(Growth::kMatch, {"btrim", "ltrim", "rtrim", "replace", "array_to_string"});
     add(Growth::kRepetition, {"repeat"});
     add(Growth::kPadding, {"lpad", "rpad"});
+    add(Growth::kSeries, {"^", "exp", "ln", "log", "log10", "pow", "power"});
     add(Growth::kFormat, {"format"});
     return result;
   }();
@@ -68,6 +72,10 @@ size_t ApplyGrowth(Growth growth, RowView arguments, size_t argument_size) {
     case Growth::kLookup:
       // The result is copied at the speed of memcpy().
       return arguments[0].GetKind() == ValueKind::kJsonb ? argument_size / 64 : argument_size;
+    case Growth::kRegularExpression:
+      if (arguments[1].GetKind() != ValueKind::kString)
+        return argument_size;  // substring(text, int)
+      return 16 * ApplyGrowth(Growth::kMatch, arguments, argument_size);
     case Growth::kMatch: {
       const size_t text_size = GetHeapSize(arguments[0]);
       return argument_size + text_size * ((argument_size - text_size) / 32);
@@ -76,6 +84,8 @@ size_t ApplyGrowth(Growth growth, RowView arguments, size_t argument_size) {
       return arguments[0].AsString().size() * GetCount(arguments[1]) / 4;
     case Growth::kPadding:
       return argument_size + GetCount(arguments[1]) / 4;
+    case Growth::kSeries:
+      return argument_size * 32;
     case Growth::kFormat:
       return MayHaveLargeWidth(arguments[0].AsString()) ? Value::kMaxStringSize : argument_size;
   }

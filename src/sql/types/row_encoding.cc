@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/preemptible_copy.h"
 #include "sql/types/numeric.h"
 
 namespace snapshard::sql {
@@ -28,6 +29,8 @@ enum class Tag : uint8_t {
   kNamedOid,      // uint32_t, string
 };
 
+constexpr size_t kElementCost = 8;  // For AddWork().
+
 [[gnu::always_inline]] inline Tag ReadTag(Decoder& decoder) {
   return static_cast<Tag>(decoder.Read<uint8_t>());
 }
@@ -39,6 +42,21 @@ void EncodeNumeric(const Value& value, Encoder& encoder) {
                              static_cast<int64_t>(coefficient)));
   } else {
     encoder.Write(std::pair(Tag::kLongNumeric, value.AsNumeric().ToString()));
+  }
+}
+
+void EncodeString(Tag tag, std::string_view bytes, Encoder& encoder) {
+  encoder.Write(tag);
+  encoder.WriteVarint(bytes.size());
+  CopyPreemptibly(bytes, [&](std::string_view part) { encoder.WriteBytes(part); });
+}
+
+void EncodeArray(const Array& array, Encoder& encoder) {
+  encoder.Write(std::pair(Tag::kArray, array.lower_bound));
+  encoder.WriteVarint(array.elements.size());
+  for (const Value& element : array.elements) {
+    AddWork(kElementCost);
+    element.EncodeTo(encoder);
   }
 }
 
@@ -195,19 +213,18 @@ void Value::EncodeTo(Encoder& encoder) const {
     case ValueKind::kNumeric:
       return EncodeNumeric(*this, encoder);
     case ValueKind::kString:
-      return encoder.Write(std::pair(Tag::kString, AsString()));
+      return EncodeString(Tag::kString, AsString(), encoder);
     case ValueKind::kPaddedString:
-      return encoder.Write(std::pair(Tag::kPaddedString, AsString()));
+      return EncodeString(Tag::kPaddedString, AsString(), encoder);
     case ValueKind::kJsonb:
-      return encoder.Write(std::pair(Tag::kJsonb, AsString()));
+      return EncodeString(Tag::kJsonb, AsString(), encoder);
     case ValueKind::kInterval: {
       const Interval interval = AsInterval();
       return encoder.Write(
           std::tuple(Tag::kInterval, interval.months, interval.days, interval.microseconds));
     }
     case ValueKind::kArray:
-      encoder.Write(Tag::kArray);
-      return encoder.Write(std::tie(AsArray().lower_bound, AsArray().elements));
+      return EncodeArray(AsArray(), encoder);
     case ValueKind::kRecord:
       encoder.Write(Tag::kRecord);
       return encoder.Write(std::tie(AsRecord().fields, AsRecord().types, AsRecord().names));
@@ -217,10 +234,16 @@ void Value::EncodeTo(Encoder& encoder) const {
   }
 }
 
-void Value::DecodeFrom(Decoder& decoder) { *this = DecodeValue(decoder); }
+void Value::DecodeFrom(Decoder& decoder) {
+  AddWork(kElementCost);
+  *this = DecodeValue(decoder);
+}
 
 void AppendRow(RowView row, std::string& output) {
   Encoder encoder(output);
+  // A reallocation could not be preempted.
+  if (const size_t size = GetMemorySize(row); size > kCopyStepSize)
+    output.reserve(output.size() + size);
   for (const Value& value : row) value.EncodeTo(encoder);
 }
 

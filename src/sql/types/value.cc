@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "common/preemptible_copy.h"
 #include "common/query_memory.h"
 #include "sql/types/numeric.h"
 
@@ -59,7 +60,8 @@ Value Value::FromString(std::string_view bytes, ValueKind kind) {
   } else {
     destination = value.AllocateShared(bytes.size());
   }
-  bytes.copy(destination, bytes.size());
+  CopyPreemptibly(
+      bytes, [&](std::string_view part) { destination += part.copy(destination, part.size()); });
   return value;
 }
 
