@@ -16,6 +16,7 @@
 #include "cluster/secrets.h"
 #include "common/logging.h"
 #include "common/metrics.h"
+#include "routing/relay.h"
 #include "rpc/system_file_system.h"
 #include "rpc/thread_worker.h"
 #include "sql/executor/spill_file.h"
@@ -62,7 +63,9 @@ class NodeProcess {
     ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(*config));
     const bool is_coordinator = node_id_.role == NodeRole::kCoordinator;
     loops_.resize(is_coordinator ? ChooseEventLoopCount(*config, node_id_) : 1);
-    for (auto& loop : loops_) loop = std::make_unique<NodeLoop>(config_, node_id_, cluster_key);
+    const LinkCredentials credentials{config->cluster_id, node_id_, cluster_key};
+    for (auto& loop : loops_) loop = std::make_unique<NodeLoop>(config_, credentials);
+    relay_.emplace(relay_loop_.emplace(config_, credentials).routing_environment);
     if (directory.IsNew() && !is_coordinator) {
       LogWarning(
           "the data directory is empty, so this member copies its group's state; the members of a "
@@ -84,6 +87,10 @@ class NodeProcess {
         ExitProcess(EXIT_SUCCESS);
       }).detach();
     }
+    std::thread([this] {
+      SetThreadName("relay");
+      relay_loop_->loop->Run();
+    }).detach();
     while (true) {
       int signal_number = 0;
       sigwait(&signals, &signal_number);
@@ -103,13 +110,13 @@ class NodeProcess {
 
   Status Listen(const Config& config) {
     const cluster::NodeConfig& node = config.nodes.at(node_id_);
-    const auto accept_link = [this](AcceptedSocket socket) {
-      loops_.front()->network.AddStream(GetLoop().Adopt(std::move(socket)));
-    };
-    ASSIGN_OR_RETURN(link_listener_,
-                     GetLoop().Listen(config.GetListenAddress(node_id_, node.port), accept_link));
-    ASSIGN_OR_RETURN(local_link_listener_,
-                     GetLoop().ListenLocally(node.GetLinkAddress(), accept_link));
+    const auto accept_link = std::bind_front(&NodeProcess::AcceptLink, this);
+    SystemEventLoop& link_loop = *relay_loop_->loop;
+    ASSIGN_OR_RETURN(link_listener_, link_loop.Listen(config.GetListenAddress(node_id_, node.port),
+                                                      link_loop.PeekFirstByte(accept_link)));
+    ASSIGN_OR_RETURN(
+        local_link_listener_,
+        link_loop.ListenLocally(node.GetLinkAddress(), link_loop.PeekFirstByte(accept_link)));
     http_server_.emplace(GetLoop(), [this](std::string_view path) { return Respond(path); });
     ASSIGN_OR_RETURN(
         http_listener_,
@@ -120,6 +127,13 @@ class NodeProcess {
     LogInfo("started version {} as process {} with {} event loops", SNAPSHARD_VERSION, getpid(),
             loops_.size());
     return {};
+  }
+
+  void AcceptLink(AcceptedSocket socket, uint8_t first_byte) {
+    NetworkLoop& target = first_byte == kRelayLinkFirstByte ? *relay_loop_ : *loops_.front();
+    target.loop->Post([&target, socket = std::move(socket)]() mutable {
+      target.direct_network.AddStream(target.loop->Adopt(std::move(socket)));
+    });
   }
 
   cluster::HttpResponse Respond(std::string_view path) {
@@ -170,6 +184,8 @@ class NodeProcess {
   SharedConfig config_;
   NodeId node_id_;
   std::vector<std::unique_ptr<NodeLoop>> loops_;
+  std::optional<NetworkLoop> relay_loop_;
+  std::optional<routing::Relay> relay_;
   std::unique_ptr<Role> role_;
   std::optional<cluster::HttpServer> http_server_;
   std::unique_ptr<Listener> link_listener_;
@@ -178,29 +194,18 @@ class NodeProcess {
   std::unique_ptr<Timer> drain_timer_;  // Null until SIGTERM.
 };
 
-// A coordinator that the configuration lacks gets a stream that fails.
-PeerStream ConnectToNode(SystemEventLoop& loop, const Config& config, std::string_view own_host,
-                         NodeId peer) {
-  const auto entry = config.nodes.find(peer);
-  const Address address = entry != config.nodes.end() ? entry->second.GetLinkAddress() : Address();
-  if (address.host == own_host) return {.stream = loop.ConnectLocally(address)};
-  return {.stream = loop.Connect(address), .is_encrypted = config.encrypt_node_links};
-}
-
 }  // namespace
 
-NodeLoop::NodeLoop(const SharedConfig& config, NodeId node_id, const std::string& cluster_key)
-    : network(*loop, {config.Get()->cluster_id, node_id, cluster_key},
-              [this, &config, host = config.Get()->nodes.at(node_id).host](NodeId peer) {
-                return ConnectToNode(*loop, *config.Get(), host, peer);
-              }),
+NodeLoop::NodeLoop(const SharedConfig& config, const LinkCredentials& credentials)
+    : NetworkLoop(config, credentials),
+      network(routing_environment, credentials),
       environment{.loop = *loop,
                   .network = network,
                   .file_system = GetSystemFileSystem(),
-                  .node_id = node_id,
+                  .node_id = credentials.node_id,
                   .cluster_id = config.Get()->cluster_id,
                   .group_count = config.Get()->GetGroupCount(),
-                  .data_directory = config.Get()->GetDataDirectory(node_id),
+                  .data_directory = config.Get()->GetDataDirectory(credentials.node_id),
                   .stop_node = [](const Status& reason) {
                     LogError("stopping: {}", reason.ToString());
                     ExitProcess(EXIT_FAILURE);

@@ -1,44 +1,21 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
-#include "cluster/config.h"
+#include "cli/network_loop.h"
 #include "cluster/node_status.h"
+#include "routing/routing_network.h"
 #include "rpc/node_environment.h"
-#include "rpc/stream_network.h"
-#include "rpc/system_event_loop.h"
 
 namespace snapshard::cli {
 
-// The configuration of a running node, which SIGHUP replaces. Thread-safe.
-class SharedConfig {
- public:
-  explicit SharedConfig(cluster::Config config) { Set(std::move(config)); }
+// One thread of a node's role.
+struct NodeLoop : NetworkLoop {
+  NodeLoop(const SharedConfig& config, const LinkCredentials& credentials);
 
-  std::shared_ptr<const cluster::Config> Get() const {
-    const std::lock_guard lock(mutex_);
-    return config_;
-  }
-
-  void Set(cluster::Config config) {
-    const std::lock_guard lock(mutex_);
-    config_ = std::make_shared<const cluster::Config>(std::move(config));
-  }
-
- private:
-  mutable std::mutex mutex_;
-  std::shared_ptr<const cluster::Config> config_;
-};
-
-// One thread of a node.
-struct NodeLoop {
-  NodeLoop(const SharedConfig& config, NodeId node_id, const std::string& cluster_key);
-
-  std::unique_ptr<SystemEventLoop> loop = SystemEventLoop::Create();
-  StreamNetwork network;
+  routing::RoutingNetwork network;
   NodeEnvironment environment;
 };
 

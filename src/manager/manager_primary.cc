@@ -57,6 +57,15 @@ ManagerPrimary::ManagerPrimary(NodeEnvironment& environment, ReplicatedLog& log,
 
 ManagerPrimary::~ManagerPrimary() = default;
 
+void ManagerPrimary::RecordContact(NodeId node) {
+  const std::optional<NodeId> forwarder = environment_.network.FindForwarder(node);
+  if (forwarder && forwarder->role == NodeRole::kManager) {
+    failure_detector_.RecordRedirectedNodes(forwarder->index, {&node, 1});
+  } else {
+    failure_detector_.RecordContact(node);
+  }
+}
+
 void ManagerPrimary::AcceptLink(Service service, std::unique_ptr<Link> link) {
   const ConnectionId id = next_connection_id_++;
   connections_.emplace(id, std::make_unique<Connection>(*this, id, service, std::move(link)));
@@ -76,7 +85,7 @@ Status ManagerPrimary::HandleSessionRequest(Connection& connection, std::string_
     return MakeError(sql_state::kProtocolViolation, "request of {} bytes", message.size());
   }
   ASSIGN_OR_RETURN(auto request, Decode<session_protocol::Request>(message));
-  failure_detector_.RecordContact(connection.link->GetPeer());
+  RecordContact(connection.link->GetPeer());
   return std::visit([&](auto& alternative) { return Handle(connection, alternative); }, request);
 }
 
@@ -133,7 +142,7 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
     return MakeError(sql_state::kProtocolViolation, "heartbeat from outside the {} data groups",
                      environment_.group_count);
   }
-  failure_detector_.RecordContact(peer);
+  RecordContact(peer);
   SnapshotVersion& dropped_through_version = dropped_through_versions_[peer.group];
   dropped_through_version = std::max(dropped_through_version, heartbeat.dropped_through_version);
 
@@ -220,7 +229,7 @@ void ManagerPrimary::Tick() {
     // A proxy that waits for a slow log is not silent.
     if (connection->pending_request_count == 0 || connection->session_id == 0) continue;
     failure_detector_.RecordSessionActivity(connection->session_id);
-    failure_detector_.RecordContact(connection->link->GetPeer());
+    RecordContact(connection->link->GetPeer());
   }
   const ManagerState& state = store_.GetState();
   for (const Command& command : failure_detector_.Tick(state)) {

@@ -56,6 +56,8 @@ class ManagerPrimary {
   Status Handle(Connection& connection, session_protocol::KeepSession request);
   Status Handle(Connection& connection, const session_protocol::ReportRedirectedNodes& report);
   Status HandleHeartbeat(Connection& connection, std::string_view message);
+  // A node that reaches this primary only through a standby counts for that standby.
+  void RecordContact(NodeId node);
   void CloseConnection(Connection& connection);
 
   void AddCommand(Command command, PendingRequest request);

@@ -25,22 +25,27 @@ class ByteStreamHandler {
   ~ByteStreamHandler() = default;
 };
 
-// A TCP connection. Destroying it writes what the socket accepts without blocking, then closes it.
-class ByteStream {
+// Reliable, ordered bytes in both directions.
+class LinkStream {
  public:
-  static constexpr size_t kDrainThreshold = size_t{16} << 10;
-
-  virtual ~ByteStream() = default;
+  virtual ~LinkStream() = default;
 
   // Starts reading.
   virtual void SetHandler(ByteStreamHandler& handler) = 0;
   // Appends `bytes` to the output queue, which is written in TurnPhase::kOutput.
   virtual void Write(std::string_view bytes) = 0;
-  // The number of bytes that the socket has not accepted yet.
+  // The number of written bytes that the stream still holds.
   virtual size_t GetQueuedSize() const = 0;
+  virtual std::string GetPeerAddress() const = 0;
+};
+
+// A TCP connection. Destroying it writes what the socket accepts without blocking, then closes it.
+class ByteStream : public LinkStream {
+ public:
+  static constexpr size_t kDrainThreshold = size_t{16} << 10;
+
   // While input is paused, HandleInput() is not called, and TCP slows the peer down.
   virtual void SetInputPaused(bool is_paused) = 0;
-  virtual std::string GetPeerAddress() const = 0;
   virtual bool IsPeerLoopback() const = 0;
   // Encrypts all later output and decrypts all later input; earlier output is sent as it is. Writes
   // are queued until the handshake ends, and its failure is reported to HandleClose(). A caller

@@ -29,6 +29,11 @@ void WatchedSocket::SetSocket(FileDescriptor socket) {
   socket_ = std::move(socket);
 }
 
+FileDescriptor WatchedSocket::ReleaseSocket() {
+  WatchEvents(0);
+  return std::move(socket_);
+}
+
 void WatchedSocket::WatchEvents(uint32_t events) {
   if (events == watched_events_) return;
   int operation = watched_events_ == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;

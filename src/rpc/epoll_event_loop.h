@@ -33,6 +33,7 @@ class WatchedSocket {
   int GetSocket() const { return socket_.Get(); }
   // Closes the previous socket.
   void SetSocket(FileDescriptor socket);
+  FileDescriptor ReleaseSocket();
   uint32_t GetWatchedEvents() const { return watched_events_; }
   // Takes EPOLLIN, EPOLLOUT, both or 0. An error or a hang-up is reported as all watched events.
   void WatchEvents(uint32_t events);
@@ -67,6 +68,8 @@ class EpollEventLoop final : public SystemEventLoop {
   Result<std::unique_ptr<Listener>> ListenLocally(const Address& address,
                                                   Function<void(AcceptedSocket)> accept) override;
   std::unique_ptr<ByteStream> ConnectLocally(const Address& address) override;
+  Function<void(AcceptedSocket)> PeekFirstByte(
+      Function<void(AcceptedSocket, uint8_t)> accept) override;
   std::unique_ptr<ByteStream> Adopt(AcceptedSocket socket) override;
 
   // All streams share these, so that an idle connection holds no input memory.

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -22,6 +23,9 @@ enum class Service : uint8_t {
   kCoordinator,     // Between coordinators.
   kAdministration,  // From an operator's command to the member of a group.
   kManagerWitness,  // From a coordinator's proxy to a manager standby.
+  kChannel,         // A trunk to the node at the end of its circuits (src/routing).
+  kRelay,           // A trunk from a node to a relay.
+  kPeerRelay,       // A trunk between two relays.
 };
 
 inline constexpr size_t kMaxLinkMessageSize = size_t{256} << 20;
@@ -72,6 +76,9 @@ class Network {
   virtual std::unique_ptr<Link> Connect(NodeId peer, Service service, LinkHandler& handler) = 0;
   // Passes each incoming link of `service` to `accept`, which calls SetHandler() or destroys it.
   virtual void Listen(Service service, Function<void(std::unique_ptr<Link>)> accept) = 0;
+  // Returns the node on a third host through which a link with `peer` runs, if there is one. That
+  // is the case only while the two nodes do not reach each other.
+  virtual std::optional<NodeId> FindForwarder(NodeId /*peer*/) const { return std::nullopt; }
 };
 
 }  // namespace snapshard

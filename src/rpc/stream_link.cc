@@ -4,8 +4,6 @@
 
 #include <array>
 
-#include "rpc/tls_context.h"
-
 namespace snapshard {
 namespace {
 
@@ -35,7 +33,7 @@ uint32_t ReadFrameSize(std::string_view bytes) {
 
 }  // namespace
 
-StreamLink::StreamLink(StreamNetwork& network, std::unique_ptr<ByteStream> stream)
+StreamLink::StreamLink(StreamNetwork& network, std::unique_ptr<LinkStream> stream)
     : network_(network), stream_(std::move(stream)) {
   stream_->SetHandler(*this);
   network_.Register(*this);
@@ -49,6 +47,10 @@ void StreamLink::SendHello(NodeId peer, Service service, bool is_encrypted) {
             .service = service,
             .is_encrypted = is_encrypted,
             .nonce = GenerateNonce()};
+  if (service == Service::kRelay || service == Service::kPeerRelay) {
+    static_assert(kHeartbeatSize % 256 == kRelayLinkFirstByte);  // A Hello is shorter than that.
+    stream_->Write(FrameHeader(kHeartbeatSize).GetBytes());
+  }
   WriteFrame(Encode(hello_));
   state_ = State::kAwaitingChallenge;
 }
@@ -155,9 +157,7 @@ Status StreamLink::HandleHello(std::string_view frame) {
   const LinkSecrets secrets = DeriveLinkSecrets(network_.credentials_, hello_, nonce);
   expected_proof_ = secrets.connector_proof;
   WriteFrame(Encode(Challenge{.nonce = nonce, .proof = secrets.acceptor_proof}));
-  if (hello_.is_encrypted) {
-    stream_->StartTls(TlsContext::CreateWithSharedKey(TlsRole::kServer, secrets.tls_key));
-  }
+  RETURN_IF_ERROR(StartTlsIfRequested(TlsRole::kServer, secrets));
   state_ = State::kAwaitingProof;
   return {};
 }
@@ -170,13 +170,19 @@ Status StreamLink::HandleChallenge(std::string_view frame) {
   }
   const LinkSecrets secrets = DeriveLinkSecrets(network_.credentials_, hello_, challenge.nonce);
   RETURN_IF_ERROR(CheckProof(challenge.proof, secrets.acceptor_proof));
-  if (hello_.is_encrypted) {
-    stream_->StartTls(TlsContext::CreateWithSharedKey(TlsRole::kClient, secrets.tls_key));
-  }
+  RETURN_IF_ERROR(StartTlsIfRequested(TlsRole::kClient, secrets));
   WriteFrame(secrets.connector_proof);
   stream_->Write(std::exchange(early_output_, {}));
   state_ = State::kOpen;
   silent_interval_count_ = 0;
+  return {};
+}
+
+Status StreamLink::StartTlsIfRequested(TlsRole role, const LinkSecrets& secrets) {
+  if (!hello_.is_encrypted) return {};
+  auto* const socket = dynamic_cast<ByteStream*>(stream_.get());
+  if (socket == nullptr) return MakeError(sql_state::kProtocolViolation, "TLS requires a socket");
+  socket->StartTls(TlsContext::CreateWithSharedKey(role, secrets.tls_key));
   return {};
 }
 

@@ -8,6 +8,7 @@
 #include "rpc/lifetime.h"
 #include "rpc/link_handshake.h"
 #include "rpc/stream_network.h"
+#include "rpc/tls_context.h"
 
 namespace snapshard {
 
@@ -16,7 +17,7 @@ namespace snapshard {
 class StreamLink final : public Link, public StreamNetwork::LinkHook, private ByteStreamHandler {
  public:
   // Acts as the acceptor unless SendHello() is called at once.
-  StreamLink(StreamNetwork& network, std::unique_ptr<ByteStream> stream);
+  StreamLink(StreamNetwork& network, std::unique_ptr<LinkStream> stream);
 
   void SendHello(NodeId peer, Service service, bool is_encrypted);
   // May destroy the link.
@@ -42,11 +43,12 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   bool FillPartialFrame(std::string_view& bytes, size_t size);
   Status HandleHello(std::string_view frame);
   Status HandleChallenge(std::string_view frame);
+  Status StartTlsIfRequested(TlsRole role, const LinkSecrets& secrets);
   void WriteFrame(std::string_view frame);
 
   StreamNetwork& network_;
   Lifetime lifetime_;
-  std::unique_ptr<ByteStream> stream_;  // Null once closed.
+  std::unique_ptr<LinkStream> stream_;  // Null once closed.
   LinkHandler* handler_ = nullptr;      // Null while the network owns the link.
   NodeId peer_;
   State state_ = State::kAwaitingHello;

@@ -21,7 +21,11 @@ StreamNetwork::StreamNetwork(EventLoop& loop, LinkCredentials credentials,
 StreamNetwork::~StreamNetwork() = default;
 
 std::unique_ptr<Link> StreamNetwork::Connect(NodeId peer, Service service, LinkHandler& handler) {
-  PeerStream peer_stream = open_stream_(peer);
+  return ConnectOver(open_stream_(peer), peer, service, handler);
+}
+
+std::unique_ptr<Link> StreamNetwork::ConnectOver(PeerStream peer_stream, NodeId peer,
+                                                 Service service, LinkHandler& handler) {
   auto link = std::make_unique<StreamLink>(*this, std::move(peer_stream.stream));
   link->SetHandler(handler);
   link->SendHello(peer, service, peer_stream.is_encrypted);
@@ -32,7 +36,7 @@ void StreamNetwork::Listen(Service service, Function<void(std::unique_ptr<Link>)
   acceptors_[service] = std::move(accept);
 }
 
-void StreamNetwork::AddStream(std::unique_ptr<ByteStream> stream) {
+void StreamNetwork::AddStream(std::unique_ptr<LinkStream> stream) {
   if (unauthenticated_links_.size() >= kMaxUnauthenticatedLinkCount) return;
   auto link = std::make_unique<StreamLink>(*this, std::move(stream));
   StreamLink* const key = link.get();

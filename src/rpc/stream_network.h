@@ -14,12 +14,16 @@ namespace snapshard {
 
 class StreamLink;
 
+// Only a connection to a node's relay starts with this byte, so that the node can pass the socket
+// to the relay's thread before reading it.
+inline constexpr uint8_t kRelayLinkFirstByte = 0xff;
+
 struct PeerStream {
-  std::unique_ptr<ByteStream> stream;
+  std::unique_ptr<LinkStream> stream;
   bool is_encrypted = false;  // Whether the link must start TLS on the stream.
 };
 
-// Authenticated, framed links with heartbeats over any kind of ByteStream. It must outlive them.
+// Authenticated, framed links with heartbeats over any LinkStream. It must outlive them.
 class StreamNetwork final : public Network {
  public:
   // A link sends a heartbeat after a whole interval without output. It closes after
@@ -27,7 +31,7 @@ class StreamNetwork final : public Network {
   static constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(500);
   static constexpr int kSilentIntervalLimit = 4;
 
-  // `open_stream` starts a connection to a node.
+  // `open_stream` starts a connection to a node. Only Connect() calls it.
   StreamNetwork(EventLoop& loop, LinkCredentials credentials,
                 Function<PeerStream(NodeId)> open_stream);
   ~StreamNetwork() override;
@@ -35,8 +39,11 @@ class StreamNetwork final : public Network {
   std::unique_ptr<Link> Connect(NodeId peer, Service service, LinkHandler& handler) override;
   void Listen(Service service, Function<void(std::unique_ptr<Link>)> accept) override;
 
+  // Like Connect(), with a stream that the caller has opened.
+  std::unique_ptr<Link> ConnectOver(PeerStream peer_stream, NodeId peer, Service service,
+                                    LinkHandler& handler);
   // Takes an incoming connection, which becomes a link if it passes the handshake.
-  void AddStream(std::unique_ptr<ByteStream> stream);
+  void AddStream(std::unique_ptr<LinkStream> stream);
 
  private:
   friend class StreamLink;

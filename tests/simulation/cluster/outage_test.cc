@@ -13,6 +13,7 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr GroupId kGroupCount = 3;
+constexpr size_t kHostPerNode = 100;
 constexpr Duration kObservationTime = seconds(14);
 // The outage of a group that the fault must not affect.
 constexpr Duration kUnaffected = milliseconds(100);
@@ -55,6 +56,37 @@ void InjectInEveryGroup(SimulatedCluster& cluster, SimulatedNode& /*node*/) {
   }
 }
 
+// Member M of each group and coordinator M are in zone M.
+void CutZonesApart(SimulatedCluster& cluster, SimulatedNode& /*node*/) {
+  for (SimulatedNode& left : cluster.simulation.GetNodes()) {
+    for (SimulatedNode& right : cluster.simulation.GetNodes()) {
+      if (left.GetId().index == 0 && right.GetId().index == 1)
+        cluster.simulation.Partition(left, right);
+    }
+  }
+}
+
+void CutOffFromOneCoordinator(SimulatedCluster& cluster, SimulatedNode& node) {
+  cluster.simulation.Partition(node, cluster.GetNode(GetCoordinatorId(0)));
+}
+
+void CutOffFromManagerPrimary(SimulatedCluster& cluster, SimulatedNode& node) {
+  cluster.simulation.Partition(node, cluster.GetNode(GetManagerId(0)));
+}
+
+template <Fault kFault>
+void InjectInEveryMember(SimulatedCluster& cluster, SimulatedNode& node) {
+  NodeId member = node.GetId();
+  for (member.index = 0; member.index < kMemberCount; ++member.index) {
+    kFault(cluster, cluster.GetNode(member));
+  }
+}
+
+template <Fault... kFaults>
+void InjectAll(SimulatedCluster& cluster, SimulatedNode& node) {
+  (kFaults(cluster, node), ...);
+}
+
 struct OutageMeter {
   void RecordWrite(Duration now) {
     longest = std::max(longest, now - std::exchange(last_write, now));
@@ -86,8 +118,9 @@ struct OutageCase {
 };
 
 // Returns the longest time that a coordinator went without a write to an affected group.
-Duration MeasureOutage(const OutageCase& test_case, uint64_t seed) {
-  SimulatedCluster cluster({.simulation = {.seed = seed, .group_count = kGroupCount}});
+Duration MeasureOutage(const OutageCase& test_case, size_t host_count, uint64_t seed) {
+  SimulatedCluster cluster(
+      {.simulation = {.seed = seed, .group_count = kGroupCount, .host_count = host_count}});
   Simulation& simulation = cluster.simulation;
   simulation.RunFor(seconds(2));
   std::map<RowKey, OutageMeter> meters;
@@ -123,6 +156,17 @@ Duration MeasureOutage(const OutageCase& test_case, uint64_t seed) {
   }
   EXPECT_THAT(cluster.Finish(), testing::IsEmpty());
   return outage;
+}
+
+void MeasureOutages(std::span<const OutageCase> test_cases, size_t host_count) {
+  for (const OutageCase& test_case : test_cases) {
+    Duration longest{};
+    ForEachSeed(2, [&](uint64_t seed) {
+      SCOPED_TRACE(fmt::format("{}, {} hosts, seed {}", test_case.name, host_count, seed));
+      longest = std::max(longest, MeasureOutage(test_case, host_count, seed));
+    });
+    fmt::print("{:6} ms  {}\n", longest / milliseconds(1), test_case.name);
+  }
 }
 
 TEST(OutageTest, WritesResumeAndAReportSurvives) {
@@ -166,14 +210,37 @@ TEST(OutageTest, WritesResumeAndAReportSurvives) {
       {"every primary killed", manager, InjectInEveryGroup<Kill>, kCrash},
       {"every primary paused", manager, InjectInEveryGroup<Pause>, kSilent},
   };
-  for (const OutageCase& test_case : kTestCases) {
-    Duration longest{};
-    ForEachSeed(2, [&](uint64_t seed) {
-      SCOPED_TRACE(fmt::format("{}, seed {}", test_case.name, seed));
-      longest = std::max(longest, MeasureOutage(test_case, seed));
-    });
-    fmt::print("{:6} ms  {}\n", longest / milliseconds(1), test_case.name);
-  }
+  for (const size_t host_count : {size_t{1}, kHostPerNode}) MeasureOutages(kTestCases, host_count);
+}
+
+TEST(OutageTest, WritesResumeUnderAPartialPartition) {
+  constexpr Duration kBound = seconds(2);
+  const NodeId data = GetDataNodeId(0, 0);
+  const NodeId manager = GetManagerId(0);
+  const OutageCase kTestCases[] = {
+      {"two zones cut apart", manager, CutZonesApart, kBound},
+      {"data primary cut off from one coordinator", data, CutOffFromOneCoordinator, kBound},
+      {"data group cut off from one coordinator", data,
+       InjectInEveryMember<CutOffFromOneCoordinator>, kBound},
+      {"manager primary cut off from one coordinator", manager, CutOffFromOneCoordinator, kBound},
+      {"managers cut off from one coordinator", manager,
+       InjectInEveryMember<CutOffFromOneCoordinator>, kBound},
+      {"data group cut off from all coordinators", data,
+       InjectInEveryMember<CutOffFrom<NodeRole::kCoordinator>>, kBound},
+      {"data group cut off from the manager primary, and its primary killed", data,
+       InjectAll<InjectInEveryMember<CutOffFromManagerPrimary>, Kill>, kBound},
+  };
+  MeasureOutages(kTestCases, kHostPerNode);
+}
+
+// With five hosts, this standby has the relay of two other groups' members.
+TEST(OutageTest, LosingARelayCostsLessThanAFailover) {
+  const NodeId relay = GetDataNodeId(0, 1);
+  const OutageCase kTestCases[] = {
+      {"relay killed", relay, Kill, kUnaffected, true},
+      {"relay paused", relay, Pause, milliseconds(800), true},
+  };
+  MeasureOutages(kTestCases, 5);
 }
 
 }  // namespace

@@ -18,12 +18,14 @@ DelayDistribution GenerateDelayDistribution(Random& random) {
 }  // namespace
 
 SimulationOptions GenerateSimulationOptions(uint64_t seed, GroupId group_count) {
+  constexpr std::array<size_t, 4> kHostCounts = {1, 3, 5, 100};
   Random random(~seed);
   return {.seed = seed,
           .group_count = group_count,
           .packet_delay = GenerateDelayDistribution(random),
           .flush_delay = GenerateDelayDistribution(random),
-          .worker_delay = GenerateDelayDistribution(random)};
+          .worker_delay = GenerateDelayDistribution(random),
+          .host_count = random.Choose(kHostCounts)};
 }
 
 ReplicationOptions GenerateReplicationOptions(Random& random) {

@@ -65,11 +65,6 @@ class SimulatedNetwork::SimulatedLink final : public Link {
     CHECK_LE(message.size(), kMaxLinkMessageSize);
     if (endpoint_->peer == nullptr || !endpoint_->process->is_alive) return;
     endpoint_->peer->Enqueue(PacketType::kMessage, message);
-    SimulatedNetwork& network = endpoint_->network;
-    network.scheduler_.AddToTrace(message);
-    if (network.observer_) {
-      network.observer_({endpoint_->host->node_id, GetPeer(), endpoint_->service, message});
-    }
   }
 
   NodeId GetPeer() const override { return endpoint_->peer_host->node_id; }
@@ -220,6 +215,11 @@ void SimulatedNetwork::Endpoint::DropIncomingSuffix() {
 std::unique_ptr<Network> SimulatedNetwork::Attach(const Host& host,
                                                   std::shared_ptr<Process> process) {
   return std::make_unique<ProcessNetwork>(*this, host, std::move(process));
+}
+
+void SimulatedNetwork::ObserveMessage(const ObservedMessage& message) {
+  scheduler_.AddToTrace(message.bytes);
+  if (observer_) observer_(message);
 }
 
 void SimulatedNetwork::BreakLinks(const Host& host, uint64_t period) {

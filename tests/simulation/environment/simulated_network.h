@@ -49,6 +49,7 @@ class SimulatedNetwork {
   void SetObserver(Function<void(const ObservedMessage&)> observer) {
     observer_ = std::move(observer);
   }
+  void ObserveMessage(const ObservedMessage& message);
 
  private:
   class Endpoint;

@@ -36,10 +36,11 @@ SimulatedNode::Instance::Instance(SimulatedNode& node)
     : process(std::make_shared<Process>(Process{.name = node.GetId().GetName()})),
       loop(node.simulation_.GetScheduler(), process, node.disk_,
            node.simulation_.GetOptions().worker_delay),
-      network(node.simulation_.GetNetwork().Attach(node.host_, process)),
+      network(node.simulation_.GetNetwork(), node.host_, process, loop,
+              [&node] { return node.simulation_.GetTopology(); }),
       file_system(node.disk_.Mount(process)),
       environment{.loop = loop,
-                  .network = *network,
+                  .network = network,
                   .file_system = *file_system,
                   .node_id = node.GetId(),
                   .cluster_id = node.simulation_.GetOptions().cluster_id,
@@ -113,6 +114,15 @@ Simulation::Simulation(const SimulationOptions& options)
 Simulation::~Simulation() {
   for (SimulatedNode& node : nodes_) node.Kill();
   spdlog::set_formatter(std::make_unique<spdlog::pattern_formatter>());
+}
+
+std::shared_ptr<const routing::Topology> Simulation::GetTopology() {
+  if (topology_) return topology_;
+  std::map<NodeId, std::string> hosts;
+  for (const SimulatedNode& node : nodes_) {
+    hosts.try_emplace(node.GetId(), std::to_string(hosts.size() % options_.host_count));
+  }
+  return topology_ = std::make_shared<const routing::Topology>(hosts);
 }
 
 void Simulation::RunFor(Duration duration) {

@@ -18,6 +18,7 @@
 #include <memory>
 
 #include "rpc/node_environment.h"
+#include "simulation/environment/node_network.h"
 #include "simulation/environment/scheduler.h"
 #include "simulation/environment/simulated_disk.h"
 #include "simulation/environment/simulated_loop.h"
@@ -32,6 +33,9 @@ struct SimulationOptions {
   DelayDistribution packet_delay{std::chrono::microseconds(100), std::chrono::milliseconds(5)};
   DelayDistribution flush_delay{std::chrono::microseconds(150), std::chrono::milliseconds(5)};
   DelayDistribution worker_delay{std::chrono::microseconds(30), std::chrono::milliseconds(5)};
+  // The nodes are spread over this many hosts of the configuration, and links between those run
+  // through src/routing. Faults still apply to single nodes.
+  size_t host_count = 1;
 };
 
 // Builds the objects of a process. A crash destroys them; their destructors have no outside effect.
@@ -81,7 +85,7 @@ class SimulatedNode {
 
     std::shared_ptr<Process> process;
     SimulatedLoop loop;
-    std::unique_ptr<Network> network;
+    NodeNetwork network;
     std::unique_ptr<FileSystem> file_system;
     NodeEnvironment environment;
     std::shared_ptr<void> application;
@@ -105,6 +109,7 @@ class Simulation {
   // Adds a node that is not running. It takes over the address of an earlier one with `node_id`.
   template <typename Factory>
   SimulatedNode& AddNode(NodeId node_id, Factory factory) {
+    topology_.reset();
     return nodes_.emplace_back(
         *this, node_id, [factory = std::move(factory)](NodeEnvironment& environment) mutable {
           return EraseType(factory(environment));
@@ -138,6 +143,7 @@ class Simulation {
   Random& GetRandom() { return scheduler_.GetRandom(); }
   Scheduler& GetScheduler() { return scheduler_; }
   SimulatedNetwork& GetNetwork() { return network_; }
+  std::shared_ptr<const routing::Topology> GetTopology();
   const SimulationOptions& GetOptions() const { return options_; }
 
  private:
@@ -154,6 +160,7 @@ class Simulation {
   SimulationOptions options_;
   Scheduler scheduler_;
   SimulatedNetwork network_;
+  std::shared_ptr<const routing::Topology> topology_;  // Null if a node has been added since.
   std::deque<SimulatedNode> nodes_;
 };
 

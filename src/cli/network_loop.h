@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+
+#include "cli/shared_config.h"
+#include "routing/trunk_pool.h"
+#include "rpc/stream_network.h"
+#include "rpc/system_event_loop.h"
+
+namespace snapshard::cli {
+
+// An event loop of a node, with links over sockets to the addresses of `config`.
+struct NetworkLoop {
+  NetworkLoop(const SharedConfig& config, const LinkCredentials& credentials);
+
+  std::unique_ptr<SystemEventLoop> loop = SystemEventLoop::Create();
+  StreamNetwork direct_network;
+  routing::RoutingEnvironment routing_environment;
+};
+
+}  // namespace snapshard::cli

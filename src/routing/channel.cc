@@ -1,0 +1,223 @@
+#include "routing/channel.h"
+
+#include <algorithm>
+
+#include "common/metrics.h"
+#include "routing/routing_network.h"
+
+namespace snapshard::routing {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How long a probe may stay unanswered before all other routes are probed too.
+constexpr Duration kProbeTimeout = 100ms;
+constexpr Duration kSearchInterval = 500ms;
+constexpr Duration kImprovementInterval = 1s;
+// A route without an acknowledgement for this long is replaced well before an election timeout.
+constexpr int kStalledTickLimit = 500ms / Channel::kTickInterval;
+
+// A channel that carries this much in one tick moves to a connection of its own for a while, so
+// that a scan or a COPY does not queue ahead of other channels' votes.
+constexpr size_t kBulkSizePerTick = size_t{512} << 10;
+constexpr int kBulkTickCount = 3s / Channel::kTickInterval;
+constexpr size_t kSharedWindowSize = size_t{256} << 10;
+constexpr size_t kDirectWindowSize = size_t{4} << 20;
+
+Counter route_change_counter("node_route_changes_total",
+                             "Moves of an outgoing link to another route.");
+
+}  // namespace
+
+Channel::Channel(RoutingNetwork& network, uint64_t id, NodeId peer)
+    : network_(network),
+      id_(id),
+      peer_(peer),
+      send_call_(network.environment_.loop, TurnPhase::kOutput, [this] { SendSegments(); }) {
+  network_.Register(id, *this);
+}
+
+Channel::~Channel() {
+  SendSegments();
+  if (circuit_) Send(Close());
+  network_.channels_.erase(id_);
+}
+
+void Channel::Connect(bool allows_forwarding) {
+  allows_forwarding_ = allows_forwarding;
+  search_timer_ = network_.environment_.loop.CreateTimer([this] { Search(); });
+  search_timer_->Start(kProbeTimeout);
+  StartProbe(network_.GetRoutes(peer_).front());
+}
+
+void Channel::AcceptCircuit(const Select& select, std::unique_ptr<Circuit> circuit) {
+  if (select.generation <= generation_) return;
+  generation_ = select.generation;
+  circuit->SetHandler(*this);
+  probes_.clear();
+  UseCircuit(select.route, std::move(circuit));
+}
+
+void Channel::Tick() {
+  window_.RequestAcknowledgement();
+  SendSegments();
+  if (!search_timer_) return;
+
+  const uint64_t acknowledged_size = window_.GetAcknowledgedSize() - acknowledged_size_at_tick_;
+  const uint64_t received_size = window_.GetReceivedSize() - received_size_at_tick_;
+  acknowledged_size_at_tick_ += acknowledged_size;
+  received_size_at_tick_ += received_size;
+  const bool was_bulk = remaining_bulk_tick_count_ > 0;
+  remaining_bulk_tick_count_ = acknowledged_size + received_size >= kBulkSizePerTick
+                                   ? kBulkTickCount
+                                   : std::max(remaining_bulk_tick_count_ - 1, 0);
+  const bool is_stalled = acknowledged_size == 0 && window_.GetUnacknowledgedSize() > 0;
+  stalled_tick_count_ = is_stalled ? stalled_tick_count_ + 1 : 0;
+  if (stalled_tick_count_ == kStalledTickLimit || was_bulk != (remaining_bulk_tick_count_ > 0)) {
+    Search();
+  }
+}
+
+std::optional<NodeId> Channel::GetForwarder() const {
+  if (route_.kind != RouteKind::kForwarded || route_.relays.empty()) return std::nullopt;
+  return route_.relays.front();
+}
+
+void Channel::Write(std::string_view bytes) {
+  window_.Append(bytes);
+  send_call_.Schedule();
+}
+
+void Channel::HandlePayload(Circuit& circuit, std::string_view payload) {
+  const Result<Packet> packet = Decode<Packet>(payload);
+  if (!packet.IsOk()) return ReportClose("malformed packet");
+  std::visit(Overloaded{[&](const Segment& segment) { HandleSegment(segment); },
+                        [&](const Opened&) { HandleOpened(circuit); },
+                        [&](const Select&) { ReportClose("repeated selection of a circuit"); },
+                        [&](const Close&) { ReportClose("closed by the peer"); }},
+             *packet);
+}
+
+void Channel::HandleSegment(const Segment& segment) {
+  const std::optional<std::string_view> bytes = window_.Receive(segment);
+  if (!bytes) return ReportClose("segment outside the window");
+  send_call_.Schedule();
+  if (!bytes->empty()) handler_->HandleInput(*bytes);
+}
+
+void Channel::HandleOpened(const Circuit& circuit) {
+  if (!search_timer_) return;
+  std::optional<Probe> probe = TakeProbe(circuit);
+  if (!probe || (IsProgressing() && !IsPreferredToCurrentRoute(probe->route.kind))) return;
+  if (generation_ > 0) route_change_counter.Increment();
+  previous_circuit_ = std::move(circuit_);
+  UseCircuit(std::move(probe->route), std::move(probe->circuit));
+  Send(Select{id_, ++generation_, network_.environment_.node_id, route_});
+  probes_.remove_if([&](Probe& other) { return !IsPreferredToCurrentRoute(other.route.kind); });
+  search_timer_->Start(kImprovementInterval);
+}
+
+// A reset does not say whether a relay or the peer has failed. A refused direct probe does, so the
+// acceptor sends one too.
+void Channel::HandleReset(Circuit& circuit) {
+  if (&circuit == previous_circuit_.get()) return previous_circuit_.reset();
+  if (&circuit != circuit_.get()) return HandleProbeFailure(TakeProbe(circuit)->route.kind);
+  circuit_.reset();
+  if (!search_timer_) return StartProbe({RouteKind::kDirect});
+  search_timer_->Start(kProbeTimeout);
+  ProbeRouteAfter(route_.kind);
+}
+
+void Channel::HandleProbeFailure(RouteKind kind) {
+  if (circuit_) return;
+  if (kind < RouteKind::kDirect) return ProbeRouteAfter(kind);
+  if (kind == RouteKind::kDirect) {
+    // The peer has most likely crashed, which the link's owner must learn at once. But a router or
+    // a firewall can also refuse, so an occasional new channel asks the forwarders.
+    if (!network_.TakeForwardingAttempt(peer_) || generation_ > 0) return ReportClose("refused");
+    ProbeForwardedRoutes();
+  }
+  if (probes_.empty()) ReportClose("refused");
+}
+
+void Channel::ReportClose(std::string_view reason) {
+  handler_->HandleClose(
+      MakeError(sql_state::kConnectionFailure, "connection with {}: {}", peer_.GetName(), reason));
+}
+
+void Channel::Search() {
+  for (Route& route : network_.GetRoutes(peer_)) {
+    if (!IsProgressing() || IsPreferredToCurrentRoute(route.kind)) StartProbe(std::move(route));
+  }
+  if (!IsProgressing()) {
+    ProbeForwardedRoutes();
+    search_timer_->Start(kSearchInterval);
+  } else if (!probes_.empty()) {
+    search_timer_->Start(kImprovementInterval);
+  }
+}
+
+void Channel::StartProbe(Route route) {
+  if ((circuit_ && route == route_) || std::ranges::count(probes_, route, &Probe::route) > 0)
+    return;
+  std::unique_ptr<Circuit> circuit = network_.trunks_.OpenCircuit({route.relays, peer_}, *this);
+  probes_.push_back({std::move(route), std::move(circuit)});
+}
+
+// After the last route, which is the direct one, it probes that again.
+void Channel::ProbeRouteAfter(RouteKind kind) {
+  std::vector<Route> routes = network_.GetRoutes(peer_);
+  StartProbe(*std::find_if(routes.begin(), routes.end() - 1,
+                           [&](const Route& route) { return route.kind > kind; }));
+}
+
+void Channel::ProbeForwardedRoutes() {
+  if (!allows_forwarding_) return;
+  const RoutingEnvironment& environment = network_.environment_;
+  for (Route& route : environment.get_topology()->GetForwardedRoutes(
+           environment.node_id, peer_, environment.loop.GenerateRandom())) {
+    StartProbe(std::move(route));
+  }
+}
+
+std::optional<Channel::Probe> Channel::TakeProbe(const Circuit& circuit) {
+  const auto position =
+      std::ranges::find_if(probes_, [&](Probe& probe) { return probe.circuit.get() == &circuit; });
+  if (position == probes_.end()) return std::nullopt;
+  Probe probe = std::move(*position);
+  probes_.erase(position);
+  return probe;
+}
+
+bool Channel::IsProgressing() const { return circuit_ && stalled_tick_count_ < kStalledTickLimit; }
+
+bool Channel::IsPreferredToCurrentRoute(RouteKind kind) const {
+  const auto get_rank = [&](RouteKind ranked) {
+    const bool is_exclusive = ranked == RouteKind::kDirect && remaining_bulk_tick_count_ > 0;
+    return is_exclusive ? -1 : static_cast<int>(ranked);
+  };
+  return get_rank(kind) < get_rank(route_.kind);
+}
+
+void Channel::UseCircuit(Route route, std::unique_ptr<Circuit> circuit) {
+  route_ = std::move(route);
+  circuit_ = std::move(circuit);
+  stalled_tick_count_ = 0;
+  window_.Rewind();
+  send_call_.Schedule();
+}
+
+void Channel::SendSegments() {
+  if (!circuit_) return;
+  const size_t size = route_.kind == RouteKind::kDirect ? kDirectWindowSize : kSharedWindowSize;
+  while (const std::optional<Segment> segment = window_.TakeSegment(size)) Send(*segment);
+}
+
+void Channel::Send(const Packet& packet) {
+  std::string& buffer = network_.encoding_buffer_;
+  buffer.clear();
+  Encoder(buffer).Write(packet);
+  circuit_->Send(buffer);
+}
+
+}  // namespace snapshard::routing

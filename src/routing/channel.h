@@ -1,0 +1,87 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "routing/sliding_window.h"
+#include "routing/trunk.h"
+#include "rpc/byte_stream.h"
+
+namespace snapshard::routing {
+
+class RoutingNetwork;
+
+// A byte stream between two nodes that outlives the circuit that carries it. The connector chooses
+// the route, and changes it when it fails or a better one works. The link on top of the channel
+// has the heartbeats, and closes it when no route has worked for their timeout.
+class Channel final : public LinkStream, private CircuitHandler {
+ public:
+  static constexpr Duration kTickInterval = std::chrono::milliseconds(100);
+
+  Channel(RoutingNetwork& network, uint64_t id, NodeId peer);
+  ~Channel() override;
+
+  // Makes this end the connector.
+  void Connect(bool allows_forwarding);
+  // Handles a Select at the acceptor.
+  void AcceptCircuit(const Select& select, std::unique_ptr<Circuit> circuit);
+  void Tick();
+
+  NodeId GetPeer() const { return peer_; }
+  std::optional<NodeId> GetForwarder() const;
+
+  void SetHandler(ByteStreamHandler& handler) override { handler_ = &handler; }
+  void Write(std::string_view bytes) override;
+  size_t GetQueuedSize() const override { return window_.GetUnacknowledgedSize(); }
+  std::string GetPeerAddress() const override { return peer_.GetName(); }
+
+ private:
+  struct Probe {
+    Route route;
+    std::unique_ptr<Circuit> circuit;
+  };
+
+  void HandlePayload(Circuit& circuit, std::string_view payload) override;
+  void HandleReset(Circuit& circuit) override;
+  // These three may destroy the channel.
+  void HandleSegment(const Segment& segment);
+  void HandleProbeFailure(RouteKind kind);
+  void ReportClose(std::string_view reason);
+
+  void HandleOpened(const Circuit& circuit);
+  void Search();
+  void StartProbe(Route route);
+  void ProbeRouteAfter(RouteKind kind);
+  void ProbeForwardedRoutes();
+  std::optional<Probe> TakeProbe(const Circuit& circuit);
+  bool IsProgressing() const;
+  bool IsPreferredToCurrentRoute(RouteKind kind) const;
+  void UseCircuit(Route route, std::unique_ptr<Circuit> circuit);
+  void SendSegments();
+  void Send(const Packet& packet);
+
+  RoutingNetwork& network_;
+  const uint64_t id_;
+  const NodeId peer_;
+  ByteStreamHandler* handler_ = nullptr;
+  SlidingWindow window_;
+  DeferredCall send_call_;
+
+  uint64_t generation_ = 0;
+  Route route_;
+  std::unique_ptr<Circuit> circuit_;  // Null between a reset and the next Select.
+  // The acceptor resets it on a Select. A reset from this end could arrive before that Select.
+  std::unique_ptr<Circuit> previous_circuit_;
+  std::list<Probe> probes_;
+
+  std::unique_ptr<Timer> search_timer_;  // Null at the acceptor.
+  bool allows_forwarding_ = false;
+  uint64_t acknowledged_size_at_tick_ = 0;
+  uint64_t received_size_at_tick_ = 0;
+  int stalled_tick_count_ = 0;
+  int remaining_bulk_tick_count_ = 0;
+};
+
+}  // namespace snapshard::routing

@@ -1,0 +1,102 @@
+#include "routing/routing_network.h"
+
+#include "common/metrics.h"
+#include "routing/channel.h"
+
+namespace snapshard::routing {
+namespace {
+
+constexpr Duration kForwardingAttemptInterval = std::chrono::milliseconds(500);
+
+Gauge forwarded_peer_gauge("node_forwarded_peers",
+                           "Nodes that are reached only through a third host, per event loop.");
+
+}  // namespace
+
+RoutingNetwork::RoutingNetwork(RoutingEnvironment environment, LinkCredentials credentials)
+    : environment_(std::move(environment)),
+      trunks_(environment_, /*is_relay=*/false,
+              [this](std::unique_ptr<Circuit> circuit, const Destination&) {
+                AcceptCircuit(std::move(circuit));
+              }),
+      tick_timer_(environment_.loop.CreateTimer([this] { Tick(); })),
+      channel_links_(environment_.loop, std::move(credentials), /*open_stream=*/nullptr) {}
+
+RoutingNetwork::~RoutingNetwork() = default;
+
+std::unique_ptr<Link> RoutingNetwork::Connect(NodeId peer, Service service, LinkHandler& handler) {
+  if (service == Service::kCheckpoint ||
+      !environment_.get_topology()->AreOnDifferentHosts(environment_.node_id, peer)) {
+    return environment_.direct_network.Connect(peer, service, handler);
+  }
+  auto channel = std::make_unique<Channel>(*this, environment_.loop.GenerateRandom(), peer);
+  // A group elects a primary that reaches a majority without help.
+  channel->Connect(/*allows_forwarding=*/service != Service::kReplication);
+  return channel_links_.ConnectOver({std::move(channel)}, peer, service, handler);
+}
+
+void RoutingNetwork::Listen(Service service, Function<void(std::unique_ptr<Link>)> accept) {
+  const auto accept_link = [shared = std::make_shared<decltype(accept)>(std::move(accept))](
+                               std::unique_ptr<Link> link) { (*shared)(std::move(link)); };
+  channel_links_.Listen(service, accept_link);
+  environment_.direct_network.Listen(service, accept_link);
+}
+
+std::optional<NodeId> RoutingNetwork::FindForwarder(NodeId peer) const {
+  const auto entry = forwarders_.find(peer);
+  return entry == forwarders_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void RoutingNetwork::Register(uint64_t channel_id, Channel& channel) {
+  channels_.emplace(channel_id, &channel);
+  if (!std::exchange(is_ticking_, true)) tick_timer_->Start(Channel::kTickInterval);
+}
+
+// Channels count ticks and not time, so a process that was paused does not blame its routes.
+void RoutingNetwork::Tick() {
+  const auto previous_count = static_cast<double>(forwarders_.size());
+  forwarders_.clear();
+  for (const auto& [id, channel] : channels_) {
+    channel->Tick();
+    if (const auto forwarder = channel->GetForwarder())
+      forwarders_[channel->GetPeer()] = *forwarder;
+  }
+  forwarded_peer_gauge.Add(static_cast<double>(forwarders_.size()) - previous_count);
+  is_ticking_ = !channels_.empty();
+  if (is_ticking_) tick_timer_->Start(Channel::kTickInterval);
+}
+
+std::vector<Route> RoutingNetwork::GetRoutes(NodeId peer) const {
+  return environment_.get_topology()->GetRoutes(environment_.node_id, peer);
+}
+
+bool RoutingNetwork::TakeForwardingAttempt(NodeId peer) {
+  const TimePoint now = environment_.loop.GetTime();
+  TimePoint& next_time = next_forwarding_times_.try_emplace(peer, now).first->second;
+  if (now < next_time) return false;
+  next_time = now + kForwardingAttemptInterval;
+  return true;
+}
+
+void RoutingNetwork::AcceptCircuit(std::unique_ptr<Circuit> circuit) {
+  circuit->SetHandler(*this);
+  circuit->Send(Encode(Packet(Opened())));
+  Circuit* const key = circuit.get();
+  unselected_circuits_.emplace(key, std::move(circuit));
+}
+
+void RoutingNetwork::HandlePayload(Circuit& circuit, std::string_view payload) {
+  std::unique_ptr<Circuit> selected = std::move(unselected_circuits_.extract(&circuit).mapped());
+  const Result<Packet> packet = Decode<Packet>(payload);
+  const auto* select = packet.IsOk() ? std::get_if<Select>(&*packet) : nullptr;
+  if (select == nullptr) return;
+  if (const auto entry = channels_.find(select->channel_id); entry != channels_.end()) {
+    return entry->second->AcceptCircuit(*select, std::move(selected));
+  }
+  if (select->generation != 1) return selected->Send(Encode(Packet(Close())));
+  auto channel = std::make_unique<Channel>(*this, select->channel_id, select->connector);
+  channel->AcceptCircuit(*select, std::move(selected));
+  channel_links_.AddStream(std::move(channel));
+}
+
+}  // namespace snapshard::routing

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "routing/trunk_pool.h"
+#include "rpc/stream_network.h"
+
+namespace snapshard::routing {
+
+class Channel;
+
+// The links of one event loop. Those to other hosts run over channels; the others, and those of
+// checkpoints, are links of the direct network. It must outlive them.
+class RoutingNetwork final : public Network, private CircuitHandler {
+ public:
+  RoutingNetwork(RoutingEnvironment environment, LinkCredentials credentials);
+  ~RoutingNetwork() override;
+
+  std::unique_ptr<Link> Connect(NodeId peer, Service service, LinkHandler& handler) override;
+  void Listen(Service service, Function<void(std::unique_ptr<Link>)> accept) override;
+  std::optional<NodeId> FindForwarder(NodeId peer) const override;
+
+ private:
+  friend class Channel;
+
+  void Register(uint64_t channel_id, Channel& channel);
+  void Tick();
+  std::vector<Route> GetRoutes(NodeId peer) const;
+  // True at most once per interval for each peer.
+  bool TakeForwardingAttempt(NodeId peer);
+
+  // For incoming circuits that no channel has selected.
+  void AcceptCircuit(std::unique_ptr<Circuit> circuit);
+  void HandlePayload(Circuit& circuit, std::string_view payload) override;
+  void HandleReset(Circuit& circuit) override { unselected_circuits_.erase(&circuit); }
+
+  RoutingEnvironment environment_;
+  std::map<Circuit*, std::unique_ptr<Circuit>> unselected_circuits_;  // Never iterated.
+  TrunkPool trunks_;
+  std::map<uint64_t, Channel*> channels_;
+  std::unique_ptr<Timer> tick_timer_;
+  bool is_ticking_ = false;
+  std::map<NodeId, NodeId> forwarders_;  // By peer, as of the last tick.
+  std::map<NodeId, TimePoint> next_forwarding_times_;
+  std::string encoding_buffer_;
+  StreamNetwork channel_links_;
+};
+
+}  // namespace snapshard::routing

@@ -1,0 +1,46 @@
+#include "routing/sliding_window.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace snapshard::routing {
+namespace {
+
+// A larger buffer is freed once it is empty, so that idle channels hold little memory.
+constexpr size_t kMaxRetainedCapacity = size_t{512} << 10;
+
+}  // namespace
+
+std::optional<Segment> SlidingWindow::TakeSegment(size_t window_size) {
+  const uint64_t limit = std::max(acknowledged_size_ + window_size, sent_size_);
+  const std::string_view bytes = std::string_view(output_).substr(
+      sent_size_ - output_offset_, std::min(limit - sent_size_, kMaxSegmentSize));
+  if (!std::exchange(must_acknowledge_, false) && bytes.empty()) return std::nullopt;
+  reported_size_ = received_size_;
+  return Segment{std::exchange(sent_size_, sent_size_ + bytes.size()), received_size_, bytes};
+}
+
+std::optional<std::string_view> SlidingWindow::Receive(const Segment& segment) {
+  if (segment.offset > received_size_ || segment.received_size > output_offset_ + output_.size()) {
+    return std::nullopt;
+  }
+  acknowledged_size_ = std::max(acknowledged_size_, segment.received_size);
+  sent_size_ = std::max(sent_size_, acknowledged_size_);
+  if (acknowledged_size_ - output_offset_ > output_.size() / 2) {
+    output_.erase(0, acknowledged_size_ - output_offset_);
+    output_offset_ = acknowledged_size_;
+    if (output_.empty() && output_.capacity() > kMaxRetainedCapacity) output_.shrink_to_fit();
+  }
+  const std::string_view bytes =
+      segment.bytes.substr(std::min(received_size_ - segment.offset, segment.bytes.size()));
+  received_size_ += bytes.size();
+  must_acknowledge_ |= received_size_ - reported_size_ >= kMaxSegmentSize;
+  return bytes;
+}
+
+void SlidingWindow::Rewind() {
+  sent_size_ = acknowledged_size_;
+  must_acknowledge_ = true;
+}
+
+}  // namespace snapshard::routing

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/fields.h"
+#include "common/node_id.h"
+
+namespace snapshard::routing {
+
+// In the order of preference.
+enum class RouteKind : uint8_t {
+  kFirstRelays,   // Through the relay of the first node on each of the two hosts.
+  kSecondRelays,  // The same with each host's second node.
+  kDirect,
+  kForwarded,  // Through the relay of a node on a third host.
+};
+
+struct Route {
+  RouteKind kind = RouteKind::kDirect;
+  std::vector<NodeId> relays;
+
+  bool operator==(const Route&) const = default;
+  SNAPSHARD_FIELDS(kind, relays)
+};
+
+// Which nodes share a host, and the routes that follow from that. Immutable.
+class Topology {
+ public:
+  explicit Topology(const std::map<NodeId, std::string>& hosts);
+
+  // False also if one of the nodes is unknown.
+  bool AreOnDifferentHosts(NodeId left, NodeId right) const;
+
+  // Returns distinct routes in the order of preference; the last one is direct.
+  std::vector<Route> GetRoutes(NodeId source, NodeId destination) const;
+  // Returns the routes through the other members of both nodes' groups, and through a few further
+  // nodes that `random` selects.
+  std::vector<Route> GetForwardedRoutes(NodeId source, NodeId destination, uint64_t random) const;
+
+ private:
+  std::map<NodeId, size_t> host_indexes_;
+  std::vector<std::vector<NodeId>> nodes_by_host_;
+};
+
+}  // namespace snapshard::routing

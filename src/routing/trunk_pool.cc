@@ -1,0 +1,86 @@
+#include "routing/trunk_pool.h"
+
+#include <algorithm>
+
+namespace snapshard::routing {
+namespace {
+
+constexpr Duration kUsageCheckInterval = std::chrono::seconds(5);
+
+}  // namespace
+
+TrunkPool::Entry::Entry(TrunkPool& pool, Key key, bool is_outgoing)
+    : key(key),
+      is_outgoing(is_outgoing),
+      trunk(pool.environment_.loop, pool,
+            pool.environment_.get_topology()->AreOnDifferentHosts(pool.environment_.node_id,
+                                                                  key.first)) {}
+
+TrunkPool::TrunkPool(const RoutingEnvironment& environment, bool is_relay,
+                     AcceptCircuit accept_circuit)
+    : environment_(environment),
+      is_relay_(is_relay),
+      accept_circuit_(std::move(accept_circuit)),
+      usage_timer_(environment.loop.CreateTimer([this] { CloseUnusedTrunks(); })) {
+  for (const Service service : is_relay ? std::vector{Service::kRelay, Service::kPeerRelay}
+                                        : std::vector{Service::kChannel}) {
+    environment.direct_network.Listen(service, [this, service](std::unique_ptr<Link> link) {
+      AcceptTrunk(service, std::move(link));
+    });
+  }
+  usage_timer_->Start(kUsageCheckInterval);
+}
+
+std::unique_ptr<Circuit> TrunkPool::OpenCircuit(Destination destination, CircuitHandler& handler) {
+  Key key(destination.node, Service::kChannel);
+  if (!destination.relays.empty()) {
+    key = {destination.relays.front(), is_relay_ ? Service::kPeerRelay : Service::kRelay};
+    destination.relays.erase(destination.relays.begin());
+  }
+  Entry*& entry = next_hops_[key];
+  if (entry == nullptr) {
+    entry = &entries_.emplace_back(*this, key, /*is_outgoing=*/true);
+    entry->trunk.Connect(environment_.direct_network, key.first, key.second);
+  }
+  entry->was_used = true;
+  std::unique_ptr<Circuit> circuit = entry->trunk.OpenCircuit(std::move(destination));
+  circuit->SetHandler(handler);
+  return circuit;
+}
+
+void TrunkPool::AcceptTrunk(Service service, std::unique_ptr<Link> link) {
+  const Key key(link->GetPeer(), service);
+  Entry& entry = entries_.emplace_back(*this, key, /*is_outgoing=*/false);
+  entry.trunk.Accept(std::move(link));
+  if (service != Service::kPeerRelay) return;
+  // Two relays use one trunk for both directions. If each has connected, the lesser one's remains.
+  Entry*& next_hop = next_hops_[key];
+  const bool has_connected = next_hop != nullptr && next_hop->is_outgoing;
+  if (has_connected && environment_.node_id < key.first) return;
+  Entry* const replaced = std::exchange(next_hop, &entry);
+  if (has_connected) HandleClose(replaced->trunk);
+}
+
+void TrunkPool::CloseUnusedTrunks() {
+  for (auto position = entries_.begin(); position != entries_.end();) {
+    Entry& entry = *position++;
+    const bool was_used = std::exchange(entry.was_used, entry.trunk.HasCircuits());
+    if (entry.is_outgoing && !was_used && !entry.was_used) HandleClose(entry.trunk);
+  }
+  usage_timer_->Start(kUsageCheckInterval);
+}
+
+void TrunkPool::HandleCircuit(std::unique_ptr<Circuit> circuit, Destination destination) {
+  accept_circuit_(std::move(circuit), std::move(destination));
+}
+
+void TrunkPool::HandleClose(Trunk& trunk) {
+  const auto entry =
+      std::ranges::find_if(entries_, [&](const Entry& other) { return &other.trunk == &trunk; });
+  const auto next_hop = next_hops_.find(entry->key);
+  if (next_hop != next_hops_.end() && next_hop->second == &*entry) next_hops_.erase(next_hop);
+  trunk.ResetCircuits();
+  entries_.erase(entry);
+}
+
+}  // namespace snapshard::routing

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <utility>
+
+#include "routing/topology.h"
+#include "routing/trunk.h"
+
+namespace snapshard::routing {
+
+// What the routing code of one event loop uses. The references outlive that code.
+struct RoutingEnvironment {
+  EventLoop& loop;
+  Network& direct_network;
+  NodeId node_id;
+  std::function<std::shared_ptr<const Topology>()> get_topology;
+};
+
+// The trunks of one event loop. It opens them on demand, and closes those that stay unused.
+class TrunkPool final : private TrunkHandler {
+ public:
+  using AcceptCircuit = Function<void(std::unique_ptr<Circuit>, Destination)>;
+
+  TrunkPool(const RoutingEnvironment& environment, bool is_relay, AcceptCircuit accept_circuit);
+
+  // Returns at once. A failure is reported as a reset.
+  std::unique_ptr<Circuit> OpenCircuit(Destination destination, CircuitHandler& handler);
+
+ private:
+  using Key = std::pair<NodeId, Service>;
+
+  struct Entry {
+    Entry(TrunkPool& pool, Key key, bool is_outgoing);
+
+    Key key;
+    bool is_outgoing;
+    bool was_used = true;  // Since the last check for unused trunks.
+    Trunk trunk;
+  };
+
+  void AcceptTrunk(Service service, std::unique_ptr<Link> link);
+  void CloseUnusedTrunks();
+  void HandleCircuit(std::unique_ptr<Circuit> circuit, Destination destination) override;
+  void HandleClose(Trunk& trunk) override;
+
+  const RoutingEnvironment& environment_;
+  const bool is_relay_;
+  AcceptCircuit accept_circuit_;
+  std::list<Entry> entries_;
+  std::map<Key, Entry*> next_hops_;  // The trunks on which this end opens circuits.
+  std::unique_ptr<Timer> usage_timer_;
+};
+
+}  // namespace snapshard::routing

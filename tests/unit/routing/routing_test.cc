@@ -1,0 +1,248 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "routing/write_pacer.h"
+#include "simulation/environment/deployment.h"
+#include "simulation/environment/seeds.h"
+
+namespace snapshard::routing {
+namespace {
+
+using namespace std::chrono_literals;
+using simulation::SimulatedNode;
+using simulation::Simulation;
+
+constexpr size_t kHostCount = 3;
+constexpr size_t kNodeCount = 4 * kHostCount;
+
+// One end of a link. It requires that the peer's messages arrive in order, each once.
+struct Endpoint final : LinkHandler {
+  void Send(size_t padding_size = 0) {
+    if (link) link->Send(std::pair(sent_count++, std::string(padding_size, 'x')));
+  }
+  void HandleMessage(std::string_view message) override {
+    using Message = std::pair<uint64_t, std::string_view>;
+    EXPECT_EQ(Decode<Message>(message)->first, received_count++);
+  }
+  void HandleClose(const Status& /*reason*/) override { link.reset(); }
+
+  std::unique_ptr<Link> link;
+  uint64_t sent_count = 0;
+  uint64_t received_count = 0;
+};
+
+struct Server {
+  explicit Server(NodeEnvironment& environment) {
+    for (const Service service : {Service::kData, Service::kReplication}) {
+      environment.network.Listen(service, [this](std::unique_ptr<Link> link) {
+        link->SetHandler(incoming.emplace_back());
+        incoming.back().link = std::move(link);
+      });
+    }
+  }
+
+  std::list<Endpoint> incoming;
+  std::list<Endpoint> outgoing;
+};
+
+// Node N is on host N % 3. So the nodes 0 to 5 have the relays, and 9 and 10 use those of 0 and 1.
+struct TestNetwork {
+  explicit TestNetwork(simulation::SimulationOptions options = {})
+      : simulation((options.host_count = kHostCount, options)) {
+    for (uint16_t index = 0; index < kNodeCount; ++index) {
+      const auto create = [](NodeEnvironment& environment) {
+        return std::make_unique<Server>(environment);
+      };
+      CHECK_OK(simulation.AddNode({NodeRole::kCoordinator, 0, index}, create).Start());
+    }
+  }
+
+  SimulatedNode& GetNode(size_t index) { return simulation.GetNodes()[index]; }
+  Endpoint& GetConnector() { return GetNode(9).Get<Server>()->outgoing.back(); }
+  Endpoint& GetAcceptor() { return GetNode(10).Get<Server>()->incoming.back(); }
+
+  bool Connect(Service service = Service::kData) {
+    Endpoint& endpoint = GetNode(9).Get<Server>()->outgoing.emplace_back();
+    endpoint.link =
+        GetNode(9).GetEnvironment().network.Connect(GetNode(10).GetId(), service, endpoint);
+    const std::list<Endpoint>& incoming = GetNode(10).Get<Server>()->incoming;
+    const size_t previous_count = incoming.size();
+    return simulation.RunUntil([&] { return incoming.size() > previous_count; }, 3s);
+  }
+
+  // Sends a message in each direction, and returns whether all have arrived within `timeout`.
+  bool Exchange(Duration timeout, size_t padding_size = 0) {
+    GetConnector().Send(padding_size);
+    GetAcceptor().Send(padding_size);
+    const auto have_all_arrived = [&] {
+      return GetConnector().received_count == GetAcceptor().sent_count &&
+             GetAcceptor().received_count == GetConnector().sent_count;
+    };
+    return simulation.RunUntil(have_all_arrived, timeout) && GetConnector().link;
+  }
+
+  // Whether the link stops while node `index` is paused, for less than the time to change routes.
+  bool UsesRelayOf(size_t index) {
+    GetNode(index).Pause();
+    const bool has_stopped = !Exchange(100ms);
+    GetNode(index).Resume();
+    return Exchange(100ms) && has_stopped;
+  }
+
+  void PartitionHosts(size_t left, size_t right) {
+    for (size_t first = left; first < kNodeCount; first += kHostCount) {
+      for (size_t second = right; second < kNodeCount; second += kHostCount) {
+        simulation.Partition(GetNode(first), GetNode(second));
+      }
+    }
+  }
+
+  Simulation simulation;
+};
+
+TEST(RoutingTest, DeliversMessagesOfEverySize) {
+  TestNetwork network;
+  ASSERT_TRUE(network.Connect());
+  for (size_t size = 1; size < 40'000'000; size *= 7) ASSERT_TRUE(network.Exchange(2s, size));
+}
+
+TEST(RoutingTest, LinkSurvivesItsRelaysAndReturnsToThem) {
+  const struct {
+    std::string_view name;
+    void (SimulatedNode::*fault)();
+    Duration bound;
+  } kTestCases[] = {{"kill", &SimulatedNode::Kill, 50ms},
+                    {"pause", &SimulatedNode::Pause, 700ms},
+                    {"power loss", &SimulatedNode::LosePower, 700ms}};
+  for (const auto& test_case : kTestCases) {
+    for (const std::vector<size_t>& relays : {std::vector<size_t>{0}, {1}, {0, 4}, {0, 1, 3, 4}}) {
+      SCOPED_TRACE(testing::Message() << test_case.name << testing::PrintToString(relays));
+      TestNetwork network;
+      ASSERT_TRUE(network.Connect());
+      EXPECT_TRUE(network.UsesRelayOf(relays.front()));
+      for (const size_t index : relays) (network.GetNode(index).*test_case.fault)();
+      EXPECT_TRUE(network.Exchange(test_case.bound));
+      network.simulation.RunFor(5s);
+      for (const size_t index : relays) {
+        network.GetNode(index).Resume();
+        CHECK_OK(network.GetNode(index).Start());
+      }
+      network.simulation.RunFor(4s);
+      EXPECT_TRUE(network.UsesRelayOf(relays.front()));
+    }
+  }
+}
+
+TEST(RoutingTest, CrashOfAnEndClosesTheLinkAtOnce) {
+  for (const std::vector<size_t>& nodes : {std::vector<size_t>{9}, {10}, {0, 3, 9}, {1, 4, 10}}) {
+    SCOPED_TRACE(testing::PrintToString(nodes));
+    TestNetwork network;
+    ASSERT_TRUE(network.Connect());
+    const Endpoint& survivor = nodes.back() == 9 ? network.GetAcceptor() : network.GetConnector();
+    for (const size_t index : nodes) network.GetNode(index).Kill();
+    EXPECT_TRUE(network.simulation.RunUntil([&] { return !survivor.link; }, 30ms));
+  }
+}
+
+TEST(RoutingTest, RelaysDoNotHideAPausedEnd) {
+  TestNetwork network;
+  ASSERT_TRUE(network.Connect());
+  network.GetNode(10).Pause();
+  EXPECT_TRUE(network.simulation.RunUntil([&] { return !network.GetConnector().link; }, 2600ms));
+}
+
+TEST(RoutingTest, ForwardsThroughAThirdHostOnlyDuringAPartition) {
+  for (const bool is_established : {false, true}) {
+    TestNetwork network;
+    const auto is_forwarded = [&](size_t node, size_t peer) {
+      const Network& links = network.GetNode(node).GetEnvironment().network;
+      return links.FindForwarder(network.GetNode(peer).GetId()).has_value();
+    };
+    if (is_established) ASSERT_TRUE(network.Connect());
+    network.PartitionHosts(0, 1);
+    if (!is_established) ASSERT_TRUE(network.Connect());
+    EXPECT_TRUE(network.Exchange(700ms));
+    network.simulation.RunFor(10s);
+    EXPECT_TRUE(is_forwarded(9, 10) && is_forwarded(10, 9));
+    network.simulation.HealNetwork();
+    network.simulation.RunFor(3s);
+    EXPECT_FALSE(is_forwarded(9, 10) || is_forwarded(10, 9));
+    EXPECT_TRUE(network.UsesRelayOf(0));
+  }
+}
+
+TEST(RoutingTest, DoesNotForwardReplication) {
+  TestNetwork network;
+  network.PartitionHosts(0, 1);
+  EXPECT_FALSE(network.Connect(Service::kReplication));
+}
+
+TEST(RoutingTest, BulkTransferLeavesTheSharedConnection) {
+  TestNetwork network;
+  ASSERT_TRUE(network.Connect());
+  ASSERT_TRUE(network.Exchange(1s, 2'000'000));
+  network.simulation.RunFor(200ms);
+  EXPECT_FALSE(network.UsesRelayOf(0));
+  network.simulation.RunFor(4s);
+  EXPECT_TRUE(network.UsesRelayOf(0));
+}
+
+TEST(RoutingTest, DeliversAPrefixUnderRandomFaults) {
+  uint64_t received_count = 0;
+  simulation::ForEachSeed(100, [&](uint64_t seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    TestNetwork network(simulation::GenerateSimulationOptions(seed, 1));
+    Simulation& simulation = network.simulation;
+    simulation::Random& random = simulation.GetRandom();
+    ASSERT_TRUE(network.Connect());
+    for (int step = 0; step < 300; ++step) {
+      SimulatedNode& other_node = network.GetNode(random.GenerateBelow(9));
+      SimulatedNode& any_node = network.GetNode(random.GenerateBelow(kNodeCount));
+      if (random.IsOneIn(10)) other_node.Kill();
+      if (random.IsOneIn(20)) other_node.LosePower();
+      if (random.IsOneIn(2)) CHECK_OK(other_node.Start());
+      random.IsOneIn(10) ? any_node.Pause() : any_node.Resume();
+      if (random.IsOneIn(3)) simulation.GetNetwork().BreakLinks(any_node.GetHost(), 2);
+      if (random.IsOneIn(3)) simulation.Block(any_node, other_node);
+      if (random.IsOneIn(40)) network.PartitionHosts(0, 1);
+      if (random.IsOneIn(20)) simulation.HealNetwork();
+      if (!network.GetConnector().link && !network.GetNode(9).IsPaused()) network.Connect();
+      for (Endpoint* endpoint : {&network.GetConnector(), &network.GetAcceptor()}) {
+        endpoint->Send(random.IsOneIn(50) ? 600'000 : random.GenerateBelow(100));
+      }
+      simulation.RunFor(random.GenerateDuration({}, random.IsOneIn(2) ? 1ms : 200ms));
+    }
+    simulation.HealNetwork();
+    for (SimulatedNode& node : simulation.GetNodes()) node.Resume();
+    simulation.RunFor(5s);
+    if (!network.GetConnector().link) ASSERT_TRUE(network.Connect());
+    EXPECT_TRUE(network.Exchange(1s));
+    for (const Endpoint& endpoint : network.GetNode(10).Get<Server>()->incoming) {
+      received_count += endpoint.received_count;
+    }
+  });
+  EXPECT_GT(received_count, 0);
+}
+
+TEST(WritePacerTest, LimitsWritesByTheShortestRoundTrip) {
+  const struct {
+    std::vector<Duration> round_trips;
+    int expected_write_count;
+  } kTestCases[] = {{{}, 1000}, {{100us}, 1000}, {{2ms}, 101}, {{2ms, 30ms}, 101}, {{80ms}, 51}};
+  for (const auto& test_case : kTestCases) {
+    WritePacer pacer;
+    for (const Duration round_trip : test_case.round_trips) pacer.RecordRoundTrip(round_trip);
+    int write_count = 0;
+    for (TimePoint now(1s); now < TimePoint(1100ms); now += 100us) {
+      if (pacer.GetDelay(now) > Duration::zero()) continue;
+      pacer.RecordWrite(now);
+      ++write_count;
+    }
+    EXPECT_EQ(write_count, test_case.expected_write_count);
+  }
+}
+
+}  // namespace
+}  // namespace snapshard::routing
