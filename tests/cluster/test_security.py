@@ -1,6 +1,7 @@
 """Generated secrets, client TLS, and the authentication and encryption of node links."""
 
 import contextlib
+import re
 import socket
 import socketserver
 import subprocess
@@ -63,9 +64,8 @@ def test_a_node_with_another_cluster_key_is_refused(start_cluster):
 
 
 @contextlib.contextmanager
-def record_traffic(target_address):
-    """Yields the port of a TCP relay on the target's host, and the bytes of each direction."""
-    recordings = []
+def record_traffic(target_address, recordings):
+    """Yields the port of a TCP relay on the target's host, which records each direction."""
 
     def forward(source, target):
         recording = bytearray()
@@ -84,7 +84,7 @@ def record_traffic(target_address):
     with socketserver.ThreadingTCPServer((target_address[0], 0), relay) as server:
         threading.Thread(target=server.serve_forever).start()
         try:
-            yield server.server_address[1], recordings
+            yield server.server_address[1]
         finally:
             server.shutdown()
 
@@ -97,10 +97,13 @@ def test_rows_between_hosts_are_encrypted(tmp_path, is_encrypted):
                     "--port", cluster.first_port)
         cluster.run("up", "--create")
         cluster.run("stop", "coordinator-0")
-        host, port = cluster.wait_for_primary(0)["address"].split(":")
-        with record_traffic((host, port)) as (relay_port, recordings):
+        recordings = []
+        with contextlib.ExitStack() as stack:
             config = cluster.config_file.read_text()
-            config = config.replace(f'"{host}"\nport = {port}', f'"{host}"\nport = {relay_port}')
+            for host, port in re.findall(r'"(127.0.0.[123])"\nport = (\d+)', config):
+                relay_port = stack.enter_context(record_traffic((host, port), recordings))
+                config = config.replace(f'"{host}"\nport = {port}\n',
+                                        f'"{host}"\nport = {relay_port}\n')
             if not is_encrypted:
                 config = config.replace("encrypt_node_links = true", "encrypt_node_links = false")
             (tmp_path / "relayed.toml").write_text(config)
