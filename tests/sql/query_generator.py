@@ -30,6 +30,8 @@ INDEXES = [
     "entries (size DESC, label)",
     "merchants (day) WHERE size > 1",
     "events (amount)",
+    "accounts (size) WHERE owner >= 2 AND owner <> 6",
+    "events (owner) WHERE id IN (1, 2, 3, 4, 5) OR label > 'a'",
 ]
 # {int}, {bool} and so on are replaced by random expressions of that type.
 TEMPLATES = {
@@ -42,6 +44,7 @@ TEMPLATES = {
         "length({text})",
         "({date} - {date})",
         "({bool})::int",
+        "width_bucket({numeric}, ARRAY[0, 2, 5])",
     ],
     "numeric": [
         "({numeric} + {numeric})",
@@ -56,6 +59,9 @@ TEMPLATES = {
         "left({text}, 1)",
         "({int})::text",
         "to_char({date}, 'Dy')",
+        "to_char({numeric}, 'FM990.9MI')",
+        "({int} || {text})",
+        "regexp_replace({text}, '[[:lower:]]', '')",
     ],
     "date": ["({date} + 1)", "date_trunc('week', {date})::date"],
     "bool": [
@@ -65,6 +71,8 @@ TEMPLATES = {
         "({bool} IS NOT TRUE)",
         "({text} LIKE 'a%')",
         "({int} < {numeric})",
+        "({text} ~<~ {text})",
+        "({date} <= {date} + interval '1 day')",
         "(({int}, {text}) > ({int}, {text}))",
     ],
 }
@@ -83,6 +91,19 @@ AGGREGATES = {
 }
 JOINS = ["JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]
 SET_OPERATIONS = ["UNION", "UNION ALL", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL"]
+
+
+# Each reads {rows}, whose columns are c0 (an integer), c1 and c2, and yields columns like those.
+WRAPPERS = [
+    "SELECT DISTINCT ON (c1) generate_series(0, c0 % 3) AS c0, c1, c2 FROM {rows} {alias}"
+    " ORDER BY c1, c2, {alias}.c0",
+    "SELECT DISTINCT ON (c0) c0, unnest(ARRAY[c1, NULL]) AS c1, c2 FROM {rows} {alias}"
+    " ORDER BY 1, 2, 3",
+    "SELECT v.* FROM {rows} {alias}, LATERAL (VALUES ({alias}.*), (1, c1, c2)) v(c0, c1, c2)",
+    "SELECT length(to_json({alias})::text) AS c0, c1, c2 FROM {rows} {alias}(renamed)",
+    "WITH RECURSIVE r AS (SELECT c0::int % 9 AS c0, c1, c2 FROM {rows} {alias}"
+    " UNION (WITH last AS (TABLE r) SELECT c0 + 2, c1, c2 FROM last WHERE c0 < 4)) TABLE r",
+]
 
 
 class QueryGenerator:
@@ -162,6 +183,45 @@ class QueryGenerator:
             aggregate += f" FILTER (WHERE {self.generate_predicate(scope, 0)})"
         return aggregate
 
+    def generate_outer_aggregate(self, scope, type_name):
+        """Returns a subquery with an aggregate that belongs to the query of `scope`."""
+        source, inner_scope = self.generate_source([], 0)
+        rows = f"FROM {source} WHERE {self.generate_link(inner_scope, scope)}"
+        column = self.choose_column(scope, type_name)
+        aggregate = self.random.choice(
+            [
+                f"min((SELECT {column}))",
+                f"max((SELECT max({self.choose_column(inner_scope, type_name)}) {rows}))",
+                f"max({column}) FILTER (WHERE EXISTS (SELECT {rows}))",
+            ]
+        )
+        return f"(SELECT {aggregate})"
+
+    def generate_grouping(self, scope):
+        """Returns a GROUP BY clause, and the scope of the expressions above it."""
+        keys = self.random.sample(scope, self.random.randint(0, 2))
+        group_scope = list(keys)
+        for type_name in TYPES:
+            is_outer = self.is_chosen(0.15)
+            generate = self.generate_outer_aggregate if is_outer else self.generate_aggregate
+            group_scope.append((generate(scope, type_name), type_name))
+        if not keys:
+            return "", group_scope
+        items = names = ", ".join(name for name, _ in keys)
+        if self.is_chosen(0.35):
+            first, last = keys[0][0], keys[-1][0]
+            items = self.random.choice(
+                [
+                    f"ROLLUP ({names})",
+                    f"CUBE ({names})",
+                    f"{first}, ROLLUP ({last})",
+                    f"GROUPING SETS (({first}), ({last}), ({names}))",
+                ]
+            )
+            mask = self.random.choice(["grouping({})", "(SELECT grouping({}))"])
+            group_scope.append((mask.format(names), "int"))
+        return f" GROUP BY {items}", group_scope
+
     def generate_link(self, scope, other_scope):
         """Returns an equality between a column of each scope, often of distribution columns."""
         shared_types = {name for _, name in scope} & {name for _, name in other_scope}
@@ -187,6 +247,8 @@ class QueryGenerator:
                     f"({operand} {comparison} {self.random.choice(['ANY', 'ALL'])} ({subquery}))",
                 ]
             )
+        if depth >= 2 and self.is_chosen(0.2):
+            return self.generate_nested_exists(scope, depth)
         if depth >= 1 and self.is_chosen(0.5):
             return self.fill_template(self.random.choice(TEMPLATES["bool"]), scope, depth - 1)
         first, second = self.generate_literal(type_name), self.generate_literal(type_name)
@@ -206,6 +268,15 @@ class QueryGenerator:
             ),
         )
 
+    def generate_nested_exists(self, scope, level_count):
+        """Each level may be correlated with any level above it."""
+        source, inner_scope = self.generate_source([], 0)
+        condition = self.generate_link(inner_scope, scope)
+        if level_count > 1:
+            nested = self.generate_nested_exists(scope + inner_scope, level_count - 1)
+            condition += f" {self.random.choice(['AND', 'AND', 'OR'])} {nested}"
+        return f"({'NOT ' * self.is_chosen(0.4)}EXISTS (SELECT FROM {source} WHERE {condition}))"
+
     def generate_source(self, outer_scope, depth):
         """Returns a table or a derived table, and its scope."""
         alias = f"t{next(self.alias_numbers)}"
@@ -215,6 +286,8 @@ class QueryGenerator:
             ]
         types = ["int"] + self.random.choices(TYPES, k=2)
         query = self.generate_query(outer_scope, types, depth - 1)
+        if self.is_chosen(0.3):
+            query = self.random.choice(WRAPPERS).format(rows=f"({query})", alias=f"{alias}_rows")
         if self.is_chosen(0.15):
             query = f"WITH w AS {'MATERIALIZED ' * self.is_chosen(0.5)}({query}) TABLE w"
             query += " UNION ALL TABLE w" * self.is_chosen(0.5)
@@ -250,11 +323,27 @@ class QueryGenerator:
             0,
         )
         partition = f"PARTITION BY {self.random.choice(scope)[0]}" * self.is_chosen(0.7)
-        order = (
-            f"ORDER BY {self.random.choice(scope)[0]}{self.generate_direction()}"
-            * self.is_chosen(0.7)
-        )
+        order = ""
+        if self.is_chosen(0.7):
+            key, key_type = self.random.choice(scope)
+            order = f"ORDER BY {key}{self.generate_direction()} {self.generate_frame(key_type)}"
         return f"{function} OVER ({partition} {order})"
+
+    def generate_frame(self, key_type):
+        if self.is_chosen(0.4):
+            return ""
+        mode = "GROUPS" if key_type == "text" or self.is_chosen(0.3) else "RANGE"
+        offsets = ["0", "1", "3"]
+        if mode == "RANGE":
+            offsets = {
+                "int": [*offsets, "9223372036854775807"],
+                "numeric": [*offsets, "1.25", "'Infinity'"],
+                "date": ["'0'", "'36 hours'", "'3 days'"],
+            }[key_type]
+        sides = sorted(self.random.choices(["PRECEDING", "FOLLOWING"], k=2), reverse=True)
+        start, end = (f"{self.random.choice(offsets)} {side}" for side in sides)
+        exclusion = self.random.choice(["NO OTHERS", "NO OTHERS", "CURRENT ROW", "GROUP", "TIES"])
+        return f"{mode} BETWEEN {start} AND {end} EXCLUDE {exclusion}"
 
     def generate_direction(self):
         return self.random.choice(["", "", " DESC", " NULLS FIRST", " DESC NULLS LAST"])
@@ -269,12 +358,9 @@ class QueryGenerator:
             conditions.append(self.generate_link(scope, outer_scope))
         suffix = f" WHERE {' AND '.join(conditions)}" if conditions else ""
         if self.is_chosen(0.3):
-            keys = self.random.sample(scope, self.random.randint(0, 2))
-            group_scope = keys + [
-                (self.generate_aggregate(scope, type_name), type_name) for type_name in TYPES
-            ]
+            grouping, group_scope = self.generate_grouping(scope)
             outputs = [self.generate_expression(group_scope, type_name, 1) for type_name in types]
-            suffix += f" GROUP BY {', '.join(name for name, _ in keys)}" if keys else ""
+            suffix += grouping
             suffix += f" HAVING {self.generate_predicate(group_scope, 0)}" * self.is_chosen(0.3)
         else:
             outputs = [

@@ -13,6 +13,12 @@ WHERE pronamespace = 'pg_catalog'::regnamespace
   AND provariadic = 0
   AND prorettype <> 'trigger'::regtype AND p.oid NOT IN (SELECT castfunc FROM pg_cast)
 """
+OPERATOR_CALLS = """
+SELECT format('SELECT %s %s NULL::%s LIMIT 0',
+              'NULL::' || nullif(oprleft, 0)::regtype, oprname, oprright::regtype)
+FROM pg_operator
+WHERE NOT EXISTS (SELECT FROM pg_type t WHERE typtype = 'p' AND t.oid IN (oprleft, oprright))
+"""
 RELATION_QUERIES = """
 SELECT format('SELECT FROM %s LIMIT 0', oid::regclass) FROM pg_class
 WHERE relnamespace::regnamespace::text IN ('pg_catalog', 'information_schema')
@@ -34,6 +40,11 @@ def find_failures(connection, statements, sqlstate):
 
 def test_no_function_of_postgresql_is_undefined(connection, postgresql_connection):
     statements = postgresql_connection.execute(FUNCTION_CALLS).fetchall()
+    assert find_failures(connection, statements, "42883") == []
+
+
+def test_no_operator_of_postgresql_is_undefined(connection, postgresql_connection):
+    statements = postgresql_connection.execute(OPERATOR_CALLS).fetchall()
     assert find_failures(connection, statements, "42883") == []
 
 

@@ -222,6 +222,11 @@ class UtilityRunner {
       distance -= static_cast<int64_t>(cursor->rows->GetTakenRowCount());
     }
     if (statement.direction == Direction::kBackward || distance <= 0) {
+      const auto* declaration = cursor->prepared->statement->GetNode().GetIf<ast::DeclareCursor>();
+      if (declaration != nullptr && !declaration->is_no_scroll) {
+        co_return MakeError(sql_state::kFeatureNotSupported,
+                            "moving a cursor backward or to its current row is not supported");
+      }
       co_return MakeError(sql_state::kObjectNotInPrerequisiteState, "cursor can only scan forward");
     }
     const bool is_range = statement.direction == Direction::kForward;

@@ -261,10 +261,14 @@ constexpr Definition kDefinitions[] = {
     {"enable_bitmapscan", "on", ParseBoolean},
     {"enable_hashagg", "on", ParseBoolean},
     {"enable_hashjoin", "on", ParseBoolean},
+    {"enable_indexonlyscan", "on", ParseBoolean},
     {"enable_indexscan", "on", ParseBoolean},
+    {"enable_material", "on", ParseBoolean},
+    {"enable_memoize", "on", ParseBoolean},
     {"enable_mergejoin", "on", ParseBoolean},
     {"enable_nestloop", "on", ParseBoolean},
     {"enable_seqscan", "on", ParseBoolean},
+    {"enable_sort", "on", ParseBoolean},
     {"escape_string_warning", "on", ParseBoolean},
     {"jit", "off", ParseBoolean},
     {"lc_messages", "C", AcceptAnyText},
@@ -276,6 +280,7 @@ constexpr Definition kDefinitions[] = {
     {"synchronize_seqscans", "on", ParseBoolean},
     {"synchronous_commit", "on", AcceptAnyText},
     {"temp_buffers", "8MB", AcceptAnyText},
+    {"transaction_deferrable", "off", ParseFixedBoolean},
     {"xmloption", "content", AcceptAnyText},
 };
 

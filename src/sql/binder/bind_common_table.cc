@@ -50,7 +50,9 @@ Status StatementBinder::BindWith(Scope& scope, const ast::Query& query) {
           table.name.position, sql_state::kFeatureNotSupported,
           "WITH clause containing a data-modifying statement must be at the top level");
     }
-    CommonTableEntry entry{.definition = &table, .subquery_depth = subquery_depth_};
+    CommonTableEntry entry{.definition = &table,
+                           .subquery_depth = subquery_depth_,
+                           .enclosing_query = current_common_table_};
     // Without RECURSIVE, a name is visible only after its query.
     if (!query.is_recursive) RETURN_IF_ERROR(BindCommonTable(scope, entry, false));
     scope.common_tables.push_back(std::move(entry));
@@ -67,7 +69,8 @@ Status StatementBinder::BindCommonTable(Scope& scope, CommonTableEntry& entry,
   const ScopedValue current(current_common_table_,
                             may_be_recursive ? &entry : current_common_table_);
   const ScopedValue restriction(recursion_restriction_,
-                                may_be_recursive ? "" : "a nested WITH query");
+                                may_be_recursive ? "" : recursion_restriction_);
+  const ScopedValue working_table(has_read_working_table_, false);
   const ScopedValue subquery_depth(subquery_depth_, entry.subquery_depth);
   const ScopedValue max_depth(max_depth_, depth_);
   entry.state = State::kInBody;
@@ -86,6 +89,7 @@ Status StatementBinder::BindCommonTable(Scope& scope, CommonTableEntry& entry,
   RETURN_IF_ERROR(SetColumns(entry, query->columns));
   entry.state = State::kBound;
   entry.height = max_depth_ - depth_;
+  entry.reads_working_table = has_read_working_table_ && entry.self_reference_count == 0;
   statement_.common_tables[entry.index] = {
       .name = definition.name.name,
       .plan = std::move(query->plan),
@@ -171,6 +175,14 @@ Result<bool> StatementBinder::ScanCommonTable(Scope& scope, const ast::Qualified
     if (entry == owner->common_tables.end()) continue;
     if (entry->state == State::kUnbound) RETURN_IF_ERROR(BindCommonTable(*owner, *entry, true));
     if (entry->state != State::kBound) RETURN_IF_ERROR(CheckSelfReference(*entry));
+    has_read_working_table_ |= entry->state != State::kBound || entry->reads_working_table;
+    if (entry->reads_working_table && (subquery_depth_ != entry->subquery_depth ||
+                                       current_common_table_ != entry->enclosing_query)) {
+      return MakeError(sql_state::kFeatureNotSupported,
+                       "reading WITH query \"{}\", which has a recursive reference, in a subquery "
+                       "is not supported",
+                       name.name);
+    }
     RETURN_IF_ERROR(CheckDepth(entry->height));  // The planner may inline it here.
     const ast::Modification* modification = entry->definition->query->GetModification();
     if (modification != nullptr && modification->returning.empty()) {

@@ -113,7 +113,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ColumnReference&
 ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
   Expressions fields;
   std::vector<std::string> names;
-  for (const NamedExpression& column : range.columns) {
+  for (const NamedExpression& column : range.row_fields ? *range.row_fields : range.columns) {
     RecordUse(column.expression, position_);
     fields.push_back(column.expression);
     names.push_back(column.name);
@@ -351,8 +351,14 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ArrayConstructor
 }
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::RowConstructor& node) {
+  ASSIGN_OR_RETURN(Expressions fields, BindExpandedList(scope, node.fields));
+  return MakeRow(std::move(fields));
+}
+
+Result<StatementBinder::Expressions> StatementBinder::BindExpandedList(
+    Scope& scope, const ast::ExpressionList& list) {
   Expressions fields;
-  for (const ast::ExpressionPointer& field : node.fields) {
+  for (const ast::ExpressionPointer& field : list) {
     const auto* reference = field->GetIf<ast::ColumnReference>();
     if (reference == nullptr || !reference->is_star) {
       ASSIGN_OR_RETURN(fields.emplace_back(), BindExpression(scope, *field));
@@ -361,8 +367,9 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::RowConstructor& 
     NamedExpressions columns;
     RETURN_IF_ERROR(ExpandStar(scope, *reference, field->position, columns));
     for (NamedExpression& column : columns) fields.push_back(std::move(column.expression));
+    RETURN_IF_ERROR(CheckOutputCount(fields.size()));
   }
-  return MakeRow(std::move(fields));
+  return fields;
 }
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Subscript& node) {

@@ -111,6 +111,11 @@ Status StatementBinder::BindRelation(Scope& scope, const ast::QualifiedName& nam
         ViewReference{name.position, relation.GetId(), alias.name.empty() ? name.name : ""},
         scan->columns);
   }
+  const auto is_dropped = [](const NamedExpression& column) { return column.name.empty(); };
+  std::optional<NamedExpressions> row_fields;
+  if (reference != nullptr || !alias.column_names.empty()) {
+    std::erase_if(row_fields.emplace(scan->columns), is_dropped);
+  }
   if (reference != nullptr) {
     scan->columns.resize(std::min(scan->columns.size(), reference->column_names.size()));
     for (size_t index = 0; index < scan->columns.size(); ++index) {
@@ -118,11 +123,12 @@ Status StatementBinder::BindRelation(Scope& scope, const ast::QualifiedName& nam
       scan->columns[index].name = reference->column_names[index];
     }
   }
-  std::erase_if(scan->columns, [](const NamedExpression& column) { return column.name.empty(); });
+  std::erase_if(scan->columns, is_dropped);
   scope.ranges.push_back({.name = name.name,
                           .schema_id = relation.GetOwnedObject().schema_id,
                           .written_schema = reference != nullptr ? name.schema : "",
                           .columns = std::move(scan->columns),
+                          .row_fields = std::move(row_fields),
                           .lock_info = std::move(scan->lock_info)});
   plan = std::move(scan->plan);
   return {};
@@ -185,7 +191,7 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
   // A role that owns objects cannot be dropped, so an unknown owner is the administrator.
   const std::string& owner = relation.GetOwnedObject().owner;
   const AccessContext owner_access{access_->search_path, owner,
-                                   catalog_.FindRole(owner) == nullptr};
+                                   !checks_view_owners_ || catalog_.FindRole(owner) == nullptr};
   const ScopedValue access(access_, &owner_access);
   const ScopedValue current_view(current_view_, view);
   const ScopedValue recording(recorded_references_, nullptr);

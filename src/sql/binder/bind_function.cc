@@ -82,7 +82,7 @@ std::optional<Type> FindCastFunctionType(const ast::FunctionCall& node) {
 using ExpressionResult = Result<ExpressionPtr>;
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FunctionCall& node) {
-  const size_t first_reference = references_.size();
+  const BindingStart start{references_.size(), columns_.size()};
   ASSIGN_OR_RETURN(const Expressions arguments, BindArguments(scope, node));
   if (const auto type = FindCastFunctionType(node);
       type && !arguments[0]->type.Is(TypeId::kRecord) &&
@@ -95,7 +95,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FunctionCall& no
       std::max({scope.aggregates.size(), scope.window_calls.size(), scope.set_calls.size()})));
   if (node.window != nullptr) return BindWindowCall(scope, node, std::move(call));
   if (function.IsAggregate()) {
-    return BindAggregate(scope, node, std::move(call), arguments, first_reference);
+    return BindAggregate(scope, node, std::move(call), arguments, start);
   }
   if (function.IsSetReturning()) return AddSetCall(scope, std::move(call));
   return MakeCall(std::move(call.function), std::move(call.arguments));
@@ -162,7 +162,7 @@ Status StatementBinder::BindSortKeys(Scope& scope, const std::vector<ast::SortIt
 
 ExpressionResult StatementBinder::BindAggregate(Scope& scope, const ast::FunctionCall& node,
                                                 ResolvedCall call, const Expressions& arguments,
-                                                size_t first_reference) {
+                                                BindingStart start) {
   AggregateCall aggregate{.function = std::move(call.function),
                           .arguments = std::move(call.arguments),
                           .is_distinct = node.is_distinct};
@@ -183,47 +183,60 @@ ExpressionResult StatementBinder::BindAggregate(Scope& scope, const ast::Functio
     inputs.push_back(key.expression);
   }
   if (aggregate.filter != nullptr) inputs.push_back(aggregate.filter);
-  ASSIGN_OR_RETURN(Scope * owner, FindAggregateScope(scope, inputs));
-  // For the owner's grouping check, these uses are within an aggregate, not within a subquery.
-  for (size_t index = first_reference; index < references_.size(); ++index) {
-    references_[index].is_aggregated |= columns_[references_[index].column].level == owner->level;
-  }
+  ASSIGN_OR_RETURN(Scope * owner,
+                   AssignAggregateScope(scope, inputs, start, "aggregate functions"));
 
   for (const AggregateCall& other : owner->aggregates) {
     if (other.function == aggregate.function && other.is_distinct == aggregate.is_distinct &&
         AreEqual(other.arguments, aggregate.arguments) &&
         AreEqual(other.filter, aggregate.filter) && AreEqual(other.order, aggregate.order)) {
-      return MakeColumn(other.column, other.function.result_type);
+      return UseAggregate(other.column);
     }
   }
   ExpressionPtr result =
       AddColumn(*owner, node.name.name, aggregate.function.result_type, ColumnKind::kAggregate);
   aggregate.column = result->index;
   owner->aggregates.push_back(std::move(aggregate));
-  return result;
+  return UseAggregate(result->index);
 }
 
-Result<Scope*> StatementBinder::FindAggregateScope(Scope& scope, const Expressions& inputs) const {
+ExpressionPtr StatementBinder::UseAggregate(ColumnId column) {
+  references_.push_back({column, position_});
+  return statement_.MakeReference(column);
+}
+
+Result<Scope*> StatementBinder::AssignAggregateScope(Scope& scope, const Expressions& inputs,
+                                                     BindingStart start,
+                                                     std::string_view description) {
+  const std::span<ColumnUse> uses = std::span(references_).subspan(start.first_reference);
+  // Returns -1 for a column that a subquery of the inputs defines.
+  const auto get_level = [&](const ColumnUse& use) {
+    const ColumnInfo& info = columns_[use.column];
+    const bool is_outside = use.column < start.first_column || info.kind == ColumnKind::kAggregate;
+    return is_outside && info.level <= scope.level ? info.level : -1;
+  };
   int level = -1;
-  for (const ExpressionPtr& input : inputs) {
-    VisitExpression(*input, [&](const Expression& node) {
-      if (node.kind == ExpressionKind::kColumn) level = std::max(level, columns_[node.index].level);
-    });
-  }
+  for (const ColumnUse& use : uses) level = std::max(level, get_level(use));
   Scope* owner = &scope;
   while (level >= 0 && owner->level > level) owner = owner->parent;
-  for (const ExpressionPtr& input : inputs) {
-    if (ContainsKind(input, ColumnKind::kAggregate, owner->level)) {
-      return MakeError(sql_state::kGroupingError, "aggregate function calls cannot be nested");
+  for (ColumnUse& use : uses) {
+    if (get_level(use) != owner->level) continue;
+    if (columns_[use.column].kind == ColumnKind::kAggregate) {
+      return MakeErrorAt(use.position, sql_state::kGroupingError,
+                         "aggregate function calls cannot be nested");
     }
-    if (ContainsKind(input, ColumnKind::kWindow, owner->level)) {
+    // For the owner's grouping check, this use is within an aggregate, not within a subquery.
+    use.is_aggregated = true;
+  }
+  for (const ExpressionPtr& input : inputs) {
+    if (ContainsKind(input, ColumnKind::kWindow, scope.level)) {
       return MakeError(sql_state::kGroupingError,
                        "aggregate function calls cannot contain window function calls");
     }
-    RETURN_IF_ERROR(RejectSetCalls(*owner, input, "aggregate function calls"));
+    RETURN_IF_ERROR(RejectSetCalls(scope, input, "aggregate function calls"));
   }
   if (owner->clause.Allows(Clause::kAggregates)) return owner;
-  return MakeError(sql_state::kGroupingError, "aggregate functions are not allowed in {}",
+  return MakeError(sql_state::kGroupingError, "{} are not allowed in {}", description,
                    owner->clause.name);
 }
 

@@ -36,11 +36,33 @@ void CollectColumns(const ExpressionPtr& expression, HashSet<ColumnId>& columns)
   });
 }
 
+// An item of GROUP BY, and the first output that it denotes or equals.
+struct GroupingItem {
+  ExpressionPtr key;
+  size_t output_index = 0;  // The number of outputs if there is none.
+};
+
+// Two outputs with equal expressions are two keys if GROUP BY names both, because a grouping set
+// can have one without the other. Gives each later one an expression that equals no other.
+void SeparateEqualKeys(std::vector<GroupingItem>& items, NamedExpressions& outputs) {
+  for (GroupingItem& item : items) {
+    const auto precedes = [&](const GroupingItem& other) {
+      return other.output_index < item.output_index && AreEqual(other.key, item.key);
+    };
+    if (item.output_index == outputs.size() || std::ranges::none_of(items, precedes)) continue;
+    item.key = MakeExpression({.kind = ExpressionKind::kCoalesce,
+                               .index = static_cast<uint32_t>(item.output_index),
+                               .type = item.key->type,
+                               .arguments = {item.key}});
+    outputs[item.output_index].expression = item.key;
+  }
+}
+
 }  // namespace
 
 Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
                                     NamedExpressions& outputs, SelectClauses& clauses) {
-  std::vector<size_t> key_indexes;
+  std::vector<GroupingItem> items;
   const ScopedValue clause(scope.clause,
                            {"GROUP BY", Clause::kSubqueries | Clause::kSetReturningFunctions});
   for (const ast::ExpressionPointer& node : select.group_by) {
@@ -54,6 +76,15 @@ Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
                          "window functions are not allowed in GROUP BY");
     }
 
+    ASSIGN_OR_RETURN(const NamedExpression* named, FindOutput(scope, *node, outputs));
+    const auto output = std::ranges::find_if(outputs, [&](const NamedExpression& candidate) {
+      return named != nullptr ? &candidate == named : AreEqual(candidate.expression, key);
+    });
+    items.push_back({std::move(key), static_cast<size_t>(output - outputs.begin())});
+  }
+  if (!select.grouping_sets.empty()) SeparateEqualKeys(items, outputs);
+  std::vector<size_t> key_indexes;
+  for (const auto& [key, output_index] : items) {
     key_indexes.push_back(FindKey(clauses.group_keys, key));
     if (key_indexes.back() == clauses.group_keys.size()) clauses.group_keys.push_back(key);
   }
@@ -88,7 +119,10 @@ Status StatementBinder::AddGrouping(Scope& scope, SelectClauses& clauses, BoundQ
   AddSetCallsOfKeys(scope, clauses.group_keys, output.plan);
   Grouping grouping{.has_sets = !clauses.grouping_sets.empty()};
   for (const ExpressionPtr& key : clauses.group_keys) {
-    const bool is_plain = !grouping.has_sets && key->kind == ExpressionKind::kColumn &&
+    const bool is_in_every_set = std::ranges::all_of(
+        clauses.grouping_sets,
+        [&](const std::vector<bool>& set) -> bool { return set[grouping.aggregate.keys.size()]; });
+    const bool is_plain = is_in_every_set && key->kind == ExpressionKind::kColumn &&
                           ContainsKind(key, ColumnKind::kPlain, scope.level);
     const ColumnId id = is_plain ? key->index : AddColumn(scope, "?column?", key->type)->index;
     grouping.aggregate.keys.push_back({id, key});
@@ -170,9 +204,12 @@ Status StatementBinder::CheckGroupedColumn(const Scope& scope, Grouping& groupin
       grouping.key_columns.contains(column)) {
     return {};
   }
-  if (grouping.has_sets && is_in_subquery) {
+  const auto is_column = [&](const ComputedColumn& key) {
+    return key.expression->kind == ExpressionKind::kColumn && key.expression->index == column;
+  };
+  if (std::ranges::any_of(grouping.written_keys, is_column)) {
     return MakeError(sql_state::kFeatureNotSupported,
-                     "a correlated subquery above grouping sets is not supported");
+                     "a subquery that reads a key which some grouping sets omit is not supported");
   }
   if (IsFunctionallyDependent(scope, grouping.key_columns, column)) {
     grouping.aggregate.keys.push_back({column, statement_.MakeReference(column)});

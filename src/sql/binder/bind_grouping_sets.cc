@@ -22,34 +22,38 @@ ExpressionResult SelectBySet(const std::vector<GroupingSet>& sets, const Express
       MakeConstant(Value::FromArray(std::move(values)), Type::ArrayOf(type)), set_number);
 }
 
+bool KeepsColumnId(const ComputedColumn& key) {
+  return key.expression->kind == ExpressionKind::kColumn && key.expression->index == key.column;
+}
+
 bool IsEmptySet(const GroupingSet& set) { return std::ranges::count(set, true) == 0; }
 
 }  // namespace
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::GroupingMask& node) {
-  if (!scope.clause.Allows(Clause::kAggregates)) {
-    return MakeError(sql_state::kGroupingError, "grouping operations are not allowed in {}",
-                     scope.clause.name);
-  }
   if (node.keys.size() > kMaxMaskKeyCount) {
     return MakeError(sql_state::kProgramLimitExceeded, "GROUPING must have at most {} arguments",
                      kMaxMaskKeyCount);
   }
-  RETURN_IF_ERROR(CheckOutputCount(scope.grouping_masks.size()));
+  const BindingStart start{references_.size(), columns_.size()};
   ASSIGN_OR_RETURN(Expressions keys, BindList(scope, node.keys));
-  for (const PendingGroupingMask& other : scope.grouping_masks) {
-    if (AreEqual(other.keys, keys)) return MakeColumn(other.column, TypeId::kInt4);
+  ASSIGN_OR_RETURN(Scope * owner, AssignAggregateScope(scope, keys, start, "grouping operations"));
+  RETURN_IF_ERROR(CheckOutputCount(owner->grouping_masks.size()));
+  for (const PendingGroupingMask& other : owner->grouping_masks) {
+    if (AreEqual(other.keys, keys)) return UseAggregate(other.column);
   }
-  ExpressionPtr result = AddColumn(scope, "grouping", TypeId::kInt4, ColumnKind::kAggregate);
-  scope.grouping_masks.push_back({result->index, std::move(keys)});
-  return result;
+  const ColumnId result =
+      AddColumn(*owner, "grouping", TypeId::kInt4, ColumnKind::kAggregate)->index;
+  owner->grouping_masks.push_back({result, std::move(keys)});
+  return UseAggregate(result);
 }
 
 void StatementBinder::AddPartialAggregate(const Scope& scope, Aggregate& aggregate,
                                           PlanNode& plan) {
   Aggregate partial_step{.step = AggregateStep::kPartial};
   for (ComputedColumn& key : aggregate.keys) {
-    const ExpressionPtr column = AddColumn(scope, "key", key.expression->type);
+    const ExpressionPtr column =
+        KeepsColumnId(key) ? key.expression : AddColumn(scope, "key", key.expression->type);
     partial_step.keys.push_back({column->index, std::exchange(key.expression, column)});
   }
   for (AggregateCall& call : aggregate.calls) {
@@ -76,6 +80,7 @@ ExpressionResult StatementBinder::ExpandGroupingSets(Scope& scope, const SelectC
   // A volatile key has one value per input row.
   Project inputs;
   for (size_t index = 0; index < clauses.group_keys.size(); ++index) {
+    if (KeepsColumnId(aggregate.keys[index])) continue;  // It is in every set.
     ExpressionPtr& key = aggregate.keys[index].expression;
     if (key->Has(Expression::kVolatile)) key = AddProjection(scope, "?column?", key, inputs);
     ASSIGN_OR_RETURN(ExpressionPtr is_in_set,

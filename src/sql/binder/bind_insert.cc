@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/expression/evaluator.h"
+#include "sql/expression/implication.h"
 
 namespace snapshard::sql {
 namespace {
@@ -122,6 +124,16 @@ Status StatementBinder::BindInsertRows(Scope& scope, const ast::Insert& node,
   }
   for (const ColumnPosition position : positions.first(value_count)) {
     const ColumnDefinition& column = table.columns[position];
+    // CompleteRow() draws from a sequence after the other values have been converted, so that an
+    // invalid one leaves no gap.
+    const size_t index = source.columns.size();
+    const auto is_default = [&](const Expressions& cells) {
+      return cells[index] == column.default_value;
+    };
+    if (std::ranges::all_of(source.rows, is_default)) {
+      for (Expressions& cells : source.rows) cells.erase(cells.begin() + index);
+      continue;
+    }
     values[position] = AddColumn(scope, column.name, column.type);
     source.columns.push_back(values[position]->index);
   }
@@ -203,6 +215,7 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
         std::ranges::find(table.indexes, node.constraint_name, &IndexDefinition::name);
     if (index != table.indexes.end() && index->constraint != IndexConstraint::kNone &&
         index->state == BuildState::kValid) {
+      RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, table, kSelectPrivilege, "table"));
       return std::vector{index->id};
     }
     return MakeError(sql_state::kUndefinedObject,
@@ -240,8 +253,8 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
     }
     const bool is_predicate_implied =
         index.predicate == nullptr ||
-        IsSubset(SplitConjuncts(SubstituteColumns(index.predicate, columns)),
-                 SplitConjuncts(predicate));
+        ImpliesPredicate(SplitConjuncts(predicate ? FoldConstants(predicate) : nullptr),
+                         FoldConstants(SubstituteColumns(index.predicate, columns)));
     if (is_predicate_implied && IsSubset(keys, index_keys) && IsSubset(index_keys, keys)) {
       arbiters.push_back(index.id);
     }

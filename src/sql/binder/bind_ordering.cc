@@ -5,9 +5,6 @@
 #include "sql/binder/statement_binder.h"
 
 namespace snapshard::sql {
-namespace {
-
-// Returns the output that `key` denotes by its name or its number, or null.
 Result<NamedExpression*> FindOutput(const Scope& scope, const ast::Expression& key,
                                     NamedExpressions& outputs) {
   const std::string_view clause = scope.clause.name;
@@ -33,10 +30,12 @@ Result<NamedExpression*> FindOutput(const Scope& scope, const ast::Expression& k
     if (match != nullptr && !AreEqual(match->expression, output.expression)) {
       return MakeError(sql_state::kAmbiguousColumn, "{} \"{}\" is ambiguous", clause, name);
     }
-    match = &output;
+    if (match == nullptr) match = &output;
   }
   return match;
 }
+
+namespace {
 
 // The leading sort keys must be the DISTINCT ON keys, in any order. Those that ORDER BY omits are
 // appended to it.

@@ -111,8 +111,8 @@ Status StatementBinder::BindSelect(Scope& scope, const ast::Query& query, const 
   ASSIGN_OR_RETURN(
       clauses.having,
       BindCondition(scope, {"HAVING", Clause::kSubqueries | Clause::kAggregates}, select.having));
-  RETURN_IF_ERROR(BindOrderBy(scope, query, output.columns, clauses.order));
   RETURN_IF_ERROR(BindGroupBy(scope, select, output.columns, clauses));
+  RETURN_IF_ERROR(BindOrderBy(scope, query, output.columns, clauses.order));
   RETURN_IF_ERROR(BindDistinct(scope, select, output.columns, clauses));
   output.has_aggregates = !scope.aggregates.empty();
   output.lock_info.restriction = GetLockRestriction(scope, select);
@@ -122,8 +122,17 @@ Status StatementBinder::BindSelect(Scope& scope, const ast::Query& query, const 
     RETURN_IF_ERROR(AddGrouping(scope, clauses, output));
   }
   RETURN_IF_ERROR(AddWindowNodes(scope, output.plan));
+  // As in PostgreSQL, ORDER BY postpones the set-returning calls until after DISTINCT ON, unless a
+  // key needs one of them. `clauses.order` includes the DISTINCT ON keys.
+  const bool is_distinct_on = !select.distinct_on.empty();
+  const bool postpones_set_calls =
+      is_distinct_on && !query.order_by.empty() &&
+      std::ranges::none_of(clauses.order, [&](const SortKey& key) {
+        return ContainsKind(key.expression, ColumnKind::kSetCall, scope.level);
+      });
+  if (!postpones_set_calls) AddSetCallNodes(std::exchange(scope.set_calls, {}), output.plan);
+  AddSortAndDistinct(scope, clauses, is_distinct_on, output);
   AddSetCallNodes(std::move(scope.set_calls), output.plan);
-  AddSortAndDistinct(scope, clauses, !select.distinct_on.empty(), output);
   RETURN_IF_ERROR(AddLocking(scope, query, output));
   return AddLimit(scope, query, std::move(clauses.order), output.plan);
 }
@@ -133,11 +142,11 @@ Status StatementBinder::BindValues(Scope& scope, const ast::Values& values, Boun
   Values node;
   node.rows.reserve(values.rows.size());
   for (const ast::ExpressionList& row : values.rows) {
-    if (row.size() != values.rows.front().size()) {
+    ASSIGN_OR_RETURN(node.rows.emplace_back(), BindExpandedList(scope, row));
+    if (node.rows.back().size() != node.rows.front().size()) {
       return MakeErrorAt(row.front()->position, sql_state::kSyntaxError,
                          "VALUES lists must all be the same length");
     }
-    ASSIGN_OR_RETURN(node.rows.emplace_back(), BindList(scope, row));
   }
   RETURN_IF_ERROR(CheckOutputCount(node.rows.front().size()));
   Expressions cells(node.rows.size());

@@ -2,7 +2,7 @@
 
 #include "sql/binder/statement_binder.h"
 #include "sql/expression/evaluator.h"
-#include "sql/types/value_io.h"
+#include "sql/functions/range_bounds.h"
 
 namespace snapshard::sql {
 namespace {
@@ -46,7 +46,7 @@ std::optional<Type> GetRangeOffsetType(Type key_type) {
   if (key_type.Is(kFloat4) || key_type.Is(kFloat8)) return kFloat8;
   if (key_type.Is(kNumeric)) return kNumeric;
   if (key_type.Is(kDate) || key_type.Is(kTimestamp) || key_type.Is(kTimestampTz) ||
-      key_type.Is(kInterval)) {
+      key_type.Is(kTime) || key_type.Is(kInterval)) {
     return kInterval;
   }
   return std::nullopt;
@@ -55,14 +55,8 @@ std::optional<Type> GetRangeOffsetType(Type key_type) {
 // The plan holds only the sum of the key and the offset, so a constant offset is checked here.
 Status CheckRangeOffset(const ExpressionPtr& offset) {
   const ExpressionPtr folded = FoldConstants(offset);
-  if (folded->kind != ExpressionKind::kConstant) return {};
-  if (folded->value.IsNull()) {
-    return MakeError(sql_state::kNullValueNotAllowed, "frame offset must not be null");
-  }
-  ASSIGN_OR_RETURN(const Value zero, ParseText(offset->type, "0", {}));
-  if (CompareValues(folded->value, zero) >= 0) return {};
-  return MakeError(sql_state::kInvalidPrecedingOrFollowingSize,
-                   "invalid preceding or following size in window function");
+  if (folded->kind != ExpressionKind::kConstant || !folded->value.IsNull()) return {};
+  return MakeError(sql_state::kNullValueNotAllowed, "frame offset must not be null");
 }
 
 bool AreFramesEqual(const WindowFrame& left, const WindowFrame& right) {
@@ -161,13 +155,14 @@ Status StatementBinder::BindFrame(Scope& scope, const ast::WindowDefinition& def
     }
     ASSIGN_OR_RETURN(ExpressionPtr offset, BindInvariant(scope, "RANGE", *node->offset));
     ASSIGN_OR_RETURN(bound->offset, BindRangeBound(std::move(offset), output.order[0],
-                                                   bound->kind == FrameBoundKind::kPreceding));
+                                                   bound->kind == FrameBoundKind::kPreceding,
+                                                   bound == &frame.start));
   }
   return {};
 }
 
 ExpressionResult StatementBinder::BindRangeBound(ExpressionPtr offset, SortKey& key,
-                                                 bool is_preceding) {
+                                                 bool is_preceding, bool is_start) {
   const Type key_type = key.expression->type;
   const std::optional<Type> offset_type = GetRangeOffsetType(key_type);
   if (!offset_type ||
@@ -179,15 +174,16 @@ ExpressionResult StatementBinder::BindRangeBound(ExpressionPtr offset, SortKey& 
   }
   ASSIGN_OR_RETURN(offset, resolver_.Coerce(offset, *offset_type, CoercionContext::kImplicit));
   RETURN_IF_ERROR(CheckRangeOffset(offset));
-  ASSIGN_OR_RETURN(ExpressionPtr bound,
-                   resolver_.ResolveOperator(is_preceding == key.order.is_descending ? "+" : "-",
-                                             key.expression, std::move(offset)));
   // A date plus an interval is a timestamp, which does not compare with a date as it is.
   if (key_type.Is(TypeId::kDate)) {
-    ASSIGN_OR_RETURN(key.expression,
-                     resolver_.Coerce(key.expression, bound->type, CoercionContext::kImplicit));
+    ASSIGN_OR_RETURN(key.expression, resolver_.Coerce(key.expression, TypeId::kTimestamp,
+                                                      CoercionContext::kImplicit));
   }
-  return bound;
+  const bool is_descending = key.order.is_descending;
+  return resolver_.ResolveScalarCall(
+      kRangeBoundFunctionName,
+      {key.expression, std::move(offset), MakeBoolConstant(is_preceding != is_descending),
+       MakeBoolConstant(is_start != is_descending)});
 }
 
 Status StatementBinder::AddWindowNodes(Scope& scope, PlanNode& plan) {

@@ -117,6 +117,14 @@ Result<BoundView> StatementBinder::BindViewDefinition(const ast::CreateView& vie
   return result;
 }
 
+Status StatementBinder::CheckStoredView(const Relation& view) {
+  is_view_definition_ = true;
+  checks_view_owners_ = false;
+  Scope scope(nullptr);
+  BoundQuery query;
+  return ExpandView(scope, view, query);
+}
+
 Result<ExpressionPtr> StatementBinder::BindStandalone(const ast::Expression& expression,
                                                       Clause clause, const TableDefinition* table) {
   Scope scope(nullptr);
@@ -222,6 +230,10 @@ Result<BindResult> BindCopy(const ast::Copy& copy, const BindContext& context) {
 
 Result<BoundView> BindView(const ast::CreateView& view, const BindContext& context) {
   return StatementBinder(context).BindViewDefinition(view);
+}
+
+bool HasUngroupedColumn(const Relation& view, const BindContext& context) {
+  return StatementBinder(context).CheckStoredView(view).HasCode(sql_state::kGroupingError);
 }
 
 Result<std::vector<ExpressionPtr>> BindExecuteArguments(const ast::Execute& execute,

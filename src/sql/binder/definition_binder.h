@@ -54,5 +54,8 @@ struct BoundView {
 };
 
 Result<BoundView> BindView(const ast::CreateView& view, const BindContext& context);
+// Whether the query of `view` reads a column that its GROUP BY does not determine, as it does after
+// the removal of a primary key on which it relied.
+bool HasUngroupedColumn(const Relation& view, const BindContext& context);
 
 }  // namespace snapshard::sql

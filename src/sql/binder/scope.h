@@ -65,6 +65,9 @@ struct Range {
   ObjectId schema_id = 0;      // Set if the name may be qualified.
   std::string written_schema;  // Within a view: the qualifier, which may have been renamed since.
   NamedExpressions columns;
+  // For a table or a view, the fields of a whole-row reference: its current columns under their own
+  // names, whatever the column aliases are and whenever an enclosing view was created.
+  std::optional<NamedExpressions> row_fields;
   bool are_columns_visible = true;  // False for the inputs of a join, which need their name.
   bool is_scalar = false;           // A function of one column, which its bare name denotes.
   bool is_nullable = false;         // It is on the nullable side of an outer join.
@@ -81,7 +84,9 @@ struct CommonTableEntry {
   NamedExpressions columns;
   int height = 0;  // The nesting depth of its query.
   int self_reference_count = 0;
-  int subquery_depth = 0;  // Where it is defined.
+  int subquery_depth = 0;                             // Where it is defined.
+  const CommonTableEntry* enclosing_query = nullptr;  // The innermost one that may be recursive.
+  bool reads_working_table = false;                   // Of `enclosing_query`.
 };
 
 struct PendingWindowCall {
@@ -130,6 +135,10 @@ Result<const Range*> FindRange(const Scope& scope, const Catalog& catalog,
                                std::span<const std::string> names);
 // Fails with 42712 if a range from `first_new_index` on repeats the name of one before it.
 Status CheckRangeNames(std::span<const Range> ranges, size_t first_new_index);
+
+// Returns the output that `key`, an item of `scope.clause`, denotes by name or number, or null.
+Result<NamedExpression*> FindOutput(const Scope& scope, const ast::Expression& key,
+                                    NamedExpressions& outputs);
 
 // One row of no columns.
 inline PlanNode MakeSingleRow() { return {Values{.rows = {{}}}}; }

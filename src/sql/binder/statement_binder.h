@@ -21,6 +21,7 @@ class StatementBinder {
   Result<BindResult> BindStatement(const ast::Query& query);
   Result<BindResult> BindCopy(const ast::Copy& copy);
   Result<BoundView> BindViewDefinition(const ast::CreateView& view);
+  Status CheckStoredView(const Relation& view);
   // Column IDs are positions in `table`, which may be null.
   Result<ExpressionPtr> BindStandalone(const ast::Expression& expression, Clause clause,
                                        const TableDefinition* table);
@@ -46,6 +47,12 @@ class StatementBinder {
     ColumnId column = 0;
     ast::Position position = 0;
     bool is_aggregated = false;
+  };
+
+  // The sizes of `references_` and `columns_` before an expression was bound.
+  struct BindingStart {
+    size_t first_reference = 0;
+    size_t first_column = 0;
   };
 
   struct Grouping {
@@ -95,6 +102,8 @@ class StatementBinder {
   ExpressionResult BindBoolean(Scope& scope, const ast::Expression& expression,
                                std::string_view construct);
   Result<Expressions> BindList(Scope& scope, const ast::ExpressionList& list);
+  // As BindList(), but `name.*` stands for the columns of that range.
+  Result<Expressions> BindExpandedList(Scope& scope, const ast::ExpressionList& list);
   ExpressionResult Bind(Scope& scope, const ast::Literal& node);
   ExpressionResult Bind(Scope& scope, const ast::ColumnReference& node);
   ExpressionResult Bind(Scope& scope, const ast::Parameter& node);
@@ -138,9 +147,13 @@ class StatementBinder {
   Result<Expressions> BindArguments(Scope& scope, const ast::FunctionCall& node);
   Result<ResolvedCall> ResolveCall(const ast::FunctionCall& node, Expressions arguments);
   ExpressionResult BindAggregate(Scope& scope, const ast::FunctionCall& node, ResolvedCall call,
-                                 const Expressions& arguments, size_t first_reference);
-  // An aggregate belongs to the innermost level whose columns it reads.
-  Result<Scope*> FindAggregateScope(Scope& scope, const Expressions& inputs) const;
+                                 const Expressions& arguments, BindingStart start);
+  // An aggregate or a GROUPING call belongs to the innermost level whose columns its `inputs` read,
+  // directly or in a subquery. Returns that level, and marks those uses as aggregated.
+  Result<Scope*> AssignAggregateScope(Scope& scope, const Expressions& inputs, BindingStart start,
+                                      std::string_view description);
+  // Returns a reference to the result of an aggregate, and logs it.
+  ExpressionPtr UseAggregate(ColumnId column);
   ExpressionResult AddSetCall(Scope& scope, ResolvedCall call);
   Status BindSortKeys(Scope& scope, const std::vector<ast::SortItem>& items,
                       std::vector<SortKey>& keys);
@@ -153,7 +166,8 @@ class StatementBinder {
                     PendingWindowCall& output);
   Status BindFrame(Scope& scope, const ast::WindowDefinition& definition,
                    PendingWindowCall& output);
-  ExpressionResult BindRangeBound(ExpressionPtr offset, SortKey& key, bool is_preceding);
+  ExpressionResult BindRangeBound(ExpressionPtr offset, SortKey& key, bool is_preceding,
+                                  bool is_start);
   Status AddWindowNodes(Scope& scope, PlanNode& plan);
 
   // bind_from.cc
@@ -305,11 +319,13 @@ class StatementBinder {
   int depth_ = 0;
   int max_depth_ = 0;
   int subquery_depth_ = 0;
+  bool has_read_working_table_ = false;  // In the WITH query that is being bound.
   const CommonTableEntry* current_common_table_ = nullptr;
   std::string_view recursion_restriction_;  // "an outer join", if a self-reference is in one.
 
   const ViewDefinition* current_view_ = nullptr;
   int view_expansion_count_ = 0;
+  bool checks_view_owners_ = true;
   // For CREATE VIEW: its references, each with the IDs of the relation's columns.
   std::vector<std::pair<ViewReference, NamedExpressions>>* recorded_references_ = nullptr;
   bool is_view_definition_ = false;  // Also while the views that it reads are expanded.

@@ -181,7 +181,15 @@ Result<Value> GetCurrentValue(const FunctionCall& call) {
 }
 
 Result<Value> GetLastValue(const FunctionCall& call) {
-  const auto value = call.GetHost<CatalogHost>().GetSequenceState().GetLastValue();
+  auto& host = call.GetHost<CatalogHost>();
+  const ObjectId id = host.GetSequenceState().GetLastSequenceId();
+  const auto* sequence = host.GetCatalog().Find<SequenceDefinition>(id);
+  if (sequence != nullptr) {
+    RETURN_IF_ERROR(CheckPrivilege(host.GetCatalog(), host.GetAccessContext(), *sequence,
+                                   kUsagePrivilege | kSelectPrivilege, "sequence"));
+  }
+  const auto value =
+      sequence == nullptr ? std::nullopt : host.GetSequenceState().GetCurrentValue(id);
   if (value) return Value::FromInteger(*value);
   return MakeError(sql_state::kObjectNotInPrerequisiteState,
                    "lastval is not yet defined in this session");

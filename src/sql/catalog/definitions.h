@@ -127,10 +127,12 @@ struct IndexDefinition {
   BuildState state = BuildState::kValid;
   TransactionId builder_id = kInvalidTransactionId;
   std::string comment;
+  std::string constraint_comment;
 
   SNAPSHARD_FIELDS(id, name, storage_id, keys, included_columns, predicate, is_unique,
                    is_nulls_not_distinct, is_clustered, is_global, constraint, constraint_id, state,
                    builder_id, comment)
+  SNAPSHARD_ADDED_FIELDS(constraint_comment)
 };
 
 struct CheckDefinition {
@@ -169,6 +171,15 @@ struct ForeignKeyDefinition {
                    referenced_index_id, is_match_full, on_update, on_delete, state, builder_id,
                    comment)
 };
+
+// A primary key or a unique constraint has a comment apart from that of its index.
+auto& GetConstraintComment(auto& constraint) {
+  if constexpr (requires { constraint.constraint_comment; }) {
+    return constraint.constraint_comment;
+  } else {
+    return constraint.comment;
+  }
+}
 
 struct TableDefinition : OwnedObject {
   StorageId storage_id = 0;

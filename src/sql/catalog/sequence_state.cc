@@ -75,7 +75,8 @@ Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequ
   if (value.IsOk()) {
     block.next += step;
     ++block.statement_value_count;
-    last_value_ = current_values_[sequence.id] = *value;
+    last_sequence_id_ = sequence.id;
+    current_values_[sequence.id] = *value;
   }
   blocks_[sequence.counter_id] = block;
   co_return value;
@@ -119,7 +120,7 @@ Task<> SequenceState::FinishStatement() {
 void SequenceState::Discard() {
   blocks_.clear();
   current_values_.clear();
-  last_value_.reset();
+  last_sequence_id_ = 0;
 }
 
 }  // namespace snapshard::sql

@@ -28,7 +28,8 @@ class SequenceState {
   // GetLastSequenceValue(), over all sessions.
   Task<Result<std::optional<int64_t>>> ReadLastValue(const SequenceDefinition& sequence);
   std::optional<int64_t> GetCurrentValue(ObjectId sequence_id) const;
-  std::optional<int64_t> GetLastValue() const { return last_value_; }
+  // The sequence from which a value was drawn last, or 0.
+  ObjectId GetLastSequenceId() const { return last_sequence_id_; }
 
   // The session awaits FinishStatement() after any statement for which this is true.
   bool NeedsFinishStatement() const { return has_drawn_value_; }
@@ -49,7 +50,7 @@ class SequenceState {
   TransactionService& service_;
   std::map<ObjectId, Block> blocks_;            // By counter ID.
   std::map<ObjectId, int64_t> current_values_;  // By sequence ID.
-  std::optional<int64_t> last_value_;
+  ObjectId last_sequence_id_ = 0;
   bool has_drawn_value_ = false;
 };
 

@@ -17,22 +17,32 @@ constexpr int kMaxRewriteAttemptCount = 3;
 
 using CatalogPointer = std::shared_ptr<const Catalog>;
 
-// Whether the statement only adds indexes and constraints.
+bool AddsConstraint(const ast::Ddl& statement, ast::Constraint::Kind kind) {
+  const auto* alter = std::get_if<ast::AlterTable>(&statement.node);
+  return alter != nullptr && std::ranges::any_of(alter->actions, [&](const auto& action) {
+           return std::ranges::count(action.constraints, kind, &ast::Constraint::kind) > 0;
+         });
+}
+
+bool AddsPrimaryKey(const ast::Ddl& statement) {
+  return AddsConstraint(statement, ast::Constraint::Kind::kPrimaryKey);
+}
+
+// Whether the statement only adds indexes and constraints, none of which needs another to be built.
 bool CanRunOnline(const ast::Ddl& statement) {
   using enum ast::AlterTableAction::Kind;
   const auto* alter = std::get_if<ast::AlterTable>(&statement.node);
   if (alter == nullptr) return std::holds_alternative<ast::CreateIndex>(statement.node);
-  return std::ranges::all_of(alter->actions, [](const ast::AlterTableAction& action) {
-    return action.kind == kSetNotNull || action.kind == kAddConstraint;
+  const bool adds_key =
+      AddsPrimaryKey(statement) || AddsConstraint(statement, ast::Constraint::Kind::kUnique);
+  const auto may_reference_new_key = [&](const ast::Constraint& constraint) {
+    return adds_key && constraint.referenced_table.name == alter->name.name;
+  };
+  return std::ranges::all_of(alter->actions, [&](const ast::AlterTableAction& action) {
+    return action.kind == kSetNotNull ||
+           (action.kind == kAddConstraint &&
+            std::ranges::none_of(action.constraints, may_reference_new_key));
   });
-}
-
-bool AddsPrimaryKey(const ast::Ddl& statement) {
-  const auto* alter = std::get_if<ast::AlterTable>(&statement.node);
-  return alter != nullptr && std::ranges::any_of(alter->actions, [](const auto& action) {
-           return std::ranges::count(action.constraints, ast::Constraint::Kind::kPrimaryKey,
-                                     &ast::Constraint::kind) > 0;
-         });
 }
 
 const SequenceDefinition* FindAlteredSequence(const ast::Ddl& statement, const Catalog& catalog,

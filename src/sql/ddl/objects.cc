@@ -4,6 +4,7 @@
 
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
+#include "sql/functions/missing_names.h"
 
 namespace snapshard::sql {
 namespace {
@@ -151,7 +152,10 @@ Status DdlEditor::RenameColumn(const Relation& relation, const ast::Rename& stat
     Store(definition.id, definition);
     return {};
   };
-  if (relation.IsTable()) return rename(*relation.table);
+  if (relation.IsTable()) {
+    RETURN_IF_ERROR(CheckNotSystemColumn(statement.new_name));
+    return rename(*relation.table);
+  }
   if (relation.view != nullptr) return rename(*relation.view);
   return MakeError(sql_state::kWrongObjectType, "cannot rename columns of relation \"{}\"",
                    relation.GetName());
@@ -233,7 +237,7 @@ Status DdlEditor::Apply(const ast::Comment& statement) {
     if (!HasConstraint(table, object.member))
       return MakeMissingConstraintError(table, object.member);
     VisitConstraints(table, [&](auto& member) {
-      if (member.name == object.member) member.comment = statement.text;
+      if (member.name == object.member) GetConstraintComment(member) = statement.text;
     });
   }
   StoreTable(std::move(table));

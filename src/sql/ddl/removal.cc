@@ -284,7 +284,14 @@ Status DdlEditor::DropConstraint(ObjectId table_id, const ast::AlterTableAction&
     StoreTable(std::move(table));
     return {};
   }
-  RemoveIndex(std::ranges::find_if(table.indexes, is_named)->id);
+  const auto index = std::ranges::find_if(table.indexes, is_named);
+  RemoveIndex(index->id);
+  if (index->constraint == IndexConstraint::kPrimaryKey) {
+    for (const ObjectId view_id : ListDependentViews(table_id)) {
+      const Relation view = catalog_->FindRelation(view_id);
+      if (view.Exists() && HasUngroupedColumn(view, GetBindContext())) RemoveDependent(view_id);
+    }
+  }
   return CheckDependents(fmt::format("constraint {} on table {}", action.name, table.name),
                          action.is_cascade);
 }

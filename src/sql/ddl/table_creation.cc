@@ -4,6 +4,7 @@
 
 #include "sql/catalog/format.h"
 #include "sql/ddl/ddl_editor.h"
+#include "sql/functions/missing_names.h"
 
 namespace snapshard::sql {
 namespace {
@@ -39,6 +40,7 @@ Status DdlEditor::CheckColumnType(const std::string& name, Type type) {
 }
 
 Status DdlEditor::AppendColumn(TableDefinition& table, const std::string& name, Type type) {
+  RETURN_IF_ERROR(CheckNotSystemColumn(name));
   if (table.FindColumn(name)) {
     return MakeError(sql_state::kDuplicateColumn, "column \"{}\" specified more than once", name);
   }

@@ -60,6 +60,7 @@ Status DdlEditor::CopyMembers(const ast::TableLike& like, const TableDefinition&
     index.name = ChooseIndexName(*catalog_->GetTable(table_id), index);
     if (index.constraint != IndexConstraint::kNone) index.constraint_id = AllocateId();
     if (!like.includes_comments) index.comment.clear();
+    index.constraint_comment.clear();
     AddIndex(CopyTable(table_id), std::move(index));
   }
   for (ColumnPosition position = 0; position < columns.size() && like.includes_identity;

@@ -83,6 +83,12 @@ class TableDumper {
     AddComment("INDEX",
                FormatQualifiedName(catalog_, {.schema_id = table_.schema_id, .name = index.name}),
                index.comment, statements_.after_data);
+    AddConstraintComment(index);
+  }
+
+  void AddConstraintComment(const auto& constraint) {
+    AddComment("CONSTRAINT", QuoteIdentifier(constraint.name) + " ON " + name_,
+               GetConstraintComment(constraint), statements_.after_data);
   }
 
   std::string FormatConstraint(const auto& constraint) const {
@@ -94,8 +100,7 @@ class TableDumper {
     if (constraint.state == BuildState::kBuilding) return;
     (constraint.state == BuildState::kValid ? statements_if_valid : statements_.after_data)
         .push_back(fmt::format("ALTER TABLE {} ADD {}", name_, FormatConstraint(constraint)));
-    AddComment("CONSTRAINT", QuoteIdentifier(constraint.name) + " ON " + name_, constraint.comment,
-               statements_.after_data);
+    AddConstraintComment(constraint);
   }
 
   std::string FormatDistribution() const {

@@ -280,7 +280,11 @@ struct LockKey {
   std::string table_name;
   bool yields_missing_rows = false;  // Yields only the rows that are missing instead.
   bool is_conflict_target = false;   // Fails with 21000 if the current command wrote the row.
-  SNAPSHARD_FIELDS(key, mode, policy, columns, table_name, yields_missing_rows, is_conflict_target)
+  // The conflict action reads a WITH query that writes. That failure is then 0A000, because
+  // PostgreSQL would run the query later and skip the row.
+  bool reads_modifying_query = false;
+  SNAPSHARD_FIELDS(key, mode, policy, columns, table_name, yields_missing_rows, is_conflict_target,
+                   reads_modifying_query)
 };
 
 // Locks the key that a new row has in a unique index. Adds the row key and the distribution value

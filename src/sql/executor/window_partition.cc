@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/functions/range_bounds.h"
+
 namespace snapshard::sql {
 namespace {
 
@@ -46,14 +48,7 @@ Result<size_t> WindowEvaluator::FindBound(const physical::Window::Bound& bound, 
       return MakeError(sql_state::kNullValueNotAllowed, "frame {} offset must not be null", side);
     }
     const int direction = bound.kind == FrameBoundKind::kPreceding ? -1 : 1;
-    if (is_range) {
-      const OrderedPosition& key = window_.order[0];
-      if (direction * CompareValues(offset, current.values[key.position], key.order) < 0) {
-        return MakeError(sql_state::kInvalidPrecedingOrFollowingSize,
-                         "invalid preceding or following size in window function");
-      }
-      return FindRangeBound(offset, is_end);
-    }
+    if (is_range) return FindRangeBound(offset, is_end);
     if (offset.AsInteger() < 0) {
       return MakeError(sql_state::kInvalidPrecedingOrFollowingSize,
                        "frame {} offset must not be negative", side);
@@ -73,7 +68,7 @@ Result<size_t> WindowEvaluator::FindRangeBound(const Value& limit, bool is_end) 
     if (group_index == partition_.group_starts.size()) return false;
     ASSIGN_OR_RETURN(const RowView row,
                      partition_.rows.GetRow(partition_.GetGroupStart(group_index)));
-    return CompareValues(row[key.position], limit, key.order) < (is_end ? 1 : 0);
+    return CompareWithRangeBound(row[key.position], limit, key.order) < (is_end ? 1 : 0);
   };
   // Adding months to a timestamp can move it back by part of a day.
   for (; group > 0; --group) {

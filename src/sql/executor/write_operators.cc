@@ -147,6 +147,11 @@ class LockKeyOperator final : public PerRowOperator<physical::LockKey> {
     if (!locked.IsOk()) co_return locked.GetStatus();
     if (locked->is_skipped) co_return false;
     if (operation_.is_conflict_target && locked->is_written_by_current_command) {
+      if (operation_.reads_modifying_query) {
+        co_return MakeError(sql_state::kFeatureNotSupported,
+                            "ON CONFLICT DO UPDATE of a row that the statement has already written "
+                            "is not supported when the update reads a data-modifying WITH query");
+      }
       Error error = MakeError(sql_state::kCardinalityViolation,
                               "ON CONFLICT DO UPDATE command cannot affect row a second time");
       error.hint =

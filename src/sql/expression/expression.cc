@@ -23,6 +23,15 @@ unsigned GetOwnProperties(const Expression& node) {
   unsigned properties = 0;
   if (function->volatility != Volatility::kImmutable) properties |= Expression::kUsesSettings;
   if (function->volatility == Volatility::kVolatile) properties |= Expression::kVolatile;
+  const auto has_stable_text = [](Type type) {
+    const std::optional<Cast> cast = FindCast(type, TypeId::kText);
+    return cast && cast->function != nullptr &&
+           cast->function->volatility != Volatility::kImmutable;
+  };
+  if (function->converts_arguments_to_text &&
+      std::ranges::any_of(node.function.argument_types, has_stable_text)) {
+    properties |= Expression::kUsesSettings;
+  }
   if (function->is_coordinator_only) properties |= Expression::kCoordinatorOnly;
   if (std::holds_alternative<AsyncFunction>(function->implementation)) {
     properties |= Expression::kAsync | Expression::kCoordinatorOnly;

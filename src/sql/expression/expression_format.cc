@@ -64,6 +64,13 @@ bool IsLetComparison(const Expression& node, Comparison comparison) {
   return left->kind == kLetValue;
 }
 
+// Whether `cast` is the conversion that a comparison implies, which a written cast does not equal.
+bool IsComparedDate(const Expression& cast) {
+  const FunctionDefinition* function = cast.function.definition;
+  return function != nullptr && (function->name == kDateAsTimestampFunctionName ||
+                                 function->name == kDateAsTimestampTzFunctionName);
+}
+
 bool IsCondition(const Expression& case_node, size_t index) {
   return index % 2 == 0 && index + 1 < case_node.arguments.size();
 }
@@ -170,6 +177,7 @@ class Formatter {
       case kLetValue:
         return "VALUE";
       case kCast:
+        if (IsComparedDate(node)) return arguments[0];
         return fmt::format("({})::{}", arguments[0], node.type.ToSql());
       case kRowComparison:
         return FormatRowComparison(name, arguments);

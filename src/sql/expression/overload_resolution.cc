@@ -220,7 +220,7 @@ Result<BoundFunction> SelectOperator(std::string_view name, Types operand_types)
   if (IsByteaLike(name, operand_types)) {
     return MakeError(sql_state::kFeatureNotSupported, "LIKE on type bytea is not supported");
   }
-  if (IsMissingOperator(name))
+  if (IsMissingOperator(name, operand_types))
     return MakeError(sql_state::kFeatureNotSupported, "operator {} is not supported", name);
   std::vector<std::string> words = GetTypeNames(operand_types);
   words.emplace(words.end() - 1, name);

@@ -54,6 +54,17 @@ Status CheckComparable(Type type) {
                    type.GetElementType().ToString());
 }
 
+// A date compares with a timestamp even if no timestamp can represent it. `converted` is an operand
+// of a comparison, whose type was `written_type` before its implicit conversion.
+ExpressionPtr ReplaceDateConversion(Type written_type, const ExpressionPtr& converted) {
+  if (!written_type.Is(TypeId::kDate) || converted->type.Is(TypeId::kDate)) return converted;
+  Expression cast = *converted;
+  cast.function.definition =
+      FindOverloads(cast.type.Is(TypeId::kTimestamp) ? kDateAsTimestampFunctionName
+                                                     : kDateAsTimestampTzFunctionName)[0];
+  return MakeExpression(std::move(cast));
+}
+
 // Returns the operands of the comparison that ResolveOperator() built.
 Result<std::vector<ExpressionPtr>> GetComparedOperands(const Expression& comparison) {
   if (comparison.kind == kComparison) return comparison.arguments;
@@ -133,11 +144,13 @@ Result<ExpressionPtr> ExpressionResolver::ResolveOperator(std::string_view name,
   }
   std::vector<ExpressionPtr> operands = {std::move(right)};
   if (left != nullptr) operands.insert(operands.begin(), std::move(left));
-  ASSIGN_OR_RETURN(BoundFunction function, SelectOperator(name, GetTypes(operands)));
+  const std::vector<Type> types = GetTypes(operands);
+  ASSIGN_OR_RETURN(BoundFunction function, SelectOperator(name, types));
   ASSIGN_OR_RETURN(ResolvedCall call, CoerceArguments(std::move(function), std::move(operands)));
   if (!comparison) return MakeCall(std::move(call.function), std::move(call.arguments));
   RETURN_IF_ERROR(CheckComparable(call.arguments[0]->type));
-  return MakeComparison(*comparison, call.arguments[0], call.arguments[1]);
+  return MakeComparison(*comparison, ReplaceDateConversion(types[0], call.arguments[0]),
+                        ReplaceDateConversion(types[1], call.arguments[1]));
 }
 
 Result<ExpressionPtr> ExpressionResolver::ResolveRowComparison(Comparison comparison,
@@ -179,11 +192,12 @@ Result<ExpressionPtr> ExpressionResolver::ResolveQuantified(std::string_view nam
   ASSIGN_OR_RETURN(left, CoerceArgument(left, function.argument_types[0]));
   ASSIGN_OR_RETURN(array, CoerceArgument(array, Type::ArrayOf(function.argument_types[1])));
   const std::optional<Comparison> comparison = FindComparison(name);
-  return CheckDepth(MakeExpression({.kind = is_all ? kAll : kAny,
-                                    .comparison = comparison.value_or(Comparison::kEqual),
-                                    .type = TypeId::kBool,
-                                    .arguments = {std::move(left), std::move(array)},
-                                    .function = comparison ? BoundFunction() : function}));
+  return CheckDepth(MakeExpression(
+      {.kind = is_all ? kAll : kAny,
+       .comparison = comparison.value_or(Comparison::kEqual),
+       .type = TypeId::kBool,
+       .arguments = {ReplaceDateConversion(operand_types[0], left), std::move(array)},
+       .function = comparison ? BoundFunction() : function}));
 }
 
 Result<ExpressionPtr> ExpressionResolver::ResolveIn(ExpressionPtr left,
@@ -299,6 +313,11 @@ Result<ExpressionPtr> ExpressionResolver::ResolveArray(std::vector<ExpressionPtr
 Result<ExpressionPtr> ExpressionResolver::ResolveSubscript(ExpressionPtr container,
                                                            ExpressionPtr subscript) {
   if (container->type.Is(TypeId::kJsonb)) {
+    if (!CanCoerce(subscript->type, TypeId::kInt4, kImplicit) &&
+        !CanCoerce(subscript->type, TypeId::kText, kImplicit)) {
+      return MakeError(sql_state::kDatatypeMismatch, "subscript type {} is not supported",
+                       subscript->type.WithoutModifier().ToString());
+    }
     ASSIGN_OR_RETURN(subscript, Coerce(std::move(subscript), TypeId::kText, kAssignment));
     return ResolveScalarCall("jsonb_extract_path", {container, subscript});
   }

@@ -5,6 +5,7 @@
 #include "sql/functions/casts.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/numeric_math.h"
+#include "sql/functions/numeric_variance.h"
 #include "sql/types/comparison.h"
 #include "sql/types/datetime.h"
 
@@ -258,39 +259,13 @@ struct FloatVariance : FloatMoments {
 };
 
 template <int kCorrection, bool kIsDeviation>
-struct NumericVariance {
-  Status Add(const Value& value) {
-    const Numeric number =
-        value.GetKind() == ValueKind::kInteger ? Numeric(value.AsInteger()) : value.AsNumeric();
-    ASSIGN_OR_RETURN(const Value square, ToValue(number.Multiply(number)));
-    RETURN_IF_ERROR(values.Add(value));
-    return squares.Add(square);
-  }
-
-  Status Merge(const NumericVariance& other) {
-    RETURN_IF_ERROR(values.Merge(other.values));
-    return squares.Merge(other.squares);
-  }
-
+struct NumericVariance : ExactMoments {
   Result<Value> GetResult() const {
-    const Int128 count = values.GetCount();
-    if (count <= kCorrection) return Value();
-    ASSIGN_OR_RETURN(const Numeric sum, values.GetTotal());
-    ASSIGN_OR_RETURN(const Numeric squared_sum, sum.Multiply(sum));
-    ASSIGN_OR_RETURN(Numeric numerator, squares.GetTotal());
-    ASSIGN_OR_RETURN(numerator, numerator.Multiply(Numeric(count)));
-    ASSIGN_OR_RETURN(numerator, numerator.Subtract(squared_sum));
-    if (numerator.IsFinite() && numerator.GetSign() <= 0) return ToValue(Numeric());
-    ASSIGN_OR_RETURN(const Numeric variance,
-                     numerator.Divide(Numeric(count * (count - kCorrection))));
+    if (GetCount() <= kCorrection) return Value();
+    ASSIGN_OR_RETURN(const Numeric variance, GetVariance(kCorrection));
     if (!kIsDeviation || !variance.IsFinite()) return ToValue(variance);
     return ToValue(ComputeSquareRootToScale(variance, variance.GetScale()));
   }
-
-  ExactSum values;
-  ExactSum squares;
-
-  SNAPSHARD_FIELDS(values, squares)
 };
 
 template <int kCorrection, bool kIsDeviation>

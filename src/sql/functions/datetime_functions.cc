@@ -140,6 +140,10 @@ Result<int64_t> BuildTimestampInZone(int64_t year, int64_t month, int64_t day, i
   ASSIGN_OR_RETURN(const int64_t local_time,
                    BuildTimestamp(year, month, day, hour, minute, second));
   if (!zone_name) return ConvertFromLocalTime(local_time, settings.time_zone);
+  if (!zone_name->empty() && IsDigit(zone_name->front())) {
+    return MakeError(sql_state::kInvalidParameterValue,
+                     "numeric time zone \"{}\" must start with a sign", *zone_name);
+  }
   // As in timestamp input, a numeric offset is east of UTC.
   std::string text = FormatValue(kTimestamp, Value::FromInteger(local_time));
   if (zone_name->starts_with('+') || zone_name->starts_with('-')) {
@@ -176,7 +180,10 @@ Result<int64_t> FindTimeBin(Interval stride, int64_t timestamp, int64_t origin) 
   }
   const Int128 width = GetIntervalSpan(stride);
   if (width <= 0) return MakeRangeError("stride must be greater than zero");
-  const Int128 remainder = (Int128{timestamp} - origin) % width;
+  const Int128 distance = Int128{timestamp} - origin;
+  if (std::max({width, distance, -distance}) > INT64_MAX)
+    return MakeRangeError("interval out of range");
+  const Int128 remainder = distance % width;
   return MakeTimestamp(timestamp - remainder - (remainder < 0 ? width : 0));
 }
 

@@ -1,5 +1,6 @@
 // to_date and to_timestamp with a template.
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include <charconv>
@@ -15,7 +16,40 @@ using enum TypeId;
 using enum TemplateField;
 
 bool IsSeparator(char byte) {
-  return byte >= ' ' && byte < 0x7f && !IsLetter(byte) && !IsDigit(byte);
+  return IsSpace(byte) || (byte > ' ' && byte < 0x7f && !IsLetter(byte) && !IsDigit(byte));
+}
+
+bool StartsWithDigit(const TemplateItem& item) {
+  if (item.field == kLiteral) return IsDigit(item.text[0]);
+  return item.field < kMeridiem || item.field == kZoneMinute;
+}
+
+enum class Calendar : uint8_t { kAny, kGregorian, kIsoWeeks };
+
+Calendar GetCalendar(TemplateField field) {
+  switch (field) {
+    case kYear:
+    case kMonth:
+    case kMonthName:
+    case kDayOfYear:
+    case kDayOfMonth:
+    case kWeekday:
+      return Calendar::kGregorian;
+    case kIsoYear:
+    case kIsoDayOfYear:
+    case kIsoWeek:
+    case kIsoWeekday:
+      return Calendar::kIsoWeeks;
+    default:
+      return Calendar::kAny;
+  }
+}
+
+// Returns the field under which the value of `field` is stored.
+TemplateField GetStoredField(TemplateField field) {
+  if (field == kHour12) return kHour24;
+  if (field == kIsoYear) return kYear;
+  return field == kIsoDayOfYear ? kDayOfYear : field;
 }
 
 // Chooses the year nearest to 2020 that ends in `digits`.
@@ -34,45 +68,51 @@ class DatetimeScanner {
     const std::vector<TemplateItem> items = ParseDatetimeTemplate(template_text);
     for (size_t index = 0; index < items.size() && !rest_.empty(); ++index) {
       const TemplateItem& item = items[index];
+      if (!item.is_exact && (index == 0 || item.field != kLiteral)) SkipSpaces();
       if (item.field == kLiteral) {
-        SkipLiteral(item.text[0]);
+        SkipLiteral(item);
         continue;
       }
+      RETURN_IF_ERROR(SelectCalendar(GetCalendar(item.field)));
       // A number has a fixed width only if digits follow it directly.
-      const TemplateItem* next = index + 1 < items.size() ? &items[index + 1] : nullptr;
-      const bool is_before_digits =
-          next != nullptr &&
-          (next->field == kLiteral ? IsDigit(next->text[0]) : next->field < kMeridiem);
-      ConsumeWhile(rest_, IsSpace);
+      const bool is_before_digits = index + 1 < items.size() && StartsWithDigit(items[index + 1]);
       RETURN_IF_ERROR(
           ScanField(item, is_before_digits && !item.is_unpadded && item.ordinal_suffix.empty()));
       rest_.remove_prefix(TakeCharacters(rest_, item.ordinal_suffix.size()).size());
-      ConsumeWhile(rest_, IsSpace);
+      extra_skipped_count_ = 0;
+      if (!item.is_exact) SkipSpaces();
     }
     return {};
   }
 
   Result<int64_t> GetDate() const {
-    if (Has(kJulianDay)) return MakeDate(Get(kJulianDay) - kJulianDayOfOrigin);
-    if (Has(kIsoYear)) {
-      return MakeDate(GetStartOfIsoWeek({Get(kIsoYear), Get(kIsoWeek, 1)}) +
-                      Get(kIsoDayOfYear, Get(kIsoWeekday, 1)) - 1);
+    CivilDate civil{.year = Get(kEra) == 1 ? -Get(kYear) : Get(kYear)};
+    if (civil.year < 0) ++civil.year;
+    if (Get(kJulianDay) != 0) civil = ToCivilDate(Get(kJulianDay) - kJulianDayOfOrigin);
+    if (Get(kIsoWeek) != 0) {
+      const int64_t weekday = Get(kWeekday, 2);  // 1 is Sunday.
+      civil = ToCivilDate(GetStartOfIsoWeek({civil.year, Get(kIsoWeek)}) +
+                          (weekday > 1 ? weekday - 2 : 6));
     }
-    int64_t year = Get(kEra) == 1 ? -Get(kYear) : Get(kYear);
-    if (year < 0) ++year;
-    if (Has(kDayOfYear)) {
-      const int64_t date = FromCivilDate({year, 1, Get(kDayOfYear)});
-      return ToCivilDate(date).year == year ? MakeDate(date) : MakeRangeError();
-    }
-    const CivilDate civil{year, Get(kMonth) == 0 ? 1 : Get(kMonth),
-                          Get(kDayOfMonth) == 0 ? 1 : Get(kDayOfMonth)};
-    return IsValidDate(civil) ? MakeDate(FromCivilDate(civil)) : MakeRangeError();
+    civil.month = Get(kMonth, civil.month);
+    civil.day = Get(kDayOfMonth, civil.day);
+    if (Get(kDayOfYear) != 0 && (civil.month <= 1 || civil.day <= 1))
+      RETURN_IF_ERROR(ApplyDayOfYear(civil));
+    // As in PostgreSQL, a day past the end of a month carries over if the input has no year.
+    const bool has_year = Get(kYear) != 0 || Get(kJulianDay) != 0;
+    const bool is_valid =
+        has_year ? IsValidDate(civil)
+                 : IsValidDate({.month = civil.month}) && IsValidDate({.day = civil.day});
+    return is_valid ? MakeDate(FromCivilDate(civil)) : MakeRangeError();
   }
+
+  // The precision that FF1 to FF6 give the result.
+  int32_t GetPrecision() const { return precision_; }
 
   Result<int64_t> GetTime() const {
     const int64_t second_of_day = Get(kSecondOfDay);
-    int64_t hour = Get(kHour24, Get(kHour12, second_of_day / 3600));
-    if (Has(kHour12) || Has(kMeridiem)) {
+    int64_t hour = Get(kHour24, second_of_day / 3600);
+    if (is_12_hour_clock_) {
       if (hour < 1 || hour > 12) {
         return MakeError(sql_state::kInvalidDatetimeFormat,
                          "hour \"{}\" is invalid for the 12-hour clock", hour);
@@ -81,15 +121,16 @@ class DatetimeScanner {
     }
     const int64_t minute = Get(kMinute, second_of_day / 60 % 60);
     const int64_t second = Get(kSecond, second_of_day % 60);
-    if (std::min({hour, minute, second, Get(kFraction)}) < 0 || hour > 23 || minute > 59 ||
-        second > 59 || Get(kFraction) >= kMicrosecondsPerSecond) {
+    const int64_t fraction = milliseconds_ * 1000 + Get(kFraction);
+    if (std::min({hour, minute, second, fraction}) < 0 || hour > 23 || minute > 59 || second > 59 ||
+        fraction >= kMicrosecondsPerSecond) {
       return MakeRangeError();
     }
-    return ((hour * 60 + minute) * 60 + second) * kMicrosecondsPerSecond + Get(kFraction);
+    return ((hour * 60 + minute) * 60 + second) * kMicrosecondsPerSecond + fraction;
   }
 
   Result<TimeZone> GetZone(TimeZone default_zone) const {
-    if (!Has(kZoneHour) && !Has(kZoneMinute)) return default_zone;
+    if (zone_sign_ == 0) return default_zone;
     if (Get(kZoneHour) < 0 || Get(kZoneHour) > 15 || Get(kZoneMinute) < 0 ||
         Get(kZoneMinute) > 59) {
       return MakeError(sql_state::kInvalidTimeZoneDisplacementValue,
@@ -99,10 +140,34 @@ class DatetimeScanner {
   }
 
  private:
+  // A field that is zero counts as absent.
   int64_t Get(TemplateField field, int64_t default_value = 0) const {
-    return fields_[static_cast<int>(field)].value_or(default_value);
+    const int64_t value = fields_[static_cast<int>(field)];
+    return value == 0 ? default_value : value;
   }
-  bool Has(TemplateField field) const { return fields_[static_cast<int>(field)].has_value(); }
+
+  Status SelectCalendar(Calendar calendar) {
+    if (calendar_ == Calendar::kAny) calendar_ = calendar;
+    if (calendar == Calendar::kAny || calendar == calendar_) return {};
+    return MakeError(sql_state::kInvalidDatetimeFormat,
+                     "a template must not mix Gregorian and ISO week date fields");
+  }
+
+  Status ApplyDayOfYear(CivilDate& civil) const {
+    if (civil.year == 0 && Get(kEra) == 0) {
+      return MakeError(sql_state::kInvalidDatetimeFormat,
+                       "cannot calculate day of year without year information");
+    }
+    if (calendar_ == Calendar::kIsoWeeks) {
+      civil = ToCivilDate(GetStartOfIsoWeek({civil.year, 1}) + Get(kDayOfYear) - 1);
+      return {};
+    }
+    const CivilDate counted = ToCivilDate(FromCivilDate({civil.year, 1, Get(kDayOfYear)}));
+    if (counted.year != civil.year) return MakeRangeError();
+    if (civil.month <= 1) civil.month = counted.month;
+    if (civil.day <= 1) civil.day = counted.day;
+    return {};
+  }
 
   Error MakeRangeError() const {
     return MakeError(sql_state::kDatetimeFieldOverflow,
@@ -114,15 +179,27 @@ class DatetimeScanner {
                      TakeCharacters(rest_, item.text.size()), item.text);
   }
 
-  // A separator matches any one separator or none, and any other character matches anything.
-  void SkipLiteral(char literal) {
-    if (IsSeparator(literal) && !IsSeparator(rest_[0])) return;
-    if (!IsSeparator(literal) && rest_.begin() != text_.begin() && rest_.begin()[-1] == ' ') return;
-    ConsumeCharacter(rest_);
+  void SkipSpaces() { extra_skipped_count_ += std::ssize(ConsumeWhile(rest_, IsSpace)); }
+
+  // A separator matches any one separator or none. Any other character matches a space that was
+  // already skipped, or else any character.
+  void SkipLiteral(const TemplateItem& item) {
+    if (rest_.empty()) return;
+    const bool is_separator = !item.is_quoted && IsSeparator(item.text[0]);
+    if (item.is_exact || (is_separator ? IsSeparator(rest_[0]) : extra_skipped_count_ <= 0)) {
+      ConsumeCharacter(rest_);
+    } else {
+      --extra_skipped_count_;
+    }
   }
 
   Status Store(TemplateField field, int64_t value) {
-    if (std::exchange(fields_[static_cast<int>(field)], value).value_or(value) == value) return {};
+    return Store(fields_[static_cast<int>(GetStoredField(field))], value);
+  }
+
+  Status Store(int64_t& field, int64_t value) const {
+    const int64_t previous_value = std::exchange(field, value);
+    if (previous_value == 0 || previous_value == value) return {};
     return MakeError(sql_state::kInvalidDatetimeFormat, "conflicting values for a field in \"{}\"",
                      text_);
   }
@@ -140,24 +217,40 @@ class DatetimeScanner {
   }
 
   Status ScanNumber(const TemplateItem& item, bool has_fixed_width) {
-    const std::string_view digits =
-        has_fixed_width && item.width > 0 ? rest_.substr(0, item.width) : rest_;
+    const size_t space_count = ConsumeWhile(rest_, IsSpace).size();
+    int width = item.width;
+    if (item.field == kSecondOfDay || item.field == kJulianDay)
+      width = static_cast<int>(item.text.size());
+    if (item.field == kZoneHour || item.field == kZoneMinute) width = 2;
+    const std::string_view digits = has_fixed_width ? rest_.substr(0, width) : rest_;
+    const bool has_plus = digits.size() > 1 && digits[0] == '+' && IsDigit(digits[1]);
     int32_t number = 0;
-    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
+    const auto [end, error] =
+        std::from_chars(digits.begin() + (has_plus ? 1 : 0), digits.end(), number);
     if (error == std::errc::result_out_of_range) return MakeRangeError();
-    const int size = static_cast<int>(end - digits.begin());
-    if (error != std::errc() || (has_fixed_width && size < item.width)) return MakeValueError(item);
+    int size = static_cast<int>(end - digits.begin());
+    if (error != std::errc() || (has_fixed_width && size < width)) return MakeValueError(item);
     rest_.remove_prefix(size);
-    if (item.field == kFraction) {
-      return Store(kFraction,
-                   number * static_cast<int64_t>(GetPowerOfTen(6 - std::min(size, item.width))));
-    }
+    size += static_cast<int>(space_count);
+    if (item.field == kIsoWeekday) return Store(kWeekday, number >= 7 ? 1 : number + 1);
+    if (item.field == kFraction) return StoreFraction(item, number, size);
     const bool is_partial_year =
         (item.field == kYear || item.field == kIsoYear) && item.width < 4 && size < 4;
-    return Store(item.field, is_partial_year ? CompleteYear(number) : number);
+    RETURN_IF_ERROR(Store(item.field, number));
+    if (is_partial_year) fields_[static_cast<int>(kYear)] = CompleteYear(number);
+    return {};
+  }
+
+  Status StoreFraction(const TemplateItem& item, int64_t number, int digit_count) {
+    const char initial = absl::ascii_toupper(item.text[0]);  // Of MS, US or FF.
+    if (initial == 'F') precision_ = item.width;
+    const int unit_digit_count = initial == 'M' ? 3 : 6;
+    number *= static_cast<int64_t>(GetPowerOfTen(std::max(unit_digit_count - digit_count, 0)));
+    return initial == 'M' ? Store(milliseconds_, number) : Store(kFraction, number);
   }
 
   Status ScanField(const TemplateItem& item, bool has_fixed_width) {
+    is_12_hour_clock_ |= item.field == kHour12 || item.field == kMeridiem;
     using Names = std::array<std::string_view, 2>;
     const bool has_periods = item.text.size() == 4;
     switch (item.field) {
@@ -169,12 +262,22 @@ class DatetimeScanner {
       case kMonthName:
         return ScanName(item, kMonth, kMonthNames, 1);
       case kWeekdayName:
-        return ScanName(item, kWeekday, kWeekdayNames, 1);
+        // PostgreSQL looks for a conflict before it makes the number 1-based.
+        RETURN_IF_ERROR(ScanName(item, kWeekday, kWeekdayNames, 0));
+        ++fields_[static_cast<int>(kWeekday)];
+        return {};
       case kZoneHour:
-        // A separator in the template may have consumed the sign.
-        if (ConsumeSign(rest_) || (rest_.begin() != text_.begin() && rest_.begin()[-1] == '-'))
-          zone_sign_ = -1;
-        return ScanNumber(item, false);
+        if (ConsumeByte(rest_, '+') || ConsumeByte(rest_, ' ')) {
+          zone_sign_ = 1;
+        } else {
+          // A surplus separator in the template may have consumed the sign.
+          const bool is_sign_skipped = extra_skipped_count_ > 0 && rest_.begin()[-1] == '-';
+          zone_sign_ = ConsumeByte(rest_, '-') || is_sign_skipped ? -1 : 1;
+        }
+        return ScanNumber(item, has_fixed_width);
+      case kZoneMinute:
+        if (zone_sign_ == 0) zone_sign_ = 1;
+        return ScanNumber(item, has_fixed_width);
       case kYearWithComma:
       case kCentury:
       case kWeekOfMonth:
@@ -191,8 +294,14 @@ class DatetimeScanner {
 
   std::string_view text_;
   std::string_view rest_;
-  std::array<std::optional<int64_t>, static_cast<int>(kZoneOffset) + 1> fields_;
-  int zone_sign_ = 1;
+  std::array<int64_t, static_cast<int>(kZoneOffset) + 1> fields_{};
+  int64_t milliseconds_ = 0;
+  int32_t precision_ = Type::kNoModifier;
+  int zone_sign_ = 0;  // 0 if the input has no zone.
+  bool is_12_hour_clock_ = false;
+  Calendar calendar_ = Calendar::kAny;
+  // Since the last field: the characters that were skipped, minus the literals of the template.
+  int64_t extra_skipped_count_ = 0;
 };
 
 Result<int64_t> ScanDate(std::string_view text, std::string_view template_text) {
@@ -202,15 +311,16 @@ Result<int64_t> ScanDate(std::string_view text, std::string_view template_text) 
   return scanner.GetDate();
 }
 
-Result<int64_t> ScanTimestamp(std::string_view text, std::string_view template_text,
-                              const SessionSettings& settings) {
+Result<Value> ScanTimestamp(std::string_view text, std::string_view template_text,
+                            const SessionSettings& settings) {
   DatetimeScanner scanner(text);
   RETURN_IF_ERROR(scanner.Scan(template_text));
   ASSIGN_OR_RETURN(const int64_t time, scanner.GetTime());
   ASSIGN_OR_RETURN(const Int128 date, scanner.GetDate());
   ASSIGN_OR_RETURN(const TimeZone zone, scanner.GetZone(settings.time_zone));
   ASSIGN_OR_RETURN(const int64_t local_time, MakeTimestamp(date * kMicrosecondsPerDay + time));
-  return ConvertFromLocalTime(local_time, zone);
+  ASSIGN_OR_RETURN(const int64_t instant, ConvertFromLocalTime(local_time, zone));
+  return ApplyModifier(Type(kTimestampTz, scanner.GetPrecision()), Value::FromInteger(instant));
 }
 
 }  // namespace

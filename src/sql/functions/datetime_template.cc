@@ -111,14 +111,18 @@ std::vector<TemplateItem> ParseDatetimeTemplate(std::string_view text) {
   std::vector<TemplateItem> items;
   items.reserve(std::min<size_t>(text.size(), 32));
   bool is_quoted = false;
+  bool is_exact = false;
   while (!text.empty()) {
-    if (TemplateItem item; !is_quoted && ParseField(text, item)) {
+    if (TemplateItem item{.is_exact = is_exact}; !is_quoted && ParseField(text, item)) {
       items.push_back(item);
     } else if (ConsumeByte(text, '"')) {
       is_quoted = !is_quoted;
-    } else if (!text.empty() && (is_quoted || ConsumePattern(text, "FX").empty())) {
+    } else if (!is_quoted && !ConsumePattern(text, "FX").empty()) {
+      is_exact = true;
+    } else if (!text.empty()) {
       if (text.size() > 1 && (is_quoted || text[1] == '"')) ConsumeByte(text, '\\');
-      items.push_back({.text = TakeCharacters(text, 1)});
+      items.push_back(
+          {.text = TakeCharacters(text, 1), .is_quoted = is_quoted, .is_exact = is_exact});
       ConsumeCharacter(text);
     }
   }

@@ -49,6 +49,8 @@ struct TemplateItem {
   std::string_view text;            // The literal character, or the pattern as it was spelled.
   bool is_unpadded = false;         // FM
   std::string_view ordinal_suffix;  // TH or th
+  bool is_quoted = false;
+  bool is_exact = false;  // It follows FX.
 };
 
 std::vector<TemplateItem> ParseDatetimeTemplate(std::string_view text);

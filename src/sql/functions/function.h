@@ -132,6 +132,8 @@ struct FunctionDefinition {
   // An ordered-set aggregate: the last argument is the WITHIN GROUP expression, the others are the
   // direct arguments, and the rows must be added to one accumulator in the WITHIN GROUP order.
   bool is_ordered_set = false;
+  // A call is only stable if the cast of one of its arguments to text is.
+  bool converts_arguments_to_text = false;
   // The OUT parameters of a set-returning function. If empty, it has one unnamed column of
   // result_type. With more than one, result_type is record.
   std::vector<OutputColumn> output_columns;

@@ -54,6 +54,7 @@ FunctionSet CreateBuiltinFunctions() {
                                 AddNumberFormatting,
                                 AddPatternFunctions,
                                 AddQuotingFunctions,
+                                AddRangeBounds,
                                 AddSeriesFunctions,
                                 AddStringFunctions}) {
     add_family(set);

@@ -124,6 +124,9 @@ class Overloads {
   Overloads& MarkVariadic() { return Set(&FunctionDefinition::is_variadic, true); }
   Overloads& MarkOrderedSet() { return Set(&FunctionDefinition::is_ordered_set, true); }
   Overloads& MarkStable() { return Set(&FunctionDefinition::volatility, Volatility::kStable); }
+  Overloads& MarkConvertingToText() {
+    return Set(&FunctionDefinition::converts_arguments_to_text, true);
+  }
   Overloads& MarkVolatile() { return Set(&FunctionDefinition::volatility, Volatility::kVolatile); }
   Overloads& SetColumns(const std::vector<OutputColumn>& columns) {
     return Set(&FunctionDefinition::output_columns, columns);
@@ -244,6 +247,7 @@ void AddMathFunctions(FunctionSet& set);
 void AddNumberFormatting(FunctionSet& set);
 void AddPatternFunctions(FunctionSet& set);
 void AddQuotingFunctions(FunctionSet& set);
+void AddRangeBounds(FunctionSet& set);
 void AddSeriesFunctions(FunctionSet& set);
 void AddStringFunctions(FunctionSet& set);
 

@@ -7,6 +7,7 @@
 #include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
 #include "sql/types/comparison.h"
+#include "sql/types/datetime.h"
 
 namespace snapshard::sql {
 namespace {
@@ -27,7 +28,36 @@ void AddComparisons(FunctionSet& set, Type left, Type right) {
   set.Add<Compare<std::greater_equal<>>>(">=", {left, right}, kBool);
 }
 
+int64_t ConvertComparedDate(int64_t date, TimeZone zone) {
+  Result<int64_t> timestamp = ConvertDateToTimestamp(date);
+  if (timestamp.IsOk()) timestamp = ConvertFromLocalTime(*timestamp, zone);
+  if (timestamp.IsOk()) return *timestamp;
+  return date < 0 ? INT64_MIN + 1 : INT64_MAX - 1;
+}
+
+// Returns the number of `thresholds`, which are ascending, that do not exceed `value`.
+Result<int64_t> FindThresholdBucket(const Value& value, const Array& thresholds) {
+  if (std::ranges::any_of(thresholds.elements, &Value::IsNull)) {
+    return MakeError(sql_state::kNullValueNotAllowed, "thresholds array must not contain NULLs");
+  }
+  return std::ranges::upper_bound(thresholds.elements, value, ValueLess()) -
+         thresholds.elements.begin();
+}
+
 void AddComparisonOperators(FunctionSet& set) {
+  // These compare bytewise, as the ordinary operators do.
+  for (const TypeId type : {kText, kBpchar}) {
+    set.Add<Compare<std::less<>>>("~<~", {type, type}, kBool);
+    set.Add<Compare<std::less_equal<>>>("~<=~", {type, type}, kBool);
+    set.Add<Compare<std::greater<>>>("~>~", {type, type}, kBool);
+    set.Add<Compare<std::greater_equal<>>>("~>=~", {type, type}, kBool);
+  }
+  set.Add(kDateAsTimestampFunctionName, {kDate}, kTimestamp,
+          [](int64_t date) { return ConvertComparedDate(date, {}); });
+  set.Add(kDateAsTimestampTzFunctionName, {kDate}, kTimestampTz,
+          [](int64_t date, const SessionSettings& settings) {
+            return ConvertComparedDate(date, settings.time_zone);
+          });
   using Family = std::vector<TypeId>;
   for (const Family& family :
        {Family{kInt2, kInt4, kInt8}, Family{kFloat4, kFloat8}, Family{kText, kName}}) {
@@ -130,6 +160,8 @@ void AddGeneralFunctions(FunctionSet& set) {
   AddSnapshotFunctions(set);
   set.Add<SelectExtreme<1>>("greatest", {kAnyElement}, kAnyElement).MarkVariadic().AcceptNulls();
   set.Add<SelectExtreme<-1>>("least", {kAnyElement}, kAnyElement).MarkVariadic().AcceptNulls();
+  set.Add<FindThresholdBucket>("width_bucket", {kAnyCompatible, Type::ArrayOf(kAnyCompatible)},
+                               kInt4);
   set.Add<CountArguments<true>>("num_nulls", {kAny}, kInt4).MarkVariadic().AcceptNulls();
   set.Add<CountArguments<false>>("num_nonnulls", {kAny}, kInt4).MarkVariadic().AcceptNulls();
   set.Add(kIdentityFunctionName, {kAnyElement}, kAnyElement,

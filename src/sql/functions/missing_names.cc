@@ -111,6 +111,34 @@ constexpr std::string_view kInformationSchemaNames =
     "triggered_update_columns triggers udt_privileges usage_privileges user_defined_types "
     "user_mapping_options user_mappings view_column_usage view_routine_usage view_table_usage ";
 
+constexpr const char* kVariableFamilies =
+    "(archive|autovacuum|bgwriter|checkpoint|cpu|debug|enable|geqo|hot_standby|jit|log|"
+    "max|min|parallel|recovery|ssl|syslog|tcp|trace|track|unix_socket|vacuum|wal)_.*";
+
+constexpr std::string_view kVariableNames =
+    "allow_in_place_tablespaces allow_system_table_mods authentication_timeout autovacuum "
+    "backend_flush_after backslash_quote backtrace_functions block_size bonjour bonjour_name "
+    "client_connection_check_interval cluster_name commit_delay commit_siblings "
+    "composite_type_mismatch compute_query_id config_file constraint_exclusion "
+    "cursor_tuple_fraction data_checksums data_directory data_directory_mode data_sync_retry "
+    "db_user_namespace default_statistics_target default_text_search_config "
+    "default_toast_compression dynamic_library_path dynamic_shared_memory_type "
+    "effective_io_concurrency event_source exit_on_error extension_destdir external_pid_file "
+    "force_parallel_mode from_collapse_limit fsync full_page_writes geqo gin_fuzzy_search_limit "
+    "gin_pending_list_limit hash_mem_multiplier hba_file hot_standby huge_page_size huge_pages "
+    "ident_file ignore_checksum_failure ignore_invalid_pages ignore_system_indexes "
+    "join_collapse_limit krb_caseins_users krb_server_keyfile listen_addresses "
+    "lo_compat_privileges local_preload_libraries logging_collector logical_decoding_work_mem "
+    "maintenance_io_concurrency old_snapshot_threshold output_plugin_libraries "
+    "password_encryption port post_auth_delay pre_auth_delay primary_conninfo primary_slot_name "
+    "promote_trigger_file recursive_worktable_factor remove_temp_files_after_crash "
+    "restart_after_crash restore_command restrict_nonsystem_relation_kind seed segment_size "
+    "seq_page_cost session_preload_libraries shared_buffers shared_memory_size "
+    "shared_memory_size_in_huge_pages shared_memory_type shared_preload_libraries ssl "
+    "stats_fetch_consistency superuser_reserved_connections synchronous_standby_names "
+    "temp_file_limit temp_tablespaces timezone_abbreviations update_process_title xmlbinary "
+    "zero_damaged_pages ";
+
 // Each word of `words` ends with a space.
 bool ContainsWord(std::string_view words, std::string_view word) {
   for (size_t end = 0; (end = words.find(' ')) != std::string_view::npos;
@@ -134,15 +162,31 @@ bool IsMissingFunction(std::string_view name, std::span<const Type> argument_typ
   });
 }
 
-bool IsMissingOperator(std::string_view name) { return ContainsWord("@? @@ ", name); }
+bool IsMissingOperator(std::string_view name, std::span<const Type> operand_types) {
+  if (operand_types.back().Is(kAclItem)) return ContainsWord("+ - = @> ", name);
+  if (operand_types.front().Is(kXid) && operand_types.back().Is(kInt4))
+    return ContainsWord("= <> ", name);
+  return ContainsWord("@? @@ ", name);
+}
 
 bool IsMissingSystemRelation(std::string_view schema, std::string_view name) {
   if (schema == "information_schema") return ContainsWord(kInformationSchemaNames, name);
   return (schema.empty() || schema == "pg_catalog") && ContainsWord(kCatalogRelationNames, name);
 }
 
+bool IsMissingVariable(std::string_view name) {
+  static const auto* const families = new RE2(kVariableFamilies);
+  return ContainsWord(kVariableNames, name) || RE2::FullMatch(std::string(name), *families);
+}
+
 bool IsSystemColumn(std::string_view name) {
   return ContainsWord("cmax cmin ctid tableoid xmax xmin ", name);
+}
+
+Status CheckNotSystemColumn(std::string_view name) {
+  if (!IsSystemColumn(name)) return {};
+  return MakeError(sql_state::kDuplicateColumn,
+                   "column name \"{}\" conflicts with a system column name", name);
 }
 
 }  // namespace snapshard::sql

@@ -1,6 +1,6 @@
 // to_char of numbers, and to_number, in the C locale.
 
-#include <absl/strings/match.h>
+#include <absl/strings/ascii.h>
 
 #include "sql/functions/function_set.h"
 
@@ -40,6 +40,9 @@ struct NumberTemplate {
   };
 
   bool Has(Symbol symbol) const { return (symbol_mask >> static_cast<int>(symbol) & 1) != 0; }
+  bool HasPositionedSign() const {
+    return Has(Symbol::kMinus) || Has(Symbol::kPlus) || Has(Symbol::kSign);
+  }
 
   std::vector<Item> items;
   uint32_t symbol_mask = 0;
@@ -51,12 +54,34 @@ struct NumberTemplate {
 NumberTemplate::Item ConsumeItem(std::string_view& text, bool is_quoted) {
   NumberTemplate::Item item{Symbol::kLiteral, TakeCharacters(text, 1)};
   for (const auto& [name, symbol] : kSymbols) {
-    if (is_quoted || !absl::StartsWithIgnoreCase({text.data(), text.size()}, name)) continue;
+    if (is_quoted || absl::ascii_toupper(text[0]) != name[0]) continue;
+    if (!text.starts_with(name) && !text.starts_with(absl::AsciiStrToLower(name))) continue;
     item = {symbol, name};
     break;
   }
   text.remove_prefix(item.text.size());
   return item;
+}
+
+// Whether `symbol` may follow the symbols of `format`.
+bool CanFollow(const NumberTemplate& format, Symbol symbol) {
+  const bool has_anchored_sign = format.Has(Symbol::kAnchoredSign);
+  switch (symbol) {
+    case Symbol::kDigit:
+      return !format.Has(Symbol::kBrackets);
+    case Symbol::kPoint:
+      return !format.Has(Symbol::kPoint);
+    case Symbol::kAnchoredSign:
+      return !has_anchored_sign && !format.HasPositionedSign() && !format.Has(Symbol::kBrackets);
+    case Symbol::kBrackets:
+      return !has_anchored_sign && !format.HasPositionedSign();
+    case Symbol::kMinus:
+    case Symbol::kPlus:
+    case Symbol::kSign:
+      return !has_anchored_sign;
+    default:
+      return true;
+  }
 }
 
 Result<NumberTemplate> ParseTemplate(std::string_view text) {
@@ -66,14 +91,15 @@ Result<NumberTemplate> ParseTemplate(std::string_view text) {
       is_quoted = !is_quoted;
       continue;
     }
+    if (text.size() > 1 && (is_quoted || text[1] == '"')) ConsumeByte(text, '\\');
     const NumberTemplate::Item item = ConsumeItem(text, is_quoted);
     if (item.symbol == Symbol::kUnsupported) {
       return MakeError(sql_state::kFeatureNotSupported, "number format \"{}\" is not supported",
                        item.text);
     }
-    if ((item.symbol == Symbol::kPoint || item.symbol == Symbol::kAnchoredSign) &&
-        result.Has(item.symbol)) {
-      return MakeError(sql_state::kSyntaxError, "cannot use \"{}\" twice", item.text);
+    if (!CanFollow(result, item.symbol)) {
+      return MakeError(sql_state::kSyntaxError,
+                       "number format \"{}\" conflicts with an earlier pattern", item.text);
     }
     if (item.symbol == Symbol::kDigit) {
       (result.Has(Symbol::kPoint) ? result.fraction_digits : result.integer_digits) += item.text;
@@ -89,29 +115,30 @@ Result<NumberTemplate> ParseTemplate(std::string_view text) {
 // Fills the positions of a template, which are its digits and its point, from left to right.
 class NumberFormatter {
  public:
-  NumberFormatter(const NumberTemplate& format, const Numeric& rounded)
+  // `number` has as many fractional digits as `format`, or is a word such as NaN.
+  NumberFormatter(const NumberTemplate& format, std::string_view number)
       : format_(format),
-        is_negative_(rounded.GetSign() < 0),
-        space_(format.Has(Symbol::kFillMode) ? "" : " ") {
+        is_negative_(ConsumeByte(number, '-')),
+        space_(format.Has(Symbol::kFillMode) ? "" : " "),
+        characters_(number) {
     const size_t integer_size = format.integer_digits.size();
-    std::string text = rounded.GetAbsolute().ToString();
-    if (format.Has(Symbol::kPoint) && format.fraction_digits.empty()) text.push_back('.');
-    const size_t digit_count = std::min(text.find('.'), text.size());
-    const size_t first_zero = format.integer_digits.find('0');
-    if (digit_count > integer_size || !rounded.IsFinite()) {
-      characters_ = std::string(integer_size, '#') + (format.Has(Symbol::kPoint) ? "." : "") +
-                    std::string(format.fraction_digits.size(), '#');
+    const size_t digit_count = std::min(number.find('.'), number.size());
+    if (digit_count > integer_size) {
+      characters_ =
+          std::string(integer_size, '#') + '.' + std::string(format.fraction_digits.size(), '#');
     } else {
-      characters_ = std::string(integer_size - digit_count, '0') + text;
-      begin_ = std::min(integer_size - digit_count, first_zero);
+      padding_size_ = integer_size - digit_count;
+      characters_.insert(0, padding_size_, '0');
     }
+    const size_t first_zero = format.integer_digits.find('0');
+    begin_ = std::min(padding_size_, first_zero);
     end_ = characters_.size();
     while (space_.empty() && end_ > integer_size + 1 && characters_[end_ - 1] == '0' &&
            format.fraction_digits[end_ - integer_size - 2] != '0') {
       --end_;
     }
     // A zero before the point is omitted if a fraction follows.
-    if (text[0] == '0' && integer_size > 0 && first_zero == std::string::npos &&
+    if (number[0] == '0' && integer_size > 0 && first_zero == std::string::npos &&
         end_ > integer_size + 1) {
       begin_ = integer_size;
     }
@@ -122,10 +149,11 @@ class NumberFormatter {
       switch (symbol) {
         case Symbol::kDigit:
         case Symbol::kPoint:
+          if (EndsOutput(text)) return std::move(output_);
           AppendPosition();
           break;
         case Symbol::kGroupSeparator:
-          output_ += position_ > begin_ ? "," : space_;
+          output_ += is_after_digit_ ? "," : space_;
           break;
         case Symbol::kCurrency:
           output_ += ' ';
@@ -155,25 +183,40 @@ class NumberFormatter {
     if (format_.Has(Symbol::kAnchoredSign)) {
       return is_trailing != format_.is_sign_trailing ? "" : is_negative_ ? "-" : "+";
     }
-    if (format_.Has(Symbol::kBrackets)) return !is_negative_ ? space_ : is_trailing ? ">" : "<";
-    if (is_trailing || format_.Has(Symbol::kMinus) || format_.Has(Symbol::kSign)) return "";
+    if (!is_trailing && (format_.Has(Symbol::kMinus) || format_.Has(Symbol::kSign))) return "";
+    if (format_.Has(Symbol::kBrackets)) {
+      if (is_negative_) return is_trailing ? ">" : "<";
+      return format_.HasPositionedSign() ? " " : space_;
+    }
+    if (is_trailing) return "";
     return is_negative_ ? "-" : space_;
+  }
+
+  // As in PostgreSQL, the output ends at the first position for which the number has no character,
+  // unless FM would omit a zero there.
+  bool EndsOutput(std::string_view pattern) const {
+    if (position_ < characters_.size()) return false;
+    return !space_.empty() || pattern == "0" || characters_.find('.') == std::string::npos;
   }
 
   void AppendPosition() {
     if (position_ == begin_) output_ += GetSign(/*is_trailing=*/false);
-    if (position_ < begin_) {
-      output_ += space_;
-    } else if (position_ < end_) {
-      output_ += characters_[position_];
-    }
-    if (++position_ == end_) output_ += GetSign(/*is_trailing=*/true);
+    const bool is_shown = position_ >= begin_ && position_ < end_;
+    if (position_ < begin_) output_ += space_;
+    if (is_shown) output_ += characters_[position_];
+    is_after_digit_ = is_shown && characters_[position_] != '.';
+    const size_t position_count = format_.integer_digits.size() + format_.fraction_digits.size() +
+                                  (format_.Has(Symbol::kPoint) ? 1 : 0);
+    if (++position_ == position_count && position_ <= characters_.size())
+      output_ += GetSign(/*is_trailing=*/true);
   }
 
   const NumberTemplate& format_;
   bool is_negative_;
   std::string_view space_;
   std::string characters_;  // One for each position. Those in [begin_, end_) are shown.
+  size_t padding_size_ = 0;
+  bool is_after_digit_ = false;
   size_t begin_ = 0;
   size_t end_ = 0;
   size_t position_ = 0;
@@ -184,50 +227,102 @@ Result<std::string> FormatNumber(const Numeric& number, std::string_view templat
   ASSIGN_OR_RETURN(const NumberTemplate format, ParseTemplate(template_text));
   if (format.fraction_digits.size() > Numeric::kMaxScale) return MakeNumericOverflowError();
   ASSIGN_OR_RETURN(const Numeric rounded, number.Round(format.fraction_digits.size()));
-  return NumberFormatter(format, rounded).Format();
+  return NumberFormatter(format, rounded.ToString()).Format();
 }
 
 // Rounds the binary value, and limits the fraction to the significant digits of the type.
 template <int kDigitCount>
 Result<std::string> FormatFloat(double value, std::string_view template_text) {
   ASSIGN_OR_RETURN(NumberTemplate format, ParseTemplate(template_text));
-  const int integer_size = static_cast<int>(fmt::format("{:.0f}", std::abs(value)).size());
+  const auto print = [](double number, size_t scale) {
+    return std::isfinite(number) ? fmt::format("{:.{}f}", number, scale)
+                                 : Numeric::FromDouble(number, 1).ToString();
+  };
+  const int integer_size = static_cast<int>(print(std::abs(value), 0).size());
   const size_t max_scale = std::max(kDigitCount - integer_size, 0);
+  if (max_scale > 0 && format.fraction_digits.find('0', max_scale) != std::string::npos) {
+    format.fraction_digits[max_scale - 1] = '0';  // FM keeps the zeros before the omitted 0.
+  }
   format.fraction_digits.resize(std::min(format.fraction_digits.size(), max_scale));
-  ASSIGN_OR_RETURN(const Numeric rounded,
-                   Numeric::Parse(fmt::format("{:.{}f}", value, format.fraction_digits.size())));
-  return NumberFormatter(format, rounded).Format();
+  return NumberFormatter(format, print(value, format.fraction_digits.size())).Format();
 }
 
 // Each position of the template consumes one character, which counts if it is a digit or a sign.
+class NumberScanner {
+ public:
+  NumberScanner(const NumberTemplate& format, std::string_view text)
+      : format_(format), rest_(text) {}
+
+  Result<Value> Scan() {
+    for (const NumberTemplate::Item& item : format_.items) {
+      if (!rest_.empty()) ScanItem(item.symbol);
+    }
+    ASSIGN_OR_RETURN(Value value, ParseText(kNumeric, sign_ + digits_, {}));
+    const Numeric number = value.AsNumeric();
+    if (number.GetSign() == 0 || number.GetExponent() < std::ssize(format_.integer_digits))
+      return value;
+    return MakeError(sql_state::kNumericValueOutOfRange, "numeric field overflow");
+  }
+
+ private:
+  void ScanItem(Symbol symbol) {
+    if (symbol == Symbol::kDigit || symbol == Symbol::kPoint) {
+      ScanPosition(symbol);
+    } else if (symbol == Symbol::kLiteral) {
+      ConsumeCharacter(rest_);
+    } else if (symbol == Symbol::kGroupSeparator) {
+      if (!format_.Has(Symbol::kFillMode)) ConsumeByte(rest_, ',');
+    } else if (symbol == Symbol::kCurrency) {
+      SkipText();
+    } else if (symbol == Symbol::kMinus || symbol == Symbol::kPlus || symbol == Symbol::kSign) {
+      if (!ScanSign(symbol == Symbol::kMinus ? "-" : symbol == Symbol::kPlus ? "+" : "+-"))
+        SkipText();
+    }
+  }
+
+  // Skips a character that cannot be a part of a number.
+  void SkipText() {
+    if (rest_.substr(0, 1).find_first_of("0123456789.,+-") != 0) ConsumeCharacter(rest_);
+  }
+
+  // Consumes one of `signs`, if it follows.
+  bool ScanSign(std::string_view signs) {
+    if (rest_.substr(0, 1).find_first_of(signs) != 0) return false;
+    sign_ = ConsumeCharacter(rest_) == '+' ? "+" : "-";
+    return true;
+  }
+
+  void ScanPosition(Symbol symbol) {
+    ConsumeByte(rest_, ' ');
+    if (sign_.empty() && digit_count_ == 0 && symbol == Symbol::kDigit)
+      ScanSign(format_.Has(Symbol::kBrackets) ? "+-<" : "+-");
+    if (rest_.empty()) return;
+    const bool is_digit = IsDigit(rest_[0]);
+    if (!is_digit && (rest_[0] != '.' || scale_ || !format_.Has(Symbol::kPoint))) {
+      const bool expects_sign = sign_.empty() && digit_count_ > 0 && format_.HasPositionedSign();
+      if (!expects_sign || !ScanSign("+-")) ConsumeCharacter(rest_);
+      return;
+    }
+    const auto character = static_cast<char>(ConsumeCharacter(rest_));
+    if (is_digit && scale_ == format_.fraction_digits.size()) return;
+    digits_ += character;
+    digit_count_ += is_digit ? 1 : 0;
+    if (scale_ || !is_digit) scale_ = is_digit ? *scale_ + 1 : 0;
+    if (sign_.empty() && digit_count_ > 0 && format_.Has(Symbol::kAnchoredSign)) ScanSign("+-");
+  }
+
+  const NumberTemplate& format_;
+  std::string_view rest_;
+  std::string sign_;
+  std::string digits_;  // With the point.
+  size_t digit_count_ = 0;
+  std::optional<size_t> scale_;  // Set once the point has been read.
+};
+
 Result<Value> ScanNumber(std::string_view text, std::string_view template_text) {
   if (template_text.empty()) return Value();
   ASSIGN_OR_RETURN(const NumberTemplate format, ParseTemplate(template_text));
-  std::string digits;
-  const bool is_negative =
-      text.find_first_of(format.Has(Symbol::kBrackets) ? "-<" : "-") != std::string_view::npos;
-  for (const auto& [symbol, item_text] : format.items) {
-    if (symbol == Symbol::kDigit || symbol == Symbol::kPoint) {
-      ConsumeByte(text, ' ');
-      if (digits.empty() && !ConsumeByte(text, '<')) ConsumeSign(text);
-      if (text.empty()) break;
-      const size_t point = digits.find('.');
-      const bool has_room =
-          point == std::string::npos || digits.size() - point <= format.fraction_digits.size();
-      if (IsDigit(text[0])
-              ? has_room
-              : text[0] == '.' && point == std::string::npos && format.Has(Symbol::kPoint)) {
-        digits.push_back(text[0]);
-      }
-      ConsumeCharacter(text);
-    } else if (symbol == Symbol::kGroupSeparator) {
-      ConsumeByte(text, ',');
-    } else if ((symbol == Symbol::kLiteral || symbol == Symbol::kCurrency) && !text.empty() &&
-               std::string_view("0123456789.,+-").find(text[0]) == std::string_view::npos) {
-      ConsumeCharacter(text);
-    }
-  }
-  return ParseText(kNumeric, (is_negative ? "-" : "") + digits, {});
+  return NumberScanner(format, text).Scan();
 }
 
 }  // namespace

@@ -90,18 +90,24 @@ int EstimateLogarithmExponent(const Numeric& number) {
   return static_cast<int>(std::log10(std::abs(EstimateLogarithm(number))));
 }
 
-// Computes base^exponent as e^(exponent * ln(base)). Requires: base > 0.
-Result<Numeric> ComputeInexactPower(const Numeric& base, const Numeric& exponent,
-                                    std::optional<int> fixed_scale) {
-  const double estimate =
-      base.Compare(Numeric(1)) == 0 ? 0 : EstimateLogarithm(base) * exponent.ToDouble();
-  if (estimate < -kMaxExponent) return Numeric(0, fixed_scale.value_or(Numeric::kMaxResultScale));
-  if (!(estimate <= kMaxExponent) || exponent.GetExponent() > Numeric::kMaxResultScale) {
-    return MakeNumericOverflowError();
+// Estimates ln(base^exponent), also if neither factor is in the range of a double.
+double EstimatePowerLogarithm(const Numeric& base, const Numeric& exponent) {
+  const Numeric excess = *base.Subtract(Numeric(1));
+  if (excess.GetSign() != 0 && excess.GetExponent() > -kGuardDigits) {
+    return EstimateLogarithm(base) * exponent.ToDouble();
   }
+  const Result<Numeric> product = excess.Multiply(exponent);
+  return product.IsOk() ? product->ToDouble() : HUGE_VAL * excess.GetSign() * exponent.GetSign();
+}
+
+// Computes base^exponent as e^(exponent * ln(base)). Requires: base > 0.
+Result<Numeric> ComputeInexactPower(const Numeric& base, const Numeric& exponent) {
+  const double estimate = EstimatePowerLogarithm(base, exponent);
+  if (estimate < -kMaxExponent) return Numeric(0, Numeric::kMaxResultScale);
+  if (estimate > kMaxExponent) return MakeNumericOverflowError();
   const int result_exponent = static_cast<int>(estimate * std::numbers::log10e);
-  const int scale = fixed_scale.value_or(
-      SelectScale(result_exponent, std::max(base.GetScale(), exponent.GetScale())));
+  const int scale = SelectScale(result_exponent, std::max(base.GetScale(), exponent.GetScale()));
+  if (estimate == 0 && base.Compare(Numeric(1)) == 0) return Numeric(1).Round(scale);
   const FixedPoint arithmetic(scale + kGuardDigits + std::max(result_exponent, 0) +
                               std::max(exponent.GetExponent(), 0));
   return arithmetic.Round(
@@ -109,12 +115,32 @@ Result<Numeric> ComputeInexactPower(const Numeric& base, const Numeric& exponent
       scale);
 }
 
+// Computes base^exponent by repeated squaring, with only the digits that the result needs.
+Result<Numeric> ComputeTruncatedPower(const Numeric& base, int64_t exponent, int scale) {
+  const double result_exponent =
+      EstimatePowerLogarithm(base, Numeric(exponent)) * std::numbers::log10e;
+  if (result_exponent < -scale - 1) return Numeric(0, scale);
+  if (result_exponent > Numeric::kMaxIntegerDigits + 1) return MakeNumericOverflowError();
+  const FixedPoint arithmetic(scale + 2 * kGuardDigits +
+                              std::max(static_cast<int>(result_exponent), 0));
+  const ArbitraryInteger& one = arithmetic.GetOne();
+  ArbitraryInteger factor =
+      exponent > 0 ? arithmetic.Multiply(one, base)
+                   : one * GetBigPowerOfTen(base.GetScale()) / base.GetCoefficient().value;
+  ArbitraryInteger product = one;
+  for (int64_t count = std::abs(exponent); count > 0; count /= 2) {
+    if (count % 2 == 1) product = product * factor / one;
+    if (count > 1) factor = factor * factor / one;
+  }
+  return arithmetic.Round(product, scale);
+}
+
 // Requires: base > 0.
 Result<Numeric> ComputePositivePower(const Numeric& base, const Numeric& exponent) {
   const std::optional<int64_t> integer =
       exponent.IsIntegral() ? exponent.ToInteger() : std::nullopt;
   if (!integer || *integer != static_cast<int32_t>(*integer)) {
-    return ComputeInexactPower(base, exponent, std::nullopt);
+    return ComputeInexactPower(base, exponent);
   }
   const int scale = SelectScale(0, base.GetScale());
   const Numeric trimmed = base.TrimScale();
@@ -122,7 +148,7 @@ Result<Numeric> ComputePositivePower(const Numeric& base, const Numeric& exponen
   const double digit_count = std::max<double>(
       EstimateLogarithm(trimmed) * std::numbers::log10e + trimmed.GetScale(), trimmed.GetScale());
   if (digit_count * static_cast<double>(count) > kMaxExactPowerDigits) {
-    return ComputeInexactPower(base, exponent, scale);
+    return ComputeTruncatedPower(base, *integer, scale);
   }
   ArbitraryInteger numerator = pow(trimmed.GetCoefficient().value, static_cast<unsigned>(count));
   ArbitraryInteger denominator = GetBigPowerOfTen(trimmed.GetScale() * count);
@@ -132,9 +158,19 @@ Result<Numeric> ComputePositivePower(const Numeric& base, const Numeric& exponen
                           scale);
 }
 
+bool IsEven(const Numeric& number) { return number.GetRemainder(Numeric(2))->GetSign() == 0; }
+
 // Follows the rules of IEEE 754, whose results here are 0, 1, an infinity or NaN.
 Numeric ComputeNonFinitePower(const Numeric& base, const Numeric& exponent) {
-  return Numeric::FromDouble(std::pow(base.ToDouble(), exponent.ToDouble()), 1);
+  // A finite operand may be out of the range of a double, so a small one of its class replaces it.
+  double reduced_base = base.ToDouble();
+  if (base.IsFinite()) {
+    reduced_base =
+        base.GetSign() * std::exp2(std::clamp(base.GetAbsolute().Compare(Numeric(1)), -1, 1));
+  }
+  double reduced_exponent = exponent.ToDouble();
+  if (exponent.IsFinite()) reduced_exponent = exponent.GetSign() * (IsEven(exponent) ? 2 : 1);
+  return Numeric::FromDouble(std::pow(reduced_base, reduced_exponent), 1);
 }
 
 }  // namespace
@@ -202,7 +238,11 @@ Result<Numeric> ComputeLogarithm(const Numeric& base, const Numeric& number) {
   if (!base.IsFinite()) return number.IsFinite() ? Numeric() : Numeric::MakeNaN();
   if (!number.IsFinite()) return number;
   const int base_exponent = EstimateLogarithmExponent(base);
-  if (base_exponent < -Numeric::kMaxResultScale) return MakeNumericOverflowError();
+  if (base_exponent < -Numeric::kMaxResultScale) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "a logarithm to a base within 1e-{} of 1 is not supported",
+                     Numeric::kMaxResultScale);
+  }
   const int scale = SelectScale(EstimateLogarithmExponent(number) - base_exponent,
                                 std::max(base.GetScale(), number.GetScale()));
   const FixedPoint arithmetic(scale + kGuardDigits + 2 * std::max(-base_exponent, 0));
@@ -222,7 +262,7 @@ Result<Numeric> ComputePower(const Numeric& base, const Numeric& exponent) {
         .Round(SelectScale(0, exponent.IsIntegral() ? base.GetScale() : 0));
   }
   ASSIGN_OR_RETURN(const Numeric power, ComputePositivePower(base.GetAbsolute(), exponent));
-  const bool is_negative = base.GetSign() < 0 && exponent.GetRemainder(Numeric(2))->GetSign() != 0;
+  const bool is_negative = base.GetSign() < 0 && !IsEven(exponent);
   return is_negative ? power.Negate() : power;
 }
 

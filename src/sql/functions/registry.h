@@ -23,6 +23,9 @@ void RegisterCast(CoercionContext context, FunctionDefinition definition);
 inline constexpr std::string_view kIdentityFunctionName = "(identity)";
 inline constexpr std::string_view kSubscriptFunctionName = "(subscript)";
 inline constexpr std::string_view kSliceFunctionName = "(slice)";
+// These convert a date for a comparison. One past the range of timestamps follows all finite ones.
+inline constexpr std::string_view kDateAsTimestampFunctionName = "(date as timestamp)";
+inline constexpr std::string_view kDateAsTimestampTzFunctionName = "(date as timestamptz)";
 
 std::vector<const FunctionDefinition*> FindOverloads(std::string_view name);
 const FunctionDefinition* FindFunctionById(uint32_t id);

@@ -57,8 +57,10 @@ Generator GenerateNumerics(const Value& start, const Value& stop,
   if (!start.AsNumeric().IsFinite() || !stop.AsNumeric().IsFinite() || !step.IsFinite()) {
     return MakeError(sql_state::kInvalidParameterValue, "start, stop and step must be finite");
   }
-  return MakeSeries(start, stop, step.GetSign(),
-                    [step](const Value& value) { return ToValue(value.AsNumeric().Add(step)); });
+  return MakeSeries(start, stop, step.GetSign(), [step](const Value& value) {
+    const Result<Numeric> next = value.AsNumeric().Add(step);
+    return next.IsOk() ? ToValue(next) : Value();
+  });
 }
 
 Generator GenerateTimestamps(const Value& start, const Value& stop, Interval step,

@@ -14,12 +14,6 @@ namespace {
 using enum TypeId;
 using std::string_view;
 
-locale_t GetUnicodeLocale() {
-  static const locale_t locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
-  CHECK(locale != nullptr);
-  return locale;
-}
-
 template <typename Function>
 std::string MapCharacters(string_view text, Function map) {
   std::string result;
@@ -215,8 +209,8 @@ void AddSequenceFunctions(FunctionSet& set) {
 }
 
 void AddConcatenations(FunctionSet& set) {
-  set.Add<ConcatenateAsText>("||", {kText, kAnyNonArray}, kText).MarkStable();
-  set.Add<ConcatenateAsText>("||", {kAnyNonArray, kText}, kText).MarkStable();
+  set.Add<ConcatenateAsText>("||", {kText, kAnyNonArray}, kText).MarkConvertingToText();
+  set.Add<ConcatenateAsText>("||", {kAnyNonArray, kText}, kText).MarkConvertingToText();
   set.Add("concat", {kAny}, kText,
           [](const FunctionCall& call) { return JoinArguments(call, 0, ""); })
       .MarkVariadic()
@@ -232,6 +226,12 @@ void AddConcatenations(FunctionSet& set) {
 }
 
 }  // namespace
+
+locale_t GetUnicodeLocale() {
+  static const locale_t locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  CHECK(locale != nullptr);
+  return locale;
+}
 
 std::string ConvertToLowercase(string_view text) { return MapCharacters(text, towlower_l); }
 

@@ -1,11 +1,15 @@
 #pragma once
 
+#include <clocale>
 #include <string>
 #include <string_view>
 
 #include "sql/functions/function.h"
 
 namespace snapshard::sql {
+
+// The locale that defines the case and the classes of characters.
+locale_t GetUnicodeLocale();
 
 // These map each character by itself, as the locale C.UTF-8 does.
 std::string ConvertToLowercase(std::string_view text);

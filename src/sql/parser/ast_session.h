@@ -85,6 +85,7 @@ struct DeclareCursor {
   std::string name;
   bool is_binary = false;
   bool is_scroll = false;
+  bool is_no_scroll = false;
   bool is_with_hold = false;
   StatementPointer statement;  // A Query.
 };

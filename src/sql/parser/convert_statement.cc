@@ -85,6 +85,7 @@ TreeConverter::StatementNode TreeConverter::ConvertStatement(const Node* node) {
       return ast::DeclareCursor{.name = raw.portalname,
                                 .is_binary = (raw.options & CURSOR_OPT_BINARY) != 0,
                                 .is_scroll = (raw.options & CURSOR_OPT_SCROLL) != 0,
+                                .is_no_scroll = (raw.options & CURSOR_OPT_NO_SCROLL) != 0,
                                 .is_with_hold = (raw.options & CURSOR_OPT_HOLD) != 0,
                                 .statement = ConvertInnerStatement(raw.query)};
     }

@@ -155,7 +155,7 @@ enum class FrameExclusion : uint8_t { kNone, kCurrentRow, kGroup, kTies };
 struct FrameBound {
   FrameBoundKind kind = FrameBoundKind::kCurrentRow;
   // For kPreceding and kFollowing. In kRows and kGroups, a bigint that is the same for all rows. In
-  // kRange, the current row's sort key plus or minus the offset, in the type of the sort key.
+  // kRange, the current row's sort key plus or minus the offset: see sql/functions/range_bounds.h.
   ExpressionPtr offset;
 
   SNAPSHARD_FIELDS(kind, offset)

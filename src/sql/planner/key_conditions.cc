@@ -170,29 +170,6 @@ class ConditionFinder {
   StatementAnalysis& analysis_;
 };
 
-bool Implies(const ExpressionPtr& conjunct, const ExpressionPtr& predicate) {
-  if (*conjunct == *predicate) return true;
-  if (conjunct->kind != kComparison) return false;
-  for (const size_t side : {0, 1}) {
-    const ExpressionPtr& key = conjunct->arguments[side];
-    const ExpressionPtr& value = conjunct->arguments[1 - side];
-    if (predicate->kind == kIsNotNull && !key->type.Is(TypeId::kRecord) &&
-        IsSameKey(key, predicate->arguments[0])) {
-      return true;
-    }
-    // Equal numbers or intervals can differ in a function's result, so only comparisons are tried.
-    if (conjunct->comparison != Comparison::kEqual || value->kind != kConstant ||
-        (predicate->kind != kComparison && predicate->kind != kAny && predicate->kind != kAll) ||
-        predicate->function.definition != nullptr || !IsSameKey(key, predicate->arguments[0])) {
-      continue;
-    }
-    const ExpressionPtr result =
-        FoldConstants(ReplaceArguments(predicate, {value, predicate->arguments[1]}));
-    if (result->kind == kConstant && result->value.IsTrue()) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 std::vector<KeyCondition> FindKeyConditions(const Conjuncts& conjuncts,
@@ -207,18 +184,6 @@ std::vector<KeyCondition> FindKeyConditions(const Conjuncts& conjuncts,
       added.conjunct_index = index;
   }
   return conditions;
-}
-
-bool ImpliesPredicate(const Conjuncts& conjuncts, const ExpressionPtr& predicate) {
-  return std::ranges::all_of(SplitConjuncts(predicate), [&](const ExpressionPtr& part) {
-    return std::ranges::any_of(conjuncts,
-                               [&](const auto& conjunct) { return Implies(conjunct, part); });
-  });
-}
-
-bool IsSameKey(const ExpressionPtr& left, const ExpressionPtr& right) {
-  const std::optional<ColumnId> column = GetColumn(left);
-  return column ? column == GetColumn(right) : *SkipRelabeling(left) == *SkipRelabeling(right);
 }
 
 }  // namespace snapshard::sql

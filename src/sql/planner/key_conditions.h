@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "sql/expression/implication.h"
 #include "sql/planner/analysis.h"
 
 namespace snapshard::sql {
@@ -20,11 +21,5 @@ struct KeyCondition {
 std::vector<KeyCondition> FindKeyConditions(const Conjuncts& conjuncts,
                                             const ColumnSet& table_columns,
                                             StatementAnalysis& analysis);
-
-// Whether `conjuncts` are known to imply `predicate`.
-bool ImpliesPredicate(const Conjuncts& conjuncts, const ExpressionPtr& predicate);
-
-// Structural equality, ignoring casts at the root that keep the key.
-bool IsSameKey(const ExpressionPtr& left, const ExpressionPtr& right);
 
 }  // namespace snapshard::sql

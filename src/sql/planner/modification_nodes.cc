@@ -222,7 +222,8 @@ class ConflictHandler {
                            .mode = LockMode::kNoKeyUpdate,
                            .columns = ColumnReader::ForTable(table_, ListAllPositions(table_)),
                            .table_name = table_.name,
-                           .is_conflict_target = true};
+                           .is_conflict_target = true,
+                           .reads_modifying_query = ReadsModifyingQuery()};
     RunOnGroups(
         builder_, plan, route, change_.is_update, ApplyKind::kLeft,
         [&](Subplan& row) { builder_.AddNode(row, std::move(lock), old_row.columns); },
@@ -236,6 +237,24 @@ class ConflictHandler {
     }
     builder_.AddProjection(plan, MakeNewValues(), nullptr);
     AddOldRowWrite(builder_, plan, change_, ApplyKind::kSemi);
+  }
+
+  bool ReadsModifyingQuery() const {
+    bool is_found = false;
+    const auto visit_node = [&](const PlanNode& node) {
+      const auto* scan = std::get_if<CommonTableScan>(&node.operation);
+      is_found |= scan != nullptr &&
+                  ModifiesTable(analysis_.GetStatement().common_tables[scan->index].plan);
+    };
+    const auto visit_part = [&](const Expression& part) {
+      if (part.kind != ExpressionKind::kColumn) return;
+      if (const Subquery* subquery = analysis_.FindSubquery(part.index))
+        VisitNodes(subquery->plan, visit_node);
+    };
+    VisitFields<ExpressionPtr>(conflict_, [&](const ExpressionPtr& expression) {
+      if (expression) VisitExpression(*expression, visit_part);
+    });
+    return is_found;
   }
 
   std::vector<ComputedColumn> MakeNewValues() const {

@@ -32,8 +32,13 @@ std::optional<uint32_t> FindPosition(std::span<const ColumnId> columns, ColumnId
 // Merges a projection into a single row of cheap values. Returns false if `node` is not one.
 bool MergeIntoValues(const physical::Project& project, PhysicalNode& node) {
   auto* values = std::get_if<physical::Values>(&node.operation);
-  const auto is_cheap = [](const ExpressionPtr& entry) {
-    return entry->depth <= 2 && !entry->Has(Expression::kVolatile | Expression::kAsync);
+  // A conversion of a parameter must fail before a default draws a value from a sequence.
+  const bool has_async_call = std::ranges::any_of(
+      project.expressions,
+      [](const ExpressionPtr& entry) { return entry->Has(Expression::kAsync); });
+  const auto is_cheap = [&](const ExpressionPtr& entry) {
+    return SkipRelabeling(entry)->depth <= (has_async_call ? 1 : 2) &&
+           !entry->Has(Expression::kVolatile | Expression::kAsync);
   };
   if (values == nullptr || values->rows.size() != 1 ||
       !std::ranges::all_of(values->rows[0], is_cheap)) {

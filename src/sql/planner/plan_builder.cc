@@ -163,7 +163,14 @@ Subplan PlanBuilder::BuildCached(const PlanNode& node, Request request, const Co
     keys.clear();
     cache.probes.clear();
   }
-  scopes_.emplace_back();
+  // The cache is filled again whenever an enclosing loop changes a column that `node` reads.
+  const ColumnSet outer_columns = GetAnalysis().GetOuterColumns(node);
+  const auto loop = std::find_if(scopes_.rbegin() + 1, scopes_.rend(), [&](const Scope& scope) {
+    return scope.is_loop && Intersects(outer_columns, scope.varying_columns);
+  });
+  scopes_.push_back(loop == scopes_.rend()
+                        ? Scope()
+                        : Scope{.is_loop = true, .varying_columns = loop->varying_columns});
   Subplan plan = Build(node, request);
   const std::vector<ColumnId> key_columns = ComputeColumns(plan, keys);
   scopes_.pop_back();

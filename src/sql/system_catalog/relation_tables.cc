@@ -326,6 +326,8 @@ void WriteDescriptions(RowWriter& writer) {
       add_comment(kClassTableId, table.id, index + 1, table.columns[index].comment);
     for (const CheckDefinition& check : table.checks)
       add_comment(kConstraintTableId, check.id, 0, check.comment);
+    for (const IndexDefinition& index : table.indexes)
+      add_comment(kConstraintTableId, index.constraint_id, 0, index.constraint_comment);
     for (const ForeignKeyDefinition& key : table.foreign_keys)
       add_comment(kConstraintTableId, key.id, 0, key.comment);
   }

@@ -5,6 +5,7 @@
 #include "sql/types/container_text.h"
 #include "sql/types/datetime.h"
 #include "sql/types/jsonb.h"
+#include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
 namespace snapshard::sql {
@@ -212,6 +213,8 @@ Result<Value> ReadValue(Type type, Decoder& decoder) {
       return Value::FromString(read_rest());
     case kPgSnapshot:
       return ReadSnapshot(decoder);
+    case kChar:
+      return Value::FromString(FormatInternalChar(ReadInteger<uint8_t>(decoder)));
     case kJsonb:
       if (ReadInteger<char>(decoder) != kJsonbVersion) return MakeFormatError(type);
       [[fallthrough]];
@@ -263,7 +266,9 @@ void AppendBinary(Type type, const Value& value, std::string& output) {
       return AppendRecord(value.AsRecord(), output);
     default:
       if (type.id == TypeId::kPgSnapshot) return AppendSnapshot(value.AsString(), output);
-      if (type.id == TypeId::kChar && value.AsString().empty()) return output.push_back('\0');
+      if (type.id == TypeId::kChar) {
+        return output.push_back(static_cast<char>(ParseInternalChar(value.AsString())));
+      }
       output += value.AsString();
   }
 }

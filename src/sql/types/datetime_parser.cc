@@ -49,7 +49,7 @@ class DateTimeParser {
     }
     RETURN_IF_ERROR(ApplyMeridiem());
     if (type_ == TypeId::kTime) {
-      if (!time_) return MakeFormatError();
+      if (!time_ || (zone_ && zone_->RequiresDate() && !HasDate())) return MakeFormatError();
       if (!date_fields_.empty()) RETURN_IF_ERROR(ResolveDate().GetStatus());
       return *time_;
     }

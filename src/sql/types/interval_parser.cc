@@ -40,7 +40,10 @@ TimeUnit GetDefaultUnit(int32_t modifier) {
 class IntervalParser {
  public:
   IntervalParser(std::string_view text, int32_t modifier)
-      : text_(text), rest_(TrimWhitespace(text)), default_unit_(GetDefaultUnit(modifier)) {}
+      : text_(text),
+        rest_(TrimWhitespace(text)),
+        default_unit_(GetDefaultUnit(modifier)),
+        is_minute_to_second_(IsMinuteToSecond(modifier)) {}
 
   Result<Interval> Parse() {
     RETURN_IF_ERROR(ConsumeByte(rest_, 'P') ? ParseIsoFields() : ParseFields());
@@ -83,6 +86,8 @@ class IntervalParser {
 
   void AddFractionalDays(double days) {
     days_ += static_cast<int64_t>(days);
+    // As in PostgreSQL, a clock time replaces the part of a day that later fields would add.
+    if (has_clock_time_) return;
     microseconds_ += std::llrint((days - std::trunc(days)) * kMicrosecondsPerDay);
   }
 
@@ -141,33 +146,47 @@ class IntervalParser {
     if (rest_.empty()) return default_unit_;
     const std::string_view name = ConsumeWhile(rest_, IsLetter);
     if (const auto unit = ParseTimeUnit(name)) return *unit;
-    const bool is_before_time =
-        rest_.find(':') != std::string_view::npos || default_unit_ == TimeUnit::kHour;
-    if (name.empty() && is_before_time) return TimeUnit::kDay;
+    if (name.empty() && IsBeforeHours()) return TimeUnit::kDay;
     return MakeFormatError();
   }
 
+  // Whether the next field is a clock time or a number of hours.
+  bool IsBeforeHours() const {
+    std::string_view next = rest_;
+    ConsumeSign(next);
+    ConsumeWhile(next, IsSpace);
+    ConsumeWhile(next, [](char byte) { return IsDigit(byte) || byte == '.'; });
+    if (next.empty()) return default_unit_ == TimeUnit::kHour;
+    ConsumeWhile(next, IsSpace);
+    return next.starts_with(':') || ParseTimeUnit(ConsumeWhile(next, IsLetter)) == TimeUnit::kHour;
+  }
+
   Status ParseYearAndMonth(Quantity years, int sign) {
-    ASSIGN_OR_RETURN(const Quantity months, ParseQuantity(sign));
+    ASSIGN_OR_RETURN(Quantity months, ParseQuantity(sign));
     if (years.fraction != 0 || months.fraction != 0) return MakeFormatError();
     if (std::abs(months.whole) > 11) return MakeRangeError();
     // A date is not an interval: the day of "2024-01-31" is no negative field.
     if (rest_.starts_with('-')) return MakeFormatError();
-    RETURN_IF_ERROR(Add(years, TimeUnit::kYear));
+    if (std::abs(years.whole) > INT32_MAX / 12) return MakeRangeError();
+    months.whole += years.whole * 12;
     return Add(months, TimeUnit::kMonth);
   }
 
-  // Parses the rest of hours:minutes[:seconds], or of minutes:seconds.fraction.
+  // Parses the rest of hours:minutes[:seconds], or of minutes:seconds if the seconds have a point
+  // or the type is MINUTE TO SECOND.
   Status ParseClockTime(Quantity hours, int sign) {
+    const size_t digit_count = std::min(rest_.find_first_not_of("0123456789"), rest_.size());
+    const bool has_point = rest_.substr(digit_count).starts_with('.');
     ASSIGN_OR_RETURN(Quantity minutes, ParseQuantity(sign));
     Quantity seconds;
     if (ConsumeByte(rest_, ':')) {
       ASSIGN_OR_RETURN(seconds, ParseQuantity(sign));
-    } else if (minutes.fraction != 0) {
+    } else if (has_point || is_minute_to_second_) {
       seconds = std::exchange(minutes, std::exchange(hours, {}));
     }
     if (hours.fraction != 0 || minutes.fraction != 0) return MakeFormatError();
     if (std::abs(minutes.whole) > 59 || std::abs(seconds.whole) > 60) return MakeRangeError();
+    has_clock_time_ = true;
     RETURN_IF_ERROR(Add(hours, TimeUnit::kHour));
     RETURN_IF_ERROR(Add(minutes, TimeUnit::kMinute));
     return Add(seconds, TimeUnit::kSecond);
@@ -196,12 +215,14 @@ class IntervalParser {
   std::string_view text_;
   std::string_view rest_;
   TimeUnit default_unit_;
+  bool is_minute_to_second_;
 
   Int128 months_ = 0;
   Int128 days_ = 0;
   Int128 microseconds_ = 0;
   uint32_t seen_units_ = 0;
   bool is_ago_ = false;
+  bool has_clock_time_ = false;
 };
 
 }  // namespace

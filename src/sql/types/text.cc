@@ -82,6 +82,19 @@ std::string_view TrimWhitespace(std::string_view text) {
   return text;
 }
 
+std::string FormatInternalChar(uint8_t byte) {
+  if (byte >= 0x80) return fmt::format("\\{:o}", byte);
+  return std::string(byte == 0 ? 0 : 1, static_cast<char>(byte));
+}
+
+uint8_t ParseInternalChar(std::string_view text) {
+  if (text.size() == 4 && text[0] == '\\' &&
+      text.find_first_not_of("01234567", 1) == std::string_view::npos) {
+    return static_cast<uint8_t>(std::stoi(std::string(text.substr(1)), nullptr, 8));
+  }
+  return text.empty() ? 0 : text[0];
+}
+
 std::string QuoteText(std::string_view text, char quote) {
   std::string quoted(1, quote);
   for (const char byte : text) quoted.append(byte == quote ? 2 : 1, byte);

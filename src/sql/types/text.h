@@ -66,6 +66,11 @@ inline std::string_view TrimPadding(std::string_view text) {
   return text.substr(0, text.find_last_not_of(' ') + 1);
 }
 
+// A value of type "char" is the text of its byte: empty for 0, and an octal escape above 127.
+std::string FormatInternalChar(uint8_t byte);
+// Reads an octal escape, or else the first byte.
+uint8_t ParseInternalChar(std::string_view text);
+
 // Encloses `text` in `quote` and doubles the quotes in it.
 std::string QuoteText(std::string_view text, char quote);
 

@@ -147,7 +147,7 @@ Result<Value> ParseScalar(Type type, std::string_view text, const SessionSetting
     case kUuid:
       return ParseUuid(text);
     case kChar:
-      return Value::FromString(TruncateUtf8(text, 1));
+      return Value::FromString(FormatInternalChar(ParseInternalChar(text)));
     case kName:
       return Value::FromString(TruncateUtf8(text, kMaxNameSize));
     case kDate:

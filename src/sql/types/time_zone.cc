@@ -1,6 +1,7 @@
 #include "sql/types/time_zone.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 
 #include <charconv>
@@ -12,6 +13,7 @@
 
 #include "sql/types/datetime.h"
 #include "sql/types/text.h"
+#include "sql/types/time_zone_abbreviations.h"
 
 namespace snapshard::sql {
 
@@ -43,6 +45,28 @@ std::vector<std::string> ReadZoneNames() {
 absl::Time ToAbslTime(int64_t timestamp) {
   return absl::FromUnixSeconds(DivideFloor(timestamp, kMicrosecondsPerSecond) +
                                kUnixToTimestampSeconds);
+}
+
+// Returns the offset of the last use of `abbreviation` up to `time`, or else of its first use.
+std::optional<int32_t> FindAbbreviationOffset(const absl::TimeZone& zone,
+                                              const std::string* abbreviation, absl::Time time) {
+  if (abbreviation == nullptr) return std::nullopt;
+  for (const bool is_backward : {true, false}) {
+    absl::TimeZone::CivilTransition transition;
+    for (absl::Time probe = time;;) {
+      if (const auto info = zone.At(probe); info.zone_abbr == *abbreviation) return info.offset;
+      if (!(is_backward ? zone.PrevTransition(probe + absl::Seconds(1), &transition)
+                        : zone.NextTransition(probe, &transition))) {
+        break;
+      }
+      // The transition is at the end of a skipped range of local times or in a repeated one.
+      const absl::Time next = zone.At(std::min(transition.from, transition.to)).trans -
+                              absl::Seconds(is_backward ? 1 : 0);
+      if (is_backward ? next >= probe : next <= probe) break;
+      probe = next;
+    }
+  }
+  return std::nullopt;
 }
 
 // Parses "3", "-5.5" (hours east) or "UTC+3", "<+05:30>-05:30", "+05:30" (POSIX: hours west).
@@ -96,18 +120,26 @@ Result<TimeZone> TimeZone::Load(std::string_view name) {
 }
 
 Result<TimeZone> TimeZone::LoadWithAbbreviations(std::string_view name) {
-  // In minutes east of UTC. Unlike the zones "CET" and "EST5EDT", these have no daylight saving.
-  static constexpr std::pair<std::string_view, int32_t> kAbbreviations[] = {
-      {"z", 0},      {"zulu", 0},    {"gmt", 0},     {"ut", 0},     {"wet", 0},    {"bst", 60},
-      {"cet", 60},   {"wat", 60},    {"cest", 120},  {"eet", 120},  {"sast", 120}, {"ist", 120},
-      {"eest", 180}, {"eat", 180},   {"msk", 180},   {"pkt", 300},  {"hkt", 480},  {"sgt", 480},
-      {"awst", 480}, {"jst", 540},   {"kst", 540},   {"acst", 570}, {"aest", 600}, {"aedt", 660},
-      {"nzst", 720}, {"nzdt", 780},  {"brt", -180},  {"adt", -180}, {"ast", -240}, {"edt", -240},
-      {"est", -300}, {"cdt", -300},  {"cst", -360},  {"mdt", -360}, {"mst", -420}, {"pdt", -420},
-      {"pst", -480}, {"akdt", -480}, {"akst", -540}, {"hst", -600}};
-  const std::string lowercase_name = absl::AsciiStrToLower(std::string(name));
-  for (const auto& [abbreviation, minutes] : kAbbreviations) {
-    if (abbreviation == lowercase_name) return FromOffset(minutes * 60);
+  struct Meaning {
+    int32_t offset_minutes = 0;
+    const char* zone_name = nullptr;
+  };
+  static const auto* const meanings = [] {
+    auto* table = new std::map<std::string, Meaning>;
+    const auto add = [&](const char* names, Meaning meaning) {
+      for (const absl::string_view word : absl::StrSplit(names, ' ')) table->emplace(word, meaning);
+    };
+    for (const auto& [minutes, names] : kFixedAbbreviations)
+      add(names, {.offset_minutes = minutes});
+    for (const auto& [zone, names] : kHistoricalAbbreviations) add(names, {.zone_name = zone});
+    return table;
+  }();
+  if (const auto found = meanings->find(absl::AsciiStrToUpper(std::string(name)));
+      found != meanings->end()) {
+    if (found->second.zone_name == nullptr) return FromOffset(found->second.offset_minutes * 60);
+    ASSIGN_OR_RETURN(TimeZone zone, Load(found->second.zone_name));
+    zone.abbreviation_ = &found->first;
+    return zone;
   }
   // Here an offset without a name has the POSIX sign too.
   if (!name.empty() && !IsLetter(name[0]) && name[0] != '<') {
@@ -131,19 +163,30 @@ std::string TimeZone::GetName() const {
 }
 
 int32_t TimeZone::GetOffsetAtInstant(int64_t timestamp) const {
-  return rules_ == nullptr ? fixed_offset_ : rules_->zone.At(ToAbslTime(timestamp)).offset;
+  if (rules_ == nullptr) return fixed_offset_;
+  const absl::Time time = ToAbslTime(timestamp);
+  return FindAbbreviationOffset(rules_->zone, abbreviation_, time)
+      .value_or(rules_->zone.At(time).offset);
 }
 
 int32_t TimeZone::GetOffsetAtLocalTime(int64_t local_timestamp) const {
   if (rules_ == nullptr) return fixed_offset_;
   const absl::Time local_time = ToAbslTime(local_timestamp);
   const auto instants = rules_->zone.At(absl::ToCivilSecond(local_time, absl::UTCTimeZone()));
-  return absl::ToInt64Seconds(local_time - std::max(instants.pre, instants.post));
+  const absl::Time time = std::max(instants.pre, instants.post);
+  return FindAbbreviationOffset(rules_->zone, abbreviation_, time)
+      .value_or(absl::ToInt64Seconds(local_time - time));
 }
 
 std::string TimeZone::GetAbbreviation(int64_t timestamp) const {
   if (rules_ != nullptr) return rules_->zone.At(ToAbslTime(timestamp)).zone_abbr;
   return fixed_offset_ == 0 ? "UTC" : FormatUtcOffset(fixed_offset_);
+}
+
+bool TimeZone::RequiresDate() const {
+  absl::TimeZone::CivilTransition transition;
+  return rules_ != nullptr && abbreviation_ == nullptr &&
+         rules_->zone.NextTransition(absl::InfinitePast(), &transition);
 }
 
 void TimeZone::EncodeTo(Encoder& encoder) const {

@@ -36,6 +36,8 @@ class TimeZone {
   // time the offset after it.
   int32_t GetOffsetAtLocalTime(int64_t local_timestamp) const;
   std::string GetAbbreviation(int64_t timestamp) const;
+  // Whether it is a named zone whose offset depends on the date.
+  bool RequiresDate() const;
 
   bool operator==(const TimeZone&) const = default;
   void EncodeTo(Encoder& encoder) const;
@@ -46,6 +48,9 @@ class TimeZone {
 
   const Rules* rules_ = nullptr;  // Null for a fixed offset.
   int32_t fixed_offset_ = 0;
+  // If it is set, the offset is the one that this abbreviation had in `rules_`. It is not encoded:
+  // the zone of a session is never an abbreviation.
+  const std::string* abbreviation_ = nullptr;
 };
 
 }  // namespace snapshard::sql

@@ -184,6 +184,12 @@ IntervalField GetLastIntervalField(int32_t modifier) {
   return last_field;
 }
 
+bool IsMinuteToSecond(int32_t modifier) {
+  return HasIntervalField(modifier, IntervalField::kMinute) &&
+         HasIntervalField(modifier, IntervalField::kSecond) &&
+         !HasIntervalField(modifier, IntervalField::kHour);
+}
+
 Result<Value> ApplyModifier(Type type, Value value, bool is_explicit) {
   if (type.modifier < 0 || value.IsNull()) return value;
   if (type.is_array) {

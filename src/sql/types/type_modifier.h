@@ -26,5 +26,6 @@ std::string FormatModifier(TypeId id, int32_t modifier);
 
 // The least significant field of an interval type; kSecond for Type::kNoModifier.
 IntervalField GetLastIntervalField(int32_t modifier);
+bool IsMinuteToSecond(int32_t modifier);
 
 }  // namespace snapshard::sql

@@ -1,0 +1,23 @@
+#pragma once
+
+// The bounds of a window frame in RANGE mode.
+
+#include <string_view>
+
+#include "sql/types/comparison.h"
+
+namespace snapshard::sql {
+
+// (key, offset, is_subtracted, is_lower_bound) gives the sort key at which the frame begins or
+// ends. It fails with 22013 for a negative or NaN offset. If an integer overflows, the result is a
+// float infinity, so only CompareWithRangeBound() may read it.
+inline constexpr std::string_view kRangeBoundFunctionName = "(range bound)";
+
+inline int CompareWithRangeBound(const Value& key, const Value& bound, SortOrder order) {
+  if (key.GetKind() == ValueKind::kInteger && bound.GetKind() == ValueKind::kFloat) {
+    return CompareValues(Value::FromFloat(0), bound, order);
+  }
+  return CompareValues(key, bound, order);
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,71 @@
+-- What definitions, sequences and transactions take from each other.
+CREATE SEQUENCE first_sequence;
+CREATE SEQUENCE second_sequence;
+SELECT nextval('first_sequence'), setval('first_sequence', 30), lastval();
+SELECT setval('second_sequence', 60), lastval(), setval('first_sequence', 90, false), lastval();
+DROP SEQUENCE first_sequence;
+SELECT lastval();
+CREATE TABLE receipts (id serial, size smallint);
+INSERT INTO receipts (size) VALUES (70000);
+INSERT INTO receipts VALUES (DEFAULT, 1), (DEFAULT, 1 / 0) RETURNING id + 1;
+-- parameters: [70000]
+INSERT INTO receipts (size) VALUES ($1::int);
+INSERT INTO receipts (size) VALUES (2) RETURNING id;
+
+CREATE TABLE cards (id int PRIMARY KEY, holder text, level int, code int);
+INSERT INTO cards VALUES (1, 'a', 1, 1);
+CREATE VIEW grouped_cards AS SELECT id, holder FROM cards GROUP BY id;
+CREATE VIEW holders AS SELECT holder FROM grouped_cards;
+CREATE VIEW card_counts AS SELECT id, count(*) FROM cards GROUP BY id;
+ALTER TABLE cards DROP CONSTRAINT cards_pkey;
+TABLE holders;
+-- expect: 0A000
+WITH changed AS (UPDATE cards SET level = 2 RETURNING level) INSERT INTO cards VALUES (1) ON CONFLICT (id) DO UPDATE SET code = (TABLE changed);
+ALTER TABLE cards DROP CONSTRAINT cards_pkey CASCADE;
+TABLE holders;
+TABLE card_counts;
+
+CREATE UNIQUE INDEX ON cards (code) WHERE level > 0 AND holder IN ('a', 'b');
+-- let level: level > 3 ; level >= 1 ; level >= 0 ; 0 < level ; level = 2 ; level <> 0 ; level < 5 ; level IN (1, 2) ; (level = 4 OR level > 7)
+-- let holder: holder = 'a' ; holder IN ('b', 'a') ; holder IN ('a', 'c') ; true
+INSERT INTO cards VALUES (2, 'a', 9, 1) ON CONFLICT (code) WHERE ${level} AND ${holder} DO NOTHING;
+INSERT INTO cards VALUES (3, 'a', 0, 1), (4, 'c', 2, 1), (5, 'b', -1, 1);
+SELECT id FROM cards WHERE code = 1 AND ${level} AND ${holder};
+
+-- let name: xmin ; ctid ; tableoid
+ALTER TABLE cards ADD COLUMN ${name} int;
+ALTER TABLE cards RENAME code TO ${name};
+CREATE TABLE reserved (${name} int);
+CREATE TABLE reserved AS SELECT 1 AS ${name};
+
+CREATE TABLE parcels (grams int, label text GENERATED ALWAYS AS (grams || ' g') STORED, sent timestamptz);
+INSERT INTO parcels VALUES (250) RETURNING label;
+CREATE INDEX ON parcels (('#' || grams));
+CREATE INDEX ON parcels (('#' || sent));
+
+CREATE TABLE categories (id int, parent_id int);
+INSERT INTO categories VALUES (1, NULL), (2, 1);
+ALTER TABLE categories ADD UNIQUE (id), ADD FOREIGN KEY (parent_id) REFERENCES categories (id);
+INSERT INTO categories VALUES (3, 4);
+
+SET enable_sort = off;
+SHOW transaction_deferrable;
+
+BEGIN READ ONLY;
+COMMIT AND CHAIN;
+SELECT 1 / 0;
+COMMIT AND CHAIN;
+SHOW transaction_read_only;
+ROLLBACK;
+BEGIN READ ONLY;
+SAVEPOINT before_error;
+SELECT 1 / 0;
+ROLLBACK AND CHAIN;
+SHOW transaction_read_only;
+ROLLBACK;
+
+DECLARE forward_cursor NO SCROLL CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 3);
+DECLARE plain_cursor CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 3);
+FETCH PRIOR FROM forward_cursor;
+-- expect: 0A000
+FETCH PRIOR FROM plain_cursor;
