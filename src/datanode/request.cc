@@ -172,18 +172,25 @@ Task<Status> Request::SendAndAwaitFetch(Response response) {
   const OpenCursors::Entry cursor(context_.open_cursors, message_.transaction_id,
                                   Computation::GetCurrent()->memory_size);
   CO_RETURN_IF_ERROR(cursor.CheckLimits());
-  response.request_id = request_id_;
-  owner_.SendReply(std::move(response));
+  SendResponse(std::move(response));
   while (!std::exchange(is_fetch_pending_, false)) co_await signal_.Wait();
   co_return {};
 }
 
+void Request::SendResponse(Response response) {
+  response.request_id = request_id_;
+  response.snapshot_use = {
+      read_tracker_.HasUnlockedRead(context_.transactions.GetLocks(), transaction_),
+      required_version_};
+  response.conflict_key = conflict_key_;
+  owner_.SendReply(std::move(response));
+}
+
 void Request::Finish(Result<ResultChunk> result) {
   const Status status = result.GetStatus();
-  Response response{.request_id = request_id_, .status = status, .is_fatal = !fatal_error_.IsOk()};
+  Response response{.status = status, .is_fatal = !fatal_error_.IsOk()};
   if (result.IsOk()) response.chunk = *std::move(result);
-  if (status.HasCode(sql_state::kSerializationFailure)) response.conflict_key = conflict_key_;
-  owner_.SendReply(std::move(response));
+  SendResponse(std::move(response));
   const bool aborts = transaction_ != nullptr && !fatal_error_.IsOk();
   LeaveTransaction(status);
   if (aborts) context_.transactions.Abort(message_.transaction_id, status);
@@ -248,6 +255,12 @@ Status Request::ReportConflict(std::string_view key, bool is_fatal) {
   if (!is_fatal) return error;
   error.detail = "The row is locked by an older transaction, and waiting for it could deadlock.";
   return fatal_error_ = std::move(error);
+}
+
+void Request::RequireVersion(std::string_view key, SnapshotVersion version) {
+  if (version <= std::max(required_version_, message_.snapshot_version)) return;
+  required_version_ = version;
+  conflict_key_ = key;
 }
 
 void Request::SubmitTo(Worker& worker, std::coroutine_handle<> handle) {

@@ -7,6 +7,7 @@
 
 #include "common/task.h"
 #include "datanode/primary_context.h"
+#include "datanode/read_tracker.h"
 #include "rpc/loop_computation.h"
 #include "txn/data_protocol.h"
 
@@ -61,6 +62,9 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   Status CheckSnapshotRetention() const;
   // Returns the 40001 for a conflict on `key`, and records it for the response.
   Status ReportConflict(std::string_view key, bool is_fatal);
+  // Records that only a snapshot from `version` on is known to see the earlier holders of `key`.
+  void RequireVersion(std::string_view key, SnapshotVersion version);
+  ReadTracker& GetReadTracker() { return read_tracker_; }
 
   // Requires: the coroutine is on the loop's thread.
   auto ResumeOnWorker(Worker& worker) {
@@ -102,6 +106,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   // Sends all but the last part of `bytes`, and removes them from it.
   Task<Status> SendLeadingParts(std::string& bytes);
   Task<Status> SendAndAwaitFetch(data_protocol::Response response);
+  void SendResponse(data_protocol::Response response);
   void Finish(Result<ResultChunk> result);
 
   PrimaryContext& context_;
@@ -118,6 +123,8 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   bool is_fetch_pending_ = false;
   bool has_used_scan_worker_ = false;
   bool is_done_ = false;
+  ReadTracker read_tracker_;
+  SnapshotVersion required_version_ = 0;
   std::string conflict_key_;
   Status fatal_error_;
   Condition signal_;

@@ -1,6 +1,7 @@
 #include "datanode/request_access.h"
 
 #include "datanode/range_cursor.h"
+#include "storage/lock_marker.h"
 
 namespace snapshard::datanode {
 namespace {
@@ -30,10 +31,12 @@ Task<Result<OptionalValue>> RequestAccess::Read(std::string_view key) {
       co_return CopyValue(write->row.value, buffer);
     }
   }
+  request_.GetReadTracker().RecordKey(key, request_.GetTransaction());
   co_return co_await ReadVisible(key, buffer);
 }
 
 std::unique_ptr<RowCursor> RequestAccess::OpenCursor(KeyRange range) {
+  request_.GetReadTracker().RecordRange();
   return std::make_unique<RangeCursor>(request_, *this, std::move(range));
 }
 
@@ -144,6 +147,9 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
     holder.key_writer_offset =
         newest->value ? static_cast<int64_t>(transaction.GetId() - newest->key_writer_id) : 0;
     holder.predecessor = RowWrite::EncodePredecessor(transaction.GetId(), *newest);
+    if (mode != LockMode::kKeyShare && transaction.owner.acquisitions.size() > acquisition_count_) {
+      CO_RETURN_IF_ERROR(co_await CheckLockMarkers(key, mode));
+    }
     co_return LockedRow{.value = newest->value};
   }
   if (mode != LockMode::kKeyShare || !newest->value || !snapshot.IsVisible(newest->key_writer_id)) {
@@ -152,6 +158,22 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
   }
   CO_ASSIGN_OR_RETURN(const OptionalValue value, co_await ReadVisible(key, buffer));
   co_return LockedRow{.value = value};
+}
+
+Task<Status> RequestAccess::CheckLockMarkers(std::string_view key, LockMode mode) {
+  const VersionOverlay& overlay = context_.transactions.GetOverlay();
+  const RowStore& store = context_.state.GetRowStore();
+  for (const LockMarkerKind kind : {LockMarkerKind::kExclusive, LockMarkerKind::kShared}) {
+    if (kind == LockMarkerKind::kShared && mode == LockMode::kShare) break;
+    EncodeLockMarkerKey(key, kind, marker_key_);
+    request_.RequireVersion(key, overlay.FindLockMarker(marker_key_, request_.GetSnapshot()));
+    if (!IsBelowHorizon()) continue;
+    CO_ASSIGN_OR_RETURN(const SnapshotVersion version, co_await ReadStore([&](ReadMode read_mode) {
+                          return store.ReadLockMarker(marker_key_, read_mode);
+                        }));
+    request_.RequireVersion(key, version);
+  }
+  co_return Status();
 }
 
 Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view value) {
@@ -165,7 +187,10 @@ Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view 
   std::string buffer;
   CO_ASSIGN_OR_RETURN(const auto newest,
                       co_await LockNewest(key, LockMode::kUpdate, LockWaitPolicy::kWait, buffer));
-  if (newest->value) co_return false;
+  if (newest->value) {
+    CO_RETURN_IF_ERROR(co_await CheckLockMarkers(key, LockMode::kUpdate));
+    co_return false;
+  }
   if (!newest->undecided_command_id && !request_.GetSnapshot().IsVisible(newest->writer_id)) {
     ReleaseNewLock();
     co_return request_.ReportConflict(key, /*is_fatal=*/false);

@@ -59,6 +59,8 @@ class RequestAccess final : public ShardAccess {
   // Returns nothing if `policy` skips the row.
   Task<Result<std::optional<RowVersion>>> LockNewest(std::string_view key, LockMode mode,
                                                      LockWaitPolicy policy, std::string& buffer);
+  // Reports the committed holders of `key`, in a conflicting mode, that the snapshot misses.
+  Task<Status> CheckLockMarkers(std::string_view key, LockMode mode);
   // Makes the lock that a spilled row of another transaction stands for explicit.
   Task<> RestoreSpilledLock(std::string_view key, TransactionId writer_id);
 
@@ -71,6 +73,7 @@ class RequestAccess final : public ShardAccess {
   Request& request_;
   PrimaryContext& context_;
   std::array<std::string, 2> result_buffers_;
+  std::string marker_key_;
   size_t buffer_index_ = 0;
   size_t acquisition_count_ = 0;  // Of the transaction, before the last LockNewest().
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/lock_marker.h"
+
 namespace snapshard::datanode {
 namespace {
 
@@ -17,6 +19,15 @@ constexpr size_t kMaxWithdrawnLockCount = 256;
 // Returns `count` lowered by at most `step`, but not below `target`.
 size_t ApproachCount(size_t count, size_t target, size_t step) {
   return std::max(target, count - std::min(count, step));
+}
+
+void AppendLockMarker(std::string_view row_key, LockMode mode, std::string& segment) {
+  if (mode == LockMode::kKeyShare) return;
+  std::string key;
+  EncodeLockMarkerKey(
+      row_key, mode == LockMode::kShare ? LockMarkerKind::kShared : LockMarkerKind::kExclusive,
+      key);
+  Encoder(segment).Write(RowWrite{.key = key});
 }
 
 bool HasMoreToPrepare(const LocalTransaction& transaction) {
@@ -251,6 +262,9 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
     if (write == nullptr || (mode == LockMode::kUpdate && write->row.key_writer_offset != 0)) {
       Encoder(lock_bytes_).Write(LoggedLock{lock.key, mode});
     }
+    if (write == nullptr && !owner.acquisitions[index].previous_mode) {
+      AppendLockMarker(lock.key, mode, write_bytes_);
+    }
   }
   log_writer_.Append(PrepareRecord{.transaction_id = owner.transaction_id,
                                    .age_offset = owner.transaction_id - owner.age,
@@ -314,6 +328,7 @@ void TransactionTable::EndTransaction(const DecisionRecord& decision, const Stat
   if (logged != prepared.end()) {
     logged->second->write_set.outcome =
         is_committed ? TransactionOutcome::kCommitted : TransactionOutcome::kAborted;
+    logged->second->write_set.commit_version = decision.version;
   }
   const DecisionRecord record{decision.transaction_id, is_committed, decision.version};
   if (transaction->spills != nullptr ||

@@ -5,6 +5,7 @@
 
 #include "storage/cache_record.h"
 #include "storage/key_range.h"
+#include "storage/lock_marker.h"
 
 namespace snapshard {
 namespace {
@@ -40,6 +41,18 @@ std::optional<std::string_view> FindVisibleValue(std::string_view history,
     }
   });
   return value;
+}
+
+// Returns an element without a successor if the history of `key` has no deletion.
+Result<SupersededVersion> ReadDeletion(KeyValueStore& store, std::string_view key, ReadMode mode) {
+  std::string history;
+  ASSIGN_OR_RETURN(const bool is_found, store.Read(Keyspace::kHistory, key, mode, history));
+  SupersededVersion deletion;
+  if (!is_found) return deletion;
+  VisitRecords<SupersededVersion>(history, [&](const SupersededVersion& version) {
+    if (!version.value) deletion = version;
+  });
+  return deletion;
 }
 
 // A value in Keyspace::kRows is the writer's ID, a tag, and then the row. The tag is twice the key
@@ -153,14 +166,13 @@ Result<std::optional<std::string_view>> RowStore::ReadSuperseded(std::string_vie
 }
 
 Result<TransactionId> RowStore::ReadDeleter(std::string_view key, ReadMode mode) const {
-  std::string history;
-  ASSIGN_OR_RETURN(const bool is_found, store_.Read(Keyspace::kHistory, key, mode, history));
-  TransactionId deleter_id = kInvalidTransactionId;
-  if (!is_found) return deleter_id;
-  VisitRecords<SupersededVersion>(history, [&](const SupersededVersion& version) {
-    if (!version.value) deleter_id = version.successor_id;
-  });
-  return deleter_id;
+  ASSIGN_OR_RETURN(const SupersededVersion deletion, ReadDeletion(store_, key, mode));
+  return deletion.successor_id;
+}
+
+Result<SnapshotVersion> RowStore::ReadLockMarker(std::string_view key, ReadMode mode) const {
+  ASSIGN_OR_RETURN(const SupersededVersion marker, ReadDeletion(store_, key, mode));
+  return marker.successor_commit_version;
 }
 
 Result<TransactionId> RowStore::ScanNewest(KeyRange& range, const RowReader& reader,
@@ -225,10 +237,14 @@ Status RowStore::AddCommits(std::span<const WriteSet* const> write_sets,
   });
 
   std::string stored_row;
-  for (auto first = writes.begin(); first != writes.end();) {
+  for (auto first = writes.begin(), last = first; first != writes.end(); first = last) {
     const std::string_view key = first->write.key;
-    const auto last = std::find_if(first, writes.end(),
-                                   [&](const auto& write) { return write.write.key != key; });
+    last = std::find_if(first, writes.end(),
+                        [&](const auto& write) { return write.write.key != key; });
+    if (IsLockMarker(key)) {
+      RETURN_IF_ERROR(AddLockMarker({first, last}, pinned_snapshots, batch));
+      continue;
+    }
     if (!pinned_snapshots.empty()) {
       RETURN_IF_ERROR(AddSupersededVersions({first, last}, pinned_snapshots, batch));
     }
@@ -239,8 +255,25 @@ Status RowStore::AddCommits(std::span<const WriteSet* const> write_sets,
     } else {
       batch.Delete(Keyspace::kRows, key);
     }
-    first = last;
   }
+  return {};
+}
+
+Status RowStore::AddLockMarker(std::span<const CommittedWrite> writes,
+                               std::span<const PinnedSnapshot> pinned_snapshots,
+                               WriteBatch& batch) const {
+  const auto latest = std::ranges::max_element(
+      writes, {}, [](const CommittedWrite& write) { return write.GetWriteSet().commit_version; });
+  const SupersededVersion marker{kInvalidTransactionId, latest->GetWriteSet().transaction_id,
+                                 latest->GetWriteSet().commit_version};
+  if (!IsPinned(marker, pinned_snapshots)) return {};
+  const std::string_view key = latest->write.key;
+  if (IsSharedLockMarker(key)) {
+    ASSIGN_OR_RETURN(const SnapshotVersion stored_version,
+                     ReadLockMarker(key, ReadMode::kBlocking));
+    if (stored_version >= marker.successor_commit_version) return {};
+  }
+  batch.Put(Keyspace::kHistory, key, Encode(marker));
   return {};
 }
 

@@ -58,6 +58,8 @@ class RowStore {
   // For a key without a row: returns the transaction that deleted it last, or
   // kInvalidTransactionId if every retained snapshot sees that deletion.
   Result<TransactionId> ReadDeleter(std::string_view key, ReadMode mode) const;
+  // Returns the highest commit version of a lock marker, or 0 if every retained snapshot sees it.
+  Result<SnapshotVersion> ReadLockMarker(std::string_view key, ReadMode mode) const;
 
   // These replace their output by the versions of `range` that `snapshot` sees, and truncate
   // `range` to about `limit`. As with point reads, ScanSuperseded() comes second. ScanNewest()
@@ -89,6 +91,8 @@ class RowStore {
  private:
   struct CommittedWrite;
 
+  Status AddLockMarker(std::span<const CommittedWrite> writes,
+                       std::span<const PinnedSnapshot> pinned_snapshots, WriteBatch& batch) const;
   Status AddSupersededVersions(std::span<const CommittedWrite> writes,
                                std::span<const PinnedSnapshot> pinned_snapshots,
                                WriteBatch& batch) const;

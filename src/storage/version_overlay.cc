@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "storage/lock_marker.h"
+
 namespace snapshard {
 
 VersionOverlay::Key::Key(std::string_view key)
@@ -87,6 +89,22 @@ VersionOverlay::Lookup VersionOverlay::FindNewest(std::string_view key,
   const Key search_key(key);
   return FindVersion(entries_.lower_bound(search_key), search_key, snapshot,
                      /*requires_visibility=*/false);
+}
+
+SnapshotVersion VersionOverlay::FindLockMarker(std::string_view key,
+                                               const Snapshot& snapshot) const {
+  SnapshotVersion version = 0;
+  const Key search_key(key);
+  for (auto entry = entries_.lower_bound(search_key);
+       entry != entries_.end() && CompareWithPrefix(entry->key, search_key) == 0; ++entry) {
+    const WriteSet& write_set = *entry->write_set;
+    if (write_set.outcome != TransactionOutcome::kCommitted) continue;
+    if (!snapshot.IsVisible(write_set.transaction_id)) {
+      version = std::max(version, write_set.commit_version);
+    }
+    if (!IsSharedLockMarker(key)) break;
+  }
+  return version;
 }
 
 std::vector<RowVersion> VersionOverlay::ListUndecided(std::string_view key) const {

@@ -36,6 +36,9 @@ class VersionOverlay {
   Lookup FindVisible(std::string_view key, const Snapshot& snapshot) const;
   // Finds the newest committed version, whether or not it is visible.
   Lookup FindNewest(std::string_view key, const Snapshot& snapshot) const;
+  // Returns the highest commit version of the lock markers at `key` that `snapshot` does not see,
+  // or 0 if there is none.
+  SnapshotVersion FindLockMarker(std::string_view key, const Snapshot& snapshot) const;
   // Returns the versions of `key` whose writers have no outcome yet.
   std::vector<RowVersion> ListUndecided(std::string_view key) const;
 

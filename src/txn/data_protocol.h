@@ -165,18 +165,30 @@ using Request = std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, Clear
                              Fetch, Cancel, RollBackToCommand, Prepare, Decide, WaitForRow,
                              ReleaseRows, DeclareOtherLocks, GetActivity, WithdrawPrepare>;
 
+// How the result of a request, so far, depends on its snapshot.
+struct SnapshotUse {
+  // It has read a range, or a key that the transaction has not locked against writers.
+  bool has_unlocked_read = false;
+  // Unless it is 0, the snapshot misses an earlier holder of a row that the request has locked, and
+  // the snapshot of this version sees them all.
+  SnapshotVersion required_version = 0;
+  SNAPSHARD_FIELDS(has_unlocked_read, required_version)
+};
+
 struct Response {
   RequestId request_id = 0;
   Status status;
   ResultChunk chunk;
-  // With 40001: the row on which the conflict arose, if any.
+  SnapshotUse snapshot_use;
+  // The row that has caused a 40001 or snapshot_use.required_version, if any.
   std::string conflict_key;
   // The transaction must abort as a whole (wait-die, lost state): no savepoint revives it.
   bool is_fatal = false;
   // Unless it is 0, `chunk` holds only a part of a chunk's bytes, and this many follow in the next
   // responses. So no message is large, and a wide row does not delay the link's other requests.
   uint64_t remaining_chunk_size = 0;
-  SNAPSHARD_FIELDS(request_id, status, chunk, conflict_key, is_fatal, remaining_chunk_size)
+  SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, is_fatal,
+                   remaining_chunk_size)
 };
 
 // The mirror lacks the snapshot of an Execute, which waits for AddSnapshot or Cancel.

@@ -49,6 +49,19 @@ struct Attempt {
   // The error that aborted the attempt as a whole.
   Status fatal_status;
   std::optional<ContendedRow> contended_row;
+  // Of all responses. A rollback does not reset it, because the client may have seen them.
+  data_protocol::SnapshotUse snapshot_use;
+  ContendedRow required_row;  // The cause of snapshot_use.required_version.
+  // The highest command whose locking request has had a result that the client may have seen.
+  CommandId last_locking_command_id = 0;
+  // Such a command was rolled back. For the locks that follow, its reads count as unlocked.
+  bool has_released_read = false;
+
+  // Whether it has read without a lock, under a snapshot that misses an earlier holder of a lock.
+  bool HasOutdatedRead() const {
+    return snapshot_use.has_unlocked_read &&
+           snapshot_use.required_version > start.shared_snapshot->snapshot.GetVersion();
+  }
 
   Participant* FindParticipant(const GroupClient& client) {
     for (Participant& participant : participants) {

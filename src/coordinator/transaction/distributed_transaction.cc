@@ -127,6 +127,7 @@ Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
     }
     participant.client->Send(data_protocol::RollBackToCommand{GetId(), command_id});
   }
+  attempt_.has_released_read |= attempt_.last_locking_command_id >= command_id;
   attempt_.contended_row.reset();
   return {};
 }

@@ -114,9 +114,39 @@ void FragmentStream::ReleasePrivilege() {
   if (std::exchange(is_privileged_, false)) --attempt_.privileged_request_count;
 }
 
+Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response) {
+  const bool is_discarded = is_snapshot_provisional_ && !response.status.IsOk();
+  if (request_.uses_latest_snapshot || is_discarded || !attempt_.fatal_status.IsOk()) return {};
+  if (request_.acquires_locks) {
+    attempt_.last_locking_command_id =
+        std::max(attempt_.last_locking_command_id, request_.command_id);
+  }
+  attempt_.snapshot_use.has_unlocked_read |=
+      response.snapshot_use.has_unlocked_read ||
+      (attempt_.has_released_read && response.snapshot_use.required_version > 0);
+  if (response.snapshot_use.required_version > attempt_.snapshot_use.required_version) {
+    attempt_.snapshot_use.required_version = response.snapshot_use.required_version;
+    attempt_.required_row = {request_.group, response.conflict_key};
+  }
+  if (!attempt_.HasOutdatedRead()) return {};
+  conflict_counter.Increment();
+  attempt_.contended_row = attempt_.required_row;
+  Error error = MakeError(sql_state::kSerializationFailure,
+                          "could not serialize access due to a concurrent row lock");
+  error.detail =
+      "A transaction that locked one of the same rows has committed since the snapshot, so a read "
+      "may have missed its writes.";
+  return error;
+}
+
 void FragmentStream::HandleResponse(data_protocol::Response& response) {
+  if (const Status status = RecordSnapshotUse(response); !status.IsOk()) {
+    Cancel();
+    return Fail(status, /*is_fatal=*/true);
+  }
   if (!response.status.IsOk()) {
-    if (!response.conflict_key.empty() && (response.is_fatal || !is_snapshot_provisional_) &&
+    if (response.status.HasCode(sql_state::kSerializationFailure) &&
+        !response.conflict_key.empty() && (response.is_fatal || !is_snapshot_provisional_) &&
         attempt_.fatal_status.IsOk()) {
       conflict_counter.Increment();
       attempt_.contended_row = {request_.group, std::move(response.conflict_key)};

@@ -31,6 +31,8 @@ class FragmentStream final : public ResultStream, private GroupCall {
   void HandleFailure(const Status& status) override;
 
   void RegisterLockingRequest(data_protocol::Execute& execute);
+  // Fails if the attempt now has an outdated read.
+  Status RecordSnapshotUse(const data_protocol::Response& response);
   void AddChunk(data_protocol::Response& response);
   void SendDueFetch();
   void ReleasePrivilege();

@@ -41,6 +41,7 @@ class HistoryChecker {
     CheckSnapshotOrder();
     CheckRealTimeOrder();
     CheckWriteConflicts();
+    CheckLockedReads();
     for (const AttemptRecord& attempt : history_.attempts) {
       CheckOutcome(attempt);
       CheckReads(attempt);
@@ -108,6 +109,37 @@ class HistoryChecker {
         if (writers[index]->snapshot.IsVisible(writers[index - 1]->id)) continue;
         Report("P3: the concurrent transactions {} and {} both wrote row {}/{}",
                writers[index - 1]->id, writers[index]->id, key.group, key.index);
+      }
+    }
+  }
+
+  // A transaction that reads a row without locking it sees every earlier holder of its locks.
+  void CheckLockedReads() {
+    std::multimap<size_t, const AttemptRecord*> by_commit_order;
+    for (const AttemptRecord& attempt : history_.attempts) {
+      if (IsCommitted(attempt)) by_commit_order.emplace(CountSnapshotsWithout(attempt), &attempt);
+    }
+    std::map<RowKey, Attempts> holders;
+    for (const auto& [commit_order, attempt] : by_commit_order) {
+      const Effects& effects = attempt->effects;
+      for (const RowKey& key : effects.locked_keys) {
+        // A new row has no earlier holder.
+        if (attempt->has_unlocked_read && !effects.inserted_keys.contains(key)) {
+          CheckEarlierHolders(*attempt, key, holders[key]);
+        }
+        holders[key].push_back(attempt);
+      }
+    }
+  }
+
+  void CheckEarlierHolders(const AttemptRecord& attempt, RowKey key, const Attempts& holders) {
+    for (const AttemptRecord* holder :
+         std::ranges::subrange(FindFirstInvisible(holders, attempt.snapshot), holders.end())) {
+      const bool is_conflicting = holder->effects.exclusively_locked_keys.contains(key) ||
+                                  attempt.effects.exclusively_locked_keys.contains(key);
+      if (is_conflicting && CountSnapshotsWithout(*holder) < CountSnapshotsWithout(attempt)) {
+        Report("P3: the reads of transaction {} miss {}, an earlier holder of row {}/{}",
+               attempt.id, holder->id, key.group, key.index);
       }
     }
   }

@@ -26,6 +26,8 @@ struct Effects {
   // An empty optional is a deletion.
   std::map<RowKey, std::optional<Row>> writes;
   std::set<RowKey> locked_keys;
+  std::set<RowKey> exclusively_locked_keys;
+  std::set<RowKey> inserted_keys;
 };
 
 // One transaction ID.
@@ -37,6 +39,7 @@ struct AttemptRecord {
   // Without the reads of its own writes. An empty optional means that the key had no row.
   std::vector<std::pair<RowKey, std::optional<Row>>> reads;
   Effects effects;
+  bool has_unlocked_read = false;
   // It changed the definition after reading the table's rows, as an index backfill does.
   bool has_scanned_table = false;
   bool is_commit_requested = false;

@@ -66,6 +66,13 @@ TEST(HistoryTest, RejectsEachViolation) {
        [](History& history) { AddConcurrentCommit(history).effects.writes[kKey] = Row(); }},
       {"during a lock of transaction 4",
        [](History& history) { AddConcurrentCommit(history).effects.locked_keys = {kKey}; }},
+      {"the reads of transaction 4 miss 2",
+       [](History& history) {
+         AttemptRecord& attempt = AddConcurrentCommit(history);
+         attempt.has_unlocked_read = true;
+         attempt.effects.exclusively_locked_keys = {{0, 2}};
+         attempt.effects.locked_keys = history.attempts[1].effects.locked_keys = {{0, 2}};
+       }},
       {"during a backfill of transaction 4",
        [](History& history) { AddConcurrentCommit(history).has_scanned_table = true; }},
       {"during a table write of transaction 4",

@@ -128,6 +128,12 @@ void RecordedTransaction::RecordObservations(const ResultChunk& chunk) {
   for (const Observation& observation : observations) {
     RecordRead(observation.key, observation.row);
     if (observation.is_locked) record_->effects.locked_keys.insert(observation.key);
+    record_->has_unlocked_read |= !record_->effects.locked_keys.contains(observation.key);
+    if (observation.is_locked && !observation.is_lock_shared) {
+      record_->effects.exclusively_locked_keys.insert(observation.key);
+    }
+    if (observation.is_written && !observation.row)
+      record_->effects.inserted_keys.insert(observation.key);
     if (observation.is_written) record_->effects.writes[observation.key] = observation.written_row;
   }
 }
@@ -136,6 +142,7 @@ Task<Result<int64_t>> RecordedTransaction::Scan(GroupId group, ScanOptions optio
   std::map<RowKey, Row> rows;
   CO_RETURN_IF_ERROR(co_await ScanStorage(group, kAccountStorageId, options, rows));
   CO_RETURN_IF_ERROR(co_await ScanStorage(group, item_storage_id_, options, rows));
+  record_->has_unlocked_read = true;
   int64_t total = 0;
   for (RowKey key{group, 0}; key.index < kKeyCountPerGroup; ++key.index) {
     if (!rows.contains(key)) RecordRead(key, std::nullopt);

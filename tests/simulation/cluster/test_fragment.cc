@@ -71,8 +71,11 @@ class PointExecution final : public FragmentExecution {
     if (type == OperationType::kLockShared) mode = LockMode::kShare;
     CO_ASSIGN_OR_RETURN(const LockedRow locked,
                         co_await access_.Lock(key, mode, LockWaitPolicy::kWait));
-    Observation& observation = observations_.emplace_back(
-        Observation{.key = operation.key, .row = DecodeRow(locked.value), .is_locked = true});
+    Observation& observation =
+        observations_.emplace_back(Observation{.key = operation.key,
+                                               .row = DecodeRow(locked.value),
+                                               .is_locked = true,
+                                               .is_lock_shared = mode == LockMode::kShare});
     observation.is_written =
         observation.row && (type == OperationType::kAdd || type == OperationType::kDelete);
     if (!observation.is_written) co_return Status();

@@ -70,10 +70,11 @@ struct Observation {
   RowKey key;
   std::optional<Row> row;
   bool is_locked = false;
+  bool is_lock_shared = false;
   bool is_written = false;
   std::optional<Row> written_row;
 
-  SNAPSHARD_FIELDS(key, row, is_locked, is_written, written_row)
+  SNAPSHARD_FIELDS(key, row, is_locked, is_lock_shared, is_written, written_row)
 };
 
 // A fragment's code is one of these. A large scan runs on a worker.

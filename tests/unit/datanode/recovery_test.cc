@@ -49,7 +49,8 @@ class GroupTest : public testing::Test, protected TestGroup {
 TEST_F(GroupTest, KeepsOneOldVersionPerRowForAPinnedSnapshot) {
   TestTransaction report = Begin();
   for (int round = 0; round < 3; ++round) {
-    RunAlone(fmt::format("update a {0}0; delete b; insert d 4; update d {0}", round));
+    RunAlone(fmt::format("update a {0}0; insert d 4; update d {0}{1}", round,
+                         round == 0 ? "; delete b" : ""));
     RunCleanup({&report});
   }
   ExpectStoredKeyCounts(3, 2);

@@ -60,6 +60,34 @@ TEST_F(TransactionTest, JudgesConflictsByTheSnapshot) {
   }
 }
 
+TEST_F(TransactionTest, ReportsTheLastSharedHolderWhateverTheOrderOfDecisions) {
+  const auto required_version = std::make_shared<SnapshotVersion>();
+  GetSimulation().GetNetwork().SetObserver([=](const simulation::ObservedMessage& message) {
+    if (message.service != Service::kData || message.sender.role != NodeRole::kData) return;
+    const auto reply = *Decode<protocol::Reply>(message.bytes);
+    if (const auto* response = std::get_if<protocol::Response>(&reply)) {
+      *required_version = response->snapshot_use.required_version;
+    }
+  });
+  for (const int write_back_count : {0, 1, 2}) {
+    TestTransaction last = Begin();
+    TestTransaction first = Begin();
+    Run(last, "lock a share", {.prepares = true});
+    Run(first, "lock a share", {.prepares = true});
+    const SnapshotVersion first_version = GetManager().Finish(first.id, true);
+    TestTransaction locker = Begin();
+    const SnapshotVersion last_version = GetManager().Finish(last.id, true);
+    SendMessage(protocol::Decide{last.id, true, last_version});
+    if (write_back_count > 0) GetManager().AdvanceHorizon({&locker});
+    if (write_back_count > 1) GetSimulation().RunFor(300ms);
+    SendMessage(protocol::Decide{first.id, true, first_version});
+    GetSimulation().RunFor(1s);
+    EXPECT_EQ(Run(locker, "lock a update"), "1");
+    EXPECT_EQ(*required_version, last_version) << "write_back_count " << write_back_count;
+    Abort(locker);
+  }
+}
+
 TEST_F(TransactionTest, SecondWriterWaitsForTheOutcome) {
   for (const bool is_committed : {false, true}) {
     TestTransaction older = Begin();
