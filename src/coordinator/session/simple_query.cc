@@ -2,6 +2,7 @@
 
 #include "coordinator/session/session.h"
 #include "coordinator/session/session_host.h"
+#include "sql/types/datetime.h"
 
 namespace snapshard {
 
@@ -12,6 +13,9 @@ bool ParseLiterals(const ExtractedLiterals& literals, const sql::SessionSettings
   portal.parameters.reserve(literals.texts.size());
   for (size_t index = 0; index < literals.texts.size(); ++index) {
     const sql::Type type = portal.prepared->parameter_types[index].WithoutModifier();
+    // Unlike a parameter, a literal is read with the fields of its type, as in `interval day`.
+    if (type.Is(sql::TypeId::kInterval) && sql::DependsOnIntervalFields(literals.texts[index]))
+      return false;
     Result<sql::Value> value = sql::ParseText(type, literals.texts[index], settings);
     if (!value.IsOk()) return false;
     portal.parameters.push_back(*std::move(value));

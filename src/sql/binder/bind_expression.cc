@@ -16,6 +16,11 @@ ExpressionPtr NegateIf(bool is_negated, ExpressionPtr operand) {
   return is_negated ? MakeNot(std::move(operand)) : operand;
 }
 
+// Makes a comparison treat `row` as one value.
+ExpressionPtr HideFields(const ExpressionPtr& row) {
+  return MakeExpression({.kind = ExpressionKind::kCoalesce, .type = row->type, .arguments = {row}});
+}
+
 Error MakeMissingColumnError(std::string_view name, std::string_view displayed_name) {
   if (IsSystemColumn(name)) {
     return MakeError(sql_state::kFeatureNotSupported, "system column \"{}\" is not supported",
@@ -122,7 +127,22 @@ ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
   ExpressionPtr row = MakeRow(std::move(fields), names);
   if (!range.is_nullable) return row;
   // The padding of an outer join is a NULL, not a row of NULLs.
-  return resolver_.ResolveCase(nullptr, {MakeNot(MakeIsNull(row)), row}, nullptr);
+  ExpressionPtr has_row = range.row_marker ? range.row_marker : MakeNot(MakeIsNull(row));
+  if (range.row_marker) {
+    RecordUse(has_row, position_);
+    unused_row_markers_.erase(has_row->index);
+  }
+  return resolver_.ResolveCase(nullptr, {std::move(has_row), std::move(row)}, nullptr);
+}
+
+ExpressionResult StatementBinder::BindComparedOperand(Scope& scope,
+                                                      const ast::ExpressionPointer& expression) {
+  ASSIGN_OR_RETURN(ExpressionPtr operand, BindOptional(scope, expression));
+  if (operand == nullptr || operand->kind != ExpressionKind::kRow ||
+      expression->GetIf<ast::RowConstructor>() != nullptr) {
+    return operand;
+  }
+  return HideFields(operand);
 }
 
 ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::Parameter& node) {
@@ -159,8 +179,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Operator& node) 
   if (left != nullptr && left->kind == ExpressionKind::kRow &&
       right->kind == ExpressionKind::kRow &&
       !(is_constructor(node.left) && is_constructor(node.right))) {
-    left = MakeExpression(
-        {.kind = ExpressionKind::kCoalesce, .type = left->type, .arguments = {left}});
+    left = HideFields(left);
   }
   return resolver_.ResolveOperator(node.name, std::move(left), std::move(right));
 }
@@ -217,7 +236,7 @@ ExpressionResult StatementBinder::MakeRangeTest(const ExpressionPtr& operand,
 }
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Between& node) {
-  ASSIGN_OR_RETURN(const ExpressionPtr value, BindExpression(scope, *node.operand));
+  ASSIGN_OR_RETURN(const ExpressionPtr value, BindComparedOperand(scope, node.operand));
   ASSIGN_OR_RETURN(const ExpressionPtr lower, BindExpression(scope, *node.lower));
   ASSIGN_OR_RETURN(const ExpressionPtr upper, BindExpression(scope, *node.upper));
   const bool is_shared = value->depth > kMaxRepeatedOperandDepth;
@@ -239,7 +258,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Between& node) {
 }
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::InList& node) {
-  ASSIGN_OR_RETURN(ExpressionPtr operand, BindExpression(scope, *node.operand));
+  ASSIGN_OR_RETURN(ExpressionPtr operand, BindComparedOperand(scope, node.operand));
   ASSIGN_OR_RETURN(Expressions elements, BindList(scope, node.elements));
   return resolver_.ResolveIn(std::move(operand), std::move(elements), node.is_negated);
 }
@@ -319,8 +338,12 @@ Status StatementBinder::RejectSetCalls(const Scope& scope, const ExpressionPtr& 
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Conditional& node) {
   using enum ast::Conditional::Kind;
+  if (node.kind == kNullIf) {
+    ASSIGN_OR_RETURN(ExpressionPtr left, BindComparedOperand(scope, node.operands[0]));
+    ASSIGN_OR_RETURN(ExpressionPtr right, BindExpression(scope, *node.operands[1]));
+    return resolver_.ResolveNullIf(std::move(left), std::move(right));
+  }
   ASSIGN_OR_RETURN(Expressions operands, BindList(scope, node.operands));
-  if (node.kind == kNullIf) return resolver_.ResolveNullIf(operands[0], operands[1]);
   if (node.kind != kCoalesce) {
     return resolver_.ResolveScalarCall(node.kind == kGreatest ? "greatest" : "least",
                                        std::move(operands));
@@ -331,7 +354,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Conditional& nod
 }
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Case& node) {
-  ASSIGN_OR_RETURN(ExpressionPtr operand, BindOptional(scope, node.operand));
+  ASSIGN_OR_RETURN(ExpressionPtr operand, BindComparedOperand(scope, node.operand));
   Expressions branches;
   for (const ast::Case::Branch& branch : node.branches) {
     ASSIGN_OR_RETURN(branches.emplace_back(), BindExpression(scope, *branch.condition));
@@ -381,6 +404,14 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Subscript& node)
 }
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FieldSelection& node) {
+  // A field of a range is its column.
+  if (const auto* name = node.operand->GetIf<ast::ColumnReference>();
+      name != nullptr && name->names.size() == 1) {
+    ASSIGN_OR_RETURN(const NamedExpression* column, FindColumn(scope, name->names[0]));
+    if ((name->is_star || column == nullptr) && FindRange(scope, catalog_, name->names).IsOk()) {
+      return Bind(scope, ast::ColumnReference{.names = {name->names[0], node.field}});
+    }
+  }
   ASSIGN_OR_RETURN(ExpressionPtr record, BindExpression(scope, *node.operand));
   if (!record->type.Is(TypeId::kRecord)) {
     return MakeError(sql_state::kWrongObjectType,
@@ -389,8 +420,11 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FieldSelection& 
   }
   const ExpressionPtr row =
       record->kind == ExpressionKind::kColumn ? columns_[record->index].row : record;
-  const size_t field_count = row && row->kind == ExpressionKind::kRow ? row->arguments.size() : 0;
-  for (size_t index = 0; index < field_count; ++index) {
+  if (row == nullptr || row->kind != ExpressionKind::kRow) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "selecting field \"{}\" of a computed record is not supported", node.field);
+  }
+  for (size_t index = 0; index < row->arguments.size(); ++index) {
     const std::string name = row->value.IsNull()
                                  ? fmt::format("f{}", index + 1)
                                  : std::string(row->value.AsArray().elements[index].AsString());

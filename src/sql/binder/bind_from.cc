@@ -124,12 +124,16 @@ Status StatementBinder::BindRelation(Scope& scope, const ast::QualifiedName& nam
     }
   }
   std::erase_if(scan->columns, is_dropped);
-  scope.ranges.push_back({.name = name.name,
-                          .schema_id = relation.GetOwnedObject().schema_id,
-                          .written_schema = reference != nullptr ? name.schema : "",
-                          .columns = std::move(scan->columns),
-                          .row_fields = std::move(row_fields),
-                          .lock_info = std::move(scan->lock_info)});
+  scope.ranges.push_back(
+      {.name = name.name,
+       .schema_id = relation.GetOwnedObject().schema_id,
+       .written_schema = reference != nullptr ? name.schema : "",
+       .columns = std::move(scan->columns),
+       .row_fields = std::move(row_fields),
+       .has_not_null_column =
+           relation.IsTable() &&
+           std::ranges::any_of(relation.table->columns, &ColumnDefinition::is_not_null),
+       .lock_info = std::move(scan->lock_info)});
   plan = std::move(scan->plan);
   return {};
 }

@@ -189,7 +189,8 @@ ExpressionResult StatementBinder::BindAggregate(Scope& scope, const ast::Functio
   for (const AggregateCall& other : owner->aggregates) {
     if (other.function == aggregate.function && other.is_distinct == aggregate.is_distinct &&
         AreEqual(other.arguments, aggregate.arguments) &&
-        AreEqual(other.filter, aggregate.filter) && AreEqual(other.order, aggregate.order)) {
+        AreEqual(other.filter, aggregate.filter) && AreEqual(other.order, aggregate.order) &&
+        CanShareCall(*owner, inputs)) {
       return UseAggregate(other.column);
     }
   }

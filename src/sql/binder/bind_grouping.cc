@@ -43,19 +43,20 @@ struct GroupingItem {
 };
 
 // Two outputs with equal expressions are two keys if GROUP BY names both, because a grouping set
-// can have one without the other. Gives each later one an expression that equals no other.
-void SeparateEqualKeys(std::vector<GroupingItem>& items, NamedExpressions& outputs) {
+// can have one without the other. Gives each later one an expression that equals no other, and
+// returns whether there is one.
+bool SeparateEqualKeys(std::vector<GroupingItem>& items, NamedExpressions& outputs) {
+  bool has_equal_keys = false;
   for (GroupingItem& item : items) {
     const auto precedes = [&](const GroupingItem& other) {
       return other.output_index < item.output_index && AreEqual(other.key, item.key);
     };
     if (item.output_index == outputs.size() || std::ranges::none_of(items, precedes)) continue;
-    item.key = MakeExpression({.kind = ExpressionKind::kCoalesce,
-                               .index = static_cast<uint32_t>(item.output_index),
-                               .type = item.key->type,
-                               .arguments = {item.key}});
+    item.key = MakeUniqueOutput(item.key, item.output_index);
+    has_equal_keys = true;
     outputs[item.output_index].expression = item.key;
   }
+  return has_equal_keys;
 }
 
 }  // namespace
@@ -82,7 +83,11 @@ Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
     });
     items.push_back({std::move(key), static_cast<size_t>(output - outputs.begin())});
   }
-  if (!select.grouping_sets.empty()) SeparateEqualKeys(items, outputs);
+  if (!select.grouping_sets.empty() && SeparateEqualKeys(items, outputs) &&
+      !scope.grouping_masks.empty()) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "GROUPING with two equal keys in the select list is not supported");
+  }
   std::vector<size_t> key_indexes;
   for (const auto& [key, output_index] : items) {
     key_indexes.push_back(FindKey(clauses.group_keys, key));
@@ -151,6 +156,17 @@ Status StatementBinder::AddGrouping(Scope& scope, SelectClauses& clauses, BoundQ
     RETURN_IF_ERROR(ApplyGrouping(scope, grouping, *expression));
   }
 
+  for (const AggregateCall& call : scope.aggregates) {
+    // The direct arguments of an ordered-set aggregate have one value per group.
+    for (size_t index = 0;
+         call.function.definition->is_ordered_set && index + 1 < call.arguments.size(); ++index) {
+      ExpressionPtr argument = call.arguments[index];
+      RETURN_IF_ERROR(ApplyGrouping(scope, grouping, argument));
+      if (!grouping.has_sets || AreEqual(argument, call.arguments[index])) continue;
+      return MakeError(sql_state::kFeatureNotSupported,
+                       "a direct argument that reads a key of grouping sets is not supported");
+    }
+  }
   grouping.aggregate.calls = std::move(scope.aggregates);
   ExpressionPtr set_number;
   if (grouping.has_sets) {

@@ -28,14 +28,32 @@ Result<ExpressionPtr> FindUsingColumn(const Range& range, const std::string& nam
                    side);
 }
 
-void MarkNullable(std::span<Range> ranges) {
+}  // namespace
+
+void StatementBinder::MarkNullable(const Scope& scope, std::span<Range> ranges, PlanNode& plan) {
+  Project project;
+  ExpressionPtr marker;
   for (Range& range : ranges) {
-    range.is_nullable = true;
     for (LockableTable& table : range.lock_info.tables) table.is_nullable = true;
+    if (std::exchange(range.is_nullable, true) || range.has_not_null_column) continue;
+    if (marker == nullptr)
+      marker = AddProjection(scope, "has_row", MakeBoolConstant(true), project);
+    range.row_marker = marker;
   }
+  if (marker == nullptr) return;
+  unused_row_markers_.insert(marker->index);
+  AddParent(plan, std::move(project));
 }
 
-}  // namespace
+void StatementBinder::RemoveUnusedRowMarkers(PlanNode& plan) const {
+  if (unused_row_markers_.empty()) return;
+  for (PlanNode& child : plan.children) RemoveUnusedRowMarkers(child);
+  const auto* project = std::get_if<Project>(&plan.operation);
+  if (project != nullptr && project->columns.size() == 1 &&
+      unused_row_markers_.contains(project->columns[0].column)) {
+    plan = PlanNode(std::move(plan.children[0]));
+  }
+}
 
 Status StatementBinder::BindJoin(Scope& scope, const ast::Join& join, PlanNode& plan) {
   using enum ast::Join::Kind;
@@ -67,8 +85,8 @@ Status StatementBinder::BindJoin(Scope& scope, const ast::Join& join, PlanNode& 
     const ScopedValue visibility(scope.first_visible_range, left_index);
     ASSIGN_OR_RETURN(condition, BindCondition(scope, {"JOIN conditions"}, join.condition));
   }
-  if (is_left_nullable) MarkNullable(inputs.first(left_count));
-  if (is_right_nullable) MarkNullable(inputs.subspan(left_count));
+  if (is_left_nullable) MarkNullable(scope, inputs.first(left_count), plan);
+  if (is_right_nullable) MarkNullable(scope, inputs.subspan(left_count), *right_plan);
   for (Range& range : inputs) {
     range.are_columns_visible = false;
     if (range.name.empty()) range.columns = {};  // Nothing can reach them any more.

@@ -26,6 +26,17 @@ Status CheckWindowNames(const std::vector<ast::WindowDefinition>& windows) {
   return {};
 }
 
+// Under DISTINCT, equal volatile outputs are separate keys, and each is evaluated.
+void SeparateVolatileOutputs(NamedExpressions& outputs) {
+  std::vector<ExpressionPtr> earlier_outputs;
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    ExpressionPtr& expression = outputs[index].expression;
+    if (!expression->Has(Expression::kVolatile)) continue;
+    if (ContainsKey(earlier_outputs, expression)) expression = MakeUniqueOutput(expression, index);
+    earlier_outputs.push_back(expression);
+  }
+}
+
 struct InferredName {
   std::string_view name;
   bool is_strong = false;  // It takes precedence over the name of an enclosing cast or CASE.
@@ -104,6 +115,7 @@ Status StatementBinder::BindSelect(Scope& scope, const ast::Query& query, const 
   scope.window_definitions = &select.windows;
   scope.clause = {"SELECT", Clause::kEverything};
   RETURN_IF_ERROR(BindSelectItems(scope, select.items, output.columns));
+  if (select.is_distinct && select.distinct_on.empty()) SeparateVolatileOutputs(output.columns);
   ASSIGN_OR_RETURN(ExpressionPtr where, BindCondition(scope, {"WHERE"}, select.where));
   if (where != nullptr) AddParent(output.plan, Filter{std::move(where)});
 

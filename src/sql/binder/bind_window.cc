@@ -104,7 +104,8 @@ ExpressionResult StatementBinder::BindWindowCall(Scope& scope, const ast::Functi
         AreEqual(other.call.arguments, pending.call.arguments) &&
         AreEqual(other.call.filter, pending.call.filter) &&
         AreEqual(other.partition, pending.partition) && AreEqual(other.order, pending.order) &&
-        AreFramesEqual(other.call.frame, pending.call.frame)) {
+        AreFramesEqual(other.call.frame, pending.call.frame) &&
+        CanShareCall(scope, pending.call.arguments)) {
       return MakeColumn(other.call.column, type);
     }
   }

@@ -60,6 +60,9 @@ Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind comman
                               columns_[id].table_id, columns_[id].column_number});
   }
   statement_.root = std::move(query.plan);
+  RemoveUnusedRowMarkers(statement_.root);
+  for (Subquery& subquery : statement_.subqueries) RemoveUnusedRowMarkers(subquery.plan);
+  for (CommonTable& table : statement_.common_tables) RemoveUnusedRowMarkers(table.plan);
   result.statement = std::move(statement_);
   return result;
 }

@@ -36,6 +36,14 @@ Error MakeMissingRangeError(const Scope& innermost, const std::string& name) {
 
 }  // namespace
 
+bool CanShareCall(const Scope& scope, std::span<const ExpressionPtr> inputs) {
+  // A key that repeats an output denotes that output.
+  const bool is_key = scope.clause.name == "ORDER BY" || scope.clause.name == "DISTINCT ON";
+  return is_key || std::ranges::none_of(inputs, [](const ExpressionPtr& input) {
+           return input->Has(Expression::kVolatile);
+         });
+}
+
 Result<const NamedExpression*> FindRangeColumn(const Range& range, std::string_view name) {
   const NamedExpression* match = nullptr;
   for (const NamedExpression& column : range.columns) {
@@ -109,6 +117,13 @@ bool AreEqual(std::span<const ExpressionPtr> left, std::span<const ExpressionPtr
                             [](const ExpressionPtr& first, const ExpressionPtr& second) {
                               return AreEqual(first, second);
                             });
+}
+
+ExpressionPtr MakeUniqueOutput(ExpressionPtr expression, size_t output_index) {
+  return MakeExpression({.kind = ExpressionKind::kCoalesce,
+                         .index = static_cast<uint32_t>(output_index),
+                         .type = expression->type,
+                         .arguments = {std::move(expression)}});
 }
 
 size_t FindKey(std::span<const ExpressionPtr> keys, const ExpressionPtr& key) {

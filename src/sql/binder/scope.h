@@ -71,6 +71,9 @@ struct Range {
   bool are_columns_visible = true;  // False for the inputs of a join, which need their name.
   bool is_scalar = false;           // A function of one column, which its bare name denotes.
   bool is_nullable = false;         // It is on the nullable side of an outer join.
+  bool has_not_null_column = false;
+  // If it is nullable and has no NOT NULL column: a column that is NULL only in padding rows.
+  ExpressionPtr row_marker;
   bool is_lateral_forbidden = false;
   LockInfo lock_info;
 };
@@ -125,6 +128,9 @@ struct Scope {
   std::vector<PendingSetCall> set_calls;
 };
 
+// Whether an aggregate or window call on `inputs` may reuse the result of an equal earlier call.
+bool CanShareCall(const Scope& scope, std::span<const ExpressionPtr> inputs);
+
 // Searches `scope` and its ancestors. Returns null for an unqualified name that none has.
 Result<const NamedExpression*> FindColumn(const Scope& scope, std::string_view name);
 // Searches only the ranges of `scope`.
@@ -149,6 +155,8 @@ inline bool AreEqual(const ExpressionPtr& left, const ExpressionPtr& right) {
 }
 bool AreEqual(std::span<const ExpressionPtr> left, std::span<const ExpressionPtr> right);
 bool AreEqual(std::span<const SortKey> left, std::span<const SortKey> right);
+// Returns an expression with the value of output `output_index` that equals no other output.
+ExpressionPtr MakeUniqueOutput(ExpressionPtr expression, size_t output_index);
 // Returns the index of the first element that equals `key`, or keys.size().
 size_t FindKey(std::span<const ExpressionPtr> keys, const ExpressionPtr& key);
 inline bool ContainsKey(std::span<const ExpressionPtr> keys, const ExpressionPtr& key) {

@@ -125,6 +125,8 @@ class StatementBinder {
   ExpressionResult Bind(Scope& scope, const ast::FieldSelection& node);
   ExpressionResult Bind(Scope& scope, const ast::DefaultValue& node);
   ExpressionResult BindWholeRow(const Range& range);
+  // Binds an operand of IN, BETWEEN, CASE or NULLIF. Returns null for a null `expression`.
+  ExpressionResult BindComparedOperand(Scope& scope, const ast::ExpressionPointer& expression);
   ExpressionResult MakeRangeTest(const ExpressionPtr& operand, const ExpressionPtr& lower,
                                  const ExpressionPtr& upper, bool is_negated);
   // Gives an untyped parameter the type that was inferred since it was bound.
@@ -194,6 +196,9 @@ class StatementBinder {
 
   // bind_join.cc
   Status BindJoin(Scope& scope, const ast::Join& join, PlanNode& plan);
+  // `ranges` are those of `plan`, a side of an outer join.
+  void MarkNullable(const Scope& scope, std::span<Range> ranges, PlanNode& plan);
+  void RemoveUnusedRowMarkers(PlanNode& plan) const;
   ExpressionResult MergeJoinColumns(const ast::Join& join, const Range& left, const Range& right,
                                     Range& output);
 
@@ -316,6 +321,7 @@ class StatementBinder {
   ast::Position position_ = 0;         // Of the innermost expression.
   std::map<const ast::Subquery*, std::string> subquery_names_;
 
+  HashSet<ColumnId> unused_row_markers_;
   int depth_ = 0;
   int max_depth_ = 0;
   int subquery_depth_ = 0;

@@ -119,7 +119,7 @@ Result<ExpressionPtr> ExpressionResolver::CoerceUnknown(ExpressionPtr operand, T
   if (operand->kind == ExpressionKind::kConstant) {
     if (operand->value.IsNull()) return MakeConstant({}, target);
     // The fields of an interval type determine how its literal is read.
-    return CoerceLiteral(operand->value, target.id == kInterval ? target : type);
+    return CoerceLiteral(operand->value, target.Is(kInterval) ? target : type);
   }
   if (operand->kind != ExpressionKind::kParameter) {
     return MakeCast(std::move(operand), kText, nullptr, kImplicit);

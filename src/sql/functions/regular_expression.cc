@@ -79,8 +79,11 @@ Result<string_view> GetClassRanges(string_view name, bool is_complement) {
 // Rewrites a pattern in RE2's syntax.
 class PatternTranslator {
  public:
-  PatternTranslator(string_view pattern, bool is_multiline)
-      : rest_(pattern), is_multiline_(is_multiline), output_(is_multiline ? "(?m)" : "") {}
+  PatternTranslator(string_view pattern, const RE2::Options& options)
+      : rest_(pattern),
+        is_multiline_(!options.dot_nl()),
+        ignores_case_(!options.case_sensitive()),
+        output_(is_multiline_ ? "(?m)" : "") {}
 
   bool HasGreedyOperator() const { return has_greedy_; }
   bool HasLazyQuantifier() const { return has_lazy_; }
@@ -112,9 +115,12 @@ class PatternTranslator {
     return prefix;
   }
 
-  Status AppendClass(string_view name, bool is_complement) {
+  Status AppendClass(string_view name, bool is_complement, bool is_in_class) {
+    if (is_in_class && rest_.starts_with('-') && !rest_.starts_with("-]"))
+      return MakeInvalidError("invalid character range");
+    if (ignores_case_ && (name == "upper" || name == "lower")) name = "alpha";
     ASSIGN_OR_RETURN(const string_view ranges, GetClassRanges(name, is_complement));
-    output_ += ranges;
+    output_.append(is_in_class ? "" : "[").append(ranges).append(is_in_class ? "" : "]");
     if (output_.size() > kMaxTranslatedSize)
       return MakeInvalidError("regular expression is too complex");
     return {};
@@ -143,9 +149,8 @@ class PatternTranslator {
       if (escape == "y" || escape == "Y") boundary_offsets_.push_back(output_.size());
       output_ += known->second;
     } else if (const size_t index = string_view("wWsS").find(escape); index != string_view::npos) {
-      if (!is_in_class) output_ += '[';
-      RETURN_IF_ERROR(AppendClass(index < 2 ? "word" : "space", /*is_complement=*/index % 2 == 1));
-      if (!is_in_class) output_ += ']';
+      RETURN_IF_ERROR(
+          AppendClass(index < 2 ? "word" : "space", /*is_complement=*/index % 2 == 1, is_in_class));
     } else if (escape == "u" || escape == "x") {
       const auto is_hex_digit = [](char byte) { return ParseHexDigit(byte) >= 0; };
       output_ +=
@@ -180,8 +185,8 @@ class PatternTranslator {
       }
       const size_t name_end = rest_.find(":]", 2);
       if (name_end == string_view::npos) return MakeInvalidError("brackets [] not balanced");
-      RETURN_IF_ERROR(
-          AppendClass(Take(name_end + 2).substr(2, name_end - 2), /*is_complement=*/false));
+      RETURN_IF_ERROR(AppendClass(Take(name_end + 2).substr(2, name_end - 2),
+                                  /*is_complement=*/false, /*is_in_class=*/true));
     }
     output_ += Take(1);
     return {};
@@ -189,6 +194,7 @@ class PatternTranslator {
 
   string_view rest_;
   bool is_multiline_;
+  bool ignores_case_;
   std::string output_;
   bool has_greedy_ = false;
   bool has_lazy_ = false;
@@ -220,7 +226,7 @@ Result<std::shared_ptr<const RegularExpression>> RegularExpression::Compile(stri
   auto& cache = caches[options.case_sensitive()][options.dot_nl()];
   if (const auto found = cache.find(pattern); found != cache.end()) return found->second;
 
-  PatternTranslator translator(pattern, !options.dot_nl());
+  PatternTranslator translator(pattern, options);
   ASSIGN_OR_RETURN(std::string translated, translator.Translate());
   options.set_longest_match(!translator.HasLazyQuantifier());
   auto expression = std::make_shared<RegularExpression>(

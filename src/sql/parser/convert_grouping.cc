@@ -14,7 +14,8 @@ constexpr size_t kMaxGroupingKeyCount = 1664;
 void TreeConverter::ConvertGroupBy(const SelectStmt& node, ast::Select& output) {
   GroupingSets sets(1);
   for (const Node* element : GetElements(node.groupClause)) {
-    sets = MultiplyGroupingSets(std::move(sets), ConvertGroupingElement(element, output.group_by));
+    sets = MultiplyGroupingSets(std::move(sets),
+                                ConvertGroupingElement(node, element, output.group_by));
   }
   if (sets.size() == 1) return;
   RefuseIf(node.groupDistinct, "GROUP BY DISTINCT");
@@ -44,7 +45,8 @@ TreeConverter::GroupingSets TreeConverter::MultiplyGroupingSets(GroupingSets lef
   return product;
 }
 
-TreeConverter::GroupingSets TreeConverter::ConvertGroupingElement(const Node* node,
+TreeConverter::GroupingSets TreeConverter::ConvertGroupingElement(const SelectStmt& select,
+                                                                  const Node* node,
                                                                   ast::ExpressionList& keys) {
   const NestingGuard guard(*this);
   GroupingSets sets(1);
@@ -55,18 +57,19 @@ TreeConverter::GroupingSets TreeConverter::ConvertGroupingElement(const Node* no
   if (HasFailed()) return sets;
   if (node->type == T_RowExpr && CastNode<RowExpr>(node).row_format == COERCE_IMPLICIT_CAST) {
     for (const Node* field : GetElements(CastNode<RowExpr>(node).args)) {
-      sets = MultiplyGroupingSets(std::move(sets), ConvertGroupingElement(field, keys));
+      sets = MultiplyGroupingSets(std::move(sets), ConvertGroupingElement(select, field, keys));
     }
     return sets;
   }
   if (node->type != T_GroupingSet) {
     keys.push_back(ConvertExpression(node));
+    ReplaceRepeatedOutput(select, node, keys.back());
     return {{keys.size() - 1}};
   }
   const auto& set = CastNode<GroupingSet>(node);
   if (set.kind == GROUPING_SET_SETS) sets.clear();
   for (const Node* element : GetElements(set.content)) {
-    GroupingSets part = ConvertGroupingElement(element, keys);
+    GroupingSets part = ConvertGroupingElement(select, element, keys);
     if (set.kind == GROUPING_SET_CUBE) {
       part.emplace_back();
       sets = MultiplyGroupingSets(std::move(sets), part);

@@ -21,6 +21,7 @@ bool HasOwnClauses(const SelectStmt& node) {
 }  // namespace
 
 ast::QueryPointer TreeConverter::ConvertQuery(const void* node) {
+  ++query_count_;
   auto query = std::make_unique<ast::Query>();
   const NestingGuard guard(*this);
   if (HasFailed()) return query;
@@ -60,11 +61,27 @@ void TreeConverter::ConvertSelectStatement(const SelectStmt& node, ast::Query& o
     ConvertSelect(node, output.body.emplace<ast::Select>());
   }
   output.order_by = ConvertSortItems(node.sortClause);
+  for (size_t index = 0; index < output.order_by.size(); ++index) {
+    ReplaceRepeatedOutput(node, GetElements<SortBy>(node.sortClause)[index]->node,
+                          output.order_by[index].expression);
+  }
   output.limit = ConvertExpression(node.limitCount);
   output.offset = ConvertExpression(node.limitOffset);
   output.is_with_ties = static_cast<int>(node.limitOption) == kLimitWithTies;
   for (const LockingClause* clause : GetElements<LockingClause>(node.lockingClause)) {
     output.locking.push_back(ConvertLocking(*clause));
+  }
+}
+
+void TreeConverter::ReplaceRepeatedOutput(const SelectStmt& select, const Node* node,
+                                          ast::ExpressionPointer& key) {
+  constexpr size_t kMaxComparisonCount = 10'000;  // Each takes time in the size of the key.
+  const auto [begin, end] = outputs_with_subqueries_.equal_range(select.targetList);
+  for (auto entry = begin; entry != end && !HasFailed(); ++entry) {
+    if (++key_comparison_count_ > kMaxComparisonCount) return;
+    if (!::equal(node, GetElements<ResTarget>(select.targetList)[entry->second]->val)) continue;
+    key->node = ast::Literal{ast::Literal::Kind::kInteger, std::to_string(entry->second + 1)};
+    return;
   }
 }
 
@@ -75,6 +92,9 @@ void TreeConverter::ConvertSelect(const SelectStmt& node, ast::Select& output) {
     output.distinct_on = ConvertExpressions(node.distinctClause);
   }
   output.items = ConvertSelectItems(node.targetList);
+  for (size_t index = 0; index < output.distinct_on.size(); ++index) {
+    ReplaceRepeatedOutput(node, GetElements(node.distinctClause)[index], output.distinct_on[index]);
+  }
   output.from = ConvertFromList(node.fromClause);
   output.where = ConvertExpression(node.whereClause);
   output.has_group_by = node.groupClause != nullptr;
@@ -184,9 +204,16 @@ std::unique_ptr<ast::OnConflict> TreeConverter::ConvertOnConflict(const OnConfli
 
 std::vector<ast::SelectItem> TreeConverter::ConvertSelectItems(const List* nodes) {
   std::vector<ast::SelectItem> items;
-  items.reserve(list_length(nodes));
-  for (const ResTarget* node : GetElements<ResTarget>(nodes)) {
-    items.push_back({ConvertExpression(node->val), ToText(node->name)});
+  bool has_star = false;  // The numbers of the outputs after it are not known yet.
+  for (const ResTarget* target : GetElements<ResTarget>(nodes)) {
+    const size_t earlier_query_count = query_count_;
+    ast::ExpressionPointer expression = ConvertExpression(target->val);
+    if (HasFailed()) break;
+    const auto* reference = expression->GetIf<ast::ColumnReference>();
+    has_star |= reference != nullptr && reference->is_star;
+    if (query_count_ > earlier_query_count && !has_star)
+      outputs_with_subqueries_.emplace(nodes, items.size());
+    items.push_back({std::move(expression), ToText(target->name)});
   }
   return items;
 }

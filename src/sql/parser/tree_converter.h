@@ -3,6 +3,7 @@
 // Internal to the parser: the only header that includes PostgreSQL's. Nodes are read, never
 // allocated, because these headers declare thread-local variables of libpg_query as plain globals.
 
+#include <map>
 #include <ranges>
 #include <span>
 #include <string>
@@ -101,6 +102,10 @@ class TreeConverter {
   ast::QueryPointer ConvertQuery(const void* node);
   void ConvertSelectStatement(const SelectStmt& node, ast::Query& output);
   void ConvertSelect(const SelectStmt& node, ast::Select& output);
+  // The binder never finds two subqueries equal. So if `key`, which was converted from `node`,
+  // repeats an output that has one, this replaces it by the number of that output.
+  void ReplaceRepeatedOutput(const SelectStmt& select, const Node* node,
+                             ast::ExpressionPointer& key);
   void ConvertSetOperation(const SelectStmt& node, ast::SetOperation& output);
   void ConvertInsert(const InsertStmt& node, ast::Query& output);
   void ConvertUpdate(const UpdateStmt& node, ast::Query& output);
@@ -121,7 +126,8 @@ class TreeConverter {
   // convert_grouping.cc. Keys are appended to `keys`, and a set holds their indexes.
   using GroupingSets = std::vector<std::vector<size_t>>;
   void ConvertGroupBy(const SelectStmt& node, ast::Select& output);
-  GroupingSets ConvertGroupingElement(const Node* node, ast::ExpressionList& keys);
+  GroupingSets ConvertGroupingElement(const SelectStmt& select, const Node* node,
+                                      ast::ExpressionList& keys);
   GroupingSets MultiplyGroupingSets(GroupingSets left, const GroupingSets& right);
   bool CheckGroupingSetCount(size_t set_count);
 
@@ -168,6 +174,9 @@ class TreeConverter {
   std::span<const DistributionClause> clauses_;  // Those not yet taken.
   const IntoClause* accepted_into_ = nullptr;    // The INTO of the outermost SELECT.
   int depth_ = 0;
+  std::multimap<const List*, size_t> outputs_with_subqueries_;  // Indexes, by select list.
+  size_t query_count_ = 0;
+  size_t key_comparison_count_ = 0;
   Status status_;
 };
 

@@ -27,22 +27,16 @@ bool AffectsExistence(const PlanNode& node) {
          !std::holds_alternative<Distinct>(node.operation);
 }
 
-// Returns the subquery of an IN, EXISTS or NOT EXISTS condition, or null.
-const Subquery* FindJoinableSubquery(const ExpressionPtr& conjunct, StatementAnalysis& analysis) {
+std::optional<SubqueryJoin> ConvertToJoin(const ExpressionPtr& conjunct,
+                                          StatementAnalysis& analysis) {
   const bool is_negated = conjunct->kind == ExpressionKind::kNot;
   const Expression& operand = is_negated ? *conjunct->arguments[0] : *conjunct;
   const Subquery* subquery =
       operand.kind == ExpressionKind::kColumn ? analysis.FindSubquery(operand.index) : nullptr;
-  if (subquery == nullptr || subquery->kind == SubqueryKind::kExists) return subquery;
-  return subquery->kind == SubqueryKind::kAny && !is_negated ? subquery : nullptr;
-}
-
-std::optional<SubqueryJoin> ConvertToJoin(const ExpressionPtr& conjunct,
-                                          StatementAnalysis& analysis) {
-  const Subquery* subquery = FindJoinableSubquery(conjunct, analysis);
   if (subquery == nullptr) return std::nullopt;
-  const bool is_negated = conjunct->kind == ExpressionKind::kNot;
   const bool is_exists = subquery->kind == SubqueryKind::kExists;
+  if (!is_exists && (subquery->kind != SubqueryKind::kAny || is_negated)) return std::nullopt;
+
   SubqueryJoin join{is_negated ? JoinKind::kAnti : JoinKind::kSemi, subquery->plan,
                     SplitConjuncts(subquery->value), !is_exists};
   while (is_exists && !AffectsExistence(join.right)) {
@@ -76,7 +70,13 @@ class JoinOrderer {
       if (std::ranges::none_of(conjuncts, is_same)) conjuncts.push_back(std::move(conjunct));
     }
     DistributeConjuncts(std::move(conjuncts));
-    for (Condition& condition : std::exchange(conditions_, {})) PlanCondition(std::move(condition));
+    for (Condition& condition : std::exchange(conditions_, {})) {
+      if (IsSubqueryCondition(condition.conjunct, analysis_)) {
+        condition.join = ConvertToJoin(condition.conjunct, analysis_);
+      }
+      if (!condition.join || !AddAsRelation(*condition.join))
+        conditions_.push_back(std::move(condition));
+    }
     return BuildTree(ChooseOrder());
   }
 
@@ -118,30 +118,6 @@ class JoinOrderer {
   void AddCondition(ExpressionPtr conjunct) {
     ColumnSet columns = KeepOwnColumns(analysis_.GetReferences(conjunct));
     conditions_.push_back({std::move(conjunct), std::move(columns)});
-  }
-
-  // Adds `condition` as a relation, as a semi or anti join, or as it is.
-  void PlanCondition(Condition condition) {
-    if (IsSubqueryCondition(condition.conjunct, analysis_)) {
-      condition.join = ConvertToJoin(condition.conjunct, analysis_);
-    }
-    // A nested EXISTS that reads only the left row decides for all right rows at once.
-    Conjuncts left_conjuncts;
-    if (condition.join && condition.join->kind == JoinKind::kSemi) {
-      const ColumnSet right_columns = GetDefinedColumns(condition.join->right);
-      std::erase_if(condition.join->conjuncts, [&](const ExpressionPtr& conjunct) {
-        if (FindJoinableSubquery(conjunct, analysis_) == nullptr ||
-            Intersects(analysis_.GetReferences(conjunct), right_columns))
-          return false;
-        left_conjuncts.push_back(conjunct);
-        return true;
-      });
-    }
-    if (!condition.join || !AddAsRelation(*condition.join))
-      conditions_.push_back(std::move(condition));
-    for (const ExpressionPtr& conjunct : left_conjuncts) {
-      PlanCondition({conjunct, KeepOwnColumns(analysis_.GetReferences(conjunct))});
-    }
   }
 
   // Pushes down the conjuncts that concern one relation.

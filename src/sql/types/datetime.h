@@ -95,6 +95,8 @@ Result<Interval> ScaleInterval(Interval interval, double multiplier, double divi
 Result<int64_t> ParseDateTime(TypeId type, std::string_view text, const SessionSettings& settings);
 // `modifier` gives the unit of a number that has none.
 Result<Interval> ParseInterval(std::string_view text, int32_t modifier);
+// Returns false only if ParseInterval() reads `text` alike with every modifier.
+bool DependsOnIntervalFields(std::string_view text);
 
 enum class DateTimeStyle : uint8_t { kSql, kJson };
 

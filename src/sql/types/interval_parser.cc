@@ -93,7 +93,11 @@ class IntervalParser {
 
   // A fraction carries into the smaller fields.
   Status Add(Quantity quantity, TimeUnit unit) {
-    const uint32_t unit_bit = uint32_t{1} << static_cast<int>(unit);
+    const auto get_bit = [](TimeUnit field) { return uint32_t{1} << static_cast<int>(field); };
+    uint32_t unit_bit = get_bit(unit);
+    if (unit == TimeUnit::kSecond && (has_clock_time_ || quantity.fraction != 0)) {
+      unit_bit |= get_bit(TimeUnit::kMillisecond) | get_bit(TimeUnit::kMicrosecond);
+    }
     if ((seen_units_ & unit_bit) != 0 || unit == TimeUnit::kQuarter ||
         unit > TimeUnit::kMillennium) {
       return MakeFormatError();
@@ -121,9 +125,10 @@ class IntervalParser {
 
   Status ParseFields() {
     for (SkipSeparators(); !rest_.empty(); SkipSeparators()) {
-      if (absl::EqualsIgnoreCase(std::string(rest_.substr(0, 4)), "ago")) {
+      if (absl::EqualsIgnoreCase(std::string(rest_.substr(0, 3)), "ago")) {
         is_ago_ = true;
-        break;
+        rest_.remove_prefix(3);
+        continue;
       }
       const int sign = ConsumeSign(rest_) ? -1 : 1;
       ConsumeWhile(rest_, IsSpace);
@@ -226,6 +231,10 @@ class IntervalParser {
 };
 
 }  // namespace
+
+bool DependsOnIntervalFields(std::string_view text) {
+  return text.empty() || !IsLetter(text.back()) || text.find(':') != std::string_view::npos;
+}
 
 Result<Interval> ParseInterval(std::string_view text, int32_t modifier) {
   return IntervalParser(text, modifier).Parse();

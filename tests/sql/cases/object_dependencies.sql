@@ -69,3 +69,7 @@ DECLARE plain_cursor CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 3);
 FETCH PRIOR FROM forward_cursor;
 -- expect: 0A000
 FETCH PRIOR FROM plain_cursor;
+
+CREATE TABLE terms (id int, call interval minute to second, due interval day);
+INSERT INTO terms VALUES (1, '1:02', '30') RETURNING *;
+UPDATE terms SET due = '45' WHERE id = 1 RETURNING *;

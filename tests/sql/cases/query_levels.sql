@@ -64,6 +64,32 @@ ALTER TABLE fees ADD COLUMN currency text DEFAULT 'EUR';
 ALTER TABLE fees RENAME fee TO cents;
 TABLE fee_documents;
 
+CREATE TABLE notes (payment_id int, body text);
+INSERT INTO notes VALUES (NULL, NULL), (1, NULL), (2, 'x');
+-- let join: payments p LEFT JOIN notes n ; notes n RIGHT JOIN payments p ; payments p FULL JOIN (TABLE notes) n
+-- let join: payments p LEFT JOIN (fees f LEFT JOIN notes n ON f.merchant = 10)
+SELECT id, n::text, (n).body FROM ${join} ON id = coalesce(payment_id, 3);
+SELECT count(n), count(p) FROM ${join} ON id = coalesce(payment_id, 3) GROUP BY n;
+SELECT n IN (n), n NOT IN (n, n), n BETWEEN n AND n, CASE n WHEN n THEN 1 END, nullif(n, n)::text FROM notes n;
+SELECT (n).renamed FROM notes n(renamed);
+SELECT (n).payment_id FROM notes n(renamed);
+-- expect: 0A000
+SELECT (SELECT n FROM notes n WHERE payment_id = 2).body;
+
+-- Keys that repeat an output.
+-- let repeated: (SELECT body FROM notes WHERE payment_id = id) ; 1 + (SELECT merchant) ; id IN (SELECT payment_id FROM notes)
+SELECT count(*), ${repeated} FROM payments GROUP BY ${repeated};
+SELECT DISTINCT ${repeated} FROM payments ORDER BY ${repeated};
+SELECT DISTINCT ON ((SELECT merchant)) (SELECT merchant), id FROM payments ORDER BY (SELECT merchant), id;
+SELECT a = b FROM (SELECT gen_random_uuid() a, gen_random_uuid() b FROM payments ORDER BY 1) s;
+SELECT a = b FROM (SELECT DISTINCT gen_random_uuid() a, gen_random_uuid() b) s;
+SELECT array_agg(gen_random_uuid()) = array_agg(gen_random_uuid()) FROM payments;
+SELECT array_agg(gen_random_uuid()) OVER () = array_agg(gen_random_uuid()) OVER () FROM payments;
+SELECT percentile_disc(amount / 10.0) WITHIN GROUP (ORDER BY id) FROM payments;
+SELECT percentile_disc(merchant / 20.0) WITHIN GROUP (ORDER BY id) FROM payments GROUP BY merchant;
+-- expect: 0A000
+SELECT percentile_disc(merchant / 20.0) WITHIN GROUP (ORDER BY id) FROM payments GROUP BY ROLLUP (merchant);
+
 -- RANGE frames at the limits of their types.
 -- let direction: ASC ; DESC NULLS LAST
 -- let side: PRECEDING ; FOLLOWING

@@ -2,6 +2,9 @@
 -- let fields: MINUTE TO SECOND ; MINUTE TO SECOND(1) ; HOUR TO MINUTE ; HOUR TO SECOND ; DAY TO SECOND ; DAY TO HOUR ; MINUTE ; SECOND
 -- let clock: '7:08' ; '3 7:08' ; '-7:08' ; '7:08.0' ; '7:08.25' ; '1:07:08' ; '61:08'
 SELECT interval ${clock} ${fields};
+SELECT '{7:08}'::interval ${fields}[];
+-- let mixed: '1 day ago 2 hours' ; '1.5 s 3 ms' ; '1 s 3 ms' ; '1:02:03 3 us'
+SELECT interval ${mixed};
 
 -- let zone: MSK ; SGT ; MET ; VET ; NOVT ; WEST ; Europe/Paris ; Etc/GMT+3
 -- let moment: 1900-01-01 12:00 ; 1991-07-01 12:00 ; 2010-07-01 12:00 ; 2011-03-27 02:30 ; 2013-01-01 12:00 ; 2014-10-26 01:30 ; 2090-01-01 12:00
@@ -57,6 +60,8 @@ SELECT regexp_replace(${text}, '[[:${class}:]]', '', 'g');
 SELECT regexp_replace(${text}, '[^.[:${class}:]]', '', 'g');
 -- let escape: \s ; \S ; \w ; \W ; [\W7] ; [^\s] ; \d
 SELECT regexp_replace(${text}, '${escape}', '', 'g');
+SELECT '中' ~* '[[:upper:]]', '-' ~ '[\w-]';
+SELECT '-' ~ '[\w-.]';
 SELECT '5 € net' ~ '\ynet\y';
 -- expect: 0A000
 SELECT 'caféine' ~ '\yine';
