@@ -16,6 +16,7 @@
 #include "cluster/secrets.h"
 #include "common/logging.h"
 #include "common/metrics.h"
+#include "common/query_memory.h"
 #include "routing/relay.h"
 #include "rpc/system_file_system.h"
 #include "rpc/thread_worker.h"
@@ -222,6 +223,7 @@ Status RunNode(const Path& config_file, const std::string& name, const Path& log
   }
   cluster::YieldCpuIfOversubscribed(config, node_id);
   ASSIGN_OR_RETURN(const auto directory, cluster::DataDirectory::Open(config, node_id));
+  if (config.query_memory_mb != 0) SetQueryMemoryLimit(int64_t{config.query_memory_mb} << 20);
   sql::SpillFile::Configure(
       config.GetDataDirectory(node_id),
       config.spill_limit_mb == 0 ? UINT64_MAX : uint64_t{config.spill_limit_mb} << 20);

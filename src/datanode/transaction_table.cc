@@ -422,7 +422,8 @@ void TransactionTable::HandleRemoval(std::unique_ptr<LoggedTransaction> logged) 
 bool TransactionTable::ReleaseLockSlice(LocalTransaction& transaction) {
   const size_t held_count = transaction.owner.acquisitions.size();
   locks_.ReleaseAfter(transaction.owner, ApproachCount(held_count, 0, options_.lock_slice_count));
-  return held_count <= options_.lock_slice_count;
+  return transaction.writes.DiscardKeys(options_.lock_slice_count) &&
+         held_count <= options_.lock_slice_count;
 }
 
 void TransactionTable::RunCleanupSlice() {

@@ -8,19 +8,25 @@ void WriteBuffer::Add(const RowWrite& row, CommandId command_id) {
   if (row.value) write.row.value = CopyBytes(*row.value);
   // The hint makes keys that arrive in order cost one comparison.
   const auto entry = last_indexes_.try_emplace(last_indexes_.end(), Key(write.row.key), kNoIndex);
-  write.previous_index = std::exchange(entry->second, static_cast<uint32_t>(writes_.size()));
-  writes_.push_back(write);
+  write.previous_index = std::exchange(entry->second, static_cast<uint32_t>(writes_.GetSize()));
+  writes_.Append(write);
 }
 
 void WriteBuffer::Truncate(size_t write_count) {
-  for (; writes_.size() > write_count; writes_.pop_back()) {
-    const Write& write = writes_.back();
+  for (; writes_.GetSize() > write_count; writes_.RemoveLast()) {
+    const Write& write = writes_[writes_.GetSize() - 1];
     if (write.previous_index == kNoIndex) {
       last_indexes_.erase(Key(write.row.key));
     } else {
       last_indexes_[Key(write.row.key)] = write.previous_index;
     }
   }
+}
+
+bool WriteBuffer::DiscardKeys(size_t key_count) {
+  if (last_indexes_.size() <= key_count) return true;
+  last_indexes_.erase(std::prev(last_indexes_.end(), key_count), last_indexes_.end());
+  return false;
 }
 
 const WriteBuffer::Write* WriteBuffer::Find(std::string_view key, CommandId command_end) const {

@@ -10,8 +10,8 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
+#include "common/segmented_vector.h"
 #include "storage/key_range.h"
 #include "storage/row_run.h"
 #include "storage/write_set.h"
@@ -35,6 +35,9 @@ class WriteBuffer {
   void Add(const RowWrite& row, CommandId command_id);
   // Undoes the writes after the first `write_count`.
   void Truncate(size_t write_count);
+  // Frees a part of a large buffer ahead of its destruction, which is all that may follow. Returns
+  // whether at most `key_count` keys were left.
+  bool DiscardKeys(size_t key_count);
 
   // Returns the last write to `key` by a command below `command_end`, or null. The next change
   // invalidates the result.
@@ -49,7 +52,7 @@ class WriteBuffer {
   std::optional<std::string_view> EncodeSegment(std::string_view first_key, size_t max_size,
                                                 std::string& segment) const;
 
-  size_t GetWriteCount() const { return writes_.size(); }
+  size_t GetWriteCount() const { return writes_.GetSize(); }
   // The bytes of all keys and values that were added, including those that were undone.
   size_t GetSize() const { return size_; }
 
@@ -73,7 +76,7 @@ class WriteBuffer {
   std::array<std::byte, 192> initial_block_;
   std::pmr::monotonic_buffer_resource arena_{initial_block_.data(), initial_block_.size()};
   size_t size_ = 0;
-  std::vector<Write> writes_;
+  SegmentedVector<Write> writes_;
   absl::btree_map<Key, uint32_t> last_indexes_;
 };
 

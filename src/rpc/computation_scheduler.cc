@@ -15,7 +15,7 @@ constexpr Duration kInitialRunTime = 100us;
 constexpr Duration kBudget = 500us;
 // The clock of a simulation stands still within a turn, and a slice must end there too.
 constexpr Duration kMinCallDuration = 2us;
-constexpr size_t kMaxIdleFiberCount = 8;
+constexpr size_t kMaxIdleFiberCount = 64;
 constexpr int kWorkerThreadCount = 4;
 
 }  // namespace
@@ -75,7 +75,7 @@ void ComputationScheduler::RunSlices() {
 }
 
 std::unique_ptr<Fiber> ComputationScheduler::AcquireFiber() {
-  if (idle_fibers_.empty()) return std::make_unique<Fiber>();
+  if (idle_fibers_.empty()) return Fiber::Create();
   std::unique_ptr<Fiber> fiber = std::move(idle_fibers_.back());
   idle_fibers_.pop_back();
   return fiber;

@@ -29,6 +29,7 @@ class ComputationScheduler {
   // Lets the work of a coroutine that is no computation continue in a slice of the long ones.
   Task<> Yield();
 
+  // May return null, as Fiber::Create() does.
   std::unique_ptr<Fiber> AcquireFiber();
   void ReleaseFiber(std::unique_ptr<Fiber> fiber);
   Worker& GetWorker(OffLoopWork kind);

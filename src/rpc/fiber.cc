@@ -1,10 +1,10 @@
 #include "rpc/fiber.h"
 
-#include <boost/context/protected_fixedsize_stack.hpp>
 #include <sanitizer/asan_interface.h>
 #include <sanitizer/tsan_interface.h>
+#include <sys/mman.h>
 
-#include <utility>
+#include <atomic>
 
 namespace snapshard {
 namespace {
@@ -13,13 +13,29 @@ namespace context = boost::context;
 
 // As large as a thread's, for the recursion over deeply nested SQL. Only touched pages take memory.
 constexpr size_t kStackSize = size_t{64} << 20;
+constexpr size_t kGuardSize = size_t{64} << 10;
+// Each takes two of the 65,530 mappings that Linux allows a process by default.
+constexpr size_t kMaxFiberCount = 16384;
+
+std::atomic<size_t> fiber_count;
 
 }  // namespace
 
-Fiber::Fiber() : memory_(context::protected_fixedsize_stack(kStackSize).allocate()) {
-  own_ = {.context = context::detail::make_fcontext(memory_.sp, memory_.size, RunCoroutines),
-          .stack_bottom = static_cast<char*>(memory_.sp) - memory_.size,
-          .stack_size = memory_.size};
+std::unique_ptr<Fiber> Fiber::Create() {
+  if (fiber_count >= kMaxFiberCount) return nullptr;
+  void* stack = mmap(nullptr, kStackSize, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+  if (stack == MAP_FAILED) return nullptr;
+  std::unique_ptr<Fiber> fiber(new Fiber(static_cast<char*>(stack)));
+  return mprotect(stack, kGuardSize, PROT_NONE) == 0 ? std::move(fiber) : nullptr;
+}
+
+Fiber::Fiber(char* stack)
+    : stack_(stack),
+      own_{.context = context::detail::make_fcontext(stack + kStackSize, kStackSize, RunCoroutines),
+           .stack_bottom = stack,
+           .stack_size = kStackSize} {
+  ++fiber_count;
 #if __has_feature(thread_sanitizer)
   own_.thread_sanitizer_fiber = __tsan_create_fiber(0);
 #endif
@@ -30,8 +46,10 @@ Fiber::~Fiber() {
 #if __has_feature(thread_sanitizer)
   __tsan_destroy_fiber(own_.thread_sanitizer_fiber);
 #endif
-  ASAN_UNPOISON_MEMORY_REGION(own_.stack_bottom, own_.stack_size);
-  context::protected_fixedsize_stack(kStackSize).deallocate(memory_);
+  // The frames in which it waits are at the top.
+  ASAN_UNPOISON_MEMORY_REGION(stack_ + kStackSize - kGuardSize, kGuardSize);
+  munmap(stack_, kStackSize);
+  --fiber_count;
 }
 
 void Fiber::Start(std::coroutine_handle<> handle) {

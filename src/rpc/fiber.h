@@ -1,10 +1,10 @@
 #pragma once
 
 #include <boost/context/detail/fcontext.hpp>
-#include <boost/context/stack_context.hpp>
 
 #include <coroutine>
 #include <cstddef>
+#include <memory>
 
 namespace snapshard {
 
@@ -13,7 +13,8 @@ namespace snapshard {
 // coroutines. Stays on one thread.
 class Fiber {
  public:
-  Fiber();
+  // Returns null if the process has too many fibers, or no address space.
+  static std::unique_ptr<Fiber> Create();
   Fiber(const Fiber&) = delete;
   // Requires: !IsSuspended().
   ~Fiber();
@@ -37,10 +38,11 @@ class Fiber {
     void* thread_sanitizer_fiber = nullptr;
   };
 
+  explicit Fiber(char* stack);
   [[noreturn]] static void RunCoroutines(boost::context::detail::transfer_t transfer);
   void Switch(Side& target);
 
-  boost::context::stack_context memory_;
+  char* stack_;
   std::coroutine_handle<> handle_;
   Side own_;
   Side caller_;

@@ -60,6 +60,10 @@ std::coroutine_handle<> LoopComputation::EnterFiber(std::coroutine_handle<> hand
   checkpoint_time_.reset();
   std::unique_ptr<Fiber> fiber =
       suspended_fiber_ != nullptr ? std::move(suspended_fiber_) : scheduler.AcquireFiber();
+  if (fiber == nullptr) [[unlikely]] {
+    failure_ = MakeError(sql_state::kOutOfMemory, "could not allocate a stack for the statement");
+    return root_;
+  }
   running_fiber_ = fiber.get();
   worker_time = {};
   fiber->IsSuspended() ? fiber->Resume() : fiber->Start(handle);

@@ -167,6 +167,7 @@ def small_cluster(tmp_path_factory):
     with run_cluster(tmp_path_factory.mktemp("cluster"), groups=1, coordinators=1) as cluster:
         cluster.run("down")
         config = cluster.config_file.read_text()
+        config = config.replace("query_memory_mb = 0", "query_memory_mb = 64")
         cluster.config_file.write_text(config.replace("spill_limit_mb = 0", "spill_limit_mb = 32"))
         cluster.run("up")
         yield cluster
@@ -192,3 +193,49 @@ def test_spill_files_are_in_the_data_directory_and_limited(small_cluster):
             connection.execute(f"DECLARE c CURSOR FOR {sort.format(10_000)}; FETCH c")
             directories = {path.parent for path in list_unnamed_files(node["pid"])}
         assert directories == {small_cluster.directory / "data" / node["name"]}
+
+
+@pytest.fixture(scope="module")
+def numbers(small_cluster):
+    small_cluster.connect().execute(
+        "CREATE TABLE numbers (id int PRIMARY KEY);"
+        "INSERT INTO numbers SELECT generate_series(1, 3000)"
+    )
+
+
+def wait_until_query_memory_is_released(cluster):
+    for node in cluster.get_nodes():
+        wait_until(lambda: cluster.get_metrics(node["name"])[MEMORY_METRIC] < MEBIBYTE)
+
+
+@pytest.mark.parametrize("source", ["numbers", "generate_series(1, 3000) id"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT cardinality(array_agg(repeat(md5(id::text), 1000))) FROM {}",
+        "SELECT count(DISTINCT repeat(md5(id::text), 1000)) FROM {}",
+        "SELECT FROM {} WHERE md5(repeat('x', 100000000 + id)) = ''",
+        "SELECT FROM {} WHERE split_part(repeat('x', 8000000 + id), 'x', 1) = 'y'",
+        "WITH RECURSIVE c (n) AS (SELECT id FROM {} UNION SELECT n + 3000 FROM c)"
+        " SELECT count(*) FROM c",
+    ],
+)
+def test_query_memory_is_limited(small_cluster, numbers, statement, source):
+    connection = small_cluster.connect(options="-c work_mem=1GB")
+    with expect_stable_cluster(small_cluster), pytest.raises(psycopg.errors.OutOfMemory):
+        connection.execute(statement.format(source))
+    wait_until_query_memory_is_released(small_cluster)
+
+
+def test_open_cursors_leave_memory_for_other_transactions(small_cluster, numbers):
+    # The data node keeps about 6 MB of sorted rows for each cursor.
+    query = "SELECT repeat(md5(id::text), 32) FROM numbers ORDER BY 1"
+    connection = small_cluster.connect()
+    with expect_stable_cluster(small_cluster), connection.transaction():
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            for index in range(10):
+                with connection.transaction():
+                    connection.execute(f"DECLARE c{index} CURSOR FOR {query}; FETCH c{index}")
+        assert small_cluster.connect().execute(query).rowcount == 3000
+        assert connection.execute("FETCH ALL c0").rowcount == 2999
+    wait_until_query_memory_is_released(small_cluster)

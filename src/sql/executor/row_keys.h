@@ -76,6 +76,7 @@ class HashIndex {
     const auto row = static_cast<uint32_t>(next_rows_.size());
     next_rows_.push_back(kNoRow);
     memory_charge_.AddSize(kBytesPerRow);
+    if (chains_.size() == chains_.max_load() && !chains_.empty()) GrowTable();
     const auto [entry, is_new] = chains_.try_emplace(hash, Chain{row, row});
     if (!is_new) next_rows_[std::exchange(entry->second.last_row, row)] = row;
   }
@@ -91,6 +92,17 @@ class HashIndex {
     uint32_t first_row = 0;
     uint32_t last_row = 0;
   };
+
+  // Unlike the table's own rehash, it can be preempted.
+  [[gnu::noinline]] void GrowTable() {
+    HashMap<uint64_t, Chain> chains;
+    chains.reserve(2 * chains_.size());
+    for (const auto& entry : chains_) {
+      AddWork(16);
+      chains.insert(entry);
+    }
+    chains_.swap(chains);
+  }
 
   HashMap<uint64_t, Chain> chains_;
   std::vector<uint32_t> next_rows_;

@@ -2,6 +2,7 @@
 
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/operator_factories.h"
+#include "sql/executor/row_limits.h"
 #include "sql/types/key_encoding.h"
 
 namespace snapshard::sql {
@@ -85,8 +86,9 @@ class PerRowOperator : public ReadingOperator<Operation> {
     RowReader& input = this->input_;
     batch.Reset(this->GetColumnCount());
     if (input.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input.Fetch(row_count_hint));
-    while (input.HasRow() && batch.GetRowCount() < row_count_hint) {
+    while (input.HasRow() && !batch.IsFull(row_count_hint)) {
       this->state_.AddWork(kWorkPerRow);
+      CO_RETURN_IF_ERROR(AdmitRowEncoding(input.GetRow()));
       CO_ASSIGN_OR_RETURN(const bool is_kept, co_await HandleRow(batch.MoveRow(input.TakeRow())));
       if (!is_kept) batch.Resize(batch.GetRowCount() - 1);
     }
@@ -263,6 +265,7 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     for (size_t position = 0; position < columns.size(); ++position) {
       if (columns[position].is_dropped) row_[position] = {};
     }
+    RETURN_IF_ERROR(AdmitRowEncoding(row_));
     RETURN_IF_ERROR(table.CheckRow(row_, state_.context));
     key_ = old_key;
     table.ComputeRowKey(row_, key_);

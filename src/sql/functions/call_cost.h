@@ -23,7 +23,12 @@ inline constexpr size_t kMaxOnLoopCost = size_t{64} << 10;
 template <typename T>
 [[gnu::noinline]] T CallOffLoop(T (*function)(const FunctionCall&), const FunctionCall& call,
                                 std::shared_ptr<const Row> arguments) {
-  if (!arguments) arguments = std::make_shared<Row>(call.arguments.begin(), call.arguments.end());
+  // Few functions charge their temporary memory, so it is estimated.
+  MemoryCharge memory_charge;
+  if (!arguments) {
+    memory_charge.SetSize(2 * std::min(GetMemorySize(call.arguments), Value::kMaxStringSize));
+    arguments = std::make_shared<Row>(call.arguments.begin(), call.arguments.end());
+  }
   return RunOffLoop(OffLoopWork::kFunctionCall,
                     [function, arguments = std::move(arguments),
                      types = std::vector(call.argument_types.begin(), call.argument_types.end()),

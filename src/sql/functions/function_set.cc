@@ -1,11 +1,15 @@
 #include "sql/functions/function_set.h"
 
+#include "common/query_memory.h"
+
 namespace snapshard::sql {
 namespace {
 
 class ListGenerator final : public RowGenerator {
  public:
-  explicit ListGenerator(std::vector<Value> values) : values_(std::move(values)) {}
+  explicit ListGenerator(std::vector<Value> values) : values_(std::move(values)) {
+    memory_charge_.SetSize(values_.size() * sizeof(Value));
+  }
 
   Result<bool> GenerateRow(std::span<Value> row) override {
     if (next_index_ == values_.size()) return false;
@@ -15,6 +19,7 @@ class ListGenerator final : public RowGenerator {
 
  private:
   std::vector<Value> values_;
+  MemoryCharge memory_charge_;
   size_t next_index_ = 0;
 };
 

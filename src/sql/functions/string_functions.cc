@@ -4,7 +4,9 @@
 #include <clocale>
 #include <cwctype>
 
+#include "common/computation.h"
 #include "common/hash_map.h"
+#include "common/query_memory.h"
 #include "sql/functions/casts.h"
 #include "sql/functions/function_set.h"
 
@@ -99,6 +101,7 @@ Result<std::string> JoinArguments(const FunctionCall& call, size_t first_index,
 template <bool kTrimsStart, bool kTrimsEnd>
 string_view Trim(string_view text, std::optional<string_view> characters) {
   const auto is_trimmed = [&](string_view character) {
+    AddWork(1 + characters.value_or(" ").size() / 8);
     return characters.value_or(" ").find(character) != string_view::npos;
   };
   while (kTrimsStart && !text.empty() && is_trimmed(TakeCharacters(text, 1))) {
@@ -117,6 +120,9 @@ Result<std::string> Repeat(string_view text, int64_t count) {
   std::string result;
   if (count <= 0 || text.empty()) return result;
   if (text.size() * count > Value::kMaxStringSize) return MakeStringSizeError();
+  MemoryCharge memory_charge;
+  memory_charge.SetSize(std::ssize(text) * count);
+  AddWork(1);  // Fails before the allocation.
   result.reserve(text.size() * count);
   while (count-- > 0) result += text;
   return result;
@@ -246,9 +252,12 @@ size_t FindSubstring(string_view text, string_view pattern) {
 
 std::vector<string_view> SplitText(string_view text, string_view delimiter) {
   std::vector<string_view> parts;
+  MemoryCharge memory_charge;
   for (size_t offset = 0;
        !delimiter.empty() && (offset = FindSubstring(text, delimiter)) != string_view::npos;) {
     parts.push_back(text.substr(0, offset));
+    memory_charge.SetSize(parts.capacity() * sizeof(string_view));
+    AddWork(offset + delimiter.size());
     text.remove_prefix(offset + delimiter.size());
   }
   parts.push_back(text);
