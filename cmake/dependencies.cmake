@@ -21,11 +21,13 @@ snapshard_import_library(absl absl_time absl_civil_time absl_time_zone absl_stri
 snapshard_import_library(boost_json boost_json boost_container)
 snapshard_import_library(gmp gmp)
 snapshard_import_library(jemalloc jemalloc_pic)
+snapshard_import_library(lz4 lz4)
 snapshard_import_library(openssl ssl crypto)
 snapshard_import_library(pg_query pg_query)
 snapshard_import_library(rapidcheck rapidcheck)
 snapshard_import_library(re2 re2)
-snapshard_import_library(rocksdb rocksdb snappy lz4 zstd bz2 z)
 snapshard_import_library(zstd zstd)
 
 add_compile_definitions(FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL XXH_INLINE_ALL)
+
+include(${CMAKE_CURRENT_LIST_DIR}/rocksdb.cmake)

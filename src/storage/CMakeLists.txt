@@ -1,1 +1,2 @@
-snapshard_add_library(storage rpc txn external::rocksdb external::absl)
+snapshard_add_library(storage rpc txn external::absl)
+target_link_libraries(storage PRIVATE external::rocksdb)

@@ -1,23 +1,18 @@
 #include "storage/rocksdb_store.h"
 
-#include <rocksdb/cache.h>
 #include <rocksdb/db.h>
-#include <rocksdb/filter_policy.h>
 #include <rocksdb/sst_file_writer.h>
-#include <rocksdb/table.h>
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <algorithm>
 #include <array>
-#include <atomic>
-#include <cstdio>
-#include <future>
 #include <optional>
-#include <thread>
 #include <vector>
 
 #include "common/logging.h"
-#include "storage/page_cache_reads.h"
+#include "storage/rocksdb_environment.h"
+#include "storage/rocksdb_settings.h"
+#include "storage/space_reclaimer.h"
 
 namespace snapshard {
 namespace {
@@ -28,83 +23,16 @@ constexpr std::string_view kIncomingName = "incoming";
 constexpr std::string_view kStagingName = "staging";  // Table files before their ingestion.
 // The last damaged store. It is kept in case no peer has an intact copy.
 constexpr std::string_view kDamagedName = "damaged";
-// A file in kCurrentName that records the discovery of damage for the next start.
+// Files in kCurrentName that record a discovery for the next start.
 constexpr std::string_view kDamageMarkerName = "DAMAGED";
+constexpr std::string_view kReadFailureMarkerName = "READ_FAILED";
 
 constexpr uint64_t kMinReclaimedSize = uint64_t{1} << 20;
-constexpr size_t kWriteBufferSize = size_t{32} << 20;
-constexpr int kBloomBitsPerKey = 10;
-// A non-blocking scan gives up after this many deletion markers and overwritten values in a row.
-constexpr uint64_t kMaxNonBlockingSkipCount = 2000;
 
 using Families = std::vector<rocksdb::ColumnFamilyHandle*>;
 
 rocksdb::ColumnFamilyHandle* GetFamily(const Families& families, Keyspace keyspace) {
   return families[static_cast<size_t>(keyspace)];
-}
-
-// RocksDB's own log file is not rotated with the node's, and Debian's build aborts when it writes
-// to that file again after the disk was full. Its warnings are left out: it issues them for each
-// ingestion and checkpoint.
-class ErrorLogger final : public rocksdb::Logger {
- public:
-  ErrorLogger() : Logger(rocksdb::ERROR_LEVEL) {}
-
-  void LogHeader(const char*, va_list) override {}
-  using Logger::Logv;
-  void Logv(const char* format, va_list arguments) override {
-    std::array<char, 1024> text{};
-    std::vsnprintf(text.data(), text.size(), format, arguments);
-    LogError("RocksDB: {}", text.data());
-  }
-};
-
-rocksdb::DBOptions BuildDatabaseOptions() {
-  rocksdb::DBOptions options;
-  options.env = GetPageCacheAwareEnvironment();
-  options.create_if_missing = true;
-  options.create_missing_column_families = true;
-  // Without a write-ahead log, only this keeps the keyspaces consistent with each other.
-  options.atomic_flush = true;
-  options.avoid_flush_during_shutdown = true;
-  // Keeps file deletion off the thread that happens to destroy the last iterator.
-  options.avoid_unnecessary_blocking_io = true;
-  options.allow_concurrent_memtable_write = false;
-  options.max_background_jobs = 2;
-  options.max_file_opening_threads = 1;
-  options.stats_dump_period_sec = 0;
-  options.stats_persist_period_sec = 0;
-  options.info_log = std::make_shared<ErrorLogger>();
-  // Spreads the write-out of a table file, which would otherwise delay the log's flushes.
-  options.bytes_per_sync = size_t{1} << 20;
-  options.manifest_preallocation_size = size_t{64} << 10;
-  return options;
-}
-
-rocksdb::ColumnFamilyOptions BuildFamilyOptions(const RocksDbOptions& store_options) {
-  rocksdb::BlockBasedTableOptions table;
-  table.block_cache = rocksdb::NewLRUCache(store_options.cache_size, /*num_shard_bits=*/4);
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
-  table.checksum = rocksdb::kXXH3;
-  table.prepopulate_block_cache =
-      rocksdb::BlockBasedTableOptions::PrepopulateBlockCache::kFlushOnly;
-
-  rocksdb::ColumnFamilyOptions options;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  options.write_buffer_size = kWriteBufferSize;
-  options.max_write_buffer_number = 4;
-  options.level_compaction_dynamic_level_bytes = true;
-  options.compression = rocksdb::kNoCompression;
-  options.bottommost_compression = rocksdb::kLZ4Compression;
-  return options;
-}
-
-rocksdb::ReadOptions BuildReadOptions(ReadMode mode) {
-  rocksdb::ReadOptions options;
-  if (mode == ReadMode::kNonBlocking)
-    options.max_skippable_internal_keys = kMaxNonBlockingSkipCount;
-  options.fill_cache = mode != ReadMode::kSequential;
-  return options;
 }
 
 class RocksDbBatch final : public WriteBatch {
@@ -189,14 +117,14 @@ class TableFileBatch final : public WriteBatch {
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(FileSystem& file_system, Path directory, RocksDbOptions options)
-      : file_system_(file_system), directory_(std::move(directory)), options_(options) {}
+      : file_system_(file_system), directory_(std::move(directory)), options_(std::move(options)) {}
   ~RocksDbStore() override { Close(); }
 
   Status Open() {
     RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
     RETURN_IF_ERROR(FinishInstallation());
-    if (!IsMarkedDamaged()) {
-      const Status status = OpenDatabase();
+    if (!HasMarker(kDamageMarkerName)) {
+      const Status status = HasMarker(kReadFailureMarkerName) ? OpenAndVerify() : OpenDatabase();
       if (!status.HasCode(sql_state::kDataCorrupted)) return status;
       LogError("{}", status.GetError().message);
     }
@@ -302,44 +230,46 @@ class RocksDbStore final : public KeyValueStore {
  private:
   Status OpenDatabase() {
     RETURN_IF_ERROR(file_system_.CreateDirectories(directory_ / kCurrentName));
-    const rocksdb::ColumnFamilyOptions family_options = BuildFamilyOptions(options_);
+    rocksdb::Options options = BuildDatabaseOptions(options_);
+    options.env = environment_.get();
     const std::vector<rocksdb::ColumnFamilyDescriptor> descriptors = {
-        {rocksdb::kDefaultColumnFamilyName, family_options},
-        {"rows", family_options},
-        {"history", family_options}};
+        {rocksdb::kDefaultColumnFamilyName, options}, {"rows", options}, {"history", options}};
     rocksdb::DB* database = nullptr;
-    RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(
-        BuildDatabaseOptions(), directory_ / kCurrentName, descriptors, &families_, &database)));
+    const rocksdb::Status status =
+        rocksdb::DB::Open(options, directory_ / kCurrentName, descriptors, &families_, &database);
+    // The directory exists, so the missing path is a file that another one names.
+    RETURN_IF_ERROR(ConvertStatus(
+        status.IsPathNotFound() ? rocksdb::Status::Corruption(status.ToString()) : status));
     database_.reset(database);
+    reclaimer_.emplace(*database_);
     RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
     return file_system_.SyncDirectory(directory_.parent_path());
   }
 
-  // RocksDB frees the space of a deleted range only when a compaction happens to reach it.
-  // Until then it also counts the range's keys, so the history is compacted whatever its size.
+  // One failed read may be transient, and may hit every member at once, so it discards no store.
+  // A block that is unreadable again after the restart is damage.
+  Status OpenAndVerify() {
+    RETURN_IF_ERROR(file_system_.Remove(GetMarkerPath(kReadFailureMarkerName)));
+    LogWarning("verifying the store in {} after a failed read", directory_.string());
+    Status status = OpenDatabase();
+    if (status.IsOk()) status = ConvertStatus(database_->VerifyChecksum());
+    if (status.IsOk()) return {};
+    Close();
+    if (!HasMarker(kReadFailureMarkerName)) return status;
+    return MakeError(sql_state::kDataCorrupted, "{}", status.GetError().message);
+  }
+
+  // RocksDB counts deleted keys until their compaction, so the history is compacted whatever its
+  // size.
   void StartReclamation(Keyspace keyspace, const KeyRange& range) {
     rocksdb::ColumnFamilyHandle* family = GetFamily(families_, keyspace);
     const rocksdb::Range bounds(range.begin, range.end);
     const rocksdb::SizeApproximationOptions approximation{.include_memtables = true};
     uint64_t size = 0;
-    if (!database_->GetApproximateSizes(approximation, family, &bounds, 1, &size).ok() ||
-        size < (keyspace == Keyspace::kHistory ? 1 : kMinReclaimedSize)) {
-      return;
+    if (database_->GetApproximateSizes(approximation, family, &bounds, 1, &size).ok() &&
+        size >= (keyspace == Keyspace::kHistory ? 1 : kMinReclaimedSize)) {
+      reclaimer_->AddRange(family, range);
     }
-    std::packaged_task<void()> task(
-        [this, family, range, previous = std::move(reclamation_)]() mutable {
-          if (previous.valid()) previous.get();
-          rocksdb::CompactRangeOptions options;
-          options.exclusive_manual_compaction = false;
-          options.canceled = &is_closing_;
-          const rocksdb::Slice begin = range.begin;
-          const rocksdb::Slice end = range.end;
-          // After a failure that matters, the next write fails too.
-          database_->CompactRange(options, family, &begin, &end).PermitUncheckedError();
-        });
-    reclamation_ = task.get_future();
-    // A joinable thread would keep its stack until the next reclamation, which may never come.
-    std::thread(std::move(task)).detach();
   }
 
   Status ConvertStatus(const rocksdb::Status& status) {
@@ -349,14 +279,17 @@ class RocksDbStore final : public KeyValueStore {
       return MakeError(status.IsNoSpace() ? sql_state::kDiskFull : sql_state::kIoError,
                        "RocksDB: {}", status.ToString());
     }
-    // If this fails, the next start finds the damage when it next reads the block.
-    std::ignore = file_system_.OpenFile(GetDamageMarkerPath(), OpenMode::kCreate);
+    CreateMarker(kDamageMarkerName);
     return MakeError(sql_state::kDataCorrupted, "RocksDB: {}", status.ToString());
   }
 
-  Path GetDamageMarkerPath() const { return directory_ / kCurrentName / kDamageMarkerName; }
-  bool IsMarkedDamaged() {
-    return file_system_.OpenFile(GetDamageMarkerPath(), OpenMode::kExisting).IsOk();
+  Path GetMarkerPath(std::string_view name) const { return directory_ / kCurrentName / name; }
+  bool HasMarker(std::string_view name) {
+    return file_system_.OpenFile(GetMarkerPath(name), OpenMode::kExisting).IsOk();
+  }
+  // If this fails, the next start repeats the discovery when it next reads the block.
+  void CreateMarker(std::string_view name) {
+    std::ignore = file_system_.OpenFile(GetMarkerPath(name), OpenMode::kCreate);
   }
 
   Status FinishInstallation() {
@@ -368,9 +301,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   void Close() {
-    is_closing_ = true;
-    if (reclamation_.valid()) reclamation_.get();
-    is_closing_ = false;
+    reclaimer_.reset();
     for (rocksdb::ColumnFamilyHandle* family : families_) {
       CHECK(database_->DestroyColumnFamilyHandle(family).ok());
     }
@@ -381,16 +312,20 @@ class RocksDbStore final : public KeyValueStore {
   FileSystem& file_system_;
   const Path directory_;
   const RocksDbOptions options_;
+  const std::unique_ptr<rocksdb::Env> environment_ =
+      CreateRocksDbEnvironment({.read_file = options_.read_file, .handle_read_failure = [this] {
+                                  CreateMarker(kReadFailureMarkerName);
+                                }});
   std::unique_ptr<rocksdb::DB> database_;
   Families families_;  // Indexed by Keyspace.
-  std::atomic<bool> is_closing_ = false;
-  std::future<void> reclamation_;  // The last of a chain.
+  std::optional<SpaceReclaimer> reclaimer_;
 };
 
 }  // namespace
 
 KeyValueStoreFactory CreateRocksDbFactory(FileSystem& file_system, RocksDbOptions options) {
-  return [&file_system, options](const Path& directory) -> Result<std::unique_ptr<KeyValueStore>> {
+  return [&file_system, options = std::move(options)](
+             const Path& directory) -> Result<std::unique_ptr<KeyValueStore>> {
     auto store = std::make_unique<RocksDbStore>(file_system, directory, options);
     RETURN_IF_ERROR(store->Open());
     return store;

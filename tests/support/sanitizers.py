@@ -5,13 +5,11 @@ Exit statuses do not show them: tests kill nodes, restart them, and expect some 
 
 import contextlib
 import re
-import shutil
 import tempfile
 from pathlib import Path
 
 import pytest
 
-SUPPRESSIONS_FILE = Path(__file__).with_name("tsan_suppressions.txt")
 # Not reports: AddressSanitizer prints these when a long statement is parsed on its own stack.
 STACK_SWITCH_NOTICES = re.compile(
     r"==\d+==WARNING: ASan (doesn't fully support makecontext.*\n"
@@ -41,8 +39,6 @@ def collect_sanitizer_reports():
     with tempfile.TemporaryDirectory() as name, pytest.MonkeyPatch.context() as patch:
         directory = Path(name)
         directory.chmod(0o1777)  # One test runs the program as another user.
-        suppressions_file = shutil.copy(SUPPRESSIONS_FILE, directory)
-        patch.setenv("TSAN_OPTIONS", f"suppressions={suppressions_file}", prepend=" ")
         for variable in ("ASAN_OPTIONS", "UBSAN_OPTIONS", "TSAN_OPTIONS"):
             patch.setenv(variable, f"log_path={directory}/report", prepend=" ")
         reports = SanitizerReports(directory)

@@ -3,9 +3,13 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/options.h>
+#include <rocksdb/table.h>
 
 #include <array>
 #include <fstream>
+#include <latch>
 #include <map>
 #include <thread>
 
@@ -110,7 +114,7 @@ Model ReadModel(KeyValueStore& store) {
 // A reopened store must equal the model as of the last flush or of a later batch.
 // If the store `ingests`, a sorted write is durable at once, with all before it.
 void CheckAgainstModel(KeyValueStoreFactory& factory, bool ingests = false) {
-  const TemporaryDirectory directory;
+  const TemporaryDirectory directory(kMemoryDirectory);
   const Path store_path = directory.GetPath() / "store";
   const Path checkpoint_path = directory.GetPath() / "checkpoint";
   std::unique_ptr<KeyValueStore> store = *factory(store_path);
@@ -160,6 +164,19 @@ TEST(KeyValueStoreTest, MemoryStoreMatchesModel) {
 
 TEST(KeyValueStoreTest, RocksDbMatchesModel) {
   KeyValueStoreFactory factory = CreateRocksDbFactory(GetSystemFileSystem());
+  EXPECT_TRUE(rc::check([&] { CheckAgainstModel(factory, /*ingests=*/true); }));
+}
+
+TEST(KeyValueStoreTest, RocksDbMatchesModelDuringCompactions) {
+  const auto compact_often = [](rocksdb::Options& options) {
+    options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->block_size = 64;
+    options.target_file_size_base = 256;
+    options.level0_file_num_compaction_trigger = 1;
+    options.max_bytes_for_level_base = 2048;
+    options.max_bytes_for_level_multiplier = 2;
+  };
+  KeyValueStoreFactory factory =
+      CreateRocksDbFactory(GetSystemFileSystem(), {.adjust_options = compact_often});
   EXPECT_TRUE(rc::check([&] { CheckAgainstModel(factory, /*ingests=*/true); }));
 }
 
@@ -305,6 +322,37 @@ TEST_F(RocksDbStoreTest, StopsCountingTheKeysOfASmallDeletedHistory) {
   }
   batch->DeleteRange(Keyspace::kHistory, "0", "1");
   CHECK_OK(store_->Write(*batch));
+  for (int count = 0; count < 6000 && store_->EstimateKeyCount(Keyspace::kHistory) > 0; ++count) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_EQ(store_->EstimateKeyCount(Keyspace::kHistory), 0);
+}
+
+TEST_F(RocksDbStoreTest, ReclaimsManyRangesWithoutMoreThreads) {
+  constexpr int kRangeCount = 1000;
+  struct FlushBlocker final : rocksdb::EventListener {
+    void OnFlushBegin(rocksdb::DB*, const rocksdb::FlushJobInfo&) override { release.wait(); }
+    std::latch release{1};
+  };
+  const auto blocker = std::make_shared<FlushBlocker>();
+  const auto add_blocker = [&](rocksdb::Options& options) { options.listeners.push_back(blocker); };
+  const auto count_threads = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/task"));
+  };
+  store_.reset();
+  store_ =
+      *CreateRocksDbFactory(GetSystemFileSystem(), {.adjust_options = add_blocker})(store_path_);
+  const auto initial_thread_count = count_threads();
+  const std::unique_ptr<WriteBatch> batch = store_->CreateBatch();
+  for (int index = 0; index < kRangeCount; ++index) {
+    const std::string prefix = fmt::format("{:05}", index);
+    batch->Put(Keyspace::kHistory, prefix + "b", "version");
+    batch->DeleteRange(Keyspace::kHistory, prefix + "a", prefix + "c");
+  }
+  CHECK_OK(store_->Write(*batch));
+  EXPECT_LE(count_threads(), initial_thread_count);
+
+  blocker->release.count_down();
   for (int count = 0; count < 6000 && store_->EstimateKeyCount(Keyspace::kHistory) > 0; ++count) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }

@@ -10,11 +10,14 @@
 
 namespace snapshard {
 
+// For tests that open a store hundreds of times, each time with a dozen calls of fsync().
+inline constexpr const char* kMemoryDirectory = "/dev/shm/";
+
 // A new directory that is removed with its contents.
 class TemporaryDirectory {
  public:
-  TemporaryDirectory() {
-    std::string pattern = testing::TempDir() + "snapshard-storage-XXXXXX";
+  explicit TemporaryDirectory(const std::string& parent_directory = testing::TempDir()) {
+    std::string pattern = parent_directory + "snapshard-storage-XXXXXX";
     CHECK(mkdtemp(pattern.data()) != nullptr);
     path_ = pattern;
   }

@@ -1,9 +1,10 @@
-#include "storage/page_cache_reads.h"
+#include "storage/rocksdb_environment.h"
 
 #include <fcntl.h>
 #include <rocksdb/file_system.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <memory>
 #include <system_error>
@@ -26,20 +27,27 @@ IOStatus ConvertErrno(const std::string& path) {
 
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
-  TableFile(std::string path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+  TableFile(const TableFileHooks& hooks, std::string path, int descriptor, uint64_t size)
+      : hooks_(hooks), path_(std::move(path)), descriptor_(descriptor), file_size_(size) {}
 
   IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions&, rocksdb::Slice* result,
                 char* scratch, rocksdb::IODebugContext*) const override {
     *result = {scratch, 0};
+    // A readahead can extend past the end, where a non-blocking read would always fail.
+    size = std::min<uint64_t>(size, file_size_ - std::min(offset, file_size_));
     while (result->size_ < size) {
       const iovec buffer{scratch + result->size_, size - result->size_};
-      const ssize_t count =
-          preadv2(descriptor_.Get(), &buffer, 1, static_cast<off_t>(offset + result->size_),
-                  is_page_cache_only ? RWF_NOWAIT : 0);
+      const ssize_t count = hooks_.read_file(descriptor_.Get(), &buffer, 1,
+                                             static_cast<off_t>(offset + result->size_),
+                                             is_page_cache_only ? RWF_NOWAIT : 0);
       // Any failure, and a result of 0 that RWF_NOWAIT can give, is left to the blocking read.
       if (count <= 0 && is_page_cache_only) return IOStatus::Busy();
       if (count == 0) break;
-      if (count < 0 && errno != EINTR) return ConvertErrno(path_);
+      if (count < 0 && errno != EINTR) {
+        IOStatus status = ConvertErrno(path_);
+        hooks_.handle_read_failure();
+        return status;
+      }
       if (count > 0) result->size_ += count;
     }
     return IOStatus::OK();
@@ -51,32 +59,40 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   }
 
  private:
+  const TableFileHooks& hooks_;
   const std::string path_;
   const FileDescriptor descriptor_;
+  const uint64_t file_size_;
 };
 
 class TableFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  TableFileSystem() : FileSystemWrapper(FileSystem::Default()) {}
+  explicit TableFileSystem(TableFileHooks hooks)
+      : FileSystemWrapper(FileSystem::Default()), hooks_(std::move(hooks)) {}
 
   const char* Name() const override { return "TableFileSystem"; }
 
-  IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions&,
+  IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& options,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
-                               rocksdb::IODebugContext*) override {
+                               rocksdb::IODebugContext* context) override {
+    uint64_t size = 0;
+    if (IOStatus status = GetFileSize(path, options.io_options, &size, context); !status.ok()) {
+      return status;
+    }
     const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) return ConvertErrno(path);
-    *file = std::make_unique<TableFile>(path, descriptor);
+    *file = std::make_unique<TableFile>(hooks_, path, descriptor, size);
     return IOStatus::OK();
   }
+
+ private:
+  const TableFileHooks hooks_;
 };
 
 }  // namespace
 
-rocksdb::Env* GetPageCacheAwareEnvironment() {
-  static const std::unique_ptr<rocksdb::Env> kEnvironment =
-      rocksdb::NewCompositeEnv(std::make_shared<TableFileSystem>());
-  return kEnvironment.get();
+std::unique_ptr<rocksdb::Env> CreateRocksDbEnvironment(TableFileHooks hooks) {
+  return rocksdb::NewCompositeEnv(std::make_shared<TableFileSystem>(std::move(hooks)));
 }
 
 PageCacheOnlyScope::PageCacheOnlyScope(bool is_enabled) { is_page_cache_only = is_enabled; }

@@ -1,0 +1,114 @@
+#include "storage/rocksdb_settings.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/table.h>
+
+#include <array>
+#include <cstdio>
+
+#include "common/logging.h"
+
+namespace snapshard {
+namespace {
+
+constexpr size_t kWriteBufferSize = size_t{32} << 20;
+constexpr int kBloomBitsPerKey = 10;
+// A non-blocking scan gives up after this many deletion markers and overwritten values in a row.
+constexpr uint64_t kMaxNonBlockingSkipCount = 2000;
+
+// RocksDB's own log file is not rotated with the node's. Its warnings are left out: it issues them
+// for each ingestion and checkpoint.
+class ErrorLogger final : public rocksdb::Logger {
+ public:
+  ErrorLogger() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  void LogHeader(const char*, va_list) override {}
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> text{};
+    std::vsnprintf(text.data(), text.size(), format, arguments);
+    LogError("RocksDB: {}", text.data());
+  }
+};
+
+// After a failed flush or manifest write, the node restarts and replays its log. RocksDB's online
+// recovery has known races (journal/rocksdb-version.md). A failed compaction loses nothing.
+class FlushFailureListener final : public rocksdb::EventListener {
+ public:
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override {
+    if (IsFatal(reason)) *error = rocksdb::Status(*error, rocksdb::Status::kFatalError);
+  }
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason reason, rocksdb::Status,
+                            bool* should_recover) override {
+    if (IsFatal(reason)) *should_recover = false;
+  }
+
+ private:
+  static bool IsFatal(rocksdb::BackgroundErrorReason reason) {
+    return reason != rocksdb::BackgroundErrorReason::kCompaction;
+  }
+};
+
+rocksdb::DBOptions BuildSharedOptions() {
+  rocksdb::DBOptions options;
+  options.create_if_missing = true;
+  options.create_missing_column_families = true;
+  // Without a write-ahead log, only this keeps the keyspaces consistent with each other.
+  options.atomic_flush = true;
+  options.avoid_flush_during_shutdown = true;
+  // Keeps file deletion off the thread that happens to destroy the last iterator.
+  options.avoid_unnecessary_blocking_io = true;
+  options.allow_concurrent_memtable_write = false;
+  options.max_background_jobs = 2;
+  options.max_file_opening_threads = 1;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  options.info_log = std::make_shared<ErrorLogger>();
+  options.listeners = {std::make_shared<FlushFailureListener>()};
+  // Spreads the write-out of a table file, which would otherwise delay the log's flushes.
+  options.bytes_per_sync = size_t{1} << 20;
+  options.manifest_preallocation_size = size_t{64} << 10;
+  return options;
+}
+
+rocksdb::ColumnFamilyOptions BuildFamilyOptions(const RocksDbOptions& store_options) {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(store_options.cache_size, /*num_shard_bits=*/4);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
+  table.checksum = rocksdb::kXXH3;
+  // The footer has a checksum, and a block's checksum covers its file and offset.
+  table.format_version = 6;
+  table.prepopulate_block_cache =
+      rocksdb::BlockBasedTableOptions::PrepopulateBlockCache::kFlushOnly;
+
+  rocksdb::ColumnFamilyOptions options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.write_buffer_size = kWriteBufferSize;
+  options.max_write_buffer_number = 4;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.compression = rocksdb::kNoCompression;
+  options.bottommost_compression = rocksdb::kLZ4Compression;
+  return options;
+}
+
+}  // namespace
+
+rocksdb::Options BuildDatabaseOptions(const RocksDbOptions& store_options) {
+  rocksdb::Options options(BuildSharedOptions(), BuildFamilyOptions(store_options));
+  if (store_options.adjust_options) store_options.adjust_options(options);
+  return options;
+}
+
+rocksdb::ReadOptions BuildReadOptions(ReadMode mode) {
+  rocksdb::ReadOptions options;
+  if (mode == ReadMode::kNonBlocking)
+    options.max_skippable_internal_keys = kMaxNonBlockingSkipCount;
+  options.fill_cache = mode != ReadMode::kSequential;
+  // It supports only forward scans, and can end one early (journal/rocksdb-version.md).
+  options.auto_readahead_size = false;
+  return options;
+}
+
+}  // namespace snapshard

@@ -1,0 +1,93 @@
+"""Statements see every row when the first read of a table file fails."""
+
+import os
+import re
+from pathlib import Path
+
+import pytest
+
+from support.cluster import wait_until
+
+BATCH_ROW_COUNT = 4000
+MEMBERS = ["data-0-0", "data-0-1", "data-0-2"]
+
+
+def find_table_files(directory):
+    """Returns the first row ID and the path of each table file with rows, in key order."""
+    matches = {path: re.search(rb"row (\d+) ", path.read_bytes())
+               for path in directory.glob("store/current/*.sst")}
+    return sorted((int(match[1]), path) for path, match in matches.items() if match)
+
+
+def count_table_files(directory):
+    try:
+        return len(find_table_files(directory))
+    except FileNotFoundError:  # A compaction has replaced it.
+        return 0
+
+
+@pytest.fixture
+def stopped_cluster(start_cluster):
+    """One group, whose members have the rows of `entries` in several files of one level."""
+    cluster = start_cluster(groups=1, coordinators=1, event_loops=1)
+    directories = [Path(cluster.get_node(name)["data_dir"]) for name in MEMBERS]
+    cluster.run("down")
+    config = cluster.config_file.read_text()
+    cluster.config_file.write_text(config.replace("store_flush_mb = 0", "store_flush_mb = 1"))
+    cluster.run("up")
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE entries (id int PRIMARY KEY, amount int, body text)")
+    row_count = 0
+    while min(map(count_table_files, directories)) < 4:
+        connection.execute(
+            "INSERT INTO entries SELECT n, 0, 'row ' || n || ' ' || repeat(md5(n::text), 10)"
+            " FROM generate_series(%s::int, %s::int) n",
+            [row_count + 1, row_count + BATCH_ROW_COUNT])
+        row_count += BATCH_ROW_COUNT
+        assert row_count < 1_000_000
+    cluster.run("down")
+    return cluster, directories, row_count
+
+
+def evict_from_page_cache(path):
+    with path.open("rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def test_a_range_continues_into_a_file_outside_the_page_cache(stopped_cluster):
+    cluster, _, _ = stopped_cluster
+    cluster.run("up")
+    connection = cluster.connect()
+    files = find_table_files(Path(cluster.wait_for_primary(0)["data_dir"]))
+    statements = ["UPDATE entries SET amount = 1 WHERE id BETWEEN %s AND %s",
+                  "SELECT id FROM entries WHERE id BETWEEN %s AND %s FOR UPDATE",
+                  "SELECT id FROM entries WHERE id BETWEEN %s AND %s ORDER BY id LIMIT 20"]
+    row_counts = []
+    for statement, (first_id, path) in zip(statements, files[1:]):
+        connection.execute("SELECT id FROM entries WHERE id BETWEEN %s AND %s",
+                           [first_id - 10, first_id - 2])
+        evict_from_page_cache(path)
+        row_counts.append(connection.execute(statement, [first_id - 4, first_id + 15]).rowcount)
+    assert row_counts == [20, 20, 20]
+
+
+def test_a_damaged_first_block_stops_the_member_and_is_repaired(stopped_cluster):
+    cluster, directories, row_count = stopped_cluster
+    _, path = find_table_files(directories[0])[1]
+    contents = bytearray(path.read_bytes())
+    contents[100] ^= 1
+    path.write_bytes(contents)
+
+    def count_rows_on_first_member():
+        cluster.run("up")
+        cluster.wait_until_recovered()
+        cluster.run("switchover", MEMBERS[0])
+        return cluster.connect().execute("SELECT count(*) FROM entries").fetchone()[0]
+
+    assert count_rows_on_first_member() == row_count
+    wait_until(lambda: not cluster.get_node(MEMBERS[0])["pid"])
+    assert "XX001" in cluster.read_log(MEMBERS[0])
+
+    assert count_rows_on_first_member() == row_count
+    assert cluster.wait_for_primary(0)["name"] == MEMBERS[0]
+    assert (directories[0] / "store/damaged" / path.name).exists()
