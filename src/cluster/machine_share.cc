@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "cluster/cgroup_limits.h"
+
 namespace snapshard::cluster {
 namespace {
 
@@ -23,7 +25,12 @@ constexpr int kOversubscribedNiceIncrement = 10;
 size_t CountCores() {
   cpu_set_t cpu_set = {};
   sched_getaffinity(0, sizeof(cpu_set), &cpu_set);
-  return CPU_COUNT(&cpu_set);
+  return std::min<size_t>(CPU_COUNT(&cpu_set), ReadCgroupLimits().core_count);
+}
+
+size_t GetMemorySize() {
+  return std::min<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE),
+                          ReadCgroupLimits().memory_size);
 }
 
 size_t CountNodesOnHost(const Config& config, NodeId node_id, NodeRole role) {
@@ -65,10 +72,9 @@ void YieldCpuIfOversubscribed(const Config& config, NodeId node_id) {
 
 size_t ChooseCacheSize(const Config& config, NodeId member) {
   if (config.cache_size_mb != 0) return size_t{config.cache_size_mb} << 20;
-  const size_t memory_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   const size_t member_count = CountNodesOnHost(config, member, NodeRole::kData) +
                               CountNodesOnHost(config, member, NodeRole::kManager);
-  return std::clamp(memory_size / 4 / member_count, kMinDefaultCacheSize, kMaxDefaultCacheSize);
+  return std::clamp(GetMemorySize() / 4 / member_count, kMinDefaultCacheSize, kMaxDefaultCacheSize);
 }
 
 }  // namespace snapshard::cluster
