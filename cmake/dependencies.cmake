@@ -1,4 +1,4 @@
-# Every library is linked statically, so that the binary needs only glibc at run time.
+# Libraries are linked statically, so that the binary runs on a minimal Debian 12.
 set(CMAKE_FIND_LIBRARY_SUFFIXES .a)
 find_package(Threads REQUIRED)
 find_package(GTest REQUIRED)
@@ -19,7 +19,9 @@ snapshard_import_library(absl absl_time absl_civil_time absl_time_zone absl_stri
                          absl_strings_internal absl_int128 absl_base absl_spinlock_wait
                          absl_raw_logging_internal absl_throw_delegate)
 snapshard_import_library(boost_json boost_json boost_container)
-snapshard_import_library(gmp gmp)
+# Shared, because its license (LGPL 3) requires that users can replace it. coreutils depends on it.
+add_library(external::gmp INTERFACE IMPORTED GLOBAL)
+target_link_libraries(external::gmp INTERFACE -lgmp)
 snapshard_import_library(jemalloc jemalloc_pic)
 snapshard_import_library(lz4 lz4)
 snapshard_import_library(openssl ssl crypto)

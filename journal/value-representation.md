@@ -31,8 +31,9 @@ number to digits. Such a statement is a few bytes long, and it blocks an event l
 | Print 131,000 digits | 197 ms | 4 ms |
 | Divide 131,000 digits by 60,000 | 740 ms | 17 ms |
 
-GMP was chosen. It is linked statically and is under the LGPL, which matters to anyone who distributes the binary
-without its source.
+GMP was chosen. It is under the LGPL, so the first release's static link obliged whoever distributed the binary to also
+supply what is needed to relink it. It is now the one shared library besides glibc, which costs no installation: Debian's
+coreutils depends on it.
 
 ## The evaluator walks the tree
 

@@ -23,11 +23,37 @@ def root():
         yield directory
 
 
-def test_the_program_needs_only_glibc(root):
+def test_the_program_needs_only_glibc_and_gmp(root):
     libraries = subprocess.check_output(["ldd", root / "usr/bin/snapshard"], text=True)
     names = {Path(line.split()[0]).name.split(".")[0] for line in libraries.splitlines()}
+    assert "libgmp" in names  # Its license requires that users can replace it.
     assert {name for name in names if not name.startswith("ld-linux")} <= {
-        "linux-vdso", "libc", "libm", "libresolv"}
+        "linux-vdso", "libc", "libm", "libresolv", "libgmp"}
+
+
+def find_source_packages(packages):
+    return set(subprocess.check_output(
+        ["dpkg-query", "--show", "--showformat=${source:Package} ", *packages], text=True).split())
+
+
+def test_every_library_in_the_program_has_its_license_notice(root):
+    def run_ninja_tool(*arguments):
+        return subprocess.check_output(["ninja", "-C", BINARY.parent, "-t", *arguments],
+                                       text=True).split()
+
+    inputs = run_ninja_tool("inputs", "snapshard")
+    link_arguments = run_ninja_tool("commands", "-s", "snapshard")
+    headers = run_ninja_tool("deps", *(path for path in inputs if path.endswith(".o")))
+    paths = {os.path.realpath(path) for path in {*headers, *link_arguments}
+             if path.startswith("/usr/")}
+    owners = subprocess.check_output(["dpkg-query", "--search", *paths], text=True)
+    used_packages = find_source_packages({line.split(":")[0] for line in owners.splitlines()})
+    assert {"gmp", "fmtlib"} <= used_packages
+
+    licenses = root / "usr/share/doc/snapshard/licenses"
+    assert used_packages <= find_source_packages(
+        path.parent.name for path in licenses.glob("*/copyright") if path.read_text())
+    assert (licenses / "rocksdb/LICENSE.Apache").read_text()
 
 
 def test_the_unit_and_the_example_configuration_are_usable(root):
