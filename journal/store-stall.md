@@ -23,7 +23,15 @@ Limits:
 - Only the simulator has run this. No test hangs a real RocksDB apart from its log.
 
 **The manager** needs no rule. It only saves its state in the background, so a hung save delays nothing (31 ms in `OutageTest`) while its log grows.
-Its one read of the store is on its loop, so a hang there is a silent primary, which the standbys replace.
+An outcome outside the page cache is [read on its worker](outcome-retention.md).
+
+## Slow is not hung
+
+Loading a 406 MB dump onto a busy disk made three of four primaries hand over, because one write-back job took more than 4 s.
+A longer timeout would only move the limit, and break the 10 s. The time now restarts whenever a file operation completes that the job
+makes or can be waiting for: its own reads, and the syncs and reads of flushes and compactions. One counter for the whole store was
+rejected, because scans from the page cache would hide a hung write. A table file is also synced in steps that wait for each other
+(`strict_bytes_per_sync`), since its one final `fdatasync` shows no progress.
 
 ## A data primary that no coordinator reaches
 

@@ -1,6 +1,7 @@
 #include "datanode/primary.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "common/logging.h"
 #include "storage/key_range.h"
@@ -19,6 +20,17 @@ constexpr Duration kHandoverInterval = 2s;
 constexpr Duration kStoreStallTimeout = 4s;
 // Bounds the mirror while the horizon does not advance.
 constexpr SnapshotVersion kMaxMirroredVersionCount = 100'000;
+
+// Reads the applied log, because a decision that has only taken effect is lost in a failover.
+TransactionId FindMinUndecidedId(const GroupState& state) {
+  TransactionId min_id = std::numeric_limits<TransactionId>::max();
+  for (const auto& [id, transaction] : state.GetPreparedTransactions())
+    min_id = std::min(min_id, id);
+  for (const auto& [id, load] : state.GetBulkLoads().ExportLoads()) {
+    if (load.outcome == TransactionOutcome::kInProgress) min_id = std::min(min_id, id);
+  }
+  return min_id;
+}
 
 }  // namespace
 
@@ -61,12 +73,14 @@ void Primary::AcceptLink(std::unique_ptr<Link> link) {
 group_protocol::Heartbeat Primary::BuildHeartbeat() const {
   return {.term = context_.term,
           .unresolved_ids = transactions_.ListUnresolvedIds(),
-          .dropped_through_version = state_.GetDroppedThroughVersion()};
+          .dropped_through_version = state_.GetDroppedThroughVersion(),
+          .decided_before_id = std::min(manager_xmin_, FindMinUndecidedId(state_))};
 }
 
 void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   last_reply_time_ = environment_.loop.GetTime();
   for (auto& probe : probes_) probe.reset();
+  manager_xmin_ = std::max(manager_xmin_, reply.xmin);
   for (const auto& [transaction_id, is_committed] : reply.finished_transactions) {
     transactions_.Decide({transaction_id, is_committed, reply.version});
   }

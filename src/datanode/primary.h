@@ -45,6 +45,7 @@ class Primary {
   uint64_t last_link_id_ = 0;
 
   HeartbeatSender heartbeat_sender_;
+  TransactionId manager_xmin_ = kInvalidTransactionId;
   TimePoint last_reply_time_;
   TimePoint next_handover_time_;
   std::array<std::optional<ManagerProbe>, kMemberCount> probes_;

@@ -38,9 +38,15 @@ struct ForgetDroppedStorage {
   SNAPSHARD_FIELDS(version)
 };
 
+// No data group can need the outcome of an ID below `end_id`.
+struct ForgetOutcomes {
+  TransactionId end_id = kInvalidTransactionId;
+  SNAPSHARD_FIELDS(end_id)
+};
+
 // An entry of the manager's log is a step: one or more encoded commands, one after the other.
 using Command = std::variant<OpenSession, Batch, ExpireSession, ForgetSession, RegisterPrimary,
-                             ForgetDroppedStorage>;
+                             ForgetDroppedStorage, ForgetOutcomes>;
 
 // Keeps the begins of one step within kMaxDeltaBeginCount.
 inline constexpr size_t kMaxStepCommandCount =

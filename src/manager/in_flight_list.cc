@@ -20,6 +20,12 @@ bool InFlightList::IdSet::Contains(TransactionId transaction_id) const {
   return block != blocks_.end() && (block->second & GetBit(transaction_id)) != 0;
 }
 
+std::optional<TransactionId> InFlightList::IdSet::FindMinId() const {
+  if (blocks_.empty()) return std::nullopt;
+  const auto [block_index, bits] = *std::min_element(blocks_.begin(), blocks_.end());
+  return block_index * kBlockSize + std::countr_zero(bits);
+}
+
 std::vector<TransactionId> InFlightList::IdSet::ListIds() const {
   std::vector<std::pair<uint64_t, uint64_t>> blocks(blocks_.begin(), blocks_.end());
   std::ranges::sort(blocks);

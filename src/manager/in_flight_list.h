@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "common/codec.h"
@@ -18,6 +19,7 @@ class InFlightList {
 
   size_t GetSize() const { return size_; }
   bool Contains(TransactionId transaction_id) const { return ids_.Contains(transaction_id); }
+  std::optional<TransactionId> FindMinId() const { return ids_.FindMinId(); }
   // These return increasing IDs.
   std::vector<TransactionId> ListIds() const { return ids_.ListIds(); }
   std::vector<TransactionId> ListOwnedIds(SessionId owner) const;
@@ -36,6 +38,7 @@ class InFlightList {
    public:
     bool IsEmpty() const { return blocks_.empty(); }
     bool Contains(TransactionId transaction_id) const;
+    std::optional<TransactionId> FindMinId() const;
     std::vector<TransactionId> ListIds() const;
     void Add(TransactionId first_id, uint64_t count);
     bool Remove(TransactionId transaction_id);

@@ -18,9 +18,10 @@ std::vector<manager::Command> DecodeStep(std::string_view payload) {
 
 Result<std::unique_ptr<Manager>> Manager::Open(NodeEnvironment& environment,
                                                const ReplicationOptions& options,
-                                               KeyValueStoreFactory& open_store) {
+                                               KeyValueStoreFactory& open_store,
+                                               uint64_t retained_outcome_count) {
   ASSIGN_OR_RETURN(auto store, manager::ManagerStore::Open(environment, open_store));
-  std::unique_ptr<Manager> node(new Manager(environment, std::move(store)));
+  std::unique_ptr<Manager> node(new Manager(environment, std::move(store), retained_outcome_count));
   ASSIGN_OR_RETURN(node->log_, ReplicatedLog::Open(environment, options, *node));
   for (const Service service : {Service::kManagerSession, Service::kManagerGroup}) {
     environment.network.Listen(service, [manager = node.get(), service](auto link) {
@@ -35,8 +36,10 @@ Result<std::unique_ptr<Manager>> Manager::Open(NodeEnvironment& environment,
   return node;
 }
 
-Manager::Manager(NodeEnvironment& environment, std::unique_ptr<manager::ManagerStore> store)
+Manager::Manager(NodeEnvironment& environment, std::unique_ptr<manager::ManagerStore> store,
+                 uint64_t retained_outcome_count)
     : environment_(environment),
+      retained_outcome_count_(retained_outcome_count),
       store_(std::move(store)),
       redirect_reporter_(environment.network),
       tick_timer_(environment.loop.CreateTimer([this] { Tick(); })) {}
@@ -61,7 +64,8 @@ void Manager::Apply(LogIndex index, std::string_view payload) {
 }
 
 void Manager::HandlePromotion(Term /*term*/) {
-  primary_ = std::make_unique<manager::ManagerPrimary>(environment_, *log_, *store_);
+  primary_ = std::make_unique<manager::ManagerPrimary>(environment_, *log_, *store_,
+                                                       retained_outcome_count_);
 }
 
 void Manager::HandleDemotion() { primary_.reset(); }

@@ -16,15 +16,17 @@ namespace snapshard {
 // One member of the manager group.
 class Manager final : private ReplicatedStateMachine {
  public:
-  static Result<std::unique_ptr<Manager>> Open(NodeEnvironment& environment,
-                                               const ReplicationOptions& options,
-                                               KeyValueStoreFactory& open_store);
+  static Result<std::unique_ptr<Manager>> Open(
+      NodeEnvironment& environment, const ReplicationOptions& options,
+      KeyValueStoreFactory& open_store,
+      uint64_t retained_outcome_count = manager::kDefaultRetainedOutcomeCount);
 
   ReplicatedLog& GetLog() { return *log_; }
   const manager::ManagerState& GetState() const { return store_->GetState(); }
 
  private:
-  Manager(NodeEnvironment& environment, std::unique_ptr<manager::ManagerStore> store);
+  Manager(NodeEnvironment& environment, std::unique_ptr<manager::ManagerStore> store,
+          uint64_t retained_outcome_count);
 
   void AcceptLink(Service service, std::unique_ptr<Link> link);
   void Tick();
@@ -38,6 +40,7 @@ class Manager final : private ReplicatedStateMachine {
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done) override;
 
   NodeEnvironment& environment_;
+  const uint64_t retained_outcome_count_;
   std::unique_ptr<manager::ManagerStore> store_;
   std::unique_ptr<ReplicatedLog> log_;
   std::unique_ptr<manager::ManagerPrimary> primary_;  // Null on a standby.

@@ -47,10 +47,11 @@ class ManagerPrimary::Connection final : public LinkHandler {
 };
 
 ManagerPrimary::ManagerPrimary(NodeEnvironment& environment, ReplicatedLog& log,
-                               ManagerStore& store)
+                               ManagerStore& store, uint64_t retained_outcome_count)
     : environment_(environment),
       log_(log),
       store_(store),
+      outcome_retention_(environment.group_count, retained_outcome_count),
       propose_step_(environment.loop, TurnPhase::kBatch, [this] { ProposeStep(); }),
       announced_routes_version_(store.GetState().GetRoutesVersion()),
       dropped_through_versions_(environment.group_count) {}
@@ -145,6 +146,7 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
   RecordContact(peer);
   SnapshotVersion& dropped_through_version = dropped_through_versions_[peer.group];
   dropped_through_version = std::max(dropped_through_version, heartbeat.dropped_through_version);
+  outcome_retention_.RecordHeartbeat(peer.group, heartbeat, store_.GetState());
 
   if (connection.pending_request_count == 0 &&
       heartbeat.term <= store_.GetState().GetRegisteredTerm(peer.group)) {
@@ -219,6 +221,7 @@ void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbea
   const NodeId peer = connection.link->GetPeer();
   auto reply = BuildHeartbeatReply(peer.group, heartbeat, store_);
   if (!reply.IsOk()) return environment_.stop_node(reply.GetStatus());
+  reply->xmin = xmin_;
   reply->is_unreachable =
       failure_detector_.IsUnreachable({peer.group, heartbeat.term, peer.index}, store_.GetState());
   connection.link->Send(*reply);
@@ -245,6 +248,10 @@ void ManagerPrimary::Tick() {
   const SnapshotVersion removed_version = std::ranges::min(dropped_through_versions_);
   if (!dropped.empty() && dropped.begin()->first <= removed_version) {
     AddCommand(ForgetDroppedStorage{removed_version}, {});
+  }
+  xmin_ = state.ComputeXmin();
+  if (const auto command = outcome_retention_.BuildCommand(state, store_.GetFirstRetainedId())) {
+    AddCommand(*command, {});
   }
   if (const auto standby_index = failure_detector_.FindBetterConnectedStandby()) {
     log_.TransferPrimary(standby_index);

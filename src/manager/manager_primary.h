@@ -12,6 +12,7 @@
 #include "manager/command.h"
 #include "manager/failure_detector.h"
 #include "manager/manager_store.h"
+#include "manager/outcome_retention.h"
 #include "replication/replicated_log.h"
 #include "rpc/node_environment.h"
 #include "txn/group_protocol.h"
@@ -23,7 +24,8 @@ namespace snapshard::manager {
 // step of the log, and answers them once that step is applied. Destroying it closes its links.
 class ManagerPrimary {
  public:
-  ManagerPrimary(NodeEnvironment& environment, ReplicatedLog& log, ManagerStore& store);
+  ManagerPrimary(NodeEnvironment& environment, ReplicatedLog& log, ManagerStore& store,
+                 uint64_t retained_outcome_count);
   ~ManagerPrimary();
 
   void AcceptLink(Service service, std::unique_ptr<Link> link);
@@ -70,6 +72,8 @@ class ManagerPrimary {
   ReplicatedLog& log_;
   ManagerStore& store_;
   FailureDetector failure_detector_;
+  OutcomeRetention outcome_retention_;
+  TransactionId xmin_ = kInvalidTransactionId;  // As of the last tick.
   ConnectionId next_connection_id_ = 1;
   std::map<ConnectionId, std::unique_ptr<Connection>> connections_;
   std::string next_step_bytes_;

@@ -114,6 +114,10 @@ void ManagerState::Apply(const ForgetDroppedStorage& command, Step& /*step*/) {
   catalog_.ForgetDroppedStorage(command.version);
 }
 
+void ManagerState::Apply(const ForgetOutcomes& command, Step& step) {
+  step.result.first_retained_id = std::max(step.result.first_retained_id, command.end_id);
+}
+
 bool ManagerState::Finish(TransactionId transaction_id, SessionId session_id, Step& step) {
   if (!in_flight_.Remove(transaction_id, session_id)) return false;
   step.delta.finished_ids.push_back(transaction_id);

@@ -38,6 +38,8 @@ struct StepResult {
   std::optional<std::string> encoded_delta;
   // The other finished transactions have committed.
   std::vector<TransactionId> aborted_ids;
+  // The outcomes of lower IDs can be removed.
+  TransactionId first_retained_id = kInvalidTransactionId;
 };
 
 // The manager's replicated state: a deterministic function of its log, without I/O.
@@ -48,6 +50,7 @@ class ManagerState {
   StepResult ApplyStep(std::span<const Command> commands);
 
   SnapshotVersion GetVersion() const { return version_; }
+  TransactionId ComputeXmin() const { return in_flight_.FindMinId().value_or(xmax_); }
   TransactionId GetXmax() const { return xmax_; }
   size_t GetInFlightCount() const { return in_flight_.GetSize(); }
   bool IsInFlight(TransactionId transaction_id) const {
@@ -85,6 +88,7 @@ class ManagerState {
   void Apply(const ForgetSession& command, Step& step);
   void Apply(const RegisterPrimary& command, Step& step);
   void Apply(const ForgetDroppedStorage& command, Step& step);
+  void Apply(const ForgetOutcomes& command, Step& step);
 
   // Removes the ID from the list. Returns false unless it was in flight and owned by the session.
   bool Finish(TransactionId transaction_id, SessionId session_id, Step& step);

@@ -1,20 +1,21 @@
 #include "manager/manager_store.h"
 
-#include <boost/endian/conversion.hpp>
+#include <algorithm>
 
 #include "common/codec.h"
+#include "manager/abort_set.h"
 #include "rpc/blocking_call.h"
 
 namespace snapshard::manager {
 namespace {
 
 constexpr std::string_view kStateKey = "state";
+constexpr std::string_view kFirstRetainedIdKey = "first_retained_id";
+constexpr size_t kMaxLoadedOutcomeCount = 1 << 16;
 constexpr size_t kRetainedDeltaSize = size_t{1} << 20;
 
-std::string EncodeAbortKey(TransactionId transaction_id) {
-  std::string key(sizeof(transaction_id), '\0');
-  boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(key.data()), transaction_id);
-  return key;
+TransactionOutcome GetFinalOutcome(bool is_aborted) {
+  return is_aborted ? TransactionOutcome::kAborted : TransactionOutcome::kCommitted;
 }
 
 }  // namespace
@@ -22,6 +23,7 @@ std::string EncodeAbortKey(TransactionId transaction_id) {
 Result<std::unique_ptr<ManagerStore>> ManagerStore::Open(NodeEnvironment& environment,
                                                          KeyValueStoreFactory& open_store) {
   ASSIGN_OR_RETURN(auto key_value_store, open_store(environment.data_directory / "store"));
+  RETURN_IF_ERROR(abort_set::MigrateFromFormat1(*key_value_store));
   std::unique_ptr<ManagerStore> store(new ManagerStore(environment, std::move(key_value_store)));
   RETURN_IF_ERROR(store->Load());
   return store;
@@ -41,17 +43,46 @@ Status ManagerStore::Load() {
   durable_index_ = applied_index_;
   deltas_.Reset(state_.GetVersion());
   unsaved_aborted_ids_.clear();
+  ASSIGN_OR_RETURN(const auto id_bytes, store_->Get(Keyspace::kMetadata, kFirstRetainedIdKey));
+  ASSIGN_OR_RETURN(first_retained_id_,
+                   Decode<TransactionId>(id_bytes.value_or(Encode(kInvalidTransactionId))));
+  saved_first_retained_id_ = first_retained_id_;
   return {};
 }
 
-Result<TransactionOutcome> ManagerStore::GetOutcome(TransactionId transaction_id) {
+Result<std::optional<TransactionOutcome>> ManagerStore::FindOutcome(TransactionId transaction_id) {
   if (transaction_id < kFirstTransactionId || transaction_id >= state_.GetXmax()) {
     return TransactionOutcome::kNotAssigned;
   }
   if (state_.IsInFlight(transaction_id)) return TransactionOutcome::kInProgress;
+  if (transaction_id < first_retained_id_) return TransactionOutcome::kForgotten;
   if (unsaved_aborted_ids_.contains(transaction_id)) return TransactionOutcome::kAborted;
-  ASSIGN_OR_RETURN(const auto abort, store_->Get(Keyspace::kRows, EncodeAbortKey(transaction_id)));
-  return abort ? TransactionOutcome::kAborted : TransactionOutcome::kCommitted;
+  if (const auto entry = loaded_outcomes_.find(transaction_id); entry != loaded_outcomes_.end()) {
+    return entry->second;
+  }
+  const Result<bool> is_aborted =
+      abort_set::ContainsId(*store_, transaction_id, ReadMode::kNonBlocking);
+  if (is_aborted.IsOk()) return GetFinalOutcome(*is_aborted);
+  if (!IsWouldBlock(is_aborted.GetStatus())) return is_aborted.GetStatus();
+  StartLoadingOutcome(transaction_id);
+  return std::nullopt;
+}
+
+// The read can follow the removal of the ID's block. FindOutcome() then never uses its result.
+void ManagerStore::StartLoadingOutcome(TransactionId transaction_id) {
+  if (loading_ids_.size() == kMaxLoadedOutcomeCount) return;
+  if (!loading_ids_.insert(transaction_id).second) return;
+  RunBlockingCall(
+      *worker_,
+      [this, transaction_id] {
+        return abort_set::ContainsId(*store_, transaction_id, ReadMode::kBlocking);
+      },
+      [this, transaction_id](const Result<bool>& is_aborted) {
+        if (!is_aborted.IsOk()) return environment_.stop_node(is_aborted.GetStatus());
+        loading_ids_.erase(transaction_id);
+        if (loaded_outcomes_.size() == kMaxLoadedOutcomeCount) loaded_outcomes_.clear();
+        loaded_outcomes_[transaction_id] = GetFinalOutcome(*is_aborted);
+      });
 }
 
 std::vector<SessionId> ManagerStore::ApplyStep(LogIndex index, std::span<const Command> commands) {
@@ -59,6 +90,7 @@ std::vector<SessionId> ManagerStore::ApplyStep(LogIndex index, std::span<const C
   applied_index_ = index;
   if (result.encoded_delta) deltas_.Append(*result.encoded_delta);
   unsaved_aborted_ids_.insert(result.aborted_ids.begin(), result.aborted_ids.end());
+  first_retained_id_ = std::max(first_retained_id_, result.first_retained_id);
   return std::move(result.opened_session_ids);
 }
 
@@ -68,10 +100,19 @@ void ManagerStore::RequestFlush() {
 
 void ManagerStore::Save() {
   std::vector<TransactionId> aborted_ids(unsaved_aborted_ids_.begin(), unsaved_aborted_ids_.end());
-  auto write = [this, aborted_ids, state = Encode(std::tie(applied_index_, state_))] {
+  const bool truncates =
+      std::exchange(saved_first_retained_id_, first_retained_id_) != first_retained_id_;
+  auto write = [this, aborted_ids, truncates, first_retained_id = first_retained_id_,
+                state = Encode(std::tie(applied_index_, state_))]() mutable {
     const std::unique_ptr<WriteBatch> batch = store_->CreateBatch();
     batch->Put(Keyspace::kMetadata, kStateKey, state);
-    for (const TransactionId id : aborted_ids) batch->Put(Keyspace::kRows, EncodeAbortKey(id), "");
+    std::erase_if(aborted_ids, [&](TransactionId id) { return id < first_retained_id; });
+    std::ranges::sort(aborted_ids);
+    RETURN_IF_ERROR(abort_set::AddIds(*store_, aborted_ids, *batch));
+    if (truncates) {
+      batch->Put(Keyspace::kMetadata, kFirstRetainedIdKey, Encode(first_retained_id));
+      abort_set::RemoveBlocksBefore(first_retained_id, *batch);
+    }
     RETURN_IF_ERROR(store_->Write(*batch));
     return store_->Flush();
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "common/hash_map.h"
@@ -13,10 +14,10 @@
 namespace snapshard::manager {
 
 // The applied state of one manager member: ManagerState in memory, its last saved copy, the recent
-// deltas, and the outcome of every transaction.
+// deltas, and the outcomes of transactions.
 //
-// Only aborts are stored. An ID below xmax that is neither in flight nor aborted has committed, so
-// outcomes take space in proportion to the aborts, and are never dropped.
+// Only aborts are stored. An ID from GetFirstRetainedId() up to xmax that is neither in flight nor
+// aborted has committed.
 class ManagerStore {
  public:
   static Result<std::unique_ptr<ManagerStore>> Open(NodeEnvironment& environment,
@@ -25,7 +26,9 @@ class ManagerStore {
   const ManagerState& GetState() const { return state_; }
   const DeltaLog& GetDeltas() const { return deltas_; }
   LogIndex GetDurableIndex() const { return durable_index_; }
-  Result<TransactionOutcome> GetOutcome(TransactionId transaction_id);
+  TransactionId GetFirstRetainedId() const { return first_retained_id_; }
+  // Never waits for the disk. Instead it returns nothing, and reads the outcome for a later call.
+  Result<std::optional<TransactionOutcome>> FindOutcome(TransactionId transaction_id);
 
   // Returns StepResult::opened_session_ids.
   std::vector<SessionId> ApplyStep(LogIndex index, std::span<const Command> commands);
@@ -41,6 +44,7 @@ class ManagerStore {
 
   Status Load();
   void Save();
+  void StartLoadingOutcome(TransactionId transaction_id);
 
   NodeEnvironment& environment_;
   ManagerState state_;
@@ -48,6 +52,10 @@ class ManagerStore {
   LogIndex applied_index_ = 0;
   LogIndex durable_index_ = 0;
   HashSet<TransactionId> unsaved_aborted_ids_;
+  TransactionId first_retained_id_ = kInvalidTransactionId;
+  TransactionId saved_first_retained_id_ = kInvalidTransactionId;
+  HashSet<TransactionId> loading_ids_;
+  HashMap<TransactionId, TransactionOutcome> loaded_outcomes_;
   int running_save_count_ = 0;
   Status save_status_;
   std::unique_ptr<KeyValueStore> store_;

@@ -31,7 +31,7 @@ Result<session_protocol::Reply> BuildBatchReply(const session_protocol::SubmitBa
 
   session_protocol::BatchApplied reply{.result = *result};
   for (const TransactionId id : request.outcome_queries) {
-    ASSIGN_OR_RETURN(reply.outcomes.emplace_back(), store.GetOutcome(id));
+    ASSIGN_OR_RETURN(reply.outcomes.emplace_back(), store.FindOutcome(id));
   }
   reply.update = BuildStateUpdate(store, sent_version);
   return reply;
@@ -47,9 +47,13 @@ Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(
       .dropped_through_version = heartbeat.dropped_through_version};
 
   for (const TransactionId id : heartbeat.unresolved_ids) {
-    ASSIGN_OR_RETURN(const TransactionOutcome outcome, store.GetOutcome(id));
+    ASSIGN_OR_RETURN(const auto outcome, store.FindOutcome(id));
     const bool is_committed = outcome == TransactionOutcome::kCommitted;
-    if (is_committed || outcome == TransactionOutcome::kAborted) {
+    // The group has logged all its commits among the forgotten IDs. What its current primary holds
+    // for such an ID was therefore left by a late request, and is no part of a commit.
+    const bool is_orphan =
+        outcome == TransactionOutcome::kForgotten && heartbeat.term == reply.registered_term;
+    if (is_committed || is_orphan || outcome == TransactionOutcome::kAborted) {
       reply.finished_transactions.push_back({id, is_committed});
     }
   }

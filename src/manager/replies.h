@@ -18,7 +18,7 @@ session_protocol::StateUpdate BuildStateUpdate(const ManagerStore& store,
 Result<session_protocol::Reply> BuildBatchReply(const session_protocol::SubmitBatch& request,
                                                 ManagerStore& store, SnapshotVersion& sent_version);
 
-// Leaves is_unreachable unset.
+// Leaves xmin and is_unreachable unset.
 Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(
     GroupId group, const group_protocol::Heartbeat& heartbeat, ManagerStore& store);
 

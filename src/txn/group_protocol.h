@@ -20,8 +20,11 @@ struct Heartbeat {
   std::vector<TransactionId> unresolved_ids;
   // The group has logged the removal of all storage that was dropped up to this version.
   SnapshotVersion dropped_through_version = 0;
+  // The group's replicated log has the decision of each of its committed transactions below this
+  // ID. At most the xmin of an earlier reply.
+  TransactionId decided_before_id = kInvalidTransactionId;
 
-  SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version)
+  SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id)
 };
 
 struct FinishedTransaction {
@@ -38,7 +41,10 @@ struct HeartbeatReply {
   // its own term, and is obsolete if this is higher.
   Term registered_term = 0;
   SnapshotVersion version = 0;
-  // Those of unresolved_ids that have finished by `version`.
+  // Every lower ID has finished.
+  TransactionId xmin = kInvalidTransactionId;
+  // Those of unresolved_ids that have finished by `version`, except for any whose outcome the
+  // manager is still reading from its disk.
   std::vector<FinishedTransaction> finished_transactions;
   Retention retention;
   // Storage that was dropped after the heartbeat's dropped_through_version and up to this one. No
@@ -48,7 +54,7 @@ struct HeartbeatReply {
   // Most coordinators have reported for about two seconds that they cannot reach this primary.
   bool is_unreachable = false;
 
-  SNAPSHARD_FIELDS(registered_term, version, finished_transactions, retention,
+  SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
                    dropped_through_version, dropped_storage_ids, is_unreachable)
 };
 

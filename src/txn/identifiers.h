@@ -26,6 +26,12 @@ using StorageId = uint32_t;
 using BucketId = uint16_t;
 inline constexpr BucketId kBucketCount = 4096;
 
-enum class TransactionOutcome : uint8_t { kInProgress, kCommitted, kAborted, kNotAssigned };
+enum class TransactionOutcome : uint8_t {
+  kInProgress,
+  kCommitted,
+  kAborted,
+  kNotAssigned,
+  kForgotten,  // Finished, and older than the outcomes that the manager retains.
+};
 
 }  // namespace snapshard

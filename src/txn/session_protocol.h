@@ -161,7 +161,8 @@ struct StateUpdate {
 
 struct BatchApplied {
   BatchResult result;
-  std::vector<TransactionOutcome> outcomes;
+  // Absent for an outcome that the manager is reading from its disk. The proxy asks again.
+  std::vector<std::optional<TransactionOutcome>> outcomes;
   StateUpdate update;
 
   SNAPSHARD_FIELDS(result, outcomes, update)

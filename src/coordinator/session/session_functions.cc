@@ -41,6 +41,7 @@ Task<Result<Value>> GetTransactionStatus(const FunctionCall& call) {
   CO_ASSIGN_OR_RETURN(const TransactionOutcome outcome,
                       co_await session.interrupter.RunInterruptibly(
                           session.host.GetTransactionService().GetOutcome(id)));
+  if (outcome == TransactionOutcome::kForgotten) co_return Value();
   if (outcome == TransactionOutcome::kNotAssigned) {
     co_return MakeError(sql_state::kInvalidParameterValue, "transaction ID {} is in the future",
                         id);

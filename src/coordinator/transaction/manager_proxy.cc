@@ -18,6 +18,7 @@ using session_protocol::RejectionReason;
 // Also the interval of keep-alive batches and retention reports.
 constexpr Duration kTickInterval = IdPool::kInterval;
 constexpr Duration kConnectedInterval = 2s;
+constexpr Duration kOutcomeRetryDelay = 5ms;
 constexpr int kBatchCountPerRoundTrip = 4;
 
 // An upper bound on the encoded size of an item without table IDs or DDL.
@@ -48,7 +49,7 @@ struct ManagerProxy::PendingBatch {
   Condition answered;  // Also notified on each tick, for the waiters' timeouts.
   bool is_answered = false;
   session_protocol::BatchResult result;
-  std::vector<TransactionOutcome> outcomes;
+  std::vector<std::optional<TransactionOutcome>> outcomes;
   std::shared_ptr<const SharedSnapshot> shared_snapshot;
 };
 
@@ -172,7 +173,8 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit) {
       co_return MakeConflictError("a concurrent write to a table whose schema is being changed");
     }
     // The session has expired, but an earlier copy of the batch may have committed before that.
-    if (const auto outcome = co_await GetOutcome(id); outcome.IsOk()) {
+    const auto outcome = co_await GetOutcome(id);
+    if (outcome.IsOk() && *outcome != TransactionOutcome::kForgotten) {
       if (*outcome == TransactionOutcome::kCommitted) co_return Status();
       CHECK(*outcome == TransactionOutcome::kAborted);
       co_return MakeConflictError(kSessionExpiryCause);
@@ -194,12 +196,15 @@ void ManagerProxy::Abort(TransactionId transaction_id) {
 }
 
 Task<Result<TransactionOutcome>> ManagerProxy::GetOutcome(TransactionId transaction_id) {
-  BatchAwaiter batch(loop_, AddItem(kItemSize));
-  const size_t index = batch->request.outcome_queries.size();
-  batch->request.outcome_queries.push_back(transaction_id);
-  RequestBatch();
-  CO_RETURN_IF_ERROR(co_await batch.Wait());
-  co_return batch->outcomes.at(index);
+  for (;;) {
+    BatchAwaiter batch(loop_, AddItem(kItemSize));
+    const size_t index = batch->request.outcome_queries.size();
+    batch->request.outcome_queries.push_back(transaction_id);
+    RequestBatch();
+    CO_RETURN_IF_ERROR(co_await batch.Wait());
+    if (const auto outcome = batch->outcomes.at(index)) co_return *outcome;
+    co_await Sleep(loop_, kOutcomeRetryDelay);
+  }
 }
 
 Task<Result<uint64_t>> ManagerProxy::UpdateCounter(session_protocol::CounterOperation operation) {

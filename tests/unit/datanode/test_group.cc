@@ -78,10 +78,13 @@ group_protocol::HeartbeatReply ManagerModel::Answer(NodeId sender,
     primary_index = sender.index;
     is_primary_unreachable = false;
   }
-  group_protocol::HeartbeatReply reply{.registered_term = registered_term,
-                                       .version = version,
-                                       .retention = retention,
-                                       .is_unreachable = is_primary_unreachable};
+  decided_before_id = std::max(decided_before_id, heartbeat.decided_before_id);
+  group_protocol::HeartbeatReply reply{
+      .registered_term = registered_term,
+      .version = version,
+      .xmin = in_flight_ids.empty() ? xmax : *in_flight_ids.begin(),
+      .retention = retention,
+      .is_unreachable = is_primary_unreachable};
   for (const TransactionId transaction_id : heartbeat.unresolved_ids) {
     if (!is_committed_by_id.contains(transaction_id)) continue;
     reply.finished_transactions.push_back({transaction_id, is_committed_by_id[transaction_id]});

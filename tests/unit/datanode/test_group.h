@@ -40,6 +40,7 @@ struct ManagerModel {
   Term registered_term = 0;
   uint16_t primary_index = 0;
   bool is_primary_unreachable = false;
+  TransactionId decided_before_id = kInvalidTransactionId;  // The highest one of any heartbeat.
 };
 
 class TestGroup : private LinkHandler {

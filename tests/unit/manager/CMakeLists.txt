@@ -1,1 +1,1 @@
-snapshard_add_test(manager_test manager)
+snapshard_add_test(manager_test manager memory_store simulation external::rocksdb)
