@@ -41,7 +41,9 @@ GroupState::GroupState(NodeEnvironment& environment, std::unique_ptr<KeyValueSto
     : environment_(environment),
       store_(std::move(store)),
       row_store_(*store_, bulk_loads_),
-      worker_(std::make_unique<MonitoredWorker>(environment.loop, WorkerOptions{"write-back"})) {}
+      worker_(
+          std::make_unique<MonitoredWorker>(environment.loop, WorkerOptions{"write-back"},
+                                            [this] { return store_->GetBackgroundIoCount(); })) {}
 
 Result<std::unique_ptr<GroupState>> GroupState::Open(NodeEnvironment& environment,
                                                      KeyValueStoreFactory& store_factory) {

@@ -9,31 +9,40 @@ constexpr Duration kInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
-MonitoredWorker::MonitoredWorker(EventLoop& loop, const WorkerOptions& options)
-    : timer_(loop.CreateTimer([this] { HandleInterval(); })), worker_(loop.CreateWorker(options)) {}
+MonitoredWorker::MonitoredWorker(EventLoop& loop, const WorkerOptions& options,
+                                 Function<uint64_t()> get_awaited_io_count)
+    : get_awaited_io_count_(std::move(get_awaited_io_count)),
+      timer_(loop.CreateTimer([this] { HandleInterval(); })),
+      worker_(loop.CreateWorker(options)) {}
 
 void MonitoredWorker::Submit(Function<void()> job, Function<void()> completion) {
   if (!std::exchange(is_timer_started_, true)) timer_->Start(kInterval);
-  const uint64_t job_number = first_job_number_ + finished_flags_.size();
-  finished_flags_.push_back(false);
-  worker_->Submit(std::move(job), [this, job_number, completion = std::move(completion)]() mutable {
-    FinishJob(job_number);
-    completion();
-  });
+  const uint64_t job_number = first_job_number_ + jobs_.size();
+  auto counted_job = [&state = jobs_.emplace_back(), job = std::move(job)]() mutable {
+    const IoCountingScope scope(state.io_count);
+    job();
+  };
+  worker_->Submit(std::move(counted_job),
+                  [this, job_number, completion = std::move(completion)]() mutable {
+                    FinishJob(job_number);
+                    completion();
+                  });
 }
 
 void MonitoredWorker::FinishJob(uint64_t job_number) {
-  finished_flags_[job_number - first_job_number_] = true;
-  for (; !finished_flags_.empty() && finished_flags_.front(); finished_flags_.pop_front()) {
+  jobs_[job_number - first_job_number_].is_finished = true;
+  for (; !jobs_.empty() && jobs_.front().is_finished; jobs_.pop_front()) {
     ++first_job_number_;
     stall_time_ = {};
   }
 }
 
 void MonitoredWorker::HandleInterval() {
-  is_timer_started_ = !finished_flags_.empty();
+  is_timer_started_ = !jobs_.empty();
   if (!is_timer_started_) return;
-  stall_time_ += kInterval;
+  const uint64_t io_count = jobs_.front().io_count + get_awaited_io_count_();
+  const bool has_progressed = std::exchange(last_io_count_, io_count) != io_count;
+  stall_time_ = has_progressed ? Duration() : stall_time_ + kInterval;
   timer_->Start(kInterval);
 }
 

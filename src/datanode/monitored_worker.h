@@ -5,25 +5,36 @@
 #include <memory>
 
 #include "rpc/event_loop.h"
+#include "storage/io_progress.h"
 
 namespace snapshard::datanode {
 
-// A Worker that knows for how long its oldest unfinished job has been running.
+// A Worker that knows for how long its oldest unfinished job has made no progress. Progress is a
+// file operation that the job completes, or a change in the result of `get_awaited_io_count`.
 class MonitoredWorker final : public Worker {
  public:
-  MonitoredWorker(EventLoop& loop, const WorkerOptions& options);
+  MonitoredWorker(
+      EventLoop& loop, const WorkerOptions& options,
+      Function<uint64_t()> get_awaited_io_count = [] { return uint64_t{0}; });
 
   void Submit(Function<void()> job, Function<void()> completion) override;
   // Zero if the worker is idle. It counts timer intervals, so a pause of the process adds only one.
   Duration GetStallTime() const { return stall_time_; }
 
  private:
+  struct JobState {
+    IoCounter io_count = 0;
+    bool is_finished = false;
+  };
+
   void FinishJob(uint64_t job_number);
   void HandleInterval();
 
+  Function<uint64_t()> get_awaited_io_count_;
   // Jobs start in submission order, so the first element belongs to one that is running.
-  std::deque<bool> finished_flags_;
+  std::deque<JobState> jobs_;
   uint64_t first_job_number_ = 0;
+  uint64_t last_io_count_ = 0;
   Duration stall_time_{};
   bool is_timer_started_ = false;
   std::unique_ptr<Timer> timer_;

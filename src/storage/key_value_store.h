@@ -64,6 +64,9 @@ class KeyValueStore {
                            std::string& records);
   // Does not block. For monitoring only.
   virtual uint64_t EstimateKeyCount(Keyspace keyspace) = 0;
+  // Counts the completed file operations of flushes and compactions, for which a write can wait.
+  // Does not block, and is thread-safe even during InstallCheckpoint().
+  virtual uint64_t GetBackgroundIoCount() const { return 0; }
 
   virtual std::unique_ptr<WriteBatch> CreateBatch() = 0;
   virtual Status Write(WriteBatch& batch) = 0;

@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "rpc/file_descriptor.h"
+#include "storage/io_progress.h"
 
 namespace snapshard {
 namespace {
@@ -30,8 +31,8 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   TableFile(const TableFileHooks& hooks, std::string path, int descriptor, uint64_t size)
       : hooks_(hooks), path_(std::move(path)), descriptor_(descriptor), file_size_(size) {}
 
-  IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions&, rocksdb::Slice* result,
-                char* scratch, rocksdb::IODebugContext*) const override {
+  IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& options,
+                rocksdb::Slice* result, char* scratch, rocksdb::IODebugContext*) const override {
     *result = {scratch, 0};
     // A readahead can extend past the end, where a non-blocking read would always fail.
     size = std::min<uint64_t>(size, file_size_ - std::min(offset, file_size_));
@@ -50,6 +51,8 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       }
       if (count > 0) result->size_ += count;
     }
+    CountIoOfThread();
+    if (options.io_activity == rocksdb::Env::IOActivity::kCompaction) hooks_.count_background_io();
     return IOStatus::OK();
   }
 
@@ -63,6 +66,28 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   const std::string path_;
   const FileDescriptor descriptor_;
   const uint64_t file_size_;
+};
+
+class OutputFile final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  OutputFile(const TableFileHooks& hooks, std::unique_ptr<FSWritableFile> file)
+      : FSWritableFileOwnerWrapper(std::move(file)), hooks_(hooks) {}
+
+  IOStatus RangeSync(uint64_t offset, uint64_t size, const rocksdb::IOOptions& options,
+                     rocksdb::IODebugContext* context) override {
+    return CountIo(target()->RangeSync(offset, size, options, context));
+  }
+  IOStatus Sync(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
+    return CountIo(target()->Sync(options, context));
+  }
+
+ private:
+  IOStatus CountIo(IOStatus status) const {
+    hooks_.count_background_io();
+    return status;
+  }
+
+  const TableFileHooks& hooks_;
 };
 
 class TableFileSystem final : public rocksdb::FileSystemWrapper {
@@ -83,6 +108,14 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
     if (descriptor < 0) return ConvertErrno(path);
     *file = std::make_unique<TableFile>(hooks_, path, descriptor, size);
     return IOStatus::OK();
+  }
+
+  IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* file,
+                           rocksdb::IODebugContext* context) override {
+    IOStatus status = target()->NewWritableFile(path, options, file, context);
+    if (status.ok()) *file = std::make_unique<OutputFile>(hooks_, std::move(*file));
+    return status;
   }
 
  private:

@@ -15,10 +15,12 @@ namespace snapshard {
 struct TableFileHooks {
   FileReadFunction read_file;
   // The disk has failed a blocking read.
-  std::function<void()> handle_read_failure;
+  std::function<void()> handle_read_failure = [] {};
+  // A sync of written data, or a read of a compaction, has completed.
+  std::function<void()> count_background_io = [] {};
 };
 
-// Returns an environment whose table files honor PageCacheOnlyScope.
+// Returns an environment whose table files honor PageCacheOnlyScope and IoCountingScope.
 std::unique_ptr<rocksdb::Env> CreateRocksDbEnvironment(TableFileHooks hooks);
 
 // While it exists with `is_enabled`, this thread's reads of table files fail with Status::Busy()

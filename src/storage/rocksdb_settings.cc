@@ -69,6 +69,8 @@ rocksdb::DBOptions BuildSharedOptions() {
   options.listeners = {std::make_shared<FlushFailureListener>()};
   // Spreads the write-out of a table file, which would otherwise delay the log's flushes.
   options.bytes_per_sync = size_t{1} << 20;
+  // Each MiB waits for the previous one, so no single call has to wait for a whole file.
+  options.strict_bytes_per_sync = true;
   options.manifest_preallocation_size = size_t{64} << 10;
   return options;
 }

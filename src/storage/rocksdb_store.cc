@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/logging.h"
+#include "storage/io_progress.h"
 #include "storage/rocksdb_environment.h"
 #include "storage/rocksdb_settings.h"
 #include "storage/space_reclaimer.h"
@@ -171,6 +172,8 @@ class RocksDbStore final : public KeyValueStore {
     return key_count;
   }
 
+  uint64_t GetBackgroundIoCount() const override { return background_io_count_; }
+
   std::unique_ptr<WriteBatch> CreateBatch() override {
     return std::make_unique<RocksDbBatch>(families_);
   }
@@ -312,10 +315,12 @@ class RocksDbStore final : public KeyValueStore {
   FileSystem& file_system_;
   const Path directory_;
   const RocksDbOptions options_;
-  const std::unique_ptr<rocksdb::Env> environment_ =
-      CreateRocksDbEnvironment({.read_file = options_.read_file, .handle_read_failure = [this] {
-                                  CreateMarker(kReadFailureMarkerName);
-                                }});
+  IoCounter background_io_count_ = 0;
+  const std::unique_ptr<rocksdb::Env> environment_ = CreateRocksDbEnvironment({
+      .read_file = options_.read_file,
+      .handle_read_failure = [this] { CreateMarker(kReadFailureMarkerName); },
+      .count_background_io = [this] { ++background_io_count_; },
+  });
   std::unique_ptr<rocksdb::DB> database_;
   Families families_;  // Indexed by Keyspace.
   std::optional<SpaceReclaimer> reclaimer_;

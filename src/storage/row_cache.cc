@@ -118,6 +118,8 @@ class RowCache final : public KeyValueStore {
     return store_->EstimateKeyCount(keyspace);
   }
 
+  uint64_t GetBackgroundIoCount() const override { return store_->GetBackgroundIoCount(); }
+
   std::unique_ptr<WriteBatch> CreateBatch() override { return std::make_unique<CacheBatch>(); }
 
   Status Write(WriteBatch& write_batch) override {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "datanode/monitored_worker.h"
 #include "unit/datanode/test_group.h"
 
 namespace snapshard::datanode {
@@ -56,6 +57,19 @@ TEST(StoreStallTest, PrimaryHandsOverIfRequestsWaitAndAStandbyIsNotStalled) {
     group.GetSimulation().RunFor(kHandoverBound);
     EXPECT_EQ(group.GetManager().primary_index, test_case.expected_primary);
   }
+}
+
+TEST(StoreStallTest, AJobIsStalledOnlyWhileNoAwaitedFileOperationCompletes) {
+  TestGroup group;
+  simulation::SimulatedLoop& loop = group.GetMember(0).GetLoop();
+  uint64_t io_count = 0;
+  MonitoredWorker worker(loop, {"test"}, [&] { return io_count; });
+  loop.HangWorker("test", kHangTime);
+  worker.Submit([] {}, [] {});
+  for (io_count = 1; io_count < 10; ++io_count) group.GetSimulation().RunFor(2s);
+  EXPECT_LE(worker.GetStallTime(), 2s);
+  group.GetSimulation().RunFor(5s);
+  EXPECT_GE(worker.GetStallTime(), 4s);
 }
 
 }  // namespace

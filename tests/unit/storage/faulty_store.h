@@ -63,8 +63,7 @@ class FaultyStore {
   // Opens the closed store's files with RocksDB's own interface.
   std::unique_ptr<Database> OpenDatabase() {
     auto database = std::make_unique<Database>();
-    database->environment =
-        CreateRocksDbEnvironment({.read_file = options_.read_file, .handle_read_failure = [] {}});
+    database->environment = CreateRocksDbEnvironment({.read_file = options_.read_file});
     rocksdb::Options options = BuildDatabaseOptions(options_);
     options.env = database->environment.get();
     rocksdb::DB* handle = nullptr;

@@ -16,6 +16,7 @@
 #include "rpc/file_descriptor.h"
 #include "rpc/system_file_system.h"
 #include "simulation/memory_store/memory_store.h"
+#include "storage/io_progress.h"
 #include "storage/key_range.h"
 #include "storage/rocksdb_store.h"
 #include "storage/row_cache.h"
@@ -357,6 +358,25 @@ TEST_F(RocksDbStoreTest, ReclaimsManyRangesWithoutMoreThreads) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   EXPECT_EQ(store_->EstimateKeyCount(Keyspace::kHistory), 0);
+}
+
+TEST_F(RocksDbStoreTest, ReportsProgressWithinOneWriteAndOneScan) {
+  constexpr int kMebibyteCount = 32;
+  const uint64_t initial_count = store_->GetBackgroundIoCount();
+  CHECK_OK(store_->WriteSorted([](WriteBatch& batch) {
+    for (int index = 0; index < kMebibyteCount * 1024; ++index) {
+      batch.Put(Keyspace::kHistory, fmt::format("{:05}", index), std::string(1024, 'x'));
+    }
+  }));
+  const uint64_t count_after_write = store_->GetBackgroundIoCount();
+  EXPECT_GE(count_after_write - initial_count, kMebibyteCount / 3);
+
+  IoCounter read_count = 0;
+  const IoCountingScope scope(read_count);
+  CHECK_OK(ScanEntries(*store_, Keyspace::kHistory, GetFullRange()).GetStatus());
+  EXPECT_GE(read_count, kMebibyteCount);
+  // Reads from the page cache must not hide a hung write.
+  EXPECT_EQ(store_->GetBackgroundIoCount(), count_after_write);
 }
 
 TEST_F(RocksDbStoreTest, FinishesInterruptedInstallation) {
