@@ -6,7 +6,7 @@ read on the loop, so one `pg_xact_status` of an old ID could stop every commit f
 
 ## Storage
 
-| Option | Size of a week at 1% aborts | Verdict |
+| Option | Size of 2^35 IDs at 1% aborts | Verdict |
 |---|---|---|
 | One key for each abort, truncated | 340 million keys; 430 MB of filters in memory | No migration, but the memory follows the abort rate |
 | A bitmap | 4 GiB at any abort rate | Too large for the usual rate |

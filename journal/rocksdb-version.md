@@ -17,7 +17,7 @@ flipped bit `count(*)` gives 12,000 of 48,000.
 
 RocksDB is an ordinary target of our Ninja graph, so it compiles beside our sources, and the sanitizers and the profile cover it.
 That made the ThreadSanitizer suppressions unnecessary. Tools, the C API and most utilities are left out, and 12 sources share a
-translation unit. That took 420 s of CPU with 23 of the present 25 units, on a loaded machine. The download takes 3 s. Snappy, bzip2 and zlib
+translation unit. 22 of the 24 units took 420 s of CPU, on a loaded machine. The download takes 3 s. Snappy, bzip2 and zlib
 are gone, since no store ever used them.
 
 The first list of sources did not link: the snapshot checker, which every compaction uses, refers to the transaction library.
