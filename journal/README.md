@@ -12,6 +12,7 @@ those of their day; [docs](../docs) has the current ones.
 - [Fewer round trips per transaction](round-trips.md)
 - [One proxy and one set of links per event loop](coordinator-loops.md)
 - [Retrying and overlapping the statements of a whole transaction](session-retries.md)
+- [What a role may learn](disclosure.md)
 - [Admission control](admission-control.md)
 - [Hot rows](hot-rows.md)
 

@@ -59,3 +59,16 @@ statements if the transaction could be told to prepare before their results arri
 
 Bug: the assertion that the adopted statement is the expected one compared the whole query texts, which
 is quadratic in a script. 300,000 inserts took 73 s, and `memcmp` was 24% of a later profile.
+
+## Where a retry waits
+
+The session first checked that it could rewind, then waited for the next attempt's locks and snapshot, and then rewound. Two faults came
+from that wait. A connection that closed in the turn in which the wait ended had lost its checkpoint, and the rewind aborted the process.
+A timeout during the wait flushed the first attempt's output, which acknowledged savepoints that no longer existed.
+
+Checking again after the wait would mend only the first. Now the session rewinds at once, and the wait is part of `TakeSnapshot()` in the
+repeated statement. Nothing suspends between the check and the rewind, and a timeout is an ordinary error of that statement, after the
+repeated BEGIN and SAVEPOINT.
+
+Three attempts to reproduce the abort with real processes passed on the faulty binary: 16 Python clients with 1,200 disconnects, with and
+without a primary key, and pausing the manager and the coordinator in turn. The test that remains disconnects after each event of a simulation.

@@ -41,6 +41,8 @@ Result<SessionServerOptions> BuildSessionOptions(const SharedConfig& shared_conf
   options.slow_statement_threshold = std::chrono::milliseconds(config->slow_statement_ms);
   options.superuser_name = cluster::kSuperuserName;
   ASSIGN_OR_RETURN(options.superuser_password, ReadPassword(*config));
+  ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(*config));
+  options.unknown_role_salt_key = ComputeHmac(cluster_key, "SCRAM salts of unknown roles");
   ASSIGN_OR_RETURN(options.tls_context,
                    TlsContext::CreateServer(config->ResolvePath(config->certificate_file),
                                             config->ResolvePath(config->private_key_file)));

@@ -26,9 +26,13 @@ struct Error {
   std::string column_name;
   std::string constraint_name;
   uint32_t position = 0;  // 1-based byte offset in the statement text; 0 if there is none.
+  // A detail that has stored values of the table `row_table_id`. It replaces `detail` for a role
+  // that may select from that table, and is otherwise neither sent nor logged.
+  std::string row_detail;
+  uint32_t row_table_id = 0;
 
   SNAPSHARD_FIELDS(code.characters, message, detail, hint, context, table_name, column_name,
-                   constraint_name, position)
+                   constraint_name, position, row_detail, row_table_id)
 };
 
 // Success, or an Error. Success does not allocate.

@@ -1,5 +1,6 @@
 #include "pgclient/connector.h"
 
+#include "pgclient/password_lookup.h"
 #include "pgwire/message_writer.h"
 
 namespace snapshard::pgclient {
@@ -84,6 +85,7 @@ Task<Status> Connector::Authenticate(Connection& connection) {
                         "authentication method {} is not supported; use SCRAM-SHA-256",
                         fmt::underlying(request.code));
   }
+  CO_ASSIGN_OR_RETURN(url_.password, LookUpPassword(url_));
   pgwire::ScramClient scram(url_.password, scram_key_cache_);
   MessageWriter(connection.output_, pgwire::frontend::kPassword)
       .WriteString(pgwire::kScramMechanism)

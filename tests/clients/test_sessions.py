@@ -305,6 +305,19 @@ def test_contended_autocommit_updates_all_succeed(connection, open_wire):
     assert get_balances(connection) == [260, 360]
 
 
+def test_the_reported_isolation_level_is_the_one_in_effect(cluster):
+    options = r"-c default_transaction_isolation=read\ committed"
+    with cluster.connect(autocommit=False, options=options) as connection:
+        connection.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
+        for query in (
+            "SHOW TRANSACTION ISOLATION LEVEL",
+            "SHOW default_transaction_isolation",
+            "SELECT current_setting('transaction_isolation')",
+            "SELECT DISTINCT setting FROM pg_settings WHERE name LIKE '%transaction_isolation'",
+        ):
+            assert connection.execute(query).fetchall() == [("repeatable read",)]
+
+
 def test_transaction_functions(cluster):
     first, second = cluster.connect(0), cluster.connect(1)
 

@@ -10,7 +10,8 @@ import threading
 import psycopg
 import pytest
 
-from support.cluster import BINARY, reserve_cluster, wait_until
+from support.cluster import BINARY, reserve_cluster, run_snapshard, wait_until
+from support.wire import WireConnection, encode_message, encode_startup, encode_value
 
 SECRET_FILES = ["password", "cluster.key", "server.key"]
 
@@ -51,6 +52,74 @@ def test_an_operator_can_supply_a_certificate_and_a_password(tmp_path):
         cluster.run("stop", "coordinator-0")
         (tmp_path / "server.key").write_text("not a key")
         assert "TLS private key" in cluster.run("start", "coordinator-0", check=False).stderr
+
+
+def read_salt(url, user):
+    with WireConnection(url) as wire:
+        wire.send(encode_startup(user=user))
+        wire.read_messages("R")
+        wire.send(encode_message("p", b"SCRAM-SHA-256\0" + encode_value("n,,n=,r=test")))
+        return wire.read_message()[1].split(b",")[1]
+
+
+def test_the_salt_of_an_unknown_role_is_stable_and_independent_of_passwords(start_cluster):
+    cluster = start_cluster(groups=1)
+    (cluster.directory / "password").write_text("another password")
+    cluster.run("stop", "coordinator-1")
+    cluster.run("start", "coordinator-1")
+    first_url, second_url = cluster.get_urls()
+    assert read_salt(first_url, "missing") == read_salt(second_url, "missing")
+    assert read_salt(first_url, "missing") != read_salt(first_url, "other")
+
+
+def test_a_session_of_a_dropped_role_gets_nothing_of_a_new_role_with_its_name(cluster, connection):
+    connection.execute("CREATE TABLE salaries (id int PRIMARY KEY, amount int);"
+                       "GRANT ALL ON salaries TO PUBLIC; INSERT INTO salaries VALUES (1, 5);"
+                       "CREATE USER clerk PASSWORD 'old'; CREATE USER pool PASSWORD 'pool';"
+                       "GRANT clerk TO pool")
+    update = "UPDATE salaries SET amount = amount + 1 WHERE id = 1"
+    old_sessions = [cluster.connect(index, user="clerk", password="old") for index in (0, 1)]
+    old_sessions[0].execute(update, prepare=True)
+    pool = cluster.connect(user="pool", password="pool")
+    pool.execute("SET ROLE clerk")
+    connection.execute("DROP ROLE clerk; CREATE USER clerk PASSWORD 'new';"
+                       "REVOKE ALL ON salaries FROM PUBLIC; GRANT ALL ON salaries TO clerk")
+
+    new_session = cluster.connect(user="clerk", password="new")
+    assert new_session.execute(
+        "SELECT query FROM pg_stat_activity WHERE pid = %s", [old_sessions[0].info.backend_pid]
+    ).fetchall() == [("<insufficient privilege>",)]
+    for session in old_sessions:
+        with pytest.raises(psycopg.OperationalError, match='role "clerk" was dropped'):
+            session.execute(update, prepare=True)
+        assert session.closed
+    for query in (update, f"BEGIN; SAVEPOINT s; RESET ROLE; SELECT 1; ROLLBACK TO s; {update}"):
+        with pytest.raises(psycopg.errors.UndefinedObject, match='role "clerk" was dropped'):
+            pool.execute(query)
+    pool.execute("ROLLBACK; RESET ROLE")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        pool.execute("SET ROLE clerk")
+    assert new_session.execute("SELECT amount FROM salaries").fetchall() == [(6,)]
+
+
+def test_backup_and_restore_read_the_password_as_libpq_does(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(groups=1, coordinators=1)
+    password = cluster.connect().info.password
+    url = cluster.get_urls()[0].replace(f":{password}", "")
+    password_file = tmp_path / "pgpass"
+    monkeypatch.delenv("PGPASSWORD", raising=False)
+    monkeypatch.setenv("PGPASSFILE", str(password_file))
+    backup = ["backup", "--url", url, tmp_path / "backup"]
+    assert "no password" in run_snapshard(*backup, check=False).stderr
+    password_file.write_text(
+        f"# comment\n*:*:*:other:wrong\n\\*:*:*:*:wrong\n127.0.0.1:*:*:snap\\shard:{password}\n")
+    password_file.chmod(0o640)
+    assert "chmod 600" in run_snapshard(*backup, check=False).stderr
+    password_file.chmod(0o600)
+    run_snapshard(*backup)
+    password_file.write_text("*:*:*:*:wrong")
+    monkeypatch.setenv("PGPASSWORD", password)
+    run_snapshard("restore", "--url", url, tmp_path / "backup")
 
 
 def test_a_node_with_another_cluster_key_is_refused(start_cluster):

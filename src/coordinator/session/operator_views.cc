@@ -20,11 +20,13 @@ Task<Result<Rows>> ReadNodes(SessionState& session) {
   const auto& describe_nodes = session.host.GetOptions().describe_nodes;
   if (!describe_nodes) co_return rows;
   const std::vector<NodeDescription> nodes = co_await describe_nodes();
+  const bool shows_addresses = sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext());
   for (const NodeDescription& node : nodes) {
     const bool has_group = node.node_id.role == NodeRole::kData;
     rows.push_back({Value::FromString(node.node_id.GetName()), Value::FromString(node.role),
                     has_group ? Value::FromInteger(node.node_id.group) : Value(),
-                    Value::FromString(node.state), Value::FromString(node.address)});
+                    Value::FromString(node.state),
+                    shows_addresses ? Value::FromString(node.address) : Value()});
   }
   co_return rows;
 }
@@ -107,8 +109,10 @@ Task<Result<Rows>> ReadSnapshots(SessionState& session) {
     const int64_t now = session.host.GetTimestamp();
     rows.push_back({Value::FromInteger(activity.process_id), Value::FromString(activity.user),
                     MakeTransactionId(*activity.xmin),
-                    Value::FromInteger((now - activity.transaction_start.value_or(now)) / 1000),
-                    Value::FromString(activity.state), Value::FromString(activity.query)});
+                    activity.transaction_start
+                        ? Value::FromInteger((now - *activity.transaction_start) / 1000)
+                        : Value(),
+                    MakeNullableText(activity.state), Value::FromString(activity.query)});
   }
   co_return rows;
 }

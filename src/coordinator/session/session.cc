@@ -176,14 +176,17 @@ Task<bool> Session::RecoverFromError(Status error,
     co_await state_.GetSequenceState().FinishStatement();
   }
   if (ShouldRetry(error, remaining_statements)) {
-    error = co_await state_.block.Retry();
-    if (error.IsOk()) {
+    if (state_.interrupter.GetReason().IsOk()) {
       // The statement is not ended, so its timeout keeps running.
+      state_.block.Rewind();
       state_.connection.RewindToCheckpoint();
       state_.prepared_statements.RewindToCheckpoint();
       is_rewound_ = true;
       co_return true;
     }
+    error = state_.interrupter.GetReason();
+  } else if (error.HasCode(sql_state::kInvalidAuthorizationSpecification)) {
+    state_.Terminate(error.GetError());
   } else if (Transaction* transaction = state_.block.FindTransaction();
              transaction != nullptr && error.HasCode(sql_state::kSerializationFailure)) {
     state_.block.RecordConflict();
@@ -192,8 +195,8 @@ Task<bool> Session::RecoverFromError(Status error,
         co_await state_.interrupter.RunInterruptibly(transaction->WaitForConflictingHolder());
   }
   state_.EndStatement();
-  state_.block.HandleError();
   state_.SendError(error.GetError());
+  state_.block.HandleError();
   state_.connection.Flush();
   co_return false;
 }

@@ -41,12 +41,12 @@ struct SessionActivity {
   std::string user;
   std::string application_name;
   std::string client_address;
-  std::string state;
+  std::string state;  // Empty, as are the address and the times, if the requester may not see it.
   std::string query;
-  int64_t session_start = 0;
+  std::optional<int64_t> session_start;
   std::optional<int64_t> transaction_start;
   std::optional<int64_t> query_start;
-  int64_t state_change = 0;
+  std::optional<int64_t> state_change;
   std::optional<TransactionId> transaction_id;
   std::optional<TransactionId> xmin;
 
@@ -62,10 +62,10 @@ struct SessionRequest {
   int32_t process_id = 0;  // Unless kList.
   uint32_t secret = 0;
   // The requester, who may signal and inspect only sessions of the same role unless a superuser.
-  std::string role;
+  std::optional<ObjectId> role_id;
   bool is_superuser = false;
 
-  SNAPSHARD_FIELDS(kind, process_id, secret, role, is_superuser)
+  SNAPSHARD_FIELDS(kind, process_id, secret, role_id, is_superuser)
 };
 
 struct SessionSnapshot {

@@ -111,15 +111,15 @@ void SessionHost::RemoveSessions() {
 
 SessionReply SessionHost::HandleRequest(const SessionRequest& request) {
   using Kind = SessionRequest::Kind;
-  const auto is_permitted = [&](const SessionIdentity& identity) {
-    return request.is_superuser || request.role == identity.user;
+  const auto is_permitted = [&](const SessionState& state) {
+    return request.is_superuser || request.role_id == state.roles.GetLoginRoleId();
   };
   SessionReply reply;
   if (request.kind == Kind::kList) {
     for (const auto& [process_id, session] : sessions_) {
       SessionState& state = session->GetState();
       if (!state.identity.is_authenticated) continue;
-      reply.sessions.push_back(state.DescribeActivity(is_permitted(state.identity)));
+      reply.sessions.push_back(state.DescribeActivity(is_permitted(state)));
     }
     return reply;
   }
@@ -129,14 +129,14 @@ SessionReply SessionHost::HandleRequest(const SessionRequest& request) {
   SessionState& state = entry->second->GetState();
   if (!state.identity.is_authenticated) return reply;
   if (request.kind == Kind::kGetSnapshot) {
-    if (!is_permitted(state.identity) || !state.block.HasSnapshot()) return reply;
+    if (!is_permitted(state) || !state.block.HasSnapshot()) return reply;
     const Transaction& transaction = state.block.GetTransaction();
     return {.snapshot = {{transaction.GetId(), transaction.GetCatalog()->version,
                           Encode(transaction.GetSnapshot())}}};
   }
   reply.is_signaled = request.kind == Kind::kCancelWithSecret
                           ? request.secret == state.identity.cancel_secret
-                          : is_permitted(state.identity);
+                          : is_permitted(state);
   reply.is_denied = !reply.is_signaled;
   if (reply.is_signaled && request.kind == Kind::kTerminate) {
     state.Terminate(MakeError(sql_state::kAdminShutdown,

@@ -60,6 +60,10 @@ struct SessionServerOptions {
   // authentication off for every role.
   std::string superuser_name = "snapshard";
   std::string superuser_password;
+  // A random secret that all coordinators share, from which an unknown role's SCRAM salt derives.
+  // Any client can read such a salt, so a key that derived from a password would allow offline
+  // guesses.
+  std::string unknown_role_salt_key;
   // Without it, TLS is not offered.
   std::optional<TlsContext> tls_context;
   // Refuses unencrypted sessions from any address but loopback.

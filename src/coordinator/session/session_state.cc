@@ -32,7 +32,7 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
       interrupter(host.GetLoop()),
       admission(host.GetAdmissionControl()),
       variables(VariableValues::GetDefaults()),
-      block(host, variables, portals, interrupter, admission),
+      block(host, variables, roles, portals, interrupter, admission),
       sequences_(host.GetTransactionService()),
       statement_end_timestamp_(identity.start_timestamp),
       statement_deadline_(host.GetLoop(),
@@ -107,7 +107,14 @@ void SessionState::Close() {
   host.ScheduleRemoval(identity.process_id);
 }
 
-void SessionState::SendError(const Error& error) {
+void SessionState::SendError(Error error) {
+  if (!error.row_detail.empty() && block.HasSnapshot()) {
+    const auto* table = GetCatalog().Find<sql::TableDefinition>(error.row_table_id);
+    if (table != nullptr &&
+        sql::HasPrivilege(GetCatalog(), GetAccessContext(), *table, sql::kSelectPrivilege)) {
+      error.detail = std::move(error.row_detail);
+    }
+  }
   pgwire::WriteDiagnostic(connection.GetOutput(), pgwire::Severity::kError, error,
                           statement_text_ ? std::string_view(*statement_text_) : "");
   if (error.code.GetText().starts_with("XX")) {
@@ -165,10 +172,11 @@ void SessionState::HandleClientTimeout() {
 
 Task<Result<SessionReply>> SessionState::QuerySessions(SessionRequest::Kind kind,
                                                        int32_t process_id) {
+  const sql::RoleDefinition* role = GetCatalog().FindRole(GetAccessContext().role);
   co_return co_await interrupter.RunInterruptibly(host.GetDirectory().SendRequest(
       {.kind = kind,
        .process_id = process_id,
-       .role = GetAccessContext().role,
+       .role_id = role != nullptr ? std::optional(role->id) : std::nullopt,
        .is_superuser = sql::IsSuperuser(GetCatalog(), GetAccessContext())}));
 }
 
@@ -180,23 +188,23 @@ SessionActivity SessionState::DescribeActivity(bool includes_details) {
       .database = identity.database,
       .user = identity.user,
       .application_name = std::string(*variables.GetValues().GetText("application_name")),
-      .state = is_in_statement_          ? "active"
-               : state == State::kIdle   ? "idle"
-               : state == State::kFailed ? "idle in transaction (aborted)"
-                                         : "idle in transaction",
-      .query = "<insufficient privilege>",
-      .session_start = identity.start_timestamp,
-      .state_change = is_in_statement_ ? statement_timestamp_ : statement_end_timestamp_};
+      .query = "<insufficient privilege>"};
+  // While a retry waits, the previous attempt's snapshot is still held.
+  if (const Transaction* transaction = block.FindTransaction()) {
+    activity.transaction_id = transaction->GetId();
+    activity.xmin = transaction->GetSnapshot().GetXmin();
+  }
+  if (!includes_details) return activity;
+  activity.client_address = identity.client_address;
+  activity.state = is_in_statement_          ? "active"
+                   : state == State::kIdle   ? "idle"
+                   : state == State::kFailed ? "idle in transaction (aborted)"
+                                             : "idle in transaction";
+  activity.query = statement_text_ ? sql::TruncateUtf8(*statement_text_, kMaxShownTextSize) : "";
+  activity.session_start = identity.start_timestamp;
+  activity.state_change = is_in_statement_ ? statement_timestamp_ : statement_end_timestamp_;
   if (state != State::kIdle) activity.transaction_start = block.GetStartTimestamp();
   if (statement_text_ != nullptr) activity.query_start = statement_timestamp_;
-  if (block.HasSnapshot()) {
-    activity.transaction_id = block.GetTransaction().GetId();
-    activity.xmin = block.GetTransaction().GetSnapshot().GetXmin();
-  }
-  if (includes_details) {
-    activity.client_address = identity.client_address;
-    activity.query = statement_text_ ? sql::TruncateUtf8(*statement_text_, kMaxShownTextSize) : "";
-  }
   return activity;
 }
 

@@ -61,7 +61,8 @@ class SessionState final : public sql::FunctionHost,
   // Closes the connection. The session is destroyed once no commit is in progress.
   void Close();
 
-  void SendError(const Error& error);
+  // Includes the error's row values only if the current role may select from their table.
+  void SendError(Error error);
   void SendNotice(pgwire::Severity severity, const Error& notice);
   // Flushes the output, and waits while the client lags behind.
   Task<Status> DrainOutput();
@@ -83,6 +84,7 @@ class SessionState final : public sql::FunctionHost,
   Interrupter interrupter;
   AdmissionControl::Ticket admission;
   SessionVariables variables;
+  SessionRoles roles;
   PreparedStatements prepared_statements;
   Portals portals;
   TransactionBlock block;

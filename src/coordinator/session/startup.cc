@@ -17,6 +17,7 @@ struct Account {
   std::optional<pgwire::ScramVerifier> verifier;
   bool can_login = false;
   bool is_superuser = false;
+  ObjectId role_id = 0;
 };
 
 // Splits at white space. A backslash protects the next character.
@@ -90,6 +91,7 @@ class Startup {
     SessionIdentity& identity = session_.identity;
     identity.cancel_secret = static_cast<uint32_t>(GenerateSecureInteger());
     identity.is_authenticated = true;
+    session_.roles.RecordLoginRole(identity.user, account.role_id);
     session_.variables.ReportChanges(connection_.GetOutput());
     pgwire::WriteBackendKeyData(connection_.GetOutput(),
                                 {identity.process_id, identity.cancel_secret});
@@ -191,7 +193,7 @@ class Startup {
     const sql::RoleDefinition* role = catalog->FindRole(session_.identity.user);
     if (role == nullptr) co_return Account();
     co_return Account{pgwire::ScramVerifier::Parse(role->password_verifier), role->can_login,
-                      role->is_superuser};
+                      role->is_superuser, role->id};
   }
 
   Task<Result<std::string_view>> ExchangeSaslMessage(AuthenticationCode code,
@@ -210,10 +212,9 @@ class Startup {
     const std::string& user = session_.identity.user;
     const std::string channel_binding =
         is_encrypted_ ? options_.tls_context->GetChannelBinding() : "";
-    pgwire::ScramServer scram(account.verifier
-                                  ? *account.verifier
-                                  : pgwire::ScramVerifier::CreateUnmatchable(
-                                        user, session_.host.GetSuperuserVerifier().server_key),
+    pgwire::ScramServer scram(account.verifier ? *account.verifier
+                                               : pgwire::ScramVerifier::CreateUnmatchable(
+                                                     user, options_.unknown_role_salt_key),
                               channel_binding);
     std::string mechanisms;
     if (!channel_binding.empty()) mechanisms.append(pgwire::kScramPlusMechanism).push_back('\0');

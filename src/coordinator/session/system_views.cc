@@ -38,13 +38,14 @@ Task<Result<Rows>> ReadActivity(SessionState& session) {
                     Value::FromString(activity.user), Value::FromString(activity.application_name),
                     client.IsOk() ? Value::FromString(client->host) : Value(),
                     client.IsOk() ? Value::FromInteger(client->port) : Value(),
-                    Value::FromInteger(activity.session_start),
+                    MakeNullableInteger(activity.session_start),
                     MakeNullableInteger(activity.transaction_start),
                     MakeNullableInteger(activity.query_start),
-                    Value::FromInteger(activity.state_change), Value::FromString(activity.state),
+                    MakeNullableInteger(activity.state_change), MakeNullableText(activity.state),
                     MakeNullableInteger(activity.transaction_id),
                     MakeNullableInteger(activity.xmin), Value::FromString(activity.query),
-                    Value::FromString("client backend"), Value::FromString(coordinator.GetName())});
+                    MakeNullableText(activity.state.empty() ? "" : "client backend"),
+                    Value::FromString(coordinator.GetName())});
   }
   co_return rows;
 }

@@ -16,6 +16,11 @@ struct SystemView {
   Task<Result<std::vector<sql::Row>>> (*read_rows)(SessionState& session) = nullptr;
 };
 
+// Returns NULL for an empty `text`.
+inline sql::Value MakeNullableText(std::string_view text) {
+  return text.empty() ? sql::Value() : sql::Value::FromString(text);
+}
+
 // Idempotent and thread-safe.
 void RegisterSystemViews();
 

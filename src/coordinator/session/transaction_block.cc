@@ -11,13 +11,13 @@ namespace snapshard {
 void TransactionBlock::StartImplicit(int64_t timestamp) {
   const VariableValues& values = variables_.GetValues();
   state_ = State::kImplicit;
-  modes_ = {values.default_isolation_level, values.is_read_only_by_default};
+  modes_ = initial_modes_ = {values.default_isolation_level, values.is_read_only_by_default};
   start_timestamp_ = timestamp;
 }
 
 void TransactionBlock::StartChained(int64_t timestamp, Modes modes) {
   state_ = State::kExplicit;
-  modes_ = modes;
+  modes_ = initial_modes_ = modes;
   start_timestamp_ = timestamp;
 }
 
@@ -59,8 +59,20 @@ Task<Result<std::unique_ptr<Transaction>>> TransactionBlock::BeginTransaction() 
                              : service.BeginClientRetry(std::move(conflict->history));
 }
 
+Status TransactionBlock::LoadCatalog() {
+  catalog_.reset();
+  ASSIGN_OR_RETURN(auto catalog, host_.GetCatalogCache().GetCatalog(*transaction_->GetCatalog()));
+  RETURN_IF_ERROR(roles_.CheckRolesExist(*catalog, variables_));
+  catalog_ = std::move(catalog);
+  return {};
+}
+
 Task<Status> TransactionBlock::TakeSnapshot() {
-  if (transaction_ == nullptr) {
+  Status status;
+  if (transaction_ != nullptr) {
+    admission_.Acquire();
+    status = co_await interrupter_.RunInterruptibly(transaction_->Retry());
+  } else {
     if (conflict_ != nullptr && conflict_->first_request_hash != first_request_hash_) {
       conflict_.reset();
     }
@@ -71,7 +83,11 @@ Task<Status> TransactionBlock::TakeSnapshot() {
     }
     CO_ASSIGN_OR_RETURN(transaction_, co_await interrupter_.RunInterruptibly(BeginTransaction()));
   }
-  CO_ASSIGN_OR_RETURN(catalog_, host_.GetCatalogCache().GetCatalog(*transaction_->GetCatalog()));
+  if (status.IsOk()) status = LoadCatalog();
+  if (!status.IsOk()) {
+    transaction_.reset();
+    co_return status;
+  }
   for (Savepoint& savepoint : savepoints_) {
     savepoint.command_id = transaction_->StartCommand();
     savepoint.catalog = catalog_;
@@ -93,7 +109,7 @@ bool TransactionBlock::TakeProvisionalSnapshot() {
 
 Task<Status> TransactionBlock::ConfirmSnapshot() {
   CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(transaction_->ConfirmSnapshot()));
-  CO_ASSIGN_OR_RETURN(catalog_, host_.GetCatalogCache().GetCatalog(*transaction_->GetCatalog()));
+  CO_RETURN_IF_ERROR(LoadCatalog());
   co_return interrupter_.GetReason();
 }
 
@@ -170,16 +186,9 @@ void TransactionBlock::HandleError() {
     std::ignore = UndoToLastSavepoint();
   } else {
     End(/*is_committed=*/false);
+    modes_ = initial_modes_;
   }
   state_ = State::kFailed;
-}
-
-Task<Status> TransactionBlock::Retry() {
-  const bool was_in_block = IsInBlock() && !is_commit_requested_;
-  ResetState(/*is_committed=*/false);
-  Status status = co_await interrupter_.RunInterruptibly(transaction_->Retry());
-  if (!status.IsOk() && was_in_block) state_ = State::kExplicit;
-  co_return status;
 }
 
 void TransactionBlock::ResetState(bool is_committed) {

@@ -10,6 +10,7 @@
 #include "coordinator/session/admission_control.h"
 #include "coordinator/session/interrupter.h"
 #include "coordinator/session/portal.h"
+#include "coordinator/session/session_roles.h"
 #include "coordinator/session/variables.h"
 #include "sql/parser/ast.h"
 #include "txn/transaction.h"
@@ -34,10 +35,11 @@ class TransactionBlock {
     bool is_read_only = false;
   };
 
-  TransactionBlock(SessionHost& host, SessionVariables& variables, Portals& portals,
-                   Interrupter& interrupter, AdmissionControl::Ticket& admission)
+  TransactionBlock(SessionHost& host, SessionVariables& variables, const SessionRoles& roles,
+                   Portals& portals, Interrupter& interrupter, AdmissionControl::Ticket& admission)
       : host_(host),
         variables_(variables),
+        roles_(roles),
         portals_(portals),
         interrupter_(interrupter),
         admission_(admission) {}
@@ -82,7 +84,7 @@ class TransactionBlock {
   Status ReleaseSavepoint(std::string_view name);
   Status RollBackToSavepoint(std::string_view name);
 
-  // After an error, the caller calls Retry() or HandleError().
+  // After an error, the caller calls Rewind() or HandleError().
   Task<Status> Commit();
   void RollBack() { End(/*is_committed=*/false); }
   // Ends an implicit transaction. Fails a block, and undoes it to its last savepoint or wholly.
@@ -90,9 +92,9 @@ class TransactionBlock {
   // Before HandleError() for a 40001. If the next transaction has the same first request, it is
   // taken for the client's retry. Requires: FindTransaction() != nullptr.
   void RecordConflict();
-  // Undoes everything and becomes kIdle, but keeps the next attempt for TakeSnapshot().
-  // Requires: FindTransaction()->CanRetry().
-  Task<Status> Retry();
+  // Undoes the session's state and becomes kIdle. The next TakeSnapshot() aborts the attempt and
+  // waits for another. Requires: FindTransaction()->CanRetry().
+  void Rewind() { ResetState(/*is_committed=*/false); }
 
  private:
   struct Savepoint {
@@ -110,6 +112,8 @@ class TransactionBlock {
   };
 
   Task<Result<std::unique_ptr<Transaction>>> BeginTransaction();
+  // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
+  Status LoadCatalog();
   // Removes the later savepoints.
   Status MakeSavepointLast(std::string_view name);
   Status UndoToLastSavepoint();
@@ -118,6 +122,7 @@ class TransactionBlock {
 
   SessionHost& host_;
   SessionVariables& variables_;
+  const SessionRoles& roles_;
   Portals& portals_;
   Interrupter& interrupter_;
   AdmissionControl::Ticket& admission_;
@@ -129,6 +134,7 @@ class TransactionBlock {
   int64_t start_timestamp_ = 0;
   State state_ = State::kIdle;
   Modes modes_;
+  Modes initial_modes_;  // What AND CHAIN inherits from a failed block.
   bool is_commit_requested_ = false;
   bool is_committing_ = false;
 };

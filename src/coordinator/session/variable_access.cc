@@ -11,15 +11,17 @@ namespace {
 constexpr std::string_view kIsolationName = "transaction_isolation";
 constexpr std::string_view kReadOnlyName = "transaction_read_only";
 
-Status CheckRole(SessionState& session, std::string_view role) {
+Status AuthorizeSetRole(SessionState& session, std::string_view role) {
   const std::string& superuser_name = session.host.GetOptions().superuser_name;
   const std::string& user = session.identity.user;
-  if (role == "none" || role == user) return {};
-  if (role != superuser_name && session.GetCatalog().FindRole(role) == nullptr) {
+  if (role == "none") return {};
+  const sql::RoleDefinition* definition = session.GetCatalog().FindRole(role);
+  if (role != superuser_name && definition == nullptr) {
     return MakeError(sql_state::kInvalidParameterValue, R"(role "{}" does not exist)", role);
   }
   if (sql::HasRole(session.GetCatalog(), {.role = user, .is_administrator = user == superuser_name},
                    role)) {
+    if (definition != nullptr) session.roles.RecordSetRole(*definition);
     return {};
   }
   return MakeError(sql_state::kInsufficientPrivilege, R"(permission denied to set role "{}")",
@@ -27,7 +29,7 @@ Status CheckRole(SessionState& session, std::string_view role) {
 }
 
 Status CheckPrivilegedChange(SessionState& session, std::string_view name, std::string_view text) {
-  if (name == "role") return CheckRole(session, text);
+  if (name == "role") return AuthorizeSetRole(session, text);
   if (name == "session_authorization") {
     if (text == session.identity.user) return {};
     return Error{.code = sql_state::kFeatureNotSupported,
@@ -44,7 +46,9 @@ Status CheckPrivilegedChange(SessionState& session, std::string_view name, std::
 Result<std::string_view> GetVariable(const SessionState& session, std::string_view name) {
   const std::string lower_case_name = ToLowerCase(name);
   const TransactionBlock::Modes& modes = session.block.GetModes();
-  if (lower_case_name == kIsolationName) return GetIsolationLevelName(modes.isolation_level);
+  if (lower_case_name == kIsolationName || lower_case_name == "default_transaction_isolation") {
+    return kEffectiveIsolationName;
+  }
   if (lower_case_name == kReadOnlyName) return modes.is_read_only ? "on" : "off";
   return session.variables.GetValues().GetText(name);
 }

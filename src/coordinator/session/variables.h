@@ -19,12 +19,13 @@
 
 namespace snapshard {
 
-// Every level runs as snapshot isolation. The requested one is kept for SHOW.
+// The level that a client has requested.
 enum class IsolationLevel : uint8_t { kReadUncommitted, kReadCommitted, kRepeatableRead };
 
 // Refuses "serializable" with 0A000.
 Result<IsolationLevel> ParseIsolationLevel(std::string_view text);
-std::string_view GetIsolationLevelName(IsolationLevel level);
+// The level that is in effect whichever one was requested, and that SHOW reports.
+inline constexpr std::string_view kEffectiveIsolationName = "repeatable read";
 // Accepts PostgreSQL's spellings. `name` appears in the error.
 Result<bool> ParseBooleanOption(std::string_view name, std::string_view text);
 std::string ToLowerCase(std::string_view text);
@@ -81,6 +82,7 @@ class SessionVariables {
       : initial_(initial_values), committed_(initial_), state_{initial_, initial_} {}
 
   const VariableValues& GetValues() const { return *state_.current; }
+  const VariableValues& GetCommittedValues() const { return *committed_; }
   const State& GetState() const { return state_; }
   void RestoreState(State state) { state_ = std::move(state); }
 

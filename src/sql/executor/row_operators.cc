@@ -281,7 +281,7 @@ class RaiseErrorOperator final : public ReadingOperator<physical::RaiseError> {
                                   state_.context.settings));
     }
     Error error = operation_.error;
-    error.detail += fmt::format("{}{}", fmt::join(texts, ", "), operation_.detail_suffix);
+    error.row_detail += fmt::format("{}{}", fmt::join(texts, ", "), operation_.detail_suffix);
     co_return error;
   }
 };

@@ -93,7 +93,8 @@ Status StoredTable::CheckRow(RowView row, const EvaluationContext& context) cons
                             R"(null value in column "{}" of relation "{}" violates not-null )"
                             "constraint",
                             column.name, table.name);
-    error.detail = DescribeFailingRow(row, context);
+    error.row_table_id = table.id;
+    error.row_detail = DescribeFailingRow(row, context);
     error.table_name = table.name;
     error.column_name = column.name;
     return error;
@@ -105,7 +106,8 @@ Status StoredTable::CheckRow(RowView row, const EvaluationContext& context) cons
     Error error = MakeError(sql_state::kCheckViolation,
                             R"(new row for relation "{}" violates check constraint "{}")",
                             table.name, check.name);
-    error.detail = DescribeFailingRow(row, context);
+    error.row_table_id = table.id;
+    error.row_detail = DescribeFailingRow(row, context);
     error.table_name = table.name;
     error.constraint_name = check.name;
     return error;
@@ -162,8 +164,10 @@ Error StoredTable::MakeDuplicateError(const IndexDefinition& index, RowView row,
                               index.name)
                   : MakeError(sql_state::kUniqueViolation,
                               R"(duplicate key value violates unique constraint "{}")", index.name);
-  error.detail = fmt::format("Key ({})=({}) {}.", fmt::join(names, ", "), fmt::join(texts, ", "),
-                             is_backfill ? "is duplicated" : "already exists");
+  error.row_table_id = table.id;
+  error.row_detail =
+      fmt::format("Key ({})=({}) {}.", fmt::join(names, ", "), fmt::join(texts, ", "),
+                  is_backfill ? "is duplicated" : "already exists");
   error.table_name = table.name;
   error.constraint_name = index.name;
   return error;

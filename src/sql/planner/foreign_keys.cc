@@ -15,7 +15,7 @@ std::vector<ColumnId> SelectColumns(const RowImage& row,
   return columns;
 }
 
-// Returns a node whose detail is "Key (<columns>)=(<values>) <suffix>".
+// Returns a node whose row detail is "Key (<columns>)=(<values>) <suffix>".
 physical::RaiseError MakeKeyError(Error error, const TableDefinition& table,
                                   const std::vector<ColumnPosition>& positions,
                                   std::span<const ColumnId> values, std::string_view suffix) {
@@ -27,7 +27,9 @@ physical::RaiseError MakeKeyError(Error error, const TableDefinition& table,
     names.push_back(table.columns[position].name);
     raise.types.push_back(table.columns[position].type);
   }
-  raise.error.detail = fmt::format("Key ({})=(", fmt::join(names, ", "));
+  raise.error.detail = fmt::format("Key {}", suffix);
+  raise.error.row_table_id = table.id;
+  raise.error.row_detail = fmt::format("Key ({})=(", fmt::join(names, ", "));
   return raise;
 }
 

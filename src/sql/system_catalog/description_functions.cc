@@ -161,6 +161,19 @@ Result<Value> TestPrivilege(const FunctionCall& call) {
                            : Value::FromBool(HasPrivilege(catalog, access, *object, privileges));
 }
 
+// Every role inherits, so `mode` makes no difference.
+Result<bool> TestRole(int64_t role_id, std::string_view mode, const FunctionCall& call) {
+  const std::string name = ConvertToLowercase(TrimWhitespace(mode));
+  if (name != "usage" && name != "member") {
+    return MakeError(sql_state::kInvalidParameterValue, "unrecognized privilege type: \"{}\"",
+                     mode);
+  }
+  SystemCatalogHost& host = GetHost(call);
+  const auto* role = host.GetCatalog().Find<RoleDefinition>(role_id);
+  return role == nullptr ? IsSuperuser(host.GetCatalog(), host.GetAccessContext())
+                         : HasRole(host.GetCatalog(), host.GetAccessContext(), role->name);
+}
+
 Value ReturnNull() { return {}; }
 
 Result<std::unique_ptr<RowGenerator>> ListNothing() { return MakeListGenerator({}); }
@@ -187,6 +200,7 @@ void AddCatalogReaders(FunctionSet& set) {
   set.Add<DescribeConstraint>("pg_get_constraintdef", {kOid, kBool}, kText);
   set.Add<DescribeView>("pg_get_viewdef", {kRegclass, kBool}, kText);
   set.Add<GetRoleName>("pg_get_userbyid", {kOid}, kName);
+  set.Add<TestRole>("pg_has_role", {kOid, kText}, kBool);
   set.Add<IsRelationVisible>("pg_table_is_visible", {kOid}, kBool);
   set.Add<GetComment>("obj_description", {kOid, kName}, kText);
   set.Add<GetColumnComment>("col_description", {kOid, kInt4}, kText);

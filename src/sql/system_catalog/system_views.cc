@@ -51,7 +51,8 @@ constexpr SystemViewDefinition kViews[] = {
        FROM )" ACCESSIBLE_RELATIONS R"( r WHERE relkind IN ('r', 'v'))"},
     {kInformationSchemaId, "views", R"(
        SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
-              pg_get_viewdef(oid)::varchar AS view_definition
+              (CASE WHEN pg_has_role(relowner, 'usage') THEN pg_get_viewdef(oid) END)::varchar
+                AS view_definition
        FROM )" ACCESSIBLE_RELATIONS R"( r WHERE relkind = 'v')"},
     {kInformationSchemaId, "columns", R"(
        SELECT current_database() AS table_catalog, r.nspname AS table_schema,

@@ -69,6 +69,47 @@ TEST(SessionTest, DisconnectDuringACommitEndsTheRestOfTheQuery) {
   }
 }
 
+class AutomaticRetryTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_EQ(holder_->RunQuery(kSetup), "CREATE TABLE;INSERT 0 8;Z;"); }
+
+  // Returns a client whose first attempt has conflicted, and whose retry waits for `holder_`.
+  std::unique_ptr<SqlClient> StartBlockedRetry() {
+    auto client = cluster_.LogIn();
+    EXPECT_EQ(client->RunQuery("SET statement_timeout = 500"), "SET;Z;");
+    EXPECT_EQ(holder_->RunQuery("BEGIN; UPDATE t SET n = 2 WHERE id = 1"), "BEGIN;UPDATE 1;Z;");
+    client->SendQuery(
+        "BEGIN; SAVEPOINT s; UPDATE t SET n = 3 WHERE id = 2; UPDATE t SET n = 3 WHERE id = 1; "
+        "END");
+    cluster_.simulation.RunFor(std::chrono::milliseconds(200));
+    return client;
+  }
+
+  SqlCluster cluster_{/*seed=*/1};
+  const std::unique_ptr<SqlClient> holder_ = cluster_.LogIn();
+};
+
+TEST_F(AutomaticRetryTest, TimeoutKeepsTheAcknowledgedSavepoints) {
+  const auto client = StartBlockedRetry();
+  EXPECT_EQ(client->AwaitReplies(), "BEGIN;SAVEPOINT;error 57014;Z;");
+  EXPECT_EQ(client->RunQuery("ROLLBACK TO s; UPDATE t SET n = 4 WHERE id = 2; COMMIT"),
+            "ROLLBACK;UPDATE 1;COMMIT;Z;");
+}
+
+TEST_F(AutomaticRetryTest, DisconnectAfterAnyEventEndsOnlyItsSession) {
+  for (int event_count = 0; event_count < 300; ++event_count) {
+    auto client = StartBlockedRetry();
+    holder_->SendQuery("COMMIT");
+    int remaining_count = event_count;
+    ASSERT_TRUE(cluster_.simulation.RunUntil([&] { return remaining_count-- <= 0; },
+                                             std::chrono::seconds(1)));
+    client.reset();
+    ASSERT_EQ(holder_->AwaitReplies(), "COMMIT;Z;");
+    cluster_.simulation.RunFor(std::chrono::milliseconds(100));
+    ASSERT_EQ(cluster_.GetConnectionCount(), 1) << "event_count " << event_count;
+  }
+}
+
 TEST(SessionTest, TimeoutNeverReportsACommittedStatementAsCanceled) {
   SqlCluster cluster(/*seed=*/1);
   const auto client = cluster.LogIn();
