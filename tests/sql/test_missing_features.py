@@ -48,6 +48,11 @@ def test_no_operator_of_postgresql_is_undefined(connection, postgresql_connectio
     assert find_failures(connection, statements, "42883") == []
 
 
+def test_no_parameter_of_postgresql_is_undefined(connection, postgresql_connection):
+    statements = postgresql_connection.execute("SELECT 'SHOW ' || name FROM pg_settings").fetchall()
+    assert find_failures(connection, statements, "42704") == []
+
+
 def test_no_system_relation_of_postgresql_is_undefined(connection, postgresql_connection):
     statements = postgresql_connection.execute(RELATION_QUERIES).fetchall()
     assert find_failures(connection, statements, "42P01") == []

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/functions/missing_names.h"
 #include "sql/types/value_io.h"
 
 namespace snapshard {
@@ -17,6 +18,10 @@ constexpr std::array<std::string_view, 3> kIsolationLevelNames = {
 bool IsCustomName(std::string_view name) { return name.find('.') != std::string_view::npos; }
 
 Error MakeUnknownVariableError(std::string_view name) {
+  if (sql::IsMissingVariable(ToLowerCase(name))) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     R"(configuration parameter "{}" is not supported)", name);
+  }
   return MakeError(sql_state::kUndefinedObject, R"(unrecognized configuration parameter "{}")",
                    name);
 }

@@ -85,7 +85,8 @@ class DatetimeScanner {
     return {};
   }
 
-  Result<int64_t> GetDate() const {
+  // Returns a date that may be out of the range of its type.
+  Result<int64_t> GetDayNumber() const {
     CivilDate civil{.year = Get(kEra) == 1 ? -Get(kYear) : Get(kYear)};
     if (civil.year < 0) ++civil.year;
     if (Get(kJulianDay) != 0) civil = ToCivilDate(Get(kJulianDay) - kJulianDayOfOrigin);
@@ -103,7 +104,8 @@ class DatetimeScanner {
     const bool is_valid =
         has_year ? IsValidDate(civil)
                  : IsValidDate({.month = civil.month}) && IsValidDate({.day = civil.day});
-    return is_valid ? MakeDate(FromCivilDate(civil)) : MakeRangeError();
+    if (!is_valid) return MakeRangeError();
+    return FromCivilDate(civil);
   }
 
   // The precision that FF1 to FF6 give the result.
@@ -162,6 +164,7 @@ class DatetimeScanner {
       civil = ToCivilDate(GetStartOfIsoWeek({civil.year, 1}) + Get(kDayOfYear) - 1);
       return {};
     }
+    if (Get(kDayOfYear) < 0 && civil.day > 1) return {};  // It counts as a day of January.
     const CivilDate counted = ToCivilDate(FromCivilDate({civil.year, 1, Get(kDayOfYear)}));
     if (counted.year != civil.year) return MakeRangeError();
     if (civil.month <= 1) civil.month = counted.month;
@@ -308,7 +311,8 @@ Result<int64_t> ScanDate(std::string_view text, std::string_view template_text) 
   DatetimeScanner scanner(text);
   RETURN_IF_ERROR(scanner.Scan(template_text));
   RETURN_IF_ERROR(scanner.GetTime().GetStatus());
-  return scanner.GetDate();
+  ASSIGN_OR_RETURN(const int64_t date, scanner.GetDayNumber());
+  return MakeDate(date);
 }
 
 Result<Value> ScanTimestamp(std::string_view text, std::string_view template_text,
@@ -316,7 +320,7 @@ Result<Value> ScanTimestamp(std::string_view text, std::string_view template_tex
   DatetimeScanner scanner(text);
   RETURN_IF_ERROR(scanner.Scan(template_text));
   ASSIGN_OR_RETURN(const int64_t time, scanner.GetTime());
-  ASSIGN_OR_RETURN(const Int128 date, scanner.GetDate());
+  ASSIGN_OR_RETURN(const Int128 date, scanner.GetDayNumber());
   ASSIGN_OR_RETURN(const TimeZone zone, scanner.GetZone(settings.time_zone));
   ASSIGN_OR_RETURN(const int64_t local_time, MakeTimestamp(date * kMicrosecondsPerDay + time));
   ASSIGN_OR_RETURN(const int64_t instant, ConvertFromLocalTime(local_time, zone));

@@ -104,7 +104,7 @@ OptionalText GetComment(int64_t id, std::optional<std::string_view> /*table_name
                                                : relation.GetOwnedObject().comment);
   }
   return VisitConstraint(catalog, id, [](const TableDefinition&, const auto& constraint) {
-    return OmitEmpty(constraint.comment);
+    return OmitEmpty(GetConstraintComment(constraint));
   });
 }
 

@@ -50,6 +50,8 @@ INSERT INTO categories VALUES (3, 4);
 
 SET enable_sort = off;
 SHOW transaction_deferrable;
+-- expect: 0A000
+SET join_collapse_limit = 1;
 
 BEGIN READ ONLY;
 COMMIT AND CHAIN;
@@ -59,6 +61,11 @@ SHOW transaction_read_only;
 ROLLBACK;
 BEGIN READ ONLY;
 SAVEPOINT before_error;
+SELECT 1 / 0;
+ROLLBACK AND CHAIN;
+SHOW transaction_read_only;
+ROLLBACK;
+BEGIN READ ONLY;
 SELECT 1 / 0;
 ROLLBACK AND CHAIN;
 SHOW transaction_read_only;
@@ -73,3 +80,9 @@ FETCH PRIOR FROM plain_cursor;
 CREATE TABLE terms (id int, call interval minute to second, due interval day);
 INSERT INTO terms VALUES (1, '1:02', '30') RETURNING *;
 UPDATE terms SET due = '45' WHERE id = 1 RETURNING *;
+
+CREATE TABLE ledgers (id int CONSTRAINT ledger_key PRIMARY KEY);
+COMMENT ON CONSTRAINT ledger_key ON ledgers IS 'of the constraint';
+COMMENT ON INDEX ledger_key IS 'of the index';
+SELECT obj_description(oid, 'pg_constraint'), obj_description(conindid, 'pg_class') FROM pg_constraint WHERE conrelid = 'ledgers'::regclass;
+SELECT description FROM pg_description JOIN pg_constraint ON objoid = pg_constraint.oid WHERE conrelid = 'ledgers'::regclass;
