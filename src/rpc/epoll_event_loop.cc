@@ -82,6 +82,11 @@ Worker& EpollEventLoop::GetResolver() {
   return *resolver_;
 }
 
+Worker& EpollEventLoop::GetHandshakeWorker() {
+  if (!handshake_worker_) handshake_worker_ = CreateWorker({"tls-handshake"});
+  return *handshake_worker_;
+}
+
 void EpollEventLoop::Post(Function<void()> callback) {
   {
     const std::lock_guard lock(post_mutex_);

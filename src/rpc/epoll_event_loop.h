@@ -77,6 +77,8 @@ class EpollEventLoop final : public SystemEventLoop {
   std::string& GetDecryptionBuffer() { return decryption_buffer_; }
   // For the resolution of host names.
   Worker& GetResolver();
+  // For the TLS handshakes of clients.
+  Worker& GetHandshakeWorker();
 
  private:
   friend class WatchedSocket;
@@ -132,6 +134,7 @@ class EpollEventLoop final : public SystemEventLoop {
   // Last, because their threads call Post().
   ComputationScheduler computation_scheduler_{*this};
   std::unique_ptr<Worker> resolver_;
+  std::unique_ptr<Worker> handshake_worker_;
 };
 
 }  // namespace snapshard

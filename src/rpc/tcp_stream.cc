@@ -3,7 +3,7 @@
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
-#include <optional>
+#include <memory>
 
 #include "rpc/blocking_call.h"
 #include "rpc/epoll_event_loop.h"
@@ -55,7 +55,7 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   ~TcpStream() override {
     if (state_ != State::kOpen) return;
     EncryptOutput();
-    if (tls_) tls_->Close();
+    if (tls_ && !is_handshake_on_worker_) tls_->Close();
     SendOutput();
   }
 
@@ -109,7 +109,7 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
 
   void StartTls(const TlsContext& context) override {
     CHECK(!tls_);
-    tls_.emplace(context, output_);
+    tls_ = std::make_shared<TlsSession>(context, output_);
     ScheduleOutput();
   }
 
@@ -172,7 +172,8 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   }
 
   bool IsReading() const {
-    return state_ == State::kOpen && handler_ != nullptr && !is_input_paused_;
+    return state_ == State::kOpen && handler_ != nullptr && !is_input_paused_ &&
+           !is_handshake_on_worker_;
   }
 
   void WatchInput() {
@@ -185,15 +186,45 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
     const ssize_t size = recv(GetSocket(), buffer.data(), buffer.size(), 0);
     if (size == 0) return Close("closed by the peer");
     if (size < 0) return errno == EAGAIN ? void() : Close(errno);
-    std::string_view input(buffer.data(), size);
-    Status status;
-    if (tls_) {
-      std::string& plaintext = loop_.GetDecryptionBuffer();
-      plaintext.clear();
-      status = tls_->Decrypt(input, plaintext);
-      input = plaintext;
-      ScheduleOutput();
-    }
+    const std::string_view input(buffer.data(), size);
+    if (!tls_) return DeliverInput(input, {});
+    if (tls_->IsInCertificateHandshake()) return DecryptOnWorker(input);
+    std::string& plaintext = loop_.GetDecryptionBuffer();
+    plaintext.clear();
+    const Status status = tls_->Decrypt(input, plaintext);
+    ScheduleOutput();
+    DeliverInput(plaintext, status);
+  }
+
+  void DecryptOnWorker(std::string_view input) {
+    struct Outcome {
+      Status status;
+      std::string plaintext;
+      std::string output;
+    };
+    is_handshake_on_worker_ = true;
+    auto job = [weak_tls = std::weak_ptr(tls_), ciphertext = std::string(input)] {
+      Outcome outcome;
+      if (const std::shared_ptr<TlsSession> tls = weak_tls.lock()) {
+        tls->SetOutput(outcome.output);
+        outcome.status = tls->Decrypt(ciphertext, outcome.plaintext);
+      }
+      return outcome;
+    };
+    RunBlockingCall(loop_.GetHandshakeWorker(), std::move(job),
+                    lifetime_.Guard([this](const Outcome& outcome) {
+                      is_handshake_on_worker_ = false;
+                      tls_->SetOutput(output_);
+                      if (state_ != State::kOpen) return;
+                      output_ += outcome.output;
+                      ScheduleOutput();
+                      WatchInput();
+                      DeliverInput(outcome.plaintext, outcome.status);
+                    }));
+  }
+
+  // Closes the stream afterwards unless `status` is OK.
+  void DeliverInput(std::string_view input, const Status& status) {
     const Lifetime::Token token = lifetime_.GetToken();
     if (!input.empty()) handler_->HandleInput(input);
     if (!token.IsAlive() || status.IsOk()) return;
@@ -208,7 +239,8 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   }
 
   void EncryptOutput() {
-    if (!unencrypted_output_.empty() && tls_->Encrypt(unencrypted_output_)) {
+    if (!unencrypted_output_.empty() && !is_handshake_on_worker_ &&
+        tls_->Encrypt(unencrypted_output_)) {
       ClearBuffer(unencrypted_output_);
     }
   }
@@ -287,10 +319,11 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   std::string output_;
   size_t sent_size_ = 0;  // The prefix of output_ that the socket has accepted.
   std::string unencrypted_output_;
-  std::optional<TlsSession> tls_;
+  std::shared_ptr<TlsSession> tls_;
   State state_ = State::kConnecting;
   bool is_peer_loopback_ = false;
   bool is_input_paused_ = false;
+  bool is_handshake_on_worker_ = false;  // The loop must not use `tls_` meanwhile.
   bool is_drain_expected_ = false;
   bool is_delivery_check_pending_ = false;
   bool has_write_failed_ = false;

@@ -11,7 +11,7 @@ namespace snapshard {
 
 TlsSession::TlsSession(const TlsContext& context, std::string& output, uint64_t max_records_per_key)
     : shared_key_(context.shared_key_),
-      output_(output),
+      output_(&output),
       max_records_per_key_(max_records_per_key),
       ssl_(SSL_new(context.context_.get()), SSL_free) {
   CHECK(ssl_ != nullptr);
@@ -41,7 +41,7 @@ BIO* TlsSession::CreateBio() {
       return *size == 0 ? 0 : 1;
     });
     BIO_meth_set_write_ex(created, [](BIO* bio, const char* bytes, size_t size, size_t* written) {
-      static_cast<TlsSession*>(BIO_get_data(bio))->output_.append(bytes, size);
+      static_cast<TlsSession*>(BIO_get_data(bio))->output_->append(bytes, size);
       *written = size;
       return 1;
     });
@@ -71,6 +71,11 @@ void TlsSession::UseSharedKey() {
         OPENSSL_strlcpy(identity, "snapshard", identity_capacity);
         return kCopyKey(ssl, hint, key, key_capacity);
       });
+}
+
+bool TlsSession::IsInCertificateHandshake() const {
+  return shared_key_.empty() && SSL_is_init_finished(ssl_.get()) != 1 &&
+         SSL_is_server(ssl_.get()) == 1;
 }
 
 Status TlsSession::Decrypt(std::string_view ciphertext, std::string& plaintext) {

@@ -27,6 +27,11 @@ class TlsSession {
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
+  // Whether Decrypt() may sign and exchange keys as a server, which can take milliseconds.
+  bool IsInCertificateHandshake() const;
+  // Replaces the constructor's `output`.
+  void SetOutput(std::string& output) { output_ = &output; }
+
   // Consumes all of `ciphertext`, and appends the contents of each complete record to `plaintext`,
   // also of those that precede an error or the peer's end of the session.
   Status Decrypt(std::string_view ciphertext, std::string& plaintext);
@@ -40,7 +45,7 @@ class TlsSession {
   void UseSharedKey();
 
   std::string shared_key_;
-  std::string& output_;
+  std::string* output_;
   uint64_t max_records_per_key_;
   uint64_t key_record_count_ = 0;  // Records sent under the current key.
   std::string_view input_;         // The part of Decrypt()'s ciphertext that OpenSSL has not read.

@@ -106,6 +106,7 @@ Result<std::shared_ptr<Portal>> Session::HandleBind(std::string_view body) {
   }
   RETURN_IF_ERROR(ParseParameters(message, state_.GetSettings(), *portal));
   portal->result = DescribeResult(state_, *portal->prepared);
+  portal->bind_message_size = body.size();
   portal->result_formats = message.result_formats;
   if (portal->result != nullptr && message.result_formats.size() > 1 &&
       message.result_formats.size() != portal->result->types.size()) {

@@ -27,9 +27,15 @@ Status Portals::Add(std::string_view name, std::shared_ptr<Portal> portal) {
   portal->serial_number = next_serial_number_++;
   if (name.empty()) {
     unnamed_portal_ = std::move(portal);
-  } else if (!named_portals_.emplace(name, std::move(portal)).second) {
+    return {};
+  }
+  if (named_portals_.contains(name)) {
     return MakeError(sql_state::kDuplicateCursor, R"(cursor "{}" already exists)", name);
   }
+  const ParsedStatement* statement = portal->prepared->statement.get();
+  ASSIGN_OR_RETURN(portal->charge, quota_.Acquire(name.size() + portal->bind_message_size,
+                                                  statement ? statement->GetText() : nullptr));
+  named_portals_.emplace(name, std::move(portal));
   return {};
 }
 
@@ -59,8 +65,8 @@ void Portals::RollBackTo(uint64_t serial_number) {
 Task<Status> Portals::MaterializeCursors(size_t memory_budget_bytes) {
   for (const auto& [name, portal] : named_portals_) {
     if (!portal->is_with_hold) continue;
-    CO_RETURN_IF_ERROR(
-        co_await portal->rows->Materialize(portal->result->types.size(), memory_budget_bytes));
+    CO_RETURN_IF_ERROR(co_await portal->rows->Materialize(
+        portal->result->types.size(), std::min(memory_budget_bytes, kMaxHeldCursorMemorySize)));
   }
   co_return Status();
 }

@@ -22,6 +22,7 @@ struct Portal {
 
   std::shared_ptr<PreparedStatement> prepared;
   std::vector<sql::Value> parameters;
+  size_t bind_message_size = 0;
   std::vector<pgwire::Format> result_formats;
   std::shared_ptr<const ResultDescription> result;  // Null if it returns no rows.
 
@@ -35,6 +36,7 @@ struct Portal {
   bool is_with_hold = false;
   bool is_held = false;  // WITH HOLD, and its transaction has committed.
   uint64_t serial_number = 0;
+  Quota::Charge charge;  // If it has a name.
 };
 
 // The portals of a session. Closing a portal ends its execution even if it is still referenced.
@@ -42,7 +44,8 @@ class Portals {
  public:
   // Fails with 34000. `kind` is "portal" or "cursor".
   Result<std::shared_ptr<Portal>> Get(std::string_view name, std::string_view kind) const;
-  // Replaces the unnamed portal, and fails with 42P03 if a named one exists.
+  // Replaces the unnamed portal. Fails with 42P03 if a named one exists, and with 54000 beyond
+  // kLimits.
   Status Add(std::string_view name, std::shared_ptr<Portal> portal);
   void Close(std::string_view name);
   void CloseNamedPortals();
@@ -61,9 +64,16 @@ class Portals {
   void HoldCursors();
 
  private:
+  // An unfinished query holds about 300 kB on each primary. The size is that of the names, texts
+  // and parameters.
+  static constexpr Quota::Limits kLimits{"open cursors and portals", 256, size_t{16} << 20};
+  // Beyond this, the rows of a WITH HOLD cursor go to a spill file.
+  static constexpr size_t kMaxHeldCursorMemorySize = size_t{1} << 20;
+
   template <typename Predicate>
   void CloseIf(Predicate predicate);
 
+  Quota quota_{kLimits};
   std::shared_ptr<Portal> unnamed_portal_;
   std::map<std::string, std::shared_ptr<Portal>, std::less<>> named_portals_;
   uint64_t next_serial_number_ = 0;

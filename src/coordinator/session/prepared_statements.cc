@@ -24,6 +24,11 @@ Status PreparedStatements::Add(std::string_view name,
     return MakeError(sql_state::kDuplicatePreparedStatement,
                      R"(prepared statement "{}" already exists)", name);
   }
+  if (!name.empty()) {
+    const ParsedStatement* parsed = statement->statement.get();
+    const size_t size = name.size() + statement->parameter_types.size() * sizeof(sql::Type);
+    ASSIGN_OR_RETURN(statement->charge, quota_.Acquire(size, parsed ? parsed->GetText() : nullptr));
+  }
   Replace(name, std::move(statement));
   return {};
 }

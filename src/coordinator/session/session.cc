@@ -2,6 +2,7 @@
 
 #include "coordinator/session/session_host.h"
 #include "coordinator/session/startup.h"
+#include "rpc/computation_scheduler.h"
 
 namespace snapshard {
 namespace {
@@ -75,8 +76,8 @@ Task<Status> Session::ServeMessages() {
     if (connection.IsOutputFull() || connection.IsCongested()) {
       state_.EndStatement();
       CO_RETURN_IF_ERROR(co_await state_.DrainOutput());
-    } else if (message_count % kMaxStepsPerTurn == 0) {
-      co_await Sleep(state_.host.GetLoop(), Duration::zero());
+    } else if (message_count > kMaxUnpacedStepCount) {
+      co_await state_.host.GetLoop().GetComputationScheduler().Yield();
     }
     message_position_ = connection.GetInputPosition();
     if (!state_.block.HasSnapshot() && StartsStatement(message->type)) {

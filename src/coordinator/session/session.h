@@ -23,8 +23,9 @@ class Session {
   void EndIfIdle();
 
  private:
-  // A pipeline or a script that never waits lets the other sessions run after this many steps.
-  static constexpr size_t kMaxStepsPerTurn = 1024;
+  // Beyond this many messages or statements, a pipeline or a script is bulk work: each further one
+  // runs within the loop's budget for computations.
+  static constexpr size_t kMaxUnpacedStepCount = 64;
 
   struct SimpleQuery {
     std::shared_ptr<const std::string> text;

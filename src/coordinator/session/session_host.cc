@@ -10,7 +10,10 @@
 namespace snapshard {
 namespace {
 
-constexpr size_t kMaxSessionCount = 65000;
+constexpr size_t kMaxConnectionCount = 65000;
+// Connections beyond the session limit, which get as far as their start-up packet. libpq shows no
+// error that precedes the TLS handshake, and a cancel request must work on a full coordinator.
+constexpr size_t kMaxReservedConnectionCount = 64;
 // Of a coordinator. At 2 ms per statement it allows 500,000 statements a second.
 constexpr size_t kMaxRunningStatementCount = 1024;
 constexpr size_t kMinRunningStatementsPerLoop = 128;
@@ -22,6 +25,10 @@ constexpr size_t kMaxAdmissionsPerTurn = 64;
 Gauge connection_gauge("coordinator_connections", "Open client connections.");
 Counter authentication_failure_counter("coordinator_authentication_failures_total",
                                        "Logins with a wrong password or an unknown role.");
+
+Error MakeTooManyClientsError() {
+  return MakeError(sql_state::kTooManyConnections, "sorry, too many clients already");
+}
 
 // The salt is the same on all coordinators of a cluster, so a client can cache its derived keys.
 pgwire::ScramVerifier CreateSuperuserVerifier(const SessionServerOptions& options,
@@ -38,6 +45,7 @@ SessionHost::SessionHost(NodeEnvironment& environment, TransactionService& trans
       transaction_service_(transaction_service),
       group_(group),
       options_(std::move(options)),
+      max_connection_count_(std::min(kMaxConnectionCount, options_.max_session_count)),
       superuser_verifier_(CreateSuperuserVerifier(options_, environment.cluster_id)),
       admission_control_(
           environment.loop,
@@ -75,11 +83,9 @@ std::shared_ptr<const VariableValues> SessionHost::ShareInitialVariables(
 }
 
 void SessionHost::AddConnection(std::unique_ptr<ByteStream> stream) {
-  if (sessions_.size() >= std::min(kMaxSessionCount, options_.max_session_count)) {
+  if (sessions_.size() >= max_connection_count_) {
     std::string output;
-    pgwire::WriteDiagnostic(
-        output, pgwire::Severity::kFatal,
-        MakeError(sql_state::kTooManyConnections, "sorry, too many clients already"));
+    pgwire::WriteDiagnostic(output, pgwire::Severity::kFatal, MakeTooManyClientsError());
     return stream->Write(output);
   }
   int32_t process_id = 0;
@@ -93,6 +99,15 @@ void SessionHost::AddConnection(std::unique_ptr<ByteStream> stream) {
   sessions_.emplace(process_id, std::move(session)).first->second->Start();
 }
 
+Status SessionHost::AdmitSession(int32_t process_id) {
+  const size_t reserved_count = std::min(kMaxReservedConnectionCount, max_connection_count_ / 8);
+  if (admitted_process_ids_.size() + reserved_count >= max_connection_count_) {
+    return MakeTooManyClientsError();
+  }
+  admitted_process_ids_.insert(process_id);
+  return {};
+}
+
 void SessionHost::ScheduleRemoval(int32_t process_id) {
   closed_process_ids_.push_back(process_id);
   removal_call_.Schedule();
@@ -103,6 +118,7 @@ void SessionHost::RemoveSessions() {
     const auto entry = sessions_.find(process_id);
     if (entry != sessions_.end() && !entry->second->GetState().block.IsCommitting()) {
       sessions_.erase(entry);
+      admitted_process_ids_.erase(process_id);
       connection_gauge.Add(-1);
     }
   }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,6 +52,8 @@ class SessionHost {
 
   void AddConnection(std::unique_ptr<ByteStream> stream);
   size_t GetConnectionCount() const { return sessions_.size(); }
+  // Counts a connection as a session until it is destroyed, or fails with 53300.
+  Status AdmitSession(int32_t process_id);
   // Destroys the session at the end of the turn, unless it is committing then.
   void ScheduleRemoval(int32_t process_id);
   // Answers for the sessions of this loop.
@@ -70,6 +73,7 @@ class SessionHost {
   TransactionService& transaction_service_;
   SessionServerGroup& group_;
   const SessionServerOptions options_;
+  const size_t max_connection_count_;
   const pgwire::ScramVerifier superuser_verifier_;
   StatementCache statement_cache_;
   LiteralExtractor literal_extractor_;
@@ -81,6 +85,7 @@ class SessionHost {
   SerialClientDetector serial_client_detector_{environment_.loop, options_.allows_busy_polling};
   SessionDirectory directory_;
   HashMap<int32_t, std::unique_ptr<Session>> sessions_;
+  std::set<int32_t> admitted_process_ids_;
   uint16_t last_session_number_ = 0;
   std::vector<int32_t> closed_process_ids_;
   DeferredCall removal_call_;

@@ -54,7 +54,7 @@ struct SessionServerOptions {
   // Asks every node for its state, within a few seconds. Without it, the view is empty.
   Function<Task<std::vector<NodeDescription>>() const> describe_nodes;
   uint16_t loop_index = 0;
-  // Further clients of this loop get 53300.
+  // Of this loop. It includes a few connections that serve only to report 53300 or to cancel.
   size_t max_session_count = SIZE_MAX;
   // The role that exists in a new cluster, and its password. An empty password turns
   // authentication off for every role.

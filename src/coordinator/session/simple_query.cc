@@ -2,6 +2,7 @@
 
 #include "coordinator/session/session.h"
 #include "coordinator/session/session_host.h"
+#include "rpc/computation_scheduler.h"
 #include "sql/types/datetime.h"
 
 namespace snapshard {
@@ -40,8 +41,8 @@ Task<> Session::HandleQuery(std::string_view body) {
   }
   // A connection that closes during a commit does not destroy the session, so it must stop itself.
   for (; index < statements.size() && state_.connection.IsOpen(); ++index) {
-    if ((index + 1) % kMaxStepsPerTurn == 0)
-      co_await Sleep(state_.host.GetLoop(), Duration::zero());
+    if (index >= kMaxUnpacedStepCount)
+      co_await state_.host.GetLoop().GetComputationScheduler().Yield();
     Status status = co_await RunSimpleStatement(*query, index);
     if (status.IsOk()) continue;
     const Lookahead::Statements remaining_statements = statements.subspan(index + 1);

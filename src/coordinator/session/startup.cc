@@ -4,6 +4,7 @@
 
 #include "coordinator/session/session_host.h"
 #include "coordinator/session/variable_access.h"
+#include "rpc/computation_scheduler.h"
 #include "rpc/crypto.h"
 
 namespace snapshard {
@@ -80,7 +81,9 @@ class Startup {
     }
     CO_RETURN_IF_ERROR(ReadParameters(packet));
     CO_RETURN_IF_ERROR(CheckConnectionIsAllowed());
+    CO_RETURN_IF_ERROR(session_.host.AdmitSession(session_.identity.process_id));
     CO_ASSIGN_OR_RETURN(const Account account, co_await LookUpAccount());
+    co_await YieldToSessions();
     if (!options_.superuser_password.empty()) CO_RETURN_IF_ERROR(co_await Authenticate(account));
     if (!account.can_login) {
       co_return MakeError(sql_state::kInvalidAuthorizationSpecification,
@@ -99,6 +102,9 @@ class Startup {
   }
 
  private:
+  // Each step of a login takes tens of microseconds, and thousands can be due in one turn.
+  Task<> YieldToSessions() { return session_.host.GetLoop().GetComputationScheduler().Yield(); }
+
   // Returns the first packet that is not a request for encryption.
   Task<Result<StartupPacket>> NegotiateEncryption() {
     using Kind = StartupPacket::Kind;
@@ -117,6 +123,7 @@ class Startup {
         co_return MakeError(sql_state::kProtocolViolation, "repeated request for encryption");
       }
       answered_requests.push_back(packet->kind);
+      co_await YieldToSessions();
       CO_RETURN_IF_ERROR(
           AnswerEncryptionRequest(packet->kind == Kind::kTlsRequest && options_.tls_context));
     }
@@ -202,6 +209,7 @@ class Startup {
     connection_.Flush();
     CO_ASSIGN_OR_RETURN(const pgwire::Message message,
                         co_await session_.ReadMessage(pgwire::kMaxStartupMessageSize));
+    co_await YieldToSessions();
     if (message.type == pgwire::frontend::kPassword) co_return message.body;
     co_return MakeError(sql_state::kProtocolViolation,
                         "expected SASL response, got message type {}",

@@ -113,14 +113,17 @@ Task<Status> TransactionBlock::ConfirmSnapshot() {
   co_return interrupter_.GetReason();
 }
 
-void TransactionBlock::AddSavepoint(std::string name) {
+Status TransactionBlock::AddSavepoint(std::string name) {
+  ASSIGN_OR_RETURN(Quota::Charge charge, savepoint_quota_.Acquire(name.size()));
   savepoints_.push_back(
       {.name = std::move(name),
        .command_id = HasSnapshot() ? std::optional(transaction_->StartCommand()) : std::nullopt,
        .catalog = catalog_,
        .variables = variables_.GetState(),
        .portal_serial_number = portals_.GetNextSerialNumber(),
-       .modes = modes_});
+       .modes = modes_,
+       .charge = std::move(charge)});
+  return {};
 }
 
 Status TransactionBlock::MakeSavepointLast(std::string_view name) {

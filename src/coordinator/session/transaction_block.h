@@ -80,7 +80,8 @@ class TransactionBlock {
   // Null before the first snapshot and after the end.
   Transaction* FindTransaction() const { return transaction_.get(); }
 
-  void AddSavepoint(std::string name);
+  // Fails with 54000 beyond kSavepointLimits.
+  Status AddSavepoint(std::string name);
   Status ReleaseSavepoint(std::string_view name);
   Status RollBackToSavepoint(std::string_view name);
 
@@ -97,6 +98,9 @@ class TransactionBlock {
   void Rewind() { ResetState(/*is_committed=*/false); }
 
  private:
+  // JDBC's autosave adds one for each statement, and releases none. The size is that of the names.
+  static constexpr Quota::Limits kSavepointLimits{"savepoints", 1'000'000, size_t{64} << 20};
+
   struct Savepoint {
     std::string name;
     std::optional<CommandId> command_id;  // Empty, as is `catalog`, until the snapshot is taken.
@@ -104,6 +108,7 @@ class TransactionBlock {
     SessionVariables::State variables;
     uint64_t portal_serial_number = 0;
     Modes modes;
+    Quota::Charge charge;
   };
 
   struct Conflict {
@@ -128,6 +133,7 @@ class TransactionBlock {
   AdmissionControl::Ticket& admission_;
   std::unique_ptr<Transaction> transaction_;
   std::shared_ptr<const sql::Catalog> catalog_;
+  Quota savepoint_quota_{kSavepointLimits};
   std::vector<Savepoint> savepoints_;
   std::unique_ptr<Conflict> conflict_;  // Of the previous transaction.
   uint64_t first_request_hash_ = 0;

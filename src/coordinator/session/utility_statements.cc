@@ -186,6 +186,7 @@ class UtilityRunner {
     }
     CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
     auto cursor = std::make_shared<Portal>(Portal{.prepared = portal_.prepared,
+                                                  .bind_message_size = portal_.bind_message_size,
                                                   .result = portal_.prepared->plan->result,
                                                   .is_started = true,
                                                   .is_with_hold = statement.is_with_hold});
@@ -376,8 +377,7 @@ class UtilityRunner {
     }
     portal_.command_tag = "SAVEPOINT";
     RETURN_IF_ERROR(RequireBlock("SAVEPOINT"));
-    block_.AddSavepoint(control.savepoint_name);
-    return {};
+    return block_.AddSavepoint(control.savepoint_name);
   }
 
   Status SetDefaultModes(const ast::TransactionModes& modes) {
