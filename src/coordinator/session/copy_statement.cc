@@ -5,8 +5,7 @@
 
 #include "coordinator/session/copy_options.h"
 #include "coordinator/session/encoding_converter.h"
-#include "coordinator/session/session_host.h"
-#include "coordinator/session/statement_runner.h"
+#include "coordinator/session/query_execution.h"
 #include "coordinator/session/value_formats.h"
 #include "coordinator/session/wide_rows.h"
 #include "pgwire/copy_reader.h"

@@ -1,7 +1,5 @@
 #include "coordinator/session/early_statements.h"
 
-#include "coordinator/session/session_host.h"
-
 namespace snapshard {
 namespace {
 

@@ -1,7 +1,6 @@
 // The members of Session that implement the extended query protocol.
 
 #include "coordinator/session/session.h"
-#include "coordinator/session/session_host.h"
 #include "coordinator/session/value_formats.h"
 
 namespace snapshard {

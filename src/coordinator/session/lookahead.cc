@@ -1,7 +1,5 @@
 #include "coordinator/session/lookahead.h"
 
-#include "coordinator/session/session_host.h"
-
 namespace snapshard {
 
 bool Lookahead::IsCommitNext() {

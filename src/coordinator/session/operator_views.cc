@@ -2,8 +2,7 @@
 
 #include <map>
 
-#include "coordinator/session/session_host.h"
-#include "coordinator/session/statement_runner.h"
+#include "coordinator/session/query_execution.h"
 #include "sql/dump/schema_dump.h"
 
 namespace snapshard {

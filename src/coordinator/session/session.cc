@@ -1,7 +1,7 @@
 #include "coordinator/session/session.h"
 
-#include "coordinator/session/session_host.h"
 #include "coordinator/session/startup.h"
+#include "coordinator/session/system_views.h"
 #include "rpc/computation_scheduler.h"
 
 namespace snapshard {
@@ -25,8 +25,12 @@ Error MakeShutdownError() {
 
 }  // namespace
 
-void Session::Start() {
-  task_ = Run();
+Session::Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
+                 Function<void()> on_close)
+    : state_(host, process_id, std::move(stream), ReadSystemView, std::move(on_close)) {}
+
+void Session::Start(Function<Status()> admit_session) {
+  task_ = Run(std::move(admit_session));
   task_.Start();
 }
 
@@ -37,8 +41,8 @@ void Session::EndIfIdle() {
   }
 }
 
-Task<> Session::Run() {
-  Status status = co_await RunStartup(state_);
+Task<> Session::Run(Function<Status()> admit_session) {
+  Status status = co_await RunStartup(state_, std::move(admit_session));
   if (status.IsOk() && state_.identity.is_authenticated) {
     state_.StopClientTimeout();
     SendReadyForQuery();

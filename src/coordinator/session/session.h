@@ -14,10 +14,11 @@ namespace snapshard {
 // One client connection: a coroutine that runs the start-up and then the query protocols.
 class Session {
  public:
-  Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream)
-      : state_(host, process_id, std::move(stream)) {}
+  Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
+          Function<void()> on_close);
 
-  void Start();
+  // The session ends with the error of `admit_session`, if any, before the authentication.
+  void Start(Function<Status()> admit_session);
   SessionState& GetState() { return state_; }
   // Ends the session with 57P01 if it is waiting for the client outside a transaction.
   void EndIfIdle();
@@ -34,7 +35,7 @@ class Session {
     std::vector<ExtractedLiterals> literals;
   };
 
-  Task<> Run();
+  Task<> Run(Function<Status()> admit_session);
   // Returns the FATAL error, or OK after Terminate.
   Task<Status> ServeMessages();
 

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <iterator>
 
-#include "coordinator/session/session_host.h"
-
 namespace snapshard {
 namespace {
 
@@ -12,6 +10,23 @@ namespace {
 constexpr size_t kMaxExchangeCount = 512;
 
 }  // namespace
+
+void SessionServerGroup::SetDirectory(uint16_t loop_index, SessionDirectory* directory) {
+  const std::lock_guard lock(mutex_);
+  directories_.at(loop_index) = directory;
+}
+
+bool SessionServerGroup::PostToDirectory(uint16_t loop_index,
+                                         Function<void(SessionDirectory&)> callback) {
+  const std::lock_guard lock(mutex_);
+  if (directories_[loop_index] == nullptr) return false;
+  directories_[loop_index]->GetLoop().Post(
+      [this, loop_index, callback = std::move(callback)]() mutable {
+        // Only this loop's thread writes the element, so it can read it without the lock.
+        if (directories_[loop_index] != nullptr) callback(*directories_[loop_index]);
+      });
+  return true;
+}
 
 // A link that carries one request and its reply.
 class SessionDirectory::Exchange final : public LinkHandler {
@@ -30,13 +45,21 @@ class SessionDirectory::Exchange final : public LinkHandler {
   Callback on_event_;
 };
 
-SessionDirectory::SessionDirectory(SessionHost& host) : host_(host) {
-  host.GetEnvironment().network.Listen(
-      Service::kCoordinator, [this](std::unique_ptr<Link> link) { AcceptLink(std::move(link)); });
+SessionDirectory::SessionDirectory(NodeEnvironment& environment, SessionServerGroup& group,
+                                   const SessionServerOptions& options,
+                                   Function<SessionReply(const SessionRequest&)> handle_request)
+    : environment_(environment),
+      group_(group),
+      options_(options),
+      handle_request_(std::move(handle_request)) {
+  group_.SetDirectory(options_.loop_index, this);
+  environment_.network.Listen(Service::kCoordinator,
+                              [this](std::unique_ptr<Link> link) { AcceptLink(std::move(link)); });
 }
 
 SessionDirectory::~SessionDirectory() {
-  host_.GetEnvironment().network.Listen(Service::kCoordinator, [](std::unique_ptr<Link>) {});
+  group_.SetDirectory(options_.loop_index, nullptr);
+  environment_.network.Listen(Service::kCoordinator, [](std::unique_ptr<Link>) {});
 }
 
 Task<Result<SessionReply>> SessionDirectory::SendRequest(SessionRequest request) {
@@ -45,15 +68,15 @@ Task<Result<SessionReply>> SessionDirectory::SendRequest(SessionRequest request)
     Condition has_reply;
     std::optional<SessionReply> reply;
   };
-  const auto outcome = std::make_shared<Outcome>(host_.GetLoop());
+  const auto outcome = std::make_shared<Outcome>(GetLoop());
   const uint64_t call_id = StartCall([outcome](SessionReply reply) {
     outcome->reply = std::move(reply);
     outcome->has_reply.NotifyAll();
   });
   const uint16_t target_index = SessionAddress::FromProcessId(request.process_id).coordinator_index;
-  for (const uint16_t index : host_.GetOptions().get_coordinator_indexes()) {
+  for (const uint16_t index : options_.get_coordinator_indexes()) {
     if (request.kind != SessionRequest::Kind::kList && index != target_index) continue;
-    if (index == host_.GetEnvironment().node_id.index) {
+    if (index == environment_.node_id.index) {
       QueryLocalLoops(call_id, request);
     } else {
       QueryCoordinator(call_id, index, request);
@@ -71,18 +94,17 @@ uint64_t SessionDirectory::StartCall(Function<void(SessionReply)> on_reply) {
 }
 
 void SessionDirectory::QueryLocalLoops(uint64_t call_id, const SessionRequest& request) {
-  SessionServerGroup& group = host_.GetGroup();
   const auto answer = [call_id, request,
-                       origin_index = host_.GetOptions().loop_index](SessionHost& target) {
-    target.GetGroup().PostToHost(origin_index, [call_id, reply = target.HandleRequest(request)](
-                                                   SessionHost& origin) mutable {
-      origin.GetDirectory().AddReply(call_id, std::move(reply));
+                       origin_index = options_.loop_index](SessionDirectory& target) {
+    target.group_.PostToDirectory(origin_index, [call_id, reply = target.handle_request_(request)](
+                                                    SessionDirectory& origin) mutable {
+      origin.AddReply(call_id, std::move(reply));
     });
   };
   const uint16_t target_index = SessionAddress::FromProcessId(request.process_id).loop_index;
-  for (uint16_t index = 0; index < group.GetLoopCount(); ++index) {
+  for (uint16_t index = 0; index < group_.GetLoopCount(); ++index) {
     if (request.kind != SessionRequest::Kind::kList && index != target_index) continue;
-    if (group.PostToHost(index, answer)) ++calls_.at(call_id).missing_reply_count;
+    if (group_.PostToDirectory(index, answer)) ++calls_.at(call_id).missing_reply_count;
   }
 }
 
@@ -98,9 +120,9 @@ void SessionDirectory::QueryCoordinator(uint64_t call_id, uint16_t coordinator_i
     exchanges_.erase(exchange_id);
     AddReply(call_id, reply.IsOk() ? *std::move(reply) : failure);
   });
-  exchange->link = host_.GetEnvironment().network.Connect(
-      {.role = NodeRole::kCoordinator, .index = coordinator_index}, Service::kCoordinator,
-      *exchange);
+  exchange->link =
+      environment_.network.Connect({.role = NodeRole::kCoordinator, .index = coordinator_index},
+                                   Service::kCoordinator, *exchange);
   exchange->link->Send(request);
   exchanges_.emplace(exchange_id, std::move(exchange));
 }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,12 +13,13 @@
 #include "common/fields.h"
 #include "common/functional.h"
 #include "common/task.h"
-#include "rpc/network.h"
+#include "coordinator/session/session_options.h"
+#include "rpc/node_environment.h"
 #include "txn/identifiers.h"
 
 namespace snapshard {
 
-class SessionHost;
+class SessionDirectory;
 
 // A session's process ID says where the session is, so any coordinator can route a request to it.
 struct SessionAddress {
@@ -86,12 +88,34 @@ struct SessionReply {
   SNAPSHARD_FIELDS(is_signaled, is_denied, sessions, unreachable_coordinators, snapshot)
 };
 
+// The session servers of one coordinator process, one per event loop. Thread-safe. It outlives
+// them.
+class SessionServerGroup {
+ public:
+  explicit SessionServerGroup(uint16_t loop_count) : directories_(loop_count) {}
+
+  uint16_t GetLoopCount() const { return directories_.size(); }
+  // `directory` is null once the loop's server is destroyed.
+  void SetDirectory(uint16_t loop_index, SessionDirectory* directory);
+  // Runs `callback` on the given loop if its server still exists then. Returns false if it has no
+  // server now.
+  bool PostToDirectory(uint16_t loop_index, Function<void(SessionDirectory&)> callback);
+
+ private:
+  std::mutex mutex_;
+  std::vector<SessionDirectory*> directories_;
+};
+
 // One per loop. A request to another coordinator uses a link of its own, since requests are rare.
 class SessionDirectory {
  public:
-  explicit SessionDirectory(SessionHost& host);
+  // `handle_request` answers for the sessions of this loop.
+  SessionDirectory(NodeEnvironment& environment, SessionServerGroup& group,
+                   const SessionServerOptions& options,
+                   Function<SessionReply(const SessionRequest&)> handle_request);
   ~SessionDirectory();
 
+  EventLoop& GetLoop() { return environment_.loop; }
   // Returns the merged replies of the loops that `request` concerns. Destroying the task does not
   // withdraw the request.
   Task<Result<SessionReply>> SendRequest(SessionRequest request);
@@ -113,7 +137,10 @@ class SessionDirectory {
   void AcceptLink(std::unique_ptr<Link> link);
   void ServeRequest(uint64_t exchange_id, const SessionRequest& request);
 
-  SessionHost& host_;
+  NodeEnvironment& environment_;
+  SessionServerGroup& group_;
+  const SessionServerOptions& options_;
+  Function<SessionReply(const SessionRequest&)> handle_request_;
   std::map<uint64_t, Call> calls_;
   std::map<uint64_t, std::unique_ptr<Exchange>> exchanges_;
   uint64_t next_id_ = 0;

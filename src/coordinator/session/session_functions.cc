@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "coordinator/session/session_host.h"
 #include "coordinator/session/snapshot_sharing.h"
 #include "coordinator/session/variable_access.h"
 #include "sql/functions/registry.h"

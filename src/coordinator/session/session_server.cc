@@ -1,37 +1,148 @@
 #include "coordinator/session/session_server.h"
 
-#include "coordinator/session/session_host.h"
+#include "common/metrics.h"
+#include "coordinator/session/session.h"
+#include "coordinator/session/session_functions.h"
+#include "coordinator/session/system_views.h"
+#include "sql/ddl/ddl.h"
 
 namespace snapshard {
+namespace {
 
-void SessionServerGroup::SetHost(uint16_t loop_index, SessionHost* host) {
-  const std::lock_guard lock(mutex_);
-  hosts_.at(loop_index) = host;
+constexpr size_t kMaxConnectionCount = 65000;
+// Connections beyond the session limit, which get as far as their start-up packet. libpq shows no
+// error that precedes the TLS handshake, and a cancel request must work on a full coordinator.
+constexpr size_t kMaxReservedConnectionCount = 64;
+
+Gauge connection_gauge("coordinator_connections", "Open client connections.");
+
+Error MakeTooManyClientsError() {
+  return MakeError(sql_state::kTooManyConnections, "sorry, too many clients already");
 }
 
-bool SessionServerGroup::PostToHost(uint16_t loop_index, Function<void(SessionHost&)> callback) {
-  const std::lock_guard lock(mutex_);
-  if (hosts_[loop_index] == nullptr) return false;
-  hosts_[loop_index]->GetLoop().Post([this, loop_index, callback = std::move(callback)]() mutable {
-    // Only this loop's thread writes the element, so it can read it without the lock.
-    if (hosts_[loop_index] != nullptr) callback(*hosts_[loop_index]);
-  });
-  return true;
-}
+}  // namespace
 
 SessionServer::SessionServer(NodeEnvironment& environment, TransactionService& transaction_service,
                              SessionServerGroup& group, SessionServerOptions options)
-    : host_(std::make_unique<SessionHost>(environment, transaction_service, group,
-                                          std::move(options))) {}
-
-SessionServer::~SessionServer() = default;
-
-void SessionServer::AddConnection(std::unique_ptr<ByteStream> stream) {
-  host_->AddConnection(std::move(stream));
+    : coordinator_index_(environment.node_id.index),
+      max_connection_count_(std::min(kMaxConnectionCount, options.max_session_count)),
+      host_(environment, transaction_service, group, std::move(options),
+            [this](const SessionRequest& request) { return HandleRequest(request); }),
+      removal_call_(environment.loop, TurnPhase::kResume, [this] { RemoveSessions(); }) {
+  RegisterSessionFunctions();
+  RegisterSystemViews();
+  if (host_.GetOptions().loop_index == 0) {
+    build_cleanup_task_ = RemoveAbandonedBuildsPeriodically();
+    build_cleanup_task_.Start();
+  }
 }
 
-size_t SessionServer::GetConnectionCount() const { return host_->GetConnectionCount(); }
+SessionServer::~SessionServer() { connection_gauge.Add(-static_cast<double>(sessions_.size())); }
 
-void SessionServer::Drain(Function<void()> on_drained) { host_->Drain(std::move(on_drained)); }
+void SessionServer::AddConnection(std::unique_ptr<ByteStream> stream) {
+  if (sessions_.size() >= max_connection_count_) {
+    std::string output;
+    pgwire::WriteDiagnostic(output, pgwire::Severity::kFatal, MakeTooManyClientsError());
+    return stream->Write(output);
+  }
+  int32_t process_id = 0;
+  while (process_id == 0 || sessions_.contains(process_id)) {
+    process_id =
+        SessionAddress{coordinator_index_, host_.GetOptions().loop_index, ++last_session_number_}
+            .ToProcessId();
+  }
+  connection_gauge.Add(1);
+  auto session = std::make_unique<Session>(host_, process_id, std::move(stream),
+                                           [this, process_id] { ScheduleRemoval(process_id); });
+  sessions_.emplace(process_id, std::move(session)).first->second->Start([this, process_id] {
+    return AdmitSession(process_id);
+  });
+}
+
+Status SessionServer::AdmitSession(int32_t process_id) {
+  const size_t reserved_count = std::min(kMaxReservedConnectionCount, max_connection_count_ / 8);
+  if (admitted_process_ids_.size() + reserved_count >= max_connection_count_) {
+    return MakeTooManyClientsError();
+  }
+  admitted_process_ids_.insert(process_id);
+  return {};
+}
+
+void SessionServer::ScheduleRemoval(int32_t process_id) {
+  closed_process_ids_.push_back(process_id);
+  removal_call_.Schedule();
+}
+
+void SessionServer::RemoveSessions() {
+  for (const int32_t process_id : std::exchange(closed_process_ids_, {})) {
+    const auto entry = sessions_.find(process_id);
+    if (entry != sessions_.end() && !entry->second->GetState().block.IsCommitting()) {
+      sessions_.erase(entry);
+      admitted_process_ids_.erase(process_id);
+      connection_gauge.Add(-1);
+    }
+  }
+  if (on_drained_ && sessions_.empty()) host_.GetLoop().Post(std::exchange(on_drained_, nullptr));
+}
+
+SessionReply SessionServer::HandleRequest(const SessionRequest& request) {
+  using Kind = SessionRequest::Kind;
+  const auto is_permitted = [&](const SessionState& state) {
+    return request.is_superuser || request.role_id == state.roles.GetLoginRoleId();
+  };
+  SessionReply reply;
+  if (request.kind == Kind::kList) {
+    for (const auto& [process_id, session] : sessions_) {
+      SessionState& state = session->GetState();
+      if (!state.identity.is_authenticated) continue;
+      reply.sessions.push_back(state.DescribeActivity(is_permitted(state)));
+    }
+    return reply;
+  }
+
+  const auto entry = sessions_.find(request.process_id);
+  if (entry == sessions_.end()) return reply;
+  SessionState& state = entry->second->GetState();
+  if (!state.identity.is_authenticated) return reply;
+  if (request.kind == Kind::kGetSnapshot) {
+    if (!is_permitted(state) || !state.block.HasSnapshot()) return reply;
+    const Transaction& transaction = state.block.GetTransaction();
+    return {.snapshot = {{transaction.GetId(), transaction.GetCatalog()->version,
+                          Encode(transaction.GetSnapshot())}}};
+  }
+  reply.is_signaled = request.kind == Kind::kCancelWithSecret
+                          ? request.secret == state.identity.cancel_secret
+                          : is_permitted(state);
+  reply.is_denied = !reply.is_signaled;
+  if (reply.is_signaled && request.kind == Kind::kTerminate) {
+    state.Terminate(MakeError(sql_state::kAdminShutdown,
+                              "terminating connection due to administrator command"));
+  } else if (reply.is_signaled) {
+    state.Cancel(MakeError(sql_state::kQueryCanceled, "canceling statement due to user request"));
+  }
+  return reply;
+}
+
+void SessionServer::Drain(Function<void()> on_drained) {
+  host_.StartDraining();
+  on_drained_ = std::move(on_drained);
+  for (const auto& [process_id, session] : sessions_) session->EndIfIdle();
+  removal_call_.Schedule();
+}
+
+Task<> SessionServer::RemoveAbandonedBuildsPeriodically() {
+  while (true) {
+    co_await Sleep(host_.GetLoop(), std::chrono::seconds(1));
+    const std::shared_ptr<const CatalogImage> image =
+        host_.GetTransactionService().GetCachedCatalog();
+    if (image == nullptr) continue;
+    const Result<std::shared_ptr<const sql::Catalog>> catalog =
+        host_.GetCatalogCache().GetCatalog(*image);
+    // A failure is a failover or a conflict with another coordinator; the next round tries again.
+    if (catalog.IsOk()) {
+      std::ignore = co_await sql::RemoveAbandonedBuilds(host_.GetTransactionService(), *catalog);
+    }
+  }
+}
 
 }  // namespace snapshard

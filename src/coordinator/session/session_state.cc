@@ -2,9 +2,7 @@
 
 #include "common/logging.h"
 #include "common/metrics.h"
-#include "coordinator/session/session_host.h"
 #include "coordinator/session/sql_scanner.h"
-#include "coordinator/session/system_views.h"
 #include "sql/types/text.h"
 
 namespace snapshard {
@@ -23,7 +21,8 @@ Task<> WaitForConnectionInput(ClientConnection& connection) {
 }  // namespace
 
 SessionState::SessionState(SessionHost& host, int32_t process_id,
-                           std::unique_ptr<ByteStream> stream)
+                           std::unique_ptr<ByteStream> stream, ViewReader read_view,
+                           Function<void()> on_close)
     : host(host),
       identity{.process_id = process_id,
                .client_address = stream->GetPeerAddress(),
@@ -33,6 +32,8 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
       admission(host.GetAdmissionControl()),
       variables(VariableValues::GetDefaults()),
       block(host, variables, roles, portals, interrupter, admission),
+      read_view_(read_view),
+      on_close_(std::move(on_close)),
       sequences_(host.GetTransactionService()),
       statement_end_timestamp_(identity.start_timestamp),
       statement_deadline_(host.GetLoop(),
@@ -58,7 +59,7 @@ const sql::AccessContext& SessionState::GetAccessContext() {
 std::string_view SessionState::GetAdministratorName() { return host.GetOptions().superuser_name; }
 
 Task<Result<std::vector<sql::Row>>> SessionState::ReadVirtualTable(std::string_view name) {
-  return ReadSystemView(*this, name);
+  return read_view_(*this, name);
 }
 
 void SessionState::BeginStatement() {
@@ -104,7 +105,7 @@ void SessionState::Terminate(const Error& reason) {
 
 void SessionState::Close() {
   connection.Close();
-  host.ScheduleRemoval(identity.process_id);
+  on_close_();
 }
 
 void SessionState::SendError(Error error) {

@@ -7,7 +7,7 @@
 
 #include "coordinator/session/client_connection.h"
 #include "coordinator/session/deadline.h"
-#include "coordinator/session/session_directory.h"
+#include "coordinator/session/session_host.h"
 #include "coordinator/session/transaction_block.h"
 #include "pgwire/message_reader.h"
 #include "sql/system_catalog/system_catalog.h"
@@ -29,7 +29,12 @@ class SessionState final : public sql::FunctionHost,
                            public sql::SystemCatalogHost,
                            public sql::VirtualTableSource {
  public:
-  SessionState(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream);
+  using ViewReader = Task<Result<std::vector<sql::Row>>> (*)(SessionState& session,
+                                                             std::string_view name);
+
+  // `on_close` asks the owner to destroy the session, later in the turn.
+  SessionState(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
+               ViewReader read_view, Function<void()> on_close);
 
   const sql::Catalog& GetCatalog() override { return *block.GetCatalog(); }
   const sql::AccessContext& GetAccessContext() override;
@@ -93,6 +98,8 @@ class SessionState final : public sql::FunctionHost,
   Task<Status> WaitForClient(Task<> wait);
   void HandleClientTimeout();
 
+  ViewReader read_view_;
+  Function<void()> on_close_;
   sql::SequenceState sequences_;
   sql::AccessContext access_;
   std::shared_ptr<const VariableValues> access_source_;

@@ -1,7 +1,6 @@
 // The members of Session that implement the simple query protocol.
 
 #include "coordinator/session/session.h"
-#include "coordinator/session/session_host.h"
 #include "rpc/computation_scheduler.h"
 #include "sql/types/datetime.h"
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "coordinator/session/session_host.h"
 #include "coordinator/session/variable_access.h"
 #include "rpc/computation_scheduler.h"
 #include "rpc/crypto.h"
@@ -69,7 +68,7 @@ class Startup {
   explicit Startup(SessionState& session)
       : session_(session), connection_(session.connection), options_(session.host.GetOptions()) {}
 
-  Task<Status> Run() {
+  Task<Status> Run(Function<Status()>& admit_session) {
     CO_ASSIGN_OR_RETURN(const StartupPacket packet, co_await NegotiateEncryption());
     if (packet.kind == StartupPacket::Kind::kCancelRequest) {
       // The client waits for the close, so that the cancel cannot hit its next statement.
@@ -81,7 +80,7 @@ class Startup {
     }
     CO_RETURN_IF_ERROR(ReadParameters(packet));
     CO_RETURN_IF_ERROR(CheckConnectionIsAllowed());
-    CO_RETURN_IF_ERROR(session_.host.AdmitSession(session_.identity.process_id));
+    CO_RETURN_IF_ERROR(admit_session());
     CO_ASSIGN_OR_RETURN(const Account account, co_await LookUpAccount());
     co_await YieldToSessions();
     if (!options_.superuser_password.empty()) CO_RETURN_IF_ERROR(co_await Authenticate(account));
@@ -274,9 +273,9 @@ class Startup {
 
 }  // namespace
 
-Task<Status> RunStartup(SessionState& session) {
+Task<Status> RunStartup(SessionState& session, Function<Status()> admit_session) {
   Startup startup(session);
-  co_return co_await startup.Run();
+  co_return co_await startup.Run(admit_session);
 }
 
 }  // namespace snapshard

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "coordinator/session/session_host.h"
-
 namespace snapshard {
 
 void TransactionBlock::StartImplicit(int64_t timestamp) {

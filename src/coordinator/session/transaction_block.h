@@ -10,14 +10,13 @@
 #include "coordinator/session/admission_control.h"
 #include "coordinator/session/interrupter.h"
 #include "coordinator/session/portal.h"
+#include "coordinator/session/session_host.h"
 #include "coordinator/session/session_roles.h"
 #include "coordinator/session/variables.h"
 #include "sql/parser/ast.h"
 #include "txn/transaction.h"
 
 namespace snapshard {
-
-class SessionHost;
 
 // PostgreSQL's transaction-block state machine. It commits and rolls back the session's variables
 // and portals along with the Transaction, which it begins only when a statement needs it.

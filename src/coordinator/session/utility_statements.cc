@@ -1,7 +1,6 @@
 #include "coordinator/session/utility_statements.h"
 
 #include "coordinator/session/copy_statement.h"
-#include "coordinator/session/session_host.h"
 #include "coordinator/session/snapshot_sharing.h"
 #include "coordinator/session/variable_access.h"
 #include "sql/ddl/ddl.h"

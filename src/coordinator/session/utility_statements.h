@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "coordinator/session/statement_runner.h"
+#include "coordinator/session/query_execution.h"
 
 namespace snapshard {
 

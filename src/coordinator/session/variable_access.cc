@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "coordinator/session/session_host.h"
 #include "sql/parser/parser.h"
 
 namespace snapshard {

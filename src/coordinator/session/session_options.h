@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/functional.h"
+#include "common/node_id.h"
+#include "rpc/event_loop.h"
+#include "rpc/tls_context.h"
+
+namespace snapshard {
+
+// A row of the view snapshard_nodes.
+struct NodeDescription {
+  NodeId node_id;
+  std::string role;
+  std::string state;
+  std::string address;
+};
+
+struct SessionServerOptions {
+  // A session's process ID holds the coordinator index, the loop index and a 16-bit counter.
+  static constexpr uint16_t kMaxCoordinatorCount = 256;
+  static constexpr uint16_t kMaxLoopCount = 128;
+
+  // Returns the indexes of the cluster's current coordinators, including this one.
+  Function<std::vector<uint16_t>() const> get_coordinator_indexes;
+  // Asks every node for its state, within a few seconds. Without it, the view is empty.
+  Function<Task<std::vector<NodeDescription>>() const> describe_nodes;
+  uint16_t loop_index = 0;
+  // Of this loop. It includes a few connections that serve only to report 53300 or to cancel.
+  size_t max_session_count = SIZE_MAX;
+  // The role that exists in a new cluster, and its password. An empty password turns
+  // authentication off for every role.
+  std::string superuser_name = "snapshard";
+  std::string superuser_password;
+  // A random secret that all coordinators share, from which an unknown role's SCRAM salt derives.
+  // Any client can read such a salt, so a key that derived from a password would allow offline
+  // guesses.
+  std::string unknown_role_salt_key;
+  // Without it, TLS is not offered.
+  std::optional<TlsContext> tls_context;
+  // Refuses unencrypted sessions from any address but loopback.
+  bool requires_tls = true;
+  // See SerialClientDetector. Off for simulated loops, whose clock stands still while they poll.
+  bool allows_busy_polling = false;
+  // The initial log_min_duration_statement. Zero turns the log off.
+  Duration slow_statement_threshold{};
+};
+
+}  // namespace snapshard
