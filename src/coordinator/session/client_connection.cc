@@ -26,6 +26,7 @@ void ClientConnection::Close() {
 }
 
 bool ClientConnection::ExtendInput() {
+  ++input_generation_;
   if (has_checkpoint_ && read_offset_ - checkpoint_read_offset_ > kInputWindowSize) {
     RemoveCheckpoint();
   }

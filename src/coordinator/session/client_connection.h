@@ -37,6 +37,8 @@ class ClientConnection final : private ByteStreamHandler {
   void ConsumeInput(size_t size) { read_offset_ += size; }
   // The number of bytes consumed since the connection was opened.
   uint64_t GetInputPosition() const { return discarded_size_ + read_offset_; }
+  // Changes whenever views of the input become invalid.
+  uint64_t GetInputGeneration() const { return input_generation_; }
   // Appends what has arrived since the last call to GetInput(). Returns false if that is nothing.
   bool ExtendInput();
   // Requires: ExtendInput() has just returned false.
@@ -72,6 +74,7 @@ class ClientConnection final : private ByteStreamHandler {
   std::string output_;
   size_t flushed_size_ = 0;  // The prefix of `output_` that DrainOutput() has written.
   uint64_t discarded_size_ = 0;
+  uint64_t input_generation_ = 0;
   size_t read_offset_ = 0;
   size_t checkpoint_read_offset_ = 0;
   size_t checkpoint_output_size_ = 0;

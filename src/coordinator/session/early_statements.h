@@ -1,41 +1,27 @@
 #pragma once
 
-#include <cstddef>
-#include <vector>
+// Sends the writes of a pipeline or of a simple query before their turn, so that they share one
+// round trip to the data nodes.
+//
+// The session still handles every message in order, and finds such a statement's portal already
+// started, so results and errors keep their order. Any error rolls the transaction back, and with
+// it the statements that were started early.
 
-#include "coordinator/session/statement_runner.h"
+#include <cstddef>
+
+#include "coordinator/session/session_state.h"
 
 namespace snapshard {
 
-// The writes of a pipeline or of a simple query that were sent before their turn, so that they
-// share one round trip to the data nodes.
-//
-// The session still handles every message in order. When it reaches such a statement, it adopts the
-// running execution instead of starting one, so results and errors keep their order. Any error
-// rolls the transaction back, and with it the statements that were started early.
-class EarlyStatements {
- public:
-  explicit EarlyStatements(SessionState& session) : session_(session) {}
+// Every reply wakes every waiting execution of its transaction, so the cost is quadratic in this.
+inline constexpr size_t kMaxEarlyStatementCount = 64;
 
-  bool IsEmpty() const { return portals_.empty(); }
-  void Clear();
+// Returns whether the statements after the started `portal` may start now. If so, the portal's
+// requests have been sent.
+bool SendRequestsAtOnce(SessionState& session, Portal& portal);
 
-  // Whether the statements after the started `portal` may start now. If so, it sends the portal's
-  // requests.
-  bool SendRequests(Portal& portal);
-  // Starts `portal`, which follows the last one, unless its plan does not allow that or it fails.
-  // Returns whether another one may follow.
-  bool StartEarly(Portal portal, bool is_last_statement);
-  // Starts `portal` with the execution of the oldest statement. Requires: !IsEmpty().
-  void AdoptExecution(Portal& portal);
-
- private:
-  // Every reply wakes every waiting execution of its transaction, so the cost is quadratic in this.
-  static constexpr size_t kMaxStatementCount = 64;
-
-  SessionState& session_;
-  std::vector<Portal> portals_;
-  size_t next_index_ = 0;
-};
+// Starts `portal`, whose predecessor has sent its requests, unless its plan does not allow that or
+// it fails. Returns whether another one may follow.
+bool StartEarly(SessionState& session, Portal& portal, bool is_last_statement);
 
 }  // namespace snapshard

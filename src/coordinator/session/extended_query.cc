@@ -47,14 +47,6 @@ bool IsSyncNext(const ClientConnection& connection) {
   return connection.GetInput().starts_with(pgwire::frontend::kSync);
 }
 
-// Removes the first message from `input` and returns its body, if it is complete and of `type`.
-std::optional<std::string_view> ConsumeMessage(char type, std::string_view& input) {
-  const auto message = pgwire::PeekMessage(input, pgwire::kMaxMessageSize);
-  if (!message.IsOk() || !*message || (*message)->type != type) return std::nullopt;
-  input.remove_prefix((*message)->GetFramedSize());
-  return (*message)->body;
-}
-
 void WriteResultDescription(const ResultDescription* result,
                             std::span<const pgwire::Format> formats, std::string& output) {
   if (result == nullptr) return pgwire::WriteEmptyMessage(output, backend::kNoData);
@@ -63,61 +55,72 @@ void WriteResultDescription(const ResultDescription* result,
 
 }  // namespace
 
-Task<Status> Session::HandleParse(std::string_view body) {
+Task<Status> Session::HandleParse(ClientMessage& message) {
   BeginStatement();
-  pgwire::ParseMessage message;
-  CO_RETURN_IF_ERROR(pgwire::DecodeParse(body, message));
+  const std::string_view name = message.parse.statement_name;
   // A failed Parse must not leave the previous unnamed statement to a later Bind.
-  if (message.statement_name.empty()) state_.prepared_statements.Remove("");
-  CO_ASSIGN_OR_RETURN(const auto parsed, co_await ParseText(message.text));
-  CO_ASSIGN_OR_RETURN(auto prepared,
-                      co_await PrepareParsedText(*parsed, message.parameter_type_oids));
-  CO_RETURN_IF_ERROR(state_.prepared_statements.Add(message.statement_name, std::move(prepared)));
+  if (name.empty()) state_.prepared_statements.Remove("");
+  if (message.parsed_text == nullptr) {
+    CO_ASSIGN_OR_RETURN(message.parsed_text, co_await ParseText(message.parse.text));
+  }
+  state_.SetStatementText(message.parsed_text->text);
+  if (message.prepared == nullptr) CO_RETURN_IF_ERROR(co_await PrepareParsedText(message));
+  CO_RETURN_IF_ERROR(state_.prepared_statements.Add(name, std::move(message.prepared)));
   pgwire::WriteEmptyMessage(GetOutput(), backend::kParseComplete);
   co_return Status();
 }
 
-Task<Result<std::shared_ptr<PreparedStatement>>> Session::PrepareParsedText(
-    const ParsedText& parsed, std::span<const uint32_t> type_oids) {
-  if (parsed.statements.size() > 1) {
+Task<Status> Session::PrepareParsedText(ClientMessage& message) {
+  const auto& statements = message.parsed_text->statements;
+  if (statements.size() > 1) {
     co_return MakeError(sql_state::kSyntaxError,
                         "cannot insert multiple commands into a prepared statement");
   }
-  CO_ASSIGN_OR_RETURN(std::vector<sql::Type> types, ResolveParameterTypes(type_oids));
-  if (parsed.statements.empty()) {
-    co_return std::make_shared<PreparedStatement>(
-        PreparedStatement{.parameter_types = std::move(types)});
+  CO_ASSIGN_OR_RETURN(std::vector<sql::Type> types,
+                      ResolveParameterTypes(message.parse.parameter_type_oids));
+  if (statements.empty()) {
+    message.prepared =
+        std::make_shared<PreparedStatement>(PreparedStatement{.parameter_types = std::move(types)});
+  } else {
+    CO_ASSIGN_OR_RETURN(message.prepared,
+                        co_await PrepareStatement(state_, statements[0], std::move(types),
+                                                  /*allows_parameters=*/true));
   }
-  co_return co_await PrepareStatement(state_, parsed.statements[0], std::move(types),
-                                      /*allows_parameters=*/true);
+  co_return Status();
 }
 
-Result<std::shared_ptr<Portal>> Session::HandleBind(std::string_view body) {
-  BeginStatement();
-  pgwire::BindMessage& message = state_.host.GetBindMessageBuffer();
-  RETURN_IF_ERROR(pgwire::DecodeBind(body, message));
+Status Session::CreatePortal(ClientMessage& message, std::shared_ptr<PreparedStatement> prepared) {
   auto portal = std::make_shared<Portal>();
-  ASSIGN_OR_RETURN(portal->prepared, state_.prepared_statements.Get(message.statement_name));
-  const ParsedStatement* statement = portal->prepared->statement.get();
+  portal->prepared = std::move(prepared);
+  RETURN_IF_ERROR(ParseParameters(message.bind, state_.GetSettings(), *portal));
+  portal->result = DescribeResult(state_, *portal->prepared);
+  portal->bind_message_size = message.body.size();
+  portal->result_formats = message.bind.result_formats;
+  if (portal->result != nullptr && portal->result_formats.size() > 1 &&
+      portal->result_formats.size() != portal->result->types.size()) {
+    return MakeError(sql_state::kProtocolViolation,
+                     "bind message has {} result formats but query has {} columns",
+                     portal->result_formats.size(), portal->result->types.size());
+  }
+  message.portal = std::move(portal);
+  return {};
+}
+
+Result<std::shared_ptr<Portal>> Session::HandleBind(ClientMessage& message) {
+  BeginStatement();
+  ASSIGN_OR_RETURN(auto prepared, state_.prepared_statements.Get(message.bind.statement_name));
+  const ParsedStatement* statement = prepared->statement.get();
   if (statement != nullptr) {
     state_.SetStatementText(statement->GetText());
     RETURN_IF_ERROR(CheckTransactionIsUsable(state_, *statement));
   }
-  RETURN_IF_ERROR(ParseParameters(message, state_.GetSettings(), *portal));
-  portal->result = DescribeResult(state_, *portal->prepared);
-  portal->bind_message_size = body.size();
-  portal->result_formats = message.result_formats;
-  if (portal->result != nullptr && message.result_formats.size() > 1 &&
-      message.result_formats.size() != portal->result->types.size()) {
-    return MakeError(sql_state::kProtocolViolation,
-                     "bind message has {} result formats but query has {} columns",
-                     message.result_formats.size(), portal->result->types.size());
-  }
+  if (message.portal == nullptr) RETURN_IF_ERROR(CreatePortal(message, std::move(prepared)));
+  std::shared_ptr<Portal> portal = std::move(message.portal);
   // A named portal can stay open beside other statements, and must not see their writes.
-  const bool starts_now = !message.portal_name.empty() && statement != nullptr &&
+  const bool starts_now = !message.bind.portal_name.empty() && statement != nullptr &&
                           statement->GetNode().GetIf<sql::ast::Query>() != nullptr &&
                           !portal->prepared->plan->acquires_locks;
-  RETURN_IF_ERROR(state_.portals.Add(message.portal_name, portal));
+  RETURN_IF_ERROR(state_.portals.Add(message.bind.portal_name, portal));
   if (starts_now) return portal;
   pgwire::WriteEmptyMessage(GetOutput(), backend::kBindComplete);
   return nullptr;
@@ -145,9 +148,8 @@ Status Session::HandleDescribe(std::string_view body) {
   return {};
 }
 
-Task<Status> Session::HandleExecute(std::string_view body) {
+Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
   BeginStatement();
-  CO_ASSIGN_OR_RETURN(const pgwire::ExecuteMessage message, pgwire::DecodeExecute(body));
   CO_ASSIGN_OR_RETURN(const auto portal, state_.portals.Get(message.portal_name, "portal"));
   const PreparedStatement& prepared = *portal->prepared;
   if (prepared.statement == nullptr) {
@@ -158,16 +160,17 @@ Task<Status> Session::HandleExecute(std::string_view body) {
   CO_RETURN_IF_ERROR(CheckTransactionIsUsable(state_, *prepared.statement));
   if (portal->is_held) state_.connection.RemoveCheckpoint();
 
-  if (!early_statements_.IsEmpty()) {
-    early_statements_.AdoptExecution(*portal);
+  if (portal->IsStartedEarly()) {
+    portal->is_started = true;
   } else if (!portal->is_started) {
     // A row limit can leave a read unfinished, but not a write.
     const bool runs_to_end = message.row_limit == 0 || portal->result == nullptr ||
                              (prepared.plan != nullptr && prepared.plan->acquires_locks);
-    const bool is_last = runs_to_end && CanMarkLastStatement() && Lookahead(state_).IsCommitNext();
+    const bool is_last =
+        runs_to_end && CanMarkLastStatement() && Lookahead(state_, messages_).IsCommitNext();
     CO_RETURN_IF_ERROR(co_await StartPortal(
         state_, *portal, {is_last, executed_statement_count_ > 0, IsSyncNext(state_.connection)}));
-    if (!is_last && !IsSyncNext(state_.connection) && early_statements_.SendRequests(*portal))
+    if (!is_last && !IsSyncNext(state_.connection) && SendRequestsAtOnce(state_, *portal))
       StartExecutesEarly();
   } else if (portal->result == nullptr) {
     co_return MakeError(sql_state::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)",
@@ -193,45 +196,47 @@ Task<Status> Session::HandleExecute(std::string_view body) {
 }
 
 void Session::StartExecutesEarly() {
-  std::string_view input = state_.connection.GetInput();
   std::shared_ptr<PreparedStatement> unnamed_statement;
-  while (std::optional<Portal> portal = ReadNextPortal(input, unnamed_statement)) {
+  for (size_t count = 0, index = 0; count < kMaxEarlyStatementCount; ++count) {
+    Portal* portal = CreateNextPortal(index, unnamed_statement);
+    if (portal == nullptr) return;
     const bool is_last =
-        CanMarkLastStatement() && Lookahead(state_, input, unnamed_statement.get()).IsCommitNext();
-    if (!early_statements_.StartEarly(*std::move(portal), is_last)) return;
+        CanMarkLastStatement() &&
+        Lookahead(state_, messages_, index, unnamed_statement.get()).IsCommitNext();
+    if (!StartEarly(state_, *portal, is_last)) return;
   }
 }
 
-std::optional<Portal> Session::ReadNextPortal(
-    std::string_view& input, std::shared_ptr<PreparedStatement>& unnamed_statement) {
+Portal* Session::CreateNextPortal(size_t& index,
+                                  std::shared_ptr<PreparedStatement>& unnamed_statement) {
   namespace frontend = pgwire::frontend;
-  if (const auto body = ConsumeMessage(frontend::kParse, input)) {
-    pgwire::ParseMessage message;
-    if (!pgwire::DecodeParse(*body, message).IsOk() || !message.statement_name.empty() ||
-        message.text.size() > StatementCache::kMaxTextSize)
-      return std::nullopt;
-    const auto parsed = state_.host.GetStatementCache().Parse(message.text);
-    if (!parsed.IsOk()) return std::nullopt;
+  const auto match_message = [&](char type) -> ClientMessage* {
+    ClientMessage* message = messages_.PeekMessage(index);
+    if (message == nullptr || message->type != type || !message->status.IsOk()) return nullptr;
+    ++index;
+    return message;
+  };
+  if (ClientMessage* parse = match_message(frontend::kParse)) {
     // The snapshot has been taken, so preparing a small statement does not wait.
-    auto prepared = RunSynchronously(PrepareParsedText(**parsed, message.parameter_type_oids));
-    if (!prepared.IsOk()) return std::nullopt;
-    unnamed_statement = *std::move(prepared);
+    if (!parse->parse.statement_name.empty() || !ParseAhead(state_, *parse).IsOk() ||
+        parse->parsed_text == nullptr || !RunSynchronously(PrepareParsedText(*parse)).IsOk()) {
+      return nullptr;
+    }
+    unnamed_statement = parse->prepared;
   }
-  const auto bind_body = ConsumeMessage(frontend::kBind, input);
-  ConsumeMessage(frontend::kDescribe, input);
-  const auto execute_body = ConsumeMessage(frontend::kExecute, input);
-  pgwire::BindMessage& bind = state_.host.GetBindMessageBuffer();
-  if (!bind_body || !execute_body || !execute_body->starts_with('\0') ||
-      !pgwire::DecodeBind(*bind_body, bind).IsOk() || !bind.portal_name.empty()) {
-    return std::nullopt;
+  ClientMessage* bind = match_message(frontend::kBind);
+  match_message(frontend::kDescribe);
+  const ClientMessage* execute = match_message(frontend::kExecute);
+  if (bind == nullptr || execute == nullptr || !bind->bind.portal_name.empty() ||
+      !execute->execute.portal_name.empty()) {
+    return nullptr;
   }
-  const auto* prepared = bind.statement_name.empty() && unnamed_statement != nullptr
+  const auto* prepared = bind->bind.statement_name.empty() && unnamed_statement != nullptr
                              ? &unnamed_statement
-                             : state_.prepared_statements.Find(bind.statement_name);
-  if (prepared == nullptr || (*prepared)->statement == nullptr) return std::nullopt;
-  Portal portal{.prepared = *prepared};
-  if (!ParseParameters(bind, state_.GetSettings(), portal).IsOk()) return std::nullopt;
-  return portal;
+                             : state_.prepared_statements.Find(bind->bind.statement_name);
+  if (prepared == nullptr || (*prepared)->plan == nullptr || !CreatePortal(*bind, *prepared).IsOk())
+    return nullptr;
+  return bind->portal.get();
 }
 
 Status Session::HandleClose(std::string_view body) {

@@ -2,6 +2,13 @@
 
 namespace snapshard {
 
+Status ParseAhead(SessionState& session, ClientMessage& message) {
+  if (message.parsed_text != nullptr || message.parse.text.size() > StatementCache::kMaxTextSize)
+    return {};
+  ASSIGN_OR_RETURN(message.parsed_text, session.host.GetStatementCache().Parse(message.parse.text));
+  return {};
+}
+
 bool Lookahead::IsCommitNext() {
   const Step step = ReadStep();
   return step == Step::kCommit || (step == Step::kEndOfBatch && !session_.block.IsInBlock());
@@ -35,33 +42,27 @@ Lookahead::Step Lookahead::ReadStep() {
     return step;
   }
   while (true) {
-    const auto message = pgwire::PeekMessage(input_, pgwire::kMaxMessageSize);
-    if (!message.IsOk() || !*message) return Step::kUnknown;
-    if ((*message)->type == pgwire::frontend::kSync) return Step::kEndOfBatch;
-    input_.remove_prefix((*message)->GetFramedSize());
-    const Result<std::optional<Step>> step = InterpretMessage(**message);
+    ClientMessage* message = messages_->PeekMessage(message_index_++);
+    if (message == nullptr || !message->status.IsOk()) return Step::kUnknown;
+    if (message->type == pgwire::frontend::kSync) return Step::kEndOfBatch;
+    const Result<std::optional<Step>> step = InterpretMessage(*message);
     if (!step.IsOk()) return Step::kUnknown;
     if (*step) return **step;
   }
 }
 
-Result<std::optional<Lookahead::Step>> Lookahead::InterpretMessage(const pgwire::Message& message) {
-  pgwire::MessageReader reader(message.body);
-  const std::string_view name = reader.ReadString();
+Result<std::optional<Lookahead::Step>> Lookahead::InterpretMessage(ClientMessage& message) {
   switch (message.type) {
     case pgwire::frontend::kParse: {
-      const std::string_view text = reader.ReadString();
-      statement_steps_[name] = Step::kOtherStatement;
-      // Such a text would be parsed again when its message is handled.
-      if (text.size() > StatementCache::kMaxTextSize) return std::nullopt;
-      ASSIGN_OR_RETURN(const auto parsed, session_.host.GetStatementCache().Parse(text));
-      statement_steps_[name] =
-          ClassifyStatement(parsed->statements.empty() ? nullptr : parsed->statements[0].get());
+      RETURN_IF_ERROR(ParseAhead(session_, message));
+      const ParsedText* parsed = message.parsed_text.get();
+      statement_steps_[message.parse.statement_name] = ClassifyStatement(
+          parsed == nullptr || parsed->statements.empty() ? nullptr : parsed->statements[0].get());
       return std::nullopt;
     }
     case pgwire::frontend::kBind: {
-      const std::string_view statement_name = reader.ReadString();
-      bound_portal_name_ = name;
+      const std::string_view statement_name = message.bind.statement_name;
+      bound_portal_name_ = message.bind.portal_name;
       if (const auto entry = statement_steps_.find(statement_name);
           entry != statement_steps_.end()) {
         bound_portal_step_ = entry->second;
@@ -72,8 +73,9 @@ Result<std::optional<Lookahead::Step>> Lookahead::InterpretMessage(const pgwire:
       return std::nullopt;
     }
     case pgwire::frontend::kExecute:
-      return name == bound_portal_name_ ? bound_portal_step_.value_or(Step::kUnknown)
-                                        : Step::kUnknown;
+      return message.execute.portal_name == bound_portal_name_
+                 ? bound_portal_step_.value_or(Step::kUnknown)
+                 : Step::kUnknown;
     case pgwire::frontend::kDescribe:
     case pgwire::frontend::kClose:
       return std::nullopt;

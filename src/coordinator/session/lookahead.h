@@ -6,9 +6,13 @@
 #include <string_view>
 
 #include "common/hash_map.h"
+#include "coordinator/session/message_queue.h"
 #include "coordinator/session/session_state.h"
 
 namespace snapshard {
+
+// Sets `message.parsed_text` of a Parse, unless its text is too large for the loop's cache.
+Status ParseAhead(SessionState& session, ClientMessage& message);
 
 // Predicts, from input that has already arrived, how the current transaction goes on. It changes
 // nothing in the session.
@@ -16,13 +20,11 @@ class Lookahead {
  public:
   using Statements = std::span<const std::shared_ptr<ParsedStatement>>;
 
-  // Reads the extended-protocol messages after the current one.
-  explicit Lookahead(SessionState& session)
-      : session_(session), input_(session.connection.GetInput()) {}
-  // Reads the messages from `input` on. `unnamed_statement` is the one at that point, or null.
-  Lookahead(SessionState& session, std::string_view input,
-            const PreparedStatement* unnamed_statement)
-      : session_(session), input_(input) {
+  // Reads the unconsumed `messages` from `first_index` on. `unnamed_statement` is the one at that
+  // point, or null for the session's current one.
+  Lookahead(SessionState& session, MessageQueue& messages, size_t first_index = 0,
+            const PreparedStatement* unnamed_statement = nullptr)
+      : session_(session), messages_(&messages), message_index_(first_index) {
     if (unnamed_statement != nullptr)
       statement_steps_[""] = ClassifyStatement(unnamed_statement->statement.get());
   }
@@ -50,11 +52,12 @@ class Lookahead {
   static Step ClassifyStatement(const ParsedStatement* statement);
   Step ReadStep();
   // Returns nullopt for a message that executes nothing.
-  Result<std::optional<Step>> InterpretMessage(const pgwire::Message& message);
+  Result<std::optional<Step>> InterpretMessage(ClientMessage& message);
 
   SessionState& session_;
   std::optional<Statements> remaining_statements_;
-  std::string_view input_;
+  MessageQueue* messages_ = nullptr;
+  size_t message_index_ = 0;
   // What the messages read so far define.
   HashMap<std::string_view, Step, StringHash> statement_steps_;
   std::string_view bound_portal_name_;

@@ -20,6 +20,9 @@ struct Portal {
   // What follows `command_tag` in CommandComplete.
   enum class TagCount : uint8_t { kNone, kSentRows, kAffectedRows };
 
+  // Whether its execution began before its turn, which has not come yet.
+  bool IsStartedEarly() const { return !is_started && rows != nullptr; }
+
   std::shared_ptr<PreparedStatement> prepared;
   std::vector<sql::Value> parameters;
   size_t bind_message_size = 0;

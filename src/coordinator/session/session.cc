@@ -62,9 +62,10 @@ Task<Status> Session::ServeMessages() {
         GetOutput().empty() && !is_skipping_to_sync_) {
       co_return MakeShutdownError();
     }
-    CO_ASSIGN_OR_RETURN(const std::optional<pgwire::Message> message,
-                        pgwire::PeekMessage(connection.GetInput(), pgwire::kMaxMessageSize));
-    if (!message) {
+    message_position_ = connection.GetInputPosition();
+    const std::string_view input = connection.GetInput();
+    CO_ASSIGN_OR_RETURN(ClientMessage* const message, messages_.TakeMessage());
+    if (message == nullptr) {
       if (connection.ExtendInput()) continue;
       state_.EndStatement();
       state_.StartClientTimeout();
@@ -83,24 +84,27 @@ Task<Status> Session::ServeMessages() {
     } else if (message_count > kMaxUnpacedStepCount) {
       co_await state_.host.GetLoop().GetComputationScheduler().Yield();
     }
-    message_position_ = connection.GetInputPosition();
     if (!state_.block.HasSnapshot() && StartsStatement(message->type)) {
-      state_.block.SetFirstRequest(connection.GetInput());
+      state_.block.SetFirstRequest(input);
     }
-    connection.ConsumeInput(message->GetFramedSize());
     if (message->type == frontend::kTerminate) break;
     if (is_skipping_to_sync_ && message->type != frontend::kSync) continue;
 
+    if (!message->status.IsOk()) {
+      BeginStatement();
+      is_skipping_to_sync_ = !co_await RecoverFromError(message->status, nullptr);
+      continue;
+    }
     Status status;
     switch (message->type) {
       case frontend::kQuery:
         co_await HandleQuery(message->body);
         break;
       case frontend::kParse:
-        status = co_await HandleParse(message->body);
+        status = co_await HandleParse(*message);
         break;
       case frontend::kBind: {
-        const Result<std::shared_ptr<Portal>> portal = HandleBind(message->body);
+        const Result<std::shared_ptr<Portal>> portal = HandleBind(*message);
         status =
             portal.IsOk() && *portal ? co_await StartBoundPortal(**portal) : portal.GetStatus();
         break;
@@ -109,7 +113,7 @@ Task<Status> Session::ServeMessages() {
         status = HandleDescribe(message->body);
         break;
       case frontend::kExecute:
-        status = co_await HandleExecute(message->body);
+        status = co_await HandleExecute(message->execute);
         break;
       case frontend::kClose:
         status = HandleClose(message->body);
@@ -165,8 +169,8 @@ bool Session::ShouldRetry(const Status& error, const Lookahead::Statements* rema
   state_.connection.ExtendInput();
   if (!state_.connection.HasCheckpoint()) return false;
   if (!state_.block.IsCommitRequested()) {
-    Lookahead lookahead =
-        remaining_statements ? Lookahead(state_, *remaining_statements) : Lookahead(state_);
+    Lookahead lookahead = remaining_statements ? Lookahead(state_, *remaining_statements)
+                                               : Lookahead(state_, messages_);
     if (!lookahead.IsRestOfTransactionReceived()) return false;
   }
   const TimePoint now = state_.host.GetLoop().GetTime();
@@ -176,7 +180,7 @@ bool Session::ShouldRetry(const Status& error, const Lookahead::Statements* rema
 
 Task<bool> Session::RecoverFromError(Status error,
                                      const Lookahead::Statements* remaining_statements) {
-  early_statements_.Clear();
+  messages_.Clear();  // Ends the executions that were started early.
   if (state_.GetSequenceState().NeedsFinishStatement()) {
     co_await state_.GetSequenceState().FinishStatement();
   }

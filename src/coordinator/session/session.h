@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <list>
 #include <memory>
 #include <optional>
 
@@ -33,6 +34,9 @@ class Session {
     std::shared_ptr<const ParsedText> parsed;
     // If it is not empty, `parsed` has parameters in place of these, one element per statement.
     std::vector<ExtractedLiterals> literals;
+    // Of the statements that follow the current one, as far as they were prepared before their
+    // turn.
+    std::list<Portal> early_portals;
   };
 
   Task<> Run(Function<Status()> admit_session);
@@ -51,25 +55,27 @@ class Session {
   // Sets the statement and the parameters of `portal`.
   Task<Status> PrepareSimpleStatement(const SimpleQuery& query, size_t statement_index,
                                       Portal& portal);
-  Task<Status> RunSimpleStatement(const SimpleQuery& query, size_t statement_index);
+  Task<Status> RunSimpleStatement(SimpleQuery& query, size_t statement_index);
 
-  void StartSimpleStatementsEarly(const SimpleQuery& query, size_t first_index);
+  void StartSimpleStatementsEarly(SimpleQuery& query, size_t first_index);
   bool IsLastSimpleStatement(const SimpleQuery& query, size_t statement_index);
 
-  Task<Status> HandleParse(std::string_view body);
-  Task<Result<std::shared_ptr<PreparedStatement>>> PrepareParsedText(
-      const ParsedText& parsed, std::span<const uint32_t> type_oids);
+  Task<Status> HandleParse(ClientMessage& message);
+  // Sets `message.prepared` from `message.parsed_text`.
+  Task<Status> PrepareParsedText(ClientMessage& message);
+  // Sets `message.portal`.
+  Status CreatePortal(ClientMessage& message, std::shared_ptr<PreparedStatement> prepared);
   // Returns the portal if StartBoundPortal() has to finish the message, and otherwise null.
-  Result<std::shared_ptr<Portal>> HandleBind(std::string_view body);
+  Result<std::shared_ptr<Portal>> HandleBind(ClientMessage& message);
   Task<Status> StartBoundPortal(Portal& portal);
   Status HandleDescribe(std::string_view body);
-  Task<Status> HandleExecute(std::string_view body);
+  Task<Status> HandleExecute(pgwire::ExecuteMessage message);
   void StartExecutesEarly();
-  // Removes the messages of the next statement from `input`: an optional Parse of the unnamed
-  // statement, which replaces `unnamed_statement`, then Bind, Describe and Execute of the unnamed
-  // portal. Returns nullopt for anything else, and for a statement that fails.
-  std::optional<Portal> ReadNextPortal(std::string_view& input,
-                                       std::shared_ptr<PreparedStatement>& unnamed_statement);
+  // Returns the portal of the statement whose messages start at `index`, and advances `index` past
+  // them: an optional Parse of the unnamed statement, which replaces `unnamed_statement`, then
+  // Bind, Describe and Execute of the unnamed portal. Returns null for anything else, and after an
+  // error.
+  Portal* CreateNextPortal(size_t& index, std::shared_ptr<PreparedStatement>& unnamed_statement);
   Status HandleClose(std::string_view body);
   Task<> HandleSync();
 
@@ -79,7 +85,7 @@ class Session {
   std::string& GetOutput() { return state_.connection.GetOutput(); }
 
   SessionState state_;
-  EarlyStatements early_statements_{state_};
+  MessageQueue messages_{state_.connection};
   uint64_t message_position_ = 0;
   // The statements that the current transaction has executed.
   size_t executed_statement_count_ = 0;

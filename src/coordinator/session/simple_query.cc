@@ -27,7 +27,7 @@ bool ParseLiterals(const ExtractedLiterals& literals, const sql::SessionSettings
 
 Task<> Session::HandleQuery(std::string_view body) {
   size_t index = is_rewound_ ? checkpoint_statement_index_ : 0;
-  const Result<SimpleQuery> query = co_await ParseSimpleQuery(body);
+  Result<SimpleQuery> query = co_await ParseSimpleQuery(body);
   if (!query.IsOk()) {
     co_await RecoverFromError(query.GetStatus(), nullptr);
     co_return SendReadyForQuery();
@@ -44,6 +44,7 @@ Task<> Session::HandleQuery(std::string_view body) {
       co_await state_.host.GetLoop().GetComputationScheduler().Yield();
     Status status = co_await RunSimpleStatement(*query, index);
     if (status.IsOk()) continue;
+    query->early_portals.clear();
     const Lookahead::Statements remaining_statements = statements.subspan(index + 1);
     if (co_await RecoverFromError(std::move(status), &remaining_statements)) co_return;
     break;
@@ -94,36 +95,42 @@ bool Session::IsLastSimpleStatement(const SimpleQuery& query, size_t statement_i
          Lookahead(state_, statements.subspan(statement_index + 1)).IsCommitNext();
 }
 
-void Session::StartSimpleStatementsEarly(const SimpleQuery& query, size_t first_index) {
-  for (size_t index = first_index; index < query.parsed->statements.size(); ++index) {
+void Session::StartSimpleStatementsEarly(SimpleQuery& query, size_t first_index) {
+  const size_t end_index =
+      std::min(query.parsed->statements.size(), first_index + kMaxEarlyStatementCount);
+  for (size_t index = first_index; index < end_index; ++index) {
     Portal portal;
     // The snapshot has been taken, so preparing a small statement does not wait.
     if (IsLargeStatement(*query.parsed->statements[index]) ||
         !RunSynchronously(PrepareSimpleStatement(query, index, portal)).IsOk() ||
-        !early_statements_.StartEarly(std::move(portal), IsLastSimpleStatement(query, index))) {
+        !StartEarly(state_, query.early_portals.emplace_back(std::move(portal)),
+                    IsLastSimpleStatement(query, index))) {
       return;
     }
   }
 }
 
-Task<Status> Session::RunSimpleStatement(const SimpleQuery& query, size_t statement_index) {
+Task<Status> Session::RunSimpleStatement(SimpleQuery& query, size_t statement_index) {
   if (state_.connection.IsOutputFull()) CO_RETURN_IF_ERROR(co_await state_.DrainOutput());
   BeginStatement(statement_index);
   const Lookahead::Statements statements = query.parsed->statements;
   const std::shared_ptr<ParsedStatement>& statement = statements[statement_index];
   state_.portals.Close("");
   Portal portal;
-  CO_RETURN_IF_ERROR(co_await PrepareSimpleStatement(query, statement_index, portal));
+  if (query.early_portals.empty()) {
+    CO_RETURN_IF_ERROR(co_await PrepareSimpleStatement(query, statement_index, portal));
+  } else {
+    portal = std::move(query.early_portals.front());
+    query.early_portals.pop_front();
+  }
   portal.result = DescribeResult(state_, *portal.prepared);
-  if (early_statements_.IsEmpty()) {
+  if (!portal.IsStartedEarly()) {
     const bool has_other_statements = statements.size() > 1 || executed_statement_count_ > 0;
     CO_RETURN_IF_ERROR(co_await StartPortal(
         state_, portal, {IsLastSimpleStatement(query, statement_index), has_other_statements}));
-    if (statement_index + 1 < statements.size() && early_statements_.SendRequests(portal)) {
+    if (statement_index + 1 < statements.size() && SendRequestsAtOnce(state_, portal)) {
       StartSimpleStatementsEarly(query, statement_index + 1);
     }
-  } else {
-    early_statements_.AdoptExecution(portal);
   }
   if (portal.result != nullptr) {
     if (const auto* fetch = statement->GetNode().GetIf<sql::ast::Fetch>()) {
