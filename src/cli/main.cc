@@ -8,7 +8,7 @@
 #include "cli/node_process.h"
 #include "cluster/config.h"
 #include "cluster/process.h"
-#include "coordinator/session/snapshot_sharing.h"
+#include "coordinator/session/state/snapshot_sharing.h"
 
 namespace snapshard::cli {
 namespace {

@@ -1,1 +1,1 @@
-snapshard_add_library(session pgwire rpc sql_binder sql_ddl sql_dump sql_executor sql_planner sql_system_catalog)
+snapshard_add_library(session session_protocol)

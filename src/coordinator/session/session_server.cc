@@ -1,9 +1,9 @@
 #include "coordinator/session/session_server.h"
 
 #include "common/metrics.h"
-#include "coordinator/session/session.h"
-#include "coordinator/session/session_functions.h"
-#include "coordinator/session/system_views.h"
+#include "coordinator/session/protocol/session.h"
+#include "coordinator/session/views/session_functions.h"
+#include "coordinator/session/views/system_views.h"
 #include "sql/ddl/ddl.h"
 
 namespace snapshard {

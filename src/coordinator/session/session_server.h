@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/hash_map.h"
-#include "coordinator/session/session_host.h"
+#include "coordinator/session/host/session_host.h"
 #include "rpc/byte_stream.h"
 
 namespace snapshard {

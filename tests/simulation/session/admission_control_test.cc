@@ -1,4 +1,4 @@
-#include "coordinator/session/admission_control.h"
+#include "coordinator/session/host/admission_control.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "coordinator/session/serial_client_detector.h"
+#include "coordinator/session/host/serial_client_detector.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,1 @@
+snapshard_add_library(session_cache pgwire sql_binder sql_executor sql_planner)

@@ -1,0 +1,141 @@
+#include "coordinator/session/cache/sql_scanner.h"
+
+#include <algorithm>
+
+namespace snapshard {
+namespace {
+
+using Kind = SqlToken::Kind;
+
+bool IsDigit(char byte) { return byte >= '0' && byte <= '9'; }
+
+bool IsLetter(char byte) {
+  const int lower_case = byte | 0x20;
+  return (lower_case >= 'a' && lower_case <= 'z') || byte == '_' || (byte & 0x80) != 0;
+}
+
+}  // namespace
+
+std::optional<SqlToken> SqlScanner::ReadToken() {
+  while (offset_ < text_.size()) {
+    const size_t start = offset_;
+    if (const std::optional<Kind> kind = ScanToken())
+      return SqlToken{*kind, start, offset_ - start};
+  }
+  return std::nullopt;
+}
+
+std::optional<Kind> SqlScanner::ScanToken() {
+  const char byte = Peek();
+  if (IsLetter(byte)) return ScanWord();
+  if (IsDigit(byte) || (byte == '.' && IsDigit(Peek(1)))) return ScanNumber();
+  if (byte == '$') return ScanDollar();
+  if (byte == '\'') return SkipQuotedText(false) ? Kind::kString : Kind::kOtherLiteral;
+  if (byte == '"') {
+    SkipQuotedText(false);
+    return std::nullopt;
+  }
+  if (byte == '-' && Peek(1) == '-') {
+    offset_ = std::min(text_.find_first_of("\r\n", offset_), text_.size());
+    return Kind::kComment;
+  }
+  if (byte == '/' && Peek(1) == '*') {
+    SkipBlockComment();
+    return Kind::kComment;
+  }
+  ++offset_;
+  return byte == ';' ? std::optional(Kind::kSemicolon) : std::nullopt;
+}
+
+std::optional<Kind> SqlScanner::ScanWord() {
+  const int prefix = Peek() | 0x20;
+  if (prefix == 'u' && Peek(1) == '&' && Peek(2) == '\'') ++offset_;
+  if (Peek(1) == '\'') {
+    ++offset_;
+    SkipQuotedText(/*has_backslash_escapes=*/prefix == 'e');
+    // After an E string, a string on the next line continues it, with the same escapes.
+    while (prefix == 'e') {
+      const size_t next = text_.find_first_not_of(" \t\r\n\f", offset_);
+      if (next == std::string_view::npos || text_[next] != '\'') break;
+      offset_ = next;
+      SkipQuotedText(/*has_backslash_escapes=*/true);
+    }
+    return Kind::kOtherLiteral;
+  }
+  while (IsLetter(Peek()) || IsDigit(Peek()) || Peek() == '$') ++offset_;
+  return std::nullopt;
+}
+
+std::optional<Kind> SqlScanner::ScanDollar() {
+  const size_t start = offset_++;
+  if (IsDigit(Peek())) {
+    SkipDigits();
+    return Kind::kParameter;
+  }
+  while (IsLetter(Peek()) || IsDigit(Peek())) ++offset_;
+  if (Peek() != '$') return std::nullopt;
+  const std::string_view delimiter = text_.substr(start, ++offset_ - start);
+  const size_t end = text_.find(delimiter, offset_);
+  offset_ = end == std::string_view::npos ? text_.size() : end + delimiter.size();
+  return Kind::kOtherLiteral;
+}
+
+Kind SqlScanner::ScanNumber() {
+  SkipDigits();
+  const size_t integer_end = offset_;
+  if (Peek() == '.') {
+    ++offset_;
+    SkipDigits();
+  }
+  const size_t sign_size = Peek(1) == '+' || Peek(1) == '-' ? 1 : 0;
+  if ((Peek() | 0x20) == 'e' && IsDigit(Peek(1 + sign_size))) {
+    offset_ += 1 + sign_size;
+    SkipDigits();
+  }
+  return offset_ == integer_end ? Kind::kInteger : Kind::kDecimal;
+}
+
+void SqlScanner::SkipBlockComment() {
+  for (size_t depth = 0; offset_ < text_.size();) {
+    if (Peek() == '/' && Peek(1) == '*') {
+      offset_ += 2;
+      ++depth;
+    } else if (Peek() == '*' && Peek(1) == '/') {
+      offset_ += 2;
+      if (--depth == 0) return;
+    } else {
+      ++offset_;
+    }
+  }
+}
+
+bool SqlScanner::SkipQuotedText(bool has_backslash_escapes) {
+  for (const char quote = text_[offset_++]; offset_ < text_.size(); ++offset_) {
+    if ((Peek() == quote && Peek(1) == quote) || (has_backslash_escapes && Peek() == '\\')) {
+      ++offset_;
+    } else if (Peek() == quote) {
+      ++offset_;
+      return true;
+    }
+  }
+  offset_ = text_.size();
+  return false;
+}
+
+void SqlScanner::SkipDigits() {
+  while (IsDigit(Peek())) ++offset_;
+}
+
+std::string RedactLiterals(std::string_view text) {
+  std::string result;
+  size_t copied_size = 0;
+  SqlScanner scanner(text);
+  while (const std::optional<SqlToken> token = scanner.ReadToken()) {
+    if (token->kind == Kind::kParameter || token->kind == Kind::kSemicolon) continue;
+    result.append(text.substr(copied_size, token->offset - copied_size)).push_back('?');
+    copied_size = token->offset + token->size;
+  }
+  return result.append(text.substr(copied_size));
+}
+
+}  // namespace snapshard

@@ -1,0 +1,130 @@
+#include "coordinator/session/cache/statement_cache.h"
+
+#include <algorithm>
+
+#include "sql/parser/parser.h"
+#include "sql/planner/planner.h"
+
+namespace snapshard {
+namespace {
+
+constexpr size_t kMaxPlansPerStatement = 8;
+
+bool HasIndexWithExpression(const sql::PlanNode& node) {
+  const auto has_expression = [](const sql::IndexDefinition& index) {
+    return index.predicate != nullptr ||
+           std::ranges::any_of(index.keys, [](const auto& key) { return !key.GetColumn(); });
+  };
+  const auto* scan = std::get_if<sql::TableScan>(&node.operation);
+  return scan != nullptr ? std::ranges::any_of(scan->source.table->indexes, has_expression)
+                         : std::ranges::any_of(node.children, HasIndexWithExpression);
+}
+
+bool BenefitsFromLiterals(const sql::BoundStatement& statement) {
+  return HasIndexWithExpression(statement.root) ||
+         std::ranges::any_of(statement.common_tables, HasIndexWithExpression,
+                             &sql::CommonTable::plan);
+}
+
+}  // namespace
+
+std::shared_ptr<const ResultDescription> ResultDescription::Create(
+    std::span<const sql::ResultColumn> columns) {
+  auto description = std::make_shared<ResultDescription>();
+  for (const sql::ResultColumn& column : columns) {
+    description->types.push_back(column.type);
+    description->fields.push_back({.name = column.name,
+                                   .table_oid = column.table_id,
+                                   .column_number = column.column_number,
+                                   .type_oid = column.type.GetOid(),
+                                   .type_size = column.type.GetSize(),
+                                   .type_modifier = column.type.modifier});
+  }
+  return description;
+}
+
+bool ResultDescription::HasSameNamesAndTypes(const ResultDescription& other) const {
+  constexpr auto kName = &pgwire::FieldDescription::name;
+  return types == other.types && std::ranges::equal(fields, other.fields, {}, kName, kName);
+}
+
+const sql::ast::Query* ParsedStatement::FindQuery() const {
+  const sql::ast::Statement* node = node_.get();
+  if (const auto* explain = node->GetIf<sql::ast::Explain>()) node = explain->statement.get();
+  if (const auto* cursor = node->GetIf<sql::ast::DeclareCursor>()) node = cursor->statement.get();
+  return node->GetIf<sql::ast::Query>();
+}
+
+Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::GetPlan(
+    const PlanningInputs& inputs) {
+  for (auto plan = plans_.begin(); plan != plans_.end(); ++plan) {
+    if ((*plan)->IsValidFor(inputs.catalog, inputs.access) &&
+        std::ranges::equal((*plan)->declared_types, inputs.declared_types) &&
+        (inputs.allows_parameters || (*plan)->parameter_types.empty())) {
+      std::rotate(plans_.begin(), plan, plan + 1);
+      return plans_.front();
+    }
+  }
+  ASSIGN_OR_RETURN(auto plan, CreatePlan(inputs));
+  // The text is not cached, and a script need not keep the plans of the statements that have run.
+  if (text_->size() > StatementCache::kMaxTextSize) return plan;
+  std::erase_if(plans_, [](const auto& candidate) { return candidate->catalog.expired(); });
+  if (plans_.size() == kMaxPlansPerStatement) plans_.pop_back();
+  plans_.insert(plans_.begin(), plan);
+  return plan;
+}
+
+Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
+    const PlanningInputs& inputs) const {
+  const sql::BindContext context{.catalog = *inputs.catalog,
+                                 .access = inputs.access,
+                                 .parameter_types = inputs.declared_types,
+                                 .allows_parameters = inputs.allows_parameters};
+  const auto* copy = node_->GetIf<sql::ast::Copy>();
+  ASSIGN_OR_RETURN(sql::BindResult bound,
+                   copy ? sql::BindCopy(*copy, context) : sql::BindQuery(*FindQuery(), context));
+  auto planned = std::make_shared<PlannedStatement>(PlannedStatement{
+      .catalog = inputs.catalog,
+      .access = inputs.access,
+      .declared_types = {inputs.declared_types.begin(), inputs.declared_types.end()},
+      .parameter_types = bound.statement.parameter_types,
+      .result = bound.returns_rows || copy ? ResultDescription::Create(bound.columns) : nullptr,
+      .command = bound.command,
+      .benefits_from_literals = BenefitsFromLiterals(bound.statement)});
+  ASSIGN_OR_RETURN(planned->plan, sql::PlanStatement(std::move(bound.statement), *inputs.catalog));
+  planned->acquires_locks = sql::AcquiresLocks(*planned->plan);
+  planned->request_pattern = sql::GetRequestPattern(*planned->plan);
+  return planned;
+}
+
+Result<std::shared_ptr<const ParsedText>> ParsedText::Create(
+    std::shared_ptr<const std::string> text) {
+  ASSIGN_OR_RETURN(std::vector<sql::ast::StatementPointer> nodes, sql::ParseStatements(*text));
+  auto parsed = std::make_shared<ParsedText>(ParsedText{std::move(text)});
+  for (sql::ast::StatementPointer& node : nodes) {
+    parsed->statements.push_back(std::make_shared<ParsedStatement>(parsed->text, std::move(node)));
+  }
+  return parsed;
+}
+
+Result<std::shared_ptr<const ParsedText>> StatementCache::Parse(std::string_view text) {
+  if (const auto entry = entries_by_text_.find(text); entry != entries_by_text_.end()) {
+    entries_.splice(entries_.begin(), entries_, entry->second);
+    return entries_.front();
+  }
+  ASSIGN_OR_RETURN(auto parsed, ParsedText::Create(std::make_shared<const std::string>(text)));
+  if (text.size() > kMaxTextSize) return parsed;
+
+  entries_.push_front(parsed);
+  entries_by_text_.emplace(*parsed->text, entries_.begin());
+  total_text_size_ += text.size();
+  while (entries_.size() > kMaxEntryCount || total_text_size_ > kMaxTotalTextSize) {
+    const std::string& evicted_text = *entries_.back()->text;
+    total_text_size_ -= evicted_text.size();
+    entries_by_text_.erase(evicted_text);
+    entries_.pop_back();
+  }
+  return parsed;
+}
+
+}  // namespace snapshard

@@ -1,0 +1,292 @@
+#include "coordinator/session/copy/copy_statement.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "coordinator/session/copy/copy_options.h"
+#include "coordinator/session/copy/encoding_converter.h"
+#include "coordinator/session/query/query_execution.h"
+#include "coordinator/session/query/value_formats.h"
+#include "coordinator/session/query/wide_rows.h"
+#include "pgwire/copy_reader.h"
+#include "pgwire/copy_writer.h"
+#include "rpc/computation_scheduler.h"
+
+namespace snapshard {
+namespace {
+
+using pgwire::CopyFormat;
+
+pgwire::Format GetValueFormat(const CopyFormat& format) {
+  return format.kind == CopyFormat::Kind::kBinary ? pgwire::Format::kBinary : pgwire::Format::kText;
+}
+
+// Returns null if the data needs no conversion.
+Result<std::unique_ptr<EncodingConverter>> CreateConverter(const sql::ast::Copy& copy,
+                                                           const CopyFormat& format) {
+  const auto option = std::ranges::find(copy.options, "encoding", &sql::ast::Option::name);
+  if (option == copy.options.end()) return nullptr;
+  ASSIGN_OR_RETURN(auto converter, EncodingConverter::Create(option->value.value_or("")));
+  if (converter == nullptr || (copy.is_from && format.kind != CopyFormat::Kind::kBinary))
+    return converter;
+  return MakeError(sql_state::kFeatureNotSupported,
+                   "COPY TO and binary COPY support only the encoding UTF8");
+}
+
+// Turns the client's CopyData messages into rows.
+class CopyInput final : public sql::RowSource {
+ public:
+  CopyInput(SessionState& session, const CopyFormat& format, std::span<const sql::Type> types,
+            std::string_view table_name, EncodingConverter* converter)
+      : session_(session),
+        format_(format),
+        types_(types),
+        table_name_(table_name),
+        converter_(converter),
+        settings_(session.GetSettings()),
+        reader_(format) {}
+
+  Task<Status> ReadRows(sql::RowBatch& batch, size_t max_row_count) override {
+    max_batch_row_count_ = max_row_count;
+    batch_byte_count_ = 0;
+    while (true) {
+      CO_RETURN_IF_ERROR(ParseRows(batch));
+      if (IsFull(batch)) co_return Status();
+      is_at_end_ = has_all_data_;
+      if (is_at_end_) co_return Status();
+      // Most clients send one message per row, so only an incomplete one starts a coroutine.
+      CO_ASSIGN_OR_RETURN(const bool has_message, ConsumeMessage());
+      if (!has_message) CO_RETURN_IF_ERROR(co_await session_.WaitForInput());
+    }
+  }
+
+  bool IsAtEnd() const override { return is_at_end_; }
+
+  // Adds the line of the row with the 0-based `row_index` to the error, if it is still known.
+  Status AddRowContext(const Status& status, uint64_t row_index) const {
+    const auto later =
+        std::ranges::upper_bound(line_offsets_, row_index, {}, &LineOffset::first_row_index);
+    if (later == line_offsets_.begin()) return status;
+    return AddErrorContext(status, DescribeLine(row_index + std::prev(later)->offset));
+  }
+
+ private:
+  // From this row on, a row's line number is its index plus `offset`.
+  struct LineOffset {
+    uint64_t first_row_index = 0;
+    uint64_t offset = 0;
+  };
+
+  static constexpr size_t kMaxLineOffsetCount = size_t{1} << 16;
+  static constexpr size_t kMaxBatchByteCount = size_t{4} << 20;
+  static constexpr size_t kMaxShownValueSize = 100;
+
+  bool IsFull(const sql::RowBatch& batch) const {
+    return batch.GetRowCount() >= max_batch_row_count_ || batch_byte_count_ >= kMaxBatchByteCount;
+  }
+
+  Result<bool> ConsumeMessage() {
+    ASSIGN_OR_RETURN(const std::optional<pgwire::Message> message,
+                     pgwire::PeekMessage(session_.connection.GetInput(), pgwire::kMaxMessageSize));
+    if (!message) return false;
+    session_.connection.ConsumeInput(message->GetFramedSize());
+    if (message->type == pgwire::frontend::kCopyData && converter_ != nullptr) {
+      ASSIGN_OR_RETURN(const std::string text, converter_->ConvertToUtf8(message->body));
+      reader_.AppendData(text);
+    } else if (message->type == pgwire::frontend::kCopyData) {
+      reader_.AppendData(message->body);
+    } else if (message->type == pgwire::frontend::kCopyDone) {
+      reader_.EndData();
+      has_all_data_ = true;
+    } else if (message->type == pgwire::frontend::kCopyFail) {
+      ASSIGN_OR_RETURN(const std::string_view reason, pgwire::DecodeText(message->body));
+      return MakeError(sql_state::kQueryCanceled, "COPY from stdin failed: {}", reason);
+    } else if (message->type != pgwire::frontend::kFlush &&
+               message->type != pgwire::frontend::kSync) {
+      return MakeError(sql_state::kProtocolViolation,
+                       "unexpected message type {:#04x} during COPY from stdin",
+                       static_cast<uint8_t>(message->type));
+    }
+    return true;
+  }
+
+  Status ParseRows(sql::RowBatch& batch) {
+    while (!IsFull(batch)) {
+      const Result<bool> has_row = reader_.ReadRow();
+      if (!has_row.IsOk())
+        return AddErrorContext(has_row.GetStatus(), DescribeLine(reader_.GetLineNumber()));
+      if (!*has_row) break;
+      RecordLineNumber();
+      RETURN_IF_ERROR(ParseFields(batch.AddRow()));
+    }
+    return {};
+  }
+
+  void RecordLineNumber() {
+    const uint64_t offset = reader_.GetLineNumber() - row_count_;
+    if (line_offsets_.empty() || line_offsets_.back().offset != offset) {
+      if (line_offsets_.size() == kMaxLineOffsetCount) line_offsets_.pop_front();
+      line_offsets_.push_back({row_count_, offset});
+    }
+    ++row_count_;
+  }
+
+  Status ParseFields(std::span<sql::Value> row) {
+    for (size_t index = 0; index < row.size(); ++index) {
+      const pgwire::CopyReader::Field& field = reader_.GetFields()[index];
+      Result<sql::Value> value =
+          ParseFormattedValue(types_[index], field, GetValueFormat(format_), settings_);
+      if (!value.IsOk()) return AddErrorContext(value.GetStatus(), DescribeField(index, *field));
+      row[index] = *std::move(value);
+      batch_byte_count_ += sizeof(sql::Value) + (field ? field->size() : 0);
+    }
+    return {};
+  }
+
+  std::string DescribeLine(uint64_t line_number) const {
+    return fmt::format("COPY {}, line {}", table_name_, line_number);
+  }
+
+  std::string DescribeField(size_t index, std::string_view text) const {
+    std::string context = fmt::format("{}, column {}", DescribeLine(reader_.GetLineNumber()),
+                                      format_.columns[index].name);
+    if (format_.kind == CopyFormat::Kind::kBinary || !sql::ValidateUtf8(text).IsOk())
+      return context;
+    return fmt::format(R"({}: "{:.{}}{}")", context, text, kMaxShownValueSize,
+                       text.size() > kMaxShownValueSize ? "..." : "");
+  }
+
+  SessionState& session_;
+  const CopyFormat& format_;
+  std::span<const sql::Type> types_;
+  std::string_view table_name_;
+  EncodingConverter* converter_;  // May be null.
+  sql::SessionSettings settings_;
+  pgwire::CopyReader reader_;
+  std::deque<LineOffset> line_offsets_;
+  uint64_t row_count_ = 0;
+  size_t max_batch_row_count_ = 0;
+  size_t batch_byte_count_ = 0;
+  bool has_all_data_ = false;
+  bool is_at_end_ = false;
+};
+
+Task<Result<uint64_t>> RunCopyFrom(SessionState& session, PreparedStatement& prepared,
+                                   const CopyFormat& format, std::string_view table_name,
+                                   EncodingConverter* converter) {
+  CopyInput input(session, format, prepared.plan->result->types, table_name, converter);
+  CO_ASSIGN_OR_RETURN(const auto execution,
+                      StartExecution(session, prepared, {.row_source = &input}));
+  pgwire::WriteCopyResponse(session.connection.GetOutput(), pgwire::backend::kCopyInResponse,
+                            GetValueFormat(format), format.columns.size());
+  session.connection.Flush();
+  sql::RowBatch batch;
+  while (!execution->IsFinished()) {
+    const Status status = co_await execution->ReadBatch(batch);
+    if (status.IsOk()) continue;
+    const std::optional<uint64_t> row_index = execution->GetFailedRowIndex();
+    co_return row_index ? input.AddRowContext(status, *row_index) : status;
+  }
+  co_return execution->GetAffectedRowCount();
+}
+
+// Encodes rows as CopyData messages.
+class CopyOutput {
+ public:
+  CopyOutput(const CopyFormat& format, std::span<const sql::Type> types,
+             sql::SessionSettings settings)
+      : writer_(format),
+        value_format_(GetValueFormat(format)),
+        types_(types),
+        settings_(settings),
+        texts_(types.size()),
+        fields_(types.size()) {}
+
+  const pgwire::CopyWriter& GetWriter() const { return writer_; }
+
+  void WriteRow(sql::RowView row, std::string& output) {
+    for (size_t index = 0; index < row.size(); ++index) {
+      fields_[index].reset();
+      if (row[index].IsNull()) continue;
+      texts_[index].clear();
+      AppendFormattedValue(types_[index], row[index], value_format_, settings_, texts_[index]);
+      fields_[index] = texts_[index];
+    }
+    writer_.WriteRow(fields_, output);
+  }
+
+ private:
+  pgwire::CopyWriter writer_;
+  pgwire::Format value_format_;
+  std::span<const sql::Type> types_;
+  sql::SessionSettings settings_;
+  std::vector<std::string> texts_;
+  std::vector<pgwire::CopyWriter::Field> fields_;
+};
+
+Task<Status> PaceExport(SessionState& session, Duration work_duration) {
+  const Duration pause = session.host.GetAdmissionControl().ChargeBulkWork(work_duration);
+  EventLoop& loop = session.host.GetLoop();
+  co_return co_await session.interrupter.RunInterruptibly(
+      pause == Duration::zero() ? loop.GetComputationScheduler().Yield() : Sleep(loop, pause));
+}
+
+Task<Result<uint64_t>> RunCopyTo(SessionState& session, PreparedStatement& prepared,
+                                 const CopyFormat& format, std::optional<GroupId> only_group) {
+  CO_ASSIGN_OR_RETURN(const auto execution,
+                      StartExecution(session, prepared, {.only_group = only_group}));
+  CopyOutput encoder(format, prepared.plan->result->types, session.GetSettings());
+  std::string& output = session.connection.GetOutput();
+  pgwire::WriteCopyResponse(output, pgwire::backend::kCopyOutResponse, GetValueFormat(format),
+                            format.columns.size());
+  encoder.GetWriter().WriteHeader(output);
+  EventLoop& loop = session.host.GetLoop();
+  Duration work_duration{};
+  uint64_t row_count = 0;
+  for (sql::RowBatch batch; !execution->IsFinished(); row_count += batch.GetRowCount()) {
+    CO_RETURN_IF_ERROR(co_await execution->ReadBatch(batch));
+    for (size_t index = 0; index < batch.GetRowCount();) {
+      if (IsWideRow(batch.GetRow(index))) [[unlikely]] {
+        auto write = [format, result = prepared.plan->result, settings = session.GetSettings()](
+                         sql::RowView row, std::string& row_output) {
+          CopyOutput(format, result->types, settings).WriteRow(row, row_output);
+          return Status();
+        };
+        CO_RETURN_IF_ERROR(co_await WriteWideRow(session, batch.GetRow(index++), std::move(write)));
+      }
+      const TimePoint start_time = loop.GetTime();
+      while (index < batch.GetRowCount() && !session.connection.IsOutputFull() &&
+             !IsWideRow(batch.GetRow(index))) {
+        encoder.WriteRow(batch.GetRow(index++), output);
+      }
+      work_duration += loop.GetTime() - start_time;
+      if (!session.connection.IsOutputFull()) continue;
+      CO_RETURN_IF_ERROR(co_await session.DrainOutput());
+      CO_RETURN_IF_ERROR(co_await PaceExport(session, std::exchange(work_duration, {})));
+    }
+  }
+  encoder.GetWriter().WriteTrailer(output);
+  pgwire::WriteEmptyMessage(output, pgwire::backend::kCopyDone);
+  co_return row_count;
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> RunCopy(SessionState& session, std::shared_ptr<ParsedStatement> statement,
+                               const sql::ast::Copy& copy) {
+  PreparedStatement prepared{std::move(statement)};
+  CO_ASSIGN_OR_RETURN(prepared.plan,
+                      prepared.statement->GetPlan({.catalog = session.block.GetCatalog(),
+                                                   .access = session.GetAccessContext(),
+                                                   .allows_parameters = false}));
+  CO_ASSIGN_OR_RETURN(const CopyFormat format,
+                      ParseCopyOptions(copy, prepared.plan->result->fields));
+  CO_ASSIGN_OR_RETURN(const auto only_group,
+                      ParseShardOption(copy, session.block.GetTransaction().GetGroupCount()));
+  CO_ASSIGN_OR_RETURN(const auto converter, CreateConverter(copy, format));
+  if (copy.is_from)
+    co_return co_await RunCopyFrom(session, prepared, format, copy.table.name, converter.get());
+  co_return co_await RunCopyTo(session, prepared, format, only_group);
+}
+
+}  // namespace snapshard

@@ -1,0 +1,1 @@
+snapshard_add_library(session_host rpc session_cache session_variables)

@@ -1,0 +1,167 @@
+#include "coordinator/session/host/session_directory.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace snapshard {
+namespace {
+
+// Bounds what a flood of unauthenticated cancel requests can allocate.
+constexpr size_t kMaxExchangeCount = 512;
+
+}  // namespace
+
+void SessionServerGroup::SetDirectory(uint16_t loop_index, SessionDirectory* directory) {
+  const std::lock_guard lock(mutex_);
+  directories_.at(loop_index) = directory;
+}
+
+bool SessionServerGroup::PostToDirectory(uint16_t loop_index,
+                                         Function<void(SessionDirectory&)> callback) {
+  const std::lock_guard lock(mutex_);
+  if (directories_[loop_index] == nullptr) return false;
+  directories_[loop_index]->GetLoop().Post(
+      [this, loop_index, callback = std::move(callback)]() mutable {
+        // Only this loop's thread writes the element, so it can read it without the lock.
+        if (directories_[loop_index] != nullptr) callback(*directories_[loop_index]);
+      });
+  return true;
+}
+
+// A link that carries one request and its reply.
+class SessionDirectory::Exchange final : public LinkHandler {
+ public:
+  // `on_event` gets each message, or nullopt when the link closes. It may destroy the exchange.
+  using Callback = std::function<void(std::optional<std::string_view>)>;
+
+  explicit Exchange(Callback on_event) : on_event_(std::move(on_event)) {}
+
+  void HandleMessage(std::string_view message) override { Callback{on_event_}(message); }
+  void HandleClose(const Status& /*reason*/) override { Callback{on_event_}(std::nullopt); }
+
+  std::unique_ptr<Link> link;
+
+ private:
+  Callback on_event_;
+};
+
+SessionDirectory::SessionDirectory(NodeEnvironment& environment, SessionServerGroup& group,
+                                   const SessionServerOptions& options,
+                                   Function<SessionReply(const SessionRequest&)> handle_request)
+    : environment_(environment),
+      group_(group),
+      options_(options),
+      handle_request_(std::move(handle_request)) {
+  group_.SetDirectory(options_.loop_index, this);
+  environment_.network.Listen(Service::kCoordinator,
+                              [this](std::unique_ptr<Link> link) { AcceptLink(std::move(link)); });
+}
+
+SessionDirectory::~SessionDirectory() {
+  group_.SetDirectory(options_.loop_index, nullptr);
+  environment_.network.Listen(Service::kCoordinator, [](std::unique_ptr<Link>) {});
+}
+
+Task<Result<SessionReply>> SessionDirectory::SendRequest(SessionRequest request) {
+  struct Outcome {
+    explicit Outcome(EventLoop& loop) : has_reply(loop) {}
+    Condition has_reply;
+    std::optional<SessionReply> reply;
+  };
+  const auto outcome = std::make_shared<Outcome>(GetLoop());
+  const uint64_t call_id = StartCall([outcome](SessionReply reply) {
+    outcome->reply = std::move(reply);
+    outcome->has_reply.NotifyAll();
+  });
+  const uint16_t target_index = SessionAddress::FromProcessId(request.process_id).coordinator_index;
+  for (const uint16_t index : options_.get_coordinator_indexes()) {
+    if (request.kind != SessionRequest::Kind::kList && index != target_index) continue;
+    if (index == environment_.node_id.index) {
+      QueryLocalLoops(call_id, request);
+    } else {
+      QueryCoordinator(call_id, index, request);
+    }
+  }
+  AddReply(call_id, {});
+  while (!outcome->reply) co_await outcome->has_reply.Wait();
+  co_return *std::move(outcome->reply);
+}
+
+// The caller adds one empty reply after it has sent all requests.
+uint64_t SessionDirectory::StartCall(Function<void(SessionReply)> on_reply) {
+  calls_.emplace(next_id_, Call{.missing_reply_count = 1, .on_reply = std::move(on_reply)});
+  return next_id_++;
+}
+
+void SessionDirectory::QueryLocalLoops(uint64_t call_id, const SessionRequest& request) {
+  const auto answer = [call_id, request,
+                       origin_index = options_.loop_index](SessionDirectory& target) {
+    target.group_.PostToDirectory(origin_index, [call_id, reply = target.handle_request_(request)](
+                                                    SessionDirectory& origin) mutable {
+      origin.AddReply(call_id, std::move(reply));
+    });
+  };
+  const uint16_t target_index = SessionAddress::FromProcessId(request.process_id).loop_index;
+  for (uint16_t index = 0; index < group_.GetLoopCount(); ++index) {
+    if (request.kind != SessionRequest::Kind::kList && index != target_index) continue;
+    if (group_.PostToDirectory(index, answer)) ++calls_.at(call_id).missing_reply_count;
+  }
+}
+
+void SessionDirectory::QueryCoordinator(uint64_t call_id, uint16_t coordinator_index,
+                                        const SessionRequest& request) {
+  const SessionReply failure{.unreachable_coordinators = {coordinator_index}};
+  ++calls_.at(call_id).missing_reply_count;
+  if (exchanges_.size() >= kMaxExchangeCount) return AddReply(call_id, failure);
+
+  const uint64_t exchange_id = next_id_++;
+  auto exchange = std::make_unique<Exchange>([=, this](std::optional<std::string_view> message) {
+    Result<SessionReply> reply = Decode<SessionReply>(message.value_or(""));
+    exchanges_.erase(exchange_id);
+    AddReply(call_id, reply.IsOk() ? *std::move(reply) : failure);
+  });
+  exchange->link =
+      environment_.network.Connect({.role = NodeRole::kCoordinator, .index = coordinator_index},
+                                   Service::kCoordinator, *exchange);
+  exchange->link->Send(request);
+  exchanges_.emplace(exchange_id, std::move(exchange));
+}
+
+void SessionDirectory::AddReply(uint64_t call_id, SessionReply reply) {
+  Call& call = calls_.at(call_id);
+  call.reply.is_signaled |= reply.is_signaled;
+  call.reply.is_denied |= reply.is_denied;
+  if (reply.snapshot) call.reply.snapshot = std::move(reply.snapshot);
+  std::ranges::move(reply.sessions, std::back_inserter(call.reply.sessions));
+  std::ranges::copy(reply.unreachable_coordinators,
+                    std::back_inserter(call.reply.unreachable_coordinators));
+  if (--call.missing_reply_count > 0) return;
+  Call finished_call = std::move(calls_.extract(call_id).mapped());
+  finished_call.on_reply(std::move(finished_call.reply));
+}
+
+void SessionDirectory::AcceptLink(std::unique_ptr<Link> link) {
+  const uint64_t exchange_id = next_id_++;
+  auto exchange = std::make_unique<Exchange>([=, this](std::optional<std::string_view> message) {
+    const Result<SessionRequest> request = Decode<SessionRequest>(message.value_or(""));
+    if (request.IsOk()) {
+      ServeRequest(exchange_id, *request);
+    } else {
+      exchanges_.erase(exchange_id);
+    }
+  });
+  link->SetHandler(*exchange);
+  exchange->link = std::move(link);
+  exchanges_.emplace(exchange_id, std::move(exchange));
+}
+
+void SessionDirectory::ServeRequest(uint64_t exchange_id, const SessionRequest& request) {
+  const uint64_t call_id = StartCall([this, exchange_id](const SessionReply& reply) {
+    const auto exchange = exchanges_.find(exchange_id);
+    if (exchange != exchanges_.end()) exchange->second->link->Send(reply);
+  });
+  QueryLocalLoops(call_id, request);
+  AddReply(call_id, {});
+}
+
+}  // namespace snapshard

@@ -1,0 +1,149 @@
+#pragma once
+
+// Requests about sessions of any loop of any coordinator: cancel, terminate and list.
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/fields.h"
+#include "common/functional.h"
+#include "common/task.h"
+#include "coordinator/session/host/session_options.h"
+#include "rpc/node_environment.h"
+#include "txn/identifiers.h"
+
+namespace snapshard {
+
+class SessionDirectory;
+
+// A session's process ID says where the session is, so any coordinator can route a request to it.
+struct SessionAddress {
+  static SessionAddress FromProcessId(int32_t process_id) {
+    return {static_cast<uint16_t>(process_id >> 23), static_cast<uint16_t>(process_id >> 16 & 0x7f),
+            static_cast<uint16_t>(process_id)};
+  }
+  int32_t ToProcessId() const {
+    return coordinator_index << 23 | loop_index << 16 | session_number;
+  }
+
+  uint16_t coordinator_index = 0;
+  uint16_t loop_index = 0;
+  uint16_t session_number = 0;
+};
+
+// A row of pg_stat_activity. Times are timestamptz values.
+struct SessionActivity {
+  int32_t process_id = 0;
+  std::string database;
+  std::string user;
+  std::string application_name;
+  std::string client_address;
+  std::string state;  // Empty, as are the address and the times, if the requester may not see it.
+  std::string query;
+  std::optional<int64_t> session_start;
+  std::optional<int64_t> transaction_start;
+  std::optional<int64_t> query_start;
+  std::optional<int64_t> state_change;
+  std::optional<TransactionId> transaction_id;
+  std::optional<TransactionId> xmin;
+
+  SNAPSHARD_FIELDS(process_id, database, user, application_name, client_address, state, query,
+                   session_start, transaction_start, query_start, state_change, transaction_id,
+                   xmin)
+};
+
+struct SessionRequest {
+  enum class Kind : uint8_t { kCancelWithSecret, kCancel, kTerminate, kList, kGetSnapshot };
+
+  Kind kind = Kind::kList;
+  int32_t process_id = 0;  // Unless kList.
+  uint32_t secret = 0;
+  // The requester, who may signal and inspect only sessions of the same role unless a superuser.
+  std::optional<ObjectId> role_id;
+  bool is_superuser = false;
+
+  SNAPSHARD_FIELDS(kind, process_id, secret, role_id, is_superuser)
+};
+
+struct SessionSnapshot {
+  TransactionId transaction_id = kInvalidTransactionId;
+  SnapshotVersion catalog_version = 0;
+  std::string bytes;  // Encoded, because a Snapshot shares memory with its loop's mirror.
+
+  SNAPSHARD_FIELDS(transaction_id, catalog_version, bytes)
+};
+
+struct SessionReply {
+  bool is_signaled = false;
+  bool is_denied = false;
+  std::vector<SessionActivity> sessions;
+  std::vector<uint16_t> unreachable_coordinators;
+  std::optional<SessionSnapshot> snapshot;
+
+  SNAPSHARD_FIELDS(is_signaled, is_denied, sessions, unreachable_coordinators, snapshot)
+};
+
+// The session servers of one coordinator process, one per event loop. Thread-safe. It outlives
+// them.
+class SessionServerGroup {
+ public:
+  explicit SessionServerGroup(uint16_t loop_count) : directories_(loop_count) {}
+
+  uint16_t GetLoopCount() const { return directories_.size(); }
+  // `directory` is null once the loop's server is destroyed.
+  void SetDirectory(uint16_t loop_index, SessionDirectory* directory);
+  // Runs `callback` on the given loop if its server still exists then. Returns false if it has no
+  // server now.
+  bool PostToDirectory(uint16_t loop_index, Function<void(SessionDirectory&)> callback);
+
+ private:
+  std::mutex mutex_;
+  std::vector<SessionDirectory*> directories_;
+};
+
+// One per loop. A request to another coordinator uses a link of its own, since requests are rare.
+class SessionDirectory {
+ public:
+  // `handle_request` answers for the sessions of this loop.
+  SessionDirectory(NodeEnvironment& environment, SessionServerGroup& group,
+                   const SessionServerOptions& options,
+                   Function<SessionReply(const SessionRequest&)> handle_request);
+  ~SessionDirectory();
+
+  EventLoop& GetLoop() { return environment_.loop; }
+  // Returns the merged replies of the loops that `request` concerns. Destroying the task does not
+  // withdraw the request.
+  Task<Result<SessionReply>> SendRequest(SessionRequest request);
+
+ private:
+  class Exchange;
+  // A request that awaits replies.
+  struct Call {
+    SessionReply reply;
+    size_t missing_reply_count = 0;
+    Function<void(SessionReply)> on_reply;
+  };
+
+  uint64_t StartCall(Function<void(SessionReply)> on_reply);
+  void QueryLocalLoops(uint64_t call_id, const SessionRequest& request);
+  void QueryCoordinator(uint64_t call_id, uint16_t coordinator_index,
+                        const SessionRequest& request);
+  void AddReply(uint64_t call_id, SessionReply reply);
+  void AcceptLink(std::unique_ptr<Link> link);
+  void ServeRequest(uint64_t exchange_id, const SessionRequest& request);
+
+  NodeEnvironment& environment_;
+  SessionServerGroup& group_;
+  const SessionServerOptions& options_;
+  Function<SessionReply(const SessionRequest&)> handle_request_;
+  std::map<uint64_t, Call> calls_;
+  std::map<uint64_t, std::unique_ptr<Exchange>> exchanges_;
+  uint64_t next_id_ = 0;
+};
+
+}  // namespace snapshard

@@ -1,0 +1,65 @@
+#include "coordinator/session/host/session_host.h"
+
+#include "common/logging.h"
+#include "common/metrics.h"
+
+namespace snapshard {
+namespace {
+
+// Of a coordinator. At 2 ms per statement it allows 500,000 statements a second.
+constexpr size_t kMaxRunningStatementCount = 1024;
+constexpr size_t kMinRunningStatementsPerLoop = 128;
+// A turn admits about one transaction for each group. Fewer would leave the writes to the groups'
+// links unbatched, and more would lengthen the time for which locks are held.
+constexpr size_t kMinAdmissionsPerTurn = 16;
+constexpr size_t kMaxAdmissionsPerTurn = 64;
+
+Counter authentication_failure_counter("coordinator_authentication_failures_total",
+                                       "Logins with a wrong password or an unknown role.");
+
+// The salt is the same on all coordinators of a cluster, so a client can cache its derived keys.
+pgwire::ScramVerifier CreateSuperuserVerifier(const SessionServerOptions& options,
+                                              uint64_t cluster_id) {
+  return pgwire::ScramVerifier::Create(options.superuser_password,
+                                       fmt::format("{:016x}", cluster_id));
+}
+
+}  // namespace
+
+SessionHost::SessionHost(NodeEnvironment& environment, TransactionService& transaction_service,
+                         SessionServerGroup& group, SessionServerOptions options,
+                         Function<SessionReply(const SessionRequest&)> handle_request)
+    : environment_(environment),
+      transaction_service_(transaction_service),
+      options_(std::move(options)),
+      superuser_verifier_(CreateSuperuserVerifier(options_, environment.cluster_id)),
+      admission_control_(
+          environment.loop,
+          std::max(kMaxRunningStatementCount / group.GetLoopCount(), kMinRunningStatementsPerLoop),
+          std::clamp<size_t>(environment.group_count, kMinAdmissionsPerTurn,
+                             kMaxAdmissionsPerTurn)),
+      directory_(environment, group, options_, std::move(handle_request)) {
+  CHECK_LT(environment.node_id.index, SessionServerOptions::kMaxCoordinatorCount);
+  CHECK_LT(options_.loop_index, SessionServerOptions::kMaxLoopCount);
+}
+
+int64_t SessionHost::GetTimestamp() const {
+  const auto time = environment_.loop.GetWallTime().time_since_epoch();
+  return std::chrono::duration_cast<std::chrono::microseconds>(time).count() -
+         sql::kUnixToTimestampMicroseconds;
+}
+
+std::shared_ptr<const VariableValues> SessionHost::ShareInitialVariables(
+    std::shared_ptr<const VariableValues> values) {
+  if (values->texts != last_initial_variables_->texts) last_initial_variables_ = std::move(values);
+  return last_initial_variables_;
+}
+
+void SessionHost::LogFailedLogin(std::string_view user, std::string_view client_address) {
+  authentication_failure_counter.Increment();
+  if (GetLoop().GetTime() < next_login_log_time_) return;
+  next_login_log_time_ = GetLoop().GetTime() + std::chrono::seconds(1);
+  LogWarning("password authentication failed: user={:?} client={}", user, client_address);
+}
+
+}  // namespace snapshard

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "coordinator/session/cache/catalog_cache.h"
+#include "coordinator/session/cache/literal_extractor.h"
+#include "coordinator/session/cache/statement_cache.h"
+#include "coordinator/session/host/admission_control.h"
+#include "coordinator/session/host/background_thread.h"
+#include "coordinator/session/host/serial_client_detector.h"
+#include "coordinator/session/host/session_directory.h"
+#include "coordinator/session/variables/variables.h"
+#include "pgwire/scram.h"
+#include "txn/transaction.h"
+
+namespace snapshard {
+
+// What the sessions of one loop share.
+class SessionHost {
+ public:
+  SessionHost(NodeEnvironment& environment, TransactionService& transaction_service,
+              SessionServerGroup& group, SessionServerOptions options,
+              Function<SessionReply(const SessionRequest&)> handle_request);
+
+  EventLoop& GetLoop() { return environment_.loop; }
+  TransactionService& GetTransactionService() { return transaction_service_; }
+  const SessionServerOptions& GetOptions() const { return options_; }
+  const pgwire::ScramVerifier& GetSuperuserVerifier() const { return superuser_verifier_; }
+  StatementCache& GetStatementCache() { return statement_cache_; }
+  LiteralExtractor& GetLiteralExtractor() { return literal_extractor_; }
+  BackgroundThread& GetBackgroundThread() { return background_thread_; }
+  CatalogCache& GetCatalogCache() { return catalog_cache_; }
+  AdmissionControl& GetAdmissionControl() { return admission_control_; }
+  SerialClientDetector& GetSerialClientDetector() { return serial_client_detector_; }
+  SessionDirectory& GetDirectory() { return directory_; }
+  // Returns the previous session's object if its values are the same, as they are within a pool.
+  std::shared_ptr<const VariableValues> ShareInitialVariables(
+      std::shared_ptr<const VariableValues> values);
+  // The wall time as a timestamptz value.
+  int64_t GetTimestamp() const;
+
+  // Logs at most one failure a second, so that an attacker cannot flood the log.
+  void LogFailedLogin(std::string_view user, std::string_view client_address);
+
+  void StartDraining() { is_draining_ = true; }
+  bool IsDraining() const { return is_draining_; }
+
+ private:
+  NodeEnvironment& environment_;
+  TransactionService& transaction_service_;
+  const SessionServerOptions options_;
+  const pgwire::ScramVerifier superuser_verifier_;
+  StatementCache statement_cache_;
+  LiteralExtractor literal_extractor_;
+  BackgroundThread background_thread_{environment_.loop};
+  CatalogCache catalog_cache_;
+  std::shared_ptr<const VariableValues> last_initial_variables_ = VariableValues::GetDefaults();
+  AdmissionControl admission_control_;
+  SerialClientDetector serial_client_detector_{environment_.loop, options_.allows_busy_polling};
+  SessionDirectory directory_;
+  TimePoint next_login_log_time_;
+  bool is_draining_ = false;
+};
+
+}  // namespace snapshard

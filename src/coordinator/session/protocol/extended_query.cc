@@ -1,0 +1,263 @@
+// The members of Session that implement the extended query protocol.
+
+#include "coordinator/session/protocol/session.h"
+#include "coordinator/session/query/value_formats.h"
+
+namespace snapshard {
+namespace {
+
+namespace backend = pgwire::backend;
+
+Result<std::vector<sql::Type>> ResolveParameterTypes(std::span<const uint32_t> type_oids) {
+  std::vector<sql::Type> types;
+  for (const uint32_t oid : type_oids) {
+    const std::optional<sql::Type> type = oid == 0 ? sql::Type() : sql::Type::FromOid(oid);
+    if (!type) {
+      return MakeError(sql_state::kFeatureNotSupported,
+                       "the type with OID {} of parameter ${} is not supported", oid,
+                       types.size() + 1);
+    }
+    types.push_back(*type);
+  }
+  return types;
+}
+
+Status ParseParameters(const pgwire::BindMessage& message, const sql::SessionSettings& settings,
+                       Portal& portal) {
+  const std::vector<sql::Type>& types = portal.prepared->parameter_types;
+  if (message.parameters.size() != types.size()) {
+    return MakeError(
+        sql_state::kProtocolViolation,
+        R"(bind message supplies {} parameters, but prepared statement "{}" requires {})",
+        message.parameters.size(), message.statement_name, types.size());
+  }
+  portal.parameters.reserve(types.size());
+  for (size_t index = 0; index < types.size(); ++index) {
+    Result<sql::Value> value =
+        ParseFormattedValue(types[index].WithoutModifier(), message.parameters[index],
+                            pgwire::GetColumnFormat(message.parameter_formats, index), settings);
+    if (!value.IsOk())
+      return AddErrorContext(value.GetStatus(), fmt::format("parameter ${}", index + 1));
+    portal.parameters.push_back(*std::move(value));
+  }
+  return {};
+}
+
+bool IsSyncNext(const ClientConnection& connection) {
+  return connection.GetInput().starts_with(pgwire::frontend::kSync);
+}
+
+void WriteResultDescription(const ResultDescription* result,
+                            std::span<const pgwire::Format> formats, std::string& output) {
+  if (result == nullptr) return pgwire::WriteEmptyMessage(output, backend::kNoData);
+  pgwire::WriteRowDescription(output, result->fields, formats);
+}
+
+}  // namespace
+
+Task<Status> Session::HandleParse(ClientMessage& message) {
+  BeginStatement();
+  const std::string_view name = message.parse.statement_name;
+  // A failed Parse must not leave the previous unnamed statement to a later Bind.
+  if (name.empty()) state_.prepared_statements.Remove("");
+  if (message.parsed_text == nullptr) {
+    CO_ASSIGN_OR_RETURN(message.parsed_text, co_await ParseText(message.parse.text));
+  }
+  state_.SetStatementText(message.parsed_text->text);
+  if (message.prepared == nullptr) CO_RETURN_IF_ERROR(co_await PrepareParsedText(message));
+  CO_RETURN_IF_ERROR(state_.prepared_statements.Add(name, std::move(message.prepared)));
+  pgwire::WriteEmptyMessage(GetOutput(), backend::kParseComplete);
+  co_return Status();
+}
+
+Task<Status> Session::PrepareParsedText(ClientMessage& message) {
+  const auto& statements = message.parsed_text->statements;
+  if (statements.size() > 1) {
+    co_return MakeError(sql_state::kSyntaxError,
+                        "cannot insert multiple commands into a prepared statement");
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<sql::Type> types,
+                      ResolveParameterTypes(message.parse.parameter_type_oids));
+  if (statements.empty()) {
+    message.prepared =
+        std::make_shared<PreparedStatement>(PreparedStatement{.parameter_types = std::move(types)});
+  } else {
+    CO_ASSIGN_OR_RETURN(message.prepared,
+                        co_await PrepareStatement(state_, statements[0], std::move(types),
+                                                  /*allows_parameters=*/true));
+  }
+  co_return Status();
+}
+
+Status Session::CreatePortal(ClientMessage& message, std::shared_ptr<PreparedStatement> prepared) {
+  auto portal = std::make_shared<Portal>();
+  portal->prepared = std::move(prepared);
+  RETURN_IF_ERROR(ParseParameters(message.bind, state_.GetSettings(), *portal));
+  portal->result = DescribeResult(state_, *portal->prepared);
+  portal->bind_message_size = message.body.size();
+  portal->result_formats = message.bind.result_formats;
+  if (portal->result != nullptr && portal->result_formats.size() > 1 &&
+      portal->result_formats.size() != portal->result->types.size()) {
+    return MakeError(sql_state::kProtocolViolation,
+                     "bind message has {} result formats but query has {} columns",
+                     portal->result_formats.size(), portal->result->types.size());
+  }
+  message.portal = std::move(portal);
+  return {};
+}
+
+Result<std::shared_ptr<Portal>> Session::HandleBind(ClientMessage& message) {
+  BeginStatement();
+  ASSIGN_OR_RETURN(auto prepared, state_.prepared_statements.Get(message.bind.statement_name));
+  const ParsedStatement* statement = prepared->statement.get();
+  if (statement != nullptr) {
+    state_.SetStatementText(statement->GetText());
+    RETURN_IF_ERROR(CheckTransactionIsUsable(state_, *statement));
+  }
+  if (message.portal == nullptr) RETURN_IF_ERROR(CreatePortal(message, std::move(prepared)));
+  std::shared_ptr<Portal> portal = std::move(message.portal);
+  // A named portal can stay open beside other statements, and must not see their writes.
+  const bool starts_now = !message.bind.portal_name.empty() && statement != nullptr &&
+                          statement->GetNode().GetIf<sql::ast::Query>() != nullptr &&
+                          !portal->prepared->plan->acquires_locks;
+  RETURN_IF_ERROR(state_.portals.Add(message.bind.portal_name, portal));
+  if (starts_now) return portal;
+  pgwire::WriteEmptyMessage(GetOutput(), backend::kBindComplete);
+  return nullptr;
+}
+
+Task<Status> Session::StartBoundPortal(Portal& portal) {
+  CO_RETURN_IF_ERROR(co_await StartPortal(state_, portal, {}));
+  pgwire::WriteEmptyMessage(GetOutput(), backend::kBindComplete);
+  co_return Status();
+}
+
+Status Session::HandleDescribe(std::string_view body) {
+  BeginStatement();
+  ASSIGN_OR_RETURN(const pgwire::TargetMessage message, pgwire::DecodeTarget(body));
+  if (message.is_portal) {
+    ASSIGN_OR_RETURN(const auto portal, state_.portals.Get(message.name, "portal"));
+    WriteResultDescription(portal->result.get(), portal->result_formats, GetOutput());
+    return {};
+  }
+  ASSIGN_OR_RETURN(const auto prepared, state_.prepared_statements.Get(message.name));
+  std::vector<uint32_t> type_oids;
+  for (const sql::Type& type : prepared->parameter_types) type_oids.push_back(type.GetOid());
+  pgwire::WriteParameterDescription(GetOutput(), type_oids);
+  WriteResultDescription(DescribeResult(state_, *prepared).get(), {}, GetOutput());
+  return {};
+}
+
+Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
+  BeginStatement();
+  CO_ASSIGN_OR_RETURN(const auto portal, state_.portals.Get(message.portal_name, "portal"));
+  const PreparedStatement& prepared = *portal->prepared;
+  if (prepared.statement == nullptr) {
+    pgwire::WriteEmptyMessage(GetOutput(), backend::kEmptyQueryResponse);
+    co_return Status();
+  }
+  state_.SetStatementText(prepared.statement->GetText());
+  CO_RETURN_IF_ERROR(CheckTransactionIsUsable(state_, *prepared.statement));
+  if (portal->is_held) state_.connection.RemoveCheckpoint();
+
+  if (portal->IsStartedEarly()) {
+    portal->is_started = true;
+  } else if (!portal->is_started) {
+    // A row limit can leave a read unfinished, but not a write.
+    const bool runs_to_end = message.row_limit == 0 || portal->result == nullptr ||
+                             (prepared.plan != nullptr && prepared.plan->acquires_locks);
+    const bool is_last =
+        runs_to_end && CanMarkLastStatement() && Lookahead(state_, messages_).IsCommitNext();
+    CO_RETURN_IF_ERROR(co_await StartPortal(
+        state_, *portal, {is_last, executed_statement_count_ > 0, IsSyncNext(state_.connection)}));
+    if (!is_last && !IsSyncNext(state_.connection) && SendRequestsAtOnce(state_, *portal))
+      StartExecutesEarly();
+  } else if (portal->result == nullptr) {
+    co_return MakeError(sql_state::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)",
+                        message.portal_name);
+  }
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<Completion> completion,
+      co_await RunPortal(state_, *portal,
+                         message.row_limit == 0 ? Portal::kNoLimit : message.row_limit));
+  if (!completion) {
+    pgwire::WriteEmptyMessage(GetOutput(), backend::kPortalSuspended);
+    ++executed_statement_count_;
+    state_.EndStatement();
+    co_return Status();
+  }
+  // If Sync is next, a failed commit replaces the completion instead of following it.
+  if (state_.block.GetState() == TransactionBlock::State::kImplicit &&
+      IsSyncNext(state_.connection)) {
+    CO_RETURN_IF_ERROR(co_await state_.block.Commit());
+  }
+  SendCompletion(*completion);
+  co_return Status();
+}
+
+void Session::StartExecutesEarly() {
+  std::shared_ptr<PreparedStatement> unnamed_statement;
+  for (size_t count = 0, index = 0; count < kMaxEarlyStatementCount; ++count) {
+    Portal* portal = CreateNextPortal(index, unnamed_statement);
+    if (portal == nullptr) return;
+    const bool is_last =
+        CanMarkLastStatement() &&
+        Lookahead(state_, messages_, index, unnamed_statement.get()).IsCommitNext();
+    if (!StartEarly(state_, *portal, is_last)) return;
+  }
+}
+
+Portal* Session::CreateNextPortal(size_t& index,
+                                  std::shared_ptr<PreparedStatement>& unnamed_statement) {
+  namespace frontend = pgwire::frontend;
+  const auto match_message = [&](char type) -> ClientMessage* {
+    ClientMessage* message = messages_.PeekMessage(index);
+    if (message == nullptr || message->type != type || !message->status.IsOk()) return nullptr;
+    ++index;
+    return message;
+  };
+  if (ClientMessage* parse = match_message(frontend::kParse)) {
+    // The snapshot has been taken, so preparing a small statement does not wait.
+    if (!parse->parse.statement_name.empty() || !ParseAhead(state_, *parse).IsOk() ||
+        parse->parsed_text == nullptr || !RunSynchronously(PrepareParsedText(*parse)).IsOk()) {
+      return nullptr;
+    }
+    unnamed_statement = parse->prepared;
+  }
+  ClientMessage* bind = match_message(frontend::kBind);
+  match_message(frontend::kDescribe);
+  const ClientMessage* execute = match_message(frontend::kExecute);
+  if (bind == nullptr || execute == nullptr || !bind->bind.portal_name.empty() ||
+      !execute->execute.portal_name.empty()) {
+    return nullptr;
+  }
+  const auto* prepared = bind->bind.statement_name.empty() && unnamed_statement != nullptr
+                             ? &unnamed_statement
+                             : state_.prepared_statements.Find(bind->bind.statement_name);
+  if (prepared == nullptr || (*prepared)->plan == nullptr || !CreatePortal(*bind, *prepared).IsOk())
+    return nullptr;
+  return bind->portal.get();
+}
+
+Status Session::HandleClose(std::string_view body) {
+  BeginStatement();
+  ASSIGN_OR_RETURN(const pgwire::TargetMessage message, pgwire::DecodeTarget(body));
+  if (!message.is_portal) {
+    state_.prepared_statements.Remove(message.name);
+  } else {
+    // A retry could not open a held cursor again.
+    const auto portal = state_.portals.Get(message.name, "portal");
+    if (portal.IsOk() && (*portal)->is_held) state_.connection.RemoveCheckpoint();
+    state_.portals.Close(message.name);
+  }
+  pgwire::WriteEmptyMessage(GetOutput(), backend::kCloseComplete);
+  return {};
+}
+
+Task<> Session::HandleSync() {
+  state_.BeginStatement();
+  Status status = co_await state_.block.Commit();
+  if (status.IsOk() || !co_await RecoverFromError(std::move(status), nullptr)) SendReadyForQuery();
+}
+
+}  // namespace snapshard

@@ -1,0 +1,259 @@
+#include "coordinator/session/protocol/session.h"
+
+#include "coordinator/session/protocol/startup.h"
+#include "coordinator/session/views/system_views.h"
+#include "rpc/computation_scheduler.h"
+
+namespace snapshard {
+namespace {
+
+namespace frontend = pgwire::frontend;
+using BlockState = TransactionBlock::State;
+
+// Longer than any failover.
+constexpr Duration kMaxRetryDuration = std::chrono::seconds(20);
+
+bool StartsStatement(char message_type) {
+  return message_type == frontend::kQuery || message_type == frontend::kParse ||
+         message_type == frontend::kBind;
+}
+
+Error MakeShutdownError() {
+  return MakeError(sql_state::kAdminShutdown,
+                   "terminating connection because the coordinator is shutting down");
+}
+
+}  // namespace
+
+Session::Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
+                 Function<void()> on_close)
+    : state_(host, process_id, std::move(stream), ReadSystemView, std::move(on_close)) {}
+
+void Session::Start(Function<Status()> admit_session) {
+  task_ = Run(std::move(admit_session));
+  task_.Start();
+}
+
+void Session::EndIfIdle() {
+  if (!state_.identity.is_authenticated ||
+      (is_waiting_for_message_ && state_.block.GetState() == BlockState::kIdle)) {
+    state_.Terminate(MakeShutdownError());
+  }
+}
+
+Task<> Session::Run(Function<Status()> admit_session) {
+  Status status = co_await RunStartup(state_, std::move(admit_session));
+  if (status.IsOk() && state_.identity.is_authenticated) {
+    state_.StopClientTimeout();
+    SendReadyForQuery();
+    status = co_await ServeMessages();
+  }
+  if (status.IsOk()) {
+    state_.Close();
+  } else {
+    state_.Terminate(status.GetError());
+  }
+}
+
+Task<Status> Session::ServeMessages() {
+  ClientConnection& connection = state_.connection;
+  for (size_t message_count = 1; connection.IsOpen(); ++message_count) {
+    if (state_.block.GetState() == BlockState::kIdle && state_.host.IsDraining() &&
+        GetOutput().empty() && !is_skipping_to_sync_) {
+      co_return MakeShutdownError();
+    }
+    message_position_ = connection.GetInputPosition();
+    const std::string_view input = connection.GetInput();
+    CO_ASSIGN_OR_RETURN(ClientMessage* const message, messages_.TakeMessage());
+    if (message == nullptr) {
+      if (connection.ExtendInput()) continue;
+      state_.EndStatement();
+      state_.StartClientTimeout();
+      is_waiting_for_message_ = true;
+      state_.host.GetSerialClientDetector().RecordActivity(state_.identity.process_id);
+      co_await connection.WaitForInput();
+      state_.host.GetSerialClientDetector().RecordActivity(state_.identity.process_id);
+      is_waiting_for_message_ = false;
+      state_.StopClientTimeout();
+      message_count = 0;
+      continue;
+    }
+    if (connection.IsOutputFull() || connection.IsCongested()) {
+      state_.EndStatement();
+      CO_RETURN_IF_ERROR(co_await state_.DrainOutput());
+    } else if (message_count > kMaxUnpacedStepCount) {
+      co_await state_.host.GetLoop().GetComputationScheduler().Yield();
+    }
+    if (!state_.block.HasSnapshot() && StartsStatement(message->type)) {
+      state_.block.SetFirstRequest(input);
+    }
+    if (message->type == frontend::kTerminate) break;
+    if (is_skipping_to_sync_ && message->type != frontend::kSync) continue;
+
+    if (!message->status.IsOk()) {
+      BeginStatement();
+      is_skipping_to_sync_ = !co_await RecoverFromError(message->status, nullptr);
+      continue;
+    }
+    Status status;
+    switch (message->type) {
+      case frontend::kQuery:
+        co_await HandleQuery(message->body);
+        break;
+      case frontend::kParse:
+        status = co_await HandleParse(*message);
+        break;
+      case frontend::kBind: {
+        const Result<std::shared_ptr<Portal>> portal = HandleBind(*message);
+        status =
+            portal.IsOk() && *portal ? co_await StartBoundPortal(**portal) : portal.GetStatus();
+        break;
+      }
+      case frontend::kDescribe:
+        status = HandleDescribe(message->body);
+        break;
+      case frontend::kExecute:
+        status = co_await HandleExecute(message->execute);
+        break;
+      case frontend::kClose:
+        status = HandleClose(message->body);
+        break;
+      case frontend::kSync:
+        is_skipping_to_sync_ = false;
+        if (state_.block.GetState() == BlockState::kImplicit) {
+          co_await HandleSync();
+        } else {
+          SendReadyForQuery();
+        }
+        break;
+      case frontend::kFlush:
+        connection.Flush();
+        break;
+      case frontend::kFunctionCall:
+        co_await RecoverFromError(MakeError(sql_state::kFeatureNotSupported,
+                                            "the function call message is not supported"),
+                                  nullptr);
+        SendReadyForQuery();
+        break;
+      // The rest of a COPY that has failed.
+      case frontend::kCopyData:
+      case frontend::kCopyDone:
+      case frontend::kCopyFail:
+        break;
+      default:
+        co_return MakeError(sql_state::kProtocolViolation, "invalid frontend message type {}",
+                            static_cast<uint8_t>(message->type));
+    }
+    if (!status.IsOk())
+      is_skipping_to_sync_ = !co_await RecoverFromError(std::move(status), nullptr);
+  }
+  co_return Status();
+}
+
+void Session::BeginStatement(size_t statement_index) {
+  if (state_.block.GetState() == BlockState::kIdle) {
+    if (!std::exchange(is_rewound_, false)) retry_deadline_.reset();
+    state_.connection.SetCheckpoint(message_position_);
+    state_.prepared_statements.SetCheckpoint();
+    checkpoint_statement_index_ = statement_index;
+    executed_statement_count_ = 0;
+  } else if (!state_.connection.HasCheckpoint()) {
+    state_.prepared_statements.RemoveCheckpoint();
+  }
+  state_.BeginStatement();
+}
+
+bool Session::ShouldRetry(const Status& error, const Lookahead::Statements* remaining_statements) {
+  const Transaction* transaction = state_.block.FindTransaction();
+  if (transaction == nullptr || !transaction->CanRetry(error)) return false;
+  state_.connection.ExtendInput();
+  if (!state_.connection.HasCheckpoint()) return false;
+  if (!state_.block.IsCommitRequested()) {
+    Lookahead lookahead = remaining_statements ? Lookahead(state_, *remaining_statements)
+                                               : Lookahead(state_, messages_);
+    if (!lookahead.IsRestOfTransactionReceived()) return false;
+  }
+  const TimePoint now = state_.host.GetLoop().GetTime();
+  if (!retry_deadline_) retry_deadline_ = now + kMaxRetryDuration;
+  return now < *retry_deadline_;
+}
+
+Task<bool> Session::RecoverFromError(Status error,
+                                     const Lookahead::Statements* remaining_statements) {
+  messages_.Clear();  // Ends the executions that were started early.
+  if (state_.GetSequenceState().NeedsFinishStatement()) {
+    co_await state_.GetSequenceState().FinishStatement();
+  }
+  if (ShouldRetry(error, remaining_statements)) {
+    if (state_.interrupter.GetReason().IsOk()) {
+      // The statement is not ended, so its timeout keeps running.
+      state_.block.Rewind();
+      state_.connection.RewindToCheckpoint();
+      state_.prepared_statements.RewindToCheckpoint();
+      is_rewound_ = true;
+      co_return true;
+    }
+    error = state_.interrupter.GetReason();
+  } else if (error.HasCode(sql_state::kInvalidAuthorizationSpecification)) {
+    state_.Terminate(error.GetError());
+  } else if (Transaction* transaction = state_.block.FindTransaction();
+             transaction != nullptr && error.HasCode(sql_state::kSerializationFailure)) {
+    state_.block.RecordConflict();
+    // An interrupt only shortens the wait: the conflict is still the cause of the failure.
+    std::ignore =
+        co_await state_.interrupter.RunInterruptibly(transaction->WaitForConflictingHolder());
+  }
+  state_.EndStatement();
+  state_.SendError(error.GetError());
+  state_.block.HandleError();
+  state_.connection.Flush();
+  co_return false;
+}
+
+void Session::SendReadyForQuery() {
+  using pgwire::TransactionIndicator;
+  state_.EndStatement();
+  state_.variables.ReportChanges(GetOutput());
+  const BlockState state = state_.block.GetState();
+  pgwire::WriteReadyForQuery(GetOutput(),
+                             state == BlockState::kExplicit ? TransactionIndicator::kInBlock
+                             : state == BlockState::kFailed ? TransactionIndicator::kFailed
+                                                            : TransactionIndicator::kIdle);
+  state_.connection.Flush();
+}
+
+Task<Result<std::shared_ptr<const ParsedText>>> Session::ParseText(std::string_view text) {
+  Result<std::shared_ptr<const ParsedText>> parsed = nullptr;
+  if (text.size() < BackgroundThread::kMinTextSize) {
+    parsed = state_.host.GetStatementCache().Parse(text);
+  } else {
+    auto job = [copy = std::make_shared<const std::string>(text)] {
+      return ParsedText::Create(copy);
+    };
+    parsed = co_await state_.host.GetBackgroundThread().Run(std::move(job));
+  }
+  if (parsed.IsOk()) {
+    state_.SetStatementText((*parsed)->text);
+  } else {
+    state_.SetStatementText(
+        std::make_shared<const std::string>(sql::ValidateUtf8(text).IsOk() ? text : ""));
+  }
+  co_return parsed;
+}
+
+// A savepoint lets the transaction go on after an error, and a cursor may be read at the commit.
+bool Session::CanMarkLastStatement() const {
+  return !state_.block.HasSavepoints() && !state_.portals.HasUnheldNamedPortals();
+}
+
+void Session::SendCompletion(const Completion& completion) {
+  if (completion.row_count) {
+    pgwire::WriteCommandComplete(GetOutput(), completion.tag, *completion.row_count);
+  } else {
+    pgwire::WriteCommandComplete(GetOutput(), completion.tag);
+  }
+  ++executed_statement_count_;
+  state_.EndStatement();
+}
+
+}  // namespace snapshard

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "coordinator/session/cache/literal_extractor.h"
+#include "coordinator/session/protocol/lookahead.h"
+#include "coordinator/session/statement/early_statements.h"
+#include "coordinator/session/statement/statement_runner.h"
+
+namespace snapshard {
+
+// One client connection: a coroutine that runs the start-up and then the query protocols.
+class Session {
+ public:
+  Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
+          Function<void()> on_close);
+
+  // The session ends with the error of `admit_session`, if any, before the authentication.
+  void Start(Function<Status()> admit_session);
+  SessionState& GetState() { return state_; }
+  // Ends the session with 57P01 if it is waiting for the client outside a transaction.
+  void EndIfIdle();
+
+ private:
+  // Beyond this many messages or statements, a pipeline or a script is bulk work: each further one
+  // runs within the loop's budget for computations.
+  static constexpr size_t kMaxUnpacedStepCount = 64;
+
+  struct SimpleQuery {
+    std::shared_ptr<const std::string> text;
+    std::shared_ptr<const ParsedText> parsed;
+    // If it is not empty, `parsed` has parameters in place of these, one element per statement.
+    std::vector<ExtractedLiterals> literals;
+    // Of the statements that follow the current one, as far as they were prepared before their
+    // turn.
+    std::list<Portal> early_portals;
+  };
+
+  Task<> Run(Function<Status()> admit_session);
+  // Returns the FATAL error, or OK after Terminate.
+  Task<Status> ServeMessages();
+
+  // Starts a statement, and marks the start of a transaction as the point to which a retry returns.
+  void BeginStatement(size_t statement_index = 0);
+  // Handles `error`, and returns true if the transaction was rewound to run again.
+  Task<bool> RecoverFromError(Status error, const Lookahead::Statements* remaining_statements);
+  bool ShouldRetry(const Status& error, const Lookahead::Statements* remaining_statements);
+  void SendReadyForQuery();
+
+  Task<> HandleQuery(std::string_view body);
+  Task<Result<SimpleQuery>> ParseSimpleQuery(std::string_view body);
+  // Sets the statement and the parameters of `portal`.
+  Task<Status> PrepareSimpleStatement(const SimpleQuery& query, size_t statement_index,
+                                      Portal& portal);
+  Task<Status> RunSimpleStatement(SimpleQuery& query, size_t statement_index);
+
+  void StartSimpleStatementsEarly(SimpleQuery& query, size_t first_index);
+  bool IsLastSimpleStatement(const SimpleQuery& query, size_t statement_index);
+
+  Task<Status> HandleParse(ClientMessage& message);
+  // Sets `message.prepared` from `message.parsed_text`.
+  Task<Status> PrepareParsedText(ClientMessage& message);
+  // Sets `message.portal`.
+  Status CreatePortal(ClientMessage& message, std::shared_ptr<PreparedStatement> prepared);
+  // Returns the portal if StartBoundPortal() has to finish the message, and otherwise null.
+  Result<std::shared_ptr<Portal>> HandleBind(ClientMessage& message);
+  Task<Status> StartBoundPortal(Portal& portal);
+  Status HandleDescribe(std::string_view body);
+  Task<Status> HandleExecute(pgwire::ExecuteMessage message);
+  void StartExecutesEarly();
+  // Returns the portal of the statement whose messages start at `index`, and advances `index` past
+  // them: an optional Parse of the unnamed statement, which replaces `unnamed_statement`, then
+  // Bind, Describe and Execute of the unnamed portal. Returns null for anything else, and after an
+  // error.
+  Portal* CreateNextPortal(size_t& index, std::shared_ptr<PreparedStatement>& unnamed_statement);
+  Status HandleClose(std::string_view body);
+  Task<> HandleSync();
+
+  Task<Result<std::shared_ptr<const ParsedText>>> ParseText(std::string_view text);
+  bool CanMarkLastStatement() const;
+  void SendCompletion(const Completion& completion);
+  std::string& GetOutput() { return state_.connection.GetOutput(); }
+
+  SessionState state_;
+  MessageQueue messages_{state_.connection};
+  uint64_t message_position_ = 0;
+  // The statements that the current transaction has executed.
+  size_t executed_statement_count_ = 0;
+  // The statement of a simple query with which the current transaction began.
+  size_t checkpoint_statement_index_ = 0;
+  bool is_rewound_ = false;
+  std::optional<TimePoint> retry_deadline_;
+  bool is_skipping_to_sync_ = false;
+  bool is_waiting_for_message_ = false;
+  // Last, because its frames refer to the other members.
+  Task<> task_;
+};
+
+}  // namespace snapshard

@@ -1,0 +1,152 @@
+// The members of Session that implement the simple query protocol.
+
+#include "coordinator/session/protocol/session.h"
+#include "rpc/computation_scheduler.h"
+#include "sql/types/datetime.h"
+
+namespace snapshard {
+
+namespace {
+
+bool ParseLiterals(const ExtractedLiterals& literals, const sql::SessionSettings& settings,
+                   Portal& portal) {
+  portal.parameters.reserve(literals.texts.size());
+  for (size_t index = 0; index < literals.texts.size(); ++index) {
+    const sql::Type type = portal.prepared->parameter_types[index].WithoutModifier();
+    // Unlike a parameter, a literal is read with the fields of its type, as in `interval day`.
+    if (type.Is(sql::TypeId::kInterval) && sql::DependsOnIntervalFields(literals.texts[index]))
+      return false;
+    Result<sql::Value> value = sql::ParseText(type, literals.texts[index], settings);
+    if (!value.IsOk()) return false;
+    portal.parameters.push_back(*std::move(value));
+  }
+  return true;
+}
+
+}  // namespace
+
+Task<> Session::HandleQuery(std::string_view body) {
+  size_t index = is_rewound_ ? checkpoint_statement_index_ : 0;
+  Result<SimpleQuery> query = co_await ParseSimpleQuery(body);
+  if (!query.IsOk()) {
+    co_await RecoverFromError(query.GetStatus(), nullptr);
+    co_return SendReadyForQuery();
+  }
+  const Lookahead::Statements statements = query->parsed->statements;
+  if (statements.empty()) {
+    pgwire::WriteEmptyMessage(GetOutput(), pgwire::backend::kEmptyQueryResponse);
+    if (state_.block.GetState() == TransactionBlock::State::kImplicit)
+      co_return co_await HandleSync();
+  }
+  // A connection that closes during a commit does not destroy the session, so it must stop itself.
+  for (; index < statements.size() && state_.connection.IsOpen(); ++index) {
+    if (index >= kMaxUnpacedStepCount)
+      co_await state_.host.GetLoop().GetComputationScheduler().Yield();
+    Status status = co_await RunSimpleStatement(*query, index);
+    if (status.IsOk()) continue;
+    query->early_portals.clear();
+    const Lookahead::Statements remaining_statements = statements.subspan(index + 1);
+    if (co_await RecoverFromError(std::move(status), &remaining_statements)) co_return;
+    break;
+  }
+  SendReadyForQuery();
+}
+
+Task<Result<Session::SimpleQuery>> Session::ParseSimpleQuery(std::string_view body) {
+  CO_ASSIGN_OR_RETURN(const std::string_view text, pgwire::DecodeText(body));
+  if (auto parameterized = state_.host.GetLiteralExtractor().ExtractLiterals(text)) {
+    auto parsed = state_.host.GetStatementCache().Parse(parameterized->text);
+    if (parsed.IsOk()) {
+      SimpleQuery query{std::make_shared<const std::string>(text), *std::move(parsed),
+                        std::move(parameterized->statements)};
+      state_.SetStatementText(query.text);
+      co_return query;
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const auto parsed, co_await ParseText(text));
+  co_return SimpleQuery{parsed->text, parsed};
+}
+
+Task<Status> Session::PrepareSimpleStatement(const SimpleQuery& query, size_t statement_index,
+                                             Portal& portal) {
+  std::shared_ptr<ParsedStatement> statement = query.parsed->statements[statement_index];
+  if (!query.literals.empty() && statement->FindQuery() != nullptr) {
+    const ExtractedLiterals& literals = query.literals[statement_index];
+    auto prepared =
+        co_await PrepareStatement(state_, statement, literals.types, /*allows_parameters=*/true);
+    if (!state_.block.HasSnapshot()) co_return prepared.GetStatus();
+    if (prepared.IsOk() && !(*prepared)->plan->benefits_from_literals) {
+      portal.prepared = *std::move(prepared);
+      if (ParseLiterals(literals, state_.GetSettings(), portal)) co_return Status();
+    }
+    // The statement as written gives the exact error, or does not need the parameter types.
+    portal.parameters.clear();
+    CO_ASSIGN_OR_RETURN(const auto original, co_await ParseText(*query.text));
+    statement = original->statements[statement_index];
+  }
+  CO_ASSIGN_OR_RETURN(portal.prepared, co_await PrepareStatement(state_, std::move(statement), {},
+                                                                 /*allows_parameters=*/false));
+  co_return Status();
+}
+
+bool Session::IsLastSimpleStatement(const SimpleQuery& query, size_t statement_index) {
+  const Lookahead::Statements statements = query.parsed->statements;
+  return CanMarkLastStatement() &&
+         Lookahead(state_, statements.subspan(statement_index + 1)).IsCommitNext();
+}
+
+void Session::StartSimpleStatementsEarly(SimpleQuery& query, size_t first_index) {
+  const size_t end_index =
+      std::min(query.parsed->statements.size(), first_index + kMaxEarlyStatementCount);
+  for (size_t index = first_index; index < end_index; ++index) {
+    Portal portal;
+    // The snapshot has been taken, so preparing a small statement does not wait.
+    if (IsLargeStatement(*query.parsed->statements[index]) ||
+        !RunSynchronously(PrepareSimpleStatement(query, index, portal)).IsOk() ||
+        !StartEarly(state_, query.early_portals.emplace_back(std::move(portal)),
+                    IsLastSimpleStatement(query, index))) {
+      return;
+    }
+  }
+}
+
+Task<Status> Session::RunSimpleStatement(SimpleQuery& query, size_t statement_index) {
+  if (state_.connection.IsOutputFull()) CO_RETURN_IF_ERROR(co_await state_.DrainOutput());
+  BeginStatement(statement_index);
+  const Lookahead::Statements statements = query.parsed->statements;
+  const std::shared_ptr<ParsedStatement>& statement = statements[statement_index];
+  state_.portals.Close("");
+  Portal portal;
+  if (query.early_portals.empty()) {
+    CO_RETURN_IF_ERROR(co_await PrepareSimpleStatement(query, statement_index, portal));
+  } else {
+    portal = std::move(query.early_portals.front());
+    query.early_portals.pop_front();
+  }
+  portal.result = DescribeResult(state_, *portal.prepared);
+  if (!portal.IsStartedEarly()) {
+    const bool has_other_statements = statements.size() > 1 || executed_statement_count_ > 0;
+    CO_RETURN_IF_ERROR(co_await StartPortal(
+        state_, portal, {IsLastSimpleStatement(query, statement_index), has_other_statements}));
+    if (statement_index + 1 < statements.size() && SendRequestsAtOnce(state_, portal)) {
+      StartSimpleStatementsEarly(query, statement_index + 1);
+    }
+  }
+  if (portal.result != nullptr) {
+    if (const auto* fetch = statement->GetNode().GetIf<sql::ast::Fetch>()) {
+      portal.result_formats = (*state_.portals.Get(fetch->cursor_name, "cursor"))->result_formats;
+    }
+    pgwire::WriteRowDescription(GetOutput(), portal.result->fields, portal.result_formats);
+  }
+  CO_ASSIGN_OR_RETURN(const std::optional<Completion> completion,
+                      co_await RunPortal(state_, portal, Portal::kNoLimit));
+  portal.rows.reset();
+  if (statement_index + 1 == statements.size() &&
+      state_.block.GetState() == TransactionBlock::State::kImplicit) {
+    CO_RETURN_IF_ERROR(co_await state_.block.Commit());
+  }
+  SendCompletion(*completion);
+  co_return Status();
+}
+
+}  // namespace snapshard

@@ -1,0 +1,281 @@
+#include "coordinator/session/protocol/startup.h"
+
+#include <algorithm>
+
+#include "coordinator/session/state/variable_access.h"
+#include "rpc/computation_scheduler.h"
+#include "rpc/crypto.h"
+
+namespace snapshard {
+namespace {
+
+using pgwire::AuthenticationCode;
+using pgwire::StartupPacket;
+
+// What the server knows about the role that a client names.
+struct Account {
+  std::optional<pgwire::ScramVerifier> verifier;
+  bool can_login = false;
+  bool is_superuser = false;
+  ObjectId role_id = 0;
+};
+
+// Splits at white space. A backslash protects the next character.
+std::vector<std::string> SplitCommandLine(std::string_view text) {
+  std::vector<std::string> words(1);
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (std::isspace(static_cast<uint8_t>(text[index])) != 0) {
+      words.emplace_back();
+      continue;
+    }
+    if (text[index] == '\\' && index + 1 < text.size()) ++index;
+    words.back().push_back(text[index]);
+  }
+  std::erase(words, "");
+  return words;
+}
+
+Status SetInitialVariable(std::string_view name, std::string_view text, VariableValues& values) {
+  if (!IsPrivilegedVariable(name)) return values.SetText(name, text);
+  return MakeError(sql_state::kFeatureNotSupported,
+                   R"(parameter "{}" cannot be set at start-up: use SET)", name);
+}
+
+// The "options" parameter holds `-c name=value` and `--name=value` items.
+Status ApplyCommandLine(std::string_view text, VariableValues& values) {
+  const std::vector<std::string> words = SplitCommandLine(text);
+  for (size_t index = 0; index < words.size(); ++index) {
+    std::string item;
+    if (words[index] == "-c" && index + 1 < words.size()) {
+      item = words[++index];
+    } else if (words[index].starts_with("-c") || words[index].starts_with("--")) {
+      item = words[index].substr(2);
+    }
+    const size_t name_size = item.find('=');
+    if (name_size == std::string::npos) {
+      return MakeError(sql_state::kSyntaxError,
+                       R"(invalid start-up option "{}": expected -c name=value)", words[index]);
+    }
+    std::string name = item.substr(0, name_size);
+    std::ranges::replace(name, '-', '_');
+    RETURN_IF_ERROR(SetInitialVariable(name, item.substr(name_size + 1), values));
+  }
+  return {};
+}
+
+class Startup {
+ public:
+  explicit Startup(SessionState& session)
+      : session_(session), connection_(session.connection), options_(session.host.GetOptions()) {}
+
+  Task<Status> Run(Function<Status()>& admit_session) {
+    CO_ASSIGN_OR_RETURN(const StartupPacket packet, co_await NegotiateEncryption());
+    if (packet.kind == StartupPacket::Kind::kCancelRequest) {
+      // The client waits for the close, so that the cancel cannot hit its next statement.
+      std::ignore = co_await session_.host.GetDirectory().SendRequest(
+          {.kind = SessionRequest::Kind::kCancelWithSecret,
+           .process_id = packet.cancel_key.process_id,
+           .secret = packet.cancel_key.secret});
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(ReadParameters(packet));
+    CO_RETURN_IF_ERROR(CheckConnectionIsAllowed());
+    CO_RETURN_IF_ERROR(admit_session());
+    CO_ASSIGN_OR_RETURN(const Account account, co_await LookUpAccount());
+    co_await YieldToSessions();
+    if (!options_.superuser_password.empty()) CO_RETURN_IF_ERROR(co_await Authenticate(account));
+    if (!account.can_login) {
+      co_return MakeError(sql_state::kInvalidAuthorizationSpecification,
+                          R"(role "{}" is not permitted to log in)", session_.identity.user);
+    }
+    pgwire::WriteAuthentication(connection_.GetOutput(), AuthenticationCode::kOk);
+    CO_RETURN_IF_ERROR(InitializeVariables(account));
+    SessionIdentity& identity = session_.identity;
+    identity.cancel_secret = static_cast<uint32_t>(GenerateSecureInteger());
+    identity.is_authenticated = true;
+    session_.roles.RecordLoginRole(identity.user, account.role_id);
+    session_.variables.ReportChanges(connection_.GetOutput());
+    pgwire::WriteBackendKeyData(connection_.GetOutput(),
+                                {identity.process_id, identity.cancel_secret});
+    co_return Status();
+  }
+
+ private:
+  // Each step of a login takes tens of microseconds, and thousands can be due in one turn.
+  Task<> YieldToSessions() { return session_.host.GetLoop().GetComputationScheduler().Yield(); }
+
+  // Returns the first packet that is not a request for encryption.
+  Task<Result<StartupPacket>> NegotiateEncryption() {
+    using Kind = StartupPacket::Kind;
+    std::vector<Kind> answered_requests;
+    while (true) {
+      CO_ASSIGN_OR_RETURN(std::optional<StartupPacket> packet,
+                          pgwire::PeekStartupPacket(connection_.GetInput()));
+      if (!packet) {
+        CO_RETURN_IF_ERROR(co_await session_.WaitForInput());
+        continue;
+      }
+      connection_.ConsumeInput(packet->framed_size);
+      if (packet->kind == Kind::kStartup || packet->kind == Kind::kCancelRequest)
+        co_return *std::move(packet);
+      if (is_encrypted_ || std::ranges::count(answered_requests, packet->kind) > 0) {
+        co_return MakeError(sql_state::kProtocolViolation, "repeated request for encryption");
+      }
+      answered_requests.push_back(packet->kind);
+      co_await YieldToSessions();
+      CO_RETURN_IF_ERROR(
+          AnswerEncryptionRequest(packet->kind == Kind::kTlsRequest && options_.tls_context));
+    }
+  }
+
+  Status AnswerEncryptionRequest(bool is_accepted) {
+    connection_.ExtendInput();
+    // Such bytes could come from a third party, and would be taken for encrypted ones.
+    if (is_accepted && !connection_.GetInput().empty()) {
+      return MakeError(sql_state::kProtocolViolation,
+                       "received unencrypted data after SSL request");
+    }
+    connection_.GetOutput().push_back(is_accepted ? 'S' : 'N');
+    connection_.Flush();
+    if (is_accepted && connection_.IsOpen())
+      connection_.GetStream().StartTls(*options_.tls_context);
+    is_encrypted_ = is_accepted;
+    return {};
+  }
+
+  Status ReadParameters(const StartupPacket& packet) {
+    SessionIdentity& identity = session_.identity;
+    std::vector<std::string_view> protocol_options;
+    for (const auto& [name, text] : packet.parameters) {
+      RETURN_IF_ERROR(sql::ValidateUtf8(name));
+      RETURN_IF_ERROR(sql::ValidateUtf8(text));
+      if (name == "user") {
+        identity.user = text;
+      } else if (name == "database") {
+        identity.database = text;
+      } else if (name.starts_with("_pq_.")) {
+        protocol_options.push_back(name);
+      } else {
+        // As in PostgreSQL, a parameter overrides the same one in "options".
+        parameters_.emplace(name == "options" ? parameters_.begin() : parameters_.end(), name,
+                            text);
+      }
+    }
+    if (packet.minor_version > 0 || !protocol_options.empty()) {
+      pgwire::WriteNegotiateProtocolVersion(connection_.GetOutput(), protocol_options);
+    }
+    if (identity.database.empty()) identity.database = identity.user;
+    if (identity.user.empty() ||
+        std::max(identity.user.size(), identity.database.size()) > sql::kMaxNameSize) {
+      return MakeError(sql_state::kInvalidAuthorizationSpecification,
+                       "the user and database names must have 1 to {} bytes", sql::kMaxNameSize);
+    }
+    return {};
+  }
+
+  Status CheckConnectionIsAllowed() {
+    if (session_.host.IsDraining()) {
+      return MakeError(sql_state::kCannotConnectNow, "the database system is shutting down");
+    }
+    if (is_encrypted_ || !options_.requires_tls ||
+        (connection_.IsOpen() && connection_.GetStream().IsPeerLoopback())) {
+      return {};
+    }
+    return Error{.code = sql_state::kInvalidAuthorizationSpecification,
+                 .message = fmt::format("TLS is required for connections from {}",
+                                        session_.identity.client_address),
+                 .hint = "Connect with sslmode=require or sslmode=verify-full."};
+  }
+
+  Task<Result<Account>> LookUpAccount() {
+    SessionHost& host = session_.host;
+    if (session_.identity.user == options_.superuser_name) {
+      co_return Account{host.GetSuperuserVerifier(), /*can_login=*/true, /*is_superuser=*/true};
+    }
+    // The cached catalog could still have a dropped role or an old password.
+    CO_ASSIGN_OR_RETURN(const auto transaction, co_await host.GetTransactionService().Begin());
+    CO_ASSIGN_OR_RETURN(const auto catalog,
+                        host.GetCatalogCache().GetCatalog(*transaction->GetCatalog()));
+    const sql::RoleDefinition* role = catalog->FindRole(session_.identity.user);
+    if (role == nullptr) co_return Account();
+    co_return Account{pgwire::ScramVerifier::Parse(role->password_verifier), role->can_login,
+                      role->is_superuser, role->id};
+  }
+
+  Task<Result<std::string_view>> ExchangeSaslMessage(AuthenticationCode code,
+                                                     std::string_view data) {
+    pgwire::WriteAuthentication(connection_.GetOutput(), code, data);
+    connection_.Flush();
+    CO_ASSIGN_OR_RETURN(const pgwire::Message message,
+                        co_await session_.ReadMessage(pgwire::kMaxStartupMessageSize));
+    co_await YieldToSessions();
+    if (message.type == pgwire::frontend::kPassword) co_return message.body;
+    co_return MakeError(sql_state::kProtocolViolation,
+                        "expected SASL response, got message type {}",
+                        static_cast<uint8_t>(message.type));
+  }
+
+  Task<Status> Authenticate(const Account& account) {
+    const std::string& user = session_.identity.user;
+    const std::string channel_binding =
+        is_encrypted_ ? options_.tls_context->GetChannelBinding() : "";
+    pgwire::ScramServer scram(account.verifier ? *account.verifier
+                                               : pgwire::ScramVerifier::CreateUnmatchable(
+                                                     user, options_.unknown_role_salt_key),
+                              channel_binding);
+    std::string mechanisms;
+    if (!channel_binding.empty()) mechanisms.append(pgwire::kScramPlusMechanism).push_back('\0');
+    mechanisms.append(pgwire::kScramMechanism).append(2, '\0');
+
+    CO_ASSIGN_OR_RETURN(std::string_view body,
+                        co_await ExchangeSaslMessage(AuthenticationCode::kSasl, mechanisms));
+    CO_ASSIGN_OR_RETURN(const auto initial, pgwire::DecodeSaslInitialResponse(body));
+    CO_ASSIGN_OR_RETURN(const std::string challenge,
+                        scram.HandleClientFirst(initial.mechanism, initial.data));
+    CO_ASSIGN_OR_RETURN(body,
+                        co_await ExchangeSaslMessage(AuthenticationCode::kSaslContinue, challenge));
+    const Result<std::string> signature = scram.HandleClientFinal(body);
+    if (signature.GetStatus().HasCode(sql_state::kInvalidPassword)) {
+      session_.host.LogFailedLogin(session_.identity.user, session_.identity.client_address);
+      co_return MakeError(sql_state::kInvalidPassword,
+                          R"(password authentication failed for user "{}")", user);
+    }
+    CO_RETURN_IF_ERROR(signature.GetStatus());
+    pgwire::WriteAuthentication(connection_.GetOutput(), AuthenticationCode::kSaslFinal,
+                                *signature);
+    co_return Status();
+  }
+
+  Status InitializeVariables(const Account& account) {
+    auto values = std::make_shared<VariableValues>(*VariableValues::GetDefaults());
+    values->texts["is_superuser"] = account.is_superuser ? "on" : "off";
+    values->texts["session_authorization"] = session_.identity.user;
+    if (options_.slow_statement_threshold > Duration::zero()) {
+      const auto threshold =
+          std::chrono::ceil<std::chrono::milliseconds>(options_.slow_statement_threshold);
+      RETURN_IF_ERROR(
+          values->SetText("log_min_duration_statement", fmt::to_string(threshold.count())));
+    }
+    for (const auto& [name, text] : parameters_) {
+      RETURN_IF_ERROR(name == "options" ? ApplyCommandLine(text, *values)
+                                        : SetInitialVariable(name, text, *values));
+    }
+    session_.variables = SessionVariables(session_.host.ShareInitialVariables(std::move(values)));
+    return {};
+  }
+
+  SessionState& session_;
+  ClientConnection& connection_;
+  const SessionServerOptions& options_;
+  std::vector<std::pair<std::string, std::string>> parameters_;
+  bool is_encrypted_ = false;
+};
+
+}  // namespace
+
+Task<Status> RunStartup(SessionState& session, Function<Status()> admit_session) {
+  Startup startup(session);
+  co_return co_await startup.Run(admit_session);
+}
+
+}  // namespace snapshard

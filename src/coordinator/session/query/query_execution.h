@@ -1,0 +1,57 @@
+#pragma once
+
+// Plans and starts SELECT, INSERT, UPDATE and DELETE in a session's transaction.
+
+#include <memory>
+#include <optional>
+
+#include "coordinator/session/state/session_state.h"
+
+namespace snapshard {
+
+// Where a statement stands in its transaction.
+struct StatementPosition {
+  // The transaction commits right after it.
+  bool is_last = false;
+  // It is not the only statement of its implicit transaction.
+  bool has_other_statements = false;
+  // The client waits for its result, so no later statement can overlap it.
+  bool is_awaited = false;
+};
+
+// Whether PrepareStatement() plans it on another thread, and so waits even with a snapshot.
+bool IsLargeStatement(const ParsedStatement& statement);
+
+// The 25006 error. `command` is "INSERT", for example.
+Error MakeReadOnlyError(std::string_view command);
+
+// Fails with 25P02 in a failed block, unless `statement` can end it.
+Status CheckTransactionIsUsable(const SessionState& session, const ParsedStatement& statement);
+
+// Plans the statement if it has a query, which takes the transaction's snapshot: only that catalog
+// is known to be current. Parameters without a declared type are inferred.
+Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
+    SessionState& session, std::shared_ptr<ParsedStatement> statement,
+    std::vector<sql::Type> declared_types, bool allows_parameters);
+
+struct ExecutionOptions {
+  sql::RowView parameters;
+  bool is_last_statement = false;
+  bool is_explained_only = false;
+  bool collects_statistics = false;
+  sql::RowSource* row_source = nullptr;
+  std::optional<GroupId> only_group;
+};
+
+// Plans the query again if the catalog, the role or the search path has changed. This and the next
+// two functions require session.block.HasSnapshot().
+Status RefreshPlan(SessionState& session, PreparedStatement& prepared);
+// Refreshes the plan and starts it.
+Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
+                                                       PreparedStatement& prepared,
+                                                       const ExecutionOptions& options);
+// Makes `portal` return the rows and the command tag of that query.
+Status StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,
+                  const ExecutionOptions& options);
+
+}  // namespace snapshard

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+
+#include "coordinator/session/host/session_host.h"
+#include "coordinator/session/state/session_state.h"
+#include "sql/executor/row_limits.h"
+
+namespace snapshard {
+
+// Whether formatting `row` could hold the loop for more than a few milliseconds.
+inline bool IsWideRow(sql::RowView row) { return sql::GetMemorySize(row) > (size_t{512} << 10); }
+
+// Runs write(row, output), which returns a Status and owns what it uses, on the background thread,
+// and appends its output to the session's.
+template <typename Write>
+Task<Status> WriteWideRow(SessionState& session, sql::RowView row, Write write) {
+  CO_RETURN_IF_ERROR(sql::AdmitRowEncoding(row));
+  auto job = [write = std::move(write),
+              row = sql::Row(row.begin(), row.end())]() -> Result<std::string> {
+    std::string output;
+    RETURN_IF_ERROR(write(row, output));
+    return output;
+  };
+  CO_ASSIGN_OR_RETURN(std::string output,
+                      co_await session.interrupter.RunInterruptibly(
+                          session.host.GetBackgroundThread().Run(std::move(job))));
+  session.connection.Flush();
+  session.connection.GetOutput() = std::move(output);
+  co_return {};
+}
+
+}  // namespace snapshard

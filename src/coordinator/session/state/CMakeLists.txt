@@ -1,0 +1,1 @@
+snapshard_add_library(session_state session_host sql_dump sql_system_catalog)

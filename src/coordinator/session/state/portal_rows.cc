@@ -1,0 +1,90 @@
+#include "coordinator/session/state/portal_rows.h"
+
+#include <algorithm>
+
+namespace snapshard {
+namespace {
+
+Error MakeFailedCursorError() {
+  return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                   "portal cannot be run, because it has failed earlier");
+}
+
+}  // namespace
+
+Task<Status> PortalRows::Refill() {
+  if (has_failed_) co_return MakeFailedCursorError();
+  next_row_index_ = 0;
+  if (started_refill_ != nullptr) {
+    while (!started_refill_->task.IsDone()) co_await started_refill_->is_done.Wait();
+    const std::unique_ptr<StartedRefill> refill = std::move(started_refill_);
+    batch_ = std::move(refill->batch);
+    co_return FinishRead(refill->task.TakeResult());
+  }
+  if (execution_ != nullptr) co_return FinishRead(co_await execution_->ReadBatch(batch_));
+  co_return LoadStoredRow();
+}
+
+void PortalRows::StartRefill(EventLoop& loop) {
+  started_refill_ = std::make_unique<StartedRefill>(loop);
+  started_refill_->task = RunStartedRefill();
+  started_refill_->task.Start();
+}
+
+Task<Status> PortalRows::RunStartedRefill() {
+  Status status = co_await execution_->ReadBatch(started_refill_->batch);
+  started_refill_->is_done.NotifyAll();
+  co_return status;
+}
+
+Status PortalRows::LoadStoredRow() {
+  if (next_stored_row_index_ == stored_rows_->GetRowCount()) {
+    batch_.Reset(0);
+    stored_rows_.reset();
+    return {};
+  }
+  const Result<sql::RowView> row = stored_rows_->GetRow(next_stored_row_index_++);
+  if (!row.IsOk()) return FinishRead(row.GetStatus());
+  batch_.Reset(row->size());
+  std::ranges::copy(*row, batch_.AddRow().begin());
+  return {};
+}
+
+Task<Status> PortalRows::SkipRows(uint64_t row_count) {
+  while (row_count > 0 && (HasBufferedRow() || CanRefill())) {
+    if (HasBufferedRow()) {
+      TakeRow();
+      --row_count;
+    } else {
+      CO_RETURN_IF_ERROR(co_await Refill());
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> PortalRows::Materialize(size_t column_count, size_t memory_budget_bytes) {
+  if (execution_ == nullptr) co_return Status();
+  stored_rows_ = std::make_unique<sql::RowBuffer>(column_count, memory_budget_bytes);
+  for (sql::RowBatch batch; execution_ != nullptr;) {
+    CO_RETURN_IF_ERROR(FinishRead(co_await execution_->ReadBatch(batch)));
+    for (size_t index = 0; index < batch.GetRowCount(); ++index) {
+      CO_RETURN_IF_ERROR(stored_rows_->AddRow(batch.GetRow(index)));
+    }
+  }
+  co_return Status();
+}
+
+Status PortalRows::FinishRead(Status status) {
+  if (!status.IsOk()) {
+    has_failed_ = true;
+    batch_.Reset(0);
+    stored_rows_.reset();
+    execution_.reset();
+  } else if (execution_->IsFinished()) {
+    affected_row_count_ = execution_->GetAffectedRowCount();
+    execution_.reset();
+  }
+  return status;
+}
+
+}  // namespace snapshard

@@ -1,0 +1,81 @@
+#include "coordinator/session/state/prepared_statements.h"
+
+namespace snapshard {
+
+const std::shared_ptr<PreparedStatement>* PreparedStatements::Find(std::string_view name) const {
+  const auto entry = statements_.find(name);
+  return entry == statements_.end() ? nullptr : &entry->second;
+}
+
+Result<std::shared_ptr<PreparedStatement>> PreparedStatements::Get(std::string_view name) const {
+  if (const auto* statement = Find(name)) [[likely]]
+    return *statement;
+  if (name.empty()) {
+    return MakeError(sql_state::kInvalidSqlStatementName,
+                     "unnamed prepared statement does not exist");
+  }
+  return MakeError(sql_state::kInvalidSqlStatementName, R"(prepared statement "{}" does not exist)",
+                   name);
+}
+
+Status PreparedStatements::Add(std::string_view name,
+                               std::shared_ptr<PreparedStatement> statement) {
+  if (!name.empty() && Find(name) != nullptr) {
+    return MakeError(sql_state::kDuplicatePreparedStatement,
+                     R"(prepared statement "{}" already exists)", name);
+  }
+  if (!name.empty()) {
+    const ParsedStatement* parsed = statement->statement.get();
+    const size_t size = name.size() + statement->parameter_types.size() * sizeof(sql::Type);
+    ASSIGN_OR_RETURN(statement->charge, quota_.Acquire(size, parsed ? parsed->GetText() : nullptr));
+  }
+  Replace(name, std::move(statement));
+  return {};
+}
+
+void PreparedStatements::Remove(std::string_view name) { Replace(name, nullptr); }
+
+void PreparedStatements::RemoveNamedStatements() {
+  std::vector<std::string> names;
+  for (const auto& [name, statement] : statements_) {
+    if (!name.empty()) names.push_back(name);
+  }
+  for (const std::string& name : names) Remove(name);
+}
+
+void PreparedStatements::SetCheckpoint() {
+  undo_log_.clear();
+  has_checkpoint_ = true;
+}
+
+void PreparedStatements::RemoveCheckpoint() {
+  undo_log_.clear();
+  has_checkpoint_ = false;
+}
+
+void PreparedStatements::RewindToCheckpoint() {
+  CHECK(has_checkpoint_);
+  for (; !undo_log_.empty(); undo_log_.pop_back()) {
+    Exchange(undo_log_.back().first, std::move(undo_log_.back().second));
+  }
+}
+
+std::shared_ptr<PreparedStatement> PreparedStatements::Exchange(
+    std::string_view name, std::shared_ptr<PreparedStatement> statement) {
+  const auto entry = statements_.find(name);
+  if (entry == statements_.end()) {
+    if (statement != nullptr) statements_.emplace(name, std::move(statement));
+    return nullptr;
+  }
+  statement.swap(entry->second);
+  if (entry->second == nullptr) statements_.erase(entry);
+  return statement;
+}
+
+void PreparedStatements::Replace(std::string_view name,
+                                 std::shared_ptr<PreparedStatement> statement) {
+  std::shared_ptr<PreparedStatement> previous = Exchange(name, std::move(statement));
+  if (has_checkpoint_) undo_log_.emplace_back(name, std::move(previous));
+}
+
+}  // namespace snapshard

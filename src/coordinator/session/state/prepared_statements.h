@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "coordinator/session/cache/statement_cache.h"
+#include "coordinator/session/state/quota.h"
+
+namespace snapshard {
+
+// A statement whose parameter and result types are fixed, because the client may have seen them.
+struct PreparedStatement {
+  std::shared_ptr<ParsedStatement> statement;  // Null for an empty query.
+  std::vector<sql::Type> parameter_types;
+  std::shared_ptr<const PlannedStatement> plan;  // The last one used, if the statement has a query.
+  Quota::Charge charge;                          // If it has a name.
+};
+
+// The prepared statements of a session. The unnamed one has the empty name.
+class PreparedStatements {
+ public:
+  // Returns null if there is none.
+  const std::shared_ptr<PreparedStatement>* Find(std::string_view name) const;
+  // Fails with 26000 if there is none.
+  Result<std::shared_ptr<PreparedStatement>> Get(std::string_view name) const;
+  // Fails with 42P05 if a named statement exists, and with 54000 beyond kLimits.
+  Status Add(std::string_view name, std::shared_ptr<PreparedStatement> statement);
+  void Remove(std::string_view name);
+  void RemoveNamedStatements();
+
+  // A retry replays Parse and Close messages, so it first undoes those since the checkpoint.
+  void SetCheckpoint();
+  void RemoveCheckpoint();
+  void RewindToCheckpoint();
+
+ private:
+  // The size is that of the names and texts.
+  static constexpr Quota::Limits kLimits{"prepared statements", 16384, size_t{16} << 20};
+
+  // Returns the previous statement. A null `statement` removes the name.
+  std::shared_ptr<PreparedStatement> Exchange(std::string_view name,
+                                              std::shared_ptr<PreparedStatement> statement);
+  void Replace(std::string_view name, std::shared_ptr<PreparedStatement> statement);
+
+  Quota quota_{kLimits};
+  StringMap<std::shared_ptr<PreparedStatement>> statements_;
+  std::vector<std::pair<std::string, std::shared_ptr<PreparedStatement>>> undo_log_;
+  bool has_checkpoint_ = false;
+};
+
+}  // namespace snapshard

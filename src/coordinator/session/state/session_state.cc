@@ -1,0 +1,212 @@
+#include "coordinator/session/state/session_state.h"
+
+#include "common/logging.h"
+#include "common/metrics.h"
+#include "coordinator/session/cache/sql_scanner.h"
+#include "sql/types/text.h"
+
+namespace snapshard {
+namespace {
+
+constexpr Duration kStartupTimeout = std::chrono::seconds(60);
+constexpr size_t kMaxShownTextSize = 1024;
+
+Histogram statement_histogram("coordinator_statement_seconds",
+                              "Time from a statement's first message to its completion.");
+
+Task<> WaitForConnectionInput(ClientConnection& connection) {
+  while (!connection.ExtendInput()) co_await connection.WaitForInput();
+}
+
+}  // namespace
+
+SessionState::SessionState(SessionHost& host, int32_t process_id,
+                           std::unique_ptr<ByteStream> stream, ViewReader read_view,
+                           Function<void()> on_close)
+    : host(host),
+      identity{.process_id = process_id,
+               .client_address = stream->GetPeerAddress(),
+               .start_timestamp = host.GetTimestamp()},
+      connection(host.GetLoop(), std::move(stream), [this] { Close(); }),
+      interrupter(host.GetLoop()),
+      admission(host.GetAdmissionControl()),
+      variables(VariableValues::GetDefaults()),
+      block(host, variables, roles, portals, interrupter, admission),
+      read_view_(read_view),
+      on_close_(std::move(on_close)),
+      sequences_(host.GetTransactionService()),
+      statement_end_timestamp_(identity.start_timestamp),
+      statement_deadline_(host.GetLoop(),
+                          [this] {
+                            Cancel(MakeError(sql_state::kQueryCanceled,
+                                             "canceling statement due to statement timeout"));
+                          }),
+      client_deadline_(host.GetLoop(), [this] { HandleClientTimeout(); }) {
+  client_deadline_.Set(kStartupTimeout);
+}
+
+const sql::AccessContext& SessionState::GetAccessContext() {
+  if (access_source_ != variables.GetState().current) [[unlikely]] {
+    access_source_ = variables.GetState().current;
+    const std::string_view role = *access_source_->GetText("role");
+    access_.search_path = access_source_->search_path;
+    access_.role = role == "none" ? identity.user : role;
+    access_.is_administrator = access_.role == host.GetOptions().superuser_name;
+  }
+  return access_;
+}
+
+std::string_view SessionState::GetAdministratorName() { return host.GetOptions().superuser_name; }
+
+Task<Result<std::vector<sql::Row>>> SessionState::ReadVirtualTable(std::string_view name) {
+  return read_view_(*this, name);
+}
+
+void SessionState::BeginStatement() {
+  if (!std::exchange(is_in_statement_, true)) {
+    statement_timestamp_ = host.GetTimestamp();
+    statement_deadline_.Set(variables.GetValues().statement_timeout);
+    if (block.HasSnapshot()) admission.Acquire();
+  }
+  if (block.GetState() == TransactionBlock::State::kIdle) block.StartImplicit(statement_timestamp_);
+}
+
+void SessionState::EndStatement() {
+  if (!std::exchange(is_in_statement_, false)) return;
+  statement_deadline_.Clear();
+  admission.Release();
+  if (!interrupter.GetReason().IsOk()) [[unlikely]] {
+    interrupter.Clear();
+    if (Transaction* transaction = block.FindTransaction()) transaction->ClearInterrupt();
+  }
+  statement_end_timestamp_ = host.GetTimestamp();
+  const std::chrono::milliseconds threshold = variables.GetValues().slow_statement_duration;
+  const std::chrono::microseconds duration(statement_end_timestamp_ - statement_timestamp_);
+  statement_histogram.Record(std::max<Duration>(duration, {}));
+  if (duration >= threshold && threshold.count() >= 0 && statement_text_ != nullptr) [[unlikely]] {
+    LogInfo("slow statement: duration_ms={} pid={} user={:?} statement={:?}",
+            duration.count() / 1000, identity.process_id, identity.user,
+            RedactLiterals(sql::TruncateUtf8(*statement_text_, kMaxShownTextSize)));
+  }
+}
+
+void SessionState::Cancel(const Status& reason) {
+  if (!is_in_statement_) return;
+  interrupter.Interrupt(reason);
+  if (Transaction* transaction = block.FindTransaction()) transaction->Interrupt(reason);
+}
+
+void SessionState::Terminate(const Error& reason) {
+  // The buffer may hold the completion of a statement whose commit has not been recorded.
+  if (block.GetState() == TransactionBlock::State::kImplicit) connection.GetOutput().clear();
+  pgwire::WriteDiagnostic(connection.GetOutput(), pgwire::Severity::kFatal, reason);
+  Close();
+}
+
+void SessionState::Close() {
+  connection.Close();
+  on_close_();
+}
+
+void SessionState::SendError(Error error) {
+  if (!error.row_detail.empty() && block.HasSnapshot()) {
+    const auto* table = GetCatalog().Find<sql::TableDefinition>(error.row_table_id);
+    if (table != nullptr &&
+        sql::HasPrivilege(GetCatalog(), GetAccessContext(), *table, sql::kSelectPrivilege)) {
+      error.detail = std::move(error.row_detail);
+    }
+  }
+  pgwire::WriteDiagnostic(connection.GetOutput(), pgwire::Severity::kError, error,
+                          statement_text_ ? std::string_view(*statement_text_) : "");
+  if (error.code.GetText().starts_with("XX")) {
+    LogError("statement of pid {} failed with {}: {}", identity.process_id, error.code.GetText(),
+             error.message);
+  }
+}
+
+void SessionState::SendNotice(pgwire::Severity severity, const Error& notice) {
+  if (severity < variables.GetValues().min_notice_severity) return;
+  pgwire::WriteDiagnostic(connection.GetOutput(), severity, notice);
+}
+
+Task<Status> SessionState::WaitForClient(Task<> wait) {
+  // The start-up timeout covers the whole start-up.
+  if (identity.is_authenticated) StartClientTimeout();
+  Status status = co_await interrupter.RunInterruptibly(std::move(wait));
+  if (identity.is_authenticated) StopClientTimeout();
+  co_return status;
+}
+
+Task<Status> SessionState::DrainOutput() { return WaitForClient(connection.DrainOutput()); }
+
+Task<Status> SessionState::WaitForInput() {
+  return WaitForClient(WaitForConnectionInput(connection));
+}
+
+Task<Result<pgwire::Message>> SessionState::ReadMessage(size_t max_body_size) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::optional<pgwire::Message> message,
+                        pgwire::PeekMessage(connection.GetInput(), max_body_size));
+    if (message) {
+      connection.ConsumeInput(message->GetFramedSize());
+      co_return *message;
+    }
+    CO_RETURN_IF_ERROR(co_await WaitForInput());
+  }
+}
+
+void SessionState::StartClientTimeout() {
+  const VariableValues& values = variables.GetValues();
+  client_deadline_.Set(block.GetState() == TransactionBlock::State::kIdle
+                           ? values.idle_session_timeout
+                           : values.idle_in_transaction_timeout);
+}
+
+void SessionState::HandleClientTimeout() {
+  if (!identity.is_authenticated) return Close();
+  Terminate(block.GetState() == TransactionBlock::State::kIdle
+                ? MakeError(sql_state::kIdleSessionTimeout,
+                            "terminating connection due to idle-session timeout")
+                : MakeError(sql_state::kIdleInTransactionSessionTimeout,
+                            "terminating connection due to idle-in-transaction timeout"));
+}
+
+Task<Result<SessionReply>> SessionState::QuerySessions(SessionRequest::Kind kind,
+                                                       int32_t process_id) {
+  const sql::RoleDefinition* role = GetCatalog().FindRole(GetAccessContext().role);
+  co_return co_await interrupter.RunInterruptibly(host.GetDirectory().SendRequest(
+      {.kind = kind,
+       .process_id = process_id,
+       .role_id = role != nullptr ? std::optional(role->id) : std::nullopt,
+       .is_superuser = sql::IsSuperuser(GetCatalog(), GetAccessContext())}));
+}
+
+SessionActivity SessionState::DescribeActivity(bool includes_details) {
+  using State = TransactionBlock::State;
+  const State state = block.GetState();
+  SessionActivity activity{
+      .process_id = identity.process_id,
+      .database = identity.database,
+      .user = identity.user,
+      .application_name = std::string(*variables.GetValues().GetText("application_name")),
+      .query = "<insufficient privilege>"};
+  // While a retry waits, the previous attempt's snapshot is still held.
+  if (const Transaction* transaction = block.FindTransaction()) {
+    activity.transaction_id = transaction->GetId();
+    activity.xmin = transaction->GetSnapshot().GetXmin();
+  }
+  if (!includes_details) return activity;
+  activity.client_address = identity.client_address;
+  activity.state = is_in_statement_          ? "active"
+                   : state == State::kIdle   ? "idle"
+                   : state == State::kFailed ? "idle in transaction (aborted)"
+                                             : "idle in transaction";
+  activity.query = statement_text_ ? sql::TruncateUtf8(*statement_text_, kMaxShownTextSize) : "";
+  activity.session_start = identity.start_timestamp;
+  activity.state_change = is_in_statement_ ? statement_timestamp_ : statement_end_timestamp_;
+  if (state != State::kIdle) activity.transaction_start = block.GetStartTimestamp();
+  if (statement_text_ != nullptr) activity.query_start = statement_timestamp_;
+  return activity;
+}
+
+}  // namespace snapshard

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "coordinator/session/host/deadline.h"
+#include "coordinator/session/host/session_host.h"
+#include "coordinator/session/state/client_connection.h"
+#include "coordinator/session/state/transaction_block.h"
+#include "pgwire/message_reader.h"
+#include "sql/system_catalog/system_catalog.h"
+
+namespace snapshard {
+
+struct SessionIdentity {
+  int32_t process_id = 0;
+  uint32_t cancel_secret = 0;
+  bool is_authenticated = false;
+  std::string user;
+  std::string database;
+  std::string client_address;
+  int64_t start_timestamp = 0;
+};
+
+// Everything that a statement can read or change in its session.
+class SessionState final : public sql::FunctionHost,
+                           public sql::SystemCatalogHost,
+                           public sql::VirtualTableSource {
+ public:
+  using ViewReader = Task<Result<std::vector<sql::Row>>> (*)(SessionState& session,
+                                                             std::string_view name);
+
+  // `on_close` asks the owner to destroy the session, later in the turn.
+  SessionState(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
+               ViewReader read_view, Function<void()> on_close);
+
+  const sql::Catalog& GetCatalog() override { return *block.GetCatalog(); }
+  const sql::AccessContext& GetAccessContext() override;
+  sql::SequenceState& GetSequenceState() override { return sequences_; }
+  bool IsReadOnly() override { return block.GetModes().is_read_only; }
+  std::string_view GetAdministratorName() override;
+  std::string_view GetDatabaseName() override { return identity.database; }
+  Task<Result<std::vector<sql::Row>>> ReadVirtualTable(std::string_view name) override;
+
+  sql::SessionSettings GetSettings() const {
+    return {variables.GetValues().time_zone, block.GetStartTimestamp(), statement_timestamp_};
+  }
+  sql::EvaluationContext GetEvaluationContext(sql::RowView parameters = {}) {
+    return {.parameters = parameters, .settings = GetSettings(), .host = this};
+  }
+
+  // A statement lasts from its first message to its completion. It can be canceled, and it is
+  // subject to statement_timeout. BeginStatement() starts an implicit transaction if there is none.
+  void BeginStatement();
+  void EndStatement();
+  // The text to which error positions refer, and that pg_stat_activity shows.
+  void SetStatementText(const std::shared_ptr<const std::string>& text) {
+    if (text != statement_text_) statement_text_ = text;
+  }
+  // Has no effect between statements.
+  void Cancel(const Status& reason);
+  // Sends `reason` as a FATAL error and calls Close().
+  void Terminate(const Error& reason);
+  // Closes the connection. The session is destroyed once no commit is in progress.
+  void Close();
+
+  // Includes the error's row values only if the current role may select from their table.
+  void SendError(Error error);
+  void SendNotice(pgwire::Severity severity, const Error& notice);
+  // Flushes the output, and waits while the client lags behind.
+  Task<Status> DrainOutput();
+  // For start-up and COPY. The message is consumed, and valid until the next read.
+  Task<Result<pgwire::Message>> ReadMessage(size_t max_body_size);
+  Task<Status> WaitForInput();
+  // Starts the timeout that applies while the session waits for its client.
+  void StartClientTimeout();
+  void StopClientTimeout() { client_deadline_.Clear(); }
+
+  // Sends a request about other sessions with the current role's privileges. Requires:
+  // block.HasSnapshot().
+  Task<Result<SessionReply>> QuerySessions(SessionRequest::Kind kind, int32_t process_id = 0);
+  SessionActivity DescribeActivity(bool includes_details);
+
+  SessionHost& host;
+  SessionIdentity identity;
+  ClientConnection connection;
+  Interrupter interrupter;
+  AdmissionControl::Ticket admission;
+  SessionVariables variables;
+  SessionRoles roles;
+  PreparedStatements prepared_statements;
+  Portals portals;
+  TransactionBlock block;
+
+ private:
+  Task<Status> WaitForClient(Task<> wait);
+  void HandleClientTimeout();
+
+  ViewReader read_view_;
+  Function<void()> on_close_;
+  sql::SequenceState sequences_;
+  sql::AccessContext access_;
+  std::shared_ptr<const VariableValues> access_source_;
+  std::shared_ptr<const std::string> statement_text_;
+  int64_t statement_timestamp_ = 0;
+  int64_t statement_end_timestamp_ = 0;
+  bool is_in_statement_ = false;
+  Deadline statement_deadline_;
+  Deadline client_deadline_;
+};
+
+}  // namespace snapshard

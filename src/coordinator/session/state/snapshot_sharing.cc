@@ -1,0 +1,77 @@
+#include "coordinator/session/state/snapshot_sharing.h"
+
+#include <charconv>
+
+#include "common/codec.h"
+#include "sql/dump/verification_plan.h"
+#include "sql/functions/registry.h"
+
+namespace snapshard {
+namespace {
+
+std::string FormatIdentifier(int32_t process_id, TransactionId transaction_id) {
+  return fmt::format("{}-{}", process_id, transaction_id);
+}
+
+Result<sql::Value> PlanVerification(const sql::FunctionCall& call) {
+  auto& session = call.GetHost<SessionState>();
+  if (!sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext())) {
+    return MakeError(sql_state::kInsufficientPrivilege,
+                     "must be a superuser to verify the cluster");
+  }
+  Transaction& transaction = session.block.GetTransaction();
+  transaction.ExposeId();  // A retry would take another snapshot.
+  return sql::Value::FromString(
+      Encode(sql::PlanVerification(session.GetCatalog(), transaction.GetSnapshot())));
+}
+
+}  // namespace
+
+void RegisterVerificationFunction() {
+  sql::FunctionDefinition definition{"snapshard_plan_verification",
+                                     {},
+                                     sql::TypeId::kBytea,
+                                     PlanVerification,
+                                     sql::Volatility::kVolatile};
+  definition.is_coordinator_only = true;
+  sql::RegisterFunctions({std::move(definition)});
+}
+
+std::string ExportSnapshot(SessionState& session) {
+  Transaction& transaction = session.block.GetTransaction();
+  transaction.ExposeId();  // A retry would take another snapshot.
+  return FormatIdentifier(session.identity.process_id, transaction.GetId());
+}
+
+Task<Status> ImportSnapshot(SessionState& session, std::string identifier) {
+  TransactionBlock& block = session.block;
+  if (block.HasSnapshot() || block.HasSavepoints()) {
+    co_return MakeError(sql_state::kActiveSqlTransaction,
+                        "SET TRANSACTION SNAPSHOT must be called before any query");
+  }
+  if (!session.IsReadOnly()) {
+    co_return MakeError(sql_state::kFeatureNotSupported,
+                        "SET TRANSACTION SNAPSHOT is supported only in a READ ONLY transaction");
+  }
+  // The own snapshot is newer, so this loop knows every primary that the imported one needs.
+  CO_RETURN_IF_ERROR(co_await block.TakeSnapshot());
+  int32_t process_id = 0;
+  std::from_chars(identifier.data(), identifier.data() + identifier.size(), process_id);
+  CO_ASSIGN_OR_RETURN(
+      const SessionReply reply,
+      co_await session.QuerySessions(SessionRequest::Kind::kGetSnapshot, process_id));
+  if (!reply.snapshot ||
+      FormatIdentifier(process_id, reply.snapshot->transaction_id) != identifier) {
+    co_return MakeError(sql_state::kInvalidParameterValue, R"(invalid snapshot identifier: "{}")",
+                        identifier);
+  }
+  if (reply.snapshot->catalog_version != block.GetTransaction().GetCatalog()->version) {
+    co_return MakeError(sql_state::kSerializationFailure,
+                        "the schema has changed since the snapshot was exported");
+  }
+  CO_ASSIGN_OR_RETURN(Snapshot snapshot, Decode<Snapshot>(reply.snapshot->bytes));
+  block.GetTransaction().ImportSnapshot(std::move(snapshot));
+  co_return Status();
+}
+
+}  // namespace snapshard

@@ -1,0 +1,23 @@
+#pragma once
+
+// pg_export_snapshot() and SET TRANSACTION SNAPSHOT, across loops and coordinators.
+//
+// An identifier names a session and its transaction. The importer fetches the snapshot from that
+// session, so a client cannot make one up. Only the exporter keeps the row versions from cleanup:
+// after it has ended, an importer's read may fail with 40001.
+
+#include <string>
+
+#include "coordinator/session/state/session_state.h"
+
+namespace snapshard {
+
+// Requires: session.block.HasSnapshot().
+std::string ExportSnapshot(SessionState& session);
+Task<Status> ImportSnapshot(SessionState& session, std::string identifier);
+
+// snapshard_plan_verification() exports the snapshot to `snapshard cluster verify`, as an encoded
+// VerificationPlan.
+void RegisterVerificationFunction();
+
+}  // namespace snapshard

@@ -1,0 +1,209 @@
+#include "coordinator/session/state/transaction_block.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace snapshard {
+
+void TransactionBlock::StartImplicit(int64_t timestamp) {
+  const VariableValues& values = variables_.GetValues();
+  state_ = State::kImplicit;
+  modes_ = initial_modes_ = {values.default_isolation_level, values.is_read_only_by_default};
+  start_timestamp_ = timestamp;
+}
+
+void TransactionBlock::StartChained(int64_t timestamp, Modes modes) {
+  state_ = State::kExplicit;
+  modes_ = initial_modes_ = modes;
+  start_timestamp_ = timestamp;
+}
+
+Status TransactionBlock::SetModes(const sql::ast::TransactionModes& modes) {
+  const bool is_fixed = HasSnapshot() || HasSavepoints();
+  if (modes.isolation_level) {
+    ASSIGN_OR_RETURN(const IsolationLevel level, ParseIsolationLevel(*modes.isolation_level));
+    if (is_fixed && level != modes_.isolation_level) {
+      return MakeError(sql_state::kActiveSqlTransaction,
+                       "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    }
+    modes_.isolation_level = level;
+  }
+  if (modes.is_read_only) {
+    if (is_fixed && modes_.is_read_only && !*modes.is_read_only) {
+      return MakeError(sql_state::kActiveSqlTransaction,
+                       "transaction read-write mode must be set before any query");
+    }
+    modes_.is_read_only = *modes.is_read_only;
+  }
+  return {};
+}
+
+void TransactionBlock::SetFirstRequest(std::string_view input) {
+  // The limit keeps the cost constant in a long pipeline.
+  constexpr size_t kMaxHashedSize = 1024;
+  first_request_hash_ = XXH3_64bits(input.data(), std::min(input.size(), kMaxHashedSize));
+}
+
+void TransactionBlock::RecordConflict() {
+  conflict_ =
+      std::make_unique<Conflict>(Conflict{first_request_hash_, transaction_->GetConflictHistory()});
+}
+
+Task<Result<std::unique_ptr<Transaction>>> TransactionBlock::BeginTransaction() {
+  TransactionService& service = host_.GetTransactionService();
+  const std::unique_ptr<Conflict> conflict = std::move(conflict_);
+  return conflict == nullptr ? service.Begin()
+                             : service.BeginClientRetry(std::move(conflict->history));
+}
+
+Status TransactionBlock::LoadCatalog() {
+  catalog_.reset();
+  ASSIGN_OR_RETURN(auto catalog, host_.GetCatalogCache().GetCatalog(*transaction_->GetCatalog()));
+  RETURN_IF_ERROR(roles_.CheckRolesExist(*catalog, variables_));
+  catalog_ = std::move(catalog);
+  return {};
+}
+
+Task<Status> TransactionBlock::TakeSnapshot() {
+  Status status;
+  if (transaction_ != nullptr) {
+    admission_.Acquire();
+    status = co_await interrupter_.RunInterruptibly(transaction_->Retry());
+  } else {
+    if (conflict_ != nullptr && conflict_->first_request_hash != first_request_hash_) {
+      conflict_.reset();
+    }
+    if (conflict_ != nullptr) {
+      admission_.Acquire();  // Its first attempt has been through the queue.
+    } else if (!admission_.TryAcquire()) {
+      CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(admission_.WaitForAdmission()));
+    }
+    CO_ASSIGN_OR_RETURN(transaction_, co_await interrupter_.RunInterruptibly(BeginTransaction()));
+  }
+  if (status.IsOk()) status = LoadCatalog();
+  if (!status.IsOk()) {
+    transaction_.reset();
+    co_return status;
+  }
+  for (Savepoint& savepoint : savepoints_) {
+    savepoint.command_id = transaction_->StartCommand();
+    savepoint.catalog = catalog_;
+  }
+  // An interrupt in the turn in which Begin() finished has not reached the transaction.
+  co_return interrupter_.GetReason();
+}
+
+bool TransactionBlock::TakeProvisionalSnapshot() {
+  if (transaction_ != nullptr || conflict_ != nullptr || HasSavepoints()) return false;
+  TransactionService& service = host_.GetTransactionService();
+  auto catalog = host_.GetCatalogCache().GetCatalog(*service.GetCachedCatalog());
+  if (!catalog.IsOk() || !admission_.TryAcquire()) return false;
+  transaction_ = service.BeginProvisionally();
+  if (transaction_ == nullptr) return false;
+  catalog_ = *std::move(catalog);
+  return true;
+}
+
+Task<Status> TransactionBlock::ConfirmSnapshot() {
+  CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(transaction_->ConfirmSnapshot()));
+  CO_RETURN_IF_ERROR(LoadCatalog());
+  co_return interrupter_.GetReason();
+}
+
+Status TransactionBlock::AddSavepoint(std::string name) {
+  ASSIGN_OR_RETURN(Quota::Charge charge, savepoint_quota_.Acquire(name.size()));
+  savepoints_.push_back(
+      {.name = std::move(name),
+       .command_id = HasSnapshot() ? std::optional(transaction_->StartCommand()) : std::nullopt,
+       .catalog = catalog_,
+       .variables = variables_.GetState(),
+       .portal_serial_number = portals_.GetNextSerialNumber(),
+       .modes = modes_,
+       .charge = std::move(charge)});
+  return {};
+}
+
+Status TransactionBlock::MakeSavepointLast(std::string_view name) {
+  const auto savepoint =
+      std::ranges::find(savepoints_.rbegin(), savepoints_.rend(), name, &Savepoint::name);
+  if (savepoint == savepoints_.rend()) {
+    return MakeError(sql_state::kInvalidSavepointSpecification, R"(savepoint "{}" does not exist)",
+                     name);
+  }
+  savepoints_.erase(savepoint.base(), savepoints_.end());
+  return {};
+}
+
+Status TransactionBlock::ReleaseSavepoint(std::string_view name) {
+  RETURN_IF_ERROR(MakeSavepointLast(name));
+  modes_ = savepoints_.back().modes;
+  savepoints_.pop_back();
+  return {};
+}
+
+Status TransactionBlock::RollBackToSavepoint(std::string_view name) {
+  RETURN_IF_ERROR(MakeSavepointLast(name));
+  RETURN_IF_ERROR(UndoToLastSavepoint());
+  state_ = State::kExplicit;
+  return {};
+}
+
+Status TransactionBlock::UndoToLastSavepoint() {
+  const Savepoint& savepoint = savepoints_.back();
+  portals_.RollBackTo(savepoint.portal_serial_number);
+  variables_.RestoreState(savepoint.variables);
+  modes_ = savepoint.modes;
+  catalog_ = savepoint.catalog;
+  return savepoint.command_id ? transaction_->RollBackToCommand(*savepoint.command_id) : Status();
+}
+
+Task<Status> TransactionBlock::Commit() {
+  is_commit_requested_ = true;
+  if (portals_.HasNamedPortals()) {
+    CO_RETURN_IF_ERROR(
+        co_await portals_.MaterializeCursors(variables_.GetValues().work_memory_bytes));
+  }
+  portals_.CloseUnlessWithHold();
+  if (HasSnapshot()) {
+    if (catalog_->HasUncommittedChange()) {
+      transaction_->SetCatalogChange(catalog_->GetUncommittedChange());
+    }
+    is_committing_ = true;
+    Status status = co_await transaction_->Commit();
+    is_committing_ = false;
+    if (!status.IsOk()) co_return status;
+  }
+  portals_.HoldCursors();
+  End(/*is_committed=*/true);
+  co_return Status();
+}
+
+void TransactionBlock::HandleError() {
+  if (!IsInBlock() || is_commit_requested_) return End(/*is_committed=*/false);
+  if (state_ == State::kFailed) return;
+  if (HasSavepoints()) {
+    // If the whole transaction was aborted, ROLLBACK TO gets the same error and reports it.
+    std::ignore = UndoToLastSavepoint();
+  } else {
+    End(/*is_committed=*/false);
+    modes_ = initial_modes_;
+  }
+  state_ = State::kFailed;
+}
+
+void TransactionBlock::ResetState(bool is_committed) {
+  portals_.RollBackTo(0);
+  variables_.EndTransaction(is_committed);
+  savepoints_.clear();
+  catalog_.reset();
+  state_ = State::kIdle;
+  is_commit_requested_ = false;
+}
+
+void TransactionBlock::End(bool is_committed) {
+  ResetState(is_committed);
+  transaction_.reset();
+}
+
+}  // namespace snapshard

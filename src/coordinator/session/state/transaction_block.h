@@ -1,0 +1,147 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "coordinator/session/host/admission_control.h"
+#include "coordinator/session/host/session_host.h"
+#include "coordinator/session/state/interrupter.h"
+#include "coordinator/session/state/portal.h"
+#include "coordinator/session/variables/session_roles.h"
+#include "coordinator/session/variables/variables.h"
+#include "sql/parser/ast.h"
+#include "txn/transaction.h"
+
+namespace snapshard {
+
+// PostgreSQL's transaction-block state machine. It commits and rolls back the session's variables
+// and portals along with the Transaction, which it begins only when a statement needs it.
+class TransactionBlock {
+ public:
+  enum class State : uint8_t {
+    kIdle,
+    kImplicit,  // Until the end of the simple query, or the next Sync.
+    kExplicit,  // After BEGIN.
+    kFailed,    // Until ROLLBACK, COMMIT or ROLLBACK TO.
+  };
+
+  struct Modes {
+    IsolationLevel isolation_level = IsolationLevel::kRepeatableRead;
+    bool is_read_only = false;
+  };
+
+  TransactionBlock(SessionHost& host, SessionVariables& variables, const SessionRoles& roles,
+                   Portals& portals, Interrupter& interrupter, AdmissionControl::Ticket& admission)
+      : host_(host),
+        variables_(variables),
+        roles_(roles),
+        portals_(portals),
+        interrupter_(interrupter),
+        admission_(admission) {}
+  ~TransactionBlock() { portals_.RollBackTo(0); }
+
+  State GetState() const { return state_; }
+  bool IsInBlock() const { return state_ >= State::kExplicit; }
+  bool HasSavepoints() const { return !savepoints_.empty(); }
+  const Modes& GetModes() const { return modes_; }
+  int64_t GetStartTimestamp() const { return start_timestamp_; }
+  // Whether Commit() was called and has not succeeded.
+  bool IsCommitRequested() const { return is_commit_requested_; }
+  // Whether Transaction::Commit() is running. The session must not be destroyed meanwhile.
+  bool IsCommitting() const { return is_committing_; }
+
+  // Requires: kIdle.
+  void StartImplicit(int64_t timestamp);
+  // Requires: kImplicit or kExplicit.
+  void MakeExplicit() { state_ = State::kExplicit; }
+  // AND CHAIN. Requires: kIdle.
+  void StartChained(int64_t timestamp, Modes modes);
+  Status SetModes(const sql::ast::TransactionModes& modes);
+
+  // Whether a statement has fixed the snapshot. GetTransaction() and GetCatalog() require it.
+  bool HasSnapshot() const { return catalog_ != nullptr; }
+  // Identifies the transaction by the client's messages from its first statement on, which
+  // `input` starts with. Requires: !HasSnapshot().
+  void SetFirstRequest(std::string_view input);
+  // Requires: !HasSnapshot(), and kImplicit or kExplicit.
+  Task<Status> TakeSnapshot();
+  // As TakeSnapshot(), for TransactionService::BeginProvisionally(). If it returns true, the caller
+  // calls ConfirmSnapshot() before it shows the client any result.
+  bool TakeProvisionalSnapshot();
+  Task<Status> ConfirmSnapshot();
+  Transaction& GetTransaction() { return *transaction_; }
+  // Includes the transaction's own DDL.
+  std::shared_ptr<const sql::Catalog>& GetCatalog() { return catalog_; }
+  // Null before the first snapshot and after the end.
+  Transaction* FindTransaction() const { return transaction_.get(); }
+
+  // Fails with 54000 beyond kSavepointLimits.
+  Status AddSavepoint(std::string name);
+  Status ReleaseSavepoint(std::string_view name);
+  Status RollBackToSavepoint(std::string_view name);
+
+  // After an error, the caller calls Rewind() or HandleError().
+  Task<Status> Commit();
+  void RollBack() { End(/*is_committed=*/false); }
+  // Ends an implicit transaction. Fails a block, and undoes it to its last savepoint or wholly.
+  void HandleError();
+  // Before HandleError() for a 40001. If the next transaction has the same first request, it is
+  // taken for the client's retry. Requires: FindTransaction() != nullptr.
+  void RecordConflict();
+  // Undoes the session's state and becomes kIdle. The next TakeSnapshot() aborts the attempt and
+  // waits for another. Requires: FindTransaction()->CanRetry().
+  void Rewind() { ResetState(/*is_committed=*/false); }
+
+ private:
+  // JDBC's autosave adds one for each statement, and releases none. The size is that of the names.
+  static constexpr Quota::Limits kSavepointLimits{"savepoints", 1'000'000, size_t{64} << 20};
+
+  struct Savepoint {
+    std::string name;
+    std::optional<CommandId> command_id;  // Empty, as is `catalog`, until the snapshot is taken.
+    std::shared_ptr<const sql::Catalog> catalog;
+    SessionVariables::State variables;
+    uint64_t portal_serial_number = 0;
+    Modes modes;
+    Quota::Charge charge;
+  };
+
+  struct Conflict {
+    uint64_t first_request_hash = 0;
+    ConflictHistory history;
+  };
+
+  Task<Result<std::unique_ptr<Transaction>>> BeginTransaction();
+  // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
+  Status LoadCatalog();
+  // Removes the later savepoints.
+  Status MakeSavepointLast(std::string_view name);
+  Status UndoToLastSavepoint();
+  void ResetState(bool is_committed);
+  void End(bool is_committed);
+
+  SessionHost& host_;
+  SessionVariables& variables_;
+  const SessionRoles& roles_;
+  Portals& portals_;
+  Interrupter& interrupter_;
+  AdmissionControl::Ticket& admission_;
+  std::unique_ptr<Transaction> transaction_;
+  std::shared_ptr<const sql::Catalog> catalog_;
+  Quota savepoint_quota_{kSavepointLimits};
+  std::vector<Savepoint> savepoints_;
+  std::unique_ptr<Conflict> conflict_;  // Of the previous transaction.
+  uint64_t first_request_hash_ = 0;
+  int64_t start_timestamp_ = 0;
+  State state_ = State::kIdle;
+  Modes modes_;
+  Modes initial_modes_;  // What AND CHAIN inherits from a failed block.
+  bool is_commit_requested_ = false;
+  bool is_committing_ = false;
+};
+
+}  // namespace snapshard

@@ -1,0 +1,110 @@
+#include "coordinator/session/state/variable_access.h"
+
+#include <algorithm>
+
+#include "sql/parser/parser.h"
+
+namespace snapshard {
+namespace {
+
+constexpr std::string_view kIsolationName = "transaction_isolation";
+constexpr std::string_view kReadOnlyName = "transaction_read_only";
+
+Status AuthorizeSetRole(SessionState& session, std::string_view role) {
+  const std::string& superuser_name = session.host.GetOptions().superuser_name;
+  const std::string& user = session.identity.user;
+  if (role == "none") return {};
+  const sql::RoleDefinition* definition = session.GetCatalog().FindRole(role);
+  if (role != superuser_name && definition == nullptr) {
+    return MakeError(sql_state::kInvalidParameterValue, R"(role "{}" does not exist)", role);
+  }
+  if (sql::HasRole(session.GetCatalog(), {.role = user, .is_administrator = user == superuser_name},
+                   role)) {
+    if (definition != nullptr) session.roles.RecordSetRole(*definition);
+    return {};
+  }
+  return MakeError(sql_state::kInsufficientPrivilege, R"(permission denied to set role "{}")",
+                   role);
+}
+
+Status CheckPrivilegedChange(SessionState& session, std::string_view name, std::string_view text) {
+  if (name == "role") return AuthorizeSetRole(session, text);
+  if (name == "session_authorization") {
+    if (text == session.identity.user) return {};
+    return Error{.code = sql_state::kFeatureNotSupported,
+                 .message = "SET SESSION AUTHORIZATION to another role is not supported",
+                 .hint = "Use SET ROLE."};
+  }
+  if (sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext())) return {};
+  return MakeError(sql_state::kInsufficientPrivilege, R"(permission denied to set parameter "{}")",
+                   name);
+}
+
+}  // namespace
+
+Result<std::string_view> GetVariable(const SessionState& session, std::string_view name) {
+  const std::string lower_case_name = ToLowerCase(name);
+  const TransactionBlock::Modes& modes = session.block.GetModes();
+  if (lower_case_name == kIsolationName || lower_case_name == "default_transaction_isolation") {
+    return kEffectiveIsolationName;
+  }
+  if (lower_case_name == kReadOnlyName) return modes.is_read_only ? "on" : "off";
+  return session.variables.GetValues().GetText(name);
+}
+
+std::vector<std::pair<std::string_view, std::string_view>> ListVariables(
+    const SessionState& session) {
+  std::vector<std::pair<std::string_view, std::string_view>> variables;
+  const auto add = [&](std::string_view name) {
+    variables.emplace_back(name, *GetVariable(session, name));
+  };
+  for (const VariableDefinition& definition : GetVariableDefinitions()) add(definition.name);
+  add(kIsolationName);
+  add(kReadOnlyName);
+  std::ranges::sort(variables, {},
+                    [](const auto& variable) { return ToLowerCase(variable.first); });
+  return variables;
+}
+
+bool IsPrivilegedVariable(std::string_view name) {
+  const std::string lower_case_name = ToLowerCase(name);
+  return lower_case_name == "role" || lower_case_name == "session_authorization" ||
+         lower_case_name == "log_min_duration_statement";
+}
+
+Task<Status> SetVariable(SessionState& session, std::string_view name,
+                         std::optional<std::string_view> text, bool is_local) {
+  const std::string lower_case_name = ToLowerCase(name);
+  if (lower_case_name == kIsolationName || lower_case_name == kReadOnlyName) {
+    const std::string value(text.value_or(*GetVariable(session, "default_" + lower_case_name)));
+    if (lower_case_name == kIsolationName) {
+      co_return session.block.SetModes({.isolation_level = ToLowerCase(value)});
+    }
+    CO_ASSIGN_OR_RETURN(const bool is_read_only, ParseBooleanOption(name, value));
+    co_return session.block.SetModes({.is_read_only = is_read_only});
+  }
+  if (text && IsPrivilegedVariable(name)) {
+    if (!session.block.HasSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
+    CO_RETURN_IF_ERROR(CheckPrivilegedChange(session, lower_case_name, *text));
+  }
+  if (lower_case_name == "session_authorization") {
+    co_return session.variables.Set("role", std::nullopt, is_local);
+  }
+  co_return session.variables.Set(name, text, is_local);
+}
+
+Result<std::string> JoinVariableItems(std::string_view name, std::span<const std::string> items) {
+  const std::string lower_case_name = ToLowerCase(name);
+  const bool is_search_path = lower_case_name == "search_path";
+  if (items.size() > 1 && !is_search_path && lower_case_name != "datestyle") {
+    return MakeError(sql_state::kInvalidParameterValue, "SET {} takes only one argument", name);
+  }
+  std::string text;
+  for (const std::string& item : items) {
+    text.append(text.empty() ? "" : ", ")
+        .append(is_search_path ? sql::QuoteIdentifier(item) : item);
+  }
+  return text;
+}
+
+}  // namespace snapshard

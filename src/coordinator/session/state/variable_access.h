@@ -1,0 +1,31 @@
+#pragma once
+
+// SET, SHOW and their function forms: the session's variables together with the transaction's
+// modes, and the privilege checks.
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "coordinator/session/state/session_state.h"
+
+namespace snapshard {
+
+// The view is valid until the next change.
+Result<std::string_view> GetVariable(const SessionState& session, std::string_view name);
+// Returns the names and values of the built-in variables, in order of name.
+std::vector<std::pair<std::string_view, std::string_view>> ListVariables(
+    const SessionState& session);
+
+// Whether SetVariable() checks privileges for it. Such a variable cannot be set at start-up.
+bool IsPrivilegedVariable(std::string_view name);
+// std::nullopt as `text` restores the initial value.
+Task<Status> SetVariable(SessionState& session, std::string_view name,
+                         std::optional<std::string_view> text, bool is_local);
+// Converts the comma-separated items of a SET statement into the variable's text.
+Result<std::string> JoinVariableItems(std::string_view name, std::span<const std::string> items);
+
+}  // namespace snapshard

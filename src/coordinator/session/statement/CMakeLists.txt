@@ -1,0 +1,1 @@
+snapshard_add_library(session_statement session_copy sql_ddl)

@@ -1,0 +1,144 @@
+#include "coordinator/session/statement/statement_runner.h"
+
+#include "common/metrics.h"
+#include "coordinator/session/query/value_formats.h"
+#include "coordinator/session/query/wide_rows.h"
+#include "coordinator/session/statement/utility_statements.h"
+#include "pgwire/message_writer.h"
+#include "rpc/computation_scheduler.h"
+
+namespace snapshard {
+namespace {
+
+namespace ast = sql::ast;
+
+constexpr size_t kMaxDataRowSize = size_t{1} << 30;
+
+Counter repeated_statement_counter(
+    "coordinator_repeated_first_statements_total",
+    "Statements that started under a provisional snapshot, and ran again under the confirmed one.");
+
+Status WriteDataRow(const ResultDescription& result, std::span<const pgwire::Format> formats,
+                    sql::RowView row, const sql::SessionSettings& settings, std::string& output) {
+  const size_t start_size = output.size();
+  {
+    pgwire::MessageWriter writer(output, pgwire::backend::kDataRow);
+    writer.WriteInteger<uint16_t>(row.size());
+    for (size_t index = 0; index < row.size() && output.size() - start_size <= kMaxDataRowSize;
+         ++index) {
+      if (row[index].IsNull()) {
+        writer.WriteValue(std::nullopt);
+        continue;
+      }
+      pgwire::AppendValueWith(output, [&] {
+        AppendFormattedValue(result.types[index], row[index],
+                             pgwire::GetColumnFormat(formats, index), settings, output);
+      });
+    }
+  }
+  if (output.size() - start_size <= kMaxDataRowSize) [[likely]]
+    return {};
+  output.resize(start_size);
+  return MakeError(sql_state::kProgramLimitExceeded, "result row exceeds the limit of {} bytes",
+                   kMaxDataRowSize);
+}
+
+// Runs a transaction's first statement while its snapshot is being taken. Returns false, with the
+// statement undone, if the result could differ under that snapshot.
+Task<Result<bool>> RunProvisionally(SessionState& session, Portal& portal) {
+  TransactionBlock& block = session.block;
+  PreparedStatement& prepared = *portal.prepared;
+  const std::shared_ptr<const PlannedStatement> plan = prepared.plan;
+  const auto is_plan_valid = [&] {
+    return plan->IsValidFor(block.GetCatalog(), session.GetAccessContext());
+  };
+  const CommandId command_id = block.GetTransaction().StartCommand();
+  const bool is_started =
+      is_plan_valid() && StartQuery(session, portal, prepared, {portal.parameters}).IsOk();
+  if (is_started) portal.rows->StartRefill(session.host.GetLoop());
+  CO_RETURN_IF_ERROR(co_await block.ConfirmSnapshot());
+  if (is_started && is_plan_valid() && (co_await portal.rows->Refill()).IsOk()) co_return true;
+  portal.rows.reset();
+  repeated_statement_counter.Increment();
+  CO_RETURN_IF_ERROR(block.GetTransaction().RollBackToCommand(command_id));
+  co_return false;
+}
+
+Completion GetCompletion(const Portal& portal, uint64_t sent_row_count) {
+  switch (portal.tag_count) {
+    case Portal::TagCount::kSentRows:
+      return {portal.command_tag, sent_row_count};
+    case Portal::TagCount::kAffectedRows:
+      return {portal.command_tag, portal.rows->GetAffectedRowCount()};
+    case Portal::TagCount::kNone:
+      break;
+  }
+  return {portal.command_tag};
+}
+
+}  // namespace
+
+std::shared_ptr<const ResultDescription> DescribeResult(const SessionState& session,
+                                                        const PreparedStatement& prepared) {
+  if (prepared.statement == nullptr) return nullptr;
+  const ast::Statement& node = prepared.statement->GetNode();
+  return node.GetIf<ast::Query>() ? prepared.plan->result : DescribeUtilityResult(session, node);
+}
+
+Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPosition position) {
+  portal.is_started = true;
+  if (portal.prepared->statement->GetNode().GetIf<ast::Query>() == nullptr) {
+    co_return co_await RunUtilityStatement(session, portal, position);
+  }
+  if (position.is_awaited &&
+      portal.prepared->plan->request_pattern == sql::RequestPattern::kOrderedAtOnce &&
+      session.block.TakeProvisionalSnapshot()) {
+    CO_ASSIGN_OR_RETURN(const bool has_result, co_await RunProvisionally(session, portal));
+    if (has_result) co_return Status();
+  }
+  if (!session.block.HasSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
+  co_return StartQuery(session, portal, *portal.prepared,
+                       {.parameters = portal.parameters, .is_last_statement = position.is_last});
+}
+
+Task<Result<std::optional<Completion>>> RunPortal(SessionState& session, Portal& portal,
+                                                  uint64_t row_limit) {
+  const bool sends_rows = portal.result != nullptr;
+  if (!sends_rows) row_limit = Portal::kNoLimit;
+  const sql::SessionSettings settings = session.GetSettings();
+  uint64_t row_count = 0;
+  for (PortalRows* rows = portal.rows.get();
+       rows != nullptr && portal.remaining_row_limit > 0 && row_count < row_limit;) {
+    if (!rows->HasBufferedRow()) {
+      if (!rows->CanRefill()) break;
+      CO_RETURN_IF_ERROR(co_await rows->Refill());
+      continue;
+    }
+    const sql::RowView row = rows->TakeRow();
+    ++row_count;
+    --portal.remaining_row_limit;
+    if (!sends_rows) continue;
+    if (IsWideRow(row)) [[unlikely]] {
+      auto write = [result = portal.result, formats = portal.result_formats, settings](
+                       sql::RowView wide_row, std::string& output) {
+        return WriteDataRow(*result, formats, wide_row, settings, output);
+      };
+      CO_RETURN_IF_ERROR(co_await WriteWideRow(session, row, std::move(write)));
+    } else {
+      CO_RETURN_IF_ERROR(WriteDataRow(*portal.result, portal.result_formats, row, settings,
+                                      session.connection.GetOutput()));
+    }
+    if (!session.connection.IsOutputFull()) continue;
+    CO_RETURN_IF_ERROR(co_await session.DrainOutput());
+    // Otherwise one turn formats a chunk of every group while the other sessions wait.
+    CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
+        session.host.GetLoop().GetComputationScheduler().Yield()));
+  }
+  if (session.GetSequenceState().NeedsFinishStatement()) {
+    co_await session.GetSequenceState().FinishStatement();
+  }
+  if (row_count == row_limit) co_return std::nullopt;
+  co_return GetCompletion(portal, row_count);
+}
+
+}  // namespace snapshard

@@ -1,0 +1,450 @@
+#include "coordinator/session/statement/utility_statements.h"
+
+#include "coordinator/session/copy/copy_statement.h"
+#include "coordinator/session/state/snapshot_sharing.h"
+#include "coordinator/session/state/variable_access.h"
+#include "sql/ddl/ddl.h"
+#include "sql/expression/evaluator.h"
+
+namespace snapshard {
+namespace {
+
+namespace ast = sql::ast;
+using BlockState = TransactionBlock::State;
+
+std::shared_ptr<const ResultDescription> DescribeTextColumns(
+    std::initializer_list<std::string_view> names) {
+  std::vector<sql::ResultColumn> columns;
+  for (const std::string_view name : names)
+    columns.push_back({std::string(name), sql::TypeId::kText});
+  return ResultDescription::Create(columns);
+}
+
+// Returns whether ANALYZE is on.
+Result<bool> ParseExplainOptions(const std::vector<ast::Option>& options) {
+  bool is_analyzed = false;
+  for (const ast::Option& option : options) {
+    const std::string value = option.value.value_or("true");
+    if (option.name == "format") {
+      if (ToLowerCase(value) == "text") continue;
+      return MakeError(sql_state::kFeatureNotSupported, "EXPLAIN format {} is not supported",
+                       value);
+    }
+    constexpr std::array<std::string_view, 8> kNames = {"analyze", "buffers", "costs",   "settings",
+                                                        "summary", "timing",  "verbose", "wal"};
+    if (std::ranges::find(kNames, option.name) == kNames.end()) {
+      return MakeError(sql_state::kSyntaxError, R"(unrecognized EXPLAIN option "{}")", option.name);
+    }
+    ASSIGN_OR_RETURN(const bool is_enabled, ParseBooleanOption(option.name, value));
+    if (option.name == "analyze") is_analyzed = is_enabled;
+  }
+  return is_analyzed;
+}
+
+// Has one Run() for each kind of statement.
+class UtilityRunner {
+ public:
+  UtilityRunner(SessionState& session, Portal& portal, StatementPosition position)
+      : session_(session), block_(session.block), portal_(portal), position_(position) {}
+
+  Task<Status> Run(const ast::TransactionControl& control) {
+    using Kind = ast::TransactionControl::Kind;
+    if (control.kind == Kind::kBegin || control.kind == Kind::kStart) co_return RunBegin(control);
+    if (control.kind != Kind::kCommit && control.kind != Kind::kRollback) {
+      co_return RunSavepointStatement(control);
+    }
+    const bool commits = control.kind == Kind::kCommit && block_.GetState() != BlockState::kFailed;
+    portal_.command_tag = commits ? "COMMIT" : "ROLLBACK";
+    if (control.is_chained) CO_RETURN_IF_ERROR(RequireBlock(portal_.command_tag + " AND CHAIN"));
+    if (!block_.IsInBlock()) {
+      SendWarning(sql_state::kNoActiveSqlTransaction, "there is no transaction in progress");
+    }
+    const TransactionBlock::Modes modes = block_.GetModes();
+    if (commits) {
+      CO_RETURN_IF_ERROR(co_await block_.Commit());
+    } else {
+      block_.RollBack();
+    }
+    if (control.is_chained) {
+      // The checkpoint precedes the transaction that has just ended, which must not run again.
+      session_.connection.RemoveCheckpoint();
+      block_.StartChained(session_.host.GetTimestamp(), modes);
+    }
+    co_return Status();
+  }
+
+  Task<Status> Run(const ast::SetTransaction& statement) {
+    portal_.command_tag = "SET";
+    if (statement.is_session_default) co_return SetDefaultModes(statement.modes);
+    WarnOutsideBlock("SET TRANSACTION");
+    if (statement.snapshot_identifier)
+      co_return co_await ImportSnapshot(session_, *statement.snapshot_identifier);
+    co_return block_.SetModes(statement.modes);
+  }
+
+  Task<Status> Run(const ast::SetVariable& statement) {
+    using Kind = ast::SetVariable::Kind;
+    portal_.command_tag = statement.kind >= Kind::kReset ? "RESET" : "SET";
+    if (statement.kind == Kind::kResetAll) {
+      session_.variables.ResetAll();
+      co_return Status();
+    }
+    if (statement.is_local) WarnOutsideBlock("SET LOCAL");
+    std::optional<std::string> text;
+    if (statement.kind == Kind::kSet) {
+      CO_ASSIGN_OR_RETURN(text, JoinVariableItems(statement.name, statement.values));
+    }
+    co_return co_await SetVariable(session_, statement.name, text, statement.is_local);
+  }
+
+  Task<Status> Run(const ast::ShowVariable& statement) {
+    portal_.command_tag = "SHOW";
+    sql::RowBatch rows;
+    rows.Reset(portal_.result->types.size());
+    if (statement.name == "all") {
+      for (const auto& [name, text] : ListVariables(session_)) {
+        const std::span<sql::Value> row = rows.AddRow();
+        row[0] = sql::Value::FromString(name);
+        row[1] = sql::Value::FromString(text);
+      }
+    } else {
+      CO_ASSIGN_OR_RETURN(const std::string_view text, GetVariable(session_, statement.name));
+      rows.AddRow()[0] = sql::Value::FromString(text);
+    }
+    portal_.rows = std::make_shared<PortalRows>(std::move(rows));
+    co_return Status();
+  }
+
+  Task<Status> Run(const ast::Discard& statement) {
+    using Kind = ast::Discard::Kind;
+    constexpr std::array<std::string_view, 4> kNames = {"ALL", "PLANS", "SEQUENCES", "TEMP"};
+    portal_.command_tag = fmt::format("DISCARD {}", kNames[static_cast<size_t>(statement.kind)]);
+    if (statement.kind == Kind::kAll) {
+      CO_RETURN_IF_ERROR(RefuseBlock("DISCARD ALL"));
+      CO_RETURN_IF_ERROR(session_.variables.Set("role", std::nullopt, /*is_local=*/false));
+      session_.variables.ResetAll();
+      session_.portals.CloseNamedPortals();
+      session_.prepared_statements.RemoveNamedStatements();
+    }
+    if (statement.kind == Kind::kAll || statement.kind == Kind::kSequences) {
+      session_.connection.RemoveCheckpoint();
+      session_.GetSequenceState().Discard();
+    }
+    co_return Status();
+  }
+
+  Task<Status> Run(const ast::Prepare& statement) {
+    portal_.command_tag = "PREPARE";
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    std::vector<sql::Type> types;
+    for (const ast::TypeName& name : statement.parameter_types) {
+      CO_ASSIGN_OR_RETURN(
+          const sql::Type type,
+          sql::ResolveTypeName(session_.GetCatalog(), session_.GetAccessContext(), name));
+      types.push_back(type.WithoutModifier());
+    }
+    auto inner = std::make_shared<ParsedStatement>(portal_.prepared->statement->GetText(),
+                                                   statement.statement);
+    CO_ASSIGN_OR_RETURN(auto prepared,
+                        co_await PrepareStatement(session_, std::move(inner), std::move(types),
+                                                  /*allows_parameters=*/true));
+    co_return session_.prepared_statements.Add(statement.name, std::move(prepared));
+  }
+
+  Task<Status> Run(const ast::Execute& statement) {
+    CO_ASSIGN_OR_RETURN(const auto prepared, co_await BindExecute(statement));
+    // The statement may have been replaced since this portal was described.
+    const auto& result = prepared->plan->result;
+    if ((result == nullptr) != (portal_.result == nullptr) ||
+        (result != nullptr && !result->HasSameNamesAndTypes(*portal_.result))) {
+      co_return MakeError(sql_state::kFeatureNotSupported, "{}", pgwire::kChangedResultTypeMessage);
+    }
+    co_return StartQuery(
+        session_, portal_, *prepared,
+        {.parameters = portal_.parameters, .is_last_statement = position_.is_last});
+  }
+
+  Task<Status> Run(const ast::Deallocate& statement) {
+    portal_.command_tag = statement.name ? "DEALLOCATE" : "DEALLOCATE ALL";
+    if (statement.name) {
+      CO_RETURN_IF_ERROR(session_.prepared_statements.Get(*statement.name).GetStatus());
+      session_.prepared_statements.Remove(*statement.name);
+    } else {
+      session_.prepared_statements.RemoveNamedStatements();
+    }
+    co_return Status();
+  }
+
+  Task<Status> Run(const ast::DeclareCursor& statement) {
+    portal_.command_tag = "DECLARE CURSOR";
+    if (statement.is_scroll) {
+      co_return MakeError(sql_state::kFeatureNotSupported, "SCROLL cursors are not supported");
+    }
+    if (!statement.is_with_hold && !position_.has_other_statements) {
+      CO_RETURN_IF_ERROR(RequireBlock("DECLARE CURSOR"));
+    }
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    auto cursor = std::make_shared<Portal>(Portal{.prepared = portal_.prepared,
+                                                  .bind_message_size = portal_.bind_message_size,
+                                                  .result = portal_.prepared->plan->result,
+                                                  .is_started = true,
+                                                  .is_with_hold = statement.is_with_hold});
+    if (statement.is_binary) cursor->result_formats = {pgwire::Format::kBinary};
+    CO_RETURN_IF_ERROR(
+        StartQuery(session_, *cursor, *portal_.prepared, {.parameters = portal_.parameters}));
+    if (portal_.prepared->plan->acquires_locks) {
+      if (statement.is_with_hold) {
+        co_return MakeError(sql_state::kFeatureNotSupported,
+                            "DECLARE CURSOR WITH HOLD ... FOR UPDATE is not supported");
+      }
+      // Locks must be taken under this statement's command ID, not within a later savepoint.
+      CO_RETURN_IF_ERROR(co_await cursor->rows->Refill());
+    }
+    co_return session_.portals.Add(statement.name, std::move(cursor));
+  }
+
+  Task<Status> Run(const ast::Fetch& statement) {
+    CO_ASSIGN_OR_RETURN(const auto cursor, session_.portals.Get(statement.cursor_name, "cursor"));
+    if (cursor->rows == nullptr || cursor->result == nullptr ||
+        (!statement.is_move && cursor->result != portal_.result)) {
+      co_return MakeError(sql_state::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)",
+                          statement.cursor_name);
+    }
+    // A retry could not restore the position.
+    if (cursor->is_held) session_.connection.RemoveCheckpoint();
+    portal_.rows = cursor->rows;
+    portal_.tag_count = Portal::TagCount::kSentRows;
+    portal_.command_tag = statement.is_move ? "MOVE" : "FETCH";
+
+    using Direction = ast::Fetch::Direction;
+    int64_t distance = statement.row_count;
+    if (statement.direction == Direction::kAbsolute && distance > 0) {
+      distance -= static_cast<int64_t>(cursor->rows->GetTakenRowCount());
+    }
+    if (statement.direction == Direction::kBackward || distance <= 0) {
+      const auto* declaration = cursor->prepared->statement->GetNode().GetIf<ast::DeclareCursor>();
+      if (declaration != nullptr && !declaration->is_no_scroll) {
+        co_return MakeError(sql_state::kFeatureNotSupported,
+                            "moving a cursor backward or to its current row is not supported");
+      }
+      co_return MakeError(sql_state::kObjectNotInPrerequisiteState, "cursor can only scan forward");
+    }
+    const bool is_range = statement.direction == Direction::kForward;
+    portal_.remaining_row_limit = is_range ? distance : 1;
+    co_return is_range ? Status() : co_await cursor->rows->SkipRows(distance - 1);
+  }
+
+  Task<Status> Run(const ast::CloseCursor& statement) {
+    portal_.command_tag = statement.name ? "CLOSE CURSOR" : "CLOSE CURSOR ALL";
+    if (statement.name) {
+      CO_ASSIGN_OR_RETURN(const auto cursor, session_.portals.Get(*statement.name, "cursor"));
+      if (cursor->is_held) session_.connection.RemoveCheckpoint();
+      session_.portals.Close(*statement.name);
+    } else if (session_.portals.HasNamedPortals()) {
+      session_.connection.RemoveCheckpoint();
+      session_.portals.CloseNamedPortals();
+    }
+    co_return Status();
+  }
+
+  Task<Status> Run(const ast::Explain& statement) {
+    portal_.command_tag = "EXPLAIN";
+    CO_ASSIGN_OR_RETURN(const bool is_analyzed, ParseExplainOptions(statement.options));
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    std::shared_ptr<PreparedStatement> prepared = portal_.prepared;
+    if (const auto* execute = statement.statement->GetIf<ast::Execute>()) {
+      CO_ASSIGN_OR_RETURN(prepared, co_await BindExecute(*execute));
+    }
+    CO_ASSIGN_OR_RETURN(const auto execution, StartExecution(session_, *prepared,
+                                                             {.parameters = portal_.parameters,
+                                                              .is_explained_only = !is_analyzed,
+                                                              .collects_statistics = is_analyzed}));
+    sql::RowBatch rows;
+    while (is_analyzed && !execution->IsFinished()) {
+      CO_RETURN_IF_ERROR(co_await execution->ReadBatch(rows));
+    }
+    rows.Reset(1);
+    for (const std::string& line : execution->Explain())
+      rows.AddRow()[0] = sql::Value::FromString(line);
+    portal_.rows = std::make_shared<PortalRows>(std::move(rows));
+    co_return Status();
+  }
+
+  Task<Status> Run(const ast::Copy& statement) {
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    CO_ASSIGN_OR_RETURN(const uint64_t row_count,
+                        co_await RunCopy(session_, portal_.prepared->statement, statement));
+    portal_.command_tag = fmt::format("COPY {}", row_count);
+    co_return Status();
+  }
+
+  Task<Status> Run(const ast::Ddl& statement) {
+    if (session_.IsReadOnly()) co_return MakeReadOnlyError("DDL");
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    block_.GetTransaction().SetLockTimeout(session_.variables.GetValues().lock_timeout);
+    const sql::AccessContext access = session_.GetAccessContext();
+    const sql::EvaluationContext evaluation = session_.GetEvaluationContext();
+    // An online build runs in transactions of its own, which Transaction::Interrupt() does not
+    // reach.
+    const bool is_only_statement =
+        position_.is_last && !position_.has_other_statements && !block_.IsInBlock();
+    CO_ASSIGN_OR_RETURN(
+        sql::DdlResult result,
+        co_await session_.interrupter.RunInterruptibly(sql::ExecuteDdl(
+            statement, {session_.host.GetTransactionService(), block_.GetTransaction(),
+                        block_.GetCatalog(), access, session_, evaluation, is_only_statement})));
+    for (const Error& notice : result.notices)
+      session_.SendNotice(pgwire::Severity::kNotice, notice);
+    portal_.command_tag = std::move(result.command_tag);
+    co_return Status();
+  }
+
+  Task<Status> Run(const ast::Maintenance& statement) {
+    portal_.command_tag = statement.command_tag;
+    if (statement.command_tag == "VACUUM") CO_RETURN_IF_ERROR(RefuseBlock("VACUUM"));
+    for (const ast::QualifiedName& table : statement.tables) {
+      CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+      CO_RETURN_IF_ERROR(
+          sql::ResolveRelation(session_.GetCatalog(), session_.GetAccessContext(), table)
+              .GetStatus());
+    }
+    co_return Status();
+  }
+
+  // Connection pools send it. There is no LISTEN, so it has nothing to do.
+  Task<Status> Run(const ast::Unlisten& /*statement*/) {
+    portal_.command_tag = "UNLISTEN";
+    co_return Status();
+  }
+
+  // PrepareStatement() refuses ast::Rejected, and StartPortal() runs ast::Query.
+  template <typename Node>
+    requires std::same_as<Node, ast::Rejected> || std::same_as<Node, ast::Query>
+  Task<Status> Run(const Node& /*node*/) {
+    Panic("not a utility statement");
+  }
+
+ private:
+  Task<Status> EnsureSnapshot() {
+    co_return block_.HasSnapshot() ? Status() : co_await block_.TakeSnapshot();
+  }
+
+  void SendWarning(SqlState code, std::string message) {
+    session_.SendNotice(pgwire::Severity::kWarning, {.code = code, .message = std::move(message)});
+  }
+
+  Status RequireBlock(std::string_view command) const {
+    if (block_.IsInBlock()) return {};
+    return MakeError(sql_state::kNoActiveSqlTransaction,
+                     "{} can only be used in transaction blocks", command);
+  }
+
+  Status RefuseBlock(std::string_view command) const {
+    if (!block_.IsInBlock()) return {};
+    return MakeError(sql_state::kActiveSqlTransaction, "{} cannot run inside a transaction block",
+                     command);
+  }
+
+  void WarnOutsideBlock(std::string_view command) {
+    const Status status = position_.has_other_statements ? Status() : RequireBlock(command);
+    if (!status.IsOk()) session_.SendNotice(pgwire::Severity::kWarning, status.GetError());
+  }
+
+  Status RunBegin(const ast::TransactionControl& control) {
+    const bool is_begin = control.kind == ast::TransactionControl::Kind::kBegin;
+    portal_.command_tag = is_begin ? "BEGIN" : "START TRANSACTION";
+    if (block_.IsInBlock()) {
+      SendWarning(sql_state::kActiveSqlTransaction, "there is already a transaction in progress");
+    }
+    // The block begins even if a mode is refused, so that the statements of a client that ignores
+    // the error fail instead of committing one by one.
+    block_.MakeExplicit();
+    return block_.SetModes(control.modes);
+  }
+
+  Status RunSavepointStatement(const ast::TransactionControl& control) {
+    using Kind = ast::TransactionControl::Kind;
+    if (control.kind == Kind::kRelease) {
+      portal_.command_tag = "RELEASE";
+      RETURN_IF_ERROR(RequireBlock("RELEASE SAVEPOINT"));
+      return block_.ReleaseSavepoint(control.savepoint_name);
+    }
+    if (control.kind == Kind::kRollbackTo) {
+      portal_.command_tag = "ROLLBACK";
+      RETURN_IF_ERROR(RequireBlock("ROLLBACK TO SAVEPOINT"));
+      return block_.RollBackToSavepoint(control.savepoint_name);
+    }
+    portal_.command_tag = "SAVEPOINT";
+    RETURN_IF_ERROR(RequireBlock("SAVEPOINT"));
+    return block_.AddSavepoint(control.savepoint_name);
+  }
+
+  Status SetDefaultModes(const ast::TransactionModes& modes) {
+    SessionVariables& variables = session_.variables;
+    if (modes.isolation_level) {
+      RETURN_IF_ERROR(variables.Set("default_transaction_isolation", *modes.isolation_level,
+                                    /*is_local=*/false));
+    }
+    if (!modes.is_read_only) return {};
+    return variables.Set("default_transaction_read_only", *modes.is_read_only ? "on" : "off",
+                         /*is_local=*/false);
+  }
+
+  // Replaces the portal's parameters by the arguments, and returns the statement.
+  Task<Result<std::shared_ptr<PreparedStatement>>> BindExecute(const ast::Execute& statement) {
+    CO_ASSIGN_OR_RETURN(auto prepared, session_.prepared_statements.Get(statement.name));
+    if (prepared->statement == nullptr || !prepared->statement->GetNode().GetIf<ast::Query>()) {
+      co_return MakeError(sql_state::kFeatureNotSupported,
+                          "EXECUTE supports only SELECT, INSERT, UPDATE and DELETE");
+    }
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    CO_ASSIGN_OR_RETURN(const std::vector<sql::ExpressionPtr> arguments,
+                        sql::BindExecuteArguments(statement, prepared->parameter_types,
+                                                  {.catalog = session_.GetCatalog(),
+                                                   .access = session_.GetAccessContext(),
+                                                   .allows_parameters = false}));
+    const sql::EvaluationContext context = session_.GetEvaluationContext();
+    portal_.parameters.clear();
+    for (const sql::ExpressionPtr& argument : arguments) {
+      CO_ASSIGN_OR_RETURN(sql::Value value, co_await sql::EvaluateAsync(*argument, {}, context));
+      portal_.parameters.push_back(std::move(value));
+    }
+    co_return prepared;
+  }
+
+  SessionState& session_;
+  TransactionBlock& block_;
+  Portal& portal_;
+  StatementPosition position_;
+};
+
+}  // namespace
+
+std::shared_ptr<const ResultDescription> DescribeUtilityResult(const SessionState& session,
+                                                               const ast::Statement& statement) {
+  if (statement.GetIf<ast::Explain>()) return DescribeTextColumns({"QUERY PLAN"});
+  if (const auto* show = statement.GetIf<ast::ShowVariable>()) {
+    if (show->name == "all") return DescribeTextColumns({"name", "setting", "description"});
+    const VariableDefinition* definition = FindVariableDefinition(show->name);
+    return DescribeTextColumns({definition ? definition->name : show->name});
+  }
+  if (const auto* fetch = statement.GetIf<ast::Fetch>(); fetch != nullptr && !fetch->is_move) {
+    const auto cursor = session.portals.Get(fetch->cursor_name, "cursor");
+    return cursor.IsOk() ? (*cursor)->result : nullptr;
+  }
+  if (const auto* execute = statement.GetIf<ast::Execute>()) {
+    const auto* prepared = session.prepared_statements.Find(execute->name);
+    return prepared != nullptr && (*prepared)->plan != nullptr ? (*prepared)->plan->result
+                                                               : nullptr;
+  }
+  return nullptr;
+}
+
+Task<Status> RunUtilityStatement(SessionState& session, Portal& portal,
+                                 StatementPosition position) {
+  UtilityRunner runner(session, portal, position);
+  co_return co_await std::visit([&](const auto& node) { return runner.Run(node); },
+                                portal.prepared->statement->GetNode().node);
+}
+
+}  // namespace snapshard

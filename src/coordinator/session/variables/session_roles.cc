@@ -1,0 +1,24 @@
+#include "coordinator/session/variables/session_roles.h"
+
+namespace snapshard {
+
+Status SessionRoles::CheckRolesExist(const sql::Catalog& catalog,
+                                     const SessionVariables& variables) const {
+  if (login_role_id_ != 0 && catalog.Find<sql::RoleDefinition>(login_role_id_) == nullptr) {
+    return MakeError(sql_state::kInvalidAuthorizationSpecification,
+                     R"(terminating connection because role "{}" was dropped)", login_name_);
+  }
+  if (set_role_ids_.empty()) return {};
+  for (const VariableValues* values : {&variables.GetValues(), &variables.GetCommittedValues()}) {
+    const auto entry = set_role_ids_.find(*values->GetText("role"));
+    if (entry != set_role_ids_.end() &&
+        catalog.Find<sql::RoleDefinition>(entry->second) == nullptr) {
+      return Error{.code = sql_state::kUndefinedObject,
+                   .message = fmt::format(R"(the current role "{}" was dropped)", entry->first),
+                   .hint = "Run RESET ROLE in a transaction of its own."};
+    }
+  }
+  return {};
+}
+
+}  // namespace snapshard

@@ -1,0 +1,148 @@
+#include "coordinator/session/variables/variables.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "sql/functions/missing_names.h"
+#include "sql/types/value_io.h"
+
+namespace snapshard {
+namespace {
+
+constexpr size_t kMaxVariableCount = 1000;
+constexpr size_t kMaxVariableSize = size_t{64} << 10;
+constexpr std::array<std::string_view, 3> kIsolationLevelNames = {
+    "read uncommitted", "read committed", "repeatable read"};
+
+bool IsCustomName(std::string_view name) { return name.find('.') != std::string_view::npos; }
+
+Error MakeUnknownVariableError(std::string_view name) {
+  if (sql::IsMissingVariable(ToLowerCase(name))) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     R"(configuration parameter "{}" is not supported)", name);
+  }
+  return MakeError(sql_state::kUndefinedObject, R"(unrecognized configuration parameter "{}")",
+                   name);
+}
+
+Result<std::shared_ptr<const VariableValues>> CopyWithText(const VariableValues& values,
+                                                           std::string_view name,
+                                                           std::string_view text) {
+  auto copy = std::make_shared<VariableValues>(values);
+  RETURN_IF_ERROR(copy->SetText(name, text));
+  return copy;
+}
+
+}  // namespace
+
+std::string ToLowerCase(std::string_view text) {
+  return absl::AsciiStrToLower({text.data(), text.size()});
+}
+
+Result<IsolationLevel> ParseIsolationLevel(std::string_view text) {
+  const auto* name = std::ranges::find(kIsolationLevelNames, text);
+  if (name != kIsolationLevelNames.end()) {
+    return static_cast<IsolationLevel>(name - kIsolationLevelNames.begin());
+  }
+  if (text != "serializable") {
+    return MakeError(sql_state::kInvalidParameterValue, R"(invalid isolation level "{}")", text);
+  }
+  return Error{.code = sql_state::kFeatureNotSupported,
+               .message = "isolation level SERIALIZABLE is not supported",
+               .hint = "Use REPEATABLE READ, with SELECT ... FOR UPDATE to prevent write skew."};
+}
+
+Result<bool> ParseBooleanOption(std::string_view name, std::string_view text) {
+  const Result<sql::Value> value = sql::ParseText(sql::TypeId::kBool, text, {});
+  if (value.IsOk()) return value->AsBool();
+  return MakeError(sql_state::kInvalidParameterValue, R"(parameter "{}" requires a Boolean value)",
+                   name);
+}
+
+const std::shared_ptr<const VariableValues>& VariableValues::GetDefaults() {
+  static const std::shared_ptr<const VariableValues> kDefaults = [] {
+    auto values = std::make_shared<VariableValues>();
+    for (const VariableDefinition& definition : GetVariableDefinitions()) {
+      if (definition.parse == nullptr) continue;
+      CHECK_OK(definition.parse(definition, definition.default_text, *values).GetStatus());
+    }
+    return values;
+  }();
+  return kDefaults;
+}
+
+Result<std::string_view> VariableValues::GetText(std::string_view name) const {
+  if (const auto entry = texts.find(ToLowerCase(name)); entry != texts.end()) return entry->second;
+  const VariableDefinition* definition = FindVariableDefinition(name);
+  if (definition == nullptr) return MakeUnknownVariableError(name);
+  return definition->default_text;
+}
+
+Status VariableValues::SetText(std::string_view name, std::string_view text) {
+  if (name.size() + text.size() > kMaxVariableSize || texts.size() > kMaxVariableCount) {
+    return MakeError(sql_state::kProgramLimitExceeded,
+                     "a session can have at most {} parameters of at most {} bytes each",
+                     kMaxVariableCount, kMaxVariableSize);
+  }
+  std::string canonical_text(text);
+  if (!IsCustomName(name)) {
+    const VariableDefinition* definition = FindVariableDefinition(name);
+    if (definition == nullptr) return MakeUnknownVariableError(name);
+    if (definition->parse == nullptr) {
+      return MakeError(sql_state::kCantChangeRuntimeParameter,
+                       R"(parameter "{}" cannot be changed)", definition->name);
+    }
+    ASSIGN_OR_RETURN(canonical_text, definition->parse(*definition, text, *this));
+  }
+  texts[ToLowerCase(name)] = std::move(canonical_text);
+  return {};
+}
+
+Status SessionVariables::Set(std::string_view name, std::optional<std::string_view> text,
+                             bool is_local) {
+  if (!text) {
+    const Result<std::string_view> initial_text = initial_->GetText(name);
+    text = initial_text.IsOk() ? *initial_text : "";
+  }
+  const bool has_local_changes = state_.current != state_.after_commit;
+  ASSIGN_OR_RETURN(state_.current, CopyWithText(*state_.current, name, *text));
+  if (is_local) return {};
+  if (has_local_changes) {
+    ASSIGN_OR_RETURN(state_.after_commit, CopyWithText(*state_.after_commit, name, *text));
+  } else {
+    state_.after_commit = state_.current;
+  }
+  return {};
+}
+
+void SessionVariables::ResetAll() {
+  const auto reset = [&](std::shared_ptr<const VariableValues>& values) {
+    const std::string_view role = *values->GetText("role");
+    values = role == *initial_->GetText("role") ? initial_ : *CopyWithText(*initial_, "role", role);
+  };
+  reset(state_.current);
+  reset(state_.after_commit);
+}
+
+void SessionVariables::EndTransaction(bool is_committed) {
+  if (state_.current == committed_ && state_.after_commit == committed_) [[likely]]
+    return;
+  if (is_committed) committed_ = state_.after_commit;
+  state_ = {committed_, committed_};
+}
+
+void SessionVariables::ReportChanges(std::string& output) {
+  if (reported_ == state_.current) [[likely]]
+    return;
+  for (const VariableDefinition& definition : GetVariableDefinitions()) {
+    if (!definition.is_reported) continue;
+    const std::string_view text = *state_.current->GetText(definition.name);
+    if (reported_ == nullptr || text != *reported_->GetText(definition.name)) {
+      pgwire::WriteParameterStatus(output, definition.name, text);
+    }
+  }
+  reported_ = state_.current;
+}
+
+}  // namespace snapshard

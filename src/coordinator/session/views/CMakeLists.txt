@@ -1,0 +1,1 @@
+snapshard_add_library(session_views session_query sql_dump)

@@ -1,0 +1,171 @@
+#include "coordinator/session/views/session_functions.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "coordinator/session/state/snapshot_sharing.h"
+#include "coordinator/session/state/variable_access.h"
+#include "sql/functions/registry.h"
+
+namespace snapshard {
+namespace {
+
+using sql::FunctionCall;
+using sql::TypeId;
+using sql::Value;
+
+SessionState& GetSession(const FunctionCall& call) { return call.GetHost<SessionState>(); }
+
+Result<Value> GetCurrentTransactionId(const FunctionCall& call) {
+  Transaction& transaction = GetSession(call).block.GetTransaction();
+  transaction.ExposeId();
+  return Value::FromInteger(static_cast<int64_t>(transaction.GetId()));
+}
+
+Result<Value> GetCurrentSnapshot(const FunctionCall& call) {
+  const Snapshot& snapshot = GetSession(call).block.GetTransaction().GetSnapshot();
+  return Value::FromString(fmt::format("{}:{}:{}", snapshot.GetXmin(), snapshot.GetXmax(),
+                                       fmt::join(snapshot.ListInFlightIds(), ",")));
+}
+
+Result<Value> ExportCurrentSnapshot(const FunctionCall& call) {
+  return Value::FromString(ExportSnapshot(GetSession(call)));
+}
+
+Task<Result<Value>> GetTransactionStatus(const FunctionCall& call) {
+  SessionState& session = GetSession(call);
+  const auto id = static_cast<TransactionId>(call[0].AsInteger());
+  if (id == kInvalidTransactionId) co_return Value();
+  CO_ASSIGN_OR_RETURN(const TransactionOutcome outcome,
+                      co_await session.interrupter.RunInterruptibly(
+                          session.host.GetTransactionService().GetOutcome(id)));
+  if (outcome == TransactionOutcome::kForgotten) co_return Value();
+  if (outcome == TransactionOutcome::kNotAssigned) {
+    co_return MakeError(sql_state::kInvalidParameterValue, "transaction ID {} is in the future",
+                        id);
+  }
+  co_return Value::FromString(outcome == TransactionOutcome::kCommitted ? "committed"
+                              : outcome == TransactionOutcome::kAborted ? "aborted"
+                                                                        : "in progress");
+}
+
+Result<Value> GetCurrentUser(const FunctionCall& call) {
+  return Value::FromString(GetSession(call).GetAccessContext().role);
+}
+
+Result<Value> GetSessionUser(const FunctionCall& call) {
+  return Value::FromString(GetSession(call).identity.user);
+}
+
+Result<Value> GetCurrentDatabase(const FunctionCall& call) {
+  return Value::FromString(GetSession(call).identity.database);
+}
+
+Result<Value> GetProcessId(const FunctionCall& call) {
+  return Value::FromInteger(GetSession(call).identity.process_id);
+}
+
+// Drivers read the version number that follows "PostgreSQL".
+Result<Value> GetVersion(const FunctionCall& call) {
+  return Value::FromString(
+      fmt::format("PostgreSQL {}", *GetVariable(GetSession(call), "server_version")));
+}
+
+Result<Value> ReturnFalse(const FunctionCall& /*call*/) { return Value::FromBool(false); }
+
+// Connection pools call it. There is no function that takes an advisory lock.
+Result<Value> UnlockAdvisoryLocks(const FunctionCall& /*call*/) { return Value::FromString(""); }
+
+Result<Value> GetSetting(const FunctionCall& call) {
+  const Result<std::string_view> text = GetVariable(GetSession(call), call[0].AsString());
+  if (text.IsOk()) return Value::FromString(*text);
+  if (call.arguments.size() == 2 && call[1].AsBool()) return Value();
+  return text.GetStatus();
+}
+
+Task<Result<Value>> SetSetting(const FunctionCall& call) {
+  if (call[0].IsNull()) {
+    co_return MakeError(sql_state::kNullValueNotAllowed, "SET requires parameter name");
+  }
+  SessionState& session = GetSession(call);
+  const auto text = call[1].IsNull() ? std::nullopt : std::optional(call[1].AsString());
+  CO_RETURN_IF_ERROR(co_await SetVariable(session, call[0].AsString(), text, call[2].IsTrue()));
+  co_return Value::FromString(*GetVariable(session, call[0].AsString()));
+}
+
+Task<Result<Value>> SleepForSeconds(const FunctionCall& call) {
+  constexpr double kMaxSeconds = 1e9;
+  SessionState& session = GetSession(call);
+  const double seconds = call[0].AsFloat() > 0 ? std::min(call[0].AsFloat(), kMaxSeconds) : 0;
+  const auto duration = std::chrono::ceil<Duration>(std::chrono::duration<double>(seconds));
+  CO_RETURN_IF_ERROR(
+      co_await session.interrupter.RunInterruptibly(Sleep(session.host.GetLoop(), duration)));
+  co_return Value::FromString("");
+}
+
+template <SessionRequest::Kind kKind>
+Task<Result<Value>> SignalSession(const FunctionCall& call) {
+  SessionState& session = GetSession(call);
+  const auto process_id = static_cast<int32_t>(call[0].AsInteger());
+  CO_ASSIGN_OR_RETURN(const SessionReply reply, co_await session.QuerySessions(kKind, process_id));
+  if (reply.is_denied) {
+    co_return MakeError(sql_state::kInsufficientPrivilege,
+                        "must be a superuser or the role of process {} to signal it", process_id);
+  }
+  if (!reply.is_signaled) {
+    session.SendNotice(
+        pgwire::Severity::kWarning,
+        MakeError(sql_state::kWarning, "PID {} is not a reachable session", process_id));
+  }
+  co_return Value::FromBool(reply.is_signaled);
+}
+
+}  // namespace
+
+void RegisterSessionFunctions() {
+  constexpr auto kStable = sql::Volatility::kStable;
+  constexpr auto kVolatile = sql::Volatility::kVolatile;
+  std::vector<sql::FunctionDefinition> definitions = {
+      {"pg_current_xact_id", {}, TypeId::kXid8, GetCurrentTransactionId, kStable},
+      {"pg_current_xact_id_if_assigned", {}, TypeId::kXid8, GetCurrentTransactionId, kStable},
+      {"txid_current", {}, TypeId::kInt8, GetCurrentTransactionId, kStable},
+      {"pg_current_snapshot", {}, TypeId::kPgSnapshot, GetCurrentSnapshot, kStable},
+      {"txid_current_snapshot", {}, TypeId::kPgSnapshot, GetCurrentSnapshot, kStable},
+      {"pg_export_snapshot", {}, TypeId::kText, ExportCurrentSnapshot, kVolatile},
+      {"pg_xact_status", {TypeId::kXid8}, TypeId::kText, GetTransactionStatus, kVolatile},
+      {"txid_status", {TypeId::kInt8}, TypeId::kText, GetTransactionStatus, kVolatile},
+      {"current_user", {}, TypeId::kName, GetCurrentUser, kStable},
+      {"session_user", {}, TypeId::kName, GetSessionUser, kStable},
+      {"current_database", {}, TypeId::kName, GetCurrentDatabase, kStable},
+      {"pg_backend_pid", {}, TypeId::kInt4, GetProcessId, kStable},
+      {"version", {}, TypeId::kText, GetVersion, kStable},
+      {"pg_is_in_recovery", {}, TypeId::kBool, ReturnFalse, kStable},
+      {"pg_advisory_unlock_all", {}, TypeId::kVoid, UnlockAdvisoryLocks, kVolatile},
+      {"current_setting", {TypeId::kText}, TypeId::kText, GetSetting, kStable},
+      {"current_setting", {TypeId::kText, TypeId::kBool}, TypeId::kText, GetSetting, kStable},
+      {"set_config",
+       {TypeId::kText, TypeId::kText, TypeId::kBool},
+       TypeId::kText,
+       SetSetting,
+       kVolatile},
+      {"pg_sleep", {TypeId::kFloat8}, TypeId::kVoid, SleepForSeconds, kVolatile},
+      {"pg_cancel_backend",
+       {TypeId::kInt4},
+       TypeId::kBool,
+       SignalSession<SessionRequest::Kind::kCancel>,
+       kVolatile},
+      {"pg_terminate_backend",
+       {TypeId::kInt4},
+       TypeId::kBool,
+       SignalSession<SessionRequest::Kind::kTerminate>,
+       kVolatile},
+  };
+  for (sql::FunctionDefinition& definition : definitions) {
+    definition.is_coordinator_only = true;
+    definition.is_strict = definition.name != "set_config";
+  }
+  sql::RegisterFunctions(std::move(definitions));
+}
+
+}  // namespace snapshard

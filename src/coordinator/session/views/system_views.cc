@@ -1,0 +1,114 @@
+#include "coordinator/session/views/system_views.h"
+
+#include <algorithm>
+
+#include "coordinator/session/state/variable_access.h"
+#include "coordinator/session/views/operator_views.h"
+#include "rpc/address.h"
+#include "sql/catalog/virtual_table.h"
+
+namespace snapshard {
+namespace {
+
+using sql::TypeId;
+using sql::Value;
+using Rows = std::vector<sql::Row>;
+
+template <typename Integer>
+Value MakeNullableInteger(std::optional<Integer> value) {
+  return value ? Value::FromInteger(static_cast<int64_t>(*value)) : Value();
+}
+
+Task<Result<Rows>> ReadActivity(SessionState& session) {
+  CO_ASSIGN_OR_RETURN(SessionReply reply,
+                      co_await session.QuerySessions(SessionRequest::Kind::kList));
+  for (const uint16_t index : reply.unreachable_coordinators) {
+    session.SendNotice(pgwire::Severity::kWarning,
+                       MakeError(sql_state::kWarning,
+                                 "coordinator-{} is unreachable: its sessions are missing", index));
+  }
+  std::ranges::sort(reply.sessions, {}, &SessionActivity::process_id);
+  Rows rows;
+  for (const SessionActivity& activity : reply.sessions) {
+    const NodeId coordinator{
+        .role = NodeRole::kCoordinator,
+        .index = SessionAddress::FromProcessId(activity.process_id).coordinator_index};
+    const Result<Address> client = Address::Parse(activity.client_address);
+    rows.push_back({Value::FromString(activity.database), Value::FromInteger(activity.process_id),
+                    Value::FromString(activity.user), Value::FromString(activity.application_name),
+                    client.IsOk() ? Value::FromString(client->host) : Value(),
+                    client.IsOk() ? Value::FromInteger(client->port) : Value(),
+                    MakeNullableInteger(activity.session_start),
+                    MakeNullableInteger(activity.transaction_start),
+                    MakeNullableInteger(activity.query_start),
+                    MakeNullableInteger(activity.state_change), MakeNullableText(activity.state),
+                    MakeNullableInteger(activity.transaction_id),
+                    MakeNullableInteger(activity.xmin), Value::FromString(activity.query),
+                    MakeNullableText(activity.state.empty() ? "" : "client backend"),
+                    Value::FromString(coordinator.GetName())});
+  }
+  co_return rows;
+}
+
+Task<Result<Rows>> ReadSettings(SessionState& session) {
+  Rows rows;
+  for (const auto& [name, text] : ListVariables(session)) {
+    rows.push_back({Value::FromString(name), Value::FromString(text)});
+  }
+  co_return rows;
+}
+
+std::vector<SystemView> DefineSystemViews() {
+  std::vector<SystemView> views = {
+      {12200,
+       "pg_stat_activity",
+       {{"datname", TypeId::kName},
+        {"pid", TypeId::kInt4},
+        {"usename", TypeId::kName},
+        {"application_name", TypeId::kText},
+        {"client_addr", TypeId::kText},
+        {"client_port", TypeId::kInt4},
+        {"backend_start", TypeId::kTimestampTz},
+        {"xact_start", TypeId::kTimestampTz},
+        {"query_start", TypeId::kTimestampTz},
+        {"state_change", TypeId::kTimestampTz},
+        {"state", TypeId::kText},
+        {"backend_xid", TypeId::kXid8},
+        {"backend_xmin", TypeId::kXid8},
+        {"query", TypeId::kText},
+        {"backend_type", TypeId::kText},
+        {"coordinator", TypeId::kText}},
+       ReadActivity},
+      {12201, "pg_settings", {{"name", TypeId::kText}, {"setting", TypeId::kText}}, ReadSettings},
+  };
+  std::ranges::move(DefineOperatorViews(), std::back_inserter(views));
+  return views;
+}
+
+const std::vector<SystemView>& GetSystemViews() {
+  static const std::vector<SystemView> kViews = DefineSystemViews();
+  return kViews;
+}
+
+}  // namespace
+
+void RegisterSystemViews() {
+  std::vector<sql::VirtualTable> tables;
+  for (const SystemView& view : GetSystemViews()) {
+    tables.push_back({{.id = view.id,
+                       .schema_id = sql::kSystemSchemaId,
+                       .name = view.name,
+                       .grants = {{std::string(sql::kPublicRole), sql::kSelectPrivilege}}},
+                      view.columns});
+  }
+  sql::RegisterVirtualTables(std::move(tables));
+  sql::RegisterSystemCatalog();
+}
+
+Task<Result<Rows>> ReadSystemView(SessionState& session, std::string_view name) {
+  const auto view = std::ranges::find(GetSystemViews(), name, &SystemView::name);
+  if (view != GetSystemViews().end()) co_return co_await view->read_rows(session);
+  co_return sql::ReadSystemTable(session, name);
+}
+
+}  // namespace snapshard
