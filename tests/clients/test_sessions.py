@@ -3,14 +3,17 @@
 import contextlib
 import resource
 import socket
+import ssl
 import struct
+import subprocess
 import threading
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from support.cluster import wait_until
+from support.cluster import BINARY, wait_until
+from support.stability import expect_stable_cluster
 from support.wire import (
     COPY_DONE,
     FLUSH,
@@ -374,6 +377,84 @@ def test_five_thousand_connections(cluster, connection, open_wire):
         wire.send(encode_query("COMMIT"))
     assert all(wire.read_summaries() == ["C COMMIT", "Z I"] for wire in wires)
     assert len(get_balances(connection)) == connection_count + 2
+
+
+@pytest.mark.parametrize(
+    ("encode_creation", "limit", "release"),
+    [
+        (lambda name: encode_query(f"DECLARE {name} CURSOR FOR TABLE accounts"), 256, "CLOSE n0"),
+        (lambda name: encode_parse("TABLE accounts") + encode_bind(portal=name) + SYNC, 256,
+         "CLOSE n0"),
+        (lambda name: encode_parse("SELECT $1") + encode_bind("x" * 2**20, portal=name) + SYNC, 16,
+         "CLOSE n0"),
+        (lambda name: encode_parse("SELECT 1", name) + SYNC, 16384, "DEALLOCATE n0"),
+        (lambda name: encode_query(f"PREPARE {name} AS SELECT 1" + " " * 2**20), 16,
+         "DEALLOCATE n0"),
+    ],
+    ids=["cursors", "portals", "parameter bytes", "statements", "text bytes"],
+)
+def test_the_objects_of_a_session_are_bounded(open_wire, encode_creation, limit, release):
+    wire = open_wire()
+
+    def create_objects(indexes):
+        wire.send(*(encode_creation(f"n{index}") for index in indexes))
+        return [wire.read_summaries() for _ in indexes][-1][-2:]
+
+    wire.run_query("BEGIN")
+    for first_index in range(0, limit, 16):
+        assert create_objects(range(first_index, first_index + 16))[-1] == "Z T"
+    wire.run_query("SAVEPOINT s")
+    assert create_objects([limit]) == ["ERROR 54000", "Z E"]
+    wire.run_query(f"ROLLBACK TO s; {release}")
+    assert create_objects([limit])[-1] == "Z T"
+
+
+def test_a_timeout_ends_the_decoding_of_parameters(open_wire):
+    wire = open_wire()
+    wire.run_query("PREPARE p (jsonb) AS SELECT 1; SET statement_timeout = 20")
+    wire.send(encode_bind("[" + "1," * 5_000_000 + "1]", statement="p"), SYNC)
+    assert wire.read_summaries() == ["ERROR 57014", "Z I"]
+    assert wire.run_query("EXECUTE p (('[' || repeat('1,', 5000000) || '1]')::jsonb)") == [
+        "ERROR 57014", "Z I"]
+
+
+def test_a_full_coordinator_refuses_after_the_tls_handshake_and_still_cancels(start_cluster):
+    cluster = start_cluster(groups=1, coordinators=1, event_loops=1)
+    url = cluster.get_urls()[0]
+    cluster.run("stop", "coordinator-0")
+    subprocess.run(["prlimit", "--nofile=200", BINARY, "cluster", "start", "--dir",
+                    cluster.directory, "coordinator-0"], check=True, capture_output=True)
+    with WireConnection(url).log_in() as wire:
+        connections = []
+        with pytest.raises(psycopg.OperationalError, match="too many clients"):
+            while len(connections) < 200:
+                connections.append(cluster.connect(sslmode="require"))
+        with WireConnection(url) as refused_wire:
+            refused_wire.send(TLS_REQUEST)
+            assert refused_wire.input.read(1) == b"S"
+        wire.send(encode_query("SELECT pg_sleep(600)"))
+        wait_until_running(connections[0], wire)
+        send_cancel_request(url, wire.cancel_key)
+        assert wire.read_summaries()[-2:] == ["ERROR 57014", "Z I"]
+    wait_until(lambda: get_activity(connections[0], wire) is None)
+    cluster.connect(sslmode="require").close()
+
+
+def test_clients_that_leave_during_the_tls_handshake_disturb_no_session(cluster, open_wire):
+    output = ssl.MemoryBIO()
+    with pytest.raises(ssl.SSLWantReadError):
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).wrap_bio(
+            ssl.MemoryBIO(), output, server_hostname="localhost").do_handshake()
+    client_hello = output.read()
+    with expect_stable_cluster(cluster):
+        wires = [open_wire(logs_in=False) for _ in range(150)]
+        for wire in wires:
+            wire.send(TLS_REQUEST)
+            assert wire.input.read(1) == b"S"
+        for index, wire in enumerate(wires):
+            wire.send([client_hello, client_hello[:50], client_hello + b"invalid"][index % 3])
+            wire.close()
+        assert all(cluster.connect(sslmode="require").pgconn.ssl_in_use for _ in range(2))
 
 
 def test_shutdown_lets_open_transactions_finish(start_cluster):

@@ -2,6 +2,7 @@
 
 #include "coordinator/session/protocol/session.h"
 #include "coordinator/session/query/value_formats.h"
+#include "rpc/loop_computation.h"
 
 namespace snapshard {
 namespace {
@@ -126,6 +127,14 @@ Result<std::shared_ptr<Portal>> Session::HandleBind(ClientMessage& message) {
   return nullptr;
 }
 
+Task<Result<std::shared_ptr<Portal>>> Session::HandleLargeBind(ClientMessage& message) {
+  const auto bind = [&]() -> Task<Result<std::shared_ptr<Portal>>> {
+    co_return HandleBind(message);
+  };
+  ComputationContext context(state_.host.GetLoop());
+  co_return co_await state_.interrupter.RunInterruptibly(context.Run(bind()));
+}
+
 Task<Status> Session::StartBoundPortal(Portal& portal) {
   CO_RETURN_IF_ERROR(co_await StartPortal(state_, portal, {}));
   pgwire::WriteEmptyMessage(GetOutput(), backend::kBindComplete);
@@ -228,7 +237,7 @@ Portal* Session::CreateNextPortal(size_t& index,
   match_message(frontend::kDescribe);
   const ClientMessage* execute = match_message(frontend::kExecute);
   if (bind == nullptr || execute == nullptr || !bind->bind.portal_name.empty() ||
-      !execute->execute.portal_name.empty()) {
+      !execute->execute.portal_name.empty() || bind->body.size() > kMaxOnLoopParseSize) {
     return nullptr;
   }
   const auto* prepared = bind->bind.statement_name.empty() && unnamed_statement != nullptr

@@ -1,6 +1,7 @@
 #include "coordinator/session/protocol/session.h"
 
 #include "coordinator/session/protocol/startup.h"
+#include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/views/system_views.h"
 #include "rpc/computation_scheduler.h"
 
@@ -104,7 +105,9 @@ Task<Status> Session::ServeMessages() {
         status = co_await HandleParse(*message);
         break;
       case frontend::kBind: {
-        const Result<std::shared_ptr<Portal>> portal = HandleBind(*message);
+        const Result<std::shared_ptr<Portal>> portal = message->body.size() > kMaxOnLoopParseSize
+                                                           ? co_await HandleLargeBind(*message)
+                                                           : HandleBind(*message);
         status =
             portal.IsOk() && *portal ? co_await StartBoundPortal(**portal) : portal.GetStatus();
         break;

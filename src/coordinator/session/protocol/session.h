@@ -65,6 +65,8 @@ class Session {
   Task<Status> PrepareParsedText(ClientMessage& message);
   // Sets `message.portal`.
   Status CreatePortal(ClientMessage& message, std::shared_ptr<PreparedStatement> prepared);
+  // As HandleBind(), as a computation that can be preempted and canceled.
+  Task<Result<std::shared_ptr<Portal>>> HandleLargeBind(ClientMessage& message);
   // Returns the portal if StartBoundPortal() has to finish the message, and otherwise null.
   Result<std::shared_ptr<Portal>> HandleBind(ClientMessage& message);
   Task<Status> StartBoundPortal(Portal& portal);

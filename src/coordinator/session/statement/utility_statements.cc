@@ -3,6 +3,7 @@
 #include "coordinator/session/copy/copy_statement.h"
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
+#include "rpc/loop_computation.h"
 #include "sql/ddl/ddl.h"
 #include "sql/expression/evaluator.h"
 
@@ -405,8 +406,11 @@ class UtilityRunner {
                                                    .allows_parameters = false}));
     const sql::EvaluationContext context = session_.GetEvaluationContext();
     portal_.parameters.clear();
+    ComputationContext computations(session_.host.GetLoop());
     for (const sql::ExpressionPtr& argument : arguments) {
-      CO_ASSIGN_OR_RETURN(sql::Value value, co_await sql::EvaluateAsync(*argument, {}, context));
+      CO_ASSIGN_OR_RETURN(sql::Value value,
+                          co_await session_.interrupter.RunInterruptibly(
+                              computations.Run(sql::EvaluateAsync(*argument, {}, context))));
       portal_.parameters.push_back(std::move(value));
     }
     co_return prepared;
