@@ -49,6 +49,7 @@ those of their day; [docs](../docs) has the current ones.
 ## Runtime and operations
 
 - [The event loop: Asio, then epoll](event-loop.md)
+- [Shared, movable links between hosts](link-layer.md)
 - [Server CPU on one machine](coordinator-cpu.md)
 - [Who protects TLS records](tls-records.md)
 - [Creating, finding and stopping nodes](cluster-lifecycle.md)

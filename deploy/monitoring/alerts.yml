@@ -56,6 +56,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The 99th percentile of commits is above 50 ms."}
+      - alert: SnapshardForwardedLinks
+        expr: snapshard_node_forwarded_peers > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Two nodes reach each other only through a third host."}
       - alert: SnapshardOldSnapshot
         expr: max(snapshard_manager_oldest_snapshot_age_seconds) > 4 * 3600
         labels: {severity: warning}
