@@ -64,10 +64,11 @@ ClusterOptions GenerateClusterOptions(uint64_t seed) {
           .client_count = static_cast<int>(random.GenerateBetween(1, 3))};
 }
 
-void InjectRandomFaults(BaseCluster& cluster, FaultInjector& faults, EventCounts& totals) {
+void InjectRandomFaults(BaseCluster& cluster, FaultInjector& faults, EventCounts& totals,
+                        int gap_factor) {
   using std::chrono::seconds;
   ObserveMessages(cluster, faults, totals["witnessed snapshots"]);
-  faults.Run(cluster.simulation.GetRandom().GenerateDuration(seconds(5), seconds(25)));
+  faults.Run(cluster.simulation.GetRandom().GenerateDuration(seconds(5), seconds(25)), gap_factor);
   for (const auto& [name, count] : faults.GetFaultCounts()) totals[std::string(name)] += count;
 }
 

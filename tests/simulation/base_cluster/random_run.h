@@ -18,6 +18,7 @@ ClusterOptions GenerateClusterOptions(uint64_t seed);
 
 // Runs `faults` for 5 to 25 s, and also interrupts the sender or the receiver of some commit steps.
 // The referenced objects must outlive the rest of the simulation.
-void InjectRandomFaults(BaseCluster& cluster, FaultInjector& faults, EventCounts& totals);
+void InjectRandomFaults(BaseCluster& cluster, FaultInjector& faults, EventCounts& totals,
+                        int gap_factor = 1);
 
 }  // namespace snapshard::simulation

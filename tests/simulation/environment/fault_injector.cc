@@ -30,6 +30,13 @@ bool RequestPromotion(const Deployment& deployment, NodeId member) {
   return true;
 }
 
+void DelayWriteBack(SimulatedNode& node, Duration duration, Random& random) {
+  constexpr Duration kPromotionTime = milliseconds(300);
+  if (!node.IsRunning()) return;
+  node.HangStore(duration + kPromotionTime);
+  node.GetLoop().SetExtraSliceTime(random.GenerateDuration({}, milliseconds(5)));
+}
+
 FaultInjector::FaultInjector(Deployment& deployment)
     : deployment_(deployment),
       simulation_(deployment.GetSimulation()),
@@ -54,7 +61,7 @@ FaultInjector::FaultInjector(Deployment& deployment)
       {"fail flushes", &FaultInjector::FailFlushes},
       {"hang flushes", &FaultInjector::HangFlushes},
       {"hang the store", &FaultInjector::HangStore},
-      {"promote a member whose store lags", &FaultInjector::PromoteWithLaggingStore},
+      {"promote lagging members", &FaultInjector::PromoteLaggingMembers},
       {"delay flushes", &FaultInjector::DelayFlushes},
       {"fill the disk", &FaultInjector::FillDisk},
       {"erase the disk", &FaultInjector::EraseDisk},
@@ -69,9 +76,9 @@ FaultInjector::FaultInjector(Deployment& deployment)
   }
 }
 
-void FaultInjector::Run(Duration duration) {
+void FaultInjector::Run(Duration duration, int gap_factor) {
   const Duration end_time = simulation_.GetTime() + duration;
-  const Duration max_gap = milliseconds(250 << random_.GenerateBelow(6));
+  const Duration max_gap = gap_factor * milliseconds(250 << random_.GenerateBelow(6));
   Duration fault_time = simulation_.GetTime();
   is_running_ = true;
   while (simulation_.GetTime() < end_time) {
@@ -175,6 +182,7 @@ void FaultInjector::EndFaults() {
     disk.SetFlushesFailing(false);
     disk.HangFlushes({});
     disk.SetExtraFlushDelay({});
+    if (node.IsRunning()) node.GetLoop().SetExtraSliceTime({});
     node.Resume();
   }
   // A node may not have noticed an earlier disk fault yet.
@@ -324,13 +332,19 @@ void FaultInjector::HangFlushes(SimulatedNode& node) {
 
 void FaultInjector::HangStore(SimulatedNode& node) { node.HangStore(GenerateDuration()); }
 
-// As after the replay of a long log, whose write-back takes no time in the simulation.
-void FaultInjector::PromoteWithLaggingStore(SimulatedNode& node) {
+void FaultInjector::PromoteLaggingMembers(SimulatedNode& node) {
   const Duration duration = GenerateDuration();
-  node.HangStore(duration + milliseconds(300));
-  simulation_.Schedule(duration, [this, member = node.GetId()] {
-    if (is_running_) RequestPromotion(deployment_, member);
-  });
+  for (SimulatedNode* other : deployment_.GetNodes()) {
+    const NodeId member = other->GetId();
+    if (member.role != NodeRole::kData || member.index != node.GetId().index ||
+        deployment_.GetState(member) != MemberState::kStandby) {
+      continue;
+    }
+    DelayWriteBack(*other, duration, random_);
+    simulation_.Schedule(duration, [this, member] {
+      if (is_running_) RequestPromotion(deployment_, member);
+    });
+  }
 }
 
 void FaultInjector::DelayFlushes(SimulatedNode& node) {

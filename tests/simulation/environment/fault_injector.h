@@ -14,6 +14,10 @@ namespace snapshard::simulation {
 // and `member` is a standby.
 bool RequestPromotion(const Deployment& deployment, NodeId member);
 
+// Gives `node` the backlog that the replay of a long log would leave, for a promotion after
+// `duration`: its store hangs, and its work in slices becomes slow.
+void DelayWriteBack(SimulatedNode& node, Duration duration, Random& random);
+
 // Injects random faults into a deployment, independently of its workload. Each seed enables its own
 // subset of the kinds, which lets rare combinations occur often in some runs.
 //
@@ -26,8 +30,9 @@ class FaultInjector {
  public:
   explicit FaultInjector(Deployment& deployment);
 
-  // Injects faults for `duration`, then ends them all and starts every node.
-  void Run(Duration duration);
+  // Injects faults for `duration`, then ends them all and starts every node. `gap_factor`
+  // multiplies the time between two faults.
+  void Run(Duration duration, int gap_factor = 1);
 
   // Kills, pauses or cuts off `node`, and undoes that after a random time. Has no effect outside
   // Run().
@@ -74,7 +79,7 @@ class FaultInjector {
   void FailFlushes(SimulatedNode& node);
   void HangFlushes(SimulatedNode& node);
   void HangStore(SimulatedNode& node);
-  void PromoteWithLaggingStore(SimulatedNode& node);
+  void PromoteLaggingMembers(SimulatedNode& node);
   void DelayFlushes(SimulatedNode& node);
   void FillDisk(SimulatedNode& node);
   void EraseDisk(SimulatedNode& node);

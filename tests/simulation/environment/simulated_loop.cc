@@ -27,7 +27,8 @@ class SimulatedLoop::LoopTimer final : public Timer, public TimerHook {
       : loop_(loop), callback_(std::make_shared<Function<void()>>(std::move(callback))) {}
 
   void Start(Duration delay) override {
-    deadline_ = loop_.GetTime() + std::clamp(delay, kMinTimerDelay, kMaxTimerDelay);
+    deadline_ = loop_.GetTime() +
+                std::clamp(delay, kMinTimerDelay + loop_.extra_slice_time_, kMaxTimerDelay);
     ScheduleExpiry();
   }
 

@@ -33,6 +33,8 @@ class SimulatedLoop final : public EventLoop {
   void JumpClock(Duration step);
   // `step` may be negative.
   void JumpWallClock(Duration step) { wall_clock_offset_ += step; }
+  // Lengthens the shortest delay of a timer, and with it each slice of long work on the loop.
+  void SetExtraSliceTime(Duration time) { extra_slice_time_ = time; }
   // A job that is due on a worker of this name within `duration` from now does not run before then.
   void HangWorker(std::string_view name, Duration duration) {
     hang_end_times_[std::string(name)] = scheduler_.GetTime() + duration;
@@ -53,6 +55,7 @@ class SimulatedLoop final : public EventLoop {
   DelayDistribution worker_delay_;
   Duration clock_offset_;
   Duration wall_clock_offset_;
+  Duration extra_slice_time_{};
   std::map<std::string, Duration> hang_end_times_;
   boost::intrusive::list<TimerHook, boost::intrusive::constant_time_size<false>> timers_;
   ComputationScheduler computation_scheduler_{*this};
