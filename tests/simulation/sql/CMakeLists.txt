@@ -1,0 +1,1 @@
+snapshard_add_test(sql_simulation_test session_harness pgclient)

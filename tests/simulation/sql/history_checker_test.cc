@@ -1,0 +1,337 @@
+// Each test records a history in two variants that differ in one detail, and expects that the
+// checker accepts one and rejects the other.
+
+#include "simulation/sql/history_checker.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace snapshard::simulation {
+namespace {
+
+using enum StatementType;
+using enum Table;
+using Rows = std::vector<std::vector<std::string>>;
+
+struct Step {
+  Statement statement;
+  StatementResult result{.row_count = statement.written_rows.size()};
+};
+using Steps = std::vector<Step>;
+
+Step Return(Statement statement, Rows rows) { return {std::move(statement), {std::move(rows), 1}}; }
+
+Step Fail(Statement statement, SqlState code, std::string detail = "") {
+  return {std::move(statement), {.status = Error{.code = code, .detail = std::move(detail)}}};
+}
+
+Step UpdateAccount(int64_t id, Token token, int64_t amount = 0) {
+  return {MakeAccountUpdate({id, amount, token}, false)};
+}
+
+Step ReadAccount(int64_t id, const std::string& tokens, int64_t balance = kInitialBalance,
+                 StatementType type = kReadAccounts) {
+  return Return(MakeAccountRead({&Row::id, id}, type),
+                {{std::to_string(id), std::to_string(balance), tokens}});
+}
+
+Step LockAccount(StatementType type) { return ReadAccount(1, "", kInitialBalance, type); }
+
+Step InsertRow(Table table, Row row) { return {MakeInsert(table, row)}; }
+
+Step DeleteRow(Table table, Row row) {
+  return Return(MakeDelete(table, {&Row::id, row.id}), {{std::to_string(row.token)}});
+}
+
+Step ReadRows(Table table, const std::vector<Row>& rows, Filter filter = {}) {
+  Step step{MakeRead(table, filter)};
+  for (const auto& [id, reference, token] : rows) {
+    step.result.rows.push_back(
+        {std::to_string(id), std::to_string(reference), std::to_string(token)});
+  }
+  return step;
+}
+
+constexpr Row kRow1{1, 0, 1};
+constexpr Row kRow2{2, 1, 2};  // Can be a child of kRow1.
+
+class SqlHistoryTest : public testing::TestWithParam<bool> {
+ protected:
+  template <typename T>
+  static T Select(T valid, T invalid) {
+    return GetParam() ? invalid : valid;
+  }
+
+  TransactionRecord& Begin(const Steps& steps) {
+    TransactionRecord& transaction = history_.AddTransaction();
+    for (const auto& [statement, result] : steps)
+      transaction.AddStatement(statement, result, history_.AddEvent());
+    return transaction;
+  }
+
+  TransactionRecord& RequestCommit(TransactionRecord& transaction,
+                                   Outcome outcome = Outcome::kCommitted) {
+    transaction.commit_request_event = history_.AddEvent();
+    transaction.outcome = outcome;
+    return transaction;
+  }
+
+  void End(TransactionRecord& transaction) { transaction.end_event = history_.AddEvent(); }
+
+  void AddTransaction(const Steps& steps, Outcome outcome = Outcome::kCommitted) {
+    End(RequestCommit(Begin(steps), outcome));
+  }
+
+  void ExpectVerdict(const Steps& final_reads, const std::string& category) {
+    AddTransaction(final_reads);
+    EXPECT_THAT(CheckHistory(history_).ToString(),
+                testing::StartsWith(GetParam() ? "XX000: " + category + ":" : "OK"));
+  }
+
+  History history_;
+};
+
+INSTANTIATE_TEST_SUITE_P(ValidAndInvalid, SqlHistoryTest, testing::Bool());
+
+TEST_P(SqlHistoryTest, LostUpdate) {
+  AddTransaction({UpdateAccount(1, 1)}, Select(Outcome::kUnknown, Outcome::kCommitted));
+  ExpectVerdict({ReadAccount(1, "")}, "lost or repeated update");
+}
+
+TEST_P(SqlHistoryTest, RepeatedUpdate) {
+  AddTransaction({UpdateAccount(1, 1)});
+  ExpectVerdict({ReadAccount(1, Select("1 ", "1 1 "))}, "lost or repeated update");
+}
+
+TEST_P(SqlHistoryTest, PartialCommitOfAnUnknownOutcome) {
+  AddTransaction({UpdateAccount(1, 1), UpdateAccount(2, 2)}, Outcome::kUnknown);
+  ExpectVerdict({ReadAccount(1, "1 "), ReadAccount(2, Select("2 ", ""))},
+                "lost or repeated update");
+}
+
+TEST_P(SqlHistoryTest, PartiallyVisibleCommit) {
+  TransactionRecord& writer = RequestCommit(Begin({UpdateAccount(1, 1), UpdateAccount(2, 2)}));
+  AddTransaction({ReadAccount(1, "1 "), ReadAccount(2, Select("2 ", ""))});
+  End(writer);
+  ExpectVerdict({ReadAccount(1, "1 "), ReadAccount(2, "2 ")}, "isolation");
+}
+
+TEST_P(SqlHistoryTest, SnapshotMissesAnAcknowledgedCommit) {
+  AddTransaction({UpdateAccount(1, 1)}, Select(Outcome::kUnknown, Outcome::kCommitted));
+  AddTransaction({ReadAccount(1, "")});
+  ExpectVerdict({ReadAccount(1, "1 ")}, "real time");
+}
+
+TEST_P(SqlHistoryTest, SnapshotGoesBackward) {
+  AddTransaction({InsertRow(kEntries, kRow1)}, Outcome::kUnknown);
+  AddTransaction({ReadRows(kEntries, Select({}, std::vector{kRow1}))});
+  AddTransaction({ReadRows(kEntries, {})});
+  ExpectVerdict({ReadRows(kEntries, {kRow1})}, "real time");
+}
+
+TEST_P(SqlHistoryTest, ReadPrecedesTheCommitRequest) {
+  TransactionRecord& writer = Begin({UpdateAccount(1, 1)});
+  AddTransaction({ReadAccount(1, Select("", "1 "))});
+  End(RequestCommit(writer));
+  ExpectVerdict({ReadAccount(1, "1 ")}, "real time");
+}
+
+TEST_P(SqlHistoryTest, ConcurrentWritersOfAnAccount) {
+  TransactionRecord& first = RequestCommit(Begin({UpdateAccount(1, 1)}));
+  AddTransaction({ReadAccount(1, Select("1 ", "")), UpdateAccount(1, 2)});
+  End(first);
+  ExpectVerdict({ReadAccount(1, "2 1 ")}, "isolation");
+}
+
+TEST_P(SqlHistoryTest, ReadOfAnAttemptThatWasRetried) {
+  AddTransaction({UpdateAccount(1, 1)}, Outcome::kUnknown);
+  AddTransaction({UpdateAccount(1, 2)}, Outcome::kUnknown);
+  AddTransaction({ReadAccount(1, Select("1 ", "2 "))});
+  ExpectVerdict({ReadAccount(1, "2 1 ")}, "aborted read");
+}
+
+TEST_P(SqlHistoryTest, WrongBalance) {
+  AddTransaction({UpdateAccount(1, 1, -30)});
+  ExpectVerdict({ReadAccount(1, "1 ", Select(70, 71))}, "wrong result");
+}
+
+TEST_P(SqlHistoryTest, MissingAccount) {
+  ExpectVerdict({Select(ReadAccount(1, ""), Step{MakeAccountRead({&Row::id, 1})})}, "wrong result");
+}
+
+TEST_P(SqlHistoryTest, WrongRowCount) {
+  AddTransaction({{MakeInsert(kHolds, kRow1), {.row_count = Select(1U, 0U)}}}, Outcome::kAborted);
+  ExpectVerdict({}, "wrong result");
+}
+
+TEST_P(SqlHistoryTest, TemporaryOverdraft) {
+  TransactionRecord& debit = RequestCommit(Begin({UpdateAccount(1, 1, -101)}));
+  AddTransaction({UpdateAccount(1, 2, 101)});
+  End(debit);
+  ExpectVerdict({ReadAccount(1, Select("1 2 ", "2 1 "))}, "constraint");
+}
+
+TEST_P(SqlHistoryTest, CheckViolationThatAnAbortedTransactionCaused) {
+  AddTransaction({UpdateAccount(1, 1, -60)}, Select(Outcome::kCommitted, Outcome::kAborted));
+  AddTransaction({Fail(UpdateAccount(1, 2, -60).statement, sql_state::kCheckViolation,
+                       "Failing row contains (1, -20, 2 1 , null).")},
+                 Outcome::kAborted);
+  ExpectVerdict({Select(ReadAccount(1, "1 ", 40), ReadAccount(1, ""))}, "aborted read");
+}
+
+TEST_P(SqlHistoryTest, CheckViolationWithoutANegativeBalance) {
+  AddTransaction(
+      {Fail(UpdateAccount(1, 1, Select(-101, -100)).statement, sql_state::kCheckViolation,
+            Select("(1, -1, 1 , null)", "(1, 0, 1 , null)"))},
+      Outcome::kAborted);
+  ExpectVerdict({}, "constraint");
+}
+
+TEST_P(SqlHistoryTest, UpdateSurvivesARollbackToASavepoint) {
+  AddTransaction({{{.type = kSavepoint}},
+                  UpdateAccount(1, 1),
+                  {{.type = kRollBackToSavepoint}},
+                  ReadAccount(1, Select("", "1 "))});
+  ExpectVerdict({ReadAccount(1, "")}, "own writes");
+}
+
+TEST_P(SqlHistoryTest, UpdateCommitsDuringALock) {
+  TransactionRecord& locker =
+      Begin({LockAccount(Select(kReadAccounts, kLockAccountShared)), InsertRow(kEntries, kRow1)});
+  AddTransaction({UpdateAccount(1, 2)});
+  End(RequestCommit(locker));
+  ExpectVerdict({ReadAccount(1, "2 ")}, "real time");
+}
+
+TEST_P(SqlHistoryTest, ExclusiveLockersMissEachOther) {
+  const Step lock = LockAccount(Select(kLockAccountShared, kLockAccountExclusive));
+  TransactionRecord& first =
+      RequestCommit(Begin({lock, ReadRows(kEntries, {}), InsertRow(kEntries, kRow1)}));
+  AddTransaction({lock, ReadRows(kEntries, {}), InsertRow(kEntries, kRow2)});
+  End(first);
+  ExpectVerdict({ReadRows(kEntries, {kRow1, kRow2})}, "lock");
+}
+
+TEST_P(SqlHistoryTest, FailedStatementHasAnEffect) {
+  AddTransaction({Fail(SchemaObject{.token = 1}.MakeCreate(), sql_state::kQueryCanceled)},
+                 Outcome::kAborted);
+  ExpectVerdict({ReadRows(kSchemaObjects, Select({}, std::vector{kRow1}))}, "aborted read");
+}
+
+TEST_P(SqlHistoryTest, RowThatNobodyWrote) {
+  AddTransaction({InsertRow(Select(kHolds, kBatches), kRow1)});
+  ExpectVerdict({ReadRows(kHolds, {kRow1})}, "wrong result");
+}
+
+TEST_P(SqlHistoryTest, RowWithOtherValues) {
+  AddTransaction({InsertRow(kHolds, kRow1)});
+  ExpectVerdict({ReadRows(kHolds, {{1, Select(0, 7), 1}})}, "wrong result");
+}
+
+TEST_P(SqlHistoryTest, RepeatedRow) {
+  AddTransaction({InsertRow(kHolds, kRow1)});
+  ExpectVerdict({ReadRows(kHolds, std::vector(Select(1, 2), kRow1))}, "wrong result");
+}
+
+TEST_P(SqlHistoryTest, RowThatNobodyDeletedIsMissing) {
+  AddTransaction({InsertRow(kHolds, kRow1)});
+  AddTransaction({{MakeDelete(kHolds, {&Row::id, Select(1, 2)}), {.is_lost = true}}},
+                 Outcome::kUnknown);
+  ExpectVerdict({ReadRows(kHolds, {})}, "real time");
+}
+
+TEST_P(SqlHistoryTest, DeletedRowReappears) {
+  AddTransaction({InsertRow(kHolds, kRow1)});
+  AddTransaction({DeleteRow(kHolds, kRow1)}, Select(Outcome::kUnknown, Outcome::kCommitted));
+  ExpectVerdict({ReadRows(kHolds, {kRow1})}, "real time");
+}
+
+TEST_P(SqlHistoryTest, PartiallyVisibleDeletion) {
+  AddTransaction({InsertRow(kHolds, kRow1), InsertRow(kHolds, kRow2)});
+  TransactionRecord& deleter =
+      RequestCommit(Begin({DeleteRow(kHolds, kRow1), DeleteRow(kHolds, kRow2)}));
+  AddTransaction({ReadRows(kHolds, Select({}, std::vector{kRow1}))});
+  End(deleter);
+  ExpectVerdict({ReadRows(kHolds, {})}, "real time");
+}
+
+TEST_P(SqlHistoryTest, RowIsDeletedTwice) {
+  AddTransaction({InsertRow(kHolds, kRow1)});
+  TransactionRecord& first = Begin({DeleteRow(kHolds, kRow1)});
+  AddTransaction({DeleteRow(kHolds, kRow1)});
+  End(RequestCommit(first, Select(Outcome::kAborted, Outcome::kCommitted)));
+  ExpectVerdict({ReadRows(kHolds, {})}, "isolation");
+}
+
+TEST_P(SqlHistoryTest, OwnInsertIsMissing) {
+  AddTransaction({InsertRow(kHolds, kRow1), ReadRows(kHolds, Select(std::vector{kRow1}, {}))});
+  ExpectVerdict({ReadRows(kHolds, {kRow1})}, "own writes");
+}
+
+TEST_P(SqlHistoryTest, OwnDeletionIsMissing) {
+  AddTransaction({InsertRow(kHolds, kRow1)});
+  AddTransaction({DeleteRow(kHolds, kRow1), ReadRows(kHolds, Select({}, std::vector{kRow1}))});
+  ExpectVerdict({ReadRows(kHolds, {})}, "own writes");
+}
+
+TEST_P(SqlHistoryTest, DuplicateUniqueKeyThatNobodyRead) {
+  AddTransaction({InsertRow(kAliases, kRow1)});
+  AddTransaction({InsertRow(kAliases, {2, Select(1, 0), 2})});
+  AddTransaction({DeleteRow(kAliases, kRow1)});
+  ExpectVerdict({}, "constraint");
+}
+
+TEST_P(SqlHistoryTest, UniqueViolationThatAnAbortedTransactionCaused) {
+  AddTransaction({InsertRow(kAliases, kRow1)}, Select(Outcome::kCommitted, Outcome::kAborted));
+  AddTransaction({Fail(MakeInsert(kAliases, {2, 0, 2}), sql_state::kUniqueViolation)},
+                 Outcome::kAborted);
+  ExpectVerdict({}, "false conflict");
+}
+
+TEST_P(SqlHistoryTest, Orphan) {
+  AddTransaction({InsertRow(kParents, kRow1), InsertRow(Select(kDependents, kChildren), kRow2)});
+  AddTransaction({DeleteRow(kParents, kRow1)});
+  ExpectVerdict({ReadRows(kDependents, {})}, "constraint");
+}
+
+TEST_P(SqlHistoryTest, TemporaryOrphanThatNobodyRead) {
+  AddTransaction({InsertRow(kParents, kRow1), InsertRow(kChildren, kRow2)});
+  const Steps deletions = {DeleteRow(kChildren, kRow2), DeleteRow(kParents, kRow1)};
+  AddTransaction({deletions[Select(0, 1)]});
+  AddTransaction({deletions[Select(1, 0)]});
+  ExpectVerdict({}, "real time");
+}
+
+TEST_P(SqlHistoryTest, ForeignKeyViolationDespiteAParent) {
+  AddTransaction({InsertRow(kParents, kRow1)}, Select(Outcome::kAborted, Outcome::kCommitted));
+  AddTransaction({Fail(MakeInsert(kChildren, kRow2), sql_state::kForeignKeyViolation)},
+                 Outcome::kAborted);
+  ExpectVerdict({}, "real time");
+}
+
+TEST_P(SqlHistoryTest, ForeignKeyViolationWithoutAChild) {
+  AddTransaction({InsertRow(kParents, kRow1)});
+  AddTransaction({InsertRow(kChildren, kRow2)}, Select(Outcome::kCommitted, Outcome::kAborted));
+  AddTransaction({Fail(MakeDelete(kParents, {&Row::id, 1}), sql_state::kForeignKeyViolation)},
+                 Outcome::kAborted);
+  ExpectVerdict({}, "false conflict");
+}
+
+TEST_P(SqlHistoryTest, ViolationQueryReturnsARow) {
+  ExpectVerdict({Return(MakeViolationQueries().front(), Select({}, Rows{{"1"}}))}, "constraint");
+}
+
+TEST_P(SqlHistoryTest, RepeatedSequenceValue) {
+  AddTransaction({Return(MakeSequenceDraw(1), {{"1"}})}, Outcome::kAborted);
+  ExpectVerdict({Return(MakeSequenceDraw(1), {{Select("2", "1")}})}, "sequence");
+}
+
+TEST_P(SqlHistoryTest, UnexpectedError) {
+  AddTransaction({Fail({}, Select(sql_state::kSerializationFailure,
+                                  sql_state::kInvalidSavepointSpecification))},
+                 Outcome::kAborted);
+  ExpectVerdict({}, "unexpected error");
+}
+
+}  // namespace
+}  // namespace snapshard::simulation

@@ -1,0 +1,104 @@
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "common/codec.h"
+#include "simulation/environment/seeds.h"
+#include "simulation/sql/sql_workload.h"
+
+namespace snapshard::simulation {
+namespace {
+
+struct RunSummary {
+  Status violation;
+  uint64_t trace_hash = 0;
+  EventCounts counts;
+
+  SNAPSHARD_FIELDS(violation, trace_hash, counts)
+};
+
+RunSummary RunWorkload(uint64_t seed, bool has_faults) {
+  RunSummary summary;
+  SqlCluster cluster(GenerateClusterOptions(seed));
+  FaultInjector faults(cluster.deployment);
+  SqlWorkload workload(cluster);
+  if (has_faults) {
+    // Most statements need every group, so frequent faults would leave few of them to meet.
+    InjectRandomFaults(cluster, faults, summary.counts, /*gap_factor=*/4);
+    summary.violation = workload.CheckRecovery();
+  } else {
+    cluster.simulation.RunFor(std::chrono::seconds(8));
+  }
+  if (summary.violation.IsOk()) summary.violation = workload.Finish();
+  summary.trace_hash = cluster.simulation.GetScheduler().GetTraceHash();
+  workload.CountResults(summary.counts);
+  summary.counts["seconds"] = cluster.simulation.GetTime() / std::chrono::seconds(1);
+  return summary;
+}
+
+// Messages contain fragment IDs, which come from a counter of the process. In a child process, a
+// seed has the same trace whichever seeds precede it. A crash also ends only that seed.
+RunSummary RunInChildProcess(uint64_t seed, bool has_faults) {
+  std::array<int, 2> descriptors{};
+  CHECK_EQ(pipe(descriptors.data()), 0);
+  const auto [read_descriptor, write_descriptor] = descriptors;
+  std::fflush(nullptr);
+  const pid_t child_id = fork();
+  CHECK_GE(child_id, 0);
+  if (child_id == 0) {
+    const std::string bytes = Encode(RunWorkload(seed, has_faults));
+    CHECK_EQ(write(write_descriptor, bytes.data(), bytes.size()), std::ssize(bytes));
+    std::exit(0);
+  }
+  close(write_descriptor);
+  std::string bytes;
+  std::array<char, 4096> buffer{};
+  for (ssize_t size = 0; (size = read(read_descriptor, buffer.data(), buffer.size())) > 0;)
+    bytes.append(buffer.data(), size);
+  close(read_descriptor);
+  int wait_status = 0;
+  CHECK_EQ(waitpid(child_id, &wait_status, 0), child_id);
+  if (wait_status != 0) return {MakeViolation("crash: the wait status is {}", wait_status)};
+  return *Decode<RunSummary>(bytes);
+}
+
+EventCounts ExpectNoViolations(uint64_t seed_count, bool has_faults) {
+  EventCounts totals;
+  ForEachSeed(seed_count, [&](uint64_t seed) {
+    const RunSummary summary = RunInChildProcess(seed, has_faults);
+    EXPECT_TRUE(summary.violation.IsOk())
+        << "seed " << seed << ": " << summary.violation.GetError().message;
+    for (const auto& [name, count] : summary.counts) totals[name] += count;
+  });
+  fmt::print("totals: {}\n", totals);
+  return totals;
+}
+
+TEST(RandomSqlTest, KeepsThePromises) { ExpectNoViolations(100, /*has_faults=*/true); }
+
+// A fault can end a deadlock, and excuses more errors.
+TEST(RandomSqlTest, HealthyClusterHasNoDeadlockOrOutage) {
+  EXPECT_THAT(
+      ExpectNoViolations(20, /*has_faults=*/false),
+      testing::Not(testing::Contains(testing::Key(testing::ContainsRegex("error (08|57P)")))));
+}
+
+TEST(RandomSqlTest, ReplaysIdentically) {
+  std::vector<std::string> allocations;
+  ForEachSeed(5, [&](uint64_t seed) {
+    const RunSummary first = RunInChildProcess(seed, /*has_faults=*/true);
+    // Other addresses in the second run reveal an order that depends on pointers.
+    for (size_t size = 16; size < 4096; size += 8) allocations.emplace_back(size, 'x');
+    const RunSummary second = RunInChildProcess(seed, /*has_faults=*/true);
+    EXPECT_NE(first.trace_hash, 0);
+    EXPECT_EQ(first.trace_hash, second.trace_hash) << "seed " << seed;
+    EXPECT_EQ(first.counts, second.counts) << "seed " << seed;
+  });
+}
+
+}  // namespace
+}  // namespace snapshard::simulation

@@ -1,0 +1,216 @@
+#include "simulation/sql/sql_workload.h"
+
+#include <algorithm>
+
+#include "simulation/sql/history_checker.h"
+
+namespace snapshard::simulation {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Exceeds the longest report.
+constexpr Duration kClientTimeout = std::chrono::seconds(60);
+// Long enough for the primary to store a deletion, and for a client to reuse its key.
+constexpr Duration kBacklogTime = std::chrono::seconds(2);
+
+Task<> RunUntilCommitted(EventLoop& loop, RecordingClient& client,
+                         Function<Statements()> generate) {
+  while (co_await client.RunTransaction(generate()) != Outcome::kCommitted)
+    co_await Sleep(loop, milliseconds(20));
+}
+
+}  // namespace
+
+SqlWorkload::SqlWorkload(SqlCluster& cluster)
+    : cluster_(cluster),
+      process_(std::make_shared<Process>(Process{.name = "clients"})),
+      disk_(cluster.simulation.GetScheduler(), {}),
+      loop_(cluster.simulation.GetScheduler(), process_, disk_, {}),
+      generator_(cluster.simulation.GetRandom()) {
+  CHECK(AwaitTask(StartCommit(MakeSchemaCreation)));
+  StartClients();
+}
+
+void SqlWorkload::StartClients() {
+  Random& random = cluster_.simulation.GetRandom();
+  const ClusterOptions& options = cluster_.GetOptions();
+  const Duration max_think_time = milliseconds(40 << random.GenerateBelow(4));
+  for (int count = options.coordinator_count * options.client_count + 1; count > 0; --count) {
+    RecordingClient& client =
+        AddClient({.interruption_period = uint64_t{4} << random.GenerateBelow(8),
+                   .max_pause = milliseconds(1 << random.GenerateBelow(6))});
+    tasks_
+        .emplace_back(RunClient(client, &TransactionGenerator::GenerateTransaction, max_think_time))
+        .Start();
+  }
+  for (uint64_t count = random.IsOneIn(2) ? random.GenerateBetween(2, 8) : 0; count > 0; --count) {
+    RecordingClient& client =
+        AddClient({.interruption_period = uint64_t{2} << random.GenerateBelow(5),
+                   .sends_only_whole_transactions = true});
+    tasks_.emplace_back(RunBursts(client)).Start();
+  }
+  for (uint16_t index = 0; index < options.coordinator_count && random.IsOneIn(2); ++index) {
+    tasks_
+        .emplace_back(RunEmptyTransactions(
+            AddClient({.coordinator_index = index, .sends_only_whole_transactions = true})))
+        .Start();
+  }
+  // Long reports get pinned snapshots. Without them the horizon advances, so that keys are reused
+  // after their deletion was stored.
+  RecordingClient& reporter = AddClient({.max_pause = milliseconds(random.IsOneIn(2) ? 3000 : 30)});
+  tasks_.emplace_back(RunClient(reporter, &TransactionGenerator::GenerateReport, max_think_time))
+      .Start();
+}
+
+Status SqlWorkload::CheckRecovery() {
+  RETURN_IF_ERROR(CheckWritesResume());
+  Simulation& simulation = cluster_.simulation;
+  // Member 0 is often the primary.
+  const uint64_t first_index = simulation.GetRandom().GenerateBetween(1, kMemberCount - 1);
+  for (GroupId group = 0; group < cluster_.GetGroupCount(); ++group) {
+    DelayWriteBack(cluster_.GetNode(GetDataNodeId(group, first_index)), kBacklogTime,
+                   simulation.GetRandom());
+  }
+  simulation.RunFor(kBacklogTime);
+  // With the tiny batches of some seeds, a standby catches up only without load.
+  simulation.Schedule(kBacklogTime, [this] {
+    is_stopped_ = true;
+    for (SimulatedNode* node : cluster_.deployment.GetNodes()) {
+      if (node->IsRunning()) node->GetLoop().SetExtraSliceTime({});
+    }
+  });
+  for (uint16_t offset = 0; offset < kMemberCount; ++offset) {
+    RETURN_IF_ERROR(PromoteMembers((first_index + offset) % kMemberCount));
+    RETURN_IF_ERROR(ReadAllRows());
+  }
+  return {};
+}
+
+Status SqlWorkload::Finish() {
+  is_stopped_ = true;
+  RETURN_IF_ERROR(CheckClientsFinish());
+  RETURN_IF_ERROR(CloseConnections());
+  RETURN_IF_ERROR(cluster_.WaitForCleanup([](std::string_view /*key*/) { return false; }));
+  RETURN_IF_ERROR(ReadAllRows());
+  RETURN_IF_ERROR(CheckHistory(history_));
+  if (!AwaitTask(StartCommit([] { return Statements{MakeSchemaRemoval()}; }))) {
+    return MakeViolation("P5: the tables cannot be dropped");
+  }
+  return cluster_.WaitForCleanup([](std::string_view /*key*/) { return true; });
+}
+
+void SqlWorkload::CountResults(EventCounts& totals) const {
+  constexpr std::array kOutcomeNames = {"aborted", "committed", "unknown outcome"};
+  for (const TransactionRecord& transaction : history_.transactions) {
+    const bool writes = std::ranges::any_of(
+        transaction.statements,
+        [](const StatementRecord& record) { return !record.statement.written_rows.empty(); });
+    if (writes) ++totals[kOutcomeNames[static_cast<size_t>(transaction.outcome)]];
+    for (const StatementRecord& record : transaction.statements) {
+      if (!record.result.status.IsOk())
+        ++totals[fmt::format("error {}", record.result.status.GetError().code.GetText())];
+    }
+  }
+}
+
+RecordingClient& SqlWorkload::AddClient(const ClientOptions& options) {
+  return clients_.emplace_back(cluster_, loop_, history_, options);
+}
+
+Task<> SqlWorkload::RunClient(RecordingClient& client,
+                              Statements (TransactionGenerator::*generate)(),
+                              Duration max_think_time) {
+  Random& random = cluster_.simulation.GetRandom();
+  while (!is_stopped_) {
+    co_await RunTransaction(client, (generator_.*generate)());
+    if (random.IsOneIn(2)) co_await Sleep(loop_, random.GenerateDuration({}, max_think_time));
+  }
+}
+
+Task<> SqlWorkload::RunBursts(RecordingClient& client) {
+  constexpr Duration kBurstInterval = milliseconds(1500);
+  constexpr int kTransactionsPerBurst = 8;
+  while (!is_stopped_) {
+    for (int count = 0; count < kTransactionsPerBurst && !is_stopped_; ++count) {
+      co_await RunTransaction(client, generator_.GenerateTransaction());
+    }
+    co_await Sleep(loop_, kBurstInterval - cluster_.simulation.GetTime() % kBurstInterval);
+  }
+}
+
+Task<> SqlWorkload::RunEmptyTransactions(RecordingClient& client) {
+  while (!is_stopped_) {
+    co_await client.RunTransaction({{"SELECT 1"}});
+    co_await Sleep(loop_, cluster_.simulation.GetRandom().GenerateDuration({}, milliseconds(12)));
+  }
+}
+
+Task<> SqlWorkload::RunTransaction(RecordingClient& client, Statements statements) {
+  if (co_await client.RunTransaction(statements) == Outcome::kCommitted) {
+    generator_.RecordCommit(statements);
+  }
+}
+
+const Task<>& SqlWorkload::StartCommit(Function<Statements()> generate,
+                                       std::optional<uint16_t> coordinator_index) {
+  RecordingClient& client =
+      AddClient({.coordinator_index = coordinator_index, .sends_only_whole_transactions = true});
+  tasks_.emplace_back(RunUntilCommitted(loop_, client, std::move(generate))).Start();
+  return tasks_.back();
+}
+
+bool SqlWorkload::AwaitTask(const Task<>& task, Duration timeout) {
+  return cluster_.simulation.RunUntil([&] { return task.IsDone(); }, timeout);
+}
+
+Status SqlWorkload::CheckWritesResume() {
+  const Duration deadline = cluster_.simulation.GetTime() + kWriteResumptionTimeout;
+  std::map<uint16_t, const Task<>*> writes;
+  for (uint16_t index = 0; index < cluster_.GetOptions().coordinator_count; ++index) {
+    writes[index] = &StartCommit([this] { return generator_.GenerateInsertsOnAllGroups(); }, index);
+  }
+  for (const auto& [index, write] : writes) {
+    if (AwaitTask(*write, deadline - cluster_.simulation.GetTime())) continue;
+    return MakeViolation("P5: coordinator {} cannot write to all groups", index);
+  }
+  return {};
+}
+
+Status SqlWorkload::CheckClientsFinish() {
+  for (const Task<>& task : tasks_) {
+    if (!AwaitTask(task, kClientTimeout)) return MakeViolation("P5: a client never finishes");
+  }
+  if (AwaitTask(StartCommit([this] { return generator_.GenerateLocksOnAllRows(); }))) return {};
+  return MakeViolation("P5: a row stays locked");
+}
+
+Status SqlWorkload::PromoteMembers(uint16_t member_index) {
+  const auto promote_members = [&] {
+    Status status;
+    for (GroupId group = 0; group < cluster_.GetGroupCount(); ++group) {
+      const NodeId member = GetDataNodeId(group, member_index);
+      if (cluster_.deployment.GetState(member) == MemberState::kPrimary) continue;
+      status = MakeViolation("P5: {} cannot be promoted", member.GetName());
+      RequestPromotion(cluster_.deployment, member);
+    }
+    return status;
+  };
+  return cluster_.PollUntilOk(promote_members, kClientTimeout);
+}
+
+Status SqlWorkload::ReadAllRows() {
+  if (AwaitTask(StartCommit([this] { return generator_.GenerateFullRead(); }))) return {};
+  return MakeViolation("P5: the rows cannot be read");
+}
+
+Status SqlWorkload::CloseConnections() {
+  tasks_.clear();
+  clients_.clear();
+  if (cluster_.simulation.RunUntil([&] { return cluster_.GetConnectionCount() == 0; },
+                                   kClientTimeout))
+    return {};
+  return MakeViolation("cleanup: a session outlives its connection");
+}
+
+}  // namespace snapshard::simulation

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "simulation/environment/random.h"
+#include "simulation/sql/statements.h"
+
+namespace snapshard::simulation {
+
+// Generates the statements of random transactions. Each seed has its own mix and contention, and
+// omits many of the types, so that the others meet often.
+class TransactionGenerator {
+ public:
+  explicit TransactionGenerator(Random& random);
+
+  Statements GenerateTransaction();
+  Statements GenerateReport();
+  // Reads every table, and through every key.
+  Statements GenerateFullRead();
+  // Inserts so many new rows that every group gets one.
+  Statements GenerateInsertsOnAllGroups();
+  // Requires that no other transaction holds a lock.
+  Statements GenerateLocksOnAllRows();
+  // Lets later transactions drop the schema objects that `statements` have created.
+  void RecordCommit(const Statements& statements);
+
+ private:
+  using Generator = Statements (TransactionGenerator::*)();
+
+  Statements GenerateChange();
+  Statements GenerateTransfer();
+  Statements GenerateAccountUpdate();
+  Statements GenerateLockCheckWrite();
+  Statements GenerateHoldChange();
+  Statements GenerateForeignKeyChange();
+  Statements GenerateAliasChange();
+  Statements GenerateBatchChange();
+  Statements GenerateSequenceUse();
+  Statements GenerateRead();
+  Statements GenerateSchemaChange();
+  // Takes the snapshot, and lets it become outdated.
+  Statement GenerateSleep();
+  void AddSavepoint(Statements& statements);
+
+  Token AllocateTokens(int64_t count = 1) {
+    return std::exchange(next_token_, next_token_ + count);
+  }
+  // Its ID is its token.
+  Row GenerateNewRow(int64_t reference);
+  Row GenerateUpdate(int64_t account_id, int64_t amount);
+  int64_t GenerateInteger(int64_t low, int64_t high);
+  int64_t ChooseAccount();
+  int64_t ChooseParent();
+  // One that the transactions of this seed use.
+  Table ChooseTable();
+  Filter ChooseFilter(Table table);
+
+  Random& random_;
+  const int64_t active_account_count_;
+  const int64_t max_amount_;
+  const int64_t alias_count_;
+  const int64_t batch_count_;
+  const int64_t max_batch_row_count_;
+  const uint64_t schema_change_period_;  // In transactions. 0 disables DDL.
+  // An element occurs as often as its weight.
+  std::vector<std::pair<Generator, Table>> generators_;
+  Token next_token_ = 1;
+  std::vector<Token> parent_ids_{0};
+  std::vector<SchemaObject> requested_objects_;
+  std::vector<SchemaObject> created_objects_;
+};
+
+}  // namespace snapshard::simulation

@@ -1,0 +1,98 @@
+#include "simulation/sql/transaction_order.h"
+
+#include <algorithm>
+
+#include "simulation/base_cluster/base_cluster.h"
+
+namespace snapshard::simulation {
+namespace {
+
+size_t GetSnapshotIndex(const TransactionRecord& transaction) { return 2 * transaction.number; }
+size_t GetCommitIndex(const TransactionRecord& transaction) { return 2 * transaction.number + 1; }
+
+std::string DescribeInstant(size_t index) {
+  return fmt::format("{} of T{}", index % 2 == 0 ? "snapshot" : "commit", index / 2);
+}
+
+// The result of a statement that locks what it reads is also right under a later snapshot.
+EventNumber GetSnapshotDeadline(const TransactionRecord& transaction) {
+  for (const StatementRecord& record : transaction.statements) {
+    const StatementType type = record.statement.type;
+    if (record.result.IsCompleted() &&
+        (type == StatementType::kRead || type == StatementType::kReadAccounts)) {
+      return record.response_event;
+    }
+  }
+  return transaction.end_event;
+}
+
+}  // namespace
+
+TransactionOrder::TransactionOrder(const History& history, const WriteIndex& writes) {
+  for (const TransactionRecord& transaction : history.transactions) {
+    instants_.push_back({transaction.start_event, GetSnapshotDeadline(transaction)});
+    instants_.push_back({transaction.commit_request_event, writes.GetCommitDeadline(transaction)});
+  }
+}
+
+Status TransactionOrder::RequireVisibility(const TransactionRecord& reader,
+                                           const TransactionRecord& writer, bool is_visible,
+                                           Token token) {
+  if (&reader == &writer || GetVisibility(reader, writer) == is_visible) return {};
+  visibilities_[{reader.number, writer.number}] = is_visible;
+  return AddEdge(is_visible ? Edge{GetCommitIndex(writer), GetSnapshotIndex(reader), token}
+                            : Edge{GetSnapshotIndex(reader), GetCommitIndex(writer), token});
+}
+
+Status TransactionOrder::RequireCommitOrder(const TransactionRecord& first,
+                                            const TransactionRecord& second, Token token) {
+  return &first == &second ? Status()
+                           : AddEdge({GetCommitIndex(first), GetCommitIndex(second), token});
+}
+
+std::optional<bool> TransactionOrder::GetVisibility(const TransactionRecord& reader,
+                                                    const TransactionRecord& writer) const {
+  const Instant& snapshot = instants_[GetSnapshotIndex(reader)];
+  const Instant& commit = instants_[GetCommitIndex(writer)];
+  if (commit.response_event < snapshot.request_event) return true;
+  if (snapshot.response_event < commit.request_event) return false;
+  const auto entry = visibilities_.find({reader.number, writer.number});
+  return entry == visibilities_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+Status TransactionOrder::AddEdge(const Edge& edge) {
+  instants_[edge.source_index].outgoing_edges.push_back(edge);
+  return PropagateTime(edge, edge.source_index);
+}
+
+Status TransactionOrder::PropagateTime(const Edge& edge, size_t origin_index) {
+  auto time = instants_[edge.source_index].earliest_time;
+  ++time.second;
+  Instant& target = instants_[edge.target_index];
+  if (time <= target.earliest_time) return {};
+  target.earliest_time = time;
+  target.critical_edge = edge;
+  if (edge.target_index == origin_index) {
+    return MakeViolation("isolation: the reads imply the cycle {}", DescribeChain(origin_index));
+  }
+  if (time.first >= target.response_event) {
+    return MakeViolation(
+        "real time: the reads imply {}, but the last was complete before the first was requested",
+        DescribeChain(edge.target_index));
+  }
+  for (const Edge& next_edge : target.outgoing_edges)
+    RETURN_IF_ERROR(PropagateTime(next_edge, origin_index));
+  return {};
+}
+
+std::string TransactionOrder::DescribeChain(size_t last_index) const {
+  std::string text = DescribeInstant(last_index);
+  for (auto edge = instants_[last_index].critical_edge; edge;
+       edge = instants_[edge->source_index].critical_edge) {
+    text = fmt::format("{} <(token {}) {}", DescribeInstant(edge->source_index), edge->token, text);
+    if (edge->source_index == last_index) break;
+  }
+  return text;
+}
+
+}  // namespace snapshard::simulation

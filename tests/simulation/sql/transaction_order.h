@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "simulation/sql/write_index.h"
+
+namespace snapshard::simulation {
+
+// A history keeps promises P1 to P4 if each snapshot and each commit can be given an instant
+// between its request and its response, such that a snapshot contains exactly the commits before
+// it. This class collects the orders of those instants that the reads imply, and keeps the earliest
+// possible time of each. A Require method fails if its order contradicts the earlier ones or real
+// time; the error shows the chain of orders, with the `token` that implied each.
+class TransactionOrder {
+ public:
+  TransactionOrder(const History& history, const WriteIndex& writes);
+
+  // These require that `writer`, `first` and `second` have committed. They have no effect if both
+  // transactions are the same.
+  Status RequireVisibility(const TransactionRecord& reader, const TransactionRecord& writer,
+                           bool is_visible, Token token);
+  Status RequireCommitOrder(const TransactionRecord& first, const TransactionRecord& second,
+                            Token token);
+
+  // Whether the snapshot of `reader` contains `writer`, if real time or RequireVisibility() has
+  // determined that.
+  std::optional<bool> GetVisibility(const TransactionRecord& reader,
+                                    const TransactionRecord& writer) const;
+
+ private:
+  struct Edge {
+    size_t source_index = 0;
+    size_t target_index = 0;
+    Token token = 0;
+  };
+
+  struct Instant {
+    EventNumber request_event = 0;
+    EventNumber response_event = kNever;
+    // The last event that precedes it, and the number of instants in between.
+    std::pair<EventNumber, uint32_t> earliest_time{request_event, 0};
+    std::optional<Edge> critical_edge;  // The one that has determined earliest_time.
+    std::vector<Edge> outgoing_edges;
+  };
+
+  Status AddEdge(const Edge& edge);
+  Status PropagateTime(const Edge& edge, size_t origin_index);
+  std::string DescribeChain(size_t last_index) const;
+
+  std::vector<Instant> instants_;
+  HashMap<std::pair<size_t, size_t>, bool> visibilities_;
+};
+
+}  // namespace snapshard::simulation
