@@ -23,6 +23,8 @@ those of their day; [docs](../docs) has the current ones.
 - [Replication between machines, and 195 logs on one disk](replication-latency.md)
 - [Waiting for both standbys, or for the first](standby-quorum.md)
 - [Reports on primaries, or on standbys](standby-reports.md)
+- [Which RocksDB, and what a failed read may do](rocksdb-version.md)
+- [How long the manager keeps outcomes](outcome-retention.md)
 - [Handing over when the store hangs](store-stall.md)
 - [Rows that a new primary hid](promotion-overlay.md)
 - [Verifying replicas, indexes and foreign keys online](cluster-verification.md)

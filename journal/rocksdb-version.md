@@ -55,5 +55,5 @@ Two more gaps were seen while writing them:
 
 ## One thread for deleted ranges
 
-Each dropped table started a thread that waited for its predecessor, so 4,000 drops made 4,000 threads. Each store now has one
-thread from its opening. More than 256 pending ranges become one range that covers them, which can rewrite live tables between them once.
+Each dropped table started a thread that waited for its predecessor, so a drop of 2,000 tables with history took a node to 1,752
+threads. Each store now has one from its opening, and the node stays at 17. More than 256 pending ranges become one range that covers them, which can rewrite live tables between them once.

@@ -33,6 +33,17 @@ makes or can be waiting for: its own reads, and the syncs and reads of flushes a
 rejected, because scans from the page cache would hide a hung write. A table file is also synced in steps that wait for each other
 (`strict_bytes_per_sync`), since its one final `fdatasync` shows no progress.
 
+A preloaded library limited the syncs of one primary's store to 2 MB/s during an `INSERT` of 48 MB, in three alternating runs each:
+
+| | Handovers | Duration |
+|---|---|---|
+| f82de28 | 1, 1, 1 | 5.0 to 5.5 s, because the statement was retried on a fast standby |
+| Counting progress | 0, 0, 0 | 18.0 to 18.1 s |
+| Counting progress, with the syncs hung (one run) | 1 | 5.6 s |
+
+So a primary whose store alone is slow now keeps its role, and the load runs at its speed. A slow disk also slows the log, which has its own rule.
+The library's first version charged a file again when RocksDB reopened it to sync it, as one pause of 8 s, and one of three runs then handed over.
+
 ## A data primary that no coordinator reaches
 
 The 3.5 s were the link's silence (2 to 2.5 s), then 1 s before a coordinator reported the primary, then a heartbeat. That second is for a new primary
