@@ -27,7 +27,6 @@ struct BenchmarkOptions {
   double entries_per_second = 5000;
   size_t entry_size = 200;
   double duration_s = 5;
-  int second_standby_wait_ms = 0;
 };
 
 // A member whose state is empty.
@@ -50,10 +49,7 @@ class Member final : private ReplicatedStateMachine {
                      .cluster_id = 1,
                      .data_directory = options.directory / node_id.GetName(),
                      .stop_node = [](const Status& reason) { Panic(reason.ToString()); }},
-        log_(*ReplicatedLog::Open(
-            environment_,
-            {.second_standby_wait = std::chrono::milliseconds(options.second_standby_wait_ms)},
-            *this)),
+        log_(*ReplicatedLog::Open(environment_, {}, *this)),
         timer_(loop_->CreateTimer([this] { ProposeDueEntries(); })) {
     ports[node_id.index] = listener_->GetPort();
   }
@@ -173,7 +169,6 @@ int main(int argument_count, char** arguments) {
   app.add_option("--rate", options.entries_per_second, "Entries per second per group; 0 is idle");
   app.add_option("--size", options.entry_size, "Bytes per entry")->check(CLI::PositiveNumber);
   app.add_option("--seconds", options.duration_s);
-  app.add_option("--second-standby-wait", options.second_standby_wait_ms, "In ms");
   CLI11_PARSE(app, argument_count, arguments);
   snapshard::SetLogLevel(snapshard::LogLevel::kWarning);
   snapshard::RunBenchmark(options);

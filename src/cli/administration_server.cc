@@ -28,7 +28,7 @@ class AdministrationServer::CommandLink final : private LinkHandler {
       return SendReply(
           MakeError(sql_state::kProtocolViolation, "member_index is {}", request.member_index));
     }
-    server_.log_.TransferPrimary(request.member_index);
+    server_.log_.AssignPrimary(request.member_index);
     SendReply(std::string());
   }
 

@@ -1,3 +1,4 @@
+#include <ctime>
 #include <optional>
 
 #include "cli/administration_server.h"
@@ -25,6 +26,20 @@ KeyValueStoreFactory CreateStoreFactory(NodeEnvironment& environment, size_t cac
   return AddRowCache(
       CreateRocksDbFactory(environment.file_system, {.cache_size = block_cache_size}),
       {.capacity = cache_size - block_cache_size});
+}
+
+Duration GetThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+PlacementOptions ChoosePlacementOptions(const cluster::Config& config, NodeId node_id) {
+  if (IsLoopbackHost(config.nodes.at(node_id).host)) return {};
+  // There is only one manager primary, so its host does not affect the balance.
+  return {.leaves_degraded_member = true,
+          .returns_to_first_member = node_id.role == NodeRole::kData,
+          .get_cpu_time = GetThreadCpuTime};
 }
 
 class MemberRole final : public Role {
@@ -100,6 +115,7 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
   const NodeId node_id = node_loop.environment.node_id;
   ReplicationOptions options;
   options.is_founding_member = is_founding_member;
+  options.placement = ChoosePlacementOptions(config, node_id);
   options.second_standby_wait = std::chrono::milliseconds(config.second_standby_wait_ms);
   if (config.store_flush_mb != 0) options.flush_request_size = size_t{config.store_flush_mb} << 20;
   for (const NodeId member : cluster::GetGroupMembers(node_id)) {

@@ -111,7 +111,7 @@ Status SwitchPrimary(const Config& config, NodeId target) {
   for (int attempt = 0; attempt < kMaxHandoverAttemptCount; ++attempt) {
     const std::optional<NodeId> primary =
         FindPrimary(QueryStatus(config, GetGroupMembers(target)), target);
-    if (primary && primary != target) {
+    if (primary) {
       status = RequestHandover(config, cluster_key, *primary, target);
       if (status.HasCode(sql_state::kInvalidAuthorizationSpecification)) break;
     }

@@ -86,8 +86,9 @@ struct AppendReply {
   bool is_stalled = false;
   // The send_time_us of the last request, plus the time since its arrival.
   int64_t send_time_us = 0;
+  int64_t flush_time_us = 0;  // The duration of the flush that has just ended, or 0.
 
-  SNAPSHARD_FIELDS(flushed_index, is_recovering, is_stalled, send_time_us)
+  SNAPSHARD_FIELDS(flushed_index, is_recovering, is_stalled, send_time_us, flush_time_us)
 };
 
 struct AppendRejection {
@@ -98,12 +99,40 @@ struct AppendRejection {
   SNAPSHARD_FIELDS(probe_number, hint)
 };
 
+// What a primary passes to its successor's PrimaryPlacement.
+struct HandoverState {
+  bool is_pinned = false;  // An operator has chosen the successor.
+  uint8_t degraded_predecessor_count = 0;
+
+  SNAPSHARD_FIELDS(is_pinned, degraded_predecessor_count)
+};
+
 // The primary has stepped down, and asks the receiver to campaign without a pre-vote.
-struct CampaignRequest {};
+struct CampaignRequest {
+  HandoverState state;
+
+  SNAPSHARD_FIELDS(state)
+};
+
+// Measures a round trip. A standby that gets one from the primary sends one to the other standby.
+struct Probe {
+  int64_t send_time_us = 0;
+
+  SNAPSHARD_FIELDS(send_time_us)
+};
+
+struct ProbeReply {
+  int64_t send_time_us = 0;
+  // To the primary: the sender's own samples since its previous reply.
+  int64_t standby_round_trip_sum_us = 0;
+  uint32_t standby_round_trip_count = 0;
+
+  SNAPSHARD_FIELDS(send_time_us, standby_round_trip_sum_us, standby_round_trip_count)
+};
 
 struct Message {
   using Body = std::variant<Hello, VoteRequest, VoteReply, AppendRequest, AppendReply,
-                            AppendRejection, CampaignRequest>;
+                            AppendRejection, CampaignRequest, Probe, ProbeReply>;
 
   Incarnation sender_incarnation = 0;
   Incarnation receiver_incarnation = 0;

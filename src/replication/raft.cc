@@ -14,6 +14,8 @@ Raft::Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered,
       incarnation_(host.GenerateRandom() | 1),
       max_batch_size_(options.max_batch_size),
       second_standby_wait_(options.second_standby_wait),
+      get_cpu_time_(options.placement.get_cpu_time),
+      placement_(member_index, options.placement),
       state_(recovered.state),
       log_(std::move(recovered.log)),
       commit_index_(recovered.commit_index),
@@ -22,19 +24,25 @@ Raft::Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered,
   CHECK_GE(state_.term, log_.GetLast().term);
   peers_[0].index = member_index == 0 ? 1 : 0;
   peers_[1].index = member_index == 2 ? 1 : 2;
+  for (Peer& peer : peers_) peer.lag = StandbyLag(second_standby_wait_);
 }
 
 Duration Raft::GetDeadline() const {
-  if (!IsPrimary()) return election_deadline_;
+  if (!IsPrimary())
+    return std::min(election_deadline_, standby_probe_time_.value_or(Duration::max()));
   Duration deadline = contact_time_ + kElectionTimeout;
-  for (const Peer& peer : peers_) deadline = std::min(deadline, peer.progress.heartbeat_deadline);
-  deadline = std::min(deadline, GetPipelinedFlushTime().value_or(deadline));
-  return pending_copy_ ? std::min(deadline, pending_copy_->deadline) : deadline;
+  if (placement_.IsEnabled()) deadline = std::min(deadline, next_probe_time_);
+  for (const Peer& peer : peers_) {
+    deadline = std::min(
+        {deadline, peer.progress.heartbeat_deadline, peer.lag.GetDeadline().value_or(deadline)});
+  }
+  return std::min(deadline, GetPipelinedFlushTime().value_or(deadline));
 }
 
 void Raft::ProduceBatch() {
   if (IsPrimary()) return ProducePrimaryBatch();
   if (CanStartFlush()) StartFlush();
+  SendStandbyProbe();
   if (now_ < election_deadline_) return;
   if (HasLearnedTerms()) return StartCampaign(Role::kPreCandidate);
   for (const Peer& peer : peers_) {
@@ -60,7 +68,9 @@ void Raft::HandleMessage(MemberIndex sender, const Message& message) {
                  [&](const AppendRequest& request) { HandleAppendRequest(peer, request); },
                  [&](const AppendReply& reply) { HandleAppendReply(peer, reply); },
                  [&](const AppendRejection& rejection) { HandleAppendRejection(peer, rejection); },
-                 [&](const CampaignRequest&) { StartCampaign(Role::kCandidate); },
+                 [&](const CampaignRequest& request) { HandleCampaignRequest(request); },
+                 [&](const Probe& probe) { HandleProbe(peer, probe); },
+                 [&](const ProbeReply& reply) { HandleProbeReply(peer, reply); },
              },
              message.body);
 }
@@ -73,9 +83,7 @@ void Raft::HandleLinkClosed(MemberIndex member_index) {
   Peer& peer = GetPeer(member_index);
   peer.is_connected = false;
   if (primary_index_ == member_index) HandlePrimaryLost();
-  if (!IsPrimary()) return;
-  peer.progress.is_synchronous = false;
-  AdvanceCommitIndex();
+  peer.lag.Reset(commit_index_);
 }
 
 void Raft::HandleLogFlushed() {
@@ -88,8 +96,12 @@ void Raft::HandleLogFlushed() {
   flush_lag_start_time_.reset();
   if (needs_reset_write_) return;
   flushed_index_ = written_index_;
-  if (IsPrimary()) return AdvanceCommitIndex();
-  if (primary_index_) AcknowledgeEntries();
+  if (IsPrimary()) {
+    placement_.RecordOwnFlush(now_ - flush_start_time_, flush_size_);
+    AdvanceCommitIndex();
+  } else if (primary_index_) {
+    AcknowledgeEntries(now_ - flush_start_time_);
+  }
 }
 
 void Raft::HandleCheckpointInstalled(LogPosition position) {
@@ -197,8 +209,8 @@ void Raft::BecomeStandby() {
   unwritten_size_ = 0;
   flush_lag_start_time_.reset();
   total_flush_lag_ = {};
-  pending_copy_.reset();
   transfer_.reset();
+  standby_probe_time_.reset();
 }
 
 // Over a short round trip, only full batches are pipelined. Pipelining smaller ones would divide
@@ -221,7 +233,8 @@ void Raft::StartFlush() {
   write.commit_index = std::min(commit_index_, written_index_);
   is_flushing_ = true;
   flush_start_time_ = now_;
-  unwritten_size_ -= std::min(unwritten_size_, GetTotalSize(write.entries));
+  flush_size_ = GetTotalSize(write.entries);
+  unwritten_size_ -= std::min(unwritten_size_, flush_size_);
   host_.WriteLog(write);
 }
 

@@ -9,7 +9,9 @@
 #include <vector>
 
 #include "replication/messages.h"
+#include "replication/primary_placement.h"
 #include "replication/raft_log.h"
+#include "replication/standby_lag.h"
 #include "rpc/event_loop.h"
 
 namespace snapshard::replication {
@@ -17,8 +19,6 @@ namespace snapshard::replication {
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
 // A standby campaigns, and a primary steps down, after hearing nothing for this long.
 inline constexpr Duration kElectionTimeout = std::chrono::milliseconds(1400);
-// If commits do not wait for the second standby, it counts as synchronous within this lag.
-inline constexpr Duration kMaxSynchronousLag = std::chrono::milliseconds(100);
 // From this round trip time on, a batch does not wait for the commit of the previous one.
 inline constexpr Duration kMinPipeliningRoundTrip = std::chrono::microseconds(500);
 // A primary's flush is slow if it ends this long after a standby's. If all disks are slow, a
@@ -71,6 +71,7 @@ class RaftHost {
   virtual void FetchCheckpoint(MemberIndex source) = 0;
   // The group has a later generation of this member, which must therefore stop.
   virtual void HandleReplacement(uint32_t generation) = 0;
+  virtual void ReportHandover(std::string_view reason) = 0;
   virtual uint64_t GenerateRandom() = 0;
 
  protected:
@@ -107,6 +108,8 @@ class Raft {
   LogIndex Propose(std::string payload);
   // Hands over to `target`, or to the most current standby, if that is possible within a timeout.
   void TransferPrimary(std::optional<MemberIndex> target);
+  // As in ReplicatedLog.
+  void AssignPrimary(MemberIndex target);
 
   // Both require: `index` is at most GetApplicableIndex(), and has been applied.
   void DiscardThrough(LogIndex index) { log_.DiscardThrough(index); }
@@ -121,6 +124,9 @@ class Raft {
   // The entries up to this index are committed, and durable on this member.
   LogIndex GetApplicableIndex() const { return std::min(commit_index_, flushed_index_); }
   LogIndex GetReplicatedIndex() const { return replicated_index_; }
+  // As in ReplicatedLog, except that it decreases when a standby rejoins.
+  LogIndex GetSynchronousIndex() const;
+  // Without a second_standby_wait, counts the standbys that are current.
   int CountSynchronousStandbys() const;
 
  private:
@@ -142,12 +148,8 @@ class Raft {
     bool is_reading = false;
     bool is_recovering = true;
     bool is_stalled = false;
-    // It has flushed every entry within GetSynchronousTimeout() of the other standby.
-    bool is_synchronous = false;
-    // A standby that is left out rejoins by flushing this index within the same timeout.
-    LogIndex rejoin_index = 0;
-    Duration rejoin_deadline{};
     Duration heartbeat_deadline{};
+    Duration reply_time{};
     // Near the minimum of the recent samples, so that it excludes queueing for a busy CPU.
     std::optional<Duration> round_trip_time;
   };
@@ -159,17 +161,13 @@ class Raft {
     bool has_reported_term = false;
     Vote vote = Vote::kNone;
     Progress progress;
+    StandbyLag lag;
   };
 
   struct Transfer {
     std::optional<MemberIndex> target;
     Duration deadline{};
-  };
-
-  // An index that one standby has flushed, and that the other has to flush by `deadline`.
-  struct PendingCopy {
-    LogIndex index = 0;
-    Duration deadline{};
+    HandoverState state;
   };
 
   // raft.cc: incarnations, terms and flushes.
@@ -205,24 +203,30 @@ class Raft {
   void SendAppend(Peer& peer, std::vector<EntryView> entries);
   void HandleAppendReply(Peer& peer, const AppendReply& reply);
   void HandleAppendRejection(Peer& peer, const AppendRejection& rejection);
-  Duration GetSynchronousTimeout() const;
-  void UpdateSynchronous(Progress& progress) const;
   void AdvanceCommitIndex();
-  void LeaveOutSlowStandbys();
   Duration GetFlushLag() const;
   void AttemptTransfer();
+
+  // raft_placement.cc
+  void UpdatePlacement();
+  void HandleProbe(Peer& peer, const Probe& probe);
+  void SendStandbyProbe();
+  void HandleProbeReply(const Peer& peer, const ProbeReply& reply);
+  void HandleCampaignRequest(const CampaignRequest& request);
 
   // raft_standby.cc
   void HandleAppendRequest(Peer& peer, const AppendRequest& request);
   void RejectAppend(const Peer& peer, const AppendRequest& request);
   void AppendEntries(const AppendRequest& request);
-  void AcknowledgeEntries();
+  void AcknowledgeEntries(Duration flush_time = {});
 
   RaftHost& host_;
   const MemberIndex member_index_;
   const Incarnation incarnation_;
   const size_t max_batch_size_;
   const Duration second_standby_wait_;
+  Duration (*const get_cpu_time_)();
+  PrimaryPlacement placement_;
   std::array<Peer, kMemberCount - 1> peers_;
   Duration now_{};
 
@@ -246,6 +250,7 @@ class Raft {
   bool needs_reset_write_ = false;
   bool is_flushing_ = false;
   Duration flush_start_time_{};
+  size_t flush_size_ = 0;
 
   // Of a standby, within one term: its log equals the primary's up to this index.
   LogIndex matched_index_ = 0;
@@ -253,6 +258,10 @@ class Raft {
   std::optional<LogIndex> recovery_index_;
   // Of a standby: the last request's send_time, less the time of its arrival.
   Duration primary_clock_offset_{};
+  std::optional<Duration> standby_probe_time_;  // Of a standby, to the other standby.
+  ProbeReply next_probe_reply_;                 // Of a standby, to the primary.
+  // The term for which this member was asked to campaign, and what came with the request.
+  std::pair<Term, HandoverState> requested_campaign_;
 
   // Of a primary.
   LogIndex first_index_of_term_ = 0;
@@ -262,8 +271,8 @@ class Raft {
   std::optional<Duration> flush_lag_start_time_;
   Duration total_flush_lag_{};
   Duration flush_lag_update_time_{};
-  std::optional<PendingCopy> pending_copy_;
   std::optional<Transfer> transfer_;
+  Duration next_probe_time_{};
 };
 
 }  // namespace snapshard::replication

@@ -33,9 +33,20 @@ void Raft::TransferPrimary(std::optional<MemberIndex> target) {
   if (IsPrimary() && target != member_index_) transfer_ = {target, now_ + kElectionTimeout};
 }
 
+LogIndex Raft::GetSynchronousIndex() const {
+  LogIndex index = commit_index_;
+  for (const Peer& peer : peers_) {
+    if (peer.lag.IsSynchronous()) index = std::min(index, peer.progress.flushed_index);
+  }
+  return index;
+}
+
 int Raft::CountSynchronousStandbys() const {
-  return std::ranges::count_if(
-      peers_, [&](const Peer& peer) { return IsPrimary() && peer.progress.is_synchronous; });
+  if (!IsPrimary()) return 0;
+  return std::ranges::count_if(peers_, [&](const Peer& peer) {
+    return second_standby_wait_ > Duration::zero() ? peer.lag.IsSynchronous()
+                                                   : peer.lag.IsCurrent(now_);
+  });
 }
 
 void Raft::HandleEntriesRead(MemberIndex receiver, Term term, LogIndex first_index,
@@ -52,15 +63,19 @@ void Raft::BecomePrimary() {
   role_ = Role::kPrimary;
   primary_index_ = member_index_;
   is_recovering_ = false;
-  contact_time_ = now_;
+  contact_time_ = next_probe_time_ = now_;
   for (Peer& peer : peers_) ResetProgress(peer);
   first_index_of_term_ = Propose({});
+  const auto& [requested_term, handover_state] = requested_campaign_;
+  placement_.StartTerm(now_, requested_term == state_.term ? handover_state : HandoverState(),
+                       get_cpu_time_(), host_.GenerateRandom());
 }
 
 void Raft::ProducePrimaryBatch() {
   if (now_ >= contact_time_ + kElectionTimeout) return BecomeStandby();
-  if (pending_copy_ && now_ >= pending_copy_->deadline) LeaveOutSlowStandbys();
+  for (Peer& peer : peers_) peer.lag.HandleTime(now_);
   if (CanStartFlush()) StartFlush();
+  UpdatePlacement();
   if (total_flush_lag_ + GetFlushLag() >= kMaxTotalFlushLag) TransferPrimary(std::nullopt);
   for (Peer& peer : peers_) {
     SendEntries(peer);
@@ -75,7 +90,7 @@ std::optional<Duration> Raft::GetPipelinedFlushTime() const {
   std::optional<Duration> round_trip_time;
   for (const Peer& peer : peers_) {
     const std::optional<Duration> time = peer.progress.round_trip_time;
-    if (peer.progress.is_synchronous && (!round_trip_time || time < round_trip_time)) {
+    if (peer.lag.IsCurrent(now_) && (!round_trip_time || time < round_trip_time)) {
       round_trip_time = time;
     }
   }
@@ -85,6 +100,7 @@ std::optional<Duration> Raft::GetPipelinedFlushTime() const {
 
 void Raft::ResetProgress(Peer& peer) {
   peer.progress = {.heartbeat_deadline = now_};
+  peer.lag.Reset(commit_index_);
   Rewind(peer.progress, written_index_ + 1);
 }
 
@@ -141,9 +157,11 @@ void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
   CHECK_LE(reply.flushed_index, log_.GetLast().index);
   contact_time_ = now_;
   Progress& progress = peer.progress;
+  progress.reply_time = now_;
   progress.is_recovering = reply.is_recovering;
-  progress.round_trip_time =
-      UpdateRoundTripTime(progress.round_trip_time, now_ - reply.send_time_us * 1us);
+  const Duration round_trip_time = now_ - reply.send_time_us * 1us;
+  progress.round_trip_time = UpdateRoundTripTime(progress.round_trip_time, round_trip_time);
+  placement_.RecordAppendReply(&peer - peers_.data(), round_trip_time, reply.flush_time_us * 1us);
   progress.is_stalled = reply.is_stalled;
   progress.flushed_index = std::max(progress.flushed_index, reply.flushed_index);
   progress.next_index = std::max(progress.next_index, progress.flushed_index + 1);
@@ -157,7 +175,7 @@ void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
     total_flush_lag_ -=
         std::min(total_flush_lag_, now_ - std::exchange(flush_lag_update_time_, now_));
   }
-  if (!progress.is_synchronous) UpdateSynchronous(progress);
+  peer.lag.HandleFlush(now_, progress.flushed_index);
   AdvanceCommitIndex();
 }
 
@@ -171,19 +189,6 @@ void Raft::HandleAppendRejection(Peer& peer, const AppendRejection& rejection) {
   progress.heartbeat_deadline = now_;
 }
 
-Duration Raft::GetSynchronousTimeout() const {
-  return second_standby_wait_ > Duration::zero() ? second_standby_wait_ : kMaxSynchronousLag;
-}
-
-// Under continuous load, a standby that commits do not wait for is always somewhat behind.
-void Raft::UpdateSynchronous(Progress& progress) const {
-  if (progress.flushed_index < progress.rejoin_index) return;
-  progress.is_synchronous =
-      progress.flushed_index >= commit_index_ || now_ < progress.rejoin_deadline;
-  progress.rejoin_index = commit_index_;
-  progress.rejoin_deadline = now_ + GetSynchronousTimeout();
-}
-
 void Raft::AdvanceCommitIndex() {
   const auto [slower_index, faster_index] =
       std::minmax(peers_[0].progress.flushed_index, peers_[1].progress.flushed_index);
@@ -191,26 +196,9 @@ void Raft::AdvanceCommitIndex() {
   const LogIndex majority_index = std::min(flushed_index_, faster_index);
   // A majority does not protect an entry of an earlier term from being overwritten.
   if (majority_index < first_index_of_term_) return;
-
-  LogIndex synchronous_index = majority_index;
-  for (const Peer& peer : peers_) {
-    if (!peer.progress.is_synchronous) continue;
-    synchronous_index = std::min(synchronous_index, peer.progress.flushed_index);
-  }
-  const bool waits = second_standby_wait_ > Duration::zero();
-  commit_index_ = std::max(commit_index_, waits ? synchronous_index : majority_index);
-  if (pending_copy_ && pending_copy_->index <= synchronous_index) pending_copy_.reset();
-  if (!pending_copy_ && majority_index > synchronous_index) {
-    pending_copy_ = {majority_index, now_ + GetSynchronousTimeout()};
-  }
-}
-
-void Raft::LeaveOutSlowStandbys() {
-  const LogIndex index = std::exchange(pending_copy_, std::nullopt)->index;
-  for (Peer& peer : peers_) {
-    if (peer.progress.flushed_index < index) peer.progress.is_synchronous = false;
-  }
-  AdvanceCommitIndex();
+  if (majority_index <= commit_index_) return;
+  commit_index_ = majority_index;
+  for (Peer& peer : peers_) peer.lag.HandleCommit(now_, commit_index_);
 }
 
 Duration Raft::GetFlushLag() const { return now_ - flush_lag_start_time_.value_or(now_); }
@@ -220,7 +208,7 @@ void Raft::AttemptTransfer() {
   for (const Peer& peer : peers_) {
     const bool is_candidate =
         transfer_->target ? *transfer_->target == peer.index : !peer.progress.is_stalled;
-    const bool is_eligible = is_candidate && peer.is_connected && peer.progress.is_synchronous &&
+    const bool is_eligible = is_candidate && peer.is_connected && peer.lag.IsCurrent(now_) &&
                              !peer.progress.is_recovering &&
                              peer.progress.next_index > log_.GetLast().index;
     if (is_eligible &&
@@ -230,7 +218,7 @@ void Raft::AttemptTransfer() {
   }
   if (successor != nullptr) {
     // The request follows the last entry on the link, so the successor's log is complete.
-    Send(*successor, CampaignRequest{});
+    Send(*successor, CampaignRequest{transfer_->state});
     BecomeStandby();
   } else if (now_ >= transfer_->deadline) {
     transfer_.reset();

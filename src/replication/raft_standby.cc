@@ -9,6 +9,7 @@ void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   CHECK(!IsPrimary());
   role_ = Role::kStandby;
   primary_index_ = peer.index;
+  placement_.RecordPrimary(now_, peer.index);
   contact_time_ = now_;
   primary_clock_offset_ = std::chrono::microseconds(request.send_time_us) - now_;
   ScheduleElection(kElectionTimeout);
@@ -49,12 +50,13 @@ void Raft::AppendEntries(const AppendRequest& request) {
   }
 }
 
-void Raft::AcknowledgeEntries() {
+void Raft::AcknowledgeEntries(Duration flush_time) {
   const LogIndex index = std::min(flushed_index_, matched_index_);
   if (index >= *recovery_index_) is_recovering_ = false;
   Send(GetPeer(*primary_index_),
        AppendReply{index, is_recovering_, is_stalled_,
-                   (now_ + primary_clock_offset_) / std::chrono::microseconds(1)});
+                   (now_ + primary_clock_offset_) / std::chrono::microseconds(1),
+                   flush_time / std::chrono::microseconds(1)});
 }
 
 }  // namespace snapshard::replication

@@ -50,9 +50,14 @@ class GroupMember final : public ReplicatedLog,
 
   LogIndex Propose(std::string payload) override;
   MemberState GetState() const override;
+  LogIndex GetSynchronousIndex() const override {
+    return std::max(synchronous_index_, raft_.GetSynchronousIndex());
+  }
+  Duration GetSecondStandbyWait() const override { return options_.second_standby_wait; }
   MemberEpoch GetEpoch() const override { return {raft_.GetTerm(), raft_.GetGenerations()}; }
   std::optional<uint16_t> GetPrimaryIndex() const override { return raft_.GetPrimaryIndex(); }
   void TransferPrimary(std::optional<uint16_t> member_index) override;
+  void AssignPrimary(uint16_t member_index) override;
 
  private:
   struct HeldMessage {
@@ -66,6 +71,7 @@ class GroupMember final : public ReplicatedLog,
   void ReadEntries(MemberIndex receiver, LogIndex first_index) override;
   void FetchCheckpoint(MemberIndex source) override { seeding_.Fetch(source); }
   void HandleReplacement(uint32_t generation) override;
+  void ReportHandover(std::string_view reason) override;
   uint64_t GenerateRandom() override { return environment_.loop.GenerateRandom(); }
 
   void HandleLinkOpened(MemberIndex peer_index) override;
@@ -118,6 +124,7 @@ class GroupMember final : public ReplicatedLog,
   // applies at least as fast as it receives.
   size_t apply_budget_ = 0;
   std::optional<Term> promoted_term_;
+  LogIndex synchronous_index_ = 0;  // As last reported to the state machine.
 
   std::string encoding_buffer_;
   int pending_save_count_ = 0;
@@ -178,6 +185,15 @@ MemberState GroupMember::GetState() const {
 void GroupMember::TransferPrimary(std::optional<uint16_t> member_index) {
   raft_.TransferPrimary(member_index);
   batch_call_.Schedule();
+}
+
+void GroupMember::AssignPrimary(uint16_t member_index) {
+  raft_.AssignPrimary(member_index);
+  batch_call_.Schedule();
+}
+
+void GroupMember::ReportHandover(std::string_view reason) {
+  LogWarning("{} hands over term {}: {}", environment_.node_id.GetName(), raft_.GetTerm(), reason);
 }
 
 void GroupMember::SendMessage(MemberIndex receiver, const Message& message) {
@@ -317,6 +333,10 @@ void GroupMember::ProduceBatch() {
   AdvanceClock();
   raft_.ProduceBatch();
   if (!raft_.IsPrimary()) Demote();
+  if (promoted_term_ && raft_.GetSynchronousIndex() > synchronous_index_) {
+    synchronous_index_ = raft_.GetSynchronousIndex();
+    state_machine_.HandleSynchronousIndex(synchronous_index_);
+  }
   if (now_ >= maintenance_deadline_ && !seeding_.IsInstalling()) {
     maintenance_deadline_ = now_ + kMaintenanceInterval;
     TruncateLog();

@@ -33,6 +33,8 @@ class ReplicatedStateMachine {
   virtual void HandlePromotion(Term term) = 0;
   // Proposals that have not been applied yet may or may not be applied later.
   virtual void HandleDemotion() = 0;
+  // On a primary, GetSynchronousIndex() has increased. Called at the end of a turn.
+  virtual void HandleSynchronousIndex(LogIndex /*index*/) {}
 
   // While this is true, a standby acknowledges no new entries, as if its flush hung. It is polled,
   // and must become false again without further entries.
@@ -56,16 +58,26 @@ class ReplicatedStateMachine {
   ~ReplicatedStateMachine() = default;
 };
 
+// Handovers gain nothing between members that share a machine, so they are off unless the members
+// have separate ones (journal/primary-placement.md).
+struct PlacementOptions {
+  bool leaves_degraded_member = false;
+  // The configuration spreads the groups' first members evenly over the machines.
+  bool returns_to_first_member = false;
+  // Returns the CPU time of the calling thread.
+  Duration (*get_cpu_time)() = [] { return Duration::zero(); };
+};
+
 struct ReplicationOptions {
   // The generation of each member in the configuration. Replacing a machine increments it.
   std::array<uint32_t, kMemberCount> member_generations{};
   // False if the data directory was found empty and the cluster is not being created. The member
   // then never helps to elect an empty log, so three lost disks do not become a new, empty group.
   bool is_founding_member = true;
-  // How long a commit that has two copies waits for the third. A standby that takes longer is left
-  // out until it has caught up. Off by default, because waiting for the slower standby doubles the
-  // p99 under jitter; set it to have three copies of most commits (journal/standby-quorum.md).
+  // How long GetSynchronousIndex() waits for the third copy of a committed entry. A standby that
+  // takes longer is excluded until it has caught up and a backoff has passed.
   Duration second_standby_wait{};
+  PlacementOptions placement;
 
   // Sizes in bytes. Each segment is twice as large as the previous one, up to the maximum.
   size_t initial_segment_size = size_t{256} << 10;
@@ -98,12 +110,19 @@ class ReplicatedLog {
 
   // Returns kPrimary exactly between HandlePromotion() and HandleDemotion().
   virtual MemberState GetState() const = 0;
+  // On a primary, the committed entries up to this index are on every standby that is not excluded.
+  // No safety argument depends on it.
+  virtual LogIndex GetSynchronousIndex() const = 0;
+  virtual Duration GetSecondStandbyWait() const = 0;
   virtual MemberEpoch GetEpoch() const = 0;
   // The member that is believed to be the primary.
   virtual std::optional<uint16_t> GetPrimaryIndex() const = 0;
   // Starts a handover to `member_index`, or to the most current standby that is not stalled.
   // No effect on a standby.
   virtual void TransferPrimary(std::optional<uint16_t> member_index) = 0;
+  // The same for an operator's choice, which may be this member. For that member's term, the role
+  // does not return to member 0.
+  virtual void AssignPrimary(uint16_t member_index) = 0;
 };
 
 }  // namespace snapshard

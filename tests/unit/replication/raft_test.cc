@@ -47,7 +47,6 @@ class RaftTest : public testing::Test {
   void CommitWith(size_t primary, size_t standby, const std::string& payload) {
     model_.Propose(primary, payload);
     model_.Settle({primary, standby});
-    model_.AdvanceTime(primary, kSecondStandbyWait);
     model_.TakePackets(primary, kMemberCount - primary - standby);
     ASSERT_TRUE(model_.IsCommitted(payload));
   }
@@ -62,22 +61,30 @@ TEST_F(RaftTest, MemberZeroWinsTheFirstElection) {
   EXPECT_FALSE(GetRaft(kC).IsRecovering());
 }
 
-TEST_F(RaftTest, CommitWaitsForBothStandbysUntilTheTimeout) {
+TEST_F(RaftTest, SynchronousIndexWaitsForBothStandbysUntilTheTimeout) {
+  const auto is_waiting = [&] {
+    return GetRaft(kA).GetSynchronousIndex() < GetRaft(kA).GetLog().GetLast().index;
+  };
   model_.Propose(kA, "x");
   model_.Settle({kA, kB});
-  model_.AdvanceTime(kA, kSecondStandbyWait / 2);
-  EXPECT_FALSE(model_.IsCommitted("x"));
-  model_.AdvanceTime(kA, kSecondStandbyWait / 2);
   EXPECT_TRUE(model_.IsCommitted("x"));
+  model_.AdvanceTime(kA, kSecondStandbyWait / 2);
+  EXPECT_TRUE(is_waiting());
+  model_.AdvanceTime(kA, kSecondStandbyWait / 2);
+  EXPECT_FALSE(is_waiting());
 
-  model_.Propose(kA, "while left out");
+  model_.Settle();
+  model_.Propose(kA, "during the backoff");
   model_.Settle({kA, kB});
-  EXPECT_TRUE(model_.IsCommitted("while left out"));
+  EXPECT_FALSE(is_waiting());
 
+  model_.AdvanceTime(kA, kMinRejoinBackoff);
   model_.Settle();
   model_.Propose(kA, "after rejoining");
   model_.Settle({kA, kB});
-  EXPECT_FALSE(model_.IsCommitted("after rejoining"));
+  EXPECT_TRUE(is_waiting());
+  model_.Settle();
+  EXPECT_FALSE(is_waiting());
 }
 
 TEST(RaftQuorumTest, CommitsWithTheFirstStandbyAndStillTracksTheSecond) {
@@ -89,7 +96,7 @@ TEST(RaftQuorumTest, CommitsWithTheFirstStandbyAndStillTracksTheSecond) {
   model.Settle({kA, kB});
   EXPECT_TRUE(model.IsCommitted("x"));
   EXPECT_EQ(model.GetRaft(kA).CountSynchronousStandbys(), 2);
-  model.AdvanceTime(kA, kMaxSynchronousLag);
+  model.AdvanceTime(kA, kMaxSuccessorLag);
   EXPECT_EQ(model.GetRaft(kA).CountSynchronousStandbys(), 1);
   model.Settle();
   EXPECT_EQ(model.GetRaft(kA).CountSynchronousStandbys(), 2);

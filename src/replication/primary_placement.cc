@@ -1,0 +1,188 @@
+#include "replication/primary_placement.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace snapshard::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kWindowDuration = 1s;
+constexpr Duration kProbeInterval = 400ms;
+constexpr Duration kFrequentProbeInterval = 50ms;
+// A mean latency is much slower than another if it exceeds twice that one by this much.
+constexpr Duration kMinExcessLatency = 5ms;
+// Of the windows in a WindowHistory.
+constexpr size_t kDegradedWindowCount = 4;
+constexpr size_t kUnhealthyWindowCount = 2;
+// Beyond these, a primary's latency comes from its load, which a successor would inherit.
+constexpr int kBusyCpuPercent = 70;
+constexpr size_t kBusyWrittenSize = size_t{8} << 20;
+
+// A member that has been the primary for this long ends a series of handovers.
+constexpr Duration kStableTermDuration = 5min;
+// The successor of a degraded primary keeps the role at least this long, and each further one in
+// a series four times as long.
+constexpr Duration kMinSuccessorTermDuration = 15s;
+constexpr int kMaxDoublingCount = 6;
+
+Duration ComputeBackoff(Duration initial_delay, int doubling_count) {
+  return initial_delay * (1 << std::min(doubling_count, kMaxDoublingCount));
+}
+
+// Returns the number of windows in which the condition held.
+size_t RecordWindow(auto& history, bool condition) {
+  return (history <<= 1).set(0, condition).count();
+}
+
+}  // namespace
+
+void PrimaryPlacement::Samples::Add(Duration sum, int64_t sample_count) {
+  total += sum;
+  count += sample_count;
+}
+
+bool PrimaryPlacement::Samples::IsMuchSlowerThan(const Samples& other) const {
+  return count > 0 && other.count > 0 &&
+         total / count >= 2 * other.total / other.count + kMinExcessLatency;
+}
+
+void PrimaryPlacement::RecordPrimary(Duration now, MemberIndex primary_index) {
+  const std::optional<MemberIndex> previous_index = std::exchange(primary_index_, primary_index);
+  if (!previous_index || previous_index == primary_index) return;
+  if (primary_index == 0) return_time_ = now;
+  if (previous_index != 0) return;
+  const bool has_failed = return_time_ && now - *return_time_ < kStableTermDuration;
+  failed_return_count_ = has_failed ? failed_return_count_ + 1 : 0;
+}
+
+void PrimaryPlacement::StartTerm(Duration now, HandoverState state, Duration cpu_time,
+                                 uint64_t random_number) {
+  RecordPrimary(now, member_index_);
+  state_ = state;
+  term_start_time_ = first_member_healthy_time_ = now;
+  window_ = {.start_time = now, .start_cpu_time = cpu_time};
+  needs_frequent_probes_ = false;
+  slow_flushes_ = slow_first_member_ = {};
+  slow_links_ = {};
+  standby_round_trips_.clear();
+  return_jitter_ = Duration(random_number % kMaxReturnJitter.count());
+}
+
+void PrimaryPlacement::RecordOwnFlush(Duration duration, size_t size) {
+  window_.own_flushes.Add(duration);
+  window_.written_size += size;
+}
+
+void PrimaryPlacement::RecordAppendReply(size_t standby, Duration round_trip_time,
+                                         Duration flush_time) {
+  StandbySamples& samples = window_.standbys[standby];
+  samples.max_round_trip = std::max(samples.max_round_trip, round_trip_time);
+  if (flush_time > Duration::zero()) samples.flushes.Add(flush_time);
+}
+
+void PrimaryPlacement::RecordProbeReply(size_t standby, Duration round_trip_time,
+                                        const ProbeReply& reply) {
+  StandbySamples& samples = window_.standbys[standby];
+  samples.round_trips.Add(round_trip_time);
+  samples.max_round_trip = std::max(samples.max_round_trip, round_trip_time);
+  window_.standby_round_trips.Add(reply.standby_round_trip_sum_us * 1us,
+                                  reply.standby_round_trip_count);
+}
+
+Duration PrimaryPlacement::GetProbeInterval() const {
+  return needs_frequent_probes_ ? kFrequentProbeInterval : kProbeInterval;
+}
+
+// Returns the second slowest window of the link between the standbys, or no samples if that link
+// is unsteady. It is nearly idle, so a loss on all links stalls it less often than the primary's.
+PrimaryPlacement::Samples PrimaryPlacement::UpdateRoundTripBaseline() {
+  if (window_.standby_round_trips.count == 0) return {};
+  if (standby_round_trips_.size() == WindowHistory().size()) standby_round_trips_.pop_front();
+  standby_round_trips_.push_back(window_.standby_round_trips);
+  std::deque<Samples> windows = standby_round_trips_;
+  std::ranges::sort(windows, std::greater(),
+                    [](const Samples& samples) { return samples.total / samples.count; });
+  const Samples baseline = windows[std::min<size_t>(1, windows.size() - 1)];
+  return baseline.IsMuchSlowerThan(windows.back()) ? Samples() : baseline;
+}
+
+Duration PrimaryPlacement::GetWindowEnd() const { return window_.start_time + kWindowDuration; }
+
+bool PrimaryPlacement::IsReturnPending() const {
+  return options_.returns_to_first_member && member_index_ != 0 && !state_.is_pinned;
+}
+
+std::optional<PrimaryPlacement::Handover> PrimaryPlacement::EndWindow(
+    Duration now, const Observation& observation) {
+  std::optional<Handover> handover;
+  needs_frequent_probes_ = false;
+  if (options_.leaves_degraded_member) {
+    handover = CheckDegradation(now, observation);
+    // Appends are sent when a link works, so their mean would hide its stalls. They only raise a
+    // suspicion.
+    needs_frequent_probes_ =
+        (slow_links_[0].any() && slow_links_[1].any()) ||
+        std::ranges::all_of(window_.standbys, [](const StandbySamples& samples) {
+          return samples.max_round_trip >= kMinExcessLatency;
+        });
+  }
+  if (!handover && IsReturnPending()) {
+    handover = CheckReturn(now, observation);
+    needs_frequent_probes_ |= observation.is_first_member_recovered;
+  }
+  window_ = {.start_time = now, .start_cpu_time = observation.cpu_time};
+  const int count = state_.degraded_predecessor_count;
+  const bool must_stay =
+      count > 0 &&
+      now - term_start_time_ < ComputeBackoff(kMinSuccessorTermDuration, 2 * (count - 1));
+  return must_stay ? std::nullopt : handover;
+}
+
+std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
+    Duration now, const Observation& observation) {
+  const bool is_busy = window_.written_size >= kBusyWrittenSize ||
+                       (observation.cpu_time - window_.start_cpu_time) * 100 >=
+                           (now - window_.start_time) * kBusyCpuPercent;
+  const auto is_degraded = [&](WindowHistory& history, bool is_slow) {
+    return RecordWindow(history, is_slow && !is_busy) >= kDegradedWindowCount;
+  };
+  const bool has_slow_disk = is_degraded(
+      slow_flushes_, std::ranges::all_of(window_.standbys, [&](const StandbySamples& samples) {
+        return window_.own_flushes.IsMuchSlowerThan(samples.flushes);
+      }));
+  const Samples baseline = UpdateRoundTripBaseline();
+  bool has_slow_links = true;
+  for (size_t standby = 0; standby < slow_links_.size(); ++standby) {
+    has_slow_links &= is_degraded(slow_links_[standby],
+                                  window_.standbys[standby].round_trips.IsMuchSlowerThan(baseline));
+  }
+  if (!has_slow_disk && !has_slow_links) {
+    if (now - term_start_time_ >= kStableTermDuration) state_.degraded_predecessor_count = 0;
+    return std::nullopt;
+  }
+  const int count = state_.degraded_predecessor_count;
+  return Handover{
+      .state = {.degraded_predecessor_count =
+                    static_cast<uint8_t>(std::min(count + 1, kMaxDoublingCount))},
+      .reason = has_slow_disk ? "its disk is much slower than the standbys' disks"
+                              : "its round trips are much slower than those between the standbys"};
+}
+
+std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckReturn(
+    Duration now, const Observation& observation) {
+  const auto& [first, other] = window_.standbys;
+  const bool is_slow = !observation.is_first_member_current ||
+                       first.round_trips.IsMuchSlowerThan(other.round_trips) ||
+                       first.flushes.IsMuchSlowerThan(window_.own_flushes);
+  if (RecordWindow(slow_first_member_, is_slow) >= kUnhealthyWindowCount ||
+      !observation.is_first_member_recovered) {
+    first_member_healthy_time_ = now;
+  }
+  const Duration delay = ComputeBackoff(kMinReturnDelay, failed_return_count_) + return_jitter_;
+  if (is_slow || now - first_member_healthy_time_ < delay) return std::nullopt;
+  return Handover{.target = 0, .state = state_, .reason = "member 0 is healthy again"};
+}
+
+}  // namespace snapshard::replication

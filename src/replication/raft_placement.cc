@@ -1,0 +1,75 @@
+// Connects a Raft to its PrimaryPlacement.
+
+#include <utility>
+
+#include "replication/raft.h"
+
+namespace snapshard::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaxStandbyProbeDelay = 25ms;
+
+}  // namespace
+
+void Raft::AssignPrimary(MemberIndex target) {
+  if (!IsPrimary()) return;
+  if (target == member_index_) return placement_.PinPrimary();
+  transfer_ = {target, now_ + kElectionTimeout, {.is_pinned = true}};
+}
+
+void Raft::UpdatePlacement() {
+  if (!placement_.IsEnabled()) return;
+  if (now_ >= placement_.GetWindowEnd()) {
+    const Peer& first = peers_.front();
+    const auto handover = placement_.EndWindow(
+        now_,
+        {.cpu_time = get_cpu_time_(),
+         .is_first_member_recovered = first.is_connected && !first.progress.is_recovering,
+         .is_first_member_current = first.lag.IsCurrent(now_) && !first.progress.is_stalled &&
+                                    now_ - first.progress.reply_time < 2 * kHeartbeatInterval});
+    if (handover && !transfer_) {
+      host_.ReportHandover(handover->reason);
+      transfer_ = {handover->target, now_ + kElectionTimeout, handover->state};
+    }
+  }
+  if (now_ < next_probe_time_) return;
+  // It counts from its scheduled time, and so includes the time for which this member did not run.
+  for (const Peer& peer : peers_) Send(peer, Probe{next_probe_time_ / 1us});
+  // The intervals are random, so that the probes do not run in step with a scheduler.
+  const Duration interval = placement_.GetProbeInterval();
+  next_probe_time_ = now_ + interval / 2 + Duration(host_.GenerateRandom() % interval.count());
+}
+
+void Raft::HandleProbe(Peer& peer, const Probe& probe) {
+  if (primary_index_ != peer.index) return Send(peer, ProbeReply{probe.send_time_us});
+  next_probe_reply_.send_time_us = probe.send_time_us;
+  Send(peer, std::exchange(next_probe_reply_, {}));
+  if (!standby_probe_time_)
+    standby_probe_time_ = now_ + Duration(host_.GenerateRandom() % kMaxStandbyProbeDelay.count());
+}
+
+// It has its own schedule, so that it is measured like a primary's.
+void Raft::SendStandbyProbe() {
+  if (!standby_probe_time_ || now_ < *standby_probe_time_) return;
+  const Probe probe{*std::exchange(standby_probe_time_, std::nullopt) / 1us};
+  for (const Peer& peer : peers_) {
+    if (primary_index_ && primary_index_ != peer.index) Send(peer, probe);
+  }
+}
+
+void Raft::HandleProbeReply(const Peer& peer, const ProbeReply& reply) {
+  const Duration round_trip_time = now_ - reply.send_time_us * 1us;
+  if (IsPrimary())
+    return placement_.RecordProbeReply(&peer - peers_.data(), round_trip_time, reply);
+  next_probe_reply_.standby_round_trip_sum_us += round_trip_time / 1us;
+  ++next_probe_reply_.standby_round_trip_count;
+}
+
+void Raft::HandleCampaignRequest(const CampaignRequest& request) {
+  requested_campaign_ = {state_.term + 1, request.state};
+  StartCampaign(Role::kCandidate);
+}
+
+}  // namespace snapshard::replication

@@ -1,0 +1,175 @@
+// Primaries leave a degraded machine, and return to member 0 without flapping. Times are simulated.
+
+#include "replication/primary_placement.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/replication/test_group.h"
+
+namespace snapshard::replication {
+namespace {
+
+using namespace std::chrono_literals;
+using simulation::SimulatedNode;
+
+constexpr Duration kStepDuration = 10ms;
+// Includes the windows for which a slow one is remembered.
+constexpr Duration kMaxReturnDelay = kMinReturnDelay + kMaxReturnJitter + 10s;
+constexpr PlacementOptions kPlacementOptions{.leaves_degraded_member = true,
+                                             .returns_to_first_member = true};
+
+class PlacementGroup : public TestGroup {
+ public:
+  // Called once per kStepDuration. Its effect ends by itself.
+  using Fault = void (*)(TestGroup&, SimulatedNode&);
+
+  explicit PlacementGroup(uint64_t seed = 1)
+      : TestGroup({.seed = seed}, {.placement = kPlacementOptions,
+                                   .initial_segment_size = 16384,
+                                   .max_segment_size = 16384,
+                                   .flush_request_size = 65536}) {
+    CHECK(Commit(20) && WaitUntilConverged());
+  }
+
+  void RunLoad(Duration duration, Fault fault = nullptr,
+               const std::vector<uint16_t>& members = {}) {
+    for (const Duration end_time = simulation.GetTime() + duration;
+         simulation.GetTime() < end_time;) {
+      Propose();
+      for (const uint16_t index : members) fault(*this, GetNode(index));
+      simulation.RunFor(kStepDuration);
+    }
+  }
+
+  size_t CountTerms() const { return history.promoted_terms.size(); }
+};
+
+void DelayFlushes(TestGroup& group, SimulatedNode& node) {
+  node.GetDisk().SetExtraFlushDelay(15ms);
+  group.simulation.Schedule(kStepDuration - 1ns, [&] { node.GetDisk().SetExtraFlushDelay({}); });
+}
+
+void DelayPackets(TestGroup& group, SimulatedNode& node) {
+  node.GetHost().extra_delay = 30ms;
+  group.simulation.Schedule(kStepDuration - 1ns, [&] { node.GetHost().extra_delay = {}; });
+}
+
+// A lost packet, and those behind it on its link, wait for TCP's minimum retransmission timeout.
+void LosePackets(TestGroup& group, SimulatedNode& node) {
+  if (group.simulation.GetRandom().IsOneIn(20)) node.GetHost().extra_delay = 200ms;
+  group.simulation.Schedule(kStepDuration - 1ns, [&] { node.GetHost().extra_delay = {}; });
+}
+
+// The process runs for 10 ms of every 50.
+void StarveCpu(TestGroup& group, SimulatedNode& node) {
+  if (group.simulation.GetTime() / kStepDuration % 5 != 0) return;
+  node.Pause();
+  group.simulation.Schedule(4 * kStepDuration - 1ns, [&] { node.Resume(); });
+}
+
+struct NamedFault {
+  std::string_view name;
+  PlacementGroup::Fault inject;
+};
+
+class DegradationTest : public testing::TestWithParam<NamedFault> {};
+
+TEST_P(DegradationTest, PrimaryLeavesAndReturnsOnlyAfterTheFault) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(seed);
+    PlacementGroup group(seed);
+    group.RunLoad(10s, GetParam().inject, {0});
+    EXPECT_EQ(group.CountTerms(), 2);
+    group.RunLoad(2 * kMaxReturnDelay, GetParam().inject, {0});
+    EXPECT_EQ(group.CountTerms(), 2);
+    group.RunLoad(kMaxReturnDelay);
+    EXPECT_EQ(group.FindPrimary(), 0);
+    EXPECT_EQ(group.CountTerms(), 3);
+  }
+}
+
+TEST_P(DegradationTest, PrimaryStaysUnlessOnlyItIsDegradedForLong) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    PlacementGroup group(seed);
+    group.RunLoad(2s, GetParam().inject, {0});
+    group.RunLoad(10s);
+    group.RunLoad(30s, GetParam().inject, {1});
+    group.RunLoad(30s, GetParam().inject, {0, 1, 2});
+    EXPECT_EQ(group.CountTerms(), 1) << "seed " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AllFaults, DegradationTest,
+                         testing::Values(NamedFault{"SlowDisk", DelayFlushes},
+                                         NamedFault{"Delay", DelayPackets},
+                                         NamedFault{"Loss", LosePackets},
+                                         NamedFault{"StarvedCpu", StarveCpu}),
+                         [](const auto& info) { return std::string(info.param.name); });
+
+TEST(ReturnTest, RoleReturnsOnceTheRestartedMemberHasStayedHealthy) {
+  PlacementGroup group;
+  group.GetNode(0).Kill();
+  group.RunLoad(2 * kMaxReturnDelay);
+  CHECK_OK(group.GetNode(0).Start());
+  group.simulation.RunFor(kMinReturnDelay - 2s);
+  EXPECT_EQ(group.CountTerms(), 2);
+  group.simulation.RunFor(kMaxReturnDelay - kMinReturnDelay);
+  EXPECT_EQ(group.FindPrimary(), 0);
+}
+
+TEST(ReturnTest, MemberThatFailsAsThePrimaryGetsTheRoleEverLessOften) {
+  PlacementGroup group;
+  int return_count = -1;
+  while (group.simulation.RunUntil([&] { return group.FindPrimary() == 0; },
+                                   30min - group.simulation.GetTime())) {
+    ++return_count;
+    group.RunLoad(1s);
+    group.GetNode(0).Kill();
+    group.RunLoad(1s);
+    CHECK_OK(group.GetNode(0).Start());
+  }
+  EXPECT_EQ(return_count, 5);  // After 0.5, 1, 2, 4 and 8 minutes.
+}
+
+TEST(ReturnTest, OperatorsChoiceHoldsUntilTheNextFailover) {
+  PlacementGroup group;
+  group.GetMember(0)->GetLog()->AssignPrimary(2);
+  group.RunLoad(2 * kMaxReturnDelay);
+  EXPECT_EQ(group.FindPrimary(), 2);
+  group.GetMember(2)->GetLog()->TransferPrimary(1);
+  group.RunLoad(kMaxReturnDelay);
+  EXPECT_EQ(group.FindPrimary(), 0);
+}
+
+TEST(HandoverChainTest, DegradationThatFollowsTheRoleCausesEverFewerHandovers) {
+  PlacementGroup group;
+  for (int second = 0; second < 600; ++second) {
+    group.RunLoad(1s, DelayFlushes, {group.FindPrimary().value_or(0)});
+  }
+  EXPECT_LE(group.CountTerms(), 8);
+}
+
+TEST(PrimaryPlacementTest, BusyPrimaryIsNotDegraded) {
+  const struct {
+    Duration cpu_time;
+    size_t written_size;
+    bool expects_handover;
+  } kTestCases[] = {{200ms, 1000, true}, {900ms, 1000, false}, {200ms, 20'000'000, false}};
+  for (const auto& [cpu_time, written_size, expects_handover] : kTestCases) {
+    PrimaryPlacement placement(0, kPlacementOptions);
+    placement.StartTerm({}, {}, {}, 0);
+    bool has_handover = false;
+    for (int second = 1; second <= 10; ++second) {
+      for (const size_t standby : {0, 1}) {
+        placement.RecordProbeReply(
+            standby, 30ms, {.standby_round_trip_sum_us = 500, .standby_round_trip_count = 1});
+      }
+      placement.RecordOwnFlush(1ms, written_size);
+      has_handover |= placement.EndWindow(second * 1s, {second * cpu_time}).has_value();
+    }
+    EXPECT_EQ(has_handover, expects_handover) << cpu_time / 1ms << " ms, " << written_size;
+  }
+}
+
+}  // namespace
+}  // namespace snapshard::replication
