@@ -135,20 +135,20 @@ void SqlCluster::AddConnection(NodeId coordinator_id, std::unique_ptr<ByteStream
   coordinator.servers[loop_index].AddConnection(std::move(stream));
 }
 
-std::unique_ptr<SqlClient> SqlCluster::Connect() {
+std::unique_ptr<SqlClient> SqlCluster::Connect(NodeId coordinator_id) {
   auto socket = std::make_shared<SqlClient::Socket>();
-  AddConnection(kCoordinatorId, std::make_unique<ServerStream>(socket));
+  AddConnection(coordinator_id, std::make_unique<ServerStream>(socket));
   return std::make_unique<SqlClient>(simulation, socket);
 }
 
-std::unique_ptr<SqlClient> SqlCluster::LogIn() {
+std::unique_ptr<SqlClient> SqlCluster::LogIn(NodeId coordinator_id) {
   std::string packet;
   pgwire::MessageWriter(packet)
       .WriteInteger<int32_t>(3 << 16)
       .WriteString("user")
       .WriteString(SessionServerOptions().superuser_name)
       .WriteString("");
-  std::unique_ptr<SqlClient> client = Connect();
+  std::unique_ptr<SqlClient> client = Connect(coordinator_id);
   client->Send(packet);
   CHECK_EQ(client->AwaitReplies(), "Z;");
   return client;

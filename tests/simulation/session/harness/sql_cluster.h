@@ -52,9 +52,9 @@ class SqlCluster final : public BaseCluster {
 
   // Requires: the coordinator is running.
   void AddConnection(NodeId coordinator_id, std::unique_ptr<ByteStream> stream);
-  // Connects to kCoordinatorId. The client has sent nothing yet.
-  std::unique_ptr<SqlClient> Connect();
-  std::unique_ptr<SqlClient> LogIn();
+  // The client has sent nothing yet.
+  std::unique_ptr<SqlClient> Connect(NodeId coordinator_id = kCoordinatorId);
+  std::unique_ptr<SqlClient> LogIn(NodeId coordinator_id = kCoordinatorId);
   // Of all coordinators. Requires: they are running.
   size_t GetConnectionCount() const;
 

@@ -1,0 +1,93 @@
+// A prepared first statement starts before its snapshot is known, which must never show.
+
+#include <gtest/gtest.h>
+
+#include "common/metrics.h"
+#include "pgwire/frontend_messages.h"
+#include "pgwire/message_writer.h"
+#include "simulation/session/harness/sql_cluster.h"
+
+namespace snapshard::simulation {
+namespace {
+
+// A change through one coordinator, and the statement's replies on the other one.
+struct Step {
+  std::string_view change;
+  std::string_view expected_replies;
+};
+
+struct TestCase {
+  std::string_view statement;
+  std::array<Step, 2> steps;
+};
+
+constexpr std::string_view kLockRow = "SELECT n FROM t WHERE id = 1 FOR UPDATE";
+constexpr TestCase kTestCases[] = {
+    {kLockRow,
+     {{{"UPDATE t SET n = 1", "1;SELECT 1;Z;"}, {"UPDATE t SET n = 0", "0;SELECT 1;Z;"}}}},
+    {kLockRow,
+     {{{"DELETE FROM t", "SELECT 0;Z;"}, {"INSERT INTO t VALUES (1, 0)", "0;SELECT 1;Z;"}}}},
+    {"UPDATE t SET n = 0 WHERE id = 1 AND n = 1 RETURNING id",
+     {{{"UPDATE t SET n = 1", "1;UPDATE 1;Z;"}, {"UPDATE t SET n = 2", "UPDATE 0;Z;"}}}},
+    {"DELETE FROM t WHERE id > 1 RETURNING id",
+     {{{"INSERT INTO t VALUES (2, 0)", "2;DELETE 1;Z;"},
+       {"INSERT INTO t VALUES (3, 0)", "3;DELETE 1;Z;"}}}},
+    {"INSERT INTO t VALUES (1, 0) RETURNING id",
+     {{{"DELETE FROM t", "1;INSERT 0 1;Z;"}, {"UPDATE t SET n = 1", "error 23505;Z;"}}}},
+    {"UPDATE t SET n = 5 WHERE id = 1 RETURNING n",
+     {{{"ALTER TABLE t ADD CONSTRAINT small CHECK (n < 5) NOT VALID", "error 23514;Z;"},
+       {"ALTER TABLE t DROP CONSTRAINT small", "5;UPDATE 1;Z;"}}}},
+};
+
+int GetRepeatCount() {
+  constexpr std::string_view kPrefix = "\nsnapshard_coordinator_repeated_first_statements_total ";
+  const std::string text = FormatMetrics(std::vector<std::string_view>{"coordinator"});
+  return std::stoi(text.substr(text.find(kPrefix) + kPrefix.size()));
+}
+
+std::string RunPreparedStatement(SqlClient& client) {
+  std::string bytes;
+  pgwire::MessageWriter(bytes, pgwire::frontend::kBind)
+      .WriteString("")
+      .WriteString("first")
+      .WriteInteger<uint16_t>(0)
+      .WriteInteger<uint16_t>(0)
+      .WriteInteger<uint16_t>(0);
+  pgwire::MessageWriter(bytes, pgwire::frontend::kExecute).WriteString("").WriteInteger<int32_t>(0);
+  pgwire::MessageWriter(bytes, pgwire::frontend::kSync);
+  client.Send(bytes);
+  return client.AwaitReplies();
+}
+
+class FirstStatementTest : public testing::TestWithParam<TestCase> {};
+
+TEST_P(FirstStatementTest, SeesWhatAnotherCoordinatorHasJustCommitted) {
+  const auto& [statement, steps] = GetParam();
+  SqlCluster cluster(ClusterOptions{.coordinator_count = 2});
+  const auto writer = cluster.LogIn();
+  const auto reader = cluster.LogIn(GetCoordinatorId(1));
+  ASSERT_EQ(
+      writer->RunQuery("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)"),
+      "CREATE TABLE;INSERT 0 1;Z;");
+  ASSERT_EQ(reader->RunQuery(fmt::format("PREPARE first AS {}", statement)), "PREPARE;Z;");
+  const int initial_count = GetRepeatCount();
+  for (int round = 0; round < 50; ++round) {
+    for (const auto& [change, expected_replies] : steps) {
+      // Only a busy coordinator keeps IDs ahead of use.
+      for (int count = 0; count < 20; ++count) reader->RunQuery("SELECT 1");
+      // While it is paused, its latest snapshot cannot come to include the change.
+      SimulatedNode& coordinator = cluster.deployment.GetNode(GetCoordinatorId(1));
+      cluster.simulation.RunFor(std::chrono::milliseconds(20));
+      coordinator.Pause();
+      ASSERT_FALSE(writer->RunQuery(change).starts_with("error"));
+      coordinator.Resume();
+      ASSERT_EQ(RunPreparedStatement(*reader), expected_replies) << change;
+    }
+  }
+  EXPECT_GE(GetRepeatCount() - initial_count, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(AllStatements, FirstStatementTest, testing::ValuesIn(kTestCases));
+
+}  // namespace
+}  // namespace snapshard::simulation
