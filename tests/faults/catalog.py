@@ -6,6 +6,7 @@ import typing
 
 import disk_faults
 import network_faults
+import placement_faults
 import process_faults
 import transaction_faults
 from testbed import MANAGER
@@ -78,6 +79,10 @@ ISOLATED_ACTIONS = [
     (network_faults.overlap_faults, ["all"]),
     (network_faults.lose_packets, [*EVERY_ROLE, "all"]),
     (network_faults.delay_packets, [*EVERY_ROLE, "data_standby"]),
+    (placement_faults.degrade_by_delay, PRIMARIES),
+    (placement_faults.degrade_by_loss, PRIMARIES),
+    (placement_faults.degrade_by_starvation, PRIMARIES),
+    (placement_faults.restart_first_member, ["data_primary"]),
     (disk_faults.restore_old_disk_beside_lagging_peer, PRIMARIES),
     (disk_faults.fill_disk, [*PRIMARIES, "data_standby"]),
     (disk_faults.hang_disk, MEMBERS),
