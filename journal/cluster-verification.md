@@ -25,3 +25,6 @@ A sum says nothing about which row differs. It is therefore kept in 64 partition
 at most 20,000 records, which are then listed. Intact data costs one scan.
 
 Foreign keys are inclusions, which sums cannot test. They run as anti-joins in the session that holds the snapshot.
+
+On 4 groups of one overloaded machine, 40 million rows took 37 s. A further table of 4 million rows with a global unique index and a foreign key to them brought that
+to 93 s, with 20 MB in the command and 99 MB in the coordinator. `ALTER TABLE` had taken 57 s to validate the same key, so the join's look-ups are probably most of the increase.

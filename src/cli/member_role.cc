@@ -116,7 +116,9 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
   ReplicationOptions options;
   options.is_founding_member = is_founding_member;
   options.placement = ChoosePlacementOptions(config, node_id);
-  options.second_standby_wait = std::chrono::milliseconds(config.second_standby_wait_ms);
+  if (node_id.role == NodeRole::kData) {
+    options.second_standby_wait = std::chrono::milliseconds(config.second_standby_wait_ms);
+  }
   if (config.store_flush_mb != 0) options.flush_request_size = size_t{config.store_flush_mb} << 20;
   for (const NodeId member : cluster::GetGroupMembers(node_id)) {
     options.member_generations[member.index] = config.nodes.at(member).generation;

@@ -48,12 +48,12 @@ struct Config {
 
   bool require_client_tls = true;
   bool encrypt_node_links = true;
-  uint32_t event_loop_count = 0;        // 0 selects it from the machine.
-  uint32_t cache_size_mb = 0;           // 0 selects it from the machine.
-  uint32_t store_flush_mb = 0;          // 0 selects the replicated log's default.
-  uint32_t query_memory_mb = 0;         // 0 selects it from the machine.
-  uint32_t spill_limit_mb = 0;          // 0 leaves only the limit of the volume.
-  uint32_t second_standby_wait_ms = 0;  // See ReplicationOptions.
+  uint32_t event_loop_count = 0;         // 0 selects it from the machine.
+  uint32_t cache_size_mb = 0;            // 0 selects it from the machine.
+  uint32_t store_flush_mb = 0;           // 0 selects the replicated log's default.
+  uint32_t query_memory_mb = 0;          // 0 selects it from the machine.
+  uint32_t spill_limit_mb = 0;           // 0 leaves only the limit of the volume.
+  uint32_t second_standby_wait_ms = 20;  // See ReplicationOptions.
   uint32_t slow_statement_ms = 1000;
   uint32_t drain_timeout_ms = 10'000;
 

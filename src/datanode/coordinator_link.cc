@@ -71,7 +71,8 @@ Status CoordinatorLink::Handle(const protocol::Open& message) {
                      message.term, context_.term);
   }
   is_open_ = true;
-  SendReply(protocol::Opened());
+  SendReply(protocol::Opened{
+      static_cast<uint32_t>(context_.log.GetSecondStandbyWait() / std::chrono::milliseconds(1))});
   return {};
 }
 
@@ -130,6 +131,19 @@ Status CoordinatorLink::Handle(const protocol::WithdrawPrepare& message) {
     context_.transactions.WithdrawPrepare(*transaction);
   }
   return {};
+}
+
+LogIndex CoordinatorLink::RegisterVote() {
+  const LogIndex index = context_.state.GetAppliedIndex();
+  if (index <= context_.log.GetSynchronousIndex()) return 0;
+  if (vote_indexes_.empty() || vote_indexes_.back() < index) vote_indexes_.push_back(index);
+  return index;
+}
+
+void CoordinatorLink::HandleSynchronousIndex(LogIndex index) {
+  if (vote_indexes_.empty() || vote_indexes_.front() > index) return;
+  vote_indexes_.erase(vote_indexes_.begin(), std::ranges::upper_bound(vote_indexes_, index));
+  SendReply(protocol::CopyNotice{index});
 }
 
 void CoordinatorLink::RetireRequest(protocol::RequestId request_id) {

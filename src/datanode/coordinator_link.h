@@ -21,6 +21,8 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
 
   // Frees the WaitForRow requests that neither wait nor hold a reservation any more.
   void RemoveFinishedRowWaits();
+  // Sends a CopyNotice if `index` covers a vote that no earlier one has covered.
+  void HandleSynchronousIndex(LogIndex index);
 
  private:
   struct RowWait {
@@ -32,6 +34,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   void HandleMessage(std::string_view bytes) override;
   void HandleClose(const Status& reason) override;
   void SendReply(const data_protocol::Reply& reply) override { link_->Send(reply); }
+  LogIndex RegisterVote() override;
   void RetireRequest(data_protocol::RequestId request_id) override;
   void DropRequest(data_protocol::RequestId request_id) override { requests_.erase(request_id); }
 
@@ -61,6 +64,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   std::unique_ptr<Link> link_;
   Function<void()> handle_close_;
   bool is_open_ = false;
+  std::vector<LogIndex> vote_indexes_;  // Increasing. They await a CopyNotice.
 
   HashMap<uint64_t, std::shared_ptr<const Fragment>> fragments_;
   // Only the requests that did not finish within the call that started them.

@@ -68,6 +68,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
     primary_.emplace(environment_, term, *state_, *log_, fragment_decoder_, options_);
   }
   void HandleDemotion() override { primary_.reset(); }
+  void HandleSynchronousIndex(LogIndex index) override { primary_->HandleSynchronousIndex(index); }
   // Above the primary's limit, so that a standby that keeps up with it is not left out.
   bool IsBacklogged() const override {
     return state_->GetBacklogSize() / 2 > options_.max_backlog_size;

@@ -46,7 +46,7 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
                                                      WorkerOptions{"read", kReadThreadCount})),
       scan_worker_(
           environment.loop.CreateWorker({"scan", kScanThreadCount, /*is_low_priority=*/true})),
-      context_{environment,      term,          state,        transactions_, mirror_,
+      context_{environment,      term,          log,          state, transactions_, mirror_,
                fragment_decoder, *read_worker_, *scan_worker_},
       heartbeat_sender_(
           environment, [this] { return BuildHeartbeat(); },
@@ -68,6 +68,10 @@ void Primary::AcceptLink(std::unique_ptr<Link> link) {
   const uint64_t link_id = ++last_link_id_;
   links_[link_id] = std::make_unique<CoordinatorLink>(context_, link_id, std::move(link),
                                                       [this, link_id] { links_.erase(link_id); });
+}
+
+void Primary::HandleSynchronousIndex(LogIndex index) {
+  for (const auto& [link_id, link] : links_) link->HandleSynchronousIndex(index);
 }
 
 group_protocol::Heartbeat Primary::BuildHeartbeat() const {

@@ -21,6 +21,7 @@ class Primary {
   ~Primary();
 
   void AcceptLink(std::unique_ptr<Link> link);
+  void HandleSynchronousIndex(LogIndex index);
   TransactionStatistics CollectStatistics() const { return transactions_.CollectStatistics(); }
 
  private:

@@ -14,6 +14,7 @@ namespace snapshard::datanode {
 struct PrimaryContext {
   NodeEnvironment& environment;
   Term term;
+  const ReplicatedLog& log;
   const GroupState& state;
   TransactionTable& transactions;
   SnapshotMirror& mirror;

@@ -189,6 +189,7 @@ void Request::SendResponse(Response response) {
 void Request::Finish(Result<ResultChunk> result) {
   const Status status = result.GetStatus();
   Response response{.status = status, .is_fatal = !fatal_error_.IsOk()};
+  if (status.IsOk() && message_.prepares) response.vote_index = owner_.RegisterVote();
   if (result.IsOk()) response.chunk = *std::move(result);
   SendResponse(std::move(response));
   const bool aborts = transaction_ != nullptr && !fatal_error_.IsOk();

@@ -16,6 +16,8 @@ namespace snapshard::datanode {
 // The link on which a request arrived.
 class RequestOwner {
  public:
+  // Returns Response::vote_index for a vote that is sent now.
+  virtual LogIndex RegisterVote() = 0;
   virtual void SendReply(const data_protocol::Reply& reply) = 0;
   // The request's coroutine is about to return, and must be destroyed after it has.
   virtual void RetireRequest(data_protocol::RequestId request_id) = 0;

@@ -187,8 +187,10 @@ struct Response {
   // Unless it is 0, `chunk` holds only a part of a chunk's bytes, and this many follow in the next
   // responses. So no message is large, and a wide row does not delay the link's other requests.
   uint64_t remaining_chunk_size = 0;
+  // Of a vote whose third copy is outstanding: the log index that a CopyNotice will reach.
+  uint64_t vote_index = 0;
   SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, is_fatal,
-                   remaining_chunk_size)
+                   remaining_chunk_size, vote_index)
 };
 
 // The mirror lacks the snapshot of an Execute, which waits for AddSnapshot or Cancel.
@@ -198,8 +200,17 @@ struct SnapshotMiss {
 };
 
 // The coordinator sends nothing between Open and this.
-struct Opened {};
+struct Opened {
+  uint32_t second_standby_wait_ms = 0;
+  SNAPSHARD_FIELDS(second_standby_wait_ms)
+};
 
-using Reply = std::variant<Response, SnapshotMiss, Opened>;
+// The log up to this index is on every standby that is not excluded. Sent once per turn at most.
+struct CopyNotice {
+  uint64_t synchronous_index = 0;
+  SNAPSHARD_FIELDS(synchronous_index)
+};
+
+using Reply = std::variant<Response, SnapshotMiss, Opened, CopyNotice>;
 
 }  // namespace snapshard::data_protocol

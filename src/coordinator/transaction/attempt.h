@@ -30,6 +30,7 @@ struct Participant {
   uint32_t locking_request_count = 0;
   bool is_prepare_requested = false;
   bool is_prepared = false;
+  uint64_t vote_index = 0;  // Of the client's CopyTracker, once all have voted.
 
   bool HasLostState() const { return !is_prepared && link_epoch != client->GetLinkEpoch(); }
   Error MakeLostStateError() const {

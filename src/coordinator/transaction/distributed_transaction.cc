@@ -173,6 +173,9 @@ Task<Status> DistributedTransaction::Commit() {
     co_return status;
   }
 
+  for (Participant& participant : attempt_.participants) {
+    participant.vote_index = participant.client->GetCopyTracker().GetVoteIndex();
+  }
   state_ = State::kDeciding;
   reservations_.Release();
   Status status = co_await cluster_.proxy.Commit({.transaction_id = GetId(),
@@ -184,6 +187,12 @@ Task<Status> DistributedTransaction::Commit() {
     unknown_outcome_counter.Increment();
   } else {
     SendDecision(status.IsOk());
+  }
+  CO_RETURN_IF_ERROR(status);
+  for (const Participant& participant : attempt_.participants) {
+    CopyTracker& tracker = participant.client->GetCopyTracker();
+    if (!tracker.HasCopies(participant.vote_index))
+      co_await tracker.WaitForCopies(participant.vote_index);
   }
   co_return status;
 }

@@ -114,6 +114,7 @@ void GroupClient::Disconnect() {
   link_.reset();
   if (!std::exchange(is_open_, false)) return;
   ++link_epoch_;
+  copy_tracker_.RecordCopies(copy_tracker_.GetVoteIndex());  // No notice can arrive any more.
   outage_start_time_ = environment_.loop.GetTime();
   unreachable_time_ = outage_start_time_ + kReconnectTimeout;
   timer_->Start(kMinReconnectDelay);
@@ -146,7 +147,8 @@ void GroupClient::HandleTimer() {
   }
 }
 
-void GroupClient::HandleOpened() {
+void GroupClient::HandleOpened(const data_protocol::Opened& opened) {
+  copy_tracker_.SetStandbyWait(std::chrono::milliseconds(opened.second_standby_wait_ms));
   is_open_ = true;
   timer_->Cancel();
   for (const auto& decision : std::exchange(queued_decisions_, {})) Send(decision);
@@ -170,12 +172,16 @@ void GroupClient::HandleMessage(std::string_view message) {
   };
   std::visit(Overloaded{
                  [&](data_protocol::Response& response) {
+                   copy_tracker_.RecordVote(response.vote_index);
                    if (auto* call = find_call(response.request_id)) call->HandleResponse(response);
                  },
                  [&](data_protocol::SnapshotMiss miss) {
                    if (auto* call = find_call(miss.request_id)) call->HandleSnapshotMiss();
                  },
-                 [&](data_protocol::Opened) { HandleOpened(); },
+                 [&](data_protocol::Opened opened) { HandleOpened(opened); },
+                 [&](data_protocol::CopyNotice notice) {
+                   copy_tracker_.RecordCopies(notice.synchronous_index);
+                 },
              },
              *reply);
 }

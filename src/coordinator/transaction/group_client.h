@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/hash_map.h"
+#include "coordinator/transaction/copy_tracker.h"
 #include "coordinator/transaction/snapshot_cache.h"
 #include "rpc/node_environment.h"
 #include "txn/data_protocol.h"
@@ -66,6 +67,7 @@ class GroupClient final : private LinkHandler {
   bool IsUnreachable() const;
   // Counts the open links that have broken. The primary drops a link's unprepared transactions.
   uint64_t GetLinkEpoch() const { return link_epoch_; }
+  CopyTracker& GetCopyTracker() { return copy_tracker_; }
 
   // Dropped unless the link is open.
   void Send(const data_protocol::Request& request);
@@ -81,7 +83,7 @@ class GroupClient final : private LinkHandler {
   void Connect();
   void Disconnect();
   void HandleTimer();
-  void HandleOpened();
+  void HandleOpened(const data_protocol::Opened& opened);
   void HandleMessage(std::string_view message) override;
   void HandleClose(const Status& reason) override;
 
@@ -91,6 +93,7 @@ class GroupClient final : private LinkHandler {
   std::unique_ptr<Link> link_;
   bool is_open_ = false;
   uint64_t link_epoch_ = 0;
+  CopyTracker copy_tracker_{environment_.loop};
   TimePoint outage_start_time_;
   TimePoint unreachable_time_;
   std::unique_ptr<Timer> timer_;  // Runs while the link is not open.

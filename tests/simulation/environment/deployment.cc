@@ -30,7 +30,8 @@ SimulationOptions GenerateSimulationOptions(uint64_t seed, GroupId group_count) 
 
 ReplicationOptions GenerateReplicationOptions(Random& random) {
   const size_t segment_size = size_t{512} << random.GenerateBelow(5);
-  return {.second_standby_wait = std::chrono::milliseconds(random.IsOneIn(4) ? 10 : 0),
+  return {.second_standby_wait = std::chrono::milliseconds(random.IsOneIn(4) ? 0 : 20),
+          .placement = {.leaves_degraded_member = true, .returns_to_first_member = true},
           .initial_segment_size = 512,
           .max_segment_size = segment_size,
           .flush_request_size = segment_size << random.GenerateBelow(3),

@@ -229,12 +229,13 @@ void TestGroup::Abort(const TestTransaction& transaction) {
 }
 
 void TestGroup::HandleMessage(std::string_view bytes) {
-  std::visit(Overloaded{[&](const protocol::Response& response) { HandleResponse(response); },
-                        [&](const protocol::SnapshotMiss& miss) {
-                          SendMessage(protocol::AddSnapshot{requests_[miss.request_id].snapshot});
-                        },
-                        [&](const protocol::Opened&) { is_opened_ = true; }},
-             *Decode<protocol::Reply>(bytes));
+  std::visit(
+      Overloaded{[&](const protocol::Response& response) { HandleResponse(response); },
+                 [&](const protocol::SnapshotMiss& miss) {
+                   SendMessage(protocol::AddSnapshot{requests_[miss.request_id].snapshot});
+                 },
+                 [](protocol::CopyNotice) {}, [&](const protocol::Opened&) { is_opened_ = true; }},
+      *Decode<protocol::Reply>(bytes));
 }
 
 void TestGroup::HandleResponse(const protocol::Response& response) {

@@ -1,0 +1,43 @@
+# Moving primaries without an operator
+
+After a machine returned, its groups' primaries stayed on its neighbours until someone ran `cluster rebalance`. A primary left a slow machine only if its flushes
+were 50 ms late; delay, loss or a starved CPU moved nothing.
+
+## Who decides
+
+| Option | Assessment |
+|---|---|
+| The manager balances all groups | It could balance any placement, but needs hosts and health in its protocol, and cannot judge its own group |
+| Each member computes a balanced assignment from the configuration | Members with different copies of the file would hand the role back and forth |
+| **Each group returns to member 0** | `cluster init` already spreads those. No coordination, and nothing grows with the cluster |
+
+Only the last was built. Its limit: while member 0 is down, or after members were replaced unevenly, nothing balances the rest.
+
+A return can fail in ways that replication cannot see, and a crashing member forgets that it did. So every member counts the returns after which member 0 lost the
+role within 5 minutes, and doubles the delay. A member that is killed whenever it becomes the primary gets 5 returns in 30 simulated minutes.
+
+## Telling a degraded primary from a slow group
+
+A primary with slow links cannot know from them alone whether it is the slow one, so the standbys also probe each other. What failed in the simulator, in order:
+
+| Attempt | Failure | Change |
+|---|---|---|
+| Probe only after a slow append | A starved primary sends its appends while it runs, and gets the replies in the same time slice. 0 of 5 seeds detected it | Always probe, every 400 ms, and every 50 ms under suspicion. A probe counts from its scheduled time |
+| A standby probes when the primary's probe arrives | With all three starved, only the primary's probes included a scheduling delay: 2 handovers in 30 s | A standby's probe has its own random schedule |
+| Compare with the standbys' link in the same second | With loss on all links, the busy ones stall more often than the idle one: 2 handovers in 30 s | Compare with its second slowest of 7 seconds: 1 handover |
+| | | And do nothing while that link is itself unsteady: none in 20 seeds |
+
+A primary that is slow because it is busy would pass that on, so windows in which its loop used 70% of a core, or logged 8 MiB, do not count. For causes that follow
+the role and escape that test, the handover carries a count, and the successors stay 15 s, 1, 4 and 16 minutes: 4 handovers in 10 minutes, against one every 5 s without it.
+
+## Results
+
+| Fault on the primary | Simulated, 5 seeds | Real processes in network namespaces: manager, data |
+|---|---|---|
+| Flushes 15 ms slower | 4 s | Not run |
+| 30 ms of delay | 4 to 5 s | 3.9 s, 3.5 s |
+| 5% loss | 4 to 5 s | 7.7 s, 9.0 s |
+| Runs 10 ms of every 50 | 4 to 5 s | 4.3 s, 4.3 s |
+| Return after a restart | 30 to 40 s | 30.9 s |
+
+The real runs were `tests/faults/run.py --faults 'degrade|restart_first' --rate 1000`, once, on a shared machine with a load average near 90. They had no handover without a fault.
