@@ -18,6 +18,7 @@ snapshard_import_library(absl_crash_report absl_failure_signal_handler absl_exam
 snapshard_import_library(absl absl_time absl_civil_time absl_time_zone absl_strings
                          absl_strings_internal absl_int128 absl_base absl_spinlock_wait
                          absl_raw_logging_internal absl_throw_delegate)
+snapshard_import_library(boost_context boost_context)
 snapshard_import_library(boost_json boost_json boost_container)
 # Shared, because its license (LGPL 3) requires that users can replace it. coreutils depends on it.
 add_library(external::gmp INTERFACE IMPORTED GLOBAL)

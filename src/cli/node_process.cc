@@ -223,7 +223,7 @@ Status RunNode(const Path& config_file, const std::string& name, const Path& log
   }
   cluster::YieldCpuIfOversubscribed(config, node_id);
   ASSIGN_OR_RETURN(const auto directory, cluster::DataDirectory::Open(config, node_id));
-  if (config.query_memory_mb != 0) SetQueryMemoryLimit(int64_t{config.query_memory_mb} << 20);
+  SetQueryMemoryLimit(static_cast<int64_t>(ChooseQueryMemorySize(config, node_id)));
   sql::SpillFile::Configure(
       config.GetDataDirectory(node_id),
       config.spill_limit_mb == 0 ? UINT64_MAX : uint64_t{config.spill_limit_mb} << 20);

@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kMaxDefaultLoopCount = 8;
 constexpr size_t kMinDefaultCacheSize = size_t{16} << 20;
 constexpr size_t kMaxDefaultCacheSize = size_t{2} << 30;
+// Enough to read and write the widest row.
+constexpr size_t kMinDefaultQueryMemorySize = size_t{512} << 20;
 
 // A host is oversubscribed with more data nodes than both of these allow.
 constexpr size_t kMaxDataNodesPerCore = 2;
@@ -75,6 +77,17 @@ size_t ChooseCacheSize(const Config& config, NodeId member) {
   const size_t member_count = CountNodesOnHost(config, member, NodeRole::kData) +
                               CountNodesOnHost(config, member, NodeRole::kManager);
   return std::clamp(GetMemorySize() / 4 / member_count, kMinDefaultCacheSize, kMaxDefaultCacheSize);
+}
+
+size_t ChooseQueryMemorySize(const Config& config, NodeId node_id) {
+  if (config.query_memory_mb != 0) return size_t{config.query_memory_mb} << 20;
+  // Only primaries run fragments.
+  const size_t primary_count =
+      (CountNodesOnHost(config, node_id, NodeRole::kData) + kMemberCount - 1) / kMemberCount;
+  const size_t node_count =
+      primary_count + CountNodesOnHost(config, node_id, NodeRole::kCoordinator);
+  return std::max(GetMemorySize() / 2 / std::max<size_t>(node_count, 1),
+                  kMinDefaultQueryMemorySize);
 }
 
 }  // namespace snapshard::cluster

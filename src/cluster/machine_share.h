@@ -18,5 +18,6 @@ size_t ChooseMaxSessionCount(const Config& config, uint16_t loop_count);
 void YieldCpuIfOversubscribed(const Config& config, NodeId node_id);
 // In bytes.
 size_t ChooseCacheSize(const Config& config, NodeId member);
+size_t ChooseQueryMemorySize(const Config& config, NodeId node_id);
 
 }  // namespace snapshard::cluster

@@ -4,8 +4,8 @@ namespace snapshard {
 
 void RunCheckpoint() {
   Computation::ThreadState& state = Computation::GetThreadState();
-  state.remaining_cost = Computation::kCostPerCheckpoint;
   if (state.computation != nullptr) state.computation->RunCheckpoint();
+  state.remaining_cost = Computation::kCostPerCheckpoint;
 }
 
 }  // namespace snapshard

@@ -20,7 +20,7 @@ namespace snapshard {
 enum class OffLoopWork : uint8_t { kFunctionCall, kFileAccess };
 
 // Thrown by a checkpoint to unwind the synchronous calls of a computation that was cancelled or has
-// failed. The innermost Task absorbs it, and no other code may catch it.
+// failed. The innermost Task absorbs it, or else the computation itself.
 struct ComputationUnwind {};
 
 class Computation {
@@ -53,7 +53,8 @@ class Computation {
 void RunCheckpoint();
 
 // Reports work of about `cost` nanoseconds. The estimate only decides how often the clock is read.
-// The caller must tolerate that other code runs on its loop meanwhile, and an exception.
+// The caller must tolerate that other code runs on its loop meanwhile, and an exception. So it
+// must not hold a mutex or be initializing a static variable.
 inline void AddWork(size_t cost) {
   if ((Computation::GetThreadState().remaining_cost -= cost) < 0) [[unlikely]]
     RunCheckpoint();

@@ -20,7 +20,8 @@ class CopyReader {
  public:
   using Field = std::optional<std::string_view>;
 
-  static constexpr size_t kMaxRowSize = size_t{64} << 20;
+  // A row of 32 MiB can take seven times that as text, in a jsonb string of control characters.
+  static constexpr size_t kMaxRowSize = size_t{256} << 20;
 
   // `format` outlives the reader.
   explicit CopyReader(const CopyFormat& format) : format_(format) {}

@@ -74,6 +74,13 @@ def test_plan_size_is_limited(connection, table):
         connection.execute(f"SELECT (WITH c0 AS (SELECT t.id){levels} TABLE c40) FROM t")
 
 
+def test_an_expensive_default_of_a_new_column_is_refused(connection, table):
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        connection.execute(f"ALTER TABLE t ADD c bool DEFAULT ({ENDLESS_MATCH.format(0)})")
+    connection.execute("ALTER TABLE t ADD c text DEFAULT repeat('x', 1000000)")
+    assert connection.execute("SELECT sum(length(c)) FROM t").fetchone() == (2_000_000,)
+
+
 def test_a_preempted_statement_is_not_overtaken_by_the_next_one(connection, table):
     key = "length(repeat('x', 2000000)) - 1999990"  # Computed off the loop, before the request.
     connection.execute(
@@ -216,6 +223,8 @@ def wait_until_query_memory_is_released(cluster):
         "SELECT count(DISTINCT repeat(md5(id::text), 1000)) FROM {}",
         "SELECT FROM {} WHERE md5(repeat('x', 100000000 + id)) = ''",
         "SELECT FROM {} WHERE split_part(repeat('x', 8000000 + id), 'x', 1) = 'y'",
+        "SELECT FROM {} WHERE regexp_count(repeat('x', 8000000 + id), 'x') = 0",
+        "SELECT cardinality(array_agg(1e100000 + id)) FROM {}",
         "WITH RECURSIVE c (n) AS (SELECT id FROM {} UNION SELECT n + 3000 FROM c)"
         " SELECT count(*) FROM c",
     ],

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <mutex>
 
+#include "sql/expression/bounded_evaluation.h"
 #include "sql/expression/evaluator.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
@@ -309,7 +310,7 @@ Result<ExpressionPtr> FoldObjectName(const Catalog& catalog, const AccessContext
   while (operand->kind == ExpressionKind::kCast) operand = operand->arguments[0].get();
   if (operand->kind != ExpressionKind::kConstant) return expression;
   LookupHost host(catalog, access);
-  ASSIGN_OR_RETURN(Value value, Evaluate(*expression, {}, {.host = &host}));
+  ASSIGN_OR_RETURN(Value value, EvaluateWithBoundedCost(*expression, {}, {.host = &host}));
   return MakeConstant(std::move(value), expression->type);
 }
 

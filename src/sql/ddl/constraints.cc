@@ -7,6 +7,7 @@
 #include "sql/catalog/format.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
+#include "sql/expression/bounded_evaluation.h"
 #include "sql/expression/evaluator.h"
 
 namespace snapshard::sql {
@@ -77,7 +78,7 @@ bool IsSatisfiedByMissingValue(const TableDefinition& table, ColumnPosition posi
   }
   Row row(table.columns.size());
   row[position] = table.columns[position].missing_value;
-  const Result<Value> result = Evaluate(*condition, row, context);
+  const Result<Value> result = EvaluateWithBoundedCost(*condition, row, context);
   return result.IsOk() && (result->IsNull() || result->AsBool());
 }
 

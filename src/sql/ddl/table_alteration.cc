@@ -3,6 +3,7 @@
 #include "sql/catalog/format.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
+#include "sql/expression/bounded_evaluation.h"
 #include "sql/expression/evaluator.h"
 
 namespace snapshard::sql {
@@ -150,7 +151,8 @@ Status DdlEditor::AddColumn(TableDefinition table, const ast::AlterTableAction& 
     RewriteTable(table, {{position, value}});
   } else {
     if (value != nullptr) {
-      ASSIGN_OR_RETURN(column.missing_value, Evaluate(*value, {}, options_.evaluation));
+      ASSIGN_OR_RETURN(column.missing_value,
+                       EvaluateWithBoundedCost(*value, {}, options_.evaluation));
     }
     column.is_not_null = is_not_null && !column.missing_value.IsNull();
     StoreTable(table);

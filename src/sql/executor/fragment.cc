@@ -5,7 +5,6 @@
 #include "sql/executor/operator.h"
 #include "sql/executor/row_limits.h"
 #include "sql/types/row_encoding.h"
-#include "sql/types/text.h"
 
 namespace snapshard::sql {
 namespace {
@@ -13,8 +12,6 @@ namespace {
 constexpr size_t kChunkSizeBytes = 64 << 10;
 // A chunk ends with its batch, or within it after the row that reaches this size.
 constexpr size_t kMaxChunkSizeBytes = 256 << 10;
-// Of each text of an error, which may quote a value of any size.
-constexpr size_t kMaxErrorTextSize = 64 << 10;
 // A chunk ends after this many slices of work even without rows, so that the coordinator turns to
 // the other groups.
 constexpr size_t kSliceCountPerChunk = 2;
@@ -36,15 +33,13 @@ class PlanExecution final : public FragmentExecution {
 
   Status DecodeArguments(std::string_view arguments) {
     // `arguments` would not outlive a preemption.
-    const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
-    Decoder decoder(arguments);
+    Decoder decoder(arguments_.assign(arguments));
     state_.memory_budget_bytes = decoder.ReadVarint() << 10;
     chunk_row_count_ = decoder.ReadVarint();
     if (plan_.uses_settings) decoder.Read(state_.context.settings);
     for (const uint32_t index : plan_.shared_parameters) decoder.Read(state_.parameters[index]);
     if (decoder.HasFailed() || plan_.is_batched == decoder.IsAtEnd()) return MakeArgumentsError();
-    batch_arguments_ = decoder.GetRemainingBytes();
-    remaining_arguments_ = batch_arguments_;
+    remaining_arguments_ = decoder.GetRemainingBytes();
     return {};
   }
 
@@ -133,10 +128,7 @@ class PlanExecution final : public FragmentExecution {
 
   Status PrepareError(const Status& status) const {
     if (status.IsOk()) return {};
-    Error error = status.GetError();
-    for (std::string* text : {&error.message, &error.detail, &error.hint, &error.context}) {
-      text->resize(TruncateUtf8(*text, kMaxErrorTextSize).size());
-    }
+    Error error = TruncateError(status.GetError());
     if (plan_.is_batched) error.position = ordinal_ + 1;
     return error;
   }
@@ -144,7 +136,7 @@ class PlanExecution final : public FragmentExecution {
   const FragmentPlan& plan_;
   uint64_t skipped_row_count_;
   uint64_t chunk_row_count_ = 0;  // 0 if there is no limit.
-  std::string batch_arguments_;
+  std::string arguments_;
   std::string_view remaining_arguments_;
   uint64_t ordinal_ = 0;
   ExecutionState state_;

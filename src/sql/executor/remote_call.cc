@@ -49,6 +49,7 @@ Result<std::vector<Row>> PartitionKeyArray(const Route& route, const ExecutionSt
   ASSIGN_OR_RETURN(const Value array, Evaluate(**route.key, {}, state.context));
   if (array.IsNull()) return keys_by_group;
   for (const Value& key : array.AsArray().elements) {
+    AddWork(key.GetMemorySize());
     if (!key.IsNull()) keys_by_group[GetGroupOfKey(key, transaction)].push_back(key);
   }
   return keys_by_group;

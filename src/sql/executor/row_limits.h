@@ -10,6 +10,9 @@ namespace snapshard::sql {
 
 Status CheckLargeRowSize(size_t size_bytes);
 
+// Returns `error` with each text, which may quote a value of any size, cut to 64 KiB.
+Error TruncateError(const Error& error);
+
 // Precedes each encoding of a row, and accounts for its work. Values share their contents, so a row
 // can be far larger than the memory that it holds. Returns 54000 or 53200 if it is too large.
 inline Status AdmitRowEncoding(RowView row) {

@@ -74,10 +74,16 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
 
   void EncodeAlternatives(const Value& array, SortOrder order) {
     if (array.GetKind() != ValueKind::kArray) return;
+    memory_charge_.SetSize(2 * array.GetMemorySize());
+    alternatives_.reserve(array.AsArray().elements.size());
     for (const Value& element : array.AsArray().elements) {
+      AddWork(element.GetMemorySize());
       if (!element.IsNull()) AppendKey(element, order, alternatives_.emplace_back());
     }
-    std::ranges::sort(alternatives_);
+    std::ranges::sort(alternatives_, [](const std::string& left, const std::string& right) {
+      AddWork(left.size());
+      return left < right;
+    });
     alternatives_.erase(std::ranges::unique(alternatives_).begin(), alternatives_.end());
     if (operation_.is_reverse) std::ranges::reverse(alternatives_);
   }
@@ -176,6 +182,7 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
   // A prefix is `head_`, or with an array `head_`, one of `alternatives_` and `tail_`.
   std::string head_;
   std::vector<std::string> alternatives_;
+  MemoryCharge memory_charge_;
   std::string tail_;
   std::string prefix_;
   size_t prefix_count_ = 0;

@@ -65,6 +65,7 @@ Result<size_t> WindowEvaluator::FindRangeBound(const Value& limit, bool is_end) 
   // The bound only moves forward, so a search from its last index reads few distant rows.
   size_t& group = is_end ? range_end_group_ : range_start_group_;
   const auto is_before_bound = [&](size_t group_index) -> Result<bool> {
+    state_.AddWork(1);
     if (group_index == partition_.group_starts.size()) return false;
     ASSIGN_OR_RETURN(const RowView row,
                      partition_.rows.GetRow(partition_.GetGroupStart(group_index)));
@@ -239,6 +240,7 @@ Result<std::optional<Value>> WindowEvaluator::AggregateMovingFrame(RowRange fram
     const auto suffix = call_.function.CreateAccumulator(state_.context);
     RETURN_IF_ERROR(AddRow(accumulated_.begin - suffix_states_.size() - 1, *suffix));
     if (!suffix_states_.empty()) RETURN_IF_ERROR(suffix->Merge(suffix_states_.back()));
+    ReserveValues(suffix_states_, suffix_size, memory_charge_);
     suffix_states_.push_back(suffix->GetPartialState());
     if (state_.ShouldPause()) return std::nullopt;
   }

@@ -82,6 +82,7 @@ class WindowEvaluator {
   std::optional<Value> accumulated_result_;
   // For a moving frame: element i is the state of the i + 1 rows before `accumulated_`.
   std::vector<Value> suffix_states_;
+  MemoryCharge memory_charge_;
 };
 
 }  // namespace snapshard::sql

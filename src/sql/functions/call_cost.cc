@@ -12,8 +12,8 @@ namespace {
 constexpr size_t kBaseCost = 32;
 // Arithmetic is far cheaper, but a logarithm takes microseconds.
 constexpr size_t kNumericCost = 256;
-// Value::GetMemorySize() omits the digits of a numeric that is not stored inline.
-constexpr size_t kLargeNumericCost = 4096;
+// Of each byte of a numeric that is not stored inline.
+constexpr size_t kNumericByteCost = 16;
 
 // How the cost of a function differs from the total size of its arguments.
 enum class Growth : uint8_t {
@@ -87,7 +87,9 @@ size_t ApplyGrowth(Growth growth, RowView arguments, size_t argument_size) {
     case Growth::kSeries:
       return argument_size * 32;
     case Growth::kFormat:
-      return MayHaveLargeWidth(arguments[0].AsString()) ? Value::kMaxStringSize : argument_size;
+      return MayHaveLargeWidth(arguments[0].AsString())
+                 ? argument_size + call_cost_internal::kMaxOnLoopCost
+                 : argument_size;
   }
   Panic("invalid Growth");
 }
@@ -100,8 +102,7 @@ size_t EstimateCallCost(const FunctionDefinition& definition, RowView arguments)
   size_t argument_size = 0;
   for (const Value& argument : arguments) {
     const size_t size = GetHeapSize(argument);
-    argument_size +=
-        size > 0 && argument.GetKind() == ValueKind::kNumeric ? kLargeNumericCost : size;
+    argument_size += argument.GetKind() == ValueKind::kNumeric ? size * kNumericByteCost : size;
   }
   const size_t base_cost = definition.result_type.id == TypeId::kNumeric ? kNumericCost : kBaseCost;
   if (argument_size == 0 && definition.result_type.id != TypeId::kText) return base_cost;

@@ -44,9 +44,9 @@ template <typename T>
 template <typename T>
 T CallWithCost(size_t cost, T (*function)(const FunctionCall&), const FunctionCall& call,
                const std::shared_ptr<const Row>& shared_arguments = nullptr) {
+  AddWork(cost);
   if (cost > call_cost_internal::kMaxOnLoopCost) [[unlikely]]
     return call_cost_internal::CallOffLoop(function, call, shared_arguments);
-  AddWork(cost);
   return function(call);
 }
 

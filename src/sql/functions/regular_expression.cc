@@ -3,7 +3,9 @@
 #include <cwctype>
 #include <mutex>
 
+#include "common/computation.h"
 #include "common/hash_map.h"
+#include "common/query_memory.h"
 #include "sql/functions/string_functions.h"
 #include "sql/types/container_text.h"
 #include "sql/types/text.h"
@@ -266,11 +268,14 @@ Result<std::vector<RegularExpression::Match>> RegularExpression::FindMatches(
   }
   RETURN_IF_ERROR(CheckWordBoundaries(text));
   std::vector<Match> matches;
+  MemoryCharge memory_charge;
   std::vector<re2::StringPiece> groups(program_.NumberOfCapturingGroups() + 1);
   for (size_t offset = 0; matches.size() < max_count &&
                           program_.Match(text, offset, text.size(), RE2::UNANCHORED, groups.data(),
                                          static_cast<int>(groups.size()));) {
     if (matches.size() * groups.size() > kMaxArraySize) return MakeStringSizeError();
+    memory_charge.AddSize(sizeof(Match) + groups.size() * sizeof(string_view));
+    AddWork(text.size() - offset);  // The search for the longest match may have read all of it.
     Match& match = matches.emplace_back();
     for (const re2::StringPiece group : groups) match.emplace_back(group.data(), group.size());
     offset = match[0].end() - text.begin();

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "common/preemptible_copy.h"
 #include "sql/types/datetime.h"
 #include "sql/types/jsonb.h"
 #include "sql/types/numeric.h"
@@ -32,6 +33,7 @@ enum Marker : uint8_t {
 constexpr char kTerminator = 0;
 // In a string, precedes a byte of 0 or 1, which is stored plus one.
 constexpr char kEscape = 1;
+constexpr size_t kElementCost = 32;  // For AddWork().
 
 void AppendByte(int byte, std::string& output) { output.push_back(static_cast<char>(byte)); }
 
@@ -77,13 +79,17 @@ void AppendNumeric(const Numeric& number, std::string& output) {
 
 void AppendString(Marker marker, std::string_view bytes, std::string& output) {
   AppendByte(marker, output);
-  while (true) {
-    output += ConsumeWhile(bytes, [](char byte) { return static_cast<uint8_t>(byte) > kEscape; });
-    if (bytes.empty()) return output.push_back(kTerminator);
-    output.push_back(kEscape);
-    AppendByte(bytes[0] + 1, output);
-    bytes.remove_prefix(1);
-  }
+  if (bytes.size() > kCopyStepSize) output.reserve(output.size() + bytes.size() + 1);
+  CopyPreemptibly(bytes, [&](std::string_view part) {
+    while (true) {
+      output += ConsumeWhile(part, [](char byte) { return static_cast<uint8_t>(byte) > kEscape; });
+      if (part.empty()) return;
+      output.push_back(kEscape);
+      AppendByte(part[0] + 1, output);
+      part.remove_prefix(1);
+    }
+  });
+  output.push_back(kTerminator);
 }
 
 void AppendSpan(Interval interval, std::string& output) {
@@ -101,6 +107,7 @@ void AppendJsonb(JsonbView json, std::string& output) {
   if (!json.IsContainer()) return;
   AppendInteger(json.GetSize(), output);
   for (uint32_t index = 0; index < json.GetSize(); ++index) {
+    AddWork(kElementCost);
     if (json.IsObject()) AppendString(kString, json.GetKey(index), output);
     AppendJsonb(json.GetElement(index), output);
   }
@@ -108,7 +115,10 @@ void AppendJsonb(JsonbView json, std::string& output) {
 
 void AppendElements(Marker marker, RowView elements, std::string& output) {
   AppendByte(marker, output);
-  for (const Value& element : elements) AppendKey(element, output);
+  for (const Value& element : elements) {
+    AddWork(kElementCost);
+    AppendKey(element, output);
+  }
   output.push_back(kTerminator);
 }
 

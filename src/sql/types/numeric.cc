@@ -5,6 +5,8 @@
 #include <charconv>
 #include <cmath>
 
+#include "common/computation.h"
+#include "common/query_memory.h"
 #include "sql/types/big_integer.h"
 #include "sql/types/text.h"
 
@@ -97,6 +99,8 @@ Result<Numeric> Numeric::FromBig(BigInteger coefficient, int64_t scale) {
   const size_t memory_size = sizeof(BigInteger) + msb(magnitude) / 8;
   new (number.value_.AllocateShared(sizeof(BigInteger))) BigInteger(std::move(coefficient));
   number.value_.GetHeader()->size = memory_size;
+  ChargeQueryMemory(static_cast<int64_t>(memory_size - sizeof(BigInteger)));
+  AddWork(memory_size);
   return number;
 }
 
@@ -154,7 +158,10 @@ BigInteger Numeric::GetCoefficient() const {
 }
 
 std::string Numeric::GetDigits() const {
-  if (value_.IsShared()) return abs(GetCoefficient().value).str();
+  if (value_.IsShared()) {
+    AddWork(value_.GetMemorySize());
+    return abs(GetCoefficient().value).str();
+  }
   const Int128 magnitude = GetAbsoluteValue(GetSmallCoefficient());
   if (magnitude <= UINT64_MAX) return fmt::format_int(static_cast<uint64_t>(magnitude)).str();
   return fmt::format("{}", magnitude);

@@ -147,6 +147,8 @@ Error MakeStringSizeError() {
 }
 
 Error MakeSyntaxError(std::string_view type_name, std::string_view text) {
+  constexpr size_t kMaxQuotedSize = size_t{128} << 10;
+  text = TruncateUtf8(text, kMaxQuotedSize);
   return MakeError(sql_state::kInvalidTextRepresentation,
                    "invalid input syntax for type {}: \"{}\"", type_name, text);
 }

@@ -98,7 +98,7 @@ TEST(CopyReaderTest, ReadsTheSameRowsAtEveryPieceSize) {
       {binary, binary_header + "\0\3"s, "line 1: row field count is 3, expected 2"},
       {binary, binary_header + "\0\2\377\377\377\376"s, "line 1: invalid field size -2"},
       {binary, binary_header + "\0\2\177\0\0\0"s,
-       "line 1: COPY row exceeds the limit of 67108864 bytes"},
+       "line 1: COPY row exceeds the limit of 268435456 bytes"},
       {binary, "1\tnot binary data\n", "line 1: COPY file signature not recognized"},
       {binary, "", "line 1: invalid COPY file header"},
   };
