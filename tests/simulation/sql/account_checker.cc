@@ -33,6 +33,14 @@ bool StartsWith(std::span<const Token> tokens, std::span<const Token> prefix) {
   return std::ranges::mismatch(tokens, prefix).in2 == prefix.end();
 }
 
+// Such a transaction must see the earlier holders of its locks. No entry is ever locked.
+bool HasUnlockedRead(const TransactionRecord& transaction) {
+  return std::ranges::any_of(transaction.statements, [](const StatementRecord& record) {
+    return record.statement.type == kRead && record.statement.table == Table::kEntries &&
+           record.result.IsCompleted();
+  });
+}
+
 class AccountChecker {
  public:
   AccountChecker(const History& history, const WriteIndex& writes, TransactionOrder& order)
@@ -80,7 +88,8 @@ class AccountChecker {
     const Write* previous = nullptr;
     for (const Token token : tokens | std::views::reverse) {
       const Write& write = *writes_.FindWrite(token);
-      if ((balance += write.row.reference) < 0) {
+      balance += write.row.reference;
+      if (balance < 0) {
         return MakeViolation("constraint: token {} has overdrawn account {}", token, account_id);
       }
       if (previous != nullptr) {
@@ -100,8 +109,8 @@ class AccountChecker {
       RETURN_IF_ERROR(CheckState(transaction, statement_index, state));
       account_ids.insert(state.id);
     }
-    if (statement.type == kLockAccountExclusive && IsCommittedLock(transaction, record)) {
-      exclusive_lockers_[statement.filter.low].push_back(&transaction);
+    if (IsCommittedLock(transaction, record)) {
+      lockers_[statement.filter.low].emplace_back(&transaction, statement.type);
     }
     if (statement.type < kReadAccounts || statement.type >= kUpdateAccounts ||
         !record.result.IsCompleted())
@@ -161,15 +170,20 @@ class AccountChecker {
     const Token next_token = *std::prev(newest);
     RETURN_IF_ERROR(order_.RequireVisibility(reader, GetWriter(next_token), false, next_token));
     if (!IsCommittedLock(reader, record)) return {};
-    return order_.RequireCommitOrder(reader, GetWriter(next_token), next_token);
+    const TransactionRecord& next_writer = GetWriter(next_token);
+    if (HasUnlockedRead(next_writer)) {
+      return order_.RequireVisibility(next_writer, reader, true, next_token);
+    }
+    return order_.RequireCommitOrder(reader, next_writer, next_token);
   }
 
-  // Of two writers that have locked an account FOR UPDATE, one sees the other.
+  // Of two writers with conflicting locks on an account, one sees the other.
   Status CheckExclusiveLocks() const {
-    for (const auto& [account_id, lockers] : exclusive_lockers_) {
-      for (const TransactionRecord* first : lockers) {
-        for (const TransactionRecord* second : lockers) {
-          if (first == second || order_.GetVisibility(*first, *second) != false ||
+    for (const auto& [account_id, lockers] : lockers_) {
+      for (const auto& [first, first_type] : lockers) {
+        for (const TransactionRecord* second : lockers | std::views::keys) {
+          if (first == second || first_type == kLockAccountShared ||
+              order_.GetVisibility(*first, *second) != false ||
               order_.GetVisibility(*second, *first) != false) {
             continue;
           }
@@ -187,7 +201,7 @@ class AccountChecker {
   TransactionOrder& order_;
   std::map<int64_t, std::vector<Token>> final_tokens_;  // By account, newest first.
   std::set<size_t> writer_numbers_;
-  std::map<int64_t, std::vector<const TransactionRecord*>> exclusive_lockers_;
+  std::map<int64_t, std::vector<std::pair<const TransactionRecord*, StatementType>>> lockers_;
 };
 
 }  // namespace

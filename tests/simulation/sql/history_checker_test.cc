@@ -59,7 +59,7 @@ class SqlHistoryTest : public testing::TestWithParam<bool> {
  protected:
   template <typename T>
   static T Select(T valid, T invalid) {
-    return GetParam() ? invalid : valid;
+    return GetParam() ? std::move(invalid) : std::move(valid);
   }
 
   TransactionRecord& Begin(const Steps& steps) {
@@ -210,6 +210,14 @@ TEST_P(SqlHistoryTest, ExclusiveLockersMissEachOther) {
   AddTransaction({lock, ReadRows(kEntries, {}), InsertRow(kEntries, kRow2)});
   End(first);
   ExpectVerdict({ReadRows(kEntries, {kRow1, kRow2})}, "lock");
+}
+
+TEST_P(SqlHistoryTest, UpdaterMissesAnEarlierLocker) {
+  TransactionRecord& locker =
+      RequestCommit(Begin({LockAccount(kLockAccountShared), InsertRow(kEntries, kRow1)}));
+  AddTransaction({UpdateAccount(1, 2), ReadRows(kEntries, Select(std::vector{kRow1}, {}))});
+  End(locker);
+  ExpectVerdict({ReadAccount(1, "2 ")}, "isolation");
 }
 
 TEST_P(SqlHistoryTest, FailedStatementHasAnEffect) {
