@@ -8,7 +8,6 @@
 #include "cli/node_process.h"
 #include "cluster/config.h"
 #include "cluster/process.h"
-#include "coordinator/session/state/snapshot_sharing.h"
 
 namespace snapshard::cli {
 namespace {
@@ -152,10 +151,8 @@ void AddNodeCommand(CLI::App& parent) {
   app.add_option("--config", options->config_file, "The cluster's TOML configuration")->required();
   app.add_option("--name", options->name, "The node, such as data-0-1")->required();
   app.add_option("--log-file", options->log_file, "Log to this file, rotated, and not to stderr");
-  app.callback([options] {
-    RegisterVerificationFunction();
-    ExitOnError(RunNode(options->config_file, options->name, options->log_file));
-  });
+  app.callback(
+      [options] { ExitOnError(RunNode(options->config_file, options->name, options->log_file)); });
 }
 
 void AddBackupCommand(CLI::App& parent, const std::string& name, const std::string& description,

@@ -69,7 +69,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   }
   void HandleDemotion() override { primary_.reset(); }
   void HandleSynchronousIndex(LogIndex index) override { primary_->HandleSynchronousIndex(index); }
-  // Above the primary's limit, so that a standby that keeps up with it is not left out.
+  // Above the primary's limit, so that a standby that keeps up with it is not excluded.
   bool IsBacklogged() const override {
     return state_->GetBacklogSize() / 2 > options_.max_backlog_size;
   }

@@ -189,7 +189,7 @@ bool GroupState::HasStoredCommitsOf(const Snapshot& snapshot) const {
          });
 }
 
-bool GroupState::IsUseful(const CleanupRecord& record) const {
+bool GroupState::WouldFreeVersions(const CleanupRecord& record) const {
   const SnapshotVersion horizon = progress_.retention.horizon;
   if (record.retention.horizon < horizon) return false;
   return (record.retention.horizon > horizon && !committed_.empty()) ||

@@ -84,7 +84,7 @@ class GroupState {
   // store.
   bool HasStoredCommitsOf(const Snapshot& snapshot) const;
   // Whether applying `record` would let the group release memory or disk space.
-  bool IsUseful(const CleanupRecord& record) const;
+  bool WouldFreeVersions(const CleanupRecord& record) const;
 
  private:
   // Stored atomically with the rows.

@@ -106,7 +106,7 @@ void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {
     record.dropped_through_version = 0;
     record.dropped_storage_ids.clear();
   }
-  if (state_.IsUseful(record)) log_writer_.Append(std::move(record));
+  if (state_.WouldFreeVersions(record)) log_writer_.Append(std::move(record));
 }
 
 void Primary::RunPeriodicWork() {

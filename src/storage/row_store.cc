@@ -93,7 +93,7 @@ struct StoredRow {
   std::string_view value;
 };
 
-// Judges the rows of one slice. Consecutive spilled rows mostly have the same writer and command.
+// Filters the rows of one slice. Consecutive spilled rows mostly have the same writer and command.
 class VisibilityFilter {
  public:
   VisibilityFilter(const RowReader& reader, const BulkLoadTable& bulk_loads)
@@ -101,14 +101,14 @@ class VisibilityFilter {
 
   [[gnu::always_inline]] bool IsVisible(const StoredRow& row) {
     if (!row.IsSpilled()) return reader_.snapshot.IsVisible(row.writer_id);
-    if (row.writer_id != last_writer_id_ || row.tag != last_tag_) JudgeSpilledRow(row);
+    if (row.writer_id != last_writer_id_ || row.tag != last_tag_) ResolveSpilledRowVisibility(row);
     return is_last_visible_;
   }
 
   TransactionId GetUndecidedId() const { return undecided_id_; }
 
  private:
-  [[gnu::noinline]] void JudgeSpilledRow(StoredRow row) {
+  [[gnu::noinline]] void ResolveSpilledRowVisibility(StoredRow row) {
     const RowVersion version = row.Resolve(bulk_loads_);
     const RowReader::Visibility visibility = reader_.GetVisibility(version);
     if (visibility == RowReader::Visibility::kUnknownUntilDecision) undecided_id_ = row.writer_id;

@@ -1,2 +1,1 @@
 snapshard_add_library(verify cluster datanode pgclient sql_dump sql_executor)
-target_link_libraries(snapshard PRIVATE verify)

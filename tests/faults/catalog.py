@@ -81,6 +81,7 @@ ISOLATED_ACTIONS = [
     (network_faults.delay_packets, [*EVERY_ROLE, "data_standby"]),
     (placement_faults.degrade_by_delay, PRIMARIES),
     (placement_faults.degrade_by_loss, PRIMARIES),
+    (placement_faults.degrade_by_flush_delay, PRIMARIES),
     (placement_faults.degrade_by_starvation, PRIMARIES),
     (placement_faults.restart_first_member, ["data_primary"]),
     (disk_faults.restore_old_disk_beside_lagging_peer, PRIMARIES),

@@ -37,6 +37,20 @@ def degrade_by_loss(injection: Injection) -> None:
     injection.testbed.heal_network()
 
 
+def degrade_by_flush_delay(injection: Injection) -> None:
+    """Each flush of the log takes 10 to 20 ms longer."""
+    testbed = injection.testbed
+    library = testbed.binary.parent / "benchmarks/replication/libslow_flush.so"
+    testbed.stop(injection.nodes, signal.SIGTERM)
+    testbed.start(injection.nodes, {"LD_PRELOAD": library.resolve(strict=True),
+                                    "SLOW_FLUSH_PATH": "/log/"})
+    testbed.wait_until_recovered()
+    testbed.run("switchover", injection.node.name)
+    expect_handover(injection)
+    testbed.stop(injection.nodes, signal.SIGTERM)
+    testbed.start(injection.nodes)
+
+
 def degrade_by_starvation(injection: Injection) -> None:
     """The process runs for 10 ms of every 50."""
     def starve_process() -> None:

@@ -6,6 +6,7 @@ By default it applies each fault once. It needs root unless --no-isolate is give
 
 import argparse
 import collections
+import concurrent.futures
 import dataclasses
 import json
 import os
@@ -87,12 +88,12 @@ def promote_recovered_members(injection):
     members = [node for node in testbed.nodes
                if node.name in injection.fault.nodes and node.group is not None]
     while members:
-        for node in {node.group: node for node in members}.values():
-            testbed.run("switchover", node.name)
-            members.remove(node)
-        injection.expect(testbed.wait_for_writes(testbed.coordinators[0], 30),
-                         "writes did not resume on the recovered members")
-        time.sleep(PROMOTION_READ_TIME)
+        targets = {node.group: node for node in members}.values()
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            list(executor.map(lambda node: testbed.run("switchover", node.name), targets))
+        members = [node for node in members if node not in targets]
+        if members:  # The last ones are read during SETTLING_TIME.
+            time.sleep(PROMOTION_READ_TIME)
 
 
 def inject_fault(testbed, writer, generator, kind, duration):

@@ -57,6 +57,7 @@ class RandomHistory {
     group_.GetSimulation().RunFor(5s);
     EXPECT_EQ(group_.RunAlone("scan a z"), FormatRows(committed_rows_));
     for (int index = 0; index < kMemberCount; ++index) {
+      EXPECT_EQ(*group_.ReadReplica(index, group_.GetManager().Begin().snapshot), committed_rows_);
       EXPECT_EQ(group_.CountStoredKeys(index, Keyspace::kRows), committed_rows_.size());
       EXPECT_EQ(group_.CountStoredKeys(index, Keyspace::kHistory), 0);
     }
@@ -94,6 +95,7 @@ class RandomHistory {
     const uint64_t index = std::max(Draw(transactions_.size()), Draw(transactions_.size()));
     const auto position = std::next(transactions_.begin(), static_cast<int>(index));
     if (position->is_prepared) return Finish(position, Draw(5) > 0);
+    if (kind < 28) return CheckReplicas(*position);
     if (kind < 45) return CheckRead(*position);
     if (kind < 69) return CheckWrite(*position, DrawKey(), /*may_delete=*/Draw(3) == 0);
     if (kind < 73) return DeleteLoadedRows(*position);
@@ -114,6 +116,16 @@ class RandomHistory {
                          {.fragment_id = Draw(2)}),
               fmt::format("{} {} {}", rows.contains(key) ? rows.at(key) : "none", FormatRows(range),
                           FormatRows(range | std::views::reverse)));
+  }
+
+  // A member either has the snapshot's rows, or reports that it has not stored them yet.
+  void CheckReplicas(const ModelTransaction& model) {
+    for (int index = 0; index < kMemberCount; ++index) {
+      const Result<Rows> rows = group_.ReadReplica(index, model.transaction.snapshot);
+      if (rows.GetStatus().HasCode(sql_state::kObjectNotInPrerequisiteState)) continue;
+      ASSERT_TRUE(rows.IsOk()) << rows.GetStatus().ToString();
+      EXPECT_EQ(*rows, model.snapshot_rows) << "member " << index;
+    }
   }
 
   bool IsLockedByOther(const ModelTransaction& model, const std::string& key) const {

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "datanode/replica_reader.h"
 #include "rpc/system_file_system.h"
 #include "simulation/memory_store/memory_store.h"
 #include "storage/key_range.h"
@@ -135,6 +136,27 @@ size_t TestGroup::CountStoredKeys(int member_index, Keyspace keyspace) {
   CHECK_OK(stores_[member_index]->Scan(keyspace, GetFullRange(), ReadMode::kBlocking,
                                        [&](auto, auto) { return ++key_count > 0; }));
   return key_count;
+}
+
+Result<std::map<std::string, std::string>> TestGroup::ReadReplica(int member_index,
+                                                                  const Snapshot& snapshot) {
+  const LogIndex prepared_index = GetPrimary().Get<DataNode>()->GetAppliedIndex();
+  std::map<std::string, std::string> rows;
+  for (KeyRange range = GetStorageRange(kScriptStorageId); !IsEmpty(range);) {
+    std::optional<Result<KeyRange>> remaining_range;
+    GetMember(member_index)
+        .Get<DataNode>()
+        ->GetReplicaReader()
+        .ReadSlice(
+            snapshot, prepared_index, range,
+            [&](const KeyValue& row) {
+              CHECK(rows.emplace(row.key.substr(sizeof(StorageId)), row.value).second);
+            },
+            [&](Result<KeyRange> result) { remaining_range = std::move(result); });
+    CHECK(simulation_.RunUntil([&] { return remaining_range.has_value(); }, 30s));
+    ASSIGN_OR_RETURN(range, *remaining_range);
+  }
+  return rows;
 }
 
 void TestGroup::Promote(simulation::SimulatedNode& member) {

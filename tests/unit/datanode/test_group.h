@@ -62,6 +62,9 @@ class TestGroup : private LinkHandler {
   simulation::SimulatedNode& GetPrimary() { return GetMember(manager_.primary_index); }
   // Counts the keys in the store of a running member.
   size_t CountStoredKeys(int member_index, Keyspace keyspace);
+  // Reads all rows through the ReplicaReader of a running member. Requires: IsConnected().
+  Result<std::map<std::string, std::string>> ReadReplica(int member_index,
+                                                         const Snapshot& snapshot);
 
   // Replaces the link, and waits until a primary accepts the new one.
   void Connect(Duration retry_interval = std::chrono::milliseconds(20));

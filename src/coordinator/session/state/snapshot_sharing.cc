@@ -3,8 +3,6 @@
 #include <charconv>
 
 #include "common/codec.h"
-#include "sql/dump/verification_plan.h"
-#include "sql/functions/registry.h"
 
 namespace snapshard {
 namespace {
@@ -13,29 +11,7 @@ std::string FormatIdentifier(int32_t process_id, TransactionId transaction_id) {
   return fmt::format("{}-{}", process_id, transaction_id);
 }
 
-Result<sql::Value> PlanVerification(const sql::FunctionCall& call) {
-  auto& session = call.GetHost<SessionState>();
-  if (!sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext())) {
-    return MakeError(sql_state::kInsufficientPrivilege,
-                     "must be a superuser to verify the cluster");
-  }
-  Transaction& transaction = session.block.GetTransaction();
-  transaction.ExposeId();  // A retry would take another snapshot.
-  return sql::Value::FromString(
-      Encode(sql::PlanVerification(session.GetCatalog(), transaction.GetSnapshot())));
-}
-
 }  // namespace
-
-void RegisterVerificationFunction() {
-  sql::FunctionDefinition definition{"snapshard_plan_verification",
-                                     {},
-                                     sql::TypeId::kBytea,
-                                     PlanVerification,
-                                     sql::Volatility::kVolatile};
-  definition.is_coordinator_only = true;
-  sql::RegisterFunctions({std::move(definition)});
-}
 
 std::string ExportSnapshot(SessionState& session) {
   Transaction& transaction = session.block.GetTransaction();

@@ -16,8 +16,4 @@ namespace snapshard {
 std::string ExportSnapshot(SessionState& session);
 Task<Status> ImportSnapshot(SessionState& session, std::string identifier);
 
-// snapshard_plan_verification() exports the snapshot to `snapshard cluster verify`, as an encoded
-// VerificationPlan.
-void RegisterVerificationFunction();
-
 }  // namespace snapshard

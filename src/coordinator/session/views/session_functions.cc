@@ -6,6 +6,7 @@
 
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
+#include "sql/dump/verification_plan.h"
 #include "sql/functions/registry.h"
 
 namespace snapshard {
@@ -31,6 +32,18 @@ Result<Value> GetCurrentSnapshot(const FunctionCall& call) {
 
 Result<Value> ExportCurrentSnapshot(const FunctionCall& call) {
   return Value::FromString(ExportSnapshot(GetSession(call)));
+}
+
+Result<Value> PlanVerification(const FunctionCall& call) {
+  SessionState& session = GetSession(call);
+  if (!sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext())) {
+    return MakeError(sql_state::kInsufficientPrivilege,
+                     "must be a superuser to verify the cluster");
+  }
+  Transaction& transaction = session.block.GetTransaction();
+  transaction.ExposeId();  // A retry would take another snapshot.
+  return Value::FromString(
+      Encode(sql::PlanVerification(session.GetCatalog(), transaction.GetSnapshot())));
 }
 
 Task<Result<Value>> GetTransactionStatus(const FunctionCall& call) {
@@ -133,6 +146,7 @@ void RegisterSessionFunctions() {
       {"pg_current_snapshot", {}, TypeId::kPgSnapshot, GetCurrentSnapshot, kStable},
       {"txid_current_snapshot", {}, TypeId::kPgSnapshot, GetCurrentSnapshot, kStable},
       {"pg_export_snapshot", {}, TypeId::kText, ExportCurrentSnapshot, kVolatile},
+      {"snapshard_plan_verification", {}, TypeId::kBytea, PlanVerification, kVolatile},
       {"pg_xact_status", {TypeId::kXid8}, TypeId::kText, GetTransactionStatus, kVolatile},
       {"txid_status", {TypeId::kInt8}, TypeId::kText, GetTransactionStatus, kVolatile},
       {"current_user", {}, TypeId::kName, GetCurrentUser, kStable},
