@@ -45,6 +45,7 @@ those of their day; [docs](../docs) has the current ones.
 - [Bulk loading and index builds](bulk-loading.md)
 - [A workload that nothing was tuned to](untuned-workload.md)
 - [Schema changes and sequences](schema-changes.md)
+- [One rule for DDL beside other transactions](ddl-conflict-rule.md)
 - [Statement cache, literals and large statements](statement-cache.md)
 - [The system catalog](system-catalog.md)
 - [A ledger application as a trial](ledger-trial.md)

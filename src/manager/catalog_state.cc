@@ -4,60 +4,94 @@
 #include <utility>
 
 namespace snapshard::manager {
+namespace {
 
 using session_protocol::Commit;
 using session_protocol::RejectionReason;
+
+// An idle proxy asks ten times a second, which this covers at any rate of DDL.
+constexpr size_t kRecentImageCount = 256;
+
+struct StoredObjectVersions {
+  ObjectId id = 0;
+  SnapshotVersion definition = 0;
+  SnapshotVersion last_use = 0;
+
+  SNAPSHARD_FIELDS(id, definition, last_use)
+};
+
+// The stored form of a CatalogImage and its use versions.
+struct StoredCatalog {
+  bool has_image = true;
+  SnapshotVersion version = 0;
+  std::vector<std::pair<ObjectId, std::string_view>> definitions;
+  std::vector<StoredObjectVersions> object_versions;
+
+  SNAPSHARD_FIELDS(has_image, version, definitions, object_versions)
+};
+
+}  // namespace
+
+std::shared_ptr<const CatalogDelta> CatalogState::BuildDelta(SnapshotVersion known_version) const {
+  if (image_.version <= known_version) [[likely]]
+    return nullptr;
+  const auto base = std::ranges::find_if(
+      recent_images_, [&](const CatalogImage& image) { return image.version <= known_version; });
+  return std::make_shared<CatalogDelta>(
+      image_.ComputeDelta(base == recent_images_.end() ? CatalogImage() : *base));
+}
 
 std::optional<RejectionReason> CatalogState::ApplyCommit(const Commit& commit,
                                                          SnapshotVersion version) {
   if (const auto reason = Validate(commit)) return reason;
   if (commit.catalog_change) ApplyChange(*commit.catalog_change, version);
-  for (const ObjectId table_id : commit.written_table_ids) {
-    const auto table = object_versions_.find(table_id);
-    if (table != object_versions_.end()) table->second.last_write = version;
+  for (const ObjectId table_id : commit.used_table_ids) {
+    const auto table = last_use_versions_.find(table_id);
+    if (table != last_use_versions_.end()) table->second = version;
   }
   return std::nullopt;
 }
 
 std::optional<RejectionReason> CatalogState::Validate(const Commit& commit) const {
-  if (image_->version > commit.snapshot_version) {
-    const auto is_outdated = [&](ObjectId table_id) {
-      const auto table = object_versions_.find(table_id);
-      return table == object_versions_.end() || table->second.definition > commit.snapshot_version;
-    };
-    if (commit.catalog_change || std::ranges::any_of(commit.written_table_ids, is_outdated)) {
-      return RejectionReason::kCatalogChanged;
-    }
+  const auto is_redefined = [&](ObjectId table_id) {
+    return image_.HasChangedSince(table_id, commit.base_version);
+  };
+  if (image_.version > commit.base_version &&
+      (commit.catalog_change || std::ranges::any_of(commit.used_table_ids, is_redefined))) {
+    return RejectionReason::kCatalogChanged;
   }
-  const auto is_written = [&](ObjectId table_id) {
-    const auto table = object_versions_.find(table_id);
-    return table != object_versions_.end() && table->second.last_write > commit.snapshot_version;
+  const auto is_used = [&](ObjectId table_id) {
+    return GetLastUseVersion(table_id) > commit.base_version;
   };
   if (commit.catalog_change &&
-      std::ranges::any_of(commit.catalog_change->scanned_table_ids, is_written)) {
+      std::ranges::any_of(commit.catalog_change->scanned_table_ids, is_used)) {
     return RejectionReason::kTableWritten;
   }
   return std::nullopt;
 }
 
+SnapshotVersion CatalogState::GetLastUseVersion(ObjectId table_id) const {
+  const auto table = last_use_versions_.find(table_id);
+  return table == last_use_versions_.end() ? 0 : table->second;
+}
+
 void CatalogState::ApplyChange(const CatalogChange& change, SnapshotVersion version) {
-  auto image = std::make_shared<CatalogImage>(*image_);
-  image->version = version;
+  if (recent_images_.size() == kRecentImageCount) recent_images_.pop_back();
+  recent_images_.push_front(image_);
+  image_.ApplyChange(change, version);
   for (const auto& [object_id, definition] : change.definitions) {
     if (definition) {
-      image->definitions[object_id] = *definition;
-      object_versions_[object_id].definition = version;
+      last_use_versions_.try_emplace(object_id);
     } else {
-      image->definitions.erase(object_id);
-      object_versions_.erase(object_id);
+      last_use_versions_.erase(object_id);
       counters_.erase(object_id);
     }
   }
-  image_ = std::move(image);
   if (!change.dropped_storage_ids.empty()) dropped_storage_[version] = change.dropped_storage_ids;
 }
 
 uint64_t CatalogState::ApplyCounterOperation(const session_protocol::CounterOperation& operation) {
+  if (!operation.IsValidIn(image_)) return 0;
   uint64_t& value = counters_[operation.counter_id];
   if (operation.expected_value.value_or(value) != value) return value;
   return std::exchange(value, operation.operand + (operation.is_assignment ? 0 : value));
@@ -65,6 +99,31 @@ uint64_t CatalogState::ApplyCounterOperation(const session_protocol::CounterOper
 
 void CatalogState::ForgetDroppedStorage(SnapshotVersion through_version) {
   dropped_storage_.erase(dropped_storage_.begin(), dropped_storage_.upper_bound(through_version));
+}
+
+void CatalogState::EncodeTo(Encoder& encoder) const {
+  StoredCatalog stored{.version = image_.version};
+  image_.definitions.VisitAll([&](ObjectId id, const auto& definition) {
+    stored.definitions.emplace_back(id, definition->bytes);
+    stored.object_versions.push_back({id, definition->version, GetLastUseVersion(id)});
+  });
+  encoder.Write(std::tie(stored, counters_, dropped_storage_));
+}
+
+void CatalogState::DecodeFrom(Decoder& decoder) {
+  const auto stored = decoder.Read<StoredCatalog>();
+  decoder.Read(counters_);
+  decoder.Read(dropped_storage_);
+  HashMap<ObjectId, SnapshotVersion> definition_versions;
+  for (const StoredObjectVersions& object : stored.object_versions) {
+    definition_versions[object.id] = object.definition;
+    last_use_versions_[object.id] = object.last_use;
+  }
+  image_.version = stored.version;
+  for (const auto& [id, bytes] : stored.definitions) {
+    image_.definitions.Set(id, std::make_shared<StoredDefinition>(
+                                   StoredDefinition{definition_versions[id], std::string(bytes)}));
+  }
 }
 
 }  // namespace snapshard::manager

@@ -1,52 +1,60 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
-#include "common/fields.h"
+#include "common/codec.h"
 #include "common/hash_map.h"
 #include "txn/catalog_image.h"
 #include "txn/session_protocol.h"
 
 namespace snapshard::manager {
 
-// The replicated catalog, its counters, and the rules that order DDL against writes.
+// The replicated catalog, its counters, and the rule that orders DDL against other transactions:
+//
+//   A request takes effect only if nothing that it depends on has changed since it was computed.
+//
+//   - A commit depends on the definition of each table whose rows it wrote, locked or checked.
+//   - A catalog change also depends on all definitions, and on the rows of each table that it
+//     consumed. The rows count as changed by any commit that depends on the table's definition.
+//   - A counter operation depends on the definition of the counter's owner.
 class CatalogState {
  public:
-  const std::shared_ptr<const CatalogImage>& GetImage() const { return image_; }
+  // Returns what a proxy lacks whose mirror is at `known_version`, or null if it lacks nothing.
+  std::shared_ptr<const CatalogDelta> BuildDelta(SnapshotVersion known_version) const;
 
   // The storage that each version dropped, until every group has removed it.
   using DroppedStorage = std::map<SnapshotVersion, std::vector<StorageId>>;
   const DroppedStorage& GetDroppedStorage() const { return dropped_storage_; }
 
-  // Records the writes and DDL of `commit` at `version`, or changes nothing and returns why the
+  // Records the table uses and DDL of `commit` at `version`, or changes nothing and returns why the
   // transaction must abort.
   std::optional<session_protocol::RejectionReason> ApplyCommit(
       const session_protocol::Commit& commit, SnapshotVersion version);
-  // Returns the previous value.
+  // Returns the previous value, or 0 for an operation that is outdated and has no effect.
   uint64_t ApplyCounterOperation(const session_protocol::CounterOperation& operation);
   void ForgetDroppedStorage(SnapshotVersion through_version);
 
-  SNAPSHARD_FIELDS(image_, object_versions_, counters_, dropped_storage_)
+  void EncodeTo(Encoder& encoder) const;
+  void DecodeFrom(Decoder& decoder);
 
  private:
-  struct ObjectVersions {
-    SnapshotVersion definition = 0;
-    SnapshotVersion last_write = 0;
-    SNAPSHARD_FIELDS(definition, last_write)
-  };
-
   std::optional<session_protocol::RejectionReason> Validate(
       const session_protocol::Commit& commit) const;
+  SnapshotVersion GetLastUseVersion(ObjectId table_id) const;
   void ApplyChange(const CatalogChange& change, SnapshotVersion version);
 
-  std::shared_ptr<const CatalogImage> image_ = std::make_shared<CatalogImage>();
-  HashMap<ObjectId, ObjectVersions> object_versions_;
+  CatalogImage image_;
+  HashMap<ObjectId, SnapshotVersion> last_use_versions_;  // Has each object of `image_`.
   HashMap<ObjectId, uint64_t> counters_;
   DroppedStorage dropped_storage_;
+  // The consecutive predecessors of `image_`, newest first. Not replicated: it only shortens
+  // deltas.
+  std::deque<CatalogImage> recent_images_;
 };
 
 }  // namespace snapshard::manager

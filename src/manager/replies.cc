@@ -15,8 +15,7 @@ session_protocol::StateUpdate BuildStateUpdate(const ManagerStore& store,
   } else {
     update.snapshot = state.BuildSnapshot();
   }
-  const auto& catalog = state.GetCatalog().GetImage();
-  if (catalog->version > known_version) update.catalog = catalog;
+  update.catalog = state.GetCatalog().BuildDelta(known_version);
   return update;
 }
 

@@ -1,35 +1,71 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "common/fields.h"
+#include "common/persistent_map.h"
 #include "txn/identifiers.h"
 
 namespace snapshard {
 
-// The catalog as the manager stores it. Only the SQL layer decodes the definitions.
-struct CatalogImage {
-  SnapshotVersion version = 0;  // The version of the last change.
-  std::map<ObjectId, std::string> definitions;
-
-  SNAPSHARD_FIELDS(version, definitions)
-};
-
-// The DDL of one transaction, which takes effect in its commit step. The manager aborts the
-// transaction if any other change was committed after its snapshot.
+// The DDL of one transaction, which takes effect in its commit step. CatalogState has the rule by
+// which the manager rejects it.
 struct CatalogChange {
   // An empty optional drops the object.
   std::map<ObjectId, std::optional<std::string>> definitions;
   // Their rows are removed once no snapshot from before the commit remains.
   std::vector<StorageId> dropped_storage_ids;
-  // Tables whose rows the DDL validated or copied under its snapshot. The manager aborts the
-  // transaction if another one has committed a write to one of them since.
+  // Tables whose rows, as of the transaction's snapshot, the change has read or discards.
   std::vector<ObjectId> scanned_table_ids;
+  // The version of the catalog that was edited. Not encoded. By default, that of the snapshot.
+  std::optional<SnapshotVersion> base_version;
 
   SNAPSHARD_FIELDS(definitions, dropped_storage_ids, scanned_table_ids)
+};
+
+struct StoredDefinition {
+  SnapshotVersion version = 0;  // Of the change that stored it.
+  std::string bytes;
+
+  SNAPSHARD_FIELDS(version, bytes)
+};
+
+// The difference between two images.
+struct CatalogDelta {
+  SnapshotVersion base_version = 0;  // 0: the empty image.
+  SnapshotVersion version = 0;
+  std::map<ObjectId, std::shared_ptr<const StoredDefinition>> definitions;  // Null if dropped.
+
+  SNAPSHARD_FIELDS(base_version, version, definitions)
+};
+
+// The catalog as the manager stores it. Only the SQL layer decodes the definitions. Copies share
+// their memory, and the methods take time in proportion to what differs.
+struct CatalogImage {
+  SnapshotVersion version = 0;  // The version of the last change.
+  PersistentMap<ObjectId, std::shared_ptr<const StoredDefinition>> definitions;
+
+  // Returns 0 if there is no such object.
+  SnapshotVersion GetDefinitionVersion(ObjectId id) const;
+  // Whether the object is absent, or differs from the one in the catalog of `catalog_version`.
+  bool HasChangedSince(ObjectId id, SnapshotVersion catalog_version) const;
+
+  void ApplyChange(const CatalogChange& change, SnapshotVersion new_version);
+  CatalogDelta ComputeDelta(const CatalogImage& base) const;
+  // Requires: delta.base_version is 0 or `version`.
+  void ApplyDelta(const CatalogDelta& delta);
+};
+
+// A durable counter, with the definition that gives its value a meaning. An operation on it fails
+// unless that definition is current.
+struct CounterReference {
+  ObjectId counter_id = 0;
+  ObjectId owner_id = 0;              // 0 if there is none.
+  SnapshotVersion owner_version = 0;  // 0 if the owner has not been committed.
 };
 
 }  // namespace snapshard

@@ -54,11 +54,13 @@ using TableIds = boost::container::small_vector<ObjectId, 4>;
 
 struct Commit {
   TransactionId transaction_id = kInvalidTransactionId;
-  SnapshotVersion snapshot_version = 0;
-  TableIds written_table_ids;
+  // The version as of which the transaction knows the definitions and rows that it depends on:
+  // that of its snapshot, or of an older catalog under which it planned a statement.
+  SnapshotVersion base_version = 0;
+  TableIds used_table_ids;  // Those whose rows it wrote, locked or checked.
   std::shared_ptr<const CatalogChange> catalog_change;
 
-  SNAPSHARD_FIELDS(transaction_id, snapshot_version, written_table_ids, catalog_change)
+  SNAPSHARD_FIELDS(transaction_id, base_version, used_table_ids, catalog_change)
 };
 
 struct CounterOperation {
@@ -66,8 +68,15 @@ struct CounterOperation {
   uint64_t operand = 0;
   bool is_assignment = false;              // Otherwise an addition.
   std::optional<uint64_t> expected_value;  // The operation has no effect on any other value.
+  ObjectId owner_id = 0;                   // As in CounterReference.
+  SnapshotVersion owner_version = 0;
+
+  bool IsValidIn(const CatalogImage& catalog) const {
+    return catalog.GetDefinitionVersion(owner_id) == owner_version;
+  }
 
   SNAPSHARD_FIELDS(counter_id, operand, is_assignment, expected_value)
+  SNAPSHARD_ADDED_FIELDS(owner_id, owner_version)
 };
 
 // The part of a request that goes through the manager's log.
@@ -123,8 +132,8 @@ using Request =
 
 enum class RejectionReason : uint8_t {
   kNotInFlight,     // The transaction finished earlier. This says nothing about its outcome.
-  kCatalogChanged,  // Aborted: it depends on a definition that changed after its snapshot.
-  kTableWritten,    // Aborted: one of its scanned_table_ids was written after its snapshot.
+  kCatalogChanged,  // Aborted: it depends on a definition that changed after its base_version.
+  kTableWritten,    // Aborted: one of its scanned_table_ids was used after its base_version.
 };
 
 struct Rejection {
@@ -154,7 +163,7 @@ struct SessionExpired {};
 struct StateUpdate {
   std::variant<DeltaRange, Snapshot> snapshot;
   std::vector<Route> routes;
-  std::shared_ptr<const CatalogImage> catalog;
+  std::shared_ptr<const CatalogDelta> catalog;
 
   SNAPSHARD_FIELDS(snapshot, routes, catalog)
 };

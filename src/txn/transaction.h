@@ -17,6 +17,7 @@
 #include "txn/identifiers.h"
 #include "txn/shard_access.h"
 #include "txn/snapshot.h"
+#include "txn/table_access.h"
 
 namespace snapshard {
 
@@ -102,8 +103,9 @@ class Transaction {
   // was aborted as a whole: by wait-die, or because a participant was lost.
   virtual Status RollBackToCommand(CommandId command_id) = 0;
 
-  // The manager aborts the commit if the table's definition changed after the snapshot.
-  virtual void RecordTableWrite(ObjectId table_id) = 0;
+  // Precedes the requests of each plan. The commit is validated against concurrent DDL by these
+  // records, so their catalog may be older than the snapshot.
+  virtual void RecordTableAccess(const TableAccess& access) = 0;
   // Replaces the change that Commit() applies.
   virtual void SetCatalogChange(CatalogChange change) = 0;
 
@@ -137,7 +139,7 @@ class Transaction {
 };
 
 // The counter from which catalog objects and storage get their IDs.
-inline constexpr ObjectId kObjectIdCounter = 0;
+inline constexpr CounterReference kObjectIdCounter{.counter_id = 0};
 
 // The cluster, as the sessions of one event loop see it. Destroying a returned task is safe. Calls
 // fail with 57P03 when the manager stays unreachable.
@@ -162,10 +164,11 @@ class TransactionService {
 
   // Adds `amount` (modulo 2^64) to a durable counter, initially 0, and returns its previous value.
   // Counters are not transactional. A counter is removed with the catalog object of its ID.
-  virtual Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) = 0;
+  // Both calls fail with 40001 if the counter's owner has another version by now.
+  virtual Task<Result<uint64_t>> AdvanceCounter(CounterReference counter, uint64_t amount) = 0;
   // Has no effect if the counter differs from `expected_value`. Takes effect at most once, and
   // possibly even if it fails.
-  virtual Task<Status> SetCounter(ObjectId counter_id, uint64_t value,
+  virtual Task<Status> SetCounter(CounterReference counter, uint64_t value,
                                   std::optional<uint64_t> expected_value = {}) = 0;
 };
 

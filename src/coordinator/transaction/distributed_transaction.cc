@@ -4,6 +4,7 @@
 #include <list>
 
 #include "common/metrics.h"
+#include "coordinator/transaction/commit_request.h"
 #include "coordinator/transaction/control_call.h"
 #include "coordinator/transaction/fragment_stream.h"
 
@@ -132,10 +133,6 @@ Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
   return {};
 }
 
-void DistributedTransaction::RecordTableWrite(ObjectId table_id) {
-  if (std::ranges::count(written_table_ids_, table_id) == 0) written_table_ids_.push_back(table_id);
-}
-
 void DistributedTransaction::SetCatalogChange(CatalogChange change) {
   catalog_change_ = change.definitions.empty() && change.dropped_storage_ids.empty()
                         ? nullptr
@@ -178,10 +175,8 @@ Task<Status> DistributedTransaction::Commit() {
   }
   state_ = State::kDeciding;
   reservations_.Release();
-  Status status = co_await cluster_.proxy.Commit({.transaction_id = GetId(),
-                                                  .snapshot_version = GetSnapshot().GetVersion(),
-                                                  .written_table_ids = written_table_ids_,
-                                                  .catalog_change = catalog_change_});
+  Status status = co_await cluster_.proxy.Commit(BuildCommitRequest(
+      GetId(), *attempt_.start.shared_snapshot, table_accesses_, catalog_change_.get()));
   commit_histogram.Record(cluster_.loop.GetTime() - start_time);
   if (status.HasCode(sql_state::kTransactionResolutionUnknown)) {
     unknown_outcome_counter.Increment();
@@ -305,7 +300,7 @@ Task<Status> DistributedTransaction::BeginNextAttempt() {
   attempt_ = {.start = *std::move(start), .age = attempt_.age};
   state_ = State::kActive;
   last_command_id_ = 0;
-  written_table_ids_.clear();
+  table_accesses_ = {};
   catalog_change_.reset();
   co_return context_.interrupt;
 }

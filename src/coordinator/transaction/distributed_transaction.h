@@ -37,7 +37,7 @@ class DistributedTransaction final : public Transaction {
   void ImportSnapshot(Snapshot snapshot) override;
   Status RollBackToCommand(CommandId command_id) override;
 
-  void RecordTableWrite(ObjectId table_id) override;
+  void RecordTableAccess(const TableAccess& access) override { table_accesses_.Add(access); }
   void SetCatalogChange(CatalogChange change) override;
 
   void SetLockTimeout(std::chrono::milliseconds timeout) override {
@@ -86,7 +86,7 @@ class DistributedTransaction final : public Transaction {
   bool is_id_exposed_ = false;
   uint32_t retry_count_ = 0;
   CommandId last_command_id_ = 0;
-  session_protocol::TableIds written_table_ids_;
+  TableAccessSet table_accesses_;
   std::shared_ptr<const CatalogChange> catalog_change_;
   ComputationContext computations_{cluster_.loop};
 };

@@ -36,8 +36,8 @@ class DistributedTransactionService final : public TransactionService,
   }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
   Task<Result<GroupActivity>> GetGroupActivity(GroupId group) override;
-  Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) override;
-  Task<Status> SetCounter(ObjectId counter_id, uint64_t value,
+  Task<Result<uint64_t>> AdvanceCounter(CounterReference counter, uint64_t amount) override;
+  Task<Status> SetCounter(CounterReference counter, uint64_t value,
                           std::optional<uint64_t> expected_value) override;
 
  private:

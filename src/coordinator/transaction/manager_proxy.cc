@@ -150,7 +150,7 @@ Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::BeginThroughLo
 
 Task<Status> ManagerProxy::Commit(session_protocol::Commit commit) {
   const TransactionId id = commit.transaction_id;
-  const size_t size = kItemSize + 2 * sizeof(ObjectId) * commit.written_table_ids.size() +
+  const size_t size = kItemSize + 2 * sizeof(ObjectId) * commit.used_table_ids.size() +
                       (commit.catalog_change ? Encode(*commit.catalog_change).size() : 0);
   if (size > kMaxCommitSize) {
     Abort(id);
@@ -215,6 +215,10 @@ Task<Result<uint64_t>> ManagerProxy::UpdateCounter(session_protocol::CounterOper
   CO_RETURN_IF_ERROR(co_await batch.Wait());
   if (batch->request.batch.counter_operations[index].is_assignment != operation.is_assignment) {
     co_return MakeConflictError(kSessionExpiryCause);
+  }
+  // The reply has brought every catalog change that preceded the operation.
+  if (!operation.IsValidIn(*snapshots_.GetCatalog())) {
+    co_return MakeConflictError("a concurrent change to the sequence");
   }
   co_return batch->result.previous_counter_values.at(index);
 }
@@ -352,7 +356,7 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
 }
 
 void ManagerProxy::ApplyUpdate(session_protocol::StateUpdate& update) {
-  snapshots_.Update(update.snapshot, std::move(update.catalog));
+  snapshots_.Update(update.snapshot, update.catalog.get());
   for (const auto& route : update.routes) routes_.HandleRoute(route);
 }
 

@@ -10,7 +10,7 @@ constexpr size_t kRetainedDeltaSize = size_t{1} << 18;
 SnapshotCache::SnapshotCache() : deltas_(kRetainedDeltaSize) {}
 
 void SnapshotCache::Update(const std::variant<DeltaRange, Snapshot>& update,
-                           std::shared_ptr<const CatalogImage> catalog) {
+                           const CatalogDelta* catalog) {
   if (const auto* deltas = std::get_if<DeltaRange>(&update)) {
     CHECK_OK(mirror_.ApplyDeltas(*deltas));
     deltas_.AppendRange(*deltas);
@@ -21,7 +21,10 @@ void SnapshotCache::Update(const std::variant<DeltaRange, Snapshot>& update,
     deltas_.Reset(snapshot.GetVersion());
   }
   mirror_.DropBefore(GetLatest().GetVersion());
-  if (catalog != nullptr) catalog_ = std::move(catalog);
+  if (catalog == nullptr) return;
+  auto image = std::make_shared<CatalogImage>(*catalog_);
+  image->ApplyDelta(*catalog);
+  catalog_ = std::move(image);
 }
 
 std::shared_ptr<const SharedSnapshot> SnapshotCache::ShareLatest(TimePoint now) {

@@ -39,8 +39,7 @@ class SnapshotCache {
 
   // A null `catalog` means that it has not changed.
   // Requires: deltas start right after the latest version, and a snapshot is not below it.
-  void Update(const std::variant<DeltaRange, Snapshot>& update,
-              std::shared_ptr<const CatalogImage> catalog);
+  void Update(const std::variant<DeltaRange, Snapshot>& update, const CatalogDelta* catalog);
   std::shared_ptr<const SharedSnapshot> ShareLatest(TimePoint now);
   // Pins the snapshots that have been in use for long, so that the horizon can pass them.
   Retention ComputeRetention(TimePoint now) const;

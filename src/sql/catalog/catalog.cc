@@ -41,12 +41,6 @@ std::vector<ObjectId> ListReferencedIds(const CatalogObject& object) {
   return ids;
 }
 
-template <typename Map, typename Key>
-typename Map::mapped_type FindOrDefault(const Map& map, const Key& key) {
-  const auto entry = map.find(key);
-  return entry == map.end() ? typename Map::mapped_type() : entry->second;
-}
-
 }  // namespace
 
 ObjectId Relation::GetId() const { return index != nullptr ? index->id : GetOwnedObject().id; }
@@ -73,41 +67,57 @@ const OwnedObject& Relation::GetOwnedObject() const {
 Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image,
                                                        const Catalog* previous) {
   RegisterCatalogFunctions();  // Stored expressions refer to them.
-  auto catalog = std::make_shared<Catalog>();
-  catalog->version_ = image.version;
-  for (const auto* definitions : {&GetBuiltInDefinitions(), &image.definitions}) {
-    for (const auto& [id, bytes] : *definitions) {
-      auto entry = previous == nullptr ? nullptr : FindOrDefault(previous->entries_, id);
-      if (entry == nullptr || entry->bytes != bytes) {
-        ASSIGN_OR_RETURN(entry, DecodeEntry(bytes));
-      }
-      catalog->SetEntry(id, std::move(entry));
+  auto catalog = std::make_shared<Catalog>(previous == nullptr ? Catalog() : *previous);
+  const auto& built_in_definitions = GetBuiltInDefinitions();
+  PersistentSet<ObjectId> changed_ids;
+  for (const ObjectId id : image.definitions.ListDifferences(catalog->image_.definitions)) {
+    changed_ids.Set(id);
+  }
+  for (const ObjectId id : catalog->changed_definitions_.ListKeys()) changed_ids.Set(id);
+  for (const auto& [id, bytes] : built_in_definitions) {
+    if (catalog->entries_.Find(id) == nullptr) changed_ids.Set(id);
+  }
+  catalog->image_ = image;
+  catalog->changed_definitions_ = {};
+  catalog->dropped_storage_ids_ = catalog->scanned_table_ids_ = {};
+
+  // A name may have moved from one object to another, so all removals come first.
+  const std::vector<ObjectId> ids = changed_ids.ListKeys();
+  for (const ObjectId id : ids) catalog->RemoveEntry(id);
+  for (const ObjectId id : ids) {
+    if (const auto* definition = image.definitions.Find(id)) {
+      RETURN_IF_ERROR(catalog->AddEntry(id, (*definition)->bytes));
+    } else if (built_in_definitions.contains(id)) {
+      RETURN_IF_ERROR(catalog->AddEntry(id, built_in_definitions.at(id)));
     }
   }
   return catalog;
 }
 
 Status Catalog::Apply(const CatalogChange& change) {
-  CatalogChange& total = uncommitted_change_;
+  for (const auto& [id, bytes] : change.definitions) RemoveEntry(id);
   for (const auto& [id, bytes] : change.definitions) {
-    total.definitions[id] = bytes;
-    std::shared_ptr<const Entry> entry;
-    if (bytes) {
-      ASSIGN_OR_RETURN(entry, DecodeEntry(*bytes));
-    }
-    SetEntry(id, std::move(entry));
+    changed_definitions_.Set(id, std::make_shared<std::optional<std::string>>(bytes));
+    if (bytes) RETURN_IF_ERROR(AddEntry(id, *bytes));
   }
-  std::ranges::copy(change.dropped_storage_ids, std::back_inserter(total.dropped_storage_ids));
-  for (const ObjectId id : change.scanned_table_ids) {
-    if (std::ranges::count(total.scanned_table_ids, id) == 0) total.scanned_table_ids.push_back(id);
-  }
+  for (const StorageId id : change.dropped_storage_ids) dropped_storage_ids_.Set(id);
+  for (const ObjectId id : change.scanned_table_ids) scanned_table_ids_.Set(id);
   return {};
 }
 
-bool Catalog::HasUncommittedChange() const { return !uncommitted_change_.definitions.empty(); }
+bool Catalog::HasUncommittedChange() const { return !changed_definitions_.IsEmpty(); }
+
+CatalogChange Catalog::GetUncommittedChange() const {
+  CatalogChange change{.dropped_storage_ids = dropped_storage_ids_.ListKeys(),
+                       .scanned_table_ids = scanned_table_ids_.ListKeys(),
+                       .base_version = GetVersion()};
+  changed_definitions_.VisitAll(
+      [&](ObjectId id, const auto& bytes) { change.definitions.emplace(id, *bytes); });
+  return change;
+}
 
 std::shared_ptr<const void> Catalog::Retain(ObjectId id) const {
-  return FindOrDefault(entries_, id);
+  return entries_.FindOrDefault(id);
 }
 
 std::shared_ptr<const TableDefinition> Catalog::GetTable(ObjectId id) const {
@@ -117,44 +127,57 @@ std::shared_ptr<const TableDefinition> Catalog::GetTable(ObjectId id) const {
 }
 
 const SchemaDefinition* Catalog::FindSchema(std::string_view name) const {
-  return FindOrDefault(schemas_, name);
+  return schemas_.FindOrDefault(name);
 }
 
 const RoleDefinition* Catalog::FindRole(std::string_view name) const {
-  return FindOrDefault(roles_, name);
+  return roles_.FindOrDefault(name);
 }
 
 Relation Catalog::FindRelation(ObjectId id) const {
   if (id < kFirstUserObjectId) return {.virtual_table = FindVirtualTable(id)};
-  return FindOrDefault(relations_by_id_, id);
+  return relations_by_id_.FindOrDefault(id);
 }
 
 Relation Catalog::FindRelation(ObjectId schema_id, std::string_view name) const {
   if (schema_id == kSystemSchemaId || schema_id == kInformationSchemaId) {
     return {.virtual_table = FindVirtualTable(schema_id, name)};
   }
-  return FindOrDefault(relations_by_name_, std::pair(schema_id, name));
+  return relations_by_name_.FindOrDefault(std::pair(schema_id, name));
 }
 
-Result<std::shared_ptr<const Catalog::Entry>> Catalog::DecodeEntry(const std::string& bytes) {
+std::vector<const TableDefinition*> Catalog::ListTablesWithBuilds() const {
+  std::vector<const TableDefinition*> tables;
+  building_table_ids_.VisitAll(
+      [&](ObjectId id, std::monostate) { tables.push_back(Find<TableDefinition>(id)); });
+  return tables;
+}
+
+Status Catalog::AddEntry(ObjectId id, std::string_view bytes) {
   ASSIGN_OR_RETURN(CatalogObject object, snapshard::Decode<CatalogObject>(bytes));
+  if (auto* sequence = std::get_if<SequenceDefinition>(&object)) {
+    sequence->committed_version = image_.GetDefinitionVersion(id);
+  }
   std::vector<ObjectId> referenced_ids = ListReferencedIds(object);
-  return std::make_shared<const Entry>(Entry{bytes, std::move(object), std::move(referenced_ids)});
+  auto entry = std::make_shared<const Entry>(Entry{std::move(object), std::move(referenced_ids)});
+  UpdateIndexes(id, *entry, true);
+  entries_.Set(id, std::move(entry));
+  return {};
 }
 
-void Catalog::SetEntry(ObjectId id, std::shared_ptr<const Entry> entry) {
-  if (const auto previous = entries_.extract(id)) UpdateIndexes(id, *previous.mapped(), false);
+void Catalog::RemoveEntry(ObjectId id) {
+  const auto* entry = entries_.Find(id);
   if (entry == nullptr) return;
-  UpdateIndexes(id, *entry, true);
-  entries_.emplace(id, std::move(entry));
+  UpdateIndexes(id, **entry, false);
+  entries_.Erase(id);
 }
 
 void Catalog::UpdateIndexes(ObjectId id, const Entry& entry, bool is_added) {
   const auto update = [&](auto& container, const auto& key, const auto&... value) {
     if (is_added) {
-      container.emplace(key, value...);
+      container.Set(key, value...);
     } else {
-      container.erase(key);
+      container.Erase(key);
     }
   };
   const auto update_relation = [&](Relation relation) {
@@ -175,6 +198,9 @@ void Catalog::UpdateIndexes(ObjectId id, const Entry& entry, bool is_added) {
           [&](const TableDefinition& table) {
             update_relation({.table = &table});
             for (const auto& index : table.indexes) update_relation({&table, &index});
+            VisitMembers(table, [&](const auto& member) {
+              if (member.builder_id != kInvalidTransactionId) update(building_table_ids_, id);
+            });
           }},
       entry.object);
 }

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/persistent_map.h"
 #include "common/status.h"
 #include "sql/catalog/definitions.h"
 #include "txn/catalog_image.h"
@@ -46,12 +47,31 @@ struct Relation {
   const OwnedObject& GetOwnedObject() const;
 };
 
+// Calls `visit` on each index, check and foreign key of `table`.
+template <typename Table, typename Visitor>
+void VisitMembers(Table& table, Visitor visit) {
+  for (auto& index : table.indexes) visit(index);
+  for (auto& check : table.checks) visit(check);
+  for (auto& key : table.foreign_keys) visit(key);
+}
+
+// The same, without the indexes that are not constraints.
+template <typename Table, typename Visitor>
+void VisitConstraints(Table& table, Visitor visit) {
+  VisitMembers(table, [&](auto& member) {
+    if constexpr (requires { member.constraint; }) {
+      if (member.constraint == IndexConstraint::kNone) return;
+    }
+    visit(member);
+  });
+}
+
 // The decoded catalog of one snapshot, possibly with a transaction's uncommitted DDL. A shared
-// Catalog is immutable.
+// Catalog is immutable. A copy takes constant time.
 // Returned pointers live as long as the Catalog, and are null if there is no such object.
 class Catalog {
  public:
-  // Shares the definitions that `previous`, which may be null, has in the same encoding.
+  // Decodes only what differs from `previous`, which may be null, older or newer.
   static Result<std::shared_ptr<const Catalog>> Decode(const CatalogImage& image,
                                                        const Catalog* previous = nullptr);
 
@@ -60,23 +80,23 @@ class Catalog {
   Status Apply(const CatalogChange& change);
 
   // CatalogImage::version. It identifies the contents only if !HasUncommittedChange().
-  SnapshotVersion GetVersion() const { return version_; }
+  SnapshotVersion GetVersion() const { return image_.version; }
   bool HasUncommittedChange() const;
   // For Transaction::SetCatalogChange(). To roll DDL back to a savepoint, keep the earlier Catalog.
-  const CatalogChange& GetUncommittedChange() const { return uncommitted_change_; }
+  CatalogChange GetUncommittedChange() const;
 
   template <typename Definition>
   const Definition* Find(ObjectId id) const {
-    const auto entry = entries_.find(id);
-    return entry == entries_.end() ? nullptr : std::get_if<Definition>(&entry->second->object);
+    const auto* entry = entries_.Find(id);
+    return entry == nullptr ? nullptr : std::get_if<Definition>(&(*entry)->object);
   }
   // In order of ID.
   template <typename Definition>
   std::vector<const Definition*> List() const {
     std::vector<const Definition*> definitions;
-    for (const auto& [id, entry] : entries_) {
+    entries_.VisitAll([&](ObjectId, const auto& entry) {
       if (const auto* found = std::get_if<Definition>(&entry->object)) definitions.push_back(found);
-    }
+    });
     return definitions;
   }
 
@@ -94,34 +114,39 @@ class Catalog {
   template <typename Definition>
   std::vector<const Definition*> ListDependents(ObjectId id) const {
     std::vector<const Definition*> definitions;
-    for (auto edge = dependencies_.lower_bound({id, 0});
-         edge != dependencies_.end() && edge->first == id; ++edge) {
-      if (const auto* found = Find<Definition>(edge->second)) definitions.push_back(found);
-    }
+    dependencies_.VisitRange({id, 0}, {id, ~ObjectId{0}}, [&](const auto& edge, std::monostate) {
+      if (const auto* found = Find<Definition>(edge.second)) definitions.push_back(found);
+    });
     return definitions;
   }
+  // The tables of which an index or a constraint has a `builder_id`, in order of ID.
+  std::vector<const TableDefinition*> ListTablesWithBuilds() const;
 
  private:
   struct Entry {
-    std::string bytes;
     CatalogObject object;
     std::vector<ObjectId> referenced_ids;  // The objects of which it is a dependent.
   };
 
-  static Result<std::shared_ptr<const Entry>> DecodeEntry(const std::string& bytes);
-  // A null `entry` removes the object.
-  void SetEntry(ObjectId id, std::shared_ptr<const Entry> entry);
+  // Requires: there is no object `id`.
+  Status AddEntry(ObjectId id, std::string_view bytes);
+  void RemoveEntry(ObjectId id);
   void UpdateIndexes(ObjectId id, const Entry& entry, bool is_added);
 
-  SnapshotVersion version_ = 0;
-  CatalogChange uncommitted_change_;
-  std::map<ObjectId, std::shared_ptr<const Entry>> entries_;
-  // The views point into `entries_`.
-  std::map<std::string_view, const SchemaDefinition*> schemas_;
-  std::map<std::string_view, const RoleDefinition*> roles_;
-  std::map<std::pair<ObjectId, std::string_view>, Relation> relations_by_name_;
-  std::map<ObjectId, Relation> relations_by_id_;
-  std::set<std::pair<ObjectId, ObjectId>> dependencies_;  // Referenced object, then dependent.
+  CatalogImage image_;
+  // The uncommitted change.
+  PersistentMap<ObjectId, std::shared_ptr<const std::optional<std::string>>> changed_definitions_;
+  PersistentSet<StorageId> dropped_storage_ids_;
+  PersistentSet<ObjectId> scanned_table_ids_;
+
+  PersistentMap<ObjectId, std::shared_ptr<const Entry>> entries_;
+  // The views and pointers point into `entries_`.
+  PersistentMap<std::string_view, const SchemaDefinition*> schemas_;
+  PersistentMap<std::string_view, const RoleDefinition*> roles_;
+  PersistentMap<std::pair<ObjectId, std::string_view>, Relation> relations_by_name_;
+  PersistentMap<ObjectId, Relation> relations_by_id_;
+  PersistentSet<std::pair<ObjectId, ObjectId>> dependencies_;  // Referenced object, then dependent.
+  PersistentSet<ObjectId> building_table_ids_;
 };
 
 }  // namespace snapshard::sql

@@ -16,7 +16,7 @@
 #include "common/fields.h"
 #include "sql/expression/expression.h"
 #include "sql/types/comparison.h"
-#include "txn/identifiers.h"
+#include "txn/catalog_image.h"
 
 namespace snapshard::sql {
 
@@ -247,6 +247,9 @@ struct SequenceDefinition : OwnedObject {
   int64_t origin = 1;
   ObjectId owning_table_id = 0;  // OWNED BY, or 0.
   ColumnPosition owning_column = 0;
+  SnapshotVersion committed_version = 0;  // Not encoded: the Catalog sets it.
+
+  CounterReference GetCounter() const { return {counter_id, id, committed_version}; }
 
   SNAPSHARD_OBJECT_FIELDS(type, start, increment, minimum, maximum, cache_size, is_cyclic,
                           counter_id, origin, owning_table_id, owning_column)

@@ -53,7 +53,7 @@ std::optional<int64_t> GetLastSequenceValue(const SequenceDefinition& sequence, 
 Task<Result<std::optional<int64_t>>> SequenceState::ReadLastValue(
     const SequenceDefinition& sequence) {
   CO_ASSIGN_OR_RETURN(const uint64_t counter,
-                      co_await service_.AdvanceCounter(sequence.counter_id, 0));
+                      co_await service_.AdvanceCounter(sequence.GetCounter(), 0));
   co_return GetLastSequenceValue(sequence, counter);
 }
 
@@ -62,13 +62,14 @@ Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequ
   const uint64_t step = GetStep(sequence);
   Block block = blocks_[sequence.counter_id];
   if (block.next == block.end || block.step != step) {
+    block.counter = sequence.GetCounter();
     block.step = step;
     block.is_cache = sequence.cache_size > 1;
     const uint64_t desired_size = std::max<uint64_t>(
         sequence.cache_size, std::min(block.statement_value_count, kMaxBlockSize));
     const uint64_t amount =
         step * std::max<uint64_t>(1, std::min(desired_size, kMaxBlockDistance / step));
-    CO_ASSIGN_OR_RETURN(block.next, co_await service_.AdvanceCounter(sequence.counter_id, amount));
+    CO_ASSIGN_OR_RETURN(block.next, co_await service_.AdvanceCounter(block.counter, amount));
     block.end = block.next + amount;
   }
   Result<int64_t> value = ConvertCounterToValue(sequence, block.next);
@@ -92,7 +93,7 @@ Task<Status> SequenceState::SetValue(const SequenceDefinition& sequence, int64_t
   blocks_.erase(sequence.counter_id);
   const uint64_t counter =
       GetDistance(sequence, sequence.origin, value) + (is_called ? GetStep(sequence) : 0);
-  CO_RETURN_IF_ERROR(co_await service_.SetCounter(sequence.counter_id, counter));
+  CO_RETURN_IF_ERROR(co_await service_.SetCounter(sequence.GetCounter(), counter));
   if (is_called) current_values_[sequence.id] = value;
   co_return Status();
 }
@@ -113,7 +114,7 @@ Task<> SequenceState::FinishStatement() {
       continue;
     }
     // A failure, or another session's use of the counter meanwhile, only leaves a gap.
-    std::ignore = co_await service_.SetCounter(counter_id, block.next, block.end);
+    std::ignore = co_await service_.SetCounter(block.counter, block.next, block.end);
   }
 }
 

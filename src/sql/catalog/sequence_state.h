@@ -23,6 +23,7 @@ class SequenceState {
  public:
   explicit SequenceState(TransactionService& service) : service_(service) {}
 
+  // These fail with 40001 if a later definition of `sequence` has been committed.
   Task<Result<int64_t>> GetNextValue(const SequenceDefinition& sequence);
   Task<Status> SetValue(const SequenceDefinition& sequence, int64_t value, bool is_called);
   // GetLastSequenceValue(), over all sessions.
@@ -40,6 +41,7 @@ class SequenceState {
  private:
   // The counter values in [next, end).
   struct Block {
+    CounterReference counter;
     uint64_t next = 0;
     uint64_t end = 0;
     uint64_t step = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -11,6 +12,10 @@
 #include "txn/transaction.h"
 
 namespace snapshard::sql {
+
+// Returns the result of a task. On an interrupt, it destroys the task and returns the reason.
+using InterruptibleRunner = std::function<Task<Status>(Task<Status>)>;
+inline Task<Status> RunUninterruptibly(Task<Status> task) { return task; }
 
 // Everything that these refer to outlives the task.
 struct DdlContext {
@@ -26,6 +31,7 @@ struct DdlContext {
   // online, in transactions of its own; `transaction` stays in flight meanwhile and changes
   // nothing.
   bool is_only_statement = false;
+  InterruptibleRunner run_interruptibly = RunUninterruptibly;
 };
 
 struct DdlResult {
@@ -35,7 +41,8 @@ struct DdlResult {
 
 // Runs `statement`. Before it commits, the session passes context.catalog->GetUncommittedChange()
 // to Transaction::SetCatalogChange(). After an error, it rolls back as after any statement. The
-// session refuses DDL in a READ ONLY transaction, and cancels a statement by destroying the task.
+// session refuses DDL in a READ ONLY transaction. It cancels a statement only through
+// `run_interruptibly`, since the task may be waiting for a commit.
 Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context);
 
 // Removes the indexes and constraints of online builds whose session was lost. A coordinator calls

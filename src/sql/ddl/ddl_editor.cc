@@ -191,7 +191,7 @@ Result<ColumnPosition> DdlEditor::ResolveColumn(const TableDefinition& table,
 
 void DdlEditor::FinishBuild(TransactionId builder_id, bool is_successful) {
   const auto is_built = [&](const auto& member) { return member.builder_id == builder_id; };
-  for (const TableDefinition* listed : catalog_->List<TableDefinition>()) {
+  for (const TableDefinition* listed : catalog_->ListTablesWithBuilds()) {
     bool is_affected = false;
     VisitMembers(*listed, [&](const auto& member) { is_affected |= is_built(member); });
     if (!is_affected) continue;

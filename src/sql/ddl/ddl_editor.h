@@ -95,7 +95,7 @@ class DdlEditor {
   static void ChooseLayout(TableDefinition& table);
   static bool IsGlobal(const TableDefinition& table, const IndexDefinition& index);
   void ReplaceStorage(TableDefinition& table);
-  static std::vector<StorageId> ListStorageIds(const TableDefinition& table);
+  void DropStorage(const TableDefinition& table);
   // Stores `table` in new storage, filled from its current definition. `values` has the expressions
   // of the columns that are not copied, over the current positions.
   void RewriteTable(TableDefinition table,
@@ -226,24 +226,5 @@ class DdlEditor {
   std::set<ObjectId> drop_targets_;
   std::vector<std::string> dependents_;
 };
-
-// Calls `visit` on each index, check and foreign key of `table`.
-template <typename Table, typename Visitor>
-void VisitMembers(Table& table, Visitor visit) {
-  for (auto& index : table.indexes) visit(index);
-  for (auto& check : table.checks) visit(check);
-  for (auto& key : table.foreign_keys) visit(key);
-}
-
-// The same, without the indexes that are not constraints.
-template <typename Table, typename Visitor>
-void VisitConstraints(Table& table, Visitor visit) {
-  VisitMembers(table, [&](auto& member) {
-    if constexpr (requires { member.constraint; }) {
-      if (member.constraint == IndexConstraint::kNone) return;
-    }
-    visit(member);
-  });
-}
 
 }  // namespace snapshard::sql

@@ -143,7 +143,7 @@ void DdlEditor::RemoveTable(ObjectId id) {
   RemoveForeignKeysIf(id, [](const ForeignKeyDefinition&) { return true; });
   RemoveOwnedSequences(id, std::nullopt);
   TableDefinition table = CopyTable(id);
-  ApplyChange({.dropped_storage_ids = ListStorageIds(table)});
+  DropStorage(table);
   if (table.foreign_keys.empty()) return;
   table.foreign_keys.clear();
   StoreTable(std::move(table));

@@ -139,7 +139,7 @@ RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
 }
 
 RowWork PlanFill(std::shared_ptr<const Catalog> catalog, ObjectId table_id, BoundStatement query) {
-  RowWork work{.catalog = std::move(catalog), .statement = std::move(query)};
+  RowWork work{.catalog = std::move(catalog), .statement = std::move(query), .is_user_query = true};
   BoundStatement& statement = work.statement;
   Insert insert{.target = AddReference(statement, work.catalog->GetTable(table_id)),
                 .values = statement.MakeReferences(std::exchange(statement.output_columns, {}))};

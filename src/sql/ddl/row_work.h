@@ -18,6 +18,7 @@ struct RowWork {
   std::function<Error(RowView, const SessionSettings&)> make_error;
   // The tables whose concurrent writers would invalidate the work, unless they enforce it.
   std::vector<ObjectId> scanned_table_ids;
+  bool is_user_query = false;  // It reads as any query of the transaction does.
 };
 
 // Builds the index `member_id` of the table, or searches for a row that violates the check or the

@@ -157,7 +157,7 @@ bool DdlEditor::IsGlobal(const TableDefinition& table, const IndexDefinition& in
 
 void DdlEditor::ReplaceStorage(TableDefinition& table) {
   if (table.id != new_table_id_) {
-    ApplyChange({.dropped_storage_ids = ListStorageIds(*catalog_->GetTable(table.id))});
+    DropStorage(*catalog_->GetTable(table.id));
     table.storage_id = AllocateId();
   }
   for (IndexDefinition& index : table.indexes) {
@@ -169,12 +169,12 @@ void DdlEditor::ReplaceStorage(TableDefinition& table) {
   }
 }
 
-std::vector<StorageId> DdlEditor::ListStorageIds(const TableDefinition& table) {
+void DdlEditor::DropStorage(const TableDefinition& table) {
   std::vector<StorageId> ids = {table.storage_id};
   for (const IndexDefinition& index : table.indexes) {
     if (!index.is_clustered) ids.push_back(index.storage_id);
   }
-  return ids;
+  ApplyChange({.dropped_storage_ids = std::move(ids), .scanned_table_ids = {table.id}});
 }
 
 void DdlEditor::RewriteTable(TableDefinition table,
@@ -191,10 +191,6 @@ void DdlEditor::RewriteTable(TableDefinition table,
                                             : MakeColumn(position, column.type));
   }
   StoreTable(std::move(table));
-  // This aborts the writers whose foreign key checks hold locks in the old storage.
-  for (const ForeignKeyDefinition& key : old_table->incoming_foreign_keys) {
-    Store(key.table_id, CopyTable(key.table_id));
-  }
   if (old_table->id != new_table_id_)
     AddRowWork(PlanRewrite(CopyCatalog(), std::move(old_table), row));
 }

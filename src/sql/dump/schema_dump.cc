@@ -193,7 +193,7 @@ Task<Result<SchemaDump>> DumpSchema(const Catalog& catalog, TransactionService& 
   CO_RETURN_IF_ERROR(dumper.CheckViews());
   for (const SequenceDefinition* sequence : catalog.List<SequenceDefinition>()) {
     CO_ASSIGN_OR_RETURN(const uint64_t counter,
-                        co_await service.AdvanceCounter(sequence->counter_id, 0));
+                        co_await service.AdvanceCounter(sequence->GetCounter(), 0));
     dumper.AddSequenceState(*sequence, counter);
   }
   SchemaDump dump = std::move(dumper).Finish();

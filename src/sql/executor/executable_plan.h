@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/executor/physical_plan.h"
+#include "txn/table_access.h"
 
 namespace snapshard::sql {
 
@@ -42,7 +43,7 @@ struct ExecutablePlan {
   // The statement's parameters, followed by those that the plan sets.
   std::vector<std::string> parameter_names;
   size_t statement_parameter_count = 0;
-  std::vector<ObjectId> written_table_ids;
+  TableAccessSet table_accesses;
   bool acquires_locks = false;
   bool returns_rows = true;
   std::vector<PlanColumn> columns;  // By ColumnId, for EXPLAIN.

@@ -17,7 +17,8 @@ class StatementExecution final : public Execution {
                      .row_source = arguments.row_source,
                      .is_last_statement = arguments.is_last_statement,
                      .only_group = arguments.only_group,
-                     .command_id = arguments.transaction.StartCommand()} {
+                     .command_id = arguments.transaction.StartCommand()},
+        is_row_work_(arguments.is_row_work) {
     const RowView parameters = arguments.context.parameters;
     state_.parameters.resize(plan_->parameter_names.size());
     std::copy_n(parameters.begin(), std::min(parameters.size(), state_.parameters.size()),
@@ -45,8 +46,9 @@ class StatementExecution final : public Execution {
  private:
   Task<Status> ComputeBatch(RowBatch& batch) {
     if (!std::exchange(is_started_, true)) {
-      for (const ObjectId id : plan_->written_table_ids)
-        coordinator_.transaction.RecordTableWrite(id);
+      for (const TableAccess& access : plan_->table_accesses.GetAccesses()) {
+        if (!is_row_work_) coordinator_.transaction.RecordTableAccess(access);
+      }
       if (!plan_->initial_steps.empty()) CO_RETURN_IF_ERROR(co_await RunInitialSteps());
       root_ = CreateOperator(plan_->root, state_);
     }
@@ -152,6 +154,7 @@ class StatementExecution final : public Execution {
   CoordinatorState coordinator_;
   ExecutionState state_;
   OperatorPtr root_;
+  bool is_row_work_;
   bool is_started_ = false;
   bool is_finished_ = false;
   std::optional<RowBuffer> stored_rows_;

@@ -58,9 +58,11 @@ struct ExecutionArguments {
   size_t memory_budget_bytes = size_t{64} << 20;
   // Restricts a scan of all groups to this one. Only for a plan that reads one whole table.
   std::optional<GroupId> only_group;
+  // DDL validates, indexes or copies rows with it, and itself declares what it depends on.
+  bool is_row_work = false;
 };
 
-// One run of a plan. It calls Transaction::StartCommand() and RecordTableWrite() itself. After an
+// One run of a plan. It calls Transaction::StartCommand() and RecordTableAccess() itself. After an
 // error the caller destroys it, and rolls back to a command that it started earlier, or aborts.
 // Several executions of one transaction may be open at once (cursors).
 class Execution {

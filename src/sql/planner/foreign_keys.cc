@@ -146,6 +146,8 @@ void ForeignKeyPlanner::BuildSteps() {
   // Building an action can add steps.
   for (size_t index = 0; index < steps_.size(); ++index) {
     Step& step = steps_[index];
+    builder_.RecordTableAccess(*step.parent, TableAccess::kLock);
+    builder_.RecordTableAccess(*step.child, TableAccess::kLock);
     step.result.reads_rows = step.kind == StepKind::kAction || step.kind == StepKind::kRemovalCheck;
     step.result.uses_latest_snapshot = step.kind == StepKind::kRemovalCheck;
     switch (step.kind) {

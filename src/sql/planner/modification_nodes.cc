@@ -7,10 +7,6 @@ namespace {
 
 using physical::ApplyKind;
 
-void RecordWrite(PlanBuilder& builder, const TableDefinition& table) {
-  builder.GetPlan().written_table_ids.push_back(table.id);
-}
-
 // Returns the scanned row of `target`, and adds the columns that locate it to `columns`.
 RowImage RequestTargetRow(PlanBuilder& builder, const TableReference& target, ColumnSet& columns) {
   const RowImage row{target.columns, builder.GetRowKeyColumn(target)};
@@ -55,7 +51,7 @@ Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference&
                           RowChange& change, const std::vector<ComputedColumn>& new_values,
                           ColumnSet columns) {
   const auto& [builder, node, request] = arguments;
-  RecordWrite(builder, *target.table);
+  builder.RecordTableAccess(*target.table, TableAccess::kWrite);
   const std::optional<ColumnSet> follow_up_columns = GetFollowUpColumns(change);
   if (follow_up_columns) AddColumns(*follow_up_columns, columns);
   const bool needs_rows = !request.discards_rows || follow_up_columns;
@@ -323,7 +319,7 @@ RowImage AddUpsert(const Insert& insert, const BuildArguments& arguments, Subpla
 Subplan BuildNode(const Insert& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
   const TableDefinition& table = *operation.target.table;
-  RecordWrite(builder, table);
+  builder.RecordTableAccess(table, TableAccess::kWrite);
   Subplan plan = builder.Build(node.children[0], {.columns = builder.AddReferences(node, {})});
   RowImage row;
   std::vector<ComputedColumn> values;
@@ -401,6 +397,7 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
   for (size_t index = 0; index < rows.size(); ++index) {
     const LockRows::Target& target = operation.targets[index];
     const TableDefinition& table = *target.table.table;
+    builder.RecordTableAccess(table, TableAccess::kLock);
     const auto add_lock = [&](const Route& route, LockWaitPolicy policy) {
       RunOnGroups(builder, plan, route, nullptr, ApplyKind::kSemi, [&](Subplan& input) {
         builder.AddNode(input, physical::LockKey{.key = *rows[index].key,

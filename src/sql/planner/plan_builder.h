@@ -38,6 +38,9 @@ class PlanBuilder final : public PlanAssembler {
   ColumnId GetRowKeyColumn(const TableReference& reference);
   std::optional<ColumnId> FindRowKeyColumn(const TableReference& reference) const;
   ForeignKeyPlanner& GetForeignKeyPlanner();
+  void RecordTableAccess(const TableDefinition& table, TableAccess::Kind kind) {
+    GetPlan().table_accesses.Add({table.id, kind, catalog_.GetVersion()});
+  }
   // Only the modification at the root counts toward the command tag.
   bool IsCountingRows() const { return is_counting_rows_; }
 

@@ -21,6 +21,7 @@ Subplan MakeRowScan(PlanBuilder& builder, const TableReference& source, physical
   }
   scan.columns = ColumnReader::ForTable(*source.table, positions);
   scan.is_repeated = builder.IsInLoop();
+  builder.RecordTableAccess(*source.table, TableAccess::kRead);
   const std::optional<ColumnId> key = builder.FindRowKeyColumn(source);
   scan.yields_key = key && requested_columns.contains(*key);
   if (scan.yields_key) columns.push_back(*key);

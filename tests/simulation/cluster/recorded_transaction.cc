@@ -70,11 +70,9 @@ void RecordedTransaction::StartRecord(EventNumber begin_call) {
                     .snapshot = transaction_->GetSnapshot(),
                     .begin_call = begin_call,
                     .begin_return = client_.history.AddEvent()});
-  const auto& definitions = transaction_->GetCatalog()->definitions;
-  const auto definition = definitions.find(kTableId);
-  const std::optional<Row> row = definition == definitions.end()
-                                     ? std::nullopt
-                                     : std::optional(*Decode<Row>(definition->second));
+  const auto definition = transaction_->GetCatalog()->definitions.FindOrDefault(kTableId);
+  const std::optional<Row> row =
+      definition == nullptr ? std::nullopt : std::optional(*Decode<Row>(definition->bytes));
   RecordRead(kDefinitionKey, row);
   item_storage_id_ = row ? row->balance : kAccountStorageId + 1;
 }
@@ -114,7 +112,10 @@ std::unique_ptr<ResultStream> RecordedTransaction::SendRequest(const PointArgume
   const bool acquires_locks = std::ranges::any_of(
       arguments.operations,
       [](const Operation& operation) { return operation.type != OperationType::kRead; });
-  if (acquires_locks) transaction_->RecordTableWrite(kTableId);
+  if (acquires_locks) {
+    transaction_->RecordTableAccess(
+        {kTableId, TableAccess::kWrite, transaction_->GetCatalog()->version});
+  }
   return transaction_->Execute({.group = arguments.operations.front().key.group,
                                 .code = GetCode(FragmentType::kPoint),
                                 .arguments = Encode(arguments),

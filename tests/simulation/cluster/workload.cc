@@ -239,7 +239,8 @@ Task<Status> Workload::ChangeSchema(Client client, RecordedTransaction& transact
 }
 
 Task<Status> Workload::QueryManager(Client client, RecordedTransaction& /*transaction*/) {
-  CO_ASSIGN_OR_RETURN(const uint64_t value, co_await client.service.AdvanceCounter(kCounterId, 1));
+  CO_ASSIGN_OR_RETURN(const uint64_t value,
+                      co_await client.service.AdvanceCounter({kCounterId}, 1));
   client.history.counter_values.push_back(value);
   auto& attempts = client.history.attempts;
   const size_t distance = random_.GenerateBelow(std::min<size_t>(attempts.size(), 30));

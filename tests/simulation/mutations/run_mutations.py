@@ -32,6 +32,7 @@ class Suite:
 SUITES = [
     Suite("scripted", "replication_test", "-*Random*:GroupFault*"),
     Suite("scripted", "simulation_test", "-*Random*"),
+    Suite("scripted", "schema_change_test", "*"),
     Suite("unit", "manager_test", "*"),
     Suite("unit", "datanode_test", "*"),
     Suite("random Raft", "replication_test", "RaftRandom*"),

@@ -170,14 +170,10 @@ class MemoryTransaction final : public Transaction {
         if (versions.rbegin()->second) group.rows[key] = *versions.rbegin()->second;
       }
     }
-    CatalogImage catalog = *cluster_.catalog_;
-    for (const auto& [id, definition] : change_.definitions) {
-      catalog.definitions.erase(id);
-      if (definition) catalog.definitions[id] = *definition;
-    }
     if (!change_.definitions.empty()) {
-      catalog.version = id_;
-      cluster_.catalog_ = std::make_shared<CatalogImage>(std::move(catalog));
+      auto catalog = std::make_shared<CatalogImage>(*cluster_.catalog_);
+      catalog->ApplyChange(change_, id_);
+      cluster_.catalog_ = std::move(catalog);
     }
     co_return {};
   }
@@ -192,7 +188,7 @@ class MemoryTransaction final : public Transaction {
   bool IsPreempted() const override { return false; }
   void ExposeId() override {}
   void ImportSnapshot(Snapshot) override {}
-  void RecordTableWrite(ObjectId) override {}
+  void RecordTableAccess(const TableAccess&) override {}
   bool CanRetry(const Status&) const override { return false; }
 
   // Only sessions call these.
@@ -223,14 +219,14 @@ Task<Result<TransactionOutcome>> MemoryCluster::GetOutcome(TransactionId) {
   Panic("unexpected call");
 }
 
-Task<Result<uint64_t>> MemoryCluster::AdvanceCounter(ObjectId counter_id, uint64_t amount) {
-  uint64_t& counter = counters_[counter_id];
+Task<Result<uint64_t>> MemoryCluster::AdvanceCounter(CounterReference reference, uint64_t amount) {
+  uint64_t& counter = counters_[reference.counter_id];
   co_return std::exchange(counter, counter + amount);
 }
 
-Task<Status> MemoryCluster::SetCounter(ObjectId counter_id, uint64_t value,
+Task<Status> MemoryCluster::SetCounter(CounterReference reference, uint64_t value,
                                        std::optional<uint64_t> expected_value) {
-  uint64_t& counter = counters_[counter_id];
+  uint64_t& counter = counters_[reference.counter_id];
   if (counter == expected_value.value_or(counter)) counter = value;
   co_return {};
 }

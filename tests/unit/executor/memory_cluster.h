@@ -42,8 +42,8 @@ class MemoryCluster final : public TransactionService {
   const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const override { return catalog_; }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
   Task<Result<GroupActivity>> GetGroupActivity(GroupId) override { co_return GroupActivity(); }
-  Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) override;
-  Task<Status> SetCounter(ObjectId counter_id, uint64_t value,
+  Task<Result<uint64_t>> AdvanceCounter(CounterReference counter, uint64_t amount) override;
+  Task<Status> SetCounter(CounterReference counter, uint64_t value,
                           std::optional<uint64_t> expected_value) override;
 
   std::vector<Group> groups;

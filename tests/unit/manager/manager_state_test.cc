@@ -37,7 +37,7 @@ class ManagerStateTest : public testing::Test {
 
   Commit Begin(SessionId session_id) {
     const TransactionId id = Submit({.session_id = session_id, .begin_count = 1}).first_id;
-    return {.transaction_id = id, .snapshot_version = state_.GetVersion()};
+    return {.transaction_id = id, .base_version = state_.GetVersion()};
   }
 
   std::vector<TransactionId> ListInFlightIds() { return state_.BuildSnapshot().ListInFlightIds(); }
@@ -93,7 +93,7 @@ TEST_F(ManagerStateTest, OrdersConcurrentSchemaChangesAndWrites) {
   const auto make_change = [](CatalogChange change) {
     return Commit{.catalog_change = std::make_shared<CatalogChange>(std::move(change))};
   };
-  const Commit write{.written_table_ids = {1}};
+  const Commit write{.used_table_ids = {1}};
   const Commit alter = make_change({.definitions = {{1, "altered"}}});
   const Commit validate = make_change({.definitions = {{1, "checked"}}, .scanned_table_ids = {1}});
   const Commit drop = make_change({.definitions = {{1, std::nullopt}}});
@@ -114,7 +114,7 @@ TEST_F(ManagerStateTest, OrdersConcurrentSchemaChangesAndWrites) {
   const SessionId session_id = Open({});
   const auto begin = [&](Commit commit) {
     commit.transaction_id = Begin(session_id).transaction_id;
-    commit.snapshot_version = state_.GetVersion();
+    commit.base_version = state_.GetVersion();
     return commit;
   };
   for (const auto& test_case : kTestCases) {
@@ -133,9 +133,9 @@ TEST_F(ManagerStateTest, OrdersConcurrentSchemaChangesAndWrites) {
 
 TEST_F(ManagerStateTest, PinSurvivesExpiryButALapsedSnapshotIsNeverPinnedAgain) {
   SessionId session_id = Open({});
-  const PinnedSnapshot lapsed{Begin(session_id).snapshot_version, state_.GetXmax()};
-  const PinnedSnapshot report{Begin(session_id).snapshot_version, state_.GetXmax()};
-  const SnapshotVersion horizon = Begin(session_id).snapshot_version;
+  const PinnedSnapshot lapsed{Begin(session_id).base_version, state_.GetXmax()};
+  const PinnedSnapshot report{Begin(session_id).base_version, state_.GetXmax()};
+  const SnapshotVersion horizon = Begin(session_id).base_version;
   Submit({.session_id = session_id, .retention = {{horizon, {report}}}});
   Submit({.session_id = session_id, .retention = {{0, {lapsed, report}}}});
   EXPECT_EQ(state_.ComputeRetention(), (Retention{horizon, {report}}));

@@ -63,10 +63,7 @@ class Database {
  private:
   void Commit() {
     last_change = catalog->GetUncommittedChange();
-    for (const auto& [id, bytes] : last_change.definitions) {
-      image.definitions.erase(id);
-      if (bytes) image.definitions[id] = *bytes;
-    }
+    image.ApplyChange(last_change, image.version + 1);
     for (const StorageId id : last_change.dropped_storage_ids) live_storage_ids.erase(id);
     catalog = *Catalog::Decode(image, catalog.get());
     std::set<StorageId> used_ids;
@@ -107,7 +104,7 @@ TEST(DdlEditorTest, ChoosesTheLayout) {
     CHECK_OK(database.Run(alteration));
     EXPECT_EQ(database.DescribeLayout("t"), expected_layout) << definition << alteration;
     CHECK_OK(database.Run("DROP TABLE t"));
-    EXPECT_THAT(database.image.definitions, testing::IsEmpty());
+    EXPECT_THAT(database.image.definitions.ListKeys(), testing::IsEmpty());
   }
 }
 
@@ -123,7 +120,7 @@ TEST(DdlEditorTest, RefusesAnInvalidDistributionColumn) {
 // A changed definition aborts the table's running writers; a scan is aborted by committed ones.
 TEST(DdlEditorTest, ConflictsOnlyWithTheWritersThatMatter) {
   const struct {
-    std::string_view statement, expected_changed, expected_scanned;
+    std::string_view statement, expected_changed, expected_consumed;
   } kTestCases[] = {
       {"ALTER TABLE child ADD x int NOT NULL DEFAULT 1 CHECK (x > 0)", "child", ""},
       {"ALTER TABLE child ADD x int DEFAULT 0 CHECK (x > 0)", "child", "child"},
@@ -133,36 +130,37 @@ TEST(DdlEditorTest, ConflictsOnlyWithTheWritersThatMatter) {
       {"ALTER TABLE child DROP CONSTRAINT child_id_fkey", "parent child", ""},
       {"ALTER TABLE child VALIDATE CONSTRAINT positive", "child", ""},
       {"ALTER TABLE parent ALTER id TYPE bigint", "parent", ""},
-      {"ALTER TABLE parent ADD x serial", "parent child", "parent"},
+      {"ALTER TABLE parent ADD x serial", "parent", "parent"},
+      {"TRUNCATE child", "child", "child"},
       {"CREATE INDEX ON child (id)", "child", "child"},
   };
-  for (const auto& [statement, expected_changed, expected_scanned] : kTestCases) {
+  for (const auto& [statement, expected_changed, expected_consumed] : kTestCases) {
     Database database;
     CHECK_OK(database.Run(
         "CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES parent);"
         "ALTER TABLE child ADD CONSTRAINT positive CHECK (id > 0) NOT VALID"));
     CHECK_OK(database.Run(statement));
     std::vector<std::string> changed;
-    std::vector<std::string> scanned;
+    std::vector<std::string> consumed;
     for (const TableDefinition* table : database.catalog->List<TableDefinition>()) {
       const CatalogChange& change = database.last_change;
       if (change.definitions.contains(table->id)) changed.push_back(table->name);
       if (std::ranges::count(change.scanned_table_ids, table->id) > 0)
-        scanned.push_back(table->name);
+        consumed.push_back(table->name);
     }
     EXPECT_EQ(fmt::to_string(fmt::join(changed, " ")), expected_changed) << statement;
-    EXPECT_EQ(fmt::to_string(fmt::join(scanned, " ")), expected_scanned) << statement;
+    EXPECT_EQ(fmt::to_string(fmt::join(consumed, " ")), expected_consumed) << statement;
   }
 }
 
 TEST(DdlEditorTest, FinishesEachOnlineBuildSeparately) {
   Database database;
   CHECK_OK(database.Run("CREATE TABLE t (a int, b int, c int)"));
-  const std::string original = database.image.definitions.begin()->second;
+  const std::string original = database.image.definitions.FindOrDefault(kFirstUserObjectId)->bytes;
   CHECK_OK(database.Run("ALTER TABLE t ADD PRIMARY KEY (b), ADD CHECK (c > 0)", 1));
   EXPECT_THAT(database.last_change.scanned_table_ids, testing::IsEmpty());
   database.FinishBuild(1, false);
-  EXPECT_EQ(database.image.definitions.begin()->second, original);
+  EXPECT_EQ(database.image.definitions.FindOrDefault(kFirstUserObjectId)->bytes, original);
 
   CHECK_OK(database.Run("ALTER TABLE t ADD PRIMARY KEY (b)", 2));
   CHECK_OK(database.Run("ALTER TABLE t ALTER c SET NOT NULL", 3));

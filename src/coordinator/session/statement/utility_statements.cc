@@ -285,15 +285,17 @@ class UtilityRunner {
     block_.GetTransaction().SetLockTimeout(session_.variables.GetValues().lock_timeout);
     const sql::AccessContext access = session_.GetAccessContext();
     const sql::EvaluationContext evaluation = session_.GetEvaluationContext();
-    // An online build runs in transactions of its own, which Transaction::Interrupt() does not
-    // reach.
     const bool is_only_statement =
         position_.is_last && !position_.has_other_statements && !block_.IsInBlock();
+    const auto run_interruptibly = [this](Task<Status> task) {
+      return RunInterruptibly(std::move(task));
+    };
     CO_ASSIGN_OR_RETURN(
         sql::DdlResult result,
-        co_await session_.interrupter.RunInterruptibly(sql::ExecuteDdl(
-            statement, {session_.host.GetTransactionService(), block_.GetTransaction(),
-                        block_.GetCatalog(), access, session_, evaluation, is_only_statement})));
+        co_await sql::ExecuteDdl(
+            statement,
+            {session_.host.GetTransactionService(), block_.GetTransaction(), block_.GetCatalog(),
+             access, session_, evaluation, is_only_statement, run_interruptibly}));
     for (const Error& notice : result.notices)
       session_.SendNotice(pgwire::Severity::kNotice, notice);
     portal_.command_tag = std::move(result.command_tag);
@@ -328,6 +330,10 @@ class UtilityRunner {
  private:
   Task<Status> EnsureSnapshot() {
     co_return block_.HasSnapshot() ? Status() : co_await block_.TakeSnapshot();
+  }
+
+  Task<Status> RunInterruptibly(Task<Status> task) {
+    co_return co_await session_.interrupter.RunInterruptibly(std::move(task));
   }
 
   void SendWarning(SqlState code, std::string message) {

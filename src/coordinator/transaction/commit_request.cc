@@ -1,0 +1,35 @@
+#include "coordinator/transaction/commit_request.h"
+
+#include <algorithm>
+
+namespace snapshard::coordinator {
+
+session_protocol::Commit BuildCommitRequest(TransactionId id, const SharedSnapshot& snapshot,
+                                            const TableAccessSet& accesses,
+                                            const CatalogChange* change) {
+  session_protocol::Commit commit{.transaction_id = id,
+                                  .base_version = snapshot.snapshot.GetVersion()};
+  for (const TableAccess& access : accesses.GetAccesses()) {
+    if (!access.DependsOnDefinition()) continue;
+    commit.used_table_ids.push_back(access.table_id);
+    if (snapshot.catalog->HasChangedSince(access.table_id, access.catalog_version)) {
+      commit.base_version = std::min(commit.base_version, access.catalog_version);
+    }
+  }
+  if (change == nullptr) [[likely]]
+    return commit;
+
+  if (change->base_version && *change->base_version != snapshot.catalog->version) {
+    commit.base_version = std::min(commit.base_version, *change->base_version);
+  }
+  auto completed_change = std::make_shared<CatalogChange>(*change);
+  for (const TableAccess& access : accesses.GetAccesses()) {
+    if ((access.kinds & TableAccess::kRead) != 0 && change->definitions.contains(access.table_id)) {
+      completed_change->scanned_table_ids.push_back(access.table_id);
+    }
+  }
+  commit.catalog_change = std::move(completed_change);
+  return commit;
+}
+
+}  // namespace snapshard::coordinator

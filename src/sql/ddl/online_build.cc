@@ -1,0 +1,207 @@
+#include "sql/ddl/online_build.h"
+
+#include <algorithm>
+
+#include "sql/ddl/ddl_steps.h"
+
+namespace snapshard::sql {
+namespace {
+
+// For each transaction of an online build, which other DDL or a failover can abort. With the
+// backoff of Transaction::Retry(), that many attempts take about 20 s, as a session's retries do.
+constexpr int kMaxAttemptCount = 400;
+constexpr int kMaxRewriteAttemptCount = 3;
+// RemoveAbandonedBuilds() repeats a removal that has failed.
+constexpr int kMaxRemovalAttemptCount = 10;
+
+bool AddsConstraint(const ast::Ddl& statement, ast::Constraint::Kind kind) {
+  const auto* alter = std::get_if<ast::AlterTable>(&statement.node);
+  return alter != nullptr && std::ranges::any_of(alter->actions, [&](const auto& action) {
+           return std::ranges::count(action.constraints, kind, &ast::Constraint::kind) > 0;
+         });
+}
+
+bool AddsPrimaryKey(const ast::Ddl& statement) {
+  return AddsConstraint(statement, ast::Constraint::Kind::kPrimaryKey);
+}
+
+// Runs a function in a transaction of its own, and commits. An interrupt does not end the commit,
+// so the result is always the transaction's outcome.
+class StepRunner {
+ public:
+  // Replaces the catalog if it changes it.
+  using Step = absl::FunctionRef<Task<Status>(Transaction&, CatalogPointer&)>;
+
+  StepRunner(TransactionService& service, CatalogPointer catalog,
+             InterruptibleRunner run_interruptibly = RunUninterruptibly)
+      : service_(service),
+        catalog_(std::move(catalog)),
+        run_interruptibly_(std::move(run_interruptibly)) {}
+
+  Task<Status> Run(int max_attempt_count, Step step) {
+    std::unique_ptr<Transaction> transaction;
+    for (int attempt_count = 1;; ++attempt_count) {
+      Status status = co_await run_interruptibly_(RunAttempt(transaction, step));
+      if (status.IsOk()) status = co_await transaction->Commit();
+      if (status.IsOk() || attempt_count == max_attempt_count || transaction == nullptr ||
+          !transaction->CanRetry(status)) {
+        co_return status;
+      }
+    }
+  }
+
+ private:
+  Task<Status> RunAttempt(std::unique_ptr<Transaction>& transaction, Step step) {
+    if (transaction == nullptr) {
+      CO_ASSIGN_OR_RETURN(transaction, co_await service_.Begin());
+    } else {
+      CO_RETURN_IF_ERROR(co_await transaction->Retry());
+    }
+    CO_ASSIGN_OR_RETURN(catalog_, Catalog::Decode(*transaction->GetCatalog(), catalog_.get()));
+    CO_RETURN_IF_ERROR(co_await step(*transaction, catalog_));
+    transaction->SetCatalogChange(catalog_->GetUncommittedChange());
+    co_return Status();
+  }
+
+  TransactionService& service_;
+  CatalogPointer catalog_;
+  InterruptibleRunner run_interruptibly_;
+};
+
+Task<Status> PublishBuild(const ast::Ddl& statement, const DdlContext& context,
+                          TransactionId builder_id, CatalogPointer& catalog, DdlResult& result) {
+  CO_ASSIGN_OR_RETURN(DdlEditor editor,
+                      co_await EditCatalog(statement, context, catalog, builder_id));
+  result.notices = std::move(editor.GetNotices());
+  catalog = editor.GetCatalog();
+  co_return Status();
+}
+
+// Makes one pass over the rows for the first member of the build whose ID is above `finished_id`.
+// Sets `next_finished_id` to its ID unless it needs another pass, and to nothing if there is none.
+Task<Status> RunBuildPass(const DdlContext& context, TransactionId builder_id,
+                          Transaction& transaction, CatalogPointer catalog, ObjectId finished_id,
+                          std::optional<ObjectId>& next_finished_id) {
+  std::map<ObjectId, ObjectId> table_ids;  // By member ID.
+  for (const TableDefinition* table : catalog->ListTablesWithBuilds()) {
+    VisitMembers(*table, [&](const auto& member) {
+      if (member.builder_id == builder_id && member.state == BuildState::kBuilding &&
+          member.id > finished_id) {
+        table_ids[member.id] = table->id;
+      }
+    });
+  }
+  next_finished_id.reset();
+  if (table_ids.empty()) co_return Status();
+  const auto [member_id, table_id] = *table_ids.begin();
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t skipped_row_count,
+      co_await RunRowWork(PlanValidation(catalog, table_id, member_id), transaction, context));
+  next_finished_id = skipped_row_count == 0 ? member_id : finished_id;
+  co_return Status();
+}
+
+// A pass commits its entries, and later passes skip only rows that still have none.
+Task<Status> ValidateBuild(const DdlContext& context, TransactionId builder_id) {
+  StepRunner runner(context.service, context.catalog);
+  for (std::optional<ObjectId> progress = 0; progress;) {
+    const ObjectId finished_id = *progress;
+    CO_RETURN_IF_ERROR(co_await runner.Run(
+        kMaxAttemptCount, [&](Transaction& transaction, CatalogPointer& catalog) {
+          return RunBuildPass(context, builder_id, transaction, catalog, finished_id, progress);
+        }));
+  }
+  co_return Status();
+}
+
+Task<Status> EndBuild(Transaction& transaction, CatalogPointer& catalog, TransactionId builder_id,
+                      bool is_successful) {
+  // Otherwise RemoveAbandonedBuilds() may have removed the result. If it does so after this
+  // snapshot, its change aborts this one.
+  if (is_successful && transaction.GetSnapshot().IsVisible(builder_id)) {
+    co_return MakeError(sql_state::kConnectionFailure,
+                        "the online build was abandoned because its coordinator lost its session");
+  }
+  const AccessContext access;
+  const EvaluationContext evaluation;
+  DdlEditor editor(*catalog, {access, evaluation});
+  editor.FinishBuild(builder_id, is_successful);
+  catalog = editor.GetCatalog();
+  co_return Status();
+}
+
+Task<Status> FinishBuild(StepRunner runner, TransactionId builder_id, bool is_successful) {
+  co_return co_await runner.Run(is_successful ? kMaxAttemptCount : kMaxRemovalAttemptCount,
+                                [&](Transaction& transaction, CatalogPointer& catalog) {
+                                  return EndBuild(transaction, catalog, builder_id, is_successful);
+                                });
+}
+
+}  // namespace
+
+bool CanRunOnline(const ast::Ddl& statement) {
+  using enum ast::AlterTableAction::Kind;
+  const auto* alter = std::get_if<ast::AlterTable>(&statement.node);
+  if (alter == nullptr) return std::holds_alternative<ast::CreateIndex>(statement.node);
+  const bool adds_key =
+      AddsPrimaryKey(statement) || AddsConstraint(statement, ast::Constraint::Kind::kUnique);
+  const auto may_reference_new_key = [&](const ast::Constraint& constraint) {
+    return adds_key && constraint.referenced_table.name == alter->name.name;
+  };
+  return std::ranges::all_of(alter->actions, [&](const ast::AlterTableAction& action) {
+    return action.kind == kSetNotNull ||
+           (action.kind == kAddConstraint &&
+            std::ranges::none_of(action.constraints, may_reference_new_key));
+  });
+}
+
+// The first commit aborts every writer that does not know the new definition. So each row is either
+// in the snapshot of the second transaction, or was written by a transaction that enforces it.
+Task<Status> RunOnline(const ast::Ddl& statement, const DdlContext& context, DdlResult& result) {
+  // The statement may repeat one whose session was just lost.
+  CO_RETURN_IF_ERROR(
+      co_await context.run_interruptibly(RemoveAbandonedBuilds(context.service, context.catalog)));
+  StepRunner runner(context.service, context.catalog, context.run_interruptibly);
+  if (AddsPrimaryKey(statement)) {
+    // Storing the rows in key order is better, but only possible while nobody writes to the table.
+    const Status status = co_await runner.Run(
+        kMaxRewriteAttemptCount, [&](Transaction& transaction, CatalogPointer& catalog) {
+          return ApplyStatement(statement, context, transaction, catalog, result);
+        });
+    if (!status.HasCode(sql_state::kSerializationFailure)) co_return status;
+  }
+
+  const TransactionId builder_id = context.transaction.GetId();
+  Status status = co_await runner.Run(kMaxAttemptCount, [&](Transaction&, CatalogPointer& catalog) {
+    return PublishBuild(statement, context, builder_id, catalog, result);
+  });
+  if (status.IsOk())
+    status = co_await context.run_interruptibly(ValidateBuild(context, builder_id));
+  if (status.HasCode(sql_state::kTransactionResolutionUnknown)) {
+    // Whatever the outcome of that step, the statement has no effect.
+    co_return MakeError(sql_state::kCannotConnectNow,
+                        "the online build was abandoned because the manager did not answer");
+  }
+  if (status.IsOk()) status = co_await FinishBuild(runner, builder_id, true);
+  if (!status.IsOk() && !status.HasCode(sql_state::kTransactionResolutionUnknown)) {
+    // The client must not see the error while the definitions still refuse rows.
+    std::ignore = co_await FinishBuild({context.service, context.catalog}, builder_id, false);
+  }
+  co_return status;
+}
+
+Task<Status> RemoveAbandonedBuilds(TransactionService& service, CatalogPointer cached_catalog) {
+  std::set<TransactionId> builder_ids;
+  for (const TableDefinition* table : cached_catalog->ListTablesWithBuilds()) {
+    VisitMembers(*table, [&](const auto& member) { builder_ids.insert(member.builder_id); });
+  }
+  builder_ids.erase(kInvalidTransactionId);
+  for (const TransactionId builder_id : builder_ids) {
+    CO_ASSIGN_OR_RETURN(const TransactionOutcome outcome, co_await service.GetOutcome(builder_id));
+    if (outcome == TransactionOutcome::kInProgress) continue;
+    CO_RETURN_IF_ERROR(co_await FinishBuild({service, cached_catalog}, builder_id, false));
+  }
+  co_return Status();
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include <cstdint>
+#include <span>
+
+#include "txn/identifiers.h"
+
+namespace snapshard {
+
+// What a plan or a transaction does to the rows of one table.
+struct TableAccess {
+  enum Kind : uint8_t {
+    kRead = 1 << 0,
+    // It relies on rows staying present or absent: FOR UPDATE, FOR SHARE, and foreign key checks.
+    kLock = 1 << 1,
+    kWrite = 1 << 2,
+  };
+
+  ObjectId table_id = 0;
+  uint8_t kinds = 0;
+  // The oldest catalog under which a lock or a write was planned.
+  SnapshotVersion catalog_version = 0;
+
+  // Whether the access is valid only while the table's definition stays the same.
+  bool DependsOnDefinition() const { return (kinds & (kLock | kWrite)) != 0; }
+};
+
+// At most one TableAccess per table.
+class TableAccessSet {
+ public:
+  std::span<const TableAccess> GetAccesses() const { return {accesses_.data(), accesses_.size()}; }
+
+  void Add(const TableAccess& added) {
+    for (TableAccess& access : accesses_) {
+      if (access.table_id != added.table_id) continue;
+      if (!access.DependsOnDefinition() ||
+          (added.DependsOnDefinition() && added.catalog_version < access.catalog_version)) {
+        access.catalog_version = added.catalog_version;
+      }
+      access.kinds |= added.kinds;
+      return;
+    }
+    accesses_.push_back(added);
+  }
+
+ private:
+  boost::container::small_vector<TableAccess, 4> accesses_;
+};
+
+}  // namespace snapshard

@@ -1,0 +1,1 @@
+snapshard_add_test(schema_change_test session_harness)

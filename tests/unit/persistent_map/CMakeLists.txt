@@ -1,0 +1,1 @@
+snapshard_add_test(persistent_map_test common)
