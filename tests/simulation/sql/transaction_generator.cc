@@ -15,7 +15,7 @@ using enum Table;
 constexpr int64_t kBatchStride = 100;
 constexpr int64_t kMaxAliasCount = 8;
 constexpr size_t kActiveParentCount = 3;
-constexpr std::array<uint64_t, 1> kSchemaChangePeriods = {0};
+constexpr std::array<uint64_t, 4> kSchemaChangePeriods = {0, 4, 12, 60};
 
 void Append(Statements& statements, Statements more) {
   std::ranges::move(more, std::back_inserter(statements));
