@@ -1,5 +1,6 @@
 #include "cli/node_role.h"
 #include "cluster/machine_share.h"
+#include "cluster/process.h"
 #include "cluster/secrets.h"
 #include "coordinator/session/session_server.h"
 #include "coordinator/transaction/distributed_transaction_service.h"
@@ -69,6 +70,7 @@ class CoordinatorRole final : public Role {
   explicit CoordinatorRole(uint16_t loop_count) : session_group_(loop_count) {}
 
   Status Open(const SharedConfig& config, const std::vector<std::unique_ptr<NodeLoop>>& loops) {
+    cluster::ReserveDescriptorTable();
     const uint64_t process_incarnation = GenerateSecureInteger();
     for (const auto& node_loop : loops) {
       ASSIGN_OR_RETURN(SessionServerOptions options, BuildSessionOptions(config, *node_loop->loop));

@@ -89,4 +89,10 @@ void RaiseOpenFileLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+void ReserveDescriptorTable() {
+  constexpr int64_t kMaxReservedCount = 1 << 18;  // 2 MiB of kernel memory.
+  const auto count = static_cast<int>(std::min<int64_t>(sysconf(_SC_OPEN_MAX), kMaxReservedCount));
+  const FileDescriptor highest_descriptor(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, count - 1));
+}
+
 }  // namespace snapshard::cluster

@@ -36,5 +36,8 @@ class Process {
 
 // Raises the soft limit on open files to the hard limit.
 void RaiseOpenFileLimit();
+// Grows the process's descriptor table now. With several threads, each doubling waits for an RCU
+// grace period, which would block accept() and its event loop for tens of milliseconds.
+void ReserveDescriptorTable();
 
 }  // namespace snapshard::cluster
