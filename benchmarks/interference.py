@@ -25,7 +25,7 @@ from wallet_cluster import add_wallet_options, start_loaded_cluster
 
 TARGET_P99_MS = 50
 LOGIN_TARGET_P99_MS = 200
-CONNECT_TIME_S = 0.7  # For the wallet's clients, before its warm-up.
+CONNECT_TIME_S = 1.5  # For the wallet's clients, before its warm-up.
 WARMUP_S = 1
 TURN_BUCKET_PATTERN = re.compile(r'snapshard_node_turn_seconds_bucket\{le="(.+)"\}')
 ROW_FORMAT = "{:<19}{:>8}{:>9}{:>7}{:>7}{:>8}{:>8}{:>10}  {:<5} {}"
@@ -91,8 +91,8 @@ def run_scenario(cluster: LocalCluster, scenario: Scenario, rate: int) -> tuple[
     p99_ms = worst_p99_ms = failed_count = float("inf")
     if output:
         result = json.loads(output)
-        p99_ms = result["types"]["transfer"]["latency_ms"]["p99"]
-        worst_p99_ms = max(second["transfer_p99_ms"] for second in result["series"][WARMUP_S:])
+        p99_ms = result["types"]["transfer"]["latency_ms"]["p99"] or p99_ms
+        worst_p99_ms = max(entry["transfer_p99_ms"] or 0 for entry in result["series"][WARMUP_S:])
         failed_count = result["failed"] + result["unsent"]
     target_ms = LOGIN_TARGET_P99_MS if scenario.name == "logins" else TARGET_P99_MS
     has_passed = p99_ms < target_ms and not (failed_count or disturbed_count or wallet.returncode)

@@ -64,6 +64,28 @@ void CoordinatorLink::HandleClose(const Status&) {
   std::exchange(handle_close_, nullptr)();
 }
 
+void CoordinatorLink::SendReply(const protocol::Reply& reply) {
+  const auto* response = std::get_if<protocol::Response>(&reply);
+  if (response == nullptr || !response->IsLarge()) [[likely]]
+    return link_->Send(reply);
+  // The queue's memory is not that of the request that happens to be running.
+  const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
+  large_responses_.AddResponse(*response);
+  SendLargeResponses();
+}
+
+void CoordinatorLink::SendLargeResponses() {
+  while (auto response = large_responses_.TakeResponse()) {
+    link_->Send(protocol::Reply(*std::move(response)));
+  }
+}
+
+Status CoordinatorLink::Handle(const protocol::AcknowledgeResponse& message) {
+  large_responses_.HandleAcknowledgement(message.chunk_size);
+  SendLargeResponses();
+  return {};
+}
+
 Status CoordinatorLink::Handle(const protocol::Open& message) {
   // The coordinator has the term from the manager's log, so a match also proves the registration.
   if (message.term != context_.term) {

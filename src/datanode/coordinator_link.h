@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/hash_map.h"
+#include "datanode/large_response_window.h"
 #include "datanode/request.h"
 #include "rpc/network.h"
 #include "txn/data_protocol.h"
@@ -33,7 +34,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
 
   void HandleMessage(std::string_view bytes) override;
   void HandleClose(const Status& reason) override;
-  void SendReply(const data_protocol::Reply& reply) override { link_->Send(reply); }
+  void SendReply(const data_protocol::Reply& reply) override;
   LogIndex RegisterVote() override;
   void RetireRequest(data_protocol::RequestId request_id) override;
   void DropRequest(data_protocol::RequestId request_id) override { requests_.erase(request_id); }
@@ -55,8 +56,10 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   Status Handle(const data_protocol::ReleaseRows& message);
   Status Handle(const data_protocol::DeclareOtherLocks& message);
   Status Handle(const data_protocol::GetActivity& message);
+  Status Handle(const data_protocol::AcknowledgeResponse& message);
 
   Result<std::shared_ptr<Request>> CreateRequest(data_protocol::RequestId request_id);
+  void SendLargeResponses();
   void RemoveRowWaits(TransactionId age);
 
   PrimaryContext& context_;
@@ -64,6 +67,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   std::unique_ptr<Link> link_;
   Function<void()> handle_close_;
   bool is_open_ = false;
+  LargeResponseWindow large_responses_;
   std::vector<LogIndex> vote_indexes_;  // Increasing. They await a CopyNotice.
 
   HashMap<uint64_t, std::shared_ptr<const Fragment>> fragments_;

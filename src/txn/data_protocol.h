@@ -161,9 +161,16 @@ struct GetActivity {
   SNAPSHARD_FIELDS(request_id)
 };
 
-using Request = std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute,
-                             Fetch, Cancel, RollBackToCommand, Prepare, Decide, WaitForRow,
-                             ReleaseRows, DeclareOtherLocks, GetActivity, WithdrawPrepare>;
+// Sent on the arrival of each Response that IsLarge(), also of a cancelled request. Not answered.
+struct AcknowledgeResponse {
+  uint64_t chunk_size = 0;
+  SNAPSHARD_FIELDS(chunk_size)
+};
+
+using Request =
+    std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute, Fetch,
+                 Cancel, RollBackToCommand, Prepare, Decide, WaitForRow, ReleaseRows,
+                 DeclareOtherLocks, GetActivity, WithdrawPrepare, AcknowledgeResponse>;
 
 // How the result of a request, so far, depends on its snapshot.
 struct SnapshotUse {
@@ -189,6 +196,10 @@ struct Response {
   uint64_t remaining_chunk_size = 0;
   // Of a vote whose third copy is outstanding: the log index that a CopyNotice will reach.
   uint64_t vote_index = 0;
+
+  // A large response is subject to flow control, so later replies can overtake it. A vote must
+  // precede its CopyNotice.
+  bool IsLarge() const { return chunk.bytes.size() >= (size_t{16} << 10) && vote_index == 0; }
   SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, is_fatal,
                    remaining_chunk_size, vote_index)
 };

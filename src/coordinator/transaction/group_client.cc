@@ -173,6 +173,9 @@ void GroupClient::HandleMessage(std::string_view message) {
   std::visit(Overloaded{
                  [&](data_protocol::Response& response) {
                    copy_tracker_.RecordVote(response.vote_index);
+                   if (response.IsLarge()) {
+                     Send(data_protocol::AcknowledgeResponse{response.chunk.bytes.size()});
+                   }
                    if (auto* call = find_call(response.request_id)) call->HandleResponse(response);
                  },
                  [&](data_protocol::SnapshotMiss miss) {

@@ -261,6 +261,7 @@ void TestGroup::HandleMessage(std::string_view bytes) {
 }
 
 void TestGroup::HandleResponse(const protocol::Response& response) {
+  if (response.IsLarge()) SendMessage(protocol::AcknowledgeResponse{response.chunk.bytes.size()});
   PendingRequest& request = requests_[response.request_id];
   CHECK(!request.is_done);
   request.is_done = !response.status.IsOk() || response.chunk.is_last;

@@ -29,6 +29,19 @@ TEST_F(TransactionTest, SeesOwnWritesOfEarlierCommandsOnly) {
   EXPECT_EQ(RunAlone("scan a z"), "a=5,b=6,c=3,d=4");
 }
 
+TEST_F(TransactionTest, ASmallResponseOvertakesLargeOnes) {
+  const std::string large_value(size_t{64} << 10, 'x');
+  RunAlone("insert d " + large_value);
+  TestTransaction transaction = Begin();
+  std::vector<protocol::RequestId> large_reads(200);
+  for (protocol::RequestId& request_id : large_reads) request_id = Send(transaction, "read d");
+  EXPECT_EQ(Run(transaction, "read a"), "1");
+  EXPECT_EQ(Await(large_reads.back(), 0s).substr(0, 10), "waiting");
+  for (const protocol::RequestId request_id : large_reads) {
+    EXPECT_TRUE(Await(request_id) == large_value);
+  }
+}
+
 TEST_F(TransactionTest, JudgesConflictsByTheSnapshot) {
   const struct {
     std::string_view concurrent_script, script, expected_result;
