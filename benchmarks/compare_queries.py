@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times each statement of query_families.sql on two servers, and checks that the results agree."""
+"""Times each statement of a file on two servers, and checks that the results agree."""
 
 import argparse
 import re
@@ -49,8 +49,9 @@ def main() -> None:
     parser.add_argument("--accounts", type=int, default=1000)
     parser.add_argument("--skip-load", action="store_true", help="use the tables of the last run")
     parser.add_argument("--filter", default="", help="a pattern for the names of the statements")
+    parser.add_argument("--file", type=Path, default=Path(__file__).with_name("query_families.sql"))
     options = parser.parse_args()
-    text = Path(__file__).with_name("query_families.sql").read_text()
+    text = options.file.read_text()
     blocks = re.findall(r"^-- (.*)\n([^-](?:.|\n(?!--))*)", text, re.MULTILINE)
     (_, setup), *statements = [
         (name, block.replace(":count", str(options.accounts))) for name, block in blocks

@@ -168,7 +168,7 @@ class QueryGenerator:
                 else self.generate_literal(type_name)
             )
         if depth >= 2 and self.is_chosen(0.2):
-            source, inner_scope = self.generate_source(scope, 0)
+            source, inner_scope = self.generate_joined_tables()
             aggregate = self.generate_aggregate(inner_scope, type_name)
             return (
                 f"(SELECT {aggregate} FROM {source} WHERE {self.generate_link(inner_scope, scope)})"
@@ -270,7 +270,7 @@ class QueryGenerator:
 
     def generate_nested_exists(self, scope, level_count):
         """Each level may be correlated with any level above it."""
-        source, inner_scope = self.generate_source([], 0)
+        source, inner_scope = self.generate_joined_tables()
         condition = self.generate_link(inner_scope, scope)
         if level_count > 1:
             nested = self.generate_nested_exists(scope + inner_scope, level_count - 1)
@@ -295,6 +295,15 @@ class QueryGenerator:
             f"({query}) {alias}",
             [(f"{alias}.c{index}", type_name) for index, type_name in enumerate(types)],
         )
+
+    def generate_joined_tables(self):
+        """Returns a table or an inner join of tables, and its scope."""
+        text, scope = self.generate_source([], 0)
+        for _ in range(self.random.choice([0, 0, 0, 1, 1, 2])):
+            source, added_scope = self.generate_source([], 0)
+            text += f" JOIN {source} ON {self.generate_link(scope, added_scope)}"
+            scope = scope + added_scope
+        return text, scope
 
     def generate_from(self, outer_scope, depth):
         text, scope = self.generate_source(outer_scope, depth)

@@ -1,3 +1,4 @@
+#include "sql/executor/coordinator_state.h"
 #include "sql/executor/operator_factories.h"
 
 namespace snapshard::sql {
@@ -38,7 +39,17 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
  private:
   static constexpr size_t kLookupChild = 1;
   static constexpr size_t kJoinChild = 2;
-  static constexpr size_t kScannedRowCountPerLookup = 4;
+  static constexpr size_t kLocalLookupCost = 4;  // In scanned rows.
+  static constexpr size_t kRemoteLookupCost = 16;
+
+  // Returns the number of right rows that can be scanned in the time of one look-up.
+  size_t GetLookupCost() const {
+    const auto* remote =
+        std::get_if<physical::RemoteApply>(&node_.children[kLookupChild].operation);
+    if (remote == nullptr) return kLocalLookupCost;
+    if (remote->call.route.kind != RouteKind::kAllGroups) return kRemoteLookupCost;
+    return kRemoteLookupCost + kLocalLookupCost * state_.coordinator->transaction.GetGroupCount();
+  }
 
   OperatorPtr CreateJoin(size_t child_index, uint64_t left_row_count, OperatorPtr right = nullptr) {
     return CreateOperator(node_.children[child_index], state_,
@@ -49,7 +60,7 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
   // Sets `join_` once the next step is known.
   Status ReadRightRows(size_t column_count) {
     for (; right_->HasRow(); right_->Advance()) {
-      if (right_rows_.rows.GetRowCount() >= left_row_count_ * kScannedRowCountPerLookup) {
+      if (right_rows_.rows.GetRowCount() >= left_row_count_ * GetLookupCost()) {
         join_ = CreateJoin(kLookupChild, left_row_count_);
         left_row_count_ *= 2;
         return {};

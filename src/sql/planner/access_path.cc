@@ -1,5 +1,7 @@
 #include "sql/planner/access_path.h"
 
+#include <cmath>
+
 #include "sql/expression/evaluator.h"
 #include "sql/planner/key_conditions.h"
 
@@ -9,6 +11,10 @@ namespace {
 constexpr double kHashedTableRowCount = 1e6;
 constexpr double kReplicatedTableRowCount = 1e3;
 constexpr double kFirstKeyRowCount = 100;
+// Each key column after the first that a prefix leaves open multiplies its rows, up to a limit at
+// which a look-up still counts as cheap.
+constexpr double kOpenKeyValueCount = 30;
+constexpr double kMaxPrefixRowCount = 400;
 constexpr double kArrayElementCount = 10;
 constexpr double kBoundSelectivity = 0.1;
 constexpr double kPartialIndexSelectivity = 0.01;
@@ -114,7 +120,14 @@ class PathBuilder {
       row_count = std::clamp(row_count / kFirstKeyRowCount, kMinGuessedRowCount, kFirstKeyRowCount);
     }
     scan.is_point = index.is_unique && scan.prefix.size() == keys_.size();
-    if (scan.is_point) row_count = 1;
+    if (scan.is_point) {
+      row_count = 1;
+    } else if (!scan.prefix.empty()) {
+      const auto open_key_count =
+          static_cast<double>(keys_.size() - scan.prefix.size() - (index.is_unique ? 1 : 0));
+      row_count =
+          std::min(row_count * std::pow(kOpenKeyValueCount, open_key_count), kMaxPrefixRowCount);
+    }
     if (scan.array_index) row_count *= kArrayElementCount;
     if (scan.prefix.size() < keys_.size()) {
       for (const bool is_lower : {true, false}) {
@@ -199,6 +212,16 @@ class PathBuilder {
   std::vector<bool> is_consumed_;
 };
 
+// Whether `path` looks up every key that `other` does, and more. Its range is then a part of the
+// other's, whatever their guessed sizes are.
+bool NarrowsRange(const AccessPath& path, const AccessPath& other) {
+  return !other.scan.is_point && path.scan.prefix.size() > other.scan.prefix.size() &&
+         !path.scan.array_index && !path.scan.index->is_global &&
+         std::ranges::all_of(path.remaining_conjuncts, [&](const ExpressionPtr& conjunct) {
+           return std::ranges::count(other.remaining_conjuncts, conjunct) > 0;
+         });
+}
+
 }  // namespace
 
 AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conjuncts,
@@ -208,7 +231,12 @@ AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conju
   for (const IndexDefinition& index : source.table->indexes) {
     if (index.is_clustered || index.state != BuildState::kValid) continue;
     std::optional<AccessPath> path = builder.BuildPath(&index);
-    if (path && path->estimate.cost < best.estimate.cost) best = *std::move(path);
+    if (!path) continue;
+    const bool reads_first_rows = preference.has_limit && !preference.order.empty();
+    if (path->estimate.cost < best.estimate.cost ||
+        (!reads_first_rows && NarrowsRange(*path, best))) {
+      best = *std::move(path);
+    }
   }
   return best;
 }

@@ -167,6 +167,21 @@ std::optional<Subplan> BuildSplitAggregate(const Aggregate& operation, const Pla
 
 }  // namespace
 
+void AddSortedAggregate(PlanBuilder& builder, Subplan& plan, const std::vector<ColumnId>& keys,
+                        const std::vector<AggregateCall>& calls) {
+  InputColumns inputs(builder, plan);
+  physical::Aggregate aggregate;
+  aggregate.keys = MakePositions(keys);
+  aggregate.is_input_sorted = true;
+  std::vector<ColumnId> columns = keys;
+  for (const AggregateCall& call : calls) {
+    aggregate.calls.push_back(MakeCall(call, inputs));
+    columns.push_back(call.column);
+  }
+  builder.AddProjection(plan, inputs.GetComputedColumns(), nullptr);
+  builder.AddReplacingNode(plan, std::move(aggregate), std::move(columns));
+}
+
 Subplan BuildNode(const Aggregate& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
   if (const std::vector<PlanNode> parts =

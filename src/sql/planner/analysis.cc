@@ -126,6 +126,13 @@ ColumnSet GetDefinedColumns(const PlanNode& node) {
   return {columns.begin(), columns.end()};
 }
 
+bool CanPlanTwice(const PlanNode& node) {
+  constexpr size_t kMaxNodeCount = 8;
+  size_t node_count = 0;
+  VisitNodes(node, [&](const PlanNode&) { ++node_count; });
+  return node_count <= kMaxNodeCount;
+}
+
 bool ModifiesTable(const PlanNode& node) {
   bool is_found = false;
   VisitNodes(node, [&](const PlanNode& part) {

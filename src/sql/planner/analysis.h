@@ -91,6 +91,9 @@ PlanNode MakeFilter(Conjuncts conjuncts, PlanNode input);
 
 // Includes the columns that nodes higher in the tree hide.
 ColumnSet GetDefinedColumns(const PlanNode& node);
+// Whether the tree is small enough to be planned both for look-ups and for a scan, as the right
+// side of an adaptive join is.
+bool CanPlanTwice(const PlanNode& node);
 bool ModifiesTable(const PlanNode& node);
 // Whether the number of times that the tree runs, and its filters, can be observed.
 bool HasSideEffects(const PlanNode& node);

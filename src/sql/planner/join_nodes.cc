@@ -12,22 +12,11 @@ using physical::ApplyKind;
 // With this few left rows, filtered scans of the right side beat sending all of it.
 constexpr double kMaxRowCountForRepeatedScans = 2;
 constexpr double kMaxRowCountForPlainLookups = 20;
-// An adaptive join plans its right side twice.
-constexpr size_t kMaxAdaptiveNodeCount = 6;
 
 ApplyKind GetApplyKind(JoinKind kind) {
   if (kind == JoinKind::kInner) return ApplyKind::kInner;
   if (kind == JoinKind::kLeft) return ApplyKind::kLeft;
   return kind == JoinKind::kSemi ? ApplyKind::kSemi : ApplyKind::kAnti;
-}
-
-// Returns a copy of `plan` whose tree is only a placeholder.
-Subplan MakePlaceholder(Subplan& plan) {
-  PhysicalNode node = std::exchange(plan.node, {});
-  Subplan placeholder = plan;
-  placeholder.node.columns = node.columns;
-  plan.node = std::move(node);
-  return placeholder;
 }
 
 class JoinBuilder {
@@ -58,11 +47,8 @@ class JoinBuilder {
     const ColumnSet right_outer_columns = analysis_.GetOuterColumns(right_node_);
     AddColumns(right_outer_columns, columns_);
     const bool is_lateral = Intersects(right_outer_columns, left_columns_);
-    const Estimate whole = EstimatePlan(right_node_, {}, analysis_);
-    const Estimate lookup = EstimatePlan(right_node_, conjuncts_, analysis_);
     const bool is_indexed =
-        kind_ != JoinKind::kFull && !HasSideEffects(right_node_) &&
-        (left_keys_.empty() ? lookup.cost * 5 < whole.cost : IsIndexLookup(whole, lookup));
+        kind_ != JoinKind::kFull && !HasSideEffects(right_node_) && HasCheapLookups();
     Subplan left = BuildLeft(is_indexed || is_lateral);
     if (kind_ == JoinKind::kFull) return BuildHashJoin(std::move(left));
 
@@ -76,11 +62,8 @@ class JoinBuilder {
     if (!needs_apply && !is_indexed && !is_single_row && !builder_.IsLoopInvariant(right_node_)) {
       return BuildHashJoin(std::move(left));
     }
-    size_t right_node_count = 0;
-    VisitNodes(right_node_, [&](const PlanNode&) { ++right_node_count; });
-    if (is_indexed && !needs_apply && !left_keys_.empty() &&
-        right_node_count <= kMaxAdaptiveNodeCount && left.row_count > kMaxRowCountForPlainLookups &&
-        !builder_.IsLoopInvariant(right_node_)) {
+    if (is_indexed && !needs_apply && !left_keys_.empty() && CanPlanTwice(right_node_) &&
+        left.row_count > kMaxRowCountForPlainLookups && !builder_.IsLoopInvariant(right_node_)) {
       return BuildAdaptiveJoin(std::move(left));
     }
     AddLookups(left);
@@ -89,6 +72,20 @@ class JoinBuilder {
 
  private:
   bool YieldsRightColumns() const { return kind_ != JoinKind::kSemi && kind_ != JoinKind::kAnti; }
+
+  // Whether indexes find the right rows of one left row much faster than all right rows.
+  bool HasCheapLookups() const {
+    const Estimate whole = EstimatePlan(right_node_, {}, analysis_);
+    // The look-ups of a join start with another table than its scan may.
+    const bool is_reordered =
+        std::holds_alternative<Join>(right_node_.operation) && CanPlanTwice(right_node_);
+    const Estimate lookup =
+        is_reordered
+            ? EstimatePlan(PushDownPredicates(right_node_, conjuncts_, analysis_), {}, analysis_)
+            : EstimatePlan(right_node_, conjuncts_, analysis_);
+    return left_keys_.empty() || is_reordered ? lookup.cost * 5 < whole.cost
+                                              : IsIndexLookup(whole, lookup);
+  }
 
   // Look-ups keep the order of the left rows, so under a LIMIT only the first ones are joined.
   Subplan BuildLeft(bool uses_lookups) {

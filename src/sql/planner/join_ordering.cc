@@ -8,6 +8,7 @@ namespace {
 
 // With more relations, only the smallest one is tried as the first.
 constexpr size_t kMaxRelationCountToTryAll = 8;
+constexpr double kMinFullScanCost = 1e6;
 
 // An IN, EXISTS or NOT EXISTS condition as a join.
 struct SubqueryJoin {
@@ -27,6 +28,29 @@ bool AffectsExistence(const PlanNode& node) {
          !std::holds_alternative<Distinct>(node.operation);
 }
 
+// Moves the conjuncts that read other columns than `own_columns` from the filters and inner joins
+// at the top of `node` to `correlated`. It looks below a join only if `enters_joins`.
+PlanNode PullUpCorrelation(PlanNode node, const ColumnSet& own_columns, bool enters_joins,
+                           Conjuncts& correlated, StatementAnalysis& analysis) {
+  const auto* filter = std::get_if<Filter>(&node.operation);
+  auto* join = std::get_if<Join>(&node.operation);
+  if (filter == nullptr && (!enters_joins || join == nullptr || join->kind != JoinKind::kInner))
+    return node;
+  Conjuncts uncorrelated;
+  for (ExpressionPtr& part :
+       SplitConjuncts(filter != nullptr ? filter->condition : join->condition)) {
+    const bool is_own = IsSubset(analysis.GetReferences(part), own_columns);
+    (is_own ? uncorrelated : correlated).push_back(std::move(part));
+  }
+  for (PlanNode& child : node.children) {
+    child = PullUpCorrelation(std::move(child), own_columns, enters_joins, correlated, analysis);
+  }
+  if (filter != nullptr) return MakeFilter(std::move(uncorrelated), std::move(node.children[0]));
+  join->condition = MakeAnd(std::move(uncorrelated));
+  node.is_optimized = false;
+  return node;
+}
+
 std::optional<SubqueryJoin> ConvertToJoin(const ExpressionPtr& conjunct,
                                           StatementAnalysis& analysis) {
   const bool is_negated = conjunct->kind == ExpressionKind::kNot;
@@ -42,17 +66,20 @@ std::optional<SubqueryJoin> ConvertToJoin(const ExpressionPtr& conjunct,
   while (is_exists && !AffectsExistence(join.right)) {
     join.right = PlanNode(std::move(join.right.children[0]));
   }
-  if (const auto* filter = std::get_if<Filter>(&join.right.operation)) {
-    const ColumnSet own_columns = GetDefinedColumns(join.right);
-    Conjuncts uncorrelated;
-    for (ExpressionPtr& part : SplitConjuncts(filter->condition)) {
-      const bool is_own = IsSubset(analysis.GetReferences(part), own_columns);
-      (is_own ? uncorrelated : join.conjuncts).push_back(std::move(part));
-    }
-    join.right = MakeFilter(std::move(uncorrelated), PlanNode(std::move(join.right.children[0])));
-  }
+  const ColumnSet own_columns = GetDefinedColumns(join.right);
+  const bool enters_joins = CanPlanTwice(join.right) && !HasSideEffects(join.right);
+  join.right =
+      PullUpCorrelation(std::move(join.right), own_columns, enters_joins, join.conjuncts, analysis);
   join.right = PushDownPredicates(std::move(join.right), {}, analysis);
   return join;
+}
+
+// Returns the share of its rows that a filtered scan yields, or 1 for any other node.
+double GetYieldedFraction(const PlanNode& node, Estimate estimate) {
+  const bool is_filtered_scan = std::holds_alternative<Filter>(node.operation) &&
+                                std::holds_alternative<TableScan>(node.children[0].operation);
+  return is_filtered_scan && estimate.cost >= kMinFullScanCost ? estimate.row_count / estimate.cost
+                                                               : 1;
 }
 
 class JoinOrderer {
@@ -175,7 +202,9 @@ class JoinOrderer {
     return true;
   }
 
-  Estimate EstimateStep(Estimate left, const ColumnSet& left_columns, const Relation& right) {
+  // A filter that keeps `fraction` of the first table keeps that share of the rows that join it.
+  Estimate EstimateStep(Estimate left, const ColumnSet& left_columns, const Relation& right,
+                        double fraction) {
     const auto is_available = [&](ColumnId column) {
       return left_columns.contains(column) || right.columns.contains(column);
     };
@@ -188,12 +217,14 @@ class JoinOrderer {
     }
     const Estimate lookup =
         conjuncts.empty() ? right.estimate : EstimatePlan(right.node, conjuncts, analysis_);
-    return EstimateJoin(left, right.estimate, lookup, !conjuncts.empty());
+    return EstimateJoin(left, {right.estimate.row_count * fraction, right.estimate.cost}, lookup,
+                        !conjuncts.empty());
   }
 
   // Extends `order`, which has its first relation, by the cheapest step each time.
   Estimate CompleteOrder(std::vector<size_t>& order) {
     Estimate total = relations_[order[0]].estimate;
+    const double fraction = GetYieldedFraction(relations_[order[0]].node, total);
     ColumnSet columns = relations_[order[0]].columns;
     std::vector<bool> is_used(relations_.size());
     for (is_used[order[0]] = true; order.size() < relations_.size(); is_used[order.back()] = true) {
@@ -201,7 +232,7 @@ class JoinOrderer {
       order.emplace_back();
       for (size_t index = 0; index < relations_.size(); ++index) {
         if (is_used[index] || !IsSubset(relations_[index].lateral_columns, columns)) continue;
-        const Estimate step = EstimateStep(total, columns, relations_[index]);
+        const Estimate step = EstimateStep(total, columns, relations_[index], fraction);
         if (best && step.cost >= best->cost) continue;
         best = step;
         order.back() = index;

@@ -95,6 +95,14 @@ bool CanRunBesideLeft(const Subplan& left, const Subplan& right, const physical:
 
 }  // namespace
 
+Subplan MakePlaceholder(Subplan& plan) {
+  PhysicalNode node = std::exchange(plan.node, {});
+  Subplan placeholder = plan;
+  placeholder.node.columns = node.columns;
+  plan.node = std::move(node);
+  return placeholder;
+}
+
 PlanAssembler::PlanAssembler(StatementAnalysis& analysis) : analysis_(analysis) {
   plan_.statement_parameter_count = analysis.GetStatement().parameter_types.size();
   for (size_t index = 0; index < plan_.statement_parameter_count; ++index) {

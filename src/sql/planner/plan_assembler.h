@@ -57,6 +57,9 @@ struct Subplan {
   bool acquires_locks = false;  // On the data nodes of `route`.
 };
 
+// Returns a copy of `plan` whose tree is only a placeholder.
+Subplan MakePlaceholder(Subplan& plan);
+
 // The nodes that are passed in hold ColumnIds in their Positions and column references.
 class PlanAssembler {
  public:

@@ -3,6 +3,7 @@
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/fragment_builder.h"
+#include "sql/planner/subquery_batching.h"
 
 namespace snapshard::sql {
 namespace {
@@ -254,8 +255,11 @@ void PlanBuilder::AddGuardedSubqueries(Subplan& plan, const ExpressionPtr& expre
     if (GetAnalysis().GetOuterColumns(*subquery).empty() &&
         (!is_guarded || plan.site == Site::kDataNodes))
       return;
-    AddApply(plan, physical::ApplyKind::kLeft, is_guarded ? guard : nullptr,
-             [&] { return BuildSubquery(*subquery); });
+    const ExpressionPtr used_guard = is_guarded ? guard : nullptr;
+    AddCorrelatedSubquery(*this, plan, *subquery, used_guard, [&](Subplan& left) {
+      AddApply(left, physical::ApplyKind::kLeft, used_guard,
+               [&] { return BuildSubquery(*subquery); });
+    });
     return;
   }
   const bool is_case = expression->kind == ExpressionKind::kCase;

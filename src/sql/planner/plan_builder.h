@@ -124,6 +124,10 @@ std::optional<Subplan> BuildAtGlobalKey(PlanBuilder& builder, const PlanNode& no
                                         const ColumnSet& columns, physical::ApplyKind kind,
                                         absl::FunctionRef<void(Subplan&)> add_operators);
 
+// Adds `calls` for each run of adjacent rows that are equal in `keys`, and keeps only those keys.
+void AddSortedAggregate(PlanBuilder& builder, Subplan& plan, const std::vector<ColumnId>& keys,
+                        const std::vector<AggregateCall>& calls);
+
 // Sorts `plan` on each of its nodes unless it is already in `order`, and requires that order.
 void AddSort(PlanBuilder& builder, Subplan& plan, const Ordering& order,
              const std::optional<RowLimit>& limit = std::nullopt);

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "sql/planner/plan_builder.h"
+
+namespace snapshard::sql {
+
+// Adds the result of `subquery` to the rows of `plan` for which `guard`, which may be null, is
+// true. `add_apply` does that with one run per row. If each run would cost round trips, and the
+// subquery is a chain of joins, its tables are instead joined to batches of rows, one table after
+// another.
+void AddCorrelatedSubquery(PlanBuilder& builder, Subplan& plan, const Subquery& subquery,
+                           const ExpressionPtr& guard, absl::FunctionRef<void(Subplan&)> add_apply);
+
+}  // namespace snapshard::sql
