@@ -35,6 +35,14 @@ block()
   set(GIT_TAG v${rocksdb_version})
   configure_file(${rocksdb_directory}/util/build_version.cc.in ${output_directory}/build_version.cc @ONLY)
 
+  # If damage gives a manifest record a recyclable type, the reader returns that record forever.
+  file(READ ${rocksdb_directory}/db/log_reader.cc original_text)
+  string(REGEX REPLACE "(started with a recycled record\n +)return kBadRecord;"
+         "\\1*drop_size = buffer_.size(); buffer_.clear(); return kBadRecordChecksum;"
+         patched_text "${original_text}")
+  file(CONFIGURE OUTPUT ${output_directory}/patched_log_reader.cc CONTENT "@patched_text@" @ONLY)
+  list(TRANSFORM sources REPLACE "^db/log_reader" "patched_log_reader")
+
   # Most of the compile time is in the headers, so a translation unit includes 12 sources. CMake's
   # UNITY_BUILD includes them by absolute path, which keeps ccache from sharing between checkouts.
   set(translation_units)

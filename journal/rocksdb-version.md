@@ -45,6 +45,9 @@ flips a bit in each block. `manager_store_test.cc` does so for outcomes. They fo
 - **A damaged record length in the manifest opens the store at an earlier state**, because it looks like a torn write. Only the run
   that damages every byte (`SNAPSHARD_DAMAGE_STRIDE=1`) hit it. That is an old disk, which replication repairs, provided that all
   keyspaces go back together. A test now truncates the manifest within each record and checks that.
+- **One flipped bit in a manifest record's type made the open loop forever.** The reader rejects a recyclable record in an ordinary log
+  without consuming it. The same run found it, and was taken for slow until a debugger was attached. `cmake/rocksdb.cmake` changes that
+  line to report corruption. It is our only patch.
 
 Two more gaps were seen while writing them:
 

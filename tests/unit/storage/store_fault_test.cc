@@ -114,6 +114,12 @@ class StoreFaultTest : public testing::Test {
         store, batch_count < earlier_models_.size() ? earlier_models_[batch_count] : model_);
   }
 
+  Path GetManifestPath() const {
+    std::string name;
+    std::ifstream(faults_.GetPath() / "current" / "CURRENT") >> name;
+    return faults_.GetPath() / "current" / name;
+  }
+
   void ExpectContentsAfterRestart(const Model& model) {
     const auto store = faults_.Open();
     ASSERT_TRUE(store.IsOk()) << store.GetStatus().ToString();
@@ -259,15 +265,24 @@ TEST_F(StoreFaultTest, DamageGivesAnErrorAndThenAnEmptyStore) {
 }
 
 TEST_F(StoreFaultTest, TruncatedManifestKeepsTheKeyspacesConsistent) {
-  std::string name;
-  std::ifstream(faults_.GetPath() / "current" / "CURRENT") >> name;
-  const Path path = faults_.GetPath() / "current" / name;
+  const Path path = GetManifestPath();
   const size_t original_size = std::filesystem::file_size(path);
   constexpr size_t kMinRecordSize = 9;
   for (size_t size = 0; size < original_size && !HasFailure(); size += kMinRecordSize) {
     faults_.RestoreFiles();
     std::filesystem::resize_file(path, size);
     EXPECT_TRUE(CheckContentsOfPrefix(**faults_.Open()).IsOk()) << size << " bytes";
+  }
+}
+
+TEST_F(StoreFaultTest, DamagedRecordTypeInTheManifestGivesAnEmptyStore) {
+  // A record starts with a checksum of 4 bytes, a length of 2 bytes, and its type, which is 1.
+  for (char type = 2; type < 16; ++type) {
+    faults_.RestoreFiles();
+    std::fstream file(GetManifestPath(), std::ios::in | std::ios::out);
+    const int second_record_offset = 7 + file.seekg(4).get();
+    file.seekp(second_record_offset + 6).put(type).flush();
+    ExpectContentsAfterRestart({});
   }
 }
 
