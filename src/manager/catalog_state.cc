@@ -64,7 +64,7 @@ std::optional<RejectionReason> CatalogState::Validate(const Commit& commit) cons
     return GetLastUseVersion(table_id) > commit.base_version;
   };
   if (commit.catalog_change &&
-      std::ranges::any_of(commit.catalog_change->scanned_table_ids, is_used)) {
+      std::ranges::any_of(commit.catalog_change->consumed_table_ids, is_used)) {
     return RejectionReason::kTableWritten;
   }
   return std::nullopt;

@@ -20,11 +20,11 @@ struct CatalogChange {
   // Their rows are removed once no snapshot from before the commit remains.
   std::vector<StorageId> dropped_storage_ids;
   // Tables whose rows, as of the transaction's snapshot, the change has read or discards.
-  std::vector<ObjectId> scanned_table_ids;
+  std::vector<ObjectId> consumed_table_ids;
   // The version of the catalog that was edited. Not encoded. By default, that of the snapshot.
   std::optional<SnapshotVersion> base_version;
 
-  SNAPSHARD_FIELDS(definitions, dropped_storage_ids, scanned_table_ids)
+  SNAPSHARD_FIELDS(definitions, dropped_storage_ids, consumed_table_ids)
 };
 
 struct StoredDefinition {

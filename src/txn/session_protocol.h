@@ -133,7 +133,7 @@ using Request =
 enum class RejectionReason : uint8_t {
   kNotInFlight,     // The transaction finished earlier. This says nothing about its outcome.
   kCatalogChanged,  // Aborted: it depends on a definition that changed after its base_version.
-  kTableWritten,    // Aborted: one of its scanned_table_ids was used after its base_version.
+  kTableWritten,    // Aborted: one of its consumed_table_ids was used after its base_version.
 };
 
 struct Rejection {

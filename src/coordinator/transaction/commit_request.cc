@@ -25,7 +25,7 @@ session_protocol::Commit BuildCommitRequest(TransactionId id, const SharedSnapsh
   auto completed_change = std::make_shared<CatalogChange>(*change);
   for (const TableAccess& access : accesses.GetAccesses()) {
     if ((access.kinds & TableAccess::kRead) != 0 && change->definitions.contains(access.table_id)) {
-      completed_change->scanned_table_ids.push_back(access.table_id);
+      completed_change->consumed_table_ids.push_back(access.table_id);
     }
   }
   commit.catalog_change = std::move(completed_change);

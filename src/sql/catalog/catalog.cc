@@ -79,7 +79,7 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
   }
   catalog->image_ = image;
   catalog->changed_definitions_ = {};
-  catalog->dropped_storage_ids_ = catalog->scanned_table_ids_ = {};
+  catalog->dropped_storage_ids_ = catalog->consumed_table_ids_ = {};
 
   // A name may have moved from one object to another, so all removals come first.
   const std::vector<ObjectId> ids = changed_ids.ListKeys();
@@ -101,7 +101,7 @@ Status Catalog::Apply(const CatalogChange& change) {
     if (bytes) RETURN_IF_ERROR(AddEntry(id, *bytes));
   }
   for (const StorageId id : change.dropped_storage_ids) dropped_storage_ids_.Set(id);
-  for (const ObjectId id : change.scanned_table_ids) scanned_table_ids_.Set(id);
+  for (const ObjectId id : change.consumed_table_ids) consumed_table_ids_.Set(id);
   return {};
 }
 
@@ -109,7 +109,7 @@ bool Catalog::HasUncommittedChange() const { return !changed_definitions_.IsEmpt
 
 CatalogChange Catalog::GetUncommittedChange() const {
   CatalogChange change{.dropped_storage_ids = dropped_storage_ids_.ListKeys(),
-                       .scanned_table_ids = scanned_table_ids_.ListKeys(),
+                       .consumed_table_ids = consumed_table_ids_.ListKeys(),
                        .base_version = GetVersion()};
   changed_definitions_.VisitAll(
       [&](ObjectId id, const auto& bytes) { change.definitions.emplace(id, *bytes); });

@@ -137,7 +137,7 @@ class Catalog {
   // The uncommitted change.
   PersistentMap<ObjectId, std::shared_ptr<const std::optional<std::string>>> changed_definitions_;
   PersistentSet<StorageId> dropped_storage_ids_;
-  PersistentSet<ObjectId> scanned_table_ids_;
+  PersistentSet<ObjectId> consumed_table_ids_;
 
   PersistentMap<ObjectId, std::shared_ptr<const Entry>> entries_;
   // The views and pointers point into `entries_`.

@@ -118,7 +118,7 @@ Status DdlEditor::CheckIndexKeys(const std::vector<IndexKey>& keys) {
 }
 
 void DdlEditor::AddRowWork(RowWork work) {
-  ApplyChange({.scanned_table_ids = work.scanned_table_ids});
+  ApplyChange({.consumed_table_ids = work.scanned_table_ids});
   row_work_.push_back(std::move(work));
 }
 
@@ -168,7 +168,7 @@ Result<IndexKey> DdlEditor::BindIndexKey(const TableDefinition& table,
 
 Status DdlEditor::Apply(const ast::CreateIndex& statement) {
   ASSIGN_OR_RETURN(const Relation relation, OpenRelation(statement.table, ast::ObjectKind::kTable));
-  const TableDefinition& table = *relation.table;
+  TableDefinition table = *relation.table;
   RETURN_IF_ERROR(CheckPrivilege(*catalog_, options_.access,
                                  *catalog_->Find<SchemaDefinition>(table.schema_id),
                                  kCreatePrivilege, "schema"));
@@ -210,7 +210,7 @@ std::string DdlEditor::ChooseIndexName(const TableDefinition& table,
                     index.constraint == IndexConstraint::kUnique ? "key" : "idx");
 }
 
-void DdlEditor::AddIndex(TableDefinition table, IndexDefinition index) {
+void DdlEditor::AddIndex(TableDefinition& table, IndexDefinition index) {
   const ObjectId table_id = table.id;
   const ObjectId index_id = index.storage_id = index.id = AllocateId();
   const bool is_primary_key = index.constraint == IndexConstraint::kPrimaryKey;
@@ -218,14 +218,18 @@ void DdlEditor::AddIndex(TableDefinition table, IndexDefinition index) {
   InitializeState(index);
   table.indexes.push_back(std::move(index));
   // The primary key decides where and in which order the rows are stored.
-  if (is_primary_key && !IsOnline()) return RewriteTable(std::move(table));
+  if (is_primary_key && !IsOnline()) {
+    RewriteTable(std::move(table));
+    table = CopyTable(table_id);
+    return;
+  }
   if (is_primary_key) {
     AddNotice(
         sql_state::kSuccessfulCompletion,
         fmt::format("table \"{}\" is in use, so its primary key is built as a secondary index",
                     table.name));
   }
-  StoreTable(std::move(table));
+  StoreUnlessNew(table);
   AddValidation(table_id, index_id);
 }
 
@@ -234,13 +238,18 @@ Status DdlEditor::AddConstraints(ObjectId table_id,
   using enum ast::Constraint::Kind;
   // A foreign key may reference a key of the same statement.
   for (const auto kind : {kCheck, kPrimaryKey, kUnique, kForeignKey}) {
+    if (std::ranges::count(constraints, kind, &ast::Constraint::kind) == 0) continue;
+    TableDefinition table = CopyTable(table_id);
     for (const ast::Constraint& constraint : constraints) {
       if (constraint.kind != kind) continue;
       const auto add = kind == kCheck        ? &DdlEditor::AddCheck
                        : kind == kForeignKey ? &DdlEditor::AddForeignKey
                                              : &DdlEditor::AddKey;
-      RETURN_IF_ERROR((this->*add)(CopyTable(table_id), constraint));
+      RETURN_IF_ERROR((this->*add)(table, constraint));
+      // Storing a foreign key may have changed `incoming_foreign_keys`.
+      if (table_id != new_table_id_) table = CopyTable(table_id);
     }
+    if (table_id == new_table_id_) StoreTable(std::move(table));
   }
   return {};
 }
@@ -260,7 +269,7 @@ Status DdlEditor::CheckConstraintNameIsFree(const TableDefinition& table, std::s
                    "constraint \"{}\" for relation \"{}\" already exists", name, table.name);
 }
 
-Status DdlEditor::AddKey(TableDefinition table, const ast::Constraint& constraint) {
+Status DdlEditor::AddKey(TableDefinition& table, const ast::Constraint& constraint) {
   if (!constraint.index_name.empty()) return AddKeyUsingIndex(std::move(table), constraint);
   const bool is_primary = constraint.kind == ast::Constraint::Kind::kPrimaryKey;
   if (is_primary && table.FindPrimaryKey() != nullptr) {
@@ -348,20 +357,20 @@ Status DdlEditor::AddKeyUsingIndex(TableDefinition table, const ast::Constraint&
   return {};
 }
 
-Status DdlEditor::AddCheck(TableDefinition table, const ast::Constraint& constraint) {
+Status DdlEditor::AddCheck(TableDefinition& table, const ast::Constraint& constraint) {
   CheckDefinition check{.id = AllocateId()};
   ASSIGN_OR_RETURN(check.condition,
                    BindRowExpression(table, *constraint.check, StoredExpressionKind::kCheck));
-  ast::NameList column_names;
-  for (ColumnPosition position = 0; position < table.columns.size(); ++position) {
-    if (UsesColumn(check.condition, position)) column_names.push_back(table.columns[position].name);
-  }
-  ASSIGN_OR_RETURN(check.name,
-                   GetConstraintName(table, constraint,
-                                     column_names.size() == 1 ? column_names[0] : "", "check"));
+  std::set<std::string_view> column_names;
+  VisitExpression(*check.condition, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::kColumn) column_names.insert(table.columns[node.index].name);
+  });
+  ASSIGN_OR_RETURN(check.name, GetConstraintName(
+                                   table, constraint,
+                                   column_names.size() == 1 ? *column_names.begin() : "", "check"));
   InitializeState(check, constraint.is_not_valid);
   table.checks.push_back(check);
-  StoreTable(table);
+  StoreUnlessNew(table);
   const bool is_satisfied =
       uniform_column_ &&
       IsSatisfiedByMissingValue(table, *uniform_column_, check.condition, options_.evaluation);
@@ -369,7 +378,7 @@ Status DdlEditor::AddCheck(TableDefinition table, const ast::Constraint& constra
   return {};
 }
 
-Status DdlEditor::AddForeignKey(TableDefinition table, const ast::Constraint& constraint) {
+Status DdlEditor::AddForeignKey(TableDefinition& table, const ast::Constraint& constraint) {
   static constexpr std::string_view kDescription = "referenced in foreign key constraint ";
   ASSIGN_OR_RETURN(const Relation relation,
                    ResolveRelation(*catalog_, options_.access, constraint.referenced_table));
@@ -406,7 +415,7 @@ Status DdlEditor::AddForeignKey(TableDefinition table, const ast::Constraint& co
   table.foreign_keys.push_back(key);
   const bool is_satisfied =
       uniform_column_ && table.columns[*uniform_column_].missing_value.IsNull();
-  StoreTable(std::move(table));
+  StoreUnlessNew(table);
   if (!constraint.is_not_valid && !is_satisfied) AddValidation(key.table_id, key.id);
   return {};
 }

@@ -163,8 +163,9 @@ Result<Relation> DdlEditor::OpenRelation(const ast::QualifiedName& name,
 std::string DdlEditor::ChooseName(const TableDefinition& table, std::string_view detail,
                                   std::string_view suffix) const {
   std::string name = JoinName(table.name, detail, suffix);
-  for (int number = 1;
-       HasConstraint(table, name) || catalog_->FindRelation(table.schema_id, name).Exists();
+  for (int number = 1; HasConstraint(table, name) ||
+                       std::ranges::count(table.indexes, name, &IndexDefinition::name) > 0 ||
+                       catalog_->FindRelation(table.schema_id, name).Exists();
        ++number) {
     name = JoinName(table.name, detail, fmt::format("{}{}", suffix, number));
   }

@@ -50,6 +50,11 @@ class DdlEditor {
   void Store(ObjectId id, const CatalogObject& object);
   // Also updates the copies of its foreign keys in the tables that they reference.
   void StoreTable(TableDefinition table);
+  // The table being created is stored after each group of members instead, which keeps the time
+  // linear in their number.
+  void StoreUnlessNew(const TableDefinition& table) {
+    if (table.id != new_table_id_) StoreTable(table);
+  }
   void StoreObject(const Relation& relation, const OwnedObject& header);
   void ApplyChange(const CatalogChange& change);
   TableDefinition CopyTable(ObjectId id) const { return *catalog_->Find<TableDefinition>(id); }
@@ -86,7 +91,7 @@ class DdlEditor {
   static Status AppendColumn(TableDefinition& table, const std::string& name, Type type);
   Status DeclareColumn(TableDefinition& table, const ast::ColumnDefinition& column);
   // Sets the default, the generation or the identity of a column that DeclareColumn() added.
-  Status DefineColumn(ObjectId table_id, const ast::ColumnDefinition& column);
+  Status DefineColumn(TableDefinition& table, const ast::ColumnDefinition& column);
   Result<ExpressionPtr> BindDefault(const TableDefinition& table, ColumnPosition position,
                                     const ast::Expression& expression) const;
   static Status SetDistribution(TableDefinition& table,
@@ -106,17 +111,19 @@ class DdlEditor {
   Result<const TableDefinition*> CopyColumns(const ast::TableLike& like,
                                              TableDefinition& table) const;
   Status CopyMembers(const ast::TableLike& like, const TableDefinition& source, ObjectId table_id);
-  Status CopyIdentity(const TableDefinition& source, ColumnPosition position, ObjectId table_id);
+  Status CopyIdentity(const TableDefinition& source, ColumnPosition position,
+                      TableDefinition& table);
 
   // constraints.cc
   Status Apply(const ast::CreateIndex& statement);
   Status AddConstraints(ObjectId table_id, const std::vector<ast::Constraint>& constraints);
-  Status AddKey(TableDefinition table, const ast::Constraint& constraint);
+  // These and AddIndex() leave the new definition in `table`.
+  Status AddKey(TableDefinition& table, const ast::Constraint& constraint);
   Status AddKeyUsingIndex(TableDefinition table, const ast::Constraint& constraint);
-  Status AddCheck(TableDefinition table, const ast::Constraint& constraint);
-  Status AddForeignKey(TableDefinition table, const ast::Constraint& constraint);
+  Status AddCheck(TableDefinition& table, const ast::Constraint& constraint);
+  Status AddForeignKey(TableDefinition& table, const ast::Constraint& constraint);
   std::string ChooseIndexName(const TableDefinition& table, const IndexDefinition& index) const;
-  void AddIndex(TableDefinition table, IndexDefinition index);
+  void AddIndex(TableDefinition& table, IndexDefinition index);
   Result<IndexKey> BindIndexKey(const TableDefinition& table,
                                 const ast::IndexElement& element) const;
   Result<ExpressionPtr> BindRowExpression(const TableDefinition& table,
@@ -195,7 +202,7 @@ class DdlEditor {
                               bool is_new) const;
   Status SetSequenceOwner(SequenceDefinition& sequence, const ast::NameList& names) const;
   // `identity` is null for a serial column.
-  Status AddColumnSequence(ObjectId table_id, ColumnPosition position,
+  Status AddColumnSequence(TableDefinition& table, ColumnPosition position,
                            const ast::Identity* identity);
   void RestartSequence(SequenceDefinition sequence, int64_t next_value);
 

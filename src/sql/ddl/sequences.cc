@@ -168,9 +168,8 @@ void DdlEditor::RestartSequence(SequenceDefinition sequence, int64_t next_value)
   Store(sequence.id, sequence);
 }
 
-Status DdlEditor::AddColumnSequence(ObjectId table_id, ColumnPosition position,
+Status DdlEditor::AddColumnSequence(TableDefinition& table, ColumnPosition position,
                                     const ast::Identity* identity) {
-  TableDefinition table = CopyTable(table_id);
   ColumnDefinition& column = table.columns[position];
   if (!GetValueRange(column.type)) {
     return MakeOptionError("identity column type must be smallint, integer, or bigint");
@@ -183,7 +182,7 @@ Status DdlEditor::AddColumnSequence(ObjectId table_id, ColumnPosition position,
       column.type};
   RETURN_IF_ERROR(CheckRelationNameIsFree(sequence.schema_id, sequence.name));
   RETURN_IF_ERROR(ApplySequenceOptions(sequence, options, true));
-  sequence.owning_table_id = table_id;
+  sequence.owning_table_id = table.id;
   sequence.owning_column = position;
   Store(sequence.id, sequence);
 
@@ -196,7 +195,6 @@ Status DdlEditor::AddColumnSequence(ObjectId table_id, ColumnPosition position,
   if (identity != nullptr) {
     column.identity = identity->is_always ? IdentityKind::kAlways : IdentityKind::kByDefault;
   }
-  StoreTable(std::move(table));
   return {};
 }
 

@@ -94,7 +94,9 @@ Status DdlEditor::AlterColumn(TableDefinition table, ColumnPosition position,
     if (!column.is_not_null)
       return make_state_error("must be declared NOT NULL before identity can be added");
     if (column.default_value != nullptr) return make_state_error("already has a default value");
-    return AddColumnSequence(table.id, position, &*action.column.identity);
+    RETURN_IF_ERROR(AddColumnSequence(table, position, &*action.column.identity));
+    StoreTable(std::move(table));
+    return {};
   }
   if (action.kind == ActionKind::kDropIdentity) {
     if (column.identity == IdentityKind::kNone) {
@@ -139,14 +141,13 @@ Status DdlEditor::AddColumn(TableDefinition table, const ast::AlterTableAction& 
   RETURN_IF_ERROR(DeclareColumn(table, action.column));
   // Until the existing rows have their value, they read as NULL.
   const bool is_not_null = std::exchange(table.columns.back().is_not_null, false);
-  StoreTable(std::move(table));
-  RETURN_IF_ERROR(DefineColumn(table_id, action.column));
+  RETURN_IF_ERROR(DefineColumn(table, action.column));
 
-  table = CopyTable(table_id);
   ColumnDefinition& column = table.columns.back();
   const ExpressionPtr value = column.default_value;
   if (value != nullptr &&
       (column.is_generated || value->Has(Expression::kVolatile | Expression::kAsync))) {
+    StoreTable(table);
     column.is_not_null = is_not_null;
     RewriteTable(table, {{position, value}});
   } else {
@@ -242,10 +243,7 @@ Status DdlEditor::RecheckForeignKeys(const TableDefinition& table, ColumnPositio
     for (const ForeignKeyDefinition& key : *keys) {
       if (std::ranges::count(key.*columns, position) == 0) continue;
       RETURN_IF_ERROR(CheckForeignKeyTypes(key));
-      if (!changes_values) continue;
-      // A writer of the other table must not commit a check against the old values.
-      Store(key.referenced_table_id, CopyTable(key.referenced_table_id));
-      if (key.state != BuildState::kNotValid) AddValidation(key.table_id, key.id);
+      if (changes_values && key.state != BuildState::kNotValid) AddValidation(key.table_id, key.id);
     }
   }
   return {};

@@ -69,15 +69,13 @@ Status DdlEditor::DeclareColumn(TableDefinition& table, const ast::ColumnDefinit
   return {};
 }
 
-Status DdlEditor::DefineColumn(ObjectId table_id, const ast::ColumnDefinition& column) {
-  const ColumnPosition position = *catalog_->GetTable(table_id)->FindColumn(column.name.name);
-  if (GetSerialType(column.type)) return AddColumnSequence(table_id, position, nullptr);
-  if (column.identity) return AddColumnSequence(table_id, position, &*column.identity);
+Status DdlEditor::DefineColumn(TableDefinition& table, const ast::ColumnDefinition& column) {
+  const ColumnPosition position = *table.FindColumn(column.name.name);
+  if (GetSerialType(column.type)) return AddColumnSequence(table, position, nullptr);
+  if (column.identity) return AddColumnSequence(table, position, &*column.identity);
   const ast::ExpressionPointer& node = column.generation ? column.generation : column.default_value;
   if (node == nullptr) return {};
-  TableDefinition table = CopyTable(table_id);
   ASSIGN_OR_RETURN(table.columns[position].default_value, BindDefault(table, position, *node));
-  StoreTable(std::move(table));
   return {};
 }
 
@@ -174,7 +172,7 @@ void DdlEditor::DropStorage(const TableDefinition& table) {
   for (const IndexDefinition& index : table.indexes) {
     if (!index.is_clustered) ids.push_back(index.storage_id);
   }
-  ApplyChange({.dropped_storage_ids = std::move(ids), .scanned_table_ids = {table.id}});
+  ApplyChange({.dropped_storage_ids = std::move(ids), .consumed_table_ids = {table.id}});
 }
 
 void DdlEditor::RewriteTable(TableDefinition table,
@@ -209,10 +207,11 @@ Status DdlEditor::Apply(const ast::CreateTable& statement) {
       RETURN_IF_ERROR(DeclareColumn(table, statement.columns[index]));
   }
   RETURN_IF_ERROR(SetDistribution(table, statement.distribution));
-  StoreTable(std::move(table));
+  StoreTable(table);  // A default may name it.
   for (const ast::ColumnDefinition& column : statement.columns) {
-    RETURN_IF_ERROR(DefineColumn(header->id, column));
+    RETURN_IF_ERROR(DefineColumn(table, column));
   }
+  StoreTable(std::move(table));
   if (source != nullptr) RETURN_IF_ERROR(CopyMembers(*statement.like, *source, header->id));
   return AddConstraints(header->id, statement.constraints);
 }

@@ -50,28 +50,28 @@ Status DdlEditor::CopyMembers(const ast::TableLike& like, const TableDefinition&
                             .condition = translate(check.condition),
                             .comment = like.includes_comments ? check.comment : ""});
   }
-  StoreTable(std::move(table));
   for (IndexDefinition index : source.indexes) {
     if (!like.includes_indexes || index.state != BuildState::kValid) continue;
     for (IndexKey& key : index.keys) key.expression = translate(key.expression);
     for (ColumnPosition& position : index.included_columns) position = columns[position]->index;
     index.predicate = translate(index.predicate);
     index.is_clustered = false;
-    index.name = ChooseIndexName(*catalog_->GetTable(table_id), index);
+    index.name = ChooseIndexName(table, index);
     if (index.constraint != IndexConstraint::kNone) index.constraint_id = AllocateId();
     if (!like.includes_comments) index.comment.clear();
     index.constraint_comment.clear();
-    AddIndex(CopyTable(table_id), std::move(index));
+    AddIndex(table, std::move(index));
   }
   for (ColumnPosition position = 0; position < columns.size() && like.includes_identity;
        ++position) {
-    RETURN_IF_ERROR(CopyIdentity(source, position, table_id));
+    RETURN_IF_ERROR(CopyIdentity(source, position, table));
   }
+  StoreTable(std::move(table));
   return {};
 }
 
 Status DdlEditor::CopyIdentity(const TableDefinition& source, ColumnPosition position,
-                               ObjectId table_id) {
+                               TableDefinition& table) {
   const ColumnDefinition& column = source.columns[position];
   if (column.identity == IdentityKind::kNone) return {};
   const auto& sequence =
@@ -83,8 +83,7 @@ Status DdlEditor::CopyIdentity(const TableDefinition& source, ColumnPosition pos
                                            .start = sequence.start,
                                            .cache = sequence.cache_size,
                                            .is_cyclic = sequence.is_cyclic}};
-  return AddColumnSequence(table_id, *catalog_->GetTable(table_id)->FindColumn(column.name),
-                           &identity);
+  return AddColumnSequence(table, *table.FindColumn(column.name), &identity);
 }
 
 }  // namespace snapshard::sql

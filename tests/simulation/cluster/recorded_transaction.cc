@@ -190,7 +190,7 @@ void RecordedTransaction::ChangeSchema(SchemaChange type) {
   CatalogChange change;
   // A truncation is recorded as the deletion of every item, which no write may be concurrent with.
   record_->has_scanned_table = type != SchemaChange::kDefinitionOnly;
-  if (record_->has_scanned_table) change.scanned_table_ids = {kTableId};
+  if (record_->has_scanned_table) change.consumed_table_ids = {kTableId};
   if (type == SchemaChange::kTruncateItems) {
     change.dropped_storage_ids = {item_storage_id_};
     ++definition.balance;

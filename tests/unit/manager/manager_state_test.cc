@@ -95,7 +95,7 @@ TEST_F(ManagerStateTest, OrdersConcurrentSchemaChangesAndWrites) {
   };
   const Commit write{.used_table_ids = {1}};
   const Commit alter = make_change({.definitions = {{1, "altered"}}});
-  const Commit validate = make_change({.definitions = {{1, "checked"}}, .scanned_table_ids = {1}});
+  const Commit validate = make_change({.definitions = {{1, "checked"}}, .consumed_table_ids = {1}});
   const Commit drop = make_change({.definitions = {{1, std::nullopt}}});
   const Commit create_other = make_change({.definitions = {{2, "other"}}});
   const struct {

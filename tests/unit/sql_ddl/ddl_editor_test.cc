@@ -145,7 +145,7 @@ TEST(DdlEditorTest, ConflictsOnlyWithTheWritersThatMatter) {
     for (const TableDefinition* table : database.catalog->List<TableDefinition>()) {
       const CatalogChange& change = database.last_change;
       if (change.definitions.contains(table->id)) changed.push_back(table->name);
-      if (std::ranges::count(change.scanned_table_ids, table->id) > 0)
+      if (std::ranges::count(change.consumed_table_ids, table->id) > 0)
         consumed.push_back(table->name);
     }
     EXPECT_EQ(fmt::to_string(fmt::join(changed, " ")), expected_changed) << statement;
@@ -158,7 +158,7 @@ TEST(DdlEditorTest, FinishesEachOnlineBuildSeparately) {
   CHECK_OK(database.Run("CREATE TABLE t (a int, b int, c int)"));
   const std::string original = database.image.definitions.FindOrDefault(kFirstUserObjectId)->bytes;
   CHECK_OK(database.Run("ALTER TABLE t ADD PRIMARY KEY (b), ADD CHECK (c > 0)", 1));
-  EXPECT_THAT(database.last_change.scanned_table_ids, testing::IsEmpty());
+  EXPECT_THAT(database.last_change.consumed_table_ids, testing::IsEmpty());
   database.FinishBuild(1, false);
   EXPECT_EQ(database.image.definitions.FindOrDefault(kFirstUserObjectId)->bytes, original);
 
