@@ -46,6 +46,8 @@ those of their day; [docs](../docs) has the current ones.
 - [A workload that nothing was tuned to](untuned-workload.md)
 - [Schema changes and sequences](schema-changes.md)
 - [One rule for DDL beside other transactions](ddl-conflict-rule.md)
+- [Table locks and advisory locks](global-locks.md)
+- [DDL in a large catalog](catalog-scaling.md)
 - [Statement cache, literals and large statements](statement-cache.md)
 - [The system catalog](system-catalog.md)
 - [A ledger application as a trial](ledger-trial.md)

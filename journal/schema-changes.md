@@ -2,6 +2,8 @@
 
 ## No table locks
 
+This was the first design. [Table locks](global-locks.md) were added on top of it later.
+
 PostgreSQL's DDL locks the table. Here a table lock would be a request from every writer to one place, or from the DDL to every group.
 The manager's commit step already orders all transactions, so DDL is optimistic: the commit step aborts writers that used an old
 definition, and aborts DDL whose scan missed a write.

@@ -31,7 +31,7 @@ struct Measurement {
   uint64_t delta_transaction_count = 0;
 };
 
-class ProxyDriver final : private coordinator::RouteObserver {
+class ProxyDriver final : private coordinator::ProxyObserver {
  public:
   ProxyDriver(const Options& options, const cluster::Config& config, uint16_t index)
       : options_(options),
@@ -91,6 +91,8 @@ class ProxyDriver final : private coordinator::RouteObserver {
 
   void HandleRoute(const session_protocol::Route& /*route*/) override {}
   std::vector<session_protocol::Route> ListUnreachableRoutes() const override { return {}; }
+  void HandleLockView(session_protocol::LockView /*view*/) override {}
+  void HandleSessionExpiry() override {}
 
   const Options& options_;
   NodeId node_id_;

@@ -77,6 +77,7 @@ inline constexpr SqlState kInvalidSavepointSpecification{"3B001"};
 inline constexpr SqlState kInvalidCatalogName{"3D000"};
 inline constexpr SqlState kInvalidSchemaName{"3F000"};
 inline constexpr SqlState kSerializationFailure{"40001"};
+inline constexpr SqlState kDeadlockDetected{"40P01"};
 inline constexpr SqlState kInsufficientPrivilege{"42501"};
 inline constexpr SqlState kSyntaxError{"42601"};
 inline constexpr SqlState kInvalidName{"42602"};

@@ -26,6 +26,8 @@ class CatalogState {
  public:
   // Returns what a proxy lacks whose mirror is at `known_version`, or null if it lacks nothing.
   std::shared_ptr<const CatalogDelta> BuildDelta(SnapshotVersion known_version) const;
+  // Of the last commit that wrote, locked or checked rows of the table.
+  SnapshotVersion GetLastUseVersion(ObjectId table_id) const;
 
   // The storage that each version dropped, until every group has removed it.
   using DroppedStorage = std::map<SnapshotVersion, std::vector<StorageId>>;
@@ -45,7 +47,6 @@ class CatalogState {
  private:
   std::optional<session_protocol::RejectionReason> Validate(
       const session_protocol::Commit& commit) const;
-  SnapshotVersion GetLastUseVersion(ObjectId table_id) const;
   void ApplyChange(const CatalogChange& change, SnapshotVersion version);
 
   CatalogImage image_;

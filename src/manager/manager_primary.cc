@@ -30,6 +30,7 @@ class ManagerPrimary::Connection final : public LinkHandler {
   SessionId session_id = 0;
   int pending_request_count = 0;
   SnapshotVersion sent_version = 0;
+  std::pair<SessionId, uint64_t> sent_lock_revision;  // Of the last LockView.
 
  private:
   void HandleMessage(std::string_view message) override {
@@ -203,17 +204,34 @@ void ManagerPrimary::HandleStepApplied(LogIndex index,
                requests[request_index].request);
   }
 
+  AnnounceStateChanges();
+}
+
+void ManagerPrimary::AnnounceStateChanges() {
+  const GlobalLockTable& locks = store_.GetState().GetLocks();
   const SnapshotVersion routes_version = store_.GetState().GetRoutesVersion();
-  if (std::exchange(announced_routes_version_, routes_version) == routes_version) return;
+  const bool has_new_route =
+      std::exchange(announced_routes_version_, routes_version) != routes_version;
+  const bool has_new_lock_state =
+      std::exchange(announced_lock_revision_, locks.GetRevision()) != locks.GetRevision();
+  if (!has_new_route && !has_new_lock_state) return;
   for (const auto& [id, connection] : connections_) {
-    if (connection->session_id == 0) continue;
-    connection->link->Send(session_protocol::Reply(session_protocol::RoutesChanged{}));
+    const bool has_current_view =
+        locks.GetRevision(connection->session_id) == connection->sent_lock_revision.second;
+    if (connection->session_id == 0 || (has_current_view && !has_new_route)) continue;
+    connection->link->Send(session_protocol::Reply(session_protocol::StateChanged{}));
   }
 }
 
 void ManagerPrimary::SendReply(Connection& connection, const SubmitBatch& request) {
-  const auto reply = BuildBatchReply(request, store_, connection.sent_version);
+  auto reply = BuildBatchReply(request, store_, connection.sent_version);
   if (!reply.IsOk()) return environment_.stop_node(reply.GetStatus());
+  const GlobalLockTable& locks = store_.GetState().GetLocks();
+  const std::pair revision(request.batch.session_id, locks.GetRevision(request.batch.session_id));
+  if (auto* applied = std::get_if<session_protocol::BatchApplied>(&*reply);
+      applied != nullptr && std::exchange(connection.sent_lock_revision, revision) != revision) {
+    applied->locks = std::make_unique<session_protocol::LockView>(locks.BuildView(revision.first));
+  }
   connection.link->Send(*reply);
 }
 

@@ -64,6 +64,7 @@ class ManagerPrimary {
 
   void AddCommand(Command command, PendingRequest request);
   void ProposeStep();
+  void AnnounceStateChanges();
 
   void SendReply(Connection& connection, const session_protocol::SubmitBatch& request);
   void SendReply(Connection& connection, const group_protocol::Heartbeat& heartbeat);
@@ -81,6 +82,7 @@ class ManagerPrimary {
   std::deque<PendingStep> proposed_steps_;
   DeferredCall propose_step_;
   SnapshotVersion announced_routes_version_;
+  uint64_t announced_lock_revision_ = 0;
   std::vector<SnapshotVersion> dropped_through_versions_;  // By group.
 };
 

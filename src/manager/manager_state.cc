@@ -73,7 +73,9 @@ void ManagerState::Apply(const Batch& batch, Step& step) {
     const TransactionId id = commit.transaction_id;
     if (!Finish(id, batch.session_id, step)) {
       result.rejections.push_back({id, RejectionReason::kNotInFlight});
-    } else if (const auto reason = catalog_.ApplyCommit(commit, step.version)) {
+    } else if (const auto reason = locks_.IsExcluded(commit)
+                                       ? RejectionReason::kTableLocked
+                                       : catalog_.ApplyCommit(commit, step.version)) {
       result.rejections.push_back({id, *reason});
       step.result.aborted_ids.push_back(id);
     }
@@ -87,6 +89,14 @@ void ManagerState::Apply(const Batch& batch, Step& step) {
   for (const auto& operation : batch.counter_operations) {
     result.previous_counter_values.push_back(catalog_.ApplyCounterOperation(operation));
   }
+  for (const auto& operation : batch.lock_operations) {
+    const auto* lock = std::get_if<session_protocol::AcquireLock>(&operation.action);
+    const bool is_finished = lock != nullptr && lock->transaction_id != kInvalidTransactionId &&
+                             !IsInFlight(lock->transaction_id);
+    UpdateLocks(step, [&](const auto& context) {
+      locks_.Apply(batch.session_id, operation, is_finished, context);
+    });
+  }
   if (batch.retention) UpdateRetention(*batch.retention, session.retention);
 }
 
@@ -94,6 +104,8 @@ void ManagerState::Apply(const ExpireSession& command, Step& step) {
   const auto entry = sessions_.find(command.session_id);
   if (entry == sessions_.end()) return;
   entry->second.is_expired = true;
+  UpdateLocks(step,
+              [&](const auto& context) { locks_.RemoveSession(command.session_id, context); });
   for (const TransactionId id : in_flight_.ListOwnedIds(command.session_id)) {
     Finish(id, command.session_id, step);
     step.result.aborted_ids.push_back(id);
@@ -121,7 +133,24 @@ void ManagerState::Apply(const ForgetOutcomes& command, Step& step) {
 bool ManagerState::Finish(TransactionId transaction_id, SessionId session_id, Step& step) {
   if (!in_flight_.Remove(transaction_id, session_id)) return false;
   step.delta.finished_ids.push_back(transaction_id);
+  if (!locks_.IsEmpty()) [[unlikely]] {
+    UpdateLocks(step, [&](const auto& context) {
+      locks_.ReleaseTransactionLocks(transaction_id, context);
+    });
+  }
   return true;
+}
+
+void ManagerState::UpdateLocks(const Step& step,
+                               absl::FunctionRef<void(const GlobalLockTable::Context&)> update) {
+  const auto list_live_sessions = [this] {
+    std::set<SessionId> session_ids;
+    for (const auto& [session_id, session] : sessions_) {
+      if (!session.is_expired) session_ids.insert(session_id);
+    }
+    return session_ids;
+  };
+  update({step.delta.finished_ids.empty() ? version_ : step.version, catalog_, list_live_sessions});
 }
 
 void ManagerState::UpdateRetention(const Retention& report, Retention& retention) const {

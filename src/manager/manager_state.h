@@ -9,6 +9,7 @@
 #include "common/fields.h"
 #include "manager/catalog_state.h"
 #include "manager/command.h"
+#include "manager/global_lock_table.h"
 #include "manager/in_flight_list.h"
 #include "txn/delta.h"
 #include "txn/retention.h"
@@ -69,9 +70,11 @@ class ManagerState {
   SnapshotVersion GetRoutesVersion() const { return routes_version_; }
 
   const CatalogState& GetCatalog() const { return catalog_; }
+  const GlobalLockTable& GetLocks() const { return locks_; }
 
   SNAPSHARD_FIELDS(version_, xmax_, in_flight_, next_session_id_, sessions_, routes_,
                    routes_version_, catalog_)
+  SNAPSHARD_ADDED_FIELDS(locks_)
 
  private:
   struct Step;
@@ -92,6 +95,9 @@ class ManagerState {
 
   // Removes the ID from the list. Returns false unless it was in flight and owned by the session.
   bool Finish(TransactionId transaction_id, SessionId session_id, Step& step);
+  // Calls `update` with the context that `locks_` needs.
+  void UpdateLocks(const Step& step,
+                   absl::FunctionRef<void(const GlobalLockTable::Context&)> update);
   void UpdateRetention(const Retention& report, Retention& retention) const;
 
   SnapshotVersion version_ = 0;
@@ -102,6 +108,7 @@ class ManagerState {
   std::map<GroupId, RegisteredRoute> routes_;
   SnapshotVersion routes_version_ = 0;
   CatalogState catalog_;
+  GlobalLockTable locks_;
 };
 
 }  // namespace snapshard::manager

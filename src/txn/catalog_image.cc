@@ -45,4 +45,9 @@ void CatalogImage::ApplyDelta(const CatalogDelta& delta) {
   }
 }
 
+Error MakeConcurrentSchemaChangeError() {
+  return MakeError(sql_state::kSerializationFailure,
+                   "could not serialize access due to a concurrent schema change");
+}
+
 }  // namespace snapshard

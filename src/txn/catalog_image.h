@@ -8,6 +8,7 @@
 
 #include "common/fields.h"
 #include "common/persistent_map.h"
+#include "common/status.h"
 #include "txn/identifiers.h"
 
 namespace snapshard {
@@ -59,6 +60,9 @@ struct CatalogImage {
   // Requires: delta.base_version is 0 or `version`.
   void ApplyDelta(const CatalogDelta& delta);
 };
+
+// The 40001 of a transaction that depends on an outdated definition.
+Error MakeConcurrentSchemaChangeError();
 
 // A durable counter, with the definition that gives its value a meaning. An operation on it fails
 // unless that definition is current.

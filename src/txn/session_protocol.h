@@ -21,6 +21,7 @@
 #include "txn/catalog_image.h"
 #include "txn/delta.h"
 #include "txn/identifiers.h"
+#include "txn/lock_protocol.h"
 #include "txn/retention.h"
 #include "txn/snapshot.h"
 
@@ -88,10 +89,12 @@ struct Batch {
   std::vector<TransactionId> read_only_commit_ids;
   std::vector<TransactionId> abort_ids;
   std::vector<CounterOperation> counter_operations;
-  std::optional<Retention> retention;  // Replaces the session's last report.
+  std::optional<Retention> retention;          // Replaces the session's last report.
+  std::vector<LockOperation> lock_operations;  // They take effect after the commits.
 
   SNAPSHARD_FIELDS(session_id, sequence, begin_count, commits, read_only_commit_ids, abort_ids,
                    counter_operations, retention)
+  SNAPSHARD_ADDED_FIELDS(lock_operations)
 };
 
 struct Route {
@@ -134,6 +137,7 @@ enum class RejectionReason : uint8_t {
   kNotInFlight,     // The transaction finished earlier. This says nothing about its outcome.
   kCatalogChanged,  // Aborted: it depends on a definition that changed after its base_version.
   kTableWritten,    // Aborted: one of its consumed_table_ids was used after its base_version.
+  kTableLocked,     // Aborted: another transaction holds an exclusive lock on a table that it used.
 };
 
 struct Rejection {
@@ -173,8 +177,9 @@ struct BatchApplied {
   // Absent for an outcome that the manager is reading from its disk. The proxy asks again.
   std::vector<std::optional<TransactionOutcome>> outcomes;
   StateUpdate update;
+  std::unique_ptr<LockView> locks;  // Null if the link has carried this view for this session.
 
-  SNAPSHARD_FIELDS(result, outcomes, update)
+  SNAPSHARD_FIELDS(result, outcomes, update, locks)
 };
 
 // The update is committed state. It is also current if a witness confirms `epoch`.
@@ -185,10 +190,9 @@ struct SnapshotRead {
   SNAPSHARD_FIELDS(epoch, update)
 };
 
-// Unsolicited: a group has a new primary, which the next batch will report.
-struct RoutesChanged {};
+// Unsolicited: a group has a new primary or a lock has changed, which the next batch will report.
+struct StateChanged {};
 
-using Reply =
-    std::variant<SessionOpened, SessionExpired, BatchApplied, RoutesChanged, SnapshotRead>;
+using Reply = std::variant<SessionOpened, SessionExpired, BatchApplied, StateChanged, SnapshotRead>;
 
 }  // namespace snapshard::session_protocol

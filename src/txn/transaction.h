@@ -9,10 +9,12 @@
 #include <string>
 #include <vector>
 
+#include "common/functional.h"
 #include "common/node_id.h"
 #include "common/status.h"
 #include "common/task.h"
 #include "txn/catalog_image.h"
+#include "txn/global_lock.h"
 #include "txn/group_activity.h"
 #include "txn/identifiers.h"
 #include "txn/shard_access.h"
@@ -41,7 +43,7 @@ struct FragmentRequest {
   // A promise that the transaction sends no further request to `group` and then commits, which lets
   // the prepare ride on this request.
   bool is_final = false;
-  // Reads under the snapshot of the last TakeLatestSnapshot(). Requires: !acquires_locks.
+  // Runs under the snapshot of the last TakeLatestSnapshot().
   bool uses_latest_snapshot = false;
 };
 
@@ -103,11 +105,24 @@ class Transaction {
   // was aborted as a whole: by wait-die, or because a participant was lost.
   virtual Status RollBackToCommand(CommandId command_id) = 0;
 
-  // Precedes the requests of each plan. The commit is validated against concurrent DDL by these
-  // records, so their catalog may be older than the snapshot.
+  // Whether WaitForTables() would return OK at once.
+  virtual bool CanAccessTables(const TableAccessSet& accesses) = 0;
+  // Waits for the table locks of others that exclude `accesses`. Fails with 40001 if they rely on
+  // an outdated definition, or read what was changed between the snapshot and one of the own locks.
+  virtual Task<Status> WaitForTables(const TableAccessSet& accesses) = 0;
+  // Directly follows the success of one of these, and precedes the requests of each plan. The
+  // commit is validated by these records, so their catalog may be older than the snapshot.
   virtual void RecordTableAccess(const TableAccess& access) = 0;
   // Replaces the change that Commit() applies.
   virtual void SetCatalogChange(CatalogChange change) = 0;
+
+  // The lock lasts until the end of the transaction, or a rollback to an earlier command. Fails
+  // with 55P03 for NOWAIT or the lock timeout, and with 40P01 or 40001 to end a deadlock.
+  virtual Task<Status> AcquireTransactionLock(GlobalLockRequest request) = 0;
+  // The same for a lock that lasts until the result is destroyed. If the manager releases it
+  // earlier, `on_loss` is called before a later transaction of this loop can begin.
+  virtual Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(
+      GlobalLockRequest request, Function<void()> on_loss) = 0;
 
   // 0 disables the timeout.
   virtual void SetLockTimeout(std::chrono::milliseconds timeout) = 0;

@@ -123,15 +123,19 @@ def test_a_failed_change_leaves_nothing_in_effect(connection, change, row, sqlst
 
 
 @pytest.mark.parametrize("change, row, sqlstate", CONSTRAINTS)
-def test_a_writer_under_the_old_definition_cannot_commit(
+def test_a_change_waits_for_a_writer_under_the_old_definition(
     cluster, connection, change, row, sqlstate
 ):
     connection.execute(SCHEMA)
     writer = cluster.connect(1)
     writer.execute(f"BEGIN; INSERT INTO t VALUES {row}")
-    connection.execute(change)
-    assert get_sqlstate(writer, "COMMIT") == "40001"
-    assert get_sqlstate(writer, f"INSERT INTO t VALUES {row}") == sqlstate
+    connection.execute("SET lock_timeout = 20")
+    assert get_sqlstate(connection, change) == "55P03"
+    connection.execute("RESET lock_timeout")
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(get_sqlstate, connection, change)
+        writer.execute("COMMIT")
+        assert result.result() == sqlstate
 
 
 @pytest.mark.parametrize("change, row, sqlstate", CONSTRAINTS)
@@ -139,11 +143,27 @@ def test_a_change_in_a_block_cannot_miss_a_committed_row(
     cluster, connection, change, row, sqlstate
 ):
     connection.execute(SCHEMA)
-    connection.execute(f"BEGIN; {change}")
-    cluster.connect(1).execute(f"INSERT INTO t VALUES {row}")
-    assert get_sqlstate(connection, "COMMIT") == "40001"
-    assert get_sqlstate(connection, f"BEGIN; {change}") == sqlstate
+    writer = cluster.connect(1, options="-c lock_timeout=20")
+    connection.execute(f"BEGIN; SELECT 1; SAVEPOINT s; {change}")
+    assert get_sqlstate(writer, f"INSERT INTO t VALUES {row}") == "55P03"
+    connection.execute("ROLLBACK TO s")
+    writer.execute(f"SET lock_timeout = 0; INSERT INTO t VALUES {row}")
+    assert get_sqlstate(connection, change) == sqlstate
     connection.execute("ROLLBACK")
+
+
+@pytest.mark.parametrize("first_statement, last_statement", [
+    ("SET lock_timeout = 0", "UPDATE t SET fee = amount"),
+    ("SELECT count(*) FROM parents", "ALTER TABLE t ALTER amount TYPE numeric"),
+])
+def test_a_migration_succeeds_beside_writers(cluster, connection, first_statement, last_statement):
+    connection.execute(SCHEMA)
+    with run_writers(cluster):
+        for statement in ["BEGIN", first_statement, "ALTER TABLE t ADD fee int",
+                          "CREATE UNIQUE INDEX ON t (code)", CONSTRAINTS[-1][0], last_statement,
+                          "COMMIT"]:
+            connection.execute(statement)
+    assert connection.execute(INDEX_CHECK_QUERY).fetchone() == (0, 0)
 
 
 @pytest.mark.parametrize("interruption", ["cancel", "kill"])

@@ -2,6 +2,7 @@
 
 #include "common/metrics.h"
 #include "coordinator/session/protocol/session.h"
+#include "coordinator/session/statement/lock_statements.h"
 #include "coordinator/session/views/session_functions.h"
 #include "coordinator/session/views/system_views.h"
 #include "sql/ddl/ddl.h"
@@ -30,6 +31,7 @@ SessionServer::SessionServer(NodeEnvironment& environment, TransactionService& t
             [this](const SessionRequest& request) { return HandleRequest(request); }),
       removal_call_(environment.loop, TurnPhase::kResume, [this] { RemoveSessions(); }) {
   RegisterSessionFunctions();
+  RegisterAdvisoryLockFunctions();
   RegisterSystemViews();
   if (host_.GetOptions().loop_index == 0) {
     build_cleanup_task_ = RemoveAbandonedBuildsPeriodically();

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "coordinator/transaction/global_lock_client.h"
 #include "coordinator/transaction/group_client.h"
 #include "coordinator/transaction/last_request_predictor.h"
 #include "coordinator/transaction/manager_proxy.h"
@@ -18,6 +19,7 @@ namespace snapshard::coordinator {
 struct ClusterAccess {
   EventLoop& loop;
   ManagerProxy& proxy;
+  GlobalLockClient& locks;
   const SnapshotCache& snapshots;
   const std::vector<std::unique_ptr<GroupClient>>& groups;
   LastRequestPredictor& predictor;

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "common/metrics.h"
+#include "common/scoped_value.h"
 #include "coordinator/transaction/commit_request.h"
 #include "coordinator/transaction/control_call.h"
 #include "coordinator/transaction/fragment_stream.h"
@@ -119,6 +120,7 @@ Status DistributedTransaction::CheckAlive() {
 Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
   RETURN_IF_ERROR(attempt_.fatal_status);
   early_prepares_.WithdrawAll();
+  locks_.RollBackToCommand(command_id);
   for (const Participant& participant : attempt_.participants) {
     if (participant.is_prepare_requested || participant.HasLostState()) {
       return attempt_.fatal_status =
@@ -131,6 +133,24 @@ Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
   attempt_.has_released_read |= attempt_.last_locking_command_id >= command_id;
   attempt_.contended_row.reset();
   return {};
+}
+
+// The holder of a global lock may need a reserved row, so each of these waits gives them up.
+Task<Status> DistributedTransaction::WaitForTables(const TableAccessSet& accesses) {
+  reservations_.Release();
+  const ScopedValue is_waiting(is_waiting_for_tables_, true);
+  co_return co_await locks_.WaitForTables(accesses);
+}
+
+Task<Status> DistributedTransaction::AcquireTransactionLock(GlobalLockRequest request) {
+  reservations_.Release();
+  return locks_.AcquireTransactionLock(std::move(request), StartCommand());
+}
+
+Task<Result<std::unique_ptr<SessionLock>>> DistributedTransaction::AcquireSessionLock(
+    GlobalLockRequest request, Function<void()> on_loss) {
+  reservations_.Release();
+  return locks_.AcquireSessionLock(std::move(request), std::move(on_loss));
 }
 
 void DistributedTransaction::SetCatalogChange(CatalogChange change) {
@@ -157,9 +177,10 @@ Task<Status> DistributedTransaction::Commit() {
   }
   CHECK(!attempt_.start.is_provisional);
   if (attempt_.participants.empty() && catalog_change_ == nullptr && !is_id_exposed_ &&
-      attempt_.fatal_status.IsOk()) {
+      !locks_.HasExplicitLocks() && attempt_.fatal_status.IsOk()) {
     state_ = State::kFinished;
     reservations_.Release();
+    locks_.ReleaseAll();
     cluster_.proxy.CommitReadOnly(GetId());
     commit_counter.Increment();
     co_return Status();
@@ -176,7 +197,7 @@ Task<Status> DistributedTransaction::Commit() {
   state_ = State::kDeciding;
   reservations_.Release();
   Status status = co_await cluster_.proxy.Commit(BuildCommitRequest(
-      GetId(), *attempt_.start.shared_snapshot, table_accesses_, catalog_change_.get()));
+      GetId(), *attempt_.start.shared_snapshot, locks_.GetTableAccesses(), catalog_change_.get()));
   commit_histogram.Record(cluster_.loop.GetTime() - start_time);
   if (status.HasCode(sql_state::kTransactionResolutionUnknown)) {
     unknown_outcome_counter.Increment();
@@ -236,6 +257,7 @@ void DistributedTransaction::Abort() {
 
 void DistributedTransaction::SendDecision(bool is_committed) {
   state_ = State::kFinished;
+  locks_.ReleaseAll();
   (is_committed ? commit_counter : abort_counter).Increment();
   const data_protocol::Decide decision{GetId(), is_committed,
                                        cluster_.snapshots.GetLatest().GetVersion()};
@@ -247,6 +269,7 @@ void DistributedTransaction::SendDecision(bool is_committed) {
 Task<> DistributedTransaction::WaitForConflictingHolder() {
   if (attempt_.fatal_status.IsOk()) co_return;
   Abort();
+  if (locks_.WasAbortedByTableLock()) std::ignore = co_await locks_.WaitForBlockingTableLocks();
   if (!attempt_.contended_row) co_return;
   // The caller reports the conflict however this wait ends.
   std::ignore = co_await reservations_.WaitForHolder(attempt_.age, *attempt_.contended_row);
@@ -260,6 +283,8 @@ bool DistributedTransaction::CanRetry(const Status& error) const {
 Task<Status> DistributedTransaction::Retry() {
   CHECK(!is_id_exposed_ && state_ != State::kDeciding);
   Abort();
+  if (locks_.WasAbortedByTableLock())
+    CO_RETURN_IF_ERROR(co_await locks_.WaitForBlockingTableLocks());
   if (attempt_.contended_row) {
     reservations_.AddRow(*std::exchange(attempt_.contended_row, std::nullopt));
     CO_RETURN_IF_ERROR(co_await reservations_.Acquire(attempt_.age));
@@ -300,7 +325,7 @@ Task<Status> DistributedTransaction::BeginNextAttempt() {
   attempt_ = {.start = *std::move(start), .age = attempt_.age};
   state_ = State::kActive;
   last_command_id_ = 0;
-  table_accesses_ = {};
+  locks_.ReleaseAll();
   catalog_change_.reset();
   co_return context_.interrupt;
 }

@@ -7,6 +7,7 @@
 #include "coordinator/transaction/group_client.h"
 #include "coordinator/transaction/manager_proxy.h"
 #include "coordinator/transaction/row_reservations.h"
+#include "coordinator/transaction/transaction_locks.h"
 #include "rpc/loop_computation.h"
 #include "txn/transaction.h"
 
@@ -37,7 +38,14 @@ class DistributedTransaction final : public Transaction {
   void ImportSnapshot(Snapshot snapshot) override;
   Status RollBackToCommand(CommandId command_id) override;
 
-  void RecordTableAccess(const TableAccess& access) override { table_accesses_.Add(access); }
+  bool CanAccessTables(const TableAccessSet& accesses) override {
+    return locks_.CanAccessTables(accesses);
+  }
+  Task<Status> WaitForTables(const TableAccessSet& accesses) override;
+  void RecordTableAccess(const TableAccess& access) override { locks_.RecordTableAccess(access); }
+  Task<Status> AcquireTransactionLock(GlobalLockRequest request) override;
+  Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest request,
+                                                                Function<void()> on_loss) override;
   void SetCatalogChange(CatalogChange change) override;
 
   void SetLockTimeout(std::chrono::milliseconds timeout) override {
@@ -48,7 +56,9 @@ class DistributedTransaction final : public Transaction {
   Task<Status> RunComputation(Task<Status> task) override {
     return computations_.Run(std::move(task));
   }
-  bool IsPreempted() const override { return computations_.IsPreempted(); }
+  bool IsPreempted() const override {
+    return is_waiting_for_tables_ || computations_.IsPreempted();
+  }
 
   Task<Status> Commit() override;
   void Abort() override;
@@ -86,7 +96,8 @@ class DistributedTransaction final : public Transaction {
   bool is_id_exposed_ = false;
   uint32_t retry_count_ = 0;
   CommandId last_command_id_ = 0;
-  TableAccessSet table_accesses_;
+  TransactionLocks locks_{cluster_, attempt_, context_};
+  bool is_waiting_for_tables_ = false;
   std::shared_ptr<const CatalogChange> catalog_change_;
   ComputationContext computations_{cluster_.loop};
 };

@@ -8,10 +8,12 @@ namespace snapshard {
 
 DistributedTransactionService::DistributedTransactionService(NodeEnvironment& environment,
                                                              ProcessIdentity identity)
-    : proxy_(environment,
+    : locks_(environment.loop, *this,
+             [this](auto operation) { proxy_.SendLockOperation(std::move(operation)); }),
+      proxy_(environment,
              {environment.node_id.index, identity.loop_index, identity.process_incarnation},
              snapshots_, *this),
-      cluster_{environment.loop, proxy_, snapshots_, groups_, predictor_} {
+      cluster_{environment.loop, proxy_, locks_, snapshots_, groups_, predictor_} {
   for (GroupId group = 0; group < environment.group_count; ++group) {
     groups_.push_back(std::make_unique<coordinator::GroupClient>(environment, group, snapshots_));
   }

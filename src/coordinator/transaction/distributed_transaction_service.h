@@ -20,7 +20,7 @@ struct ProcessIdentity {
 
 // The transaction layer of one event loop of a coordinator. It outlives its transactions and tasks.
 class DistributedTransactionService final : public TransactionService,
-                                            private coordinator::RouteObserver {
+                                            private coordinator::ProxyObserver {
  public:
   DistributedTransactionService(NodeEnvironment& environment, ProcessIdentity identity);
 
@@ -43,9 +43,14 @@ class DistributedTransactionService final : public TransactionService,
  private:
   void HandleRoute(const session_protocol::Route& route) override;
   std::vector<session_protocol::Route> ListUnreachableRoutes() const override;
+  void HandleLockView(session_protocol::LockView view) override {
+    locks_.HandleView(std::move(view));
+  }
+  void HandleSessionExpiry() override { locks_.HandleSessionExpiry(); }
 
   coordinator::SnapshotCache snapshots_;
   std::vector<std::unique_ptr<coordinator::GroupClient>> groups_;
+  coordinator::GlobalLockClient locks_;
   coordinator::ManagerProxy proxy_;
   coordinator::LastRequestPredictor predictor_;
   coordinator::ClusterAccess cluster_;

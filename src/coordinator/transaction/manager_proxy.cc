@@ -79,11 +79,11 @@ class ManagerProxy::BatchAwaiter {
 };
 
 ManagerProxy::ManagerProxy(NodeEnvironment& environment, session_protocol::ProxyIdentity identity,
-                           SnapshotCache& snapshots, RouteObserver& routes)
+                           SnapshotCache& snapshots, ProxyObserver& observer)
     : loop_(environment.loop),
       identity_(identity),
       snapshots_(snapshots),
-      routes_(routes),
+      observer_(observer),
       link_(loop_, environment.network, {.role = NodeRole::kManager}, Service::kManagerSession,
             *this),
       reader_(environment, link_, snapshots_),
@@ -167,10 +167,13 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit) {
     const auto rejection = std::ranges::find(rejections, id, &Rejection::transaction_id);
     if (rejection == rejections.end()) co_return Status();
     if (rejection->reason == RejectionReason::kCatalogChanged) {
-      co_return MakeConflictError("a concurrent schema change");
+      co_return MakeConcurrentSchemaChangeError();
     }
     if (rejection->reason == RejectionReason::kTableWritten) {
       co_return MakeConflictError("a concurrent write to a table whose schema is being changed");
+    }
+    if (rejection->reason == RejectionReason::kTableLocked) {
+      co_return MakeConflictError("a concurrent table lock");
     }
     // The session has expired, but an earlier copy of the batch may have committed before that.
     const auto outcome = co_await GetOutcome(id);
@@ -223,6 +226,12 @@ Task<Result<uint64_t>> ManagerProxy::UpdateCounter(session_protocol::CounterOper
   co_return batch->result.previous_counter_values.at(index);
 }
 
+void ManagerProxy::SendLockOperation(session_protocol::LockOperation operation) {
+  const size_t size = kItemSize + Encode(operation).size();
+  AddItem(size)->request.batch.lock_operations.push_back(std::move(operation));
+  RequestBatch();
+}
+
 const std::shared_ptr<ManagerProxy::PendingBatch>& ManagerProxy::AddItem(size_t size) {
   if (unsent_batches_.empty() || unsent_batches_.back()->size >= kBatchSizeThreshold) {
     unsent_batches_.push_back(std::make_shared<PendingBatch>(loop_));
@@ -252,7 +261,7 @@ void ManagerProxy::SendNextBatches() {
     batch.request.batch.begin_count = batch.waiting_begin_count + batch.spare_id_count;
     if (std::exchange(is_report_due_, false)) {
       batch.request.batch.retention = snapshots_.ComputeRetention(loop_.GetTime());
-      unreachable_routes_ = routes_.ListUnreachableRoutes();
+      unreachable_routes_ = observer_.ListUnreachableRoutes();
     }
     batch.request.unreachable_routes = unreachable_routes_;
     SendBatch(batch, sequence_ + outstanding_batches_.size() - 1);
@@ -314,7 +323,7 @@ void ManagerProxy::HandleMessage(std::string_view message) {
                    ApplyUpdate(read.update);
                    reader_.HandlePrimaryEpoch(read.epoch);
                  },
-                 [&](session_protocol::RoutesChanged) { RequestBatch(); },
+                 [&](session_protocol::StateChanged) { RequestBatch(); },
              },
              *reply);
   if (session_id_ == 0 || !outstanding_batches_.empty()) link_.ExpectReply();
@@ -330,7 +339,11 @@ void ManagerProxy::HandleSessionExpired() {
       if (operation.is_assignment) operation = {.counter_id = operation.counter_id};
     }
   }
+  for (const auto* batches : {&outstanding_batches_, &unsent_batches_}) {
+    for (const auto& batch : *batches) batch->request.batch.lock_operations.clear();
+  }
   session_id_ = 0;
+  observer_.HandleSessionExpiry();
   SendOutstandingRequests();
 }
 
@@ -341,6 +354,7 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
   pacer_.RecordReply(batch.send_time);
   ids_.SetRefillLatency(pacer_.GetLatency());
   ApplyUpdate(reply.update);
+  if (reply.locks != nullptr) observer_.HandleLockView(std::move(*reply.locks));
   ids_.Add(reply.result.first_id, batch.request.batch.begin_count, batch.spare_id_count);
   if (batch.waiting_begin_count > 0)
     batch.shared_snapshot = snapshots_.ShareLatest(*last_reply_time_);
@@ -357,7 +371,7 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
 
 void ManagerProxy::ApplyUpdate(session_protocol::StateUpdate& update) {
   snapshots_.Update(update.snapshot, update.catalog.get());
-  for (const auto& route : update.routes) routes_.HandleRoute(route);
+  for (const auto& route : update.routes) observer_.HandleRoute(route);
 }
 
 }  // namespace snapshard::coordinator

@@ -15,15 +15,18 @@
 
 namespace snapshard::coordinator {
 
-// The proxy's view of the links to the data groups.
-class RouteObserver {
+// The proxy's view of the links to the data groups, and of the loop's global locks.
+class ProxyObserver {
  public:
   // Called before any transaction gets a snapshot that depends on `route`.
   virtual void HandleRoute(const session_protocol::Route& route) = 0;
   virtual std::vector<session_protocol::Route> ListUnreachableRoutes() const = 0;
+  // Called before any transaction gets an ID of the same reply.
+  virtual void HandleLockView(session_protocol::LockView view) = 0;
+  virtual void HandleSessionExpiry() = 0;
 
  protected:
-  ~RouteObserver() = default;
+  ~ProxyObserver() = default;
 };
 
 struct TransactionStart {
@@ -49,7 +52,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   static constexpr std::chrono::seconds kTimeout{15};
 
   ManagerProxy(NodeEnvironment& environment, session_protocol::ProxyIdentity identity,
-               SnapshotCache& snapshots, RouteObserver& routes);
+               SnapshotCache& snapshots, ProxyObserver& observer);
 
   // Whether the manager has answered within the last two seconds.
   bool IsConnected() const;
@@ -72,6 +75,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
   Task<Result<std::shared_ptr<const SharedSnapshot>>> TakeSnapshot();
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id);
   Task<Result<uint64_t>> UpdateCounter(session_protocol::CounterOperation operation);
+  // Its effect arrives as a LockView. It is dropped if the session expires first.
+  void SendLockOperation(session_protocol::LockOperation operation);
 
  private:
   struct PendingBatch;
@@ -97,7 +102,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   EventLoop& loop_;
   session_protocol::ProxyIdentity identity_;
   SnapshotCache& snapshots_;
-  RouteObserver& routes_;
+  ProxyObserver& observer_;
   PrimaryLink link_;
   IdPool ids_;
   SnapshotReader reader_;

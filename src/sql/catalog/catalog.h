@@ -82,6 +82,8 @@ class Catalog {
   // CatalogImage::version. It identifies the contents only if !HasUncommittedChange().
   SnapshotVersion GetVersion() const { return image_.version; }
   bool HasUncommittedChange() const;
+  // Whether the object existed before the uncommitted change.
+  bool IsCommitted(ObjectId id) const { return image_.GetDefinitionVersion(id) != 0; }
   // For Transaction::SetCatalogChange(). To roll DDL back to a savepoint, keep the earlier Catalog.
   CatalogChange GetUncommittedChange() const;
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/computation.h"
 #include "sql/catalog/format.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
@@ -14,6 +15,7 @@ namespace snapshard::sql {
 namespace {
 
 constexpr size_t kMaxIndexKeyCount = 32;  // As in PostgreSQL.
+constexpr size_t kBindCostPerColumn = 1000;
 
 // `description` follows the column's name in an error.
 Result<std::vector<ColumnPosition>> ResolveColumns(const TableDefinition& table,
@@ -118,7 +120,7 @@ Status DdlEditor::CheckIndexKeys(const std::vector<IndexKey>& keys) {
 }
 
 void DdlEditor::AddRowWork(RowWork work) {
-  ApplyChange({.consumed_table_ids = work.scanned_table_ids});
+  for (const ObjectId id : work.scanned_table_ids) AddAffectedTable(id);
   row_work_.push_back(std::move(work));
 }
 
@@ -131,6 +133,7 @@ Result<ExpressionPtr> DdlEditor::BindRowExpression(const TableDefinition& table,
                                                    const ast::Expression& expression,
                                                    StoredExpressionKind kind) const {
   using enum StoredExpressionKind;
+  AddWork(kBindCostPerColumn * table.columns.size());
   ASSIGN_OR_RETURN(ExpressionPtr value,
                    BindStoredExpression(expression, kind, table, GetBindContext()));
   if (kind == kCheck && value->Has(Expression::kCoordinatorOnly)) {
@@ -242,6 +245,7 @@ Status DdlEditor::AddConstraints(ObjectId table_id,
     TableDefinition table = CopyTable(table_id);
     for (const ast::Constraint& constraint : constraints) {
       if (constraint.kind != kind) continue;
+      AddWork(kBindCostPerColumn * table.columns.size());
       const auto add = kind == kCheck        ? &DdlEditor::AddCheck
                        : kind == kForeignKey ? &DdlEditor::AddForeignKey
                                              : &DdlEditor::AddKey;

@@ -4,6 +4,34 @@
 #include "sql/ddl/online_build.h"
 
 namespace snapshard::sql {
+namespace {
+
+bool OnlyValidatesConstraints(const ast::Ddl& statement) {
+  const auto* alter = std::get_if<ast::AlterTable>(&statement.node);
+  return alter != nullptr && std::ranges::all_of(alter->actions, [](const auto& action) {
+           return action.kind == ast::AlterTableAction::Kind::kValidateConstraint;
+         });
+}
+
+Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& context,
+                              DdlResult& result) {
+  using enum GlobalLockMode;
+  // Writers already enforce a constraint that is being validated, so they may continue.
+  const GlobalLockMode mode =
+      OnlyValidatesConstraints(statement) ? kShareUpdateExclusive : kAccessExclusive;
+  CO_ASSIGN_OR_RETURN(DdlEditor trial,
+                      co_await LockAffectedTables(statement, context, context.transaction, mode,
+                                                  kInvalidTransactionId));
+  const std::set<ObjectId> table_ids = trial.GetAffectedTableIds();
+  CO_RETURN_IF_ERROR(co_await ApplyStatement(statement, context, std::move(trial),
+                                             context.transaction, context.catalog, result));
+  // The commit follows at once, and would otherwise abort the running writers.
+  co_return context.is_only_statement
+      ? co_await LockTables(table_ids, kAccessExclusive, context.transaction, context)
+      : Status();
+}
+
+}  // namespace
 
 Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context) {
   const auto* index = std::get_if<ast::CreateIndex>(&statement.node);
@@ -15,8 +43,8 @@ Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context
   if (context.is_only_statement && CanRunOnline(statement)) {
     CO_RETURN_IF_ERROR(co_await RunOnline(statement, context, result));
   } else {
-    CO_RETURN_IF_ERROR(co_await context.run_interruptibly(
-        ApplyStatement(statement, context, context.transaction, context.catalog, result)));
+    CO_RETURN_IF_ERROR(
+        co_await context.run_interruptibly(RunInTransaction(statement, context, result)));
   }
   co_return result;
 }

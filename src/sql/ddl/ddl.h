@@ -28,10 +28,14 @@ struct DdlContext {
   VirtualTableSource& virtual_tables;
   const EvaluationContext& evaluation;
   // The statement is the only one of an implicit transaction. DDL that reads rows then works
-  // online, in transactions of its own; `transaction` stays in flight meanwhile and changes
-  // nothing.
+  // online, in transactions of its own; `transaction` changes nothing.
   bool is_only_statement = false;
   InterruptibleRunner run_interruptibly = RunUninterruptibly;
+  uint32_t client_id = 0;  // As in GlobalLockRequest.
+  std::chrono::milliseconds lock_timeout{0};
+  // Follows the wait for table locks. Renews the snapshot and `catalog` unless a query has used
+  // them.
+  std::function<Task<Status>()> refresh_snapshot;
 };
 
 struct DdlResult {

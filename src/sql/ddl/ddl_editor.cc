@@ -3,10 +3,13 @@
 #include <algorithm>
 
 #include "common/codec.h"
+#include "common/computation.h"
 #include "sql/types/text.h"
 
 namespace snapshard::sql {
 namespace {
+
+constexpr size_t kObjectCost = 10'000;  // For AddWork(): to store or drop one definition.
 
 // Shortens the longer part first, as PostgreSQL does.
 std::string JoinName(std::string_view table, std::string_view detail, std::string_view suffix) {
@@ -36,8 +39,15 @@ BindContext DdlEditor::GetBindContext() const {
 void DdlEditor::ApplyChange(const CatalogChange& change) {
   for (const auto& [id, bytes] : change.definitions) {
     replaced_definitions_.push_back(catalog_->Retain(id));
+    AddAffectedTable(id);
+    AddWork(kObjectCost);
   }
   CHECK_OK(catalog_->Apply(change));  // It decodes only what this class has just encoded.
+}
+
+void DdlEditor::AddAffectedTable(ObjectId id) {
+  if (catalog_->IsCommitted(id) && catalog_->Find<TableDefinition>(id))
+    affected_table_ids_.insert(id);
 }
 
 void DdlEditor::Store(ObjectId id, const CatalogObject& object) {

@@ -41,6 +41,8 @@ class DdlEditor {
   std::shared_ptr<const Catalog> GetCatalog() const { return catalog_; }
   uint32_t GetUsedIdCount() const { return next_id_ - options_.first_id; }
   std::vector<RowWork>& GetRowWork() { return row_work_; }
+  // The committed tables whose definitions the statement changes, or whose rows it scans.
+  const std::set<ObjectId>& GetAffectedTableIds() const { return affected_table_ids_; }
   std::vector<Error>& GetNotices() { return notices_; }
 
  private:
@@ -57,6 +59,7 @@ class DdlEditor {
   }
   void StoreObject(const Relation& relation, const OwnedObject& header);
   void ApplyChange(const CatalogChange& change);
+  void AddAffectedTable(ObjectId id);
   TableDefinition CopyTable(ObjectId id) const { return *catalog_->Find<TableDefinition>(id); }
   std::shared_ptr<const Catalog> CopyCatalog() const {
     return std::make_shared<Catalog>(*catalog_);
@@ -222,7 +225,7 @@ class DdlEditor {
   std::shared_ptr<Catalog> catalog_;
   // Keeps the definitions that were replaced alive, so that no pointer dangles during a statement.
   std::vector<std::shared_ptr<const void>> replaced_definitions_;
-  bool had_uncommitted_change_ = catalog_->HasUncommittedChange();  // Before the statement.
+  std::set<ObjectId> affected_table_ids_;
   Options options_;
   ObjectId next_id_;
   std::vector<RowWork> row_work_;

@@ -16,35 +16,78 @@ const SequenceDefinition* FindAlteredSequence(const ast::Ddl& statement, const C
   return relation.IsOk() ? relation->sequence : nullptr;
 }
 
+Task<Status> RunEditor(DdlEditor& editor, const ast::Ddl& statement) {
+  co_return editor.Apply(statement);
+}
+
 }  // namespace
 
 // The editor is synchronous, so a first run with provisional IDs counts the IDs to reserve.
 Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext& context,
-                                    CatalogPointer catalog, TransactionId builder_id) {
+                                    CatalogPointer catalog, TransactionId builder_id,
+                                    std::optional<DdlEditor> trial) {
+  const uint32_t id_count = trial ? trial->GetUsedIdCount() : 0;
+  if (trial && id_count == 0) co_return *std::move(trial);
   DdlEditor::Options options{context.access, context.evaluation, kFirstProvisionalId, builder_id};
   if (const SequenceDefinition* sequence =
           FindAlteredSequence(statement, *catalog, context.access)) {
     CO_ASSIGN_OR_RETURN(options.sequence_counter,
                         co_await context.service.AdvanceCounter(sequence->GetCounter(), 0));
   }
-  DdlEditor trial(*catalog, options);
-  CO_RETURN_IF_ERROR(trial.Apply(statement));
-  const uint32_t id_count = trial.GetUsedIdCount();
-  if (id_count == 0) co_return trial;
-  CO_ASSIGN_OR_RETURN(const uint64_t counter,
-                      co_await context.service.AdvanceCounter(kObjectIdCounter, id_count));
-  if (kFirstUserObjectId + counter + id_count > kFirstProvisionalId) {
-    co_return MakeError(sql_state::kProgramLimitExceeded, "the cluster has used all object IDs");
+  if (trial) {
+    CO_ASSIGN_OR_RETURN(const uint64_t counter,
+                        co_await context.service.AdvanceCounter(kObjectIdCounter, id_count));
+    if (kFirstUserObjectId + counter + id_count > kFirstProvisionalId) {
+      co_return MakeError(sql_state::kProgramLimitExceeded, "the cluster has used all object IDs");
+    }
+    options.first_id = static_cast<ObjectId>(kFirstUserObjectId + counter);
   }
-  options.first_id = static_cast<ObjectId>(kFirstUserObjectId + counter);
   DdlEditor editor(*catalog, options);
-  CO_RETURN_IF_ERROR(editor.Apply(statement));
-  CHECK_EQ(editor.GetUsedIdCount(), id_count);
+  CO_RETURN_IF_ERROR(co_await context.transaction.RunComputation(RunEditor(editor, statement)));
+  CHECK(!trial || editor.GetUsedIdCount() == id_count);
   co_return editor;
+}
+
+Task<Status> LockTables(const std::set<ObjectId>& table_ids, GlobalLockMode mode,
+                        Transaction& transaction, const DdlContext& context) {
+  GlobalLockRequest request{.mode = mode, .client_id = context.client_id};
+  for (const ObjectId id : table_ids) request.keys.push_back(GlobalLockKey::ForTable(id));
+  transaction.SetLockTimeout(context.lock_timeout);
+  const Status status = co_await transaction.AcquireTransactionLock(std::move(request));
+  // The client has asked for no lock, so it gets the error on which it retries.
+  co_return status.HasCode(sql_state::kDeadlockDetected) ? MakeConcurrentSchemaChangeError()
+                                                         : status;
+}
+
+Task<Result<DdlEditor>> LockAffectedTables(const ast::Ddl& statement, const DdlContext& context,
+                                           Transaction& transaction, GlobalLockMode mode,
+                                           TransactionId builder_id) {
+  std::set<ObjectId> locked_ids;
+  while (true) {
+    const CatalogPointer catalog = context.catalog;
+    CO_ASSIGN_OR_RETURN(DdlEditor trial,
+                        co_await EditCatalog(statement, context, catalog, builder_id));
+    const std::set<ObjectId>& table_ids = trial.GetAffectedTableIds();
+    if (!std::ranges::includes(locked_ids, table_ids)) {
+      CO_RETURN_IF_ERROR(co_await LockTables(table_ids, mode, transaction, context));
+      locked_ids.insert(table_ids.begin(), table_ids.end());
+      if (context.refresh_snapshot) CO_RETURN_IF_ERROR(co_await context.refresh_snapshot());
+    }
+    if (context.catalog == catalog) co_return trial;
+  }
 }
 
 Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
                                   const DdlContext& context) {
+  if (!work.is_user_query) {
+    CO_RETURN_IF_ERROR(co_await transaction.TakeLatestSnapshot());
+    // Otherwise that snapshot may have rows of a later definition.
+    for (const ObjectId id : work.scanned_table_ids) {
+      if (!context.service.GetCachedCatalog()->HasChangedSince(id, work.catalog->GetVersion()))
+        continue;
+      co_return MakeConcurrentSchemaChangeError();
+    }
+  }
   CO_ASSIGN_OR_RETURN(auto plan, PlanStatement(std::move(work.statement), *work.catalog));
   const auto execution =
       Execution::Start(std::move(plan), {.transaction = transaction,
@@ -61,10 +104,11 @@ Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
   co_return execution->GetAffectedRowCount();
 }
 
-Task<Status> ApplyStatement(const ast::Ddl& statement, const DdlContext& context,
+Task<Status> ApplyStatement(const ast::Ddl& statement, const DdlContext& context, DdlEditor trial,
                             Transaction& transaction, CatalogPointer& catalog, DdlResult& result) {
-  CO_ASSIGN_OR_RETURN(DdlEditor editor,
-                      co_await EditCatalog(statement, context, catalog, kInvalidTransactionId));
+  CO_ASSIGN_OR_RETURN(
+      DdlEditor editor,
+      co_await EditCatalog(statement, context, catalog, kInvalidTransactionId, std::move(trial)));
   result.notices = std::move(editor.GetNotices());
   catalog = editor.GetCatalog();
   for (RowWork& work : editor.GetRowWork()) {

@@ -9,17 +9,28 @@ namespace snapshard::sql {
 
 using CatalogPointer = std::shared_ptr<const Catalog>;
 
-// Applies `statement` to `catalog`, with IDs that it reserves. `builder_id` is as in
-// DdlEditor::Options.
+// Applies `statement` to `catalog`. `builder_id` is as in DdlEditor::Options. With a `trial` of the
+// same arguments, new objects get IDs that this reserves. Without, their IDs are provisional.
 Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext& context,
-                                    CatalogPointer catalog, TransactionId builder_id);
+                                    CatalogPointer catalog, TransactionId builder_id,
+                                    std::optional<DdlEditor> trial = {});
 
-// Returns the affected row count.
+Task<Status> LockTables(const std::set<ObjectId>& table_ids, GlobalLockMode mode,
+                        Transaction& transaction, const DdlContext& context);
+
+// Locks the tables that `statement` affects in `transaction`, and returns its trial on
+// the catalog that `context` has afterwards.
+Task<Result<DdlEditor>> LockAffectedTables(const ast::Ddl& statement, const DdlContext& context,
+                                           Transaction& transaction, GlobalLockMode mode,
+                                           TransactionId builder_id);
+
+// Runs under a new snapshot, so that it sees all that was committed before the table locks were
+// granted. Returns the affected row count.
 Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
                                   const DdlContext& context);
 
 // Replaces `catalog` by the result of `statement`, and runs its row work in `transaction`.
-Task<Status> ApplyStatement(const ast::Ddl& statement, const DdlContext& context,
+Task<Status> ApplyStatement(const ast::Ddl& statement, const DdlContext& context, DdlEditor trial,
                             Transaction& transaction, CatalogPointer& catalog, DdlResult& result);
 
 }  // namespace snapshard::sql

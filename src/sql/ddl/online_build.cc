@@ -38,6 +38,9 @@ class StepRunner {
         catalog_(std::move(catalog)),
         run_interruptibly_(std::move(run_interruptibly)) {}
 
+  // If it is set, each attempt calls it before it takes its final snapshot.
+  std::function<Task<Status>(Transaction&)> lock_tables;
+
   Task<Status> Run(int max_attempt_count, Step step) {
     std::unique_ptr<Transaction> transaction;
     for (int attempt_count = 1;; ++attempt_count) {
@@ -57,6 +60,10 @@ class StepRunner {
     } else {
       CO_RETURN_IF_ERROR(co_await transaction->Retry());
     }
+    if (lock_tables) {
+      CO_RETURN_IF_ERROR(co_await lock_tables(*transaction));
+      CO_RETURN_IF_ERROR(co_await transaction->ConfirmSnapshot());
+    }
     CO_ASSIGN_OR_RETURN(catalog_, Catalog::Decode(*transaction->GetCatalog(), catalog_.get()));
     CO_RETURN_IF_ERROR(co_await step(*transaction, catalog_));
     transaction->SetCatalogChange(catalog_->GetUncommittedChange());
@@ -68,10 +75,29 @@ class StepRunner {
   InterruptibleRunner run_interruptibly_;
 };
 
+// Excludes no writer during the row work. The commit fails instead if one has used the tables
+// meanwhile.
+Task<Status> ApplyOptimistically(const ast::Ddl& statement, const DdlContext& context,
+                                 Transaction& transaction, CatalogPointer& catalog,
+                                 DdlResult& result) {
+  CO_ASSIGN_OR_RETURN(DdlEditor trial,
+                      co_await EditCatalog(statement, context, catalog, kInvalidTransactionId));
+  const std::set<ObjectId> table_ids = trial.GetAffectedTableIds();
+  CO_RETURN_IF_ERROR(
+      co_await ApplyStatement(statement, context, std::move(trial), transaction, catalog, result));
+  CO_RETURN_IF_ERROR(
+      co_await LockTables(table_ids, GlobalLockMode::kAccessExclusive, transaction, context));
+  const auto completed_catalog = std::make_shared<Catalog>(*catalog);
+  catalog = completed_catalog;
+  co_return completed_catalog->Apply({.consumed_table_ids = {table_ids.begin(), table_ids.end()}});
+}
+
 Task<Status> PublishBuild(const ast::Ddl& statement, const DdlContext& context,
                           TransactionId builder_id, CatalogPointer& catalog, DdlResult& result) {
-  CO_ASSIGN_OR_RETURN(DdlEditor editor,
+  CO_ASSIGN_OR_RETURN(DdlEditor trial,
                       co_await EditCatalog(statement, context, catalog, builder_id));
+  CO_ASSIGN_OR_RETURN(DdlEditor editor, co_await EditCatalog(statement, context, catalog,
+                                                             builder_id, std::move(trial)));
   result.notices = std::move(editor.GetNotices());
   catalog = editor.GetCatalog();
   co_return Status();
@@ -137,6 +163,27 @@ Task<Status> FinishBuild(StepRunner runner, TransactionId builder_id, bool is_su
                                 });
 }
 
+// Excludes other DDL on the tables for the whole build, and returns their IDs.
+Task<Status> LockBuildTables(const ast::Ddl& statement, const DdlContext& context,
+                             Transaction& builder, std::set<ObjectId>& table_ids) {
+  // The statement may repeat one whose session was just lost.
+  if (!context.catalog->ListTablesWithBuilds().empty()) {
+    CO_RETURN_IF_ERROR(co_await RemoveAbandonedBuilds(context.service, context.catalog));
+    CO_RETURN_IF_ERROR(co_await context.refresh_snapshot());
+  }
+  CO_ASSIGN_OR_RETURN(
+      const DdlEditor trial,
+      co_await LockAffectedTables(statement, context, builder,
+                                  GlobalLockMode::kShareUpdateExclusive, builder.GetId()));
+  table_ids = trial.GetAffectedTableIds();
+  co_return Status();
+}
+
+Task<Status> BeginBuilder(TransactionService& service, std::unique_ptr<Transaction>& builder) {
+  CO_ASSIGN_OR_RETURN(builder, co_await service.Begin());
+  co_return Status();
+}
+
 }  // namespace
 
 bool CanRunOnline(const ast::Ddl& statement) {
@@ -155,23 +202,31 @@ bool CanRunOnline(const ast::Ddl& statement) {
   });
 }
 
-// The first commit aborts every writer that does not know the new definition. So each row is either
-// in the snapshot of the second transaction, or was written by a transaction that enforces it.
+// No writer that does not know the new definition commits after the first step. So each row is
+// either in the snapshot of the second transaction, or was written by a transaction that enforces
+// it.
 Task<Status> RunOnline(const ast::Ddl& statement, const DdlContext& context, DdlResult& result) {
-  // The statement may repeat one whose session was just lost.
+  // The locks belong to a transaction that is never committed. The session's own commit could
+  // otherwise fail after the statement has taken effect.
+  std::unique_ptr<Transaction> builder;
+  CO_RETURN_IF_ERROR(co_await context.run_interruptibly(BeginBuilder(context.service, builder)));
+  std::set<ObjectId> table_ids;
   CO_RETURN_IF_ERROR(
-      co_await context.run_interruptibly(RemoveAbandonedBuilds(context.service, context.catalog)));
+      co_await context.run_interruptibly(LockBuildTables(statement, context, *builder, table_ids)));
   StepRunner runner(context.service, context.catalog, context.run_interruptibly);
   if (AddsPrimaryKey(statement)) {
     // Storing the rows in key order is better, but only possible while nobody writes to the table.
     const Status status = co_await runner.Run(
         kMaxRewriteAttemptCount, [&](Transaction& transaction, CatalogPointer& catalog) {
-          return ApplyStatement(statement, context, transaction, catalog, result);
+          return ApplyOptimistically(statement, context, transaction, catalog, result);
         });
     if (!status.HasCode(sql_state::kSerializationFailure)) co_return status;
   }
 
-  const TransactionId builder_id = context.transaction.GetId();
+  const TransactionId builder_id = builder->GetId();
+  runner.lock_tables = [&](Transaction& transaction) {
+    return LockTables(table_ids, GlobalLockMode::kAccessExclusive, transaction, context);
+  };
   Status status = co_await runner.Run(kMaxAttemptCount, [&](Transaction&, CatalogPointer& catalog) {
     return PublishBuild(statement, context, builder_id, catalog, result);
   });

@@ -143,6 +143,7 @@ void DdlEditor::RemoveTable(ObjectId id) {
   RemoveForeignKeysIf(id, [](const ForeignKeyDefinition&) { return true; });
   RemoveOwnedSequences(id, std::nullopt);
   TableDefinition table = CopyTable(id);
+  ApplyChange({.consumed_table_ids = {id}});
   DropStorage(table);
   if (table.foreign_keys.empty()) return;
   table.foreign_keys.clear();

@@ -5,6 +5,7 @@
 #include "sql/ddl/restorable_definition.h"
 #include "sql/expression/bounded_evaluation.h"
 #include "sql/expression/evaluator.h"
+#include "sql/functions/missing_names.h"
 
 namespace snapshard::sql {
 namespace {
@@ -137,6 +138,7 @@ Status DdlEditor::AddColumn(TableDefinition table, const ast::AlterTableAction& 
         MakeError(sql_state::kDuplicateColumn, "column \"{}\" of relation \"{}\" already exists",
                   name, table.name));
   }
+  RETURN_IF_ERROR(CheckNotSystemColumn(name));
   const auto position = static_cast<ColumnPosition>(table.columns.size());
   RETURN_IF_ERROR(DeclareColumn(table, action.column));
   // Until the existing rows have their value, they read as NULL.
@@ -289,10 +291,7 @@ Status DdlEditor::ValidateConstraint(TableDefinition table, const std::string& n
   });
   if (member_id == 0) return {};
   StoreTable(table);
-  RowWork work = PlanValidation(CopyCatalog(), table.id, member_id);
-  // Other writers enforce a constraint that was committed before the snapshot.
-  if (!had_uncommitted_change_) work.scanned_table_ids.clear();
-  AddRowWork(std::move(work));
+  AddRowWork(PlanValidation(CopyCatalog(), table.id, member_id));
   return {};
 }
 

@@ -4,7 +4,6 @@
 
 #include "sql/catalog/format.h"
 #include "sql/ddl/ddl_editor.h"
-#include "sql/functions/missing_names.h"
 
 namespace snapshard::sql {
 namespace {
@@ -40,7 +39,6 @@ Status DdlEditor::CheckColumnType(const std::string& name, Type type) {
 }
 
 Status DdlEditor::AppendColumn(TableDefinition& table, const std::string& name, Type type) {
-  RETURN_IF_ERROR(CheckNotSystemColumn(name));
   if (table.FindColumn(name)) {
     return MakeError(sql_state::kDuplicateColumn, "column \"{}\" specified more than once", name);
   }
@@ -172,7 +170,7 @@ void DdlEditor::DropStorage(const TableDefinition& table) {
   for (const IndexDefinition& index : table.indexes) {
     if (!index.is_clustered) ids.push_back(index.storage_id);
   }
-  ApplyChange({.dropped_storage_ids = std::move(ids), .consumed_table_ids = {table.id}});
+  ApplyChange({.dropped_storage_ids = std::move(ids)});
 }
 
 void DdlEditor::RewriteTable(TableDefinition table,
@@ -265,6 +263,7 @@ Status DdlEditor::Apply(const ast::Truncate& statement) {
                 fmt::format("truncate cascades to table \"{}\"", child));
       ids.push_back(key.table_id);
     }
+    ApplyChange({.consumed_table_ids = {table.id}});
     ReplaceStorage(table);
     StoreTable(std::move(table));
     if (!statement.is_restart_identity) continue;

@@ -17,7 +17,8 @@ class StatementExecution final : public Execution {
                      .row_source = arguments.row_source,
                      .is_last_statement = arguments.is_last_statement,
                      .only_group = arguments.only_group,
-                     .command_id = arguments.transaction.StartCommand()},
+                     .command_id = arguments.transaction.StartCommand(),
+                     .uses_latest_snapshot = arguments.is_row_work},
         is_row_work_(arguments.is_row_work) {
     const RowView parameters = arguments.context.parameters;
     state_.parameters.resize(plan_->parameter_names.size());
@@ -46,8 +47,14 @@ class StatementExecution final : public Execution {
  private:
   Task<Status> ComputeBatch(RowBatch& batch) {
     if (!std::exchange(is_started_, true)) {
-      for (const TableAccess& access : plan_->table_accesses.GetAccesses()) {
-        if (!is_row_work_) coordinator_.transaction.RecordTableAccess(access);
+      if (!is_row_work_) {
+        Transaction& transaction = coordinator_.transaction;
+        const TableAccessSet& accesses = plan_->table_accesses;
+        if (!transaction.CanAccessTables(accesses)) [[unlikely]] {
+          CO_RETURN_IF_ERROR(co_await transaction.WaitForTables(accesses));
+        }
+        for (const TableAccess& access : accesses.GetAccesses())
+          transaction.RecordTableAccess(access);
       }
       if (!plan_->initial_steps.empty()) CO_RETURN_IF_ERROR(co_await RunInitialSteps());
       root_ = CreateOperator(plan_->root, state_);
@@ -164,6 +171,8 @@ class StatementExecution final : public Execution {
 }  // namespace
 
 bool AcquiresLocks(const ExecutablePlan& plan) { return plan.acquires_locks; }
+
+const TableAccessSet& GetTableAccesses(const ExecutablePlan& plan) { return plan.table_accesses; }
 
 std::unique_ptr<Execution> Execution::Start(std::shared_ptr<const ExecutablePlan> plan,
                                             const ExecutionArguments& arguments) {

@@ -23,6 +23,7 @@ struct ExecutablePlan;
 
 // Whether the plan writes or locks rows, which a READ ONLY transaction must refuse.
 bool AcquiresLocks(const ExecutablePlan& plan);
+const TableAccessSet& GetTableAccesses(const ExecutablePlan& plan);
 
 class VirtualTableSource {
  public:
@@ -58,7 +59,8 @@ struct ExecutionArguments {
   size_t memory_budget_bytes = size_t{64} << 20;
   // Restricts a scan of all groups to this one. Only for a plan that reads one whole table.
   std::optional<GroupId> only_group;
-  // DDL validates, indexes or copies rows with it, and itself declares what it depends on.
+  // DDL validates, indexes or copies rows with it, and itself declares what it depends on. It runs
+  // under the snapshot of the last Transaction::TakeLatestSnapshot().
   bool is_row_work = false;
 };
 

@@ -137,4 +137,10 @@ struct Maintenance {
 
 struct Unlisten {};
 
+struct LockTables {
+  std::vector<QualifiedName> tables;
+  uint8_t mode_index = 0;  // From 0 for ACCESS SHARE to 7 for ACCESS EXCLUSIVE.
+  bool is_nowait = false;
+};
+
 }  // namespace snapshard::sql::ast

@@ -105,6 +105,15 @@ TreeConverter::StatementNode TreeConverter::ConvertStatement(const Node* node) {
       return ConvertVacuum(CastNode<VacuumStmt>(node));
     case T_CheckPointStmt:
       return ast::Maintenance{.command_tag = "CHECKPOINT"};
+    case T_LockStmt: {
+      const auto& raw = CastNode<LockStmt>(node);
+      ast::LockTables lock{.mode_index = static_cast<uint8_t>(raw.mode - 1),
+                           .is_nowait = raw.nowait};
+      for (const RangeVar* table : GetElements<RangeVar>(raw.relations)) {
+        lock.tables.push_back(ConvertRelationName(*table));
+      }
+      return lock;
+    }
     case T_UnlistenStmt:
       return ast::Unlisten{};
     default:

@@ -35,8 +35,6 @@ SELECT id FROM cards WHERE code = 1 AND ${level} AND ${holder};
 -- let name: xmin ; ctid ; tableoid
 ALTER TABLE cards ADD COLUMN ${name} int;
 ALTER TABLE cards RENAME code TO ${name};
-CREATE TABLE reserved (${name} int);
-CREATE TABLE reserved AS SELECT 1 AS ${name};
 
 CREATE TABLE parcels (grams int, label text GENERATED ALWAYS AS (grams || ' g') STORED, sent timestamptz);
 INSERT INTO parcels VALUES (250) RETURNING label;

@@ -156,7 +156,6 @@ class MemoryTransaction final : public Transaction {
     CHECK(!group.has_final_request);
     // On a real group, this request would wait until that result has been read.
     CHECK(!request.acquires_locks || !group.has_unfinished_locking_request);
-    CHECK(!request.acquires_locks || !request.uses_latest_snapshot);
     group.has_final_request = request.is_final;
     cluster_.requests.push_back({request.group, request.is_final, request.code, request.arguments});
     return std::make_unique<MemoryStream>(cluster_, std::move(request));
@@ -187,14 +186,21 @@ class MemoryTransaction final : public Transaction {
   Task<Status> RunComputation(Task<Status> task) override { return task; }
   bool IsPreempted() const override { return false; }
   void ExposeId() override {}
+  void SetLockTimeout(std::chrono::milliseconds) override {}
   void ImportSnapshot(Snapshot) override {}
+  bool CanAccessTables(const TableAccessSet&) override { return true; }
+  Task<Status> WaitForTables(const TableAccessSet&) override { co_return {}; }
+  Task<Status> AcquireTransactionLock(GlobalLockRequest) override { co_return {}; }
   void RecordTableAccess(const TableAccess&) override {}
   bool CanRetry(const Status&) const override { return false; }
 
   // Only sessions call these.
+  Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest,
+                                                                Function<void()>) override {
+    Panic("unexpected call");
+  }
   Task<Status> ConfirmSnapshot() override { Panic("unexpected call"); }
   Status RollBackToCommand(CommandId) override { Panic("unexpected call"); }
-  void SetLockTimeout(std::chrono::milliseconds) override { Panic("unexpected call"); }
   void Interrupt(Status) override { Panic("unexpected call"); }
   void ClearInterrupt() override { Panic("unexpected call"); }
   Task<> WaitForConflictingHolder() override { Panic("unexpected call"); }

@@ -26,6 +26,10 @@ class Database {
       RETURN_IF_ERROR(editor.Apply(*statement->GetIf<ast::Ddl>()));
       next_id_ += editor.GetUsedIdCount();
       catalog = editor.GetCatalog();
+      scanned_table_ids = catalog->GetUncommittedChange().consumed_table_ids;
+      for (const RowWork& work : editor.GetRowWork()) {
+        std::ranges::copy(work.scanned_table_ids, std::back_inserter(scanned_table_ids));
+      }
     }
     Commit();
     return {};
@@ -58,7 +62,8 @@ class Database {
   CatalogImage image;
   std::shared_ptr<const Catalog> catalog = *Catalog::Decode(image);
   CatalogChange last_change;
-  std::set<StorageId> live_storage_ids;  // Those that were in use and have not been dropped.
+  std::vector<ObjectId> scanned_table_ids;  // Read or discarded by the last statement.
+  std::set<StorageId> live_storage_ids;     // Those that were in use and have not been dropped.
 
  private:
   void Commit() {
@@ -117,7 +122,7 @@ TEST(DdlEditorTest, RefusesAnInvalidDistributionColumn) {
                   .HasCode(sql_state::kUndefinedObject));
 }
 
-// A changed definition aborts the table's running writers; a scan is aborted by committed ones.
+// DDL locks the tables that it changes or scans, and a scan makes it take long.
 TEST(DdlEditorTest, ConflictsOnlyWithTheWritersThatMatter) {
   const struct {
     std::string_view statement, expected_changed, expected_consumed;
@@ -128,7 +133,7 @@ TEST(DdlEditorTest, ConflictsOnlyWithTheWritersThatMatter) {
       {"ALTER TABLE child ADD x int REFERENCES parent", "parent child", ""},
       {"ALTER TABLE child ADD x int DEFAULT 1 REFERENCES parent", "parent child", "parent child"},
       {"ALTER TABLE child DROP CONSTRAINT child_id_fkey", "parent child", ""},
-      {"ALTER TABLE child VALIDATE CONSTRAINT positive", "child", ""},
+      {"ALTER TABLE child VALIDATE CONSTRAINT positive", "child", "child"},
       {"ALTER TABLE parent ALTER id TYPE bigint", "parent", ""},
       {"ALTER TABLE parent ADD x serial", "parent", "parent"},
       {"TRUNCATE child", "child", "child"},
@@ -145,7 +150,7 @@ TEST(DdlEditorTest, ConflictsOnlyWithTheWritersThatMatter) {
     for (const TableDefinition* table : database.catalog->List<TableDefinition>()) {
       const CatalogChange& change = database.last_change;
       if (change.definitions.contains(table->id)) changed.push_back(table->name);
-      if (std::ranges::count(change.consumed_table_ids, table->id) > 0)
+      if (std::ranges::count(database.scanned_table_ids, table->id) > 0)
         consumed.push_back(table->name);
     }
     EXPECT_EQ(fmt::to_string(fmt::join(changed, " ")), expected_changed) << statement;
@@ -158,7 +163,7 @@ TEST(DdlEditorTest, FinishesEachOnlineBuildSeparately) {
   CHECK_OK(database.Run("CREATE TABLE t (a int, b int, c int)"));
   const std::string original = database.image.definitions.FindOrDefault(kFirstUserObjectId)->bytes;
   CHECK_OK(database.Run("ALTER TABLE t ADD PRIMARY KEY (b), ADD CHECK (c > 0)", 1));
-  EXPECT_THAT(database.last_change.consumed_table_ids, testing::IsEmpty());
+  EXPECT_THAT(database.scanned_table_ids, testing::IsEmpty());
   database.FinishBuild(1, false);
   EXPECT_EQ(database.image.definitions.FindOrDefault(kFirstUserObjectId)->bytes, original);
 

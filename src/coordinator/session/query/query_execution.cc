@@ -98,6 +98,7 @@ Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
   const VariableValues& variables = session.variables.GetValues();
   Transaction& transaction = session.block.GetTransaction();
   transaction.SetLockTimeout(variables.lock_timeout);
+  session.block.RecordQuery(!sql::GetTableAccesses(*plan.plan).GetAccesses().empty());
   return sql::Execution::Start(plan.plan,
                                {.transaction = transaction,
                                 .virtual_tables = session,
@@ -107,6 +108,25 @@ Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
                                 .collects_statistics = options.collects_statistics,
                                 .memory_budget_bytes = variables.work_memory_bytes,
                                 .only_group = options.only_group});
+}
+
+Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared) {
+  Transaction& transaction = session.block.GetTransaction();
+  transaction.SetLockTimeout(session.variables.GetValues().lock_timeout);
+  while (MustWaitBeforeFirstQuery(session, prepared)) {
+    const Status status =
+        co_await transaction.WaitForTables(sql::GetTableAccesses(*prepared.plan->plan));
+    // A 40001 says that the snapshot is outdated, or is fatal and then fails the refresh too.
+    if (!status.HasCode(sql_state::kSerializationFailure)) CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(co_await session.block.RefreshUnusedSnapshot());
+  }
+  co_return Status();
+}
+
+bool MustWaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared) {
+  return session.block.IsSnapshotUnused() && RefreshPlan(session, prepared).IsOk() &&
+         !session.block.GetTransaction().CanAccessTables(
+             sql::GetTableAccesses(*prepared.plan->plan));
 }
 
 Status StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,

@@ -54,4 +54,9 @@ Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
 Status StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,
                   const ExecutionOptions& options);
 
+// Any query waits for table locks when it runs. A transaction's first one does so beforehand, and
+// then gets a new snapshot and plan, so that it survives the DDL for which it has waited.
+bool MustWaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared);
+Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared);
+
 }  // namespace snapshard

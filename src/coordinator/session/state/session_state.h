@@ -8,6 +8,7 @@
 #include "coordinator/session/host/deadline.h"
 #include "coordinator/session/host/session_host.h"
 #include "coordinator/session/state/client_connection.h"
+#include "coordinator/session/state/session_locks.h"
 #include "coordinator/session/state/transaction_block.h"
 #include "pgwire/message_reader.h"
 #include "sql/system_catalog/system_catalog.h"
@@ -44,6 +45,7 @@ class SessionState final : public sql::FunctionHost,
   std::string_view GetDatabaseName() override { return identity.database; }
   Task<Result<std::vector<sql::Row>>> ReadVirtualTable(std::string_view name) override;
 
+  uint32_t GetLockClientId() const { return identity.process_id; }
   sql::SessionSettings GetSettings() const {
     return {variables.GetValues().time_zone, block.GetStartTimestamp(), statement_timestamp_};
   }
@@ -92,6 +94,7 @@ class SessionState final : public sql::FunctionHost,
   SessionRoles roles;
   PreparedStatements prepared_statements;
   Portals portals;
+  SessionLocks advisory_locks;
   TransactionBlock block;
 
  private:

@@ -15,6 +15,7 @@ std::string FormatIdentifier(int32_t process_id, TransactionId transaction_id) {
 
 std::string ExportSnapshot(SessionState& session) {
   Transaction& transaction = session.block.GetTransaction();
+  session.block.RecordQuery(/*accesses_tables=*/true);
   transaction.ExposeId();  // A retry would take another snapshot.
   return FormatIdentifier(session.identity.process_id, transaction.GetId());
 }
@@ -46,6 +47,7 @@ Task<Status> ImportSnapshot(SessionState& session, std::string identifier) {
                         "the schema has changed since the snapshot was exported");
   }
   CO_ASSIGN_OR_RETURN(Snapshot snapshot, Decode<Snapshot>(reply.snapshot->bytes));
+  session.block.RecordQuery(/*accesses_tables=*/true);
   block.GetTransaction().ImportSnapshot(std::move(snapshot));
   co_return Status();
 }

@@ -124,6 +124,21 @@ Status TransactionBlock::AddSavepoint(std::string name) {
   return {};
 }
 
+Task<Status> TransactionBlock::RefreshUnusedSnapshot() {
+  if (!IsSnapshotUnused()) co_return Status();
+  CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(transaction_->ConfirmSnapshot()));
+  if (transaction_->GetCatalog()->version == catalog_->GetVersion()) co_return Status();
+  if (catalog_->HasUncommittedChange()) co_return MakeConcurrentSchemaChangeError();
+  CO_RETURN_IF_ERROR(LoadCatalog());
+  for (Savepoint& savepoint : savepoints_) savepoint.catalog = catalog_;
+  co_return Status();
+}
+
+Task<Status> TransactionBlock::RefreshSnapshotWithinQuery() {
+  if (snapshot_use_ == SnapshotUse::kFirstQueryWithoutTables) snapshot_use_ = SnapshotUse::kNone;
+  return RefreshUnusedSnapshot();
+}
+
 Status TransactionBlock::MakeSavepointLast(std::string_view name) {
   const auto savepoint =
       std::ranges::find(savepoints_.rbegin(), savepoints_.rend(), name, &Savepoint::name);
@@ -198,6 +213,7 @@ void TransactionBlock::ResetState(bool is_committed) {
   savepoints_.clear();
   catalog_.reset();
   state_ = State::kIdle;
+  snapshot_use_ = SnapshotUse::kNone;
   is_commit_requested_ = false;
 }
 

@@ -62,7 +62,7 @@ class TransactionBlock {
   void StartChained(int64_t timestamp, Modes modes);
   Status SetModes(const sql::ast::TransactionModes& modes);
 
-  // Whether a statement has fixed the snapshot. GetTransaction() and GetCatalog() require it.
+  // Whether a statement has taken a snapshot. GetTransaction() and GetCatalog() require it.
   bool HasSnapshot() const { return catalog_ != nullptr; }
   // Identifies the transaction by the client's messages from its first statement on, which
   // `input` starts with. Requires: !HasSnapshot().
@@ -73,6 +73,16 @@ class TransactionBlock {
   // calls ConfirmSnapshot() before it shows the client any result.
   bool TakeProvisionalSnapshot();
   Task<Status> ConfirmSnapshot();
+  // The first query fixes the snapshot. Until then it is renewed after each wait for a table lock
+  // or an advisory lock, so that it shows what the previous holder has committed.
+  bool IsSnapshotUnused() const { return snapshot_use_ == SnapshotUse::kNone; }
+  void RecordQuery(bool accesses_tables) {
+    snapshot_use_ = IsSnapshotUnused() && !accesses_tables ? SnapshotUse::kFirstQueryWithoutTables
+                                                           : SnapshotUse::kFixed;
+  }
+  Task<Status> RefreshUnusedSnapshot();
+  // For a query that has taken an advisory lock. It counts as a query only if it accesses a table.
+  Task<Status> RefreshSnapshotWithinQuery();
   Transaction& GetTransaction() { return *transaction_; }
   // Includes the transaction's own DDL.
   std::shared_ptr<const sql::Catalog>& GetCatalog() { return catalog_; }
@@ -99,6 +109,8 @@ class TransactionBlock {
  private:
   // JDBC's autosave adds one for each statement, and releases none. The size is that of the names.
   static constexpr Quota::Limits kSavepointLimits{"savepoints", 1'000'000, size_t{64} << 20};
+
+  enum class SnapshotUse : uint8_t { kNone, kFirstQueryWithoutTables, kFixed };
 
   struct Savepoint {
     std::string name;
@@ -139,6 +151,7 @@ class TransactionBlock {
   int64_t start_timestamp_ = 0;
   State state_ = State::kIdle;
   Modes modes_;
+  SnapshotUse snapshot_use_ = SnapshotUse::kNone;
   Modes initial_modes_;  // What AND CHAIN inherits from a failed block.
   bool is_commit_requested_ = false;
   bool is_committing_ = false;

@@ -54,7 +54,9 @@ Task<Result<bool>> RunProvisionally(SessionState& session, Portal& portal) {
   };
   const CommandId command_id = block.GetTransaction().StartCommand();
   const bool is_started =
-      is_plan_valid() && StartQuery(session, portal, prepared, {portal.parameters}).IsOk();
+      is_plan_valid() &&
+      block.GetTransaction().CanAccessTables(sql::GetTableAccesses(*plan->plan)) &&
+      StartQuery(session, portal, prepared, {portal.parameters}).IsOk();
   if (is_started) portal.rows->StartRefill(session.host.GetLoop());
   CO_RETURN_IF_ERROR(co_await block.ConfirmSnapshot());
   if (is_started && is_plan_valid() && (co_await portal.rows->Refill()).IsOk()) co_return true;
@@ -97,6 +99,9 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
     if (has_result) co_return Status();
   }
   if (!session.block.HasSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
+  if (MustWaitBeforeFirstQuery(session, *portal.prepared)) [[unlikely]] {
+    CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, *portal.prepared));
+  }
   co_return StartQuery(session, portal, *portal.prepared,
                        {.parameters = portal.parameters, .is_last_statement = position.is_last});
 }

@@ -3,6 +3,7 @@
 #include "coordinator/session/copy/copy_statement.h"
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
+#include "coordinator/session/statement/lock_statements.h"
 #include "rpc/loop_computation.h"
 #include "sql/ddl/ddl.h"
 #include "sql/expression/evaluator.h"
@@ -124,6 +125,7 @@ class UtilityRunner {
       CO_RETURN_IF_ERROR(RefuseBlock("DISCARD ALL"));
       CO_RETURN_IF_ERROR(session_.variables.Set("role", std::nullopt, /*is_local=*/false));
       session_.variables.ResetAll();
+      CO_RETURN_IF_ERROR(co_await UnlockAllAdvisoryLocks(session_));
       session_.portals.CloseNamedPortals();
       session_.prepared_statements.RemoveNamedStatements();
     }
@@ -154,6 +156,7 @@ class UtilityRunner {
 
   Task<Status> Run(const ast::Execute& statement) {
     CO_ASSIGN_OR_RETURN(const auto prepared, co_await BindExecute(statement));
+    CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session_, *prepared));
     // The statement may have been replaced since this portal was described.
     const auto& result = prepared->plan->result;
     if ((result == nullptr) != (portal_.result == nullptr) ||
@@ -295,7 +298,11 @@ class UtilityRunner {
         co_await sql::ExecuteDdl(
             statement,
             {session_.host.GetTransactionService(), block_.GetTransaction(), block_.GetCatalog(),
-             access, session_, evaluation, is_only_statement, run_interruptibly}));
+             access, session_, evaluation, is_only_statement, run_interruptibly,
+             session_.GetLockClientId(), session_.variables.GetValues().lock_timeout,
+             [this] { return block_.RefreshUnusedSnapshot(); }}));
+    if (std::holds_alternative<ast::CreateTableAs>(statement.node))
+      block_.RecordQuery(/*accesses_tables=*/true);
     for (const Error& notice : result.notices)
       session_.SendNotice(pgwire::Severity::kNotice, notice);
     portal_.command_tag = std::move(result.command_tag);
@@ -312,6 +319,13 @@ class UtilityRunner {
               .GetStatus());
     }
     co_return Status();
+  }
+
+  Task<Status> Run(const ast::LockTables& statement) {
+    portal_.command_tag = "LOCK TABLE";
+    if (!position_.has_other_statements) CO_RETURN_IF_ERROR(RequireBlock("LOCK TABLE"));
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    co_return co_await RunLockTables(session_, statement);
   }
 
   // Connection pools send it. There is no LISTEN, so it has nothing to do.

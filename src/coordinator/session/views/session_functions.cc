@@ -41,6 +41,7 @@ Result<Value> PlanVerification(const FunctionCall& call) {
                      "must be a superuser to verify the cluster");
   }
   Transaction& transaction = session.block.GetTransaction();
+  session.block.RecordQuery(/*accesses_tables=*/true);
   transaction.ExposeId();  // A retry would take another snapshot.
   return Value::FromString(
       Encode(sql::PlanVerification(session.GetCatalog(), transaction.GetSnapshot())));
@@ -86,9 +87,6 @@ Result<Value> GetVersion(const FunctionCall& call) {
 }
 
 Result<Value> ReturnFalse(const FunctionCall& /*call*/) { return Value::FromBool(false); }
-
-// Connection pools call it. There is no function that takes an advisory lock.
-Result<Value> UnlockAdvisoryLocks(const FunctionCall& /*call*/) { return Value::FromString(""); }
 
 Result<Value> GetSetting(const FunctionCall& call) {
   const Result<std::string_view> text = GetVariable(GetSession(call), call[0].AsString());
@@ -155,7 +153,6 @@ void RegisterSessionFunctions() {
       {"pg_backend_pid", {}, TypeId::kInt4, GetProcessId, kStable},
       {"version", {}, TypeId::kText, GetVersion, kStable},
       {"pg_is_in_recovery", {}, TypeId::kBool, ReturnFalse, kStable},
-      {"pg_advisory_unlock_all", {}, TypeId::kVoid, UnlockAdvisoryLocks, kVolatile},
       {"current_setting", {TypeId::kText}, TypeId::kText, GetSetting, kStable},
       {"current_setting", {TypeId::kText, TypeId::kBool}, TypeId::kText, GetSetting, kStable},
       {"set_config",

@@ -1,0 +1,168 @@
+#include "coordinator/session/statement/lock_statements.h"
+
+#include <set>
+
+#include "sql/functions/registry.h"
+
+namespace snapshard {
+namespace {
+
+using sql::FunctionCall;
+using sql::TypeId;
+using sql::Value;
+using enum GlobalLockMode;
+
+// Any one of them suffices.
+sql::PrivilegeMask GetRequiredPrivileges(GlobalLockMode mode) {
+  if (mode == kAccessShare) return sql::kSelectPrivilege;
+  return sql::kUpdatePrivilege | sql::kDeletePrivilege | sql::kTruncatePrivilege |
+         (mode == kRowExclusive ? sql::kInsertPrivilege : 0);
+}
+
+// Adds `root` and, for a view, the relations that it reads with its owner's privileges.
+Status CollectRelations(const sql::Catalog& catalog, const sql::AccessContext& access,
+                        sql::Relation root, GlobalLockMode mode, std::set<GlobalLockKey>& keys) {
+  for (std::vector<std::pair<sql::Relation, sql::AccessContext>> pending = {{root, access}};
+       !pending.empty();) {
+    const auto [relation, role_access] = std::move(pending.back());
+    pending.pop_back();
+    if (relation.index != nullptr || relation.sequence != nullptr) {
+      if (relation.GetId() != root.GetId()) continue;
+      return MakeError(sql_state::kWrongObjectType, R"(cannot lock relation "{}")",
+                       relation.GetName());
+    }
+    RETURN_IF_ERROR(sql::CheckPrivilege(catalog, role_access, relation.GetOwnedObject(),
+                                        GetRequiredPrivileges(mode), relation.GetKindName()));
+    if (!keys.insert(GlobalLockKey::ForTable(relation.GetId())).second || !relation.view) continue;
+    const sql::AccessContext owner_access{
+        .role = relation.view->owner,
+        .is_administrator = catalog.FindRole(relation.view->owner) == nullptr};
+    for (const sql::ViewReference& reference : relation.view->references) {
+      pending.emplace_back(catalog.FindRelation(reference.relation_id), owner_access);
+    }
+  }
+  return {};
+}
+
+GlobalLockKey GetAdvisoryKey(const FunctionCall& call) {
+  const auto first = static_cast<uint64_t>(call[0].AsInteger());
+  if (call.arguments.size() == 1) return {GlobalLockKey::Kind::kAdvisory, first};
+  return {GlobalLockKey::Kind::kAdvisoryPair,
+          first << 32 | static_cast<uint32_t>(call[1].AsInteger())};
+}
+
+Task<Status> AcquireSessionLock(SessionState& session, GlobalLockRequest request) {
+  const std::pair name(request.keys[0], request.mode);
+  if (!session.advisory_locks.contains(name)) {
+    // As in PostgreSQL, a client holds the lock for as long as it has its connection.
+    auto terminate = [&session] {
+      if (!session.connection.IsOpen()) return;
+      session.Terminate(MakeError(sql_state::kConnectionFailure,
+                                  "terminating connection because its advisory locks were released "
+                                  "when the coordinator's manager session expired"));
+    };
+    CO_ASSIGN_OR_RETURN(auto lock, co_await session.block.GetTransaction().AcquireSessionLock(
+                                       std::move(request), terminate));
+    session.advisory_locks[name].lock = std::move(lock);
+  }
+  ++session.advisory_locks[name].count;
+  session.connection.RemoveCheckpoint();  // A retry would count it twice.
+  co_return Status();
+}
+
+template <GlobalLockMode kMode, bool kIsTransactional, bool kIsNowait>
+Task<Result<Value>> LockAdvisory(const FunctionCall& call) {
+  auto& session = call.GetHost<SessionState>();
+  GlobalLockRequest request{{GetAdvisoryKey(call)}, kMode, session.GetLockClientId(), kIsNowait};
+  const Status status = co_await (
+      kIsTransactional ? session.block.GetTransaction().AcquireTransactionLock(std::move(request))
+                       : AcquireSessionLock(session, std::move(request)));
+  if (kIsNowait && status.HasCode(sql_state::kLockNotAvailable)) co_return Value::FromBool(false);
+  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(co_await session.block.RefreshSnapshotWithinQuery());
+  co_return kIsNowait ? Value::FromBool(true) : Value::FromString("");
+}
+
+template <GlobalLockMode kMode>
+Task<Result<Value>> UnlockAdvisory(const FunctionCall& call) {
+  auto& session = call.GetHost<SessionState>();
+  const auto entry = session.advisory_locks.find({GetAdvisoryKey(call), kMode});
+  if (entry == session.advisory_locks.end()) {
+    session.SendNotice(pgwire::Severity::kWarning,
+                       MakeError(sql_state::kWarning, "you don't own a lock of type {}",
+                                 kMode == kAccessShare ? "ShareLock" : "ExclusiveLock"));
+    co_return Value::FromBool(false);
+  }
+  session.connection.RemoveCheckpoint();
+  if (--entry->second.count == 0) {
+    const auto node = session.advisory_locks.extract(entry);
+    CO_RETURN_IF_ERROR(
+        co_await session.interrupter.RunInterruptibly(node.mapped().lock->Release()));
+  }
+  co_return Value::FromBool(true);
+}
+
+Task<Result<Value>> UnlockAll(const FunctionCall& call) {
+  CO_RETURN_IF_ERROR(co_await UnlockAllAdvisoryLocks(call.GetHost<SessionState>()));
+  co_return Value::FromString("");
+}
+
+template <GlobalLockMode kMode>
+void AddAdvisoryFunctions(const std::string& suffix,
+                          std::vector<sql::FunctionDefinition>& functions) {
+  using enum TypeId;
+  for (const std::vector<sql::Type>& key : {std::vector<sql::Type>{kInt8}, {kInt4, kInt4}}) {
+    functions.insert(
+        functions.end(),
+        {{"pg_advisory_lock" + suffix, key, kVoid, LockAdvisory<kMode, false, false>},
+         {"pg_try_advisory_lock" + suffix, key, kBool, LockAdvisory<kMode, false, true>},
+         {"pg_advisory_xact_lock" + suffix, key, kVoid, LockAdvisory<kMode, true, false>},
+         {"pg_try_advisory_xact_lock" + suffix, key, kBool, LockAdvisory<kMode, true, true>},
+         {"pg_advisory_unlock" + suffix, key, kBool, UnlockAdvisory<kMode>}});
+  }
+}
+
+}  // namespace
+
+Task<Status> RunLockTables(SessionState& session, const sql::ast::LockTables& statement) {
+  const auto mode = static_cast<GlobalLockMode>(statement.mode_index);
+  Transaction& transaction = session.block.GetTransaction();
+  transaction.SetLockTimeout(session.variables.GetValues().lock_timeout);
+  // A name may denote another table after the wait.
+  for (std::shared_ptr<const sql::Catalog> catalog; catalog != session.block.GetCatalog();) {
+    catalog = session.block.GetCatalog();
+    std::set<GlobalLockKey> keys;
+    for (const sql::ast::QualifiedName& name : statement.tables) {
+      CO_ASSIGN_OR_RETURN(const sql::Relation relation,
+                          sql::ResolveRelation(*catalog, session.GetAccessContext(), name));
+      CO_RETURN_IF_ERROR(
+          CollectRelations(*catalog, session.GetAccessContext(), relation, mode, keys));
+    }
+    GlobalLockRequest request{
+        {keys.begin(), keys.end()}, mode, session.GetLockClientId(), statement.is_nowait};
+    CO_RETURN_IF_ERROR(co_await transaction.AcquireTransactionLock(std::move(request)));
+    CO_RETURN_IF_ERROR(co_await session.block.RefreshUnusedSnapshot());
+  }
+  co_return Status();
+}
+
+Task<Status> UnlockAllAdvisoryLocks(SessionState& session) {
+  if (session.advisory_locks.empty()) co_return Status();
+  session.connection.RemoveCheckpoint();
+  co_return co_await session.interrupter.RunInterruptibly(
+      ReleaseSessionLocks(std::exchange(session.advisory_locks, {})));
+}
+
+void RegisterAdvisoryLockFunctions() {
+  std::vector<sql::FunctionDefinition> functions = {
+      {"pg_advisory_unlock_all", {}, TypeId::kVoid, UnlockAll}};
+  AddAdvisoryFunctions<kAccessExclusive>("", functions);
+  AddAdvisoryFunctions<kAccessShare>("_shared", functions);
+  for (sql::FunctionDefinition& function : functions) {
+    function.volatility = sql::Volatility::kVolatile;
+    function.is_coordinator_only = true;
+  }
+  sql::RegisterFunctions(std::move(functions));
+}
+
+}  // namespace snapshard

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include <map>
+#include <memory>
+
+#include "coordinator/transaction/implicit_locks.h"
+#include "rpc/event_loop.h"
+#include "txn/transaction.h"
+
+namespace snapshard::coordinator {
+
+// One event loop's side of the manager's table locks and advisory locks. It outlives its requests
+// and waiters.
+class GlobalLockClient {
+ public:
+  // The most requests that one loop has at the manager, granted or not.
+  static constexpr size_t kMaxRequestCount = 16384;
+
+  // Exists at the manager until it is destroyed, or the manager session expires.
+  class Request final : public SessionLock {
+   public:
+    Request(GlobalLockClient& client, session_protocol::AcquireLock lock);
+    Request(const Request&) = delete;
+    ~Request() override { SendRelease(); }
+
+    Task<> Release() override;
+    // kQueued until the manager has answered, and kRefused after the expiry of the session.
+    session_protocol::LockStatus GetStatus() const;
+
+    // Called on that expiry, before any transaction can begin under the next session.
+    Function<void()> on_loss;
+
+   private:
+    void SendRelease();
+
+    GlobalLockClient& client_;
+    session_protocol::LockOperationId id_;
+  };
+
+  // A transaction that waits for a global lock.
+  struct Waiter : boost::intrusive::list_base_hook<
+                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Condition* progress = nullptr;  // Notified when a lock or `is_blocking_row` has changed.
+    TransactionId transaction_id = kInvalidTransactionId;
+    std::vector<GroupId> groups;  // Where it holds row locks.
+    // Another transaction waits for one of those. Neither the manager nor a data node can tell
+    // whether that is a deadlock.
+    bool is_blocking_row = false;
+  };
+
+  // `send` adds an operation to the next batch.
+  GlobalLockClient(EventLoop& loop, TransactionService& service,
+                   Function<void(session_protocol::LockOperation)> send);
+
+  ImplicitLocks& GetImplicitLocks() { return implicit_locks_; }
+  size_t GetRequestCount() const { return requests_.size(); }
+  void AddWaiter(Waiter& waiter) { new_waiters_.push_back(waiter); }
+
+  void HandleView(session_protocol::LockView view);
+  // Requires: no operation that was sent so far reaches the next session.
+  void HandleSessionExpiry();
+
+ private:
+  using Waiters = boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>>;
+
+  session_protocol::LockOperationId Send(decltype(session_protocol::LockOperation::action) action);
+  Task<> DetectBlockedRowsPeriodically();
+
+  EventLoop& loop_;
+  TransactionService& service_;
+  Function<void(session_protocol::LockOperation)> send_;
+  ImplicitLocks implicit_locks_;
+  session_protocol::LockOperationId last_sent_id_ = 0;
+  session_protocol::LockOperationId last_applied_id_ = 0;
+  std::map<session_protocol::LockOperationId, session_protocol::LockStatus> statuses_;
+  std::map<session_protocol::LockOperationId, Request*> requests_;
+  Condition view_changed_;
+  Waiters new_waiters_;
+  Waiters old_waiters_;  // They were waiting at the start of the current detection interval.
+  Task<> detection_task_;
+};
+
+}  // namespace snapshard::coordinator

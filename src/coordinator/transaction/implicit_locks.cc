@@ -1,0 +1,60 @@
+#include "coordinator/transaction/implicit_locks.h"
+
+#include <algorithm>
+
+namespace snapshard::coordinator {
+
+using session_protocol::LockSerial;
+using session_protocol::LockState;
+
+bool ImplicitLocks::KnownLock::Excludes(const Holder& holder,
+                                        const TableAccessSet& accesses) const {
+  return holder.transaction_id != transaction_id &&
+         std::ranges::any_of(accesses.GetAccesses(), [&](const TableAccess& access) {
+           return access.DependsOnDefinition() &&
+                  AreModesConflicting(request.mode, GetImplicitLockMode(access)) &&
+                  std::ranges::binary_search(request.keys,
+                                             GlobalLockKey::ForTable(access.table_id));
+         });
+}
+
+void ImplicitLocks::SetTableLocks(std::map<LockSerial, session_protocol::TableLock> locks) {
+  std::erase_if(locks_, [&](const auto& entry) { return !locks.contains(entry.first); });
+  for (auto& [serial, new_lock] : locks) {
+    if (locks_.contains(serial) && locks_.at(serial).state == new_lock.state) continue;
+    KnownLock& lock = locks_[serial] = {std::move(new_lock)};
+    for (const Holder& holder : holders_) {
+      if (lock.Excludes(holder, holder.accesses)) lock.awaited_holders.insert(&holder);
+    }
+    const bool is_in_use = !lock.awaited_holders.empty();
+    if (lock.state != LockState::kGranted && (!is_in_use || lock.request.is_nowait)) {
+      acknowledge_({.serial = serial, .state = lock.state, .is_refusal = is_in_use});
+    }
+  }
+}
+
+bool ImplicitLocks::IsBlocked(const Holder& holder, const TableAccessSet& accesses) const {
+  return std::ranges::any_of(locks_, [&](const auto& entry) {
+    const KnownLock& lock = entry.second;
+    return lock.state != LockState::kAnnounced && !lock.awaited_holders.contains(&holder) &&
+           lock.Excludes(holder, accesses);
+  });
+}
+
+bool ImplicitLocks::IsAwaited(const Holder& holder) const {
+  return std::ranges::any_of(
+      locks_, [&](const auto& entry) { return entry.second.awaited_holders.contains(&holder); });
+}
+
+void ImplicitLocks::Release(Holder& holder) {
+  holder.accesses = {};
+  if (!holder.is_linked()) return;
+  holders_.erase(holders_.iterator_to(holder));
+  for (auto& [serial, lock] : locks_) {
+    if (lock.awaited_holders.erase(&holder) > 0 && lock.awaited_holders.empty()) {
+      acknowledge_({.serial = serial, .state = lock.state});
+    }
+  }
+}
+
+}  // namespace snapshard::coordinator

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <set>
+#include <utility>
+
+#include "common/codec.h"
+#include "manager/catalog_state.h"
+#include "manager/command.h"
+
+namespace snapshard::manager {
+
+// The replicated table locks and advisory locks.
+//
+// A request waits for the conflicting holders. If its client holds no lock, it also waits for the
+// conflicting requests before it. Nobody else can wait for such a client, so every deadlock
+// consists of waits for holders, and the request that closes the cycle is refused.
+class GlobalLockTable {
+ public:
+  // The rest of the manager's state, during one call.
+  struct Context {
+    SnapshotVersion version = 0;  // The latest one that may include a finished transaction.
+    const CatalogState& catalog;
+    absl::FunctionRef<std::set<SessionId>()> list_live_sessions;
+  };
+
+  bool IsEmpty() const { return entries_.empty(); }
+
+  void Apply(SessionId session_id, const session_protocol::LockOperation& operation,
+             bool is_transaction_finished, const Context& context);
+  void ReleaseTransactionLocks(TransactionId transaction_id, const Context& context);
+  void RemoveSession(SessionId session_id, const Context& context);
+
+  // Whether another transaction holds a lock that excludes every use of one of the commit's tables.
+  bool IsExcluded(const session_protocol::Commit& commit) const;
+
+  session_protocol::LockView BuildView(SessionId session_id) const;
+  // These increase when any view, or that of the session, has changed. They are not replicated.
+  uint64_t GetRevision() const { return revision_; }
+  uint64_t GetRevision(SessionId session_id) const;
+
+  void EncodeTo(Encoder& encoder) const;
+  void DecodeFrom(Decoder& decoder);
+
+ private:
+  using LockSerial = session_protocol::LockSerial;
+  using LockState = session_protocol::LockState;
+  using Client = std::pair<SessionId, uint32_t>;
+
+  struct Entry {
+    SessionId session_id = 0;
+    session_protocol::LockOperationId id = 0;
+    session_protocol::AcquireLock lock;
+    session_protocol::LockStatus status;
+    std::set<SessionId> unacknowledged_session_ids;
+
+    Client GetClient() const { return {session_id, lock.request.client_id}; }
+    bool ConflictsWith(const Entry& other) const;
+    bool ConflictsWithImplicitLocks() const;
+    // An announced or draining request counts as a holder toward other requests.
+    bool IsHolder() const {
+      return status.state > LockState::kQueued && status.state <= LockState::kGranted;
+    }
+
+    SNAPSHARD_FIELDS(session_id, id, lock, status, unacknowledged_session_ids)
+  };
+
+  // The recent releases of advisory locks, in two generations of bounded size.
+  class ReleaseHistory {
+   public:
+    void Add(const GlobalLockKey& key, const Entry& entry, SnapshotVersion version);
+    // An upper bound on the version of the last release that conflicts with `entry`.
+    SnapshotVersion GetLastVersion(const GlobalLockKey& key, const Entry& entry) const;
+
+   private:
+    using Generation =
+        std::map<std::pair<GlobalLockKey, GlobalLockMode>, std::pair<SnapshotVersion, Client>>;
+
+    Generation current_;
+    Generation previous_;
+    SnapshotVersion previous_end_version_ = 0;
+    SnapshotVersion forgotten_version_ = 0;
+
+   public:
+    SNAPSHARD_FIELDS(current_, previous_, previous_end_version_, forgotten_version_)
+  };
+
+  void Acquire(Entry entry, const Context& context);
+  void Acknowledge(LockSerial serial, SessionId session_id, const Context& context);
+  void Release(LockSerial serial, const Context& context);
+  void Refuse(LockSerial serial, const Context& context);
+  void AdvanceQueues(const Entry& removed_entry, const Context& context);
+  bool MustWait(LockSerial serial, const Entry& entry) const;
+  bool ClosesCycle(const Entry& entry) const;
+  // Moves a request that need not wait, or has all its acknowledgements, to its next state.
+  void Advance(LockSerial serial, const Context& context);
+  void UpdateIndexes(LockSerial serial, const Entry& entry, bool is_added);
+
+  LockSerial next_serial_ = 1;
+  std::map<LockSerial, Entry> entries_;
+  std::map<SessionId, session_protocol::LockOperationId> last_operation_ids_;
+  ReleaseHistory releases_;
+
+  // Derived from `entries_`.
+  template <typename Key>
+  using Index = std::map<Key, std::set<LockSerial>>;
+  Index<GlobalLockKey> holders_;
+  Index<GlobalLockKey> queues_;
+  Index<Client> held_by_client_;
+  Index<Client> awaited_by_client_;
+  Index<TransactionId> by_transaction_;
+  Index<std::pair<SessionId, session_protocol::LockOperationId>> by_id_;
+  Index<SessionId> reported_by_session_;
+  std::set<LockSerial> table_locks_;
+
+  uint64_t revision_ = 0;
+  uint64_t table_locks_revision_ = 0;
+  std::map<SessionId, uint64_t> session_revisions_;
+};
+
+}  // namespace snapshard::manager

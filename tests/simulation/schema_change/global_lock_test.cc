@@ -1,0 +1,79 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulation/environment/seeds.h"
+#include "simulation/session/harness/sql_cluster.h"
+
+namespace snapshard::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(GlobalLockTest, ACycleThroughARowLockEnds) {
+  const struct {
+    std::string_view lock, blocked_statement;
+  } kTestCases[] = {
+      {"LOCK entries", "INSERT INTO entries VALUES (1)"},
+      {"SELECT pg_advisory_xact_lock(1)", "SELECT pg_advisory_xact_lock(1)"},
+  };
+  for (const auto& [lock, blocked_statement] : kTestCases) {
+    SqlCluster cluster(/*seed=*/1);
+    const auto holder = cluster.LogIn();
+    const auto writer = cluster.LogIn();
+    holder->RunQuery("CREATE TABLE entries (id int); CREATE TABLE accounts AS SELECT 1 AS id");
+    holder->RunQuery(fmt::format("BEGIN; {}", lock));
+    writer->RunQuery("BEGIN; DELETE FROM accounts");
+    writer->SendQuery(blocked_statement);
+    cluster.simulation.RunFor(10s);
+    ASSERT_EQ(writer->TakeReplies(), "") << "a waiter that blocks nobody must keep waiting";
+    EXPECT_EQ(holder->RunQuery("DELETE FROM accounts; COMMIT"), "DELETE 1;COMMIT;Z;");
+    EXPECT_EQ(writer->AwaitReplies(), "error 40001;Z;");
+  }
+}
+
+TEST(GlobalLockTest, LocksAndWaitsSurviveAManagerFailover) {
+  ForEachSeed(20, [](uint64_t seed) {
+    SqlCluster cluster(seed);
+    const auto holder = cluster.LogIn();
+    const auto waiter = cluster.LogIn();
+    const auto writer = cluster.LogIn();
+    holder->RunQuery("CREATE TABLE t (id int)");
+    holder->SendQuery("BEGIN; SELECT FROM pg_advisory_lock(1); LOCK t IN SHARE MODE");
+    cluster.simulation.RunFor(cluster.simulation.GetRandom().GenerateDuration({}, 20ms));
+    cluster.deployment.FindPrimary({NodeRole::kManager})->Kill();
+    ASSERT_EQ(holder->AwaitReplies(), "BEGIN;;SELECT 1;LOCK TABLE;Z;") << seed;
+    waiter->SendQuery("SELECT 1 FROM pg_advisory_lock(1)");
+    writer->SendQuery("INSERT INTO t VALUES (1)");
+    cluster.simulation.RunFor(10s);
+    ASSERT_EQ(waiter->TakeReplies() + writer->TakeReplies(), "") << seed;
+    holder->RunQuery("COMMIT; SELECT pg_advisory_unlock(1)");
+    EXPECT_EQ(waiter->AwaitReplies(), "1;SELECT 1;Z;") << seed;
+    EXPECT_EQ(writer->AwaitReplies(), "INSERT 0 1;Z;") << seed;
+  });
+}
+
+TEST(GlobalLockTest, ADisconnectAtAnyStepLeavesNoLock) {
+  SqlCluster cluster(/*seed=*/1);
+  const auto observer = cluster.LogIn();
+  observer->RunQuery("CREATE TABLE t (id int)");
+  for (Duration delay = 0ms; delay < 30ms; delay += 250us) {
+    auto client = cluster.LogIn();
+    client->SendQuery("BEGIN; INSERT INTO t VALUES (1); SELECT pg_advisory_lock(1); LOCK t");
+    cluster.simulation.RunFor(delay);
+    client.reset();
+    ASSERT_EQ(observer->RunQuery("LOCK t; SELECT 1 FROM pg_advisory_xact_lock(1)"),
+              "LOCK TABLE;1;SELECT 1;Z;");
+  }
+}
+
+TEST(GlobalLockTest, TheNumberOfLocksIsLimited) {
+  SqlCluster cluster(/*seed=*/1);
+  const auto client = cluster.LogIn();
+  EXPECT_EQ(client->RunQuery("SELECT count(pg_advisory_lock(n)) FROM generate_series(1, 20000) n"),
+            "error 53200;Z;");
+  client->RunQuery("SELECT pg_advisory_unlock_all()");
+  EXPECT_EQ(cluster.LogIn()->RunQuery("SELECT pg_try_advisory_lock(9000)"), "t;SELECT 1;Z;");
+}
+
+}  // namespace
+}  // namespace snapshard::simulation
