@@ -78,3 +78,17 @@ by the difference of the increments.
 `test_a_build_across_a_failover_is_complete_or_absent` kills a data primary beside three writers, once before the scan and at three later points of a
 plain and of a unique build. It accepts a complete index, or 40001 with nothing left in effect. It found no fault: all eight builds of the first run
 completed, because a pass is a transaction that the coordinator repeats. The later points are timed from a build without a fault, so they are approximate.
+
+## Deferred foreign keys
+
+PostgreSQL queues an event for each changed row, and skips it at the commit if that row version is dead. Rows here have no version that a
+coordinator could hold, and move between groups.
+
+| Option | Verdict |
+|---|---|
+| Keep the statement's execution, and run its check step at the commit | It reports a reference that a later statement has deleted or repaired, and its plan outlives the transaction's own DDL |
+| Keep row keys, and read the rows again | Two round trips for every check, and an update of the primary key must follow the row |
+| **Keep key values, and plan a check of the current rows** | Chosen. One round trip when the parent exists, as for an immediate check. Only a missing parent causes a search for children |
+
+A savepoint records the length of the list and which part is checked, so a rollback also restores the checks whose locks it releases.
+Deferrable unique keys are refused: a unique entry is stored under its key alone, so two cannot exist even briefly.

@@ -166,10 +166,13 @@ struct ForeignKeyDefinition {
   BuildState state = BuildState::kValid;
   TransactionId builder_id = kInvalidTransactionId;
   std::string comment;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
 
   SNAPSHARD_FIELDS(id, name, table_id, columns, referenced_table_id, referenced_columns,
                    referenced_index_id, is_match_full, on_update, on_delete, state, builder_id,
                    comment)
+  SNAPSHARD_ADDED_FIELDS(is_deferrable, is_initially_deferred)
 };
 
 // A primary key or a unique constraint has a comment apart from that of its index.

@@ -102,6 +102,14 @@ Status CheckReferentialActions(const TableDefinition& table, const ForeignKeyDef
   return {};
 }
 
+Status SetTiming(ForeignKeyDefinition& key, const ast::Constraint& constraint) {
+  key.is_deferrable = constraint.is_deferrable;
+  key.is_initially_deferred = constraint.is_initially_deferred;
+  if (!key.is_deferrable || !key.is_match_full || key.columns.size() == 1) return {};
+  return MakeError(sql_state::kFeatureNotSupported,
+                   "DEFERRABLE with MATCH FULL on several columns is not supported");
+}
+
 }  // namespace
 
 Status DdlEditor::CheckIndexKeys(const std::vector<IndexKey>& keys) {
@@ -274,6 +282,10 @@ Status DdlEditor::CheckConstraintNameIsFree(const TableDefinition& table, std::s
 }
 
 Status DdlEditor::AddKey(TableDefinition& table, const ast::Constraint& constraint) {
+  if (constraint.is_deferrable) {
+    return MakeErrorAt(constraint.position, sql_state::kFeatureNotSupported,
+                       "DEFERRABLE on a primary key or unique constraint is not supported");
+  }
   if (!constraint.index_name.empty()) return AddKeyUsingIndex(std::move(table), constraint);
   const bool is_primary = constraint.kind == ast::Constraint::Kind::kPrimaryKey;
   if (is_primary && table.FindPrimaryKey() != nullptr) {
@@ -415,12 +427,28 @@ Status DdlEditor::AddForeignKey(TableDefinition& table, const ast::Constraint& c
   }
   RETURN_IF_ERROR(CheckForeignKeyTypes(key));
   RETURN_IF_ERROR(CheckReferentialActions(table, key));
+  RETURN_IF_ERROR(SetTiming(key, constraint));
   InitializeState(key, constraint.is_not_valid);
   table.foreign_keys.push_back(key);
   const bool is_satisfied =
       uniform_column_ && table.columns[*uniform_column_].missing_value.IsNull();
   StoreUnlessNew(table);
   if (!constraint.is_not_valid && !is_satisfied) AddValidation(key.table_id, key.id);
+  return {};
+}
+
+Status DdlEditor::AlterConstraint(TableDefinition table, const ast::Constraint& constraint) {
+  if (!HasConstraint(table, constraint.name))
+    return MakeMissingConstraintError(table, constraint.name);
+  const auto key =
+      std::ranges::find(table.foreign_keys, constraint.name, &ForeignKeyDefinition::name);
+  if (key == table.foreign_keys.end()) {
+    return MakeError(sql_state::kWrongObjectType,
+                     R"(constraint "{}" of relation "{}" is not a foreign key constraint)",
+                     constraint.name, table.name);
+  }
+  RETURN_IF_ERROR(SetTiming(*key, constraint));
+  StoreTable(std::move(table));
   return {};
 }
 

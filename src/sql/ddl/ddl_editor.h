@@ -125,6 +125,7 @@ class DdlEditor {
   Status AddKeyUsingIndex(TableDefinition table, const ast::Constraint& constraint);
   Status AddCheck(TableDefinition& table, const ast::Constraint& constraint);
   Status AddForeignKey(TableDefinition& table, const ast::Constraint& constraint);
+  Status AlterConstraint(TableDefinition table, const ast::Constraint& constraint);
   std::string ChooseIndexName(const TableDefinition& table, const IndexDefinition& index) const;
   void AddIndex(TableDefinition& table, IndexDefinition index);
   Result<IndexKey> BindIndexKey(const TableDefinition& table,

@@ -67,6 +67,9 @@ Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& ac
   if (action.kind == ActionKind::kAddConstraint)
     return AddConstraints(table_id, action.constraints);
   if (action.kind == ActionKind::kDropConstraint) return DropConstraint(table_id, action);
+  if (action.kind == ActionKind::kAlterConstraint) {
+    return AlterConstraint(std::move(table), action.constraints[0]);
+  }
   if (action.kind == ActionKind::kValidateConstraint) {
     return ValidateConstraint(std::move(table), action.name);
   }

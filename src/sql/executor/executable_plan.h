@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/executor/pending_checks.h"
 #include "sql/executor/physical_plan.h"
 #include "txn/table_access.h"
 
@@ -28,6 +29,8 @@ struct DeferredStep {
   // It scans tables, so the writes that were sent earlier must have finished.
   bool reads_rows = false;
   bool uses_latest_snapshot = false;
+  // If the transaction defers this check, the queue moves to its PendingChecks instead.
+  std::optional<DeferrableCheck> deferrable_check;
 };
 
 struct BufferPlan {

@@ -20,6 +20,18 @@ class StatementExecution final : public Execution {
                      .command_id = arguments.transaction.StartCommand(),
                      .uses_latest_snapshot = arguments.is_row_work},
         is_row_work_(arguments.is_row_work) {
+    if (arguments.pending_checks != nullptr) {
+      const auto is_deferrable = [](const DeferredStep& step) {
+        return step.deferrable_check.has_value();
+      };
+      if (*arguments.pending_checks == nullptr &&
+          std::ranges::any_of(plan_->deferred_steps, is_deferrable)) {
+        *arguments.pending_checks = std::make_unique<PendingChecks>();
+      }
+      pending_checks_ = arguments.pending_checks->get();
+      // The commit may send further requests.
+      coordinator_.is_last_statement &= pending_checks_ == nullptr;
+    }
     const RowView parameters = arguments.context.parameters;
     state_.parameters.resize(plan_->parameter_names.size());
     std::copy_n(parameters.begin(), std::min(parameters.size(), state_.parameters.size()),
@@ -122,6 +134,13 @@ class StatementExecution final : public Execution {
     const std::vector<DeferredStep>& steps = plan_->deferred_steps;
     for (auto step = std::ranges::find_if(steps, has_rows); step != steps.end();
          step = std::ranges::find_if(steps, has_rows)) {
+      if (step->deferrable_check && pending_checks_ != nullptr &&
+          pending_checks_->IsDeferred(*step->deferrable_check)) {
+        RowBuffer rows = std::exchange(state_.GetBuffer(step->queue_buffer).rows, {});
+        CO_RETURN_IF_ERROR(
+            pending_checks_->AddRows(*step->deferrable_check, rows, state_.memory_budget_bytes));
+        continue;
+      }
       if (step->reads_rows) CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state_, 0));
       // Steps that use it come after all others that write, so one snapshot serves them all.
       if (step->uses_latest_snapshot && !coordinator_.uses_latest_snapshot) {
@@ -161,6 +180,7 @@ class StatementExecution final : public Execution {
   CoordinatorState coordinator_;
   ExecutionState state_;
   OperatorPtr root_;
+  PendingChecks* pending_checks_ = nullptr;
   bool is_row_work_;
   bool is_started_ = false;
   bool is_finished_ = false;

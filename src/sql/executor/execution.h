@@ -20,6 +20,7 @@ namespace snapshard::sql {
 
 // The result of PlanStatement(). Immutable, and shared by any number of executions.
 struct ExecutablePlan;
+class PendingChecks;
 
 // Whether the plan writes or locks rows, which a READ ONLY transaction must refuse.
 bool AcquiresLocks(const ExecutablePlan& plan);
@@ -62,6 +63,8 @@ struct ExecutionArguments {
   // DDL validates, indexes or copies rows with it, and itself declares what it depends on. It runs
   // under the snapshot of the last Transaction::TakeLatestSnapshot().
   bool is_row_work = false;
+  // The transaction's, created on demand. If this is null, no check is deferred.
+  std::unique_ptr<PendingChecks>* pending_checks = nullptr;
 };
 
 // One run of a plan. It calls Transaction::StartCommand() and RecordTableAccess() itself. After an

@@ -50,6 +50,8 @@ struct Constraint {
   bool is_match_full = false;
   ReferentialAction on_update = ReferentialAction::kNoAction;
   ReferentialAction on_delete = ReferentialAction::kNoAction;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
   bool is_not_valid = false;
   Position position = 0;
 };
@@ -167,6 +169,7 @@ struct AlterTableAction {
     kAddIdentity,
     kDropIdentity,
     kAddConstraint,
+    kAlterConstraint,  // `constraints` has the name and the new timing.
     kValidateConstraint,
     kDropConstraint,
     kSetOwner

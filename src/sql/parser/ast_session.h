@@ -137,6 +137,11 @@ struct Maintenance {
 
 struct Unlisten {};
 
+struct SetConstraints {
+  std::vector<QualifiedName> names;  // Empty for ALL.
+  bool is_deferred = false;
+};
+
 struct LockTables {
   std::vector<QualifiedName> tables;
   uint8_t mode_index = 0;  // From 0 for ACCESS SHARE to 7 for ACCESS EXCLUSIVE.

@@ -114,6 +114,14 @@ TreeConverter::StatementNode TreeConverter::ConvertStatement(const Node* node) {
       }
       return lock;
     }
+    case T_ConstraintsSetStmt: {
+      const auto& raw = CastNode<ConstraintsSetStmt>(node);
+      ast::SetConstraints set{.is_deferred = raw.deferred};
+      for (const RangeVar* name : GetElements<RangeVar>(raw.constraints)) {
+        set.names.push_back(ConvertRelationName(*name));
+      }
+      return set;
+    }
     case T_UnlistenStmt:
       return ast::Unlisten{};
     default:

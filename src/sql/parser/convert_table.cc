@@ -26,7 +26,6 @@ std::string_view GetUnsupportedActionName(AlterTableType type) {
       {AT_ResetOptions, "ALTER COLUMN with options"},
       {AT_SetStorage, "SET STORAGE"},
       {AT_SetCompression, "SET COMPRESSION"},
-      {AT_AlterConstraint, "ALTER CONSTRAINT"},
       {AT_AlterColumnGenericOptions, "OPTIONS"},
       {AT_DropCluster, "CLUSTER"},
       {AT_SetUnLogged, "SET LOGGED or UNLOGGED"},
@@ -167,7 +166,8 @@ ast::AlterTableAction TreeConverter::ConvertAlterAction(const AlterTableCmd& nod
       action.kind = kDropIdentity;
       break;
     case AT_AddConstraint:
-      action.kind = kAddConstraint;
+    case AT_AlterConstraint:
+      action.kind = node.subtype == AT_AddConstraint ? kAddConstraint : kAlterConstraint;
       action.constraints.push_back(ConvertConstraint(CastNode<Constraint>(node.def)));
       break;
     case AT_ValidateConstraint:
@@ -194,6 +194,8 @@ ast::ColumnDefinition TreeConverter::ConvertColumn(const ColumnDef& node,
   if (node.collClause != nullptr) ConvertCollation(node.collClause->collname, node.location);
   bool is_nullable = false;
   int default_count = 0;
+  ConstrType last_type = CONSTR_NULL;
+  std::multiset<ConstrType> attributes;  // They follow the constraint of `last_type`.
   for (const Constraint* constraint : GetElements<Constraint>(node.constraints)) {
     switch (constraint->contype) {
       case CONSTR_NULL:
@@ -217,15 +219,17 @@ ast::ColumnDefinition TreeConverter::ConvertColumn(const ColumnDef& node,
         break;
       case CONSTR_ATTR_DEFERRABLE:
       case CONSTR_ATTR_DEFERRED:
-        Refuse("DEFERRABLE", constraint->location);
-        break;
       case CONSTR_ATTR_NOT_DEFERRABLE:
       case CONSTR_ATTR_IMMEDIATE:
-        break;
+        attributes.insert(constraint->contype);
+        SetConstraintTiming(last_type, attributes, constraint->location, constraints);
+        continue;
       default:
         constraints.push_back(ConvertConstraint(*constraint));
         constraints.back().columns = {column.name.name};
     }
+    last_type = constraint->contype;
+    attributes.clear();
     if (default_count > 1 || (is_nullable && column.is_not_null)) {
       Fail(sql_state::kSyntaxError,
            fmt::format("{} for column \"{}\"",
@@ -238,10 +242,26 @@ ast::ColumnDefinition TreeConverter::ConvertColumn(const ColumnDef& node,
   return column;
 }
 
+void TreeConverter::SetConstraintTiming(ConstrType type,
+                                        const std::multiset<ConstrType>& attributes, int location,
+                                        std::vector<ast::Constraint>& constraints) {
+  const size_t deferred_count = attributes.count(CONSTR_ATTR_DEFERRED);
+  const size_t not_deferrable_count = attributes.count(CONSTR_ATTR_NOT_DEFERRABLE);
+  if ((type != CONSTR_FOREIGN && type != CONSTR_UNIQUE && type != CONSTR_PRIMARY) ||
+      deferred_count + std::max(attributes.count(CONSTR_ATTR_IMMEDIATE), not_deferrable_count) >
+          1 ||
+      not_deferrable_count + attributes.count(CONSTR_ATTR_DEFERRABLE) > 1) {
+    return Fail(sql_state::kSyntaxError, "misplaced or conflicting DEFERRABLE or INITIALLY clause",
+                location);
+  }
+  ast::Constraint& constraint = constraints.back();
+  constraint.is_initially_deferred = deferred_count > 0;
+  constraint.is_deferrable = deferred_count > 0 || attributes.contains(CONSTR_ATTR_DEFERRABLE);
+}
+
 ast::Constraint TreeConverter::ConvertConstraint(const Constraint& node) {
   using enum ast::Constraint::Kind;
   RefuseIf(node.contype == CONSTR_EXCLUSION, "EXCLUDE", node.location);
-  RefuseIf(node.deferrable || node.initdeferred, "DEFERRABLE", node.location);
   RefuseIf(node.indexname != nullptr && node.contype == CONSTR_PRIMARY, "PRIMARY KEY USING INDEX",
            node.location);
   RefuseIf(node.including != nullptr, "a constraint with INCLUDE", node.location);
@@ -252,11 +272,13 @@ ast::Constraint TreeConverter::ConvertConstraint(const Constraint& node) {
                              .index_name = ToText(node.indexname),
                              .check = ConvertExpression(node.raw_expr),
                              .is_nulls_not_distinct = node.nulls_not_distinct,
+                             .is_deferrable = node.deferrable,
+                             .is_initially_deferred = node.initdeferred,
                              .is_not_valid = node.skip_validation,
                              .position = ToPosition(node.location)};
   if (node.contype == CONSTR_PRIMARY) constraint.kind = kPrimaryKey;
   if (node.contype == CONSTR_UNIQUE) constraint.kind = kUnique;
-  if (node.contype == CONSTR_FOREIGN) {
+  if (node.pktable != nullptr) {
     constraint.kind = kForeignKey;
     constraint.columns = ConvertNames(node.fk_attrs);
     constraint.referenced_table = ConvertRelationName(*node.pktable);

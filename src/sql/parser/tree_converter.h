@@ -5,6 +5,7 @@
 
 #include <map>
 #include <ranges>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -148,6 +149,9 @@ class TreeConverter {
   ast::AlterTableAction ConvertAlterAction(const AlterTableCmd& node);
   ast::ColumnDefinition ConvertColumn(const ColumnDef& node,
                                       std::vector<ast::Constraint>& constraints);
+  // Applies `attributes` to the last of `constraints`, which has `type`.
+  void SetConstraintTiming(ConstrType type, const std::multiset<ConstrType>& attributes,
+                           int location, std::vector<ast::Constraint>& constraints);
   ast::Constraint ConvertConstraint(const Constraint& node);
   ast::Identity ConvertIdentity(const Constraint& node);
   void CheckStorageOptions(const List* options, const char* tablespace);

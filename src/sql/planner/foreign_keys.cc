@@ -142,6 +142,26 @@ void ForeignKeyPlanner::Enqueue(Subplan& plan, Step step, const std::vector<Colu
   builder_.AddNode(plan, std::move(enqueue));
 }
 
+PhysicalNode ForeignKeyPlanner::BuildPendingCheckRoot(ForeignKeyDefinition key, bool is_removal) {
+  checks_pending_references_ = !is_removal;
+  key.on_delete = is_removal ? ReferentialAction::kNoAction : ReferentialAction::kRestrict;
+  const Step step{.kind = is_removal ? StepKind::kRemovalCheck : StepKind::kReferenceCheck,
+                  .key = key,
+                  .child = catalog_.GetTable(key.table_id),
+                  .parent = catalog_.GetTable(key.referenced_table_id)};
+  const RowImage row{MakeTableReference(is_removal ? step.parent : step.child).columns};
+  std::vector<ColumnId> values =
+      SelectColumns(row, is_removal ? key.referenced_columns : key.columns);
+  if (!is_removal && step.parent->IsReplicated() && !step.child->IsReplicated()) {
+    values.push_back(MakeTableReference(step.child).columns[*step.child->distribution_column]);
+  }
+  Subplan plan =
+      builder_.Build(MakeNode(SourceScan{values}), {.columns = {values.begin(), values.end()}});
+  Enqueue(plan, step, values, {});
+  builder_.Gather(plan, FragmentResult::kNoRows);
+  return std::move(plan.node);
+}
+
 void ForeignKeyPlanner::BuildSteps() {
   // Building an action can add steps.
   for (size_t index = 0; index < steps_.size(); ++index) {
@@ -150,6 +170,12 @@ void ForeignKeyPlanner::BuildSteps() {
     builder_.RecordTableAccess(*step.child, TableAccess::kLock);
     step.result.reads_rows = step.kind == StepKind::kAction || step.kind == StepKind::kRemovalCheck;
     step.result.uses_latest_snapshot = step.kind == StepKind::kRemovalCheck;
+    const bool is_removal = step.kind == StepKind::kRemovalCheck;
+    if (step.key.is_deferrable && (is_removal ? step.GetAction() == ReferentialAction::kNoAction
+                                              : step.kind == StepKind::kReferenceCheck)) {
+      step.result.deferrable_check = {step.key.table_id, step.key.id, is_removal,
+                                      step.key.is_initially_deferred};
+    }
     switch (step.kind) {
       case StepKind::kAction:
         step.result.node = BuildAction(step);
@@ -197,6 +223,12 @@ PlanNode ForeignKeyPlanner::MakeKeyJoin(const Step& step, JoinKind kind, PlanNod
                   MakeNode(TableScan{table}));
 }
 
+physical::RaiseError ForeignKeyPlanner::MakeMissingKeyError(const Step& step) {
+  return MakeKeyError(MakeReferenceViolation(*step.child, step.key), *step.child, step.key.columns,
+                      step.columns,
+                      fmt::format(R"(is not present in table "{}".)", step.parent->name));
+}
+
 PhysicalNode ForeignKeyPlanner::BuildNullCheck(const Step& step) {
   Subplan plan = builder_.Build(MakeQueueScan(step), {});
   physical::RaiseError raise{.error = MakeReferenceViolation(*step.child, step.key)};
@@ -225,18 +257,25 @@ PhysicalNode ForeignKeyPlanner::BuildReferenceCheck(const Step& step) {
 
   Subplan plan = builder_.Build(MakeQueueScan(step), {});
   builder_.AddNode(plan, physical::Distinct{MakePositions(step.columns)});
-  RunOnGroups(builder_, plan, route, nullptr, physical::ApplyKind::kEffect, [&](Subplan& row) {
+  const auto kind =
+      checks_pending_references_ ? physical::ApplyKind::kSemi : physical::ApplyKind::kEffect;
+  RunOnGroups(builder_, plan, route, nullptr, kind, [&](Subplan& row) {
     const ColumnId key_column = builder_.AddColumn("referenced_key", TypeId::kBytea);
     builder_.AddNode(row, std::move(key), {key_column});
     builder_.AddNode(row, physical::LockKey{.key = key_column,
                                             .mode = LockMode::kKeyShare,
                                             .table_name = parent.name,
                                             .yields_missing_rows = true});
-    builder_.AddNode(
-        row,
-        MakeKeyError(MakeReferenceViolation(*step.child, step.key), *step.child, step.key.columns,
-                     step.columns, fmt::format(R"(is not present in table "{}".)", parent.name)));
+    if (!checks_pending_references_) builder_.AddNode(row, MakeMissingKeyError(step));
   });
+  if (checks_pending_references_) {
+    Enqueue(plan,
+            {.kind = StepKind::kRemovalCheck,
+             .key = step.key,
+             .child = step.child,
+             .parent = step.parent},
+            step.columns, {});
+  }
   return std::move(plan.node);
 }
 
@@ -293,7 +332,9 @@ PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
   Subplan plan = builder_.Build(MakeKeyJoin(step, JoinKind::kInner, std::move(keys),
                                             MakeTableReference(step.child), step.key.columns),
                                 {.columns = {step.columns.begin(), step.columns.end()}});
-  if (action == ReferentialAction::kCascade || action == ReferentialAction::kSetNull) {
+  if (checks_pending_references_) {
+    builder_.AddNode(plan, MakeMissingKeyError(step));
+  } else if (action == ReferentialAction::kCascade || action == ReferentialAction::kSetNull) {
     // The action has changed every reference that the transaction's snapshot shows.
     Error error = MakeError(sql_state::kSerializationFailure,
                             "could not serialize access due to concurrent update");

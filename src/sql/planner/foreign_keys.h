@@ -20,6 +20,8 @@ class ForeignKeyPlanner {
 
   // Queues the keys that `change` affects.
   void AddEnqueueNodes(Subplan& plan, const RowChange& change);
+  // Returns a root that queues the rows of a RowSource for a check of `key` that was deferred.
+  PhysicalNode BuildPendingCheckRoot(ForeignKeyDefinition key, bool is_removal);
   // Plans a step for each queue, including the queues that referential actions fill.
   void BuildSteps();
 
@@ -47,6 +49,7 @@ class ForeignKeyPlanner {
   std::shared_ptr<const TableDefinition> GetTable(ObjectId id, const RowChange& change) const;
   std::vector<ExpressionPtr> MakeNullTests(std::span<const ColumnId> columns, bool is_null) const;
 
+  static physical::RaiseError MakeMissingKeyError(const Step& step);
   PhysicalNode BuildNullCheck(const Step& step);
   PhysicalNode BuildReferenceCheck(const Step& step);
   PhysicalNode BuildAction(const Step& step);
@@ -61,6 +64,8 @@ class ForeignKeyPlanner {
   PlanBuilder& builder_;
   const Catalog& catalog_;
   std::deque<Step> steps_;
+  // The referencing rows may have changed since, so a missing key is not yet a violation.
+  bool checks_pending_references_ = false;
 };
 
 }  // namespace snapshard::sql

@@ -1,6 +1,7 @@
 #include "sql/planner/planner.h"
 
 #include "sql/planner/estimation.h"
+#include "sql/planner/foreign_keys.h"
 #include "sql/planner/list_broadcast.h"
 #include "sql/planner/normalization.h"
 #include "sql/planner/plan_builder.h"
@@ -50,6 +51,20 @@ Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement state
     ASSIGN_OR_RETURN(plan, BuildPlan(*variant, catalog));
     plan.fallback = std::move(fallback);
   }
+  return std::make_shared<const ExecutablePlan>(std::move(plan));
+}
+
+Result<std::shared_ptr<const ExecutablePlan>> PlanPendingCheck(const ForeignKeyDefinition& key,
+                                                               bool is_removal,
+                                                               const Catalog& catalog) {
+  BoundStatement statement;
+  StatementAnalysis analysis(statement);
+  PlanBuilder builder(analysis, catalog);
+  ExecutablePlan& plan = builder.GetPlan();
+  plan.returns_rows = false;
+  plan.root = builder.GetForeignKeyPlanner().BuildPendingCheckRoot(key, is_removal);
+  builder.GetForeignKeyPlanner().BuildSteps();
+  RETURN_IF_ERROR(builder.GetStatus());
   return std::make_shared<const ExecutablePlan>(std::move(plan));
 }
 

@@ -15,4 +15,9 @@ namespace snapshard::sql {
 Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
                                                             const Catalog& catalog);
 
+// Plans a check of `key` that was deferred. The execution's RowSource yields its input rows.
+Result<std::shared_ptr<const ExecutablePlan>> PlanPendingCheck(const ForeignKeyDefinition& key,
+                                                               bool is_removal,
+                                                               const Catalog& catalog);
+
 }  // namespace snapshard::sql

@@ -108,12 +108,13 @@ std::string DefinitionFormatter::FormatConstraint(const CheckDefinition& check) 
 
 std::string DefinitionFormatter::FormatConstraint(const ForeignKeyDefinition& key) const {
   const Relation referenced = catalog_.FindRelation(key.referenced_table_id);
-  return fmt::format("FOREIGN KEY {} REFERENCES {}{}{}{}{}{}",
-                     FormatColumnNames(table_, key.columns),
-                     FormatRelationName(catalog_, access_, referenced),
-                     FormatColumnNames(*referenced.table, key.referenced_columns),
-                     key.is_match_full ? " MATCH FULL" : "", FormatAction("UPDATE", key.on_update),
-                     FormatAction("DELETE", key.on_delete), FormatState(key.state));
+  return fmt::format(
+      "FOREIGN KEY {} REFERENCES {}{}{}{}{}{}{}{}", FormatColumnNames(table_, key.columns),
+      FormatRelationName(catalog_, access_, referenced),
+      FormatColumnNames(*referenced.table, key.referenced_columns),
+      key.is_match_full ? " MATCH FULL" : "", FormatAction("UPDATE", key.on_update),
+      FormatAction("DELETE", key.on_delete), key.is_deferrable ? " DEFERRABLE" : "",
+      key.is_initially_deferred ? " INITIALLY DEFERRED" : "", FormatState(key.state));
 }
 
 }  // namespace snapshard::sql

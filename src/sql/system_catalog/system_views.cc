@@ -93,7 +93,8 @@ constexpr SystemViewDefinition kViews[] = {
               r.nspname AS table_schema, r.relname AS table_name,
               (CASE k.contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE'
                     WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END)::varchar AS constraint_type,
-              'NO'::varchar(3) AS is_deferrable, 'NO'::varchar(3) AS initially_deferred
+              (CASE WHEN k.condeferrable THEN 'YES' ELSE 'NO' END)::varchar(3) AS is_deferrable,
+              (CASE WHEN k.condeferred THEN 'YES' ELSE 'NO' END)::varchar(3) AS initially_deferred
        FROM )" ACCESSIBLE_RELATIONS R"( r JOIN pg_constraint k ON k.conrelid = r.oid)"},
     {kInformationSchemaId, "check_constraints", R"(
        SELECT current_database() AS constraint_catalog, r.nspname AS constraint_schema,

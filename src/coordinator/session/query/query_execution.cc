@@ -107,7 +107,8 @@ Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
                                 .is_last_statement = options.is_last_statement,
                                 .collects_statistics = options.collects_statistics,
                                 .memory_budget_bytes = variables.work_memory_bytes,
-                                .only_group = options.only_group});
+                                .only_group = options.only_group,
+                                .pending_checks = &session.block.GetPendingChecks()});
 }
 
 Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "sql/ddl/deferred_constraints.h"
+
 namespace snapshard {
 
 void TransactionBlock::StartImplicit(int64_t timestamp) {
@@ -120,6 +122,8 @@ Status TransactionBlock::AddSavepoint(std::string name) {
        .variables = variables_.GetState(),
        .portal_serial_number = portals_.GetNextSerialNumber(),
        .modes = modes_,
+       .pending_checks =
+           pending_checks_ ? pending_checks_->SaveState() : sql::PendingChecks::State(),
        .charge = std::move(charge)});
   return {};
 }
@@ -170,11 +174,19 @@ Status TransactionBlock::UndoToLastSavepoint() {
   variables_.RestoreState(savepoint.variables);
   modes_ = savepoint.modes;
   catalog_ = savepoint.catalog;
+  if (pending_checks_ != nullptr) pending_checks_->RestoreState(savepoint.pending_checks);
   return savepoint.command_id ? transaction_->RollBackToCommand(*savepoint.command_id) : Status();
+}
+
+Task<Status> TransactionBlock::RunPendingChecks(bool is_commit) {
+  const sql::SessionSettings settings{variables_.GetValues().time_zone};
+  co_return co_await sql::RunPendingChecks(*pending_checks_, is_commit, *transaction_, *catalog_,
+                                           settings);
 }
 
 Task<Status> TransactionBlock::Commit() {
   is_commit_requested_ = true;
+  if (pending_checks_ != nullptr) CO_RETURN_IF_ERROR(co_await RunPendingChecks(/*is_commit=*/true));
   if (portals_.HasNamedPortals()) {
     CO_RETURN_IF_ERROR(
         co_await portals_.MaterializeCursors(variables_.GetValues().work_memory_bytes));
@@ -211,6 +223,7 @@ void TransactionBlock::ResetState(bool is_committed) {
   portals_.RollBackTo(0);
   variables_.EndTransaction(is_committed);
   savepoints_.clear();
+  pending_checks_.reset();
   catalog_.reset();
   state_ = State::kIdle;
   snapshot_use_ = SnapshotUse::kNone;

@@ -13,6 +13,7 @@
 #include "coordinator/session/state/portal.h"
 #include "coordinator/session/variables/session_roles.h"
 #include "coordinator/session/variables/variables.h"
+#include "sql/executor/pending_checks.h"
 #include "sql/parser/ast.h"
 #include "txn/transaction.h"
 
@@ -86,6 +87,10 @@ class TransactionBlock {
   Transaction& GetTransaction() { return *transaction_; }
   // Includes the transaction's own DDL.
   std::shared_ptr<const sql::Catalog>& GetCatalog() { return catalog_; }
+  // Null unless the transaction has used a deferrable constraint.
+  std::unique_ptr<sql::PendingChecks>& GetPendingChecks() { return pending_checks_; }
+  // As sql::RunPendingChecks(). Requires: HasSnapshot(), and GetPendingChecks() != nullptr.
+  Task<Status> RunPendingChecks(bool is_commit);
   // Null before the first snapshot and after the end.
   Transaction* FindTransaction() const { return transaction_.get(); }
 
@@ -119,6 +124,7 @@ class TransactionBlock {
     SessionVariables::State variables;
     uint64_t portal_serial_number = 0;
     Modes modes;
+    sql::PendingChecks::State pending_checks;
     Quota::Charge charge;
   };
 
@@ -146,6 +152,7 @@ class TransactionBlock {
   std::shared_ptr<const sql::Catalog> catalog_;
   Quota savepoint_quota_{kSavepointLimits};
   std::vector<Savepoint> savepoints_;
+  std::unique_ptr<sql::PendingChecks> pending_checks_;
   std::unique_ptr<Conflict> conflict_;  // Of the previous transaction.
   uint64_t first_request_hash_ = 0;
   int64_t start_timestamp_ = 0;

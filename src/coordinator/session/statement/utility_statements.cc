@@ -6,6 +6,7 @@
 #include "coordinator/session/statement/lock_statements.h"
 #include "rpc/loop_computation.h"
 #include "sql/ddl/ddl.h"
+#include "sql/ddl/deferred_constraints.h"
 #include "sql/expression/evaluator.h"
 
 namespace snapshard {
@@ -290,6 +291,7 @@ class UtilityRunner {
     const sql::EvaluationContext evaluation = session_.GetEvaluationContext();
     const bool is_only_statement =
         position_.is_last && !position_.has_other_statements && !block_.IsInBlock();
+    const std::shared_ptr<const sql::Catalog> old_catalog = block_.GetCatalog();
     const auto run_interruptibly = [this](Task<Status> task) {
       return RunInterruptibly(std::move(task));
     };
@@ -303,6 +305,10 @@ class UtilityRunner {
              [this] { return block_.RefreshUnusedSnapshot(); }}));
     if (std::holds_alternative<ast::CreateTableAs>(statement.node))
       block_.RecordQuery(/*accesses_tables=*/true);
+    if (const auto& checks = block_.GetPendingChecks()) {
+      CO_RETURN_IF_ERROR(
+          sql::CheckDdlKeepsPendingKeys(*checks, *old_catalog, session_.GetCatalog()));
+    }
     for (const Error& notice : result.notices)
       session_.SendNotice(pgwire::Severity::kNotice, notice);
     portal_.command_tag = std::move(result.command_tag);
@@ -326,6 +332,17 @@ class UtilityRunner {
     if (!position_.has_other_statements) CO_RETURN_IF_ERROR(RequireBlock("LOCK TABLE"));
     CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
     co_return co_await RunLockTables(session_, statement);
+  }
+
+  Task<Status> Run(const ast::SetConstraints& statement) {
+    portal_.command_tag = "SET CONSTRAINTS";
+    WarnOutsideBlock("SET CONSTRAINTS");
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    std::unique_ptr<sql::PendingChecks>& checks = block_.GetPendingChecks();
+    if (checks == nullptr) checks = std::make_unique<sql::PendingChecks>();
+    CO_RETURN_IF_ERROR(sql::SetConstraintModes(statement, session_.GetCatalog(),
+                                               session_.GetAccessContext(), *checks));
+    co_return co_await block_.RunPendingChecks(/*is_commit=*/false);
   }
 
   // Connection pools send it. There is no LISTEN, so it has nothing to do.

@@ -1,0 +1,124 @@
+#include "sql/ddl/deferred_constraints.h"
+
+#include <algorithm>
+
+#include "sql/planner/planner.h"
+
+namespace snapshard::sql {
+namespace {
+
+class PendingRowSource final : public RowSource, public VirtualTableSource {
+ public:
+  explicit PendingRowSource(std::span<RowBuffer* const> buffers) : buffers_(buffers) {}
+
+  Task<Status> ReadRows(RowBatch& batch, size_t max_row_count) override {
+    while (!IsAtEnd() && !batch.IsFull(max_row_count)) {
+      CO_ASSIGN_OR_RETURN(const RowView row, buffers_[0]->GetRow(row_index_));
+      batch.CopyRow(row);
+      if (++row_index_ < buffers_[0]->GetRowCount()) continue;
+      buffers_ = buffers_.subspan(1);
+      row_index_ = 0;
+    }
+    co_return Status();
+  }
+  bool IsAtEnd() const override { return buffers_.empty(); }
+
+  Task<Result<std::vector<Row>>> ReadVirtualTable(std::string_view /*name*/) override {
+    Panic("a foreign key references a system table");
+  }
+
+ private:
+  std::span<RowBuffer* const> buffers_;  // None is empty.
+  size_t row_index_ = 0;
+};
+
+// Returns null if the key has been dropped.
+const ForeignKeyDefinition* FindKey(const Catalog& catalog, const DeferrableCheck& check) {
+  const auto* table = catalog.Find<TableDefinition>(check.table_id);
+  if (table == nullptr) return nullptr;
+  const auto key = std::ranges::find(table->foreign_keys, check.key_id, &ForeignKeyDefinition::id);
+  return key == table->foreign_keys.end() ? nullptr : &*key;
+}
+
+// Adds the deferrable constraints called `name` in the first schema that has any of that name.
+Status CollectKeyIds(const ast::QualifiedName& name, bool must_be_deferrable,
+                     const Catalog& catalog, const AccessContext& access,
+                     std::vector<ObjectId>& key_ids) {
+  std::vector<const SchemaDefinition*> schemas = GetSearchSchemas(catalog, access);
+  if (!name.schema.empty()) {
+    schemas = {catalog.FindSchema(name.schema)};
+    if (schemas[0] == nullptr)
+      return MakeError(sql_state::kInvalidSchemaName, R"(schema "{}" does not exist)", name.schema);
+    RETURN_IF_ERROR(CheckPrivilege(catalog, access, *schemas[0], kUsagePrivilege, "schema"));
+  }
+  for (const SchemaDefinition* schema : schemas) {
+    const size_t previous_id_count = key_ids.size();
+    size_t match_count = 0;
+    for (const TableDefinition* table : catalog.List<TableDefinition>()) {
+      if (table->schema_id != schema->id) continue;
+      VisitConstraints(*table,
+                       [&](const auto& member) { match_count += member.name == name.name; });
+      for (const ForeignKeyDefinition& key : table->foreign_keys) {
+        if (key.name == name.name && key.is_deferrable) key_ids.push_back(key.id);
+      }
+    }
+    if (must_be_deferrable && match_count > key_ids.size() - previous_id_count) {
+      return MakeError(sql_state::kWrongObjectType, R"(constraint "{}" is not deferrable)",
+                       name.name);
+    }
+    if (match_count > 0) return {};
+  }
+  return MakeError(sql_state::kUndefinedObject, R"(constraint "{}" does not exist)", name.name);
+}
+
+}  // namespace
+
+Status SetConstraintModes(const ast::SetConstraints& statement, const Catalog& catalog,
+                          const AccessContext& access, PendingChecks& checks) {
+  std::vector<ObjectId> key_ids;
+  for (const ast::QualifiedName& name : statement.names) {
+    RETURN_IF_ERROR(CollectKeyIds(name, statement.is_deferred, catalog, access, key_ids));
+  }
+  checks.SetDeferred(statement.names.empty() ? std::nullopt : std::optional(key_ids),
+                     statement.is_deferred);
+  return {};
+}
+
+Task<Status> RunPendingChecks(PendingChecks& checks, bool is_commit, Transaction& transaction,
+                              const Catalog& catalog, const SessionSettings& settings) {
+  const EvaluationContext context{.settings = settings};
+  std::vector<ObjectId> checked_key_ids;
+  for (const auto& [check, buffers] : checks.ListUncheckedRows()) {
+    const ForeignKeyDefinition* key = FindKey(catalog, check);
+    if (key == nullptr || (!is_commit && checks.IsDeferred(check))) continue;
+    CO_ASSIGN_OR_RETURN(auto plan, PlanPendingCheck(*key, check.is_removal, catalog));
+    PendingRowSource source(buffers);
+    const auto execution =
+        Execution::Start(std::move(plan), {transaction, source, context, &source});
+    for (RowBatch batch; !execution->IsFinished();)
+      CO_RETURN_IF_ERROR(co_await execution->ReadBatch(batch));
+    checked_key_ids.push_back(check.key_id);
+  }
+  for (const ObjectId id : checked_key_ids) checks.MarkAsChecked(id);
+  co_return Status();
+}
+
+Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before,
+                                const Catalog& after) {
+  for (const auto& [check, buffers] : checks.ListUncheckedRows()) {
+    const ForeignKeyDefinition* key = FindKey(after, check);
+    if (key == nullptr) continue;
+    for (const ObjectId id : {key->table_id, key->referenced_table_id}) {
+      const auto& table = *before.Find<TableDefinition>(id);
+      if (table.storage_id == after.Find<TableDefinition>(id)->storage_id) continue;
+      return Error{.code = sql_state::kObjectInUse,
+                   .message = fmt::format(
+                       R"(cannot truncate or rewrite "{}" because it has pending trigger events)",
+                       table.name),
+                   .hint = "Run SET CONSTRAINTS ALL IMMEDIATE first."};
+    }
+  }
+  return {};
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "sql/executor/row_buffer.h"
+#include "txn/identifiers.h"
+
+namespace snapshard::sql {
+
+// A check of a DEFERRABLE foreign key. Its input rows start with the values of the key.
+struct DeferrableCheck {
+  ObjectId table_id = 0;  // The referencing one.
+  ObjectId key_id = 0;
+  bool is_removal = false;  // Of referenced values. Otherwise they are new references.
+  bool is_initially_deferred = false;
+
+  auto operator<=>(const DeferrableCheck&) const = default;
+};
+
+// One transaction's SET CONSTRAINTS modes, and the key values whose checks it has deferred.
+class PendingChecks {
+ public:
+  struct Segment {
+    DeferrableCheck check;
+    RowBuffer rows;
+  };
+
+  // What a rollback to a savepoint restores.
+  struct State {
+    std::optional<bool> defers_all;
+    std::map<ObjectId, bool> defers_key;
+    size_t segment_count = 0;
+    std::map<ObjectId, size_t> checked_segment_counts;  // By key ID.
+  };
+
+  bool IsEmpty() const { return segments_.empty(); }
+  bool IsDeferred(const DeferrableCheck& check) const;
+  // SET CONSTRAINTS. Without `key_ids`, for ALL.
+  void SetDeferred(const std::optional<std::vector<ObjectId>>& key_ids, bool is_deferred);
+
+  Status AddRows(const DeferrableCheck& check, RowBuffer& rows, size_t memory_budget_bytes);
+  // Returns the rows that have not been checked, by check. They are valid until the next change.
+  std::map<DeferrableCheck, std::vector<RowBuffer*>> ListUncheckedRows();
+  void MarkAsChecked(ObjectId key_id);
+
+  State SaveState();
+  void RestoreState(State state);
+
+ private:
+  State state_;
+  std::vector<Segment> segments_;  // Those below `state_.segment_count` take no more rows.
+};
+
+}  // namespace snapshard::sql
