@@ -39,6 +39,7 @@ those of their day; [docs](../docs) has the current ones.
 ## SQL
 
 - [Finding the SQL results that differ from PostgreSQL's](sql-differences.md)
+- [Correlated subqueries that join tables](correlated-joins.md)
 - [Parser and binder](parser-and-binder.md)
 - [Values, numerics and the evaluator](value-representation.md)
 - [Distributed execution](distributed-execution.md)

@@ -4,7 +4,7 @@
 
 A model-run comparison with PostgreSQL 15 found about 50 statements with another result, although the
 differential tests passed. The random queries had no grouping sets, window frames, set-returning
-calls, whole rows or aggregates of an outer level, and templates had only hand-written cases.
+calls, whole rows or aggregates of an outer level, and templates had only fixed cases.
 
 ## Causes
 

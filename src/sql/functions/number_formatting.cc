@@ -207,7 +207,8 @@ class NumberFormatter {
     is_after_digit_ = is_shown && characters_[position_] != '.';
     const size_t position_count = format_.integer_digits.size() + format_.fraction_digits.size() +
                                   (format_.Has(Symbol::kPoint) ? 1 : 0);
-    if (++position_ == position_count && position_ <= characters_.size())
+    ++position_;
+    if (position_ == position_count && position_ <= characters_.size())
       output_ += GetSign(/*is_trailing=*/true);
   }
 
