@@ -33,12 +33,14 @@ SUITES = [
     Suite("scripted", "replication_test", "-*Random*:GroupFault*"),
     Suite("scripted", "simulation_test", "-*Random*"),
     Suite("scripted", "schema_change_test", "*"),
+    Suite("scripted", "session_test", "*"),
     Suite("unit", "manager_test", "*"),
     Suite("unit", "datanode_test", "*"),
     Suite("random Raft", "replication_test", "RaftRandom*"),
     Suite("random group", "replication_test", "GroupFault*"),
     Suite("random cluster", "simulation_test", "RandomFaultTest.Healthy*"),
     Suite("random cluster", "simulation_test", "RandomFaultTest.KeepsThePromises"),
+    Suite("random SQL", "sql_simulation_test", "RandomSqlTest.*-*Replays*"),
 ]
 EXECUTABLES = sorted({suite.executable for suite in SUITES})
 
@@ -100,8 +102,8 @@ def build_mutant(tree: Path, edits: Edits, output_directory: Path, job_count: in
 def describe_failure(output: str) -> str:
     """Returns the failing test, and the violated promise or assertion if the output names one."""
     test_name = re.findall(r"\[ RUN +\] (\S+)", output)[-1].split(".")[-1]
-    if violation := re.search(r"\b(P[1-5]|cleanup): ", output):
-        return f"{test_name} ({violation[1]})"
+    if violation := re.search(r"seed \d+: ([\w ]+): |\b(P[1-5]|cleanup): ", output):
+        return f"{test_name} ({violation[1] or violation[2]})"
     if assertion := re.search(r"(\w+\.(?:cc|h)):\d+: (?!Failure)", output):
         return f"{test_name} (assertion in {assertion[1]})"
     return test_name
