@@ -7,7 +7,8 @@ attempt records its real snapshot, and each row carries its writer's ID. With th
 checker computes the one right answer to every read. It needs no search for cycles.
 
 **A small query language instead of SQL.** The protocols see only keys, values and locks. A test fragment
-keeps a run at 20 to 50 ms of CPU, which is what makes 100,000 seeds affordable.
+keeps a run at 20 to 50 ms of CPU, which is what makes 100,000 seeds affordable. That left sessions, constraints and
+DDL untested under faults, so [a second simulation](#sql-in-the-simulation) now runs them.
 
 **Links behave like TCP.** A partition holds packets until it heals or the link times out. That is
 realistic, and it hid a case: the test for a lost commit reply passed without reaching its branch, because
@@ -168,3 +169,70 @@ did before; a second model found each change at least as strict. There are now 9
 provisional snapshots, stalled stores, the standby quorum and the log's flush were run, and each was detected. The other 73 were not run again.
 
 The simulation missed [the one safety bug of that work](round-trips.md), which a reader found. Two scripted interleavings now cover it.
+
+## SQL in the simulation
+
+Version 0.1.0 passed all of the above, and yet lost writes beside DDL, admitted orphans, repeated sequence values and crashed on a
+disconnect. Those faults were in layers that the simulation replaced. One more, rows missing on a recovered member, was in code that it ran.
+
+### The checker
+
+| Option | Why not, or why |
+|---|---|
+| Record each snapshot, as the first checker does | Asking a session for its ID or snapshot turns off its retries and provisional snapshots, which are the paths to test |
+| Run a model database in commit order | Needs the manager's internal order, and a search for transactions whose results were lost |
+| Invariants only: totals, no orphans | Misses stale reads, temporary violations, and an error for a statement that committed |
+| **Tokens in the rows, and a graph of snapshots and commits** | Chosen, and the only one built. It sees what a client sees, so it survives changes to how snapshots are taken |
+
+Each read orders its snapshot after some commits and before others. The checker keeps the earliest possible time of each, and fails on a
+cycle or when a time passes its response. Errors are reads too: the detail of a check violation has the row's tokens. Indexes, constraints
+and columns are named after tokens and read through a view, so "an error means no effect" needs no special case for DDL.
+
+It is sound but not complete. A deletion whose result was lost excuses the absence of any row that it could have matched.
+
+Fragment IDs come from a counter of the process and appear in messages, so a seed's trace would depend on the seeds before it. Each seed
+runs in a forked child instead, which needs no change to the product, and lets a batch continue after a crash.
+
+### What it finds
+
+Failing seeds of 1 to 200 with one rule removed. All but the last were also found on the code before their fixes, and without a mutation all 200 pass.
+The first two rows are of the final workload, the others of the commit before it.
+
+| Removed rule | Seeds | First | Category |
+|---|---|---|---|
+| DDL consumes the changed tables that its transaction read | 26 | 2 | real time, isolation |
+| A foreign key check depends on the referencing table's definition | 7 | 87 | constraint, real time |
+| A row lock depends on its table's definition | 16 | 14 | lock, real time |
+| A counter operation depends on its owner's definition | 42 | 9 | sequence |
+| An interrupt does not end the commit of an online build | 4 | 17 | aborted read |
+| A retry that is interrupted keeps its acknowledged savepoints | 36 | 1 | unexpected error |
+| A retry does not wait between checking its checkpoint and rewinding to it | 8 | 8 | crash |
+| A prepare logs a marker for each lock without a write | 67 | 3 | lock, isolation, real time |
+| The overlay skips a write set from the moment that it is stored | 2 | 120 | real time, unexpected error |
+
+CI's 60 seeds therefore miss two of them, which rely on their scripted tests. One case was new: an online build succeeded, its builder's
+own commit then failed because the manager session had expired, and the client got 40001 for an index that existed.
+
+Three of the known faults did not appear at first. Each showed something that the simulation lacked:
+
+| Fault | Attempt | Failing seeds |
+|---|---|---|
+| A disconnect during a retry | Disconnects at random times, with bursts of whole transactions | 0 of 160 |
+| | The close and the manager's reply must fall into one turn, and a simulated turn takes at most 40 µs. So pause the coordinator at the disconnect | 1 of 800 |
+| | The reply must come first: pause, and disconnect at the end of the pause | 11 of 800 |
+| An orphan after DDL on the child | Random pauses between statements | 0 of 800 |
+| | `pg_sleep` after the snapshot | 1 of 800 |
+| | The next transaction is DDL and a child of the sleeper's parent | 7 of 200 |
+| Rows missing on a recovered member | Promote each restarted member, or one whose store hangs | 0 of 800 |
+| | More batches, and long reports in only half of the seeds: a key spills only once its deletion is stored | 0 of 800 |
+| | Slices of up to 10 ms on that member, since computation is free in the simulation | 0 of 800 |
+| | A quarter of the faults: the median seed had committed only about 70 writes, and now the mean is 240 | 0 of 800 |
+| | End every run with such a promotion under load, and a read of all rows | 7 of 400 |
+
+Three failures were faults of the test. A probe of 40 interactive inserts, and one that prepared thousands of locks in one-byte parts,
+took more than the 10 s of P5. And with batches of a few hundred bytes a standby never caught up under load, so it could not be promoted.
+
+### What remains of the small language
+
+A seed with SQL takes about 0.4 s, several times as long, and its checker cannot see IDs, snapshots or recorded outcomes. So the first
+simulation stays, for P4, for the settling of outcomes and for the scripted interleavings. Its counters are gone: sequences cover them.

@@ -83,7 +83,7 @@ Statements MakeSchemaCreation() {
 }
 
 Statement MakeSchemaRemoval() {
-  Statement statement{"DROP TABLE accounts, archive"};
+  Statement statement{"DROP TABLE IF EXISTS accounts, archive, old_holds"};
   for (const Table table : kRowTables) statement.text += fmt::format(", {}", GetTableName(table));
   return statement;
 }
@@ -226,11 +226,13 @@ Statement MakeRewrite(Table table) {
   return {fmt::format("ALTER TABLE {} ALTER filler TYPE int USING id + 1", GetTableName(table))};
 }
 
-Statements MakeHoldsReplacement() {
-  return {{"ALTER TABLE holds RENAME TO old_holds"},
-          MakeTableCreation(Table::kHolds),
-          {"INSERT INTO holds SELECT * FROM old_holds"},
-          {"DROP TABLE old_holds"}};
+Statements MakeHoldsReplacement(bool drops_original) {
+  Statements statements = {{"DROP TABLE IF EXISTS old_holds"},
+                           {"ALTER TABLE holds RENAME TO old_holds"},
+                           MakeTableCreation(Table::kHolds),
+                           {"INSERT INTO holds SELECT * FROM old_holds"}};
+  if (drops_original) statements.push_back(statements.front());
+  return statements;
 }
 
 Statement SchemaObject::MakeCreate() const {

@@ -124,8 +124,8 @@ Statement MakeSequenceRestart(Token token);
 
 // Stores the same rows in new storage.
 Statement MakeRewrite(Table table);
-// Renames kHolds, creates it again, copies the rows and drops the original.
-Statements MakeHoldsReplacement();
+// Renames kHolds, creates it again and copies the rows.
+Statements MakeHoldsReplacement(bool drops_original);
 
 struct SchemaObject {
   enum class Type : uint8_t { kIndex, kUniqueIndex, kCheck, kColumn };

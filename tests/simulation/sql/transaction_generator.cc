@@ -57,9 +57,10 @@ TransactionGenerator::TransactionGenerator(Random& random)
 }
 
 Statements TransactionGenerator::GenerateTransaction() {
+  if (!next_transaction_.empty()) return std::exchange(next_transaction_, {});
   Statements statements;
   if (schema_change_period_ > 0 && random_.IsOneIn(schema_change_period_)) {
-    statements = GenerateSchemaChange();
+    statements = GenerateSchemaChange(ChooseTable());
     // A retry would repeat the values that its transaction draws after the restart.
     if (statements.front().type == kRestartSequence) return statements;
     if (random_.IsOneIn(3)) Append(statements, GenerateChange());
@@ -191,8 +192,15 @@ Statements TransactionGenerator::GenerateForeignKeyChange() {
       return {MakeDelete(kChildren, {&Row::reference, parent_id}),
               MakeDelete(kParents, {&Row::id, parent_id})};
     }
-    case 4:
-      return {GenerateSleep(), MakeDelete(kParents, {&Row::id, ChooseParent()})};
+    case 4: {
+      const int64_t parent_id = ChooseParent();
+      // By chance alone, DDL and a child of the same parent would hardly ever fall into the sleep.
+      if (schema_change_period_ > 0 && random_.IsOneIn(2)) {
+        next_transaction_ = GenerateSchemaChange(child_table);
+        next_transaction_.push_back(MakeInsert(child_table, GenerateNewRow(parent_id)));
+      }
+      return {GenerateSleep(), MakeDelete(kParents, {&Row::id, parent_id})};
+    }
     default:
       return {MakeInsert(child_table, GenerateNewRow(ChooseParent()))};
   }
@@ -240,15 +248,13 @@ Statements TransactionGenerator::GenerateRead() {
                                                    : MakeRead(table, filter)};
 }
 
-Statements TransactionGenerator::GenerateSchemaChange() {
-  const Table table = ChooseTable();
-
+Statements TransactionGenerator::GenerateSchemaChange(Table table) {
   if (table == kSequence) return {MakeSequenceRestart(AllocateTokens())};
 
   if (table != kAccounts && table != kEntries && table != kParents && random_.IsOneIn(4))
     return MakeTruncation(table);
   if (random_.IsOneIn(4)) return {MakeRewrite(table)};
-  if (table == kHolds) return MakeHoldsReplacement();
+  if (table == kHolds) return MakeHoldsReplacement(/*drops_original=*/random_.IsOneIn(2));
   if (random_.GenerateBelow(3) < created_objects_.size() && !random_.IsOneIn(4))
     return {random_.Choose(created_objects_).MakeDrop()};
   const auto type =

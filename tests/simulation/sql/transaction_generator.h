@@ -38,7 +38,7 @@ class TransactionGenerator {
   Statements GenerateBatchChange();
   Statements GenerateSequenceUse();
   Statements GenerateRead();
-  Statements GenerateSchemaChange();
+  Statements GenerateSchemaChange(Table table);
   // Takes the snapshot, and lets it become outdated.
   Statement GenerateSleep();
   void AddSavepoint(Statements& statements);
@@ -65,6 +65,7 @@ class TransactionGenerator {
   const uint64_t schema_change_period_;  // In transactions. 0 disables DDL.
   // An element occurs as often as its weight.
   std::vector<std::pair<Generator, Table>> generators_;
+  Statements next_transaction_;  // If not empty, it is meant to race with the previous one.
   Token next_token_ = 1;
   std::vector<Token> parent_ids_{0};
   std::vector<SchemaObject> requested_objects_;
