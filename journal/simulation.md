@@ -235,4 +235,4 @@ took more than the 10 s of P5. And with batches of a few hundred bytes a standby
 ### What remains of the small language
 
 A seed with SQL takes about 0.4 s, several times as long, and its checker cannot see IDs, snapshots or recorded outcomes. So the first
-simulation stays, for P4, for the settling of outcomes and for the scripted interleavings. Its counters are gone: sequences cover them.
+simulation stays, for P4, for the settling of outcomes and for the scripted interleavings. Its counters and its truncation are gone: SQL covers them.

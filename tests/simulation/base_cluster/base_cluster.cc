@@ -1,8 +1,6 @@
 #include "simulation/base_cluster/base_cluster.h"
 
-#include <algorithm>
 #include <functional>
-#include <ranges>
 
 #include "datanode/data_node.h"
 #include "manager/manager.h"
@@ -98,19 +96,18 @@ Status BaseCluster::PollUntilOk(Function<Status()> check, Duration timeout) {
   }
 }
 
-Status BaseCluster::WaitForCleanup(Function<bool(std::string_view key) const> is_dropped) {
+Status BaseCluster::WaitForCleanup(bool expects_no_rows) {
   const auto check_members = [&]() -> Status {
     for (const SimulatedNode* node : deployment.GetNodes()) {
       if (node->GetId().role == NodeRole::kCoordinator) continue;
-      RETURN_IF_ERROR(CheckMemberCleanup(node->GetId(), is_dropped));
+      RETURN_IF_ERROR(CheckMemberCleanup(node->GetId(), expects_no_rows));
     }
     return {};
   };
   return PollUntilOk(check_members, kCleanupTimeout);
 }
 
-Status BaseCluster::CheckMemberCleanup(
-    NodeId node_id, const Function<bool(std::string_view key) const>& is_dropped) const {
+Status BaseCluster::CheckMemberCleanup(NodeId node_id, bool expects_no_rows) const {
   if (deployment.GetState(node_id).value_or(MemberState::kRecovering) == MemberState::kRecovering) {
     return MakeViolation("cleanup: {} does not recover", node_id.GetName());
   }
@@ -127,7 +124,7 @@ Status BaseCluster::CheckMemberCleanup(
     return MakeViolation("cleanup: {} keeps superseded versions", node_id.GetName());
   }
   const auto rows = ReadKeyspace(node_id, Keyspace::kRows);
-  if (std::ranges::any_of(rows | std::views::keys, std::cref(is_dropped))) {
+  if (expects_no_rows && !rows.empty()) {
     return MakeViolation("cleanup: {} keeps rows of dropped storage", node_id.GetName());
   }
   if (rows == ReadKeyspace(GetDataNodeId(node_id.group, 0), Keyspace::kRows)) return {};

@@ -233,7 +233,7 @@ Task<Status> Workload::ReadRows(Client client, RecordedTransaction& transaction)
 
 Task<Status> Workload::ChangeSchema(Client client, RecordedTransaction& transaction) {
   co_await Pause(client);
-  transaction.ChangeSchema(static_cast<SchemaChange>(random_.GenerateBelow(3)));
+  transaction.ChangeSchema(static_cast<SchemaChange>(random_.GenerateBelow(2)));
   co_return Status();
 }
 

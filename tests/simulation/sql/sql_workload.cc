@@ -91,13 +91,13 @@ Status SqlWorkload::Finish() {
   is_stopped_ = true;
   RETURN_IF_ERROR(CheckClientsFinish());
   RETURN_IF_ERROR(CloseConnections());
-  RETURN_IF_ERROR(cluster_.WaitForCleanup([](std::string_view /*key*/) { return false; }));
+  RETURN_IF_ERROR(cluster_.WaitForCleanup());
   RETURN_IF_ERROR(ReadAllRows());
   RETURN_IF_ERROR(CheckHistory(history_));
   if (!AwaitTask(StartCommit([] { return Statements{MakeSchemaRemoval()}; }))) {
     return MakeViolation("P5: the tables cannot be dropped");
   }
-  return cluster_.WaitForCleanup([](std::string_view /*key*/) { return true; });
+  return cluster_.WaitForCleanup(/*expects_no_rows=*/true);
 }
 
 void SqlWorkload::CountResults(EventCounts& totals) const {
