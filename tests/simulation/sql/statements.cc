@@ -226,13 +226,15 @@ Statement MakeRewrite(Table table) {
   return {fmt::format("ALTER TABLE {} ALTER filler TYPE int USING id + 1", GetTableName(table))};
 }
 
+// The first statement's table lock keeps another replacement from creating old_holds after the
+// DROP.
 Statements MakeHoldsReplacement(bool drops_original) {
-  Statements statements = {{"DROP TABLE IF EXISTS old_holds"},
-                           {"ALTER TABLE holds RENAME TO old_holds"},
-                           MakeTableCreation(Table::kHolds),
-                           {"INSERT INTO holds SELECT * FROM old_holds"}};
-  if (drops_original) statements.push_back(statements.front());
-  return statements;
+  return {{"ALTER TABLE holds RENAME TO original_holds"},
+          MakeTableCreation(Table::kHolds),
+          {"INSERT INTO holds SELECT * FROM original_holds"},
+          {"DROP TABLE IF EXISTS old_holds"},
+          {drops_original ? "DROP TABLE original_holds"
+                          : "ALTER TABLE original_holds RENAME TO old_holds"}};
 }
 
 Statement SchemaObject::MakeCreate() const {
