@@ -49,6 +49,7 @@ those of their day; [docs](../docs) has the current ones.
 - [One rule for DDL beside other transactions](ddl-conflict-rule.md)
 - [Table locks and advisory locks](global-locks.md)
 - [DDL in a large catalog](catalog-scaling.md)
+- [Enums and domains](user-types.md)
 - [Statement cache, literals and large statements](statement-cache.md)
 - [The system catalog](system-catalog.md)
 - [A ledger application as a trial](ledger-trial.md)

@@ -22,6 +22,7 @@ LAYOUTS = {
     "odd_replicated": [True, False],
     "even_replicated": [False, True],
 }
+FIRST_USER_OID = 16384  # The OIDs of user-defined types differ between servers.
 MAX_REPORTED_ROW_COUNT = 12
 schema_numbers = itertools.count()
 
@@ -42,7 +43,9 @@ def prepare_statement(connection, case, outcome):
     result = connection.prepare(b"", case.statement.encode())
     if result.status == pq.ExecStatus.COMMAND_OK:
         description = connection.describe_prepared(b"")
-        outcome.parameter_types = [description.param_type(i) for i in range(description.nparams)]
+        outcome.parameter_types = [
+            min(description.param_type(i), FIRST_USER_OID) for i in range(description.nparams)
+        ]
     return result
 
 
@@ -77,7 +80,8 @@ def execute_case(connection, case):
     indexes = range(result.nfields)
     outcome.command_tag = result.command_status
     outcome.columns = [
-        (result.fname(i), result.ftype(i), case.compares_modifiers and result.fmod(i))
+        (result.fname(i), min(result.ftype(i), FIRST_USER_OID),
+         case.compares_modifiers and result.fmod(i))
         for i in indexes
     ]
     outcome.rows += [

@@ -2,6 +2,8 @@
 
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
+#include "sql/catalog/user_types.h"
+#include "sql/expression/evaluator.h"
 #include "sql/functions/missing_names.h"
 
 namespace snapshard::sql {
@@ -27,6 +29,18 @@ Error MakeMissingColumnError(std::string_view name, std::string_view displayed_n
                      name);
   }
   return MakeError(sql_state::kUndefinedColumn, "column {} does not exist", displayed_name);
+}
+
+Result<ExpressionPtr> ApplyDomainConstraints(const UserTypeDefinition& type,
+                                             const ExpressionPtr& value) {
+  ExpressionPtr checked = AddDomainChecks(type, value);
+  if (checked == value) return value;
+  if (value->Has(Expression::kVolatile | Expression::kUsesLetValue)) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "a cast of a volatile value to a domain with constraints is not supported");
+  }
+  RETURN_IF_ERROR(CheckDepth(checked).GetStatus());
+  return checked->properties == 0 && Evaluate(*checked, {}, {}).IsOk() ? value : checked;
 }
 
 }  // namespace
@@ -279,7 +293,10 @@ ExpressionResult StatementBinder::ResolveObjectName(const ExpressionPtr& express
 }
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
-  ASSIGN_OR_RETURN(const Type type, ResolveTypeName(catalog_, *access_, node.type));
+  ASSIGN_OR_RETURN(const UserTypeDefinition* user_type, FindUserType(node.type.name));
+  ASSIGN_OR_RETURN(const Type type, user_type != nullptr
+                                        ? GetValueType(*user_type, node.type)
+                                        : ResolveTypeName(catalog_, *access_, node.type));
   ExpressionPtr operand;
   if (const auto* array = node.operand->GetIf<ast::ArrayConstructor>(); array && type.is_array) {
     ASSIGN_OR_RETURN(Expressions elements, BindList(scope, array->elements));
@@ -290,6 +307,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
   const bool is_literal = operand->type.Is(TypeId::kUnknown);
   ExpressionResult result = resolver_.Coerce(std::move(operand), type, CoercionContext::kExplicit);
   if (result.IsOk()) result = ResolveObjectName(*result);
+  if (result.IsOk() && user_type != nullptr) result = ApplyDomainConstraints(*user_type, *result);
   if (result.IsOk() || !is_literal) return result;
   return AddPosition(result.GetStatus(), node.operand->position);
 }

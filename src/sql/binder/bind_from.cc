@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/functions/missing_names.h"
 #include "sql/functions/registry.h"
@@ -178,6 +179,17 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
     for (LockableTable& table : output.lock_info.tables) table.is_permitted = false;
   }
   return {};
+}
+
+Result<const UserTypeDefinition*> StatementBinder::FindUserType(const ast::QualifiedName& name) {
+  if (const ViewReference* reference = FindViewReference(current_view_, name.position)) {
+    return catalog_.Find<UserTypeDefinition>(reference->relation_id);
+  }
+  ASSIGN_OR_RETURN(const UserTypeDefinition* type, LookUpUserType(catalog_, *access_, name));
+  if (type != nullptr && recorded_references_ != nullptr) {
+    recorded_references_->emplace_back(ViewReference{name.position, type->id}, NamedExpressions());
+  }
+  return type;
 }
 
 Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, BoundQuery& output) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/user_types.h"
 #include "sql/functions/json_functions.h"
 #include "sql/functions/registry.h"
 
@@ -64,7 +65,10 @@ Status StatementBinder::BindRecordFunction(Scope& scope, const ast::TableFunctio
 
 Result<ExpressionPtr> StatementBinder::BindRecordColumn(const ExpressionPtr& object,
                                                         const ast::TableFunction::Column& column) {
-  ASSIGN_OR_RETURN(const Type type, ResolveTypeName(catalog_, *access_, column.type));
+  ASSIGN_OR_RETURN(const UserTypeDefinition* user_type, FindUserType(column.type.name));
+  ASSIGN_OR_RETURN(const Type type, user_type != nullptr && !user_type->is_domain
+                                        ? GetValueType(*user_type, column.type)
+                                        : ResolveTypeName(catalog_, *access_, column.type));
   if (type.is_array) {
     return MakeErrorAt(column.type.name.position, sql_state::kFeatureNotSupported,
                        "an array in a column definition list is not supported");

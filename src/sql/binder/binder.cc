@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/user_types.h"
 #include "sql/parser/parser.h"
 
 namespace snapshard::sql {
@@ -262,7 +263,8 @@ Result<std::vector<ExpressionPtr>> BindExecuteArguments(const ast::Execute& exec
     }
     ASSIGN_OR_RETURN(
         arguments.emplace_back(),
-        binder.GetResolver().Coerce(std::move(value), types[index], CoercionContext::kAssignment));
+        binder.GetResolver().Coerce(std::move(value), GetCurrentType(context.catalog, types[index]),
+                                    CoercionContext::kAssignment));
   }
   return arguments;
 }

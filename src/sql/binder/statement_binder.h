@@ -189,6 +189,8 @@ class StatementBinder {
                       Project& project, NamedExpressions& columns);
   Status ScanRelation(Scope& scope, const Relation& relation, const std::string& alias,
                       BoundQuery& output);
+  // Returns null for a built-in or unknown name.
+  Result<const UserTypeDefinition*> FindUserType(const ast::QualifiedName& name);
   Status ExpandView(Scope& scope, const Relation& relation, BoundQuery& output);
   TableReference MakeTableReference(const Scope& scope, ObjectId table_id, std::string alias);
   static NamedExpressions GetTableColumns(const TableDefinition& table,

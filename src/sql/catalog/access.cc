@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/user_types.h"
 #include "sql/parser/parser.h"
 
 namespace snapshard::sql {
@@ -116,6 +117,13 @@ Result<Type> ResolveTypeName(const Catalog& catalog, const AccessContext& access
                              const ast::TypeName& name) {
   Result<Type> type = ResolveTypeName(name);
   if (type.IsOk() || type.GetStatus().GetError().code != sql_state::kUndefinedObject) return type;
+  ASSIGN_OR_RETURN(const UserTypeDefinition* definition,
+                   LookUpUserType(catalog, access, name.name));
+  if (definition != nullptr && definition->is_domain) {
+    return MakeErrorAt(name.name.position, sql_state::kFeatureNotSupported,
+                       "a domain is supported only as the type of a table's column or of a cast");
+  }
+  if (definition != nullptr) return GetValueType(*definition, name);
   ASSIGN_OR_RETURN(const Relation relation, LookUpRelation(catalog, access, name.name));
   if (!relation.Exists() || relation.index != nullptr || relation.sequence != nullptr) return type;
   return MakeErrorAt(name.name.position, sql_state::kFeatureNotSupported,

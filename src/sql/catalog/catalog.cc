@@ -6,6 +6,7 @@
 #include "common/functional.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
 
 namespace snapshard::sql {
@@ -28,7 +29,7 @@ const std::map<ObjectId, std::string>& GetBuiltInDefinitions() {
 }
 
 std::vector<ObjectId> ListReferencedIds(const CatalogObject& object) {
-  std::vector<ObjectId> ids;
+  std::vector<ObjectId> ids = ListUsedTypeIds(object);
   if (const auto* view = std::get_if<ViewDefinition>(&object)) {
     for (const ViewReference& reference : view->references) ids.push_back(reference.relation_id);
   } else if (const auto* sequence = std::get_if<SequenceDefinition>(&object)) {
@@ -134,6 +135,10 @@ const RoleDefinition* Catalog::FindRole(std::string_view name) const {
   return roles_.FindOrDefault(name);
 }
 
+const UserTypeDefinition* Catalog::FindType(ObjectId schema_id, std::string_view name) const {
+  return types_.FindOrDefault({schema_id, name});
+}
+
 Relation Catalog::FindRelation(ObjectId id) const {
   if (id < kFirstUserObjectId) return {.virtual_table = FindVirtualTable(id)};
   return relations_by_id_.FindOrDefault(id);
@@ -193,6 +198,9 @@ void Catalog::UpdateIndexes(ObjectId id, const Entry& entry, bool is_added) {
           [](std::monostate) {},
           [&](const SchemaDefinition& schema) { update(schemas_, schema.name, &schema); },
           [&](const RoleDefinition& role) { update(roles_, role.name, &role); },
+          [&](const UserTypeDefinition& type) {
+            update(types_, std::pair(type.schema_id, std::string_view(type.name)), &type);
+          },
           [&](const ViewDefinition& view) { update_relation({.view = &view}); },
           [&](const SequenceDefinition& sequence) { update_relation({.sequence = &sequence}); },
           [&](const TableDefinition& table) {

@@ -23,8 +23,9 @@ inline constexpr ObjectId kFirstUserObjectId = 16384;
 
 // std::monostate only occupies its ID: that of a sequence's counter, or of the dropped schema
 // "public", which otherwise exists without being stored.
-using CatalogObject = std::variant<std::monostate, SchemaDefinition, TableDefinition,
-                                   ViewDefinition, SequenceDefinition, RoleDefinition>;
+using CatalogObject =
+    std::variant<std::monostate, SchemaDefinition, TableDefinition, ViewDefinition,
+                 SequenceDefinition, RoleDefinition, UserTypeDefinition>;
 
 // A system table or view; see virtual_table.h.
 struct VirtualTable;
@@ -108,11 +109,12 @@ class Catalog {
   std::shared_ptr<const TableDefinition> GetTable(ObjectId id) const;
   const SchemaDefinition* FindSchema(std::string_view name) const;
   const RoleDefinition* FindRole(std::string_view name) const;
+  const UserTypeDefinition* FindType(ObjectId schema_id, std::string_view name) const;
   Relation FindRelation(ObjectId id) const;
   Relation FindRelation(ObjectId schema_id, std::string_view name) const;
 
   // The views that read the relation `id`, the sequences that it owns, and the tables whose
-  // defaults name it, in order of ID.
+  // defaults name it, or the objects that use the type `id`, in order of ID.
   template <typename Definition>
   std::vector<const Definition*> ListDependents(ObjectId id) const {
     std::vector<const Definition*> definitions;
@@ -146,6 +148,7 @@ class Catalog {
   PersistentMap<std::string_view, const SchemaDefinition*> schemas_;
   PersistentMap<std::string_view, const RoleDefinition*> roles_;
   PersistentMap<std::pair<ObjectId, std::string_view>, Relation> relations_by_name_;
+  PersistentMap<std::pair<ObjectId, std::string_view>, const UserTypeDefinition*> types_;
   PersistentMap<ObjectId, Relation> relations_by_id_;
   PersistentSet<std::pair<ObjectId, ObjectId>> dependencies_;  // Referenced object, then dependent.
   PersistentSet<ObjectId> building_table_ids_;

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <mutex>
 
+#include "sql/catalog/user_types.h"
 #include "sql/expression/bounded_evaluation.h"
 #include "sql/expression/evaluator.h"
 #include "sql/functions/registry.h"
@@ -49,7 +50,8 @@ std::string GetObjectName(CatalogHost& host, TypeId type, uint32_t oid) {
   }
   if (type == TypeId::kRegtype) {
     const std::optional<Type> found = Type::FromOid(oid);
-    return found ? found->ToString() : "";
+    return found ? found->ToString()
+                 : FormatUserTypeOid(catalog, host.GetAccessContext(), oid).value_or("");
   }
   if (const auto* schema = catalog.Find<SchemaDefinition>(oid);
       schema && type == TypeId::kRegnamespace) {
@@ -74,8 +76,11 @@ Result<uint32_t> FindObjectId(CatalogHost& host, TypeId type, std::string_view t
     }
     ast::TypeName name = cast->type;
     name.name.position = 0;
-    ASSIGN_OR_RETURN(const Type found, ResolveTypeName(name));
-    return found.GetOid();
+    ASSIGN_OR_RETURN(const auto* definition,
+                     LookUpUserType(host.GetCatalog(), host.GetAccessContext(), name.name));
+    ASSIGN_OR_RETURN(const Type found,
+                     definition ? GetValueType(*definition, name) : ResolveTypeName(name));
+    return definition != nullptr && definition->is_domain ? definition->id : found.GetOid();
   }
   ASSIGN_OR_RETURN(const ast::QualifiedName name, ParseQualifiedName(text));
   if (type == TypeId::kRegnamespace) {

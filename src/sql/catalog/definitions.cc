@@ -41,4 +41,11 @@ const IndexDefinition* TableDefinition::FindClusteredIndex() const {
   return FindIndexIf(*this, &IndexDefinition::is_clustered);
 }
 
+TableDefinition UserTypeDefinition::MakeValueTable() const {
+  TableDefinition table{{.schema_id = schema_id, .name = name}};
+  table.columns = {{.name = "value", .type = type, .default_value = default_value}};
+  table.checks = checks;
+  return table;
+}
+
 }  // namespace snapshard::sql

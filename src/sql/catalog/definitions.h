@@ -74,12 +74,15 @@ struct ColumnDefinition {
   bool is_generated = false;
   Value missing_value;  // In rows that were stored before the column was added.
   std::string comment;
+  ObjectId domain_id = 0;           // If it is set, `type` is the domain's base type.
+  bool has_domain_default = false;  // `default_value` is a copy of the domain's.
 
   // `default_value` without its conversion to `type`, or null.
   ExpressionPtr GetWrittenDefault() const;
 
   SNAPSHARD_FIELDS(name, type, is_not_null, is_dropped, identity, default_value, is_generated,
                    missing_value, comment)
+  SNAPSHARD_ADDED_FIELDS(domain_id, has_domain_default)
 };
 
 // Writers maintain and enforce an index or a constraint in every state. Queries rely on it only in
@@ -196,6 +199,8 @@ struct TableDefinition : OwnedObject {
   // Copies of the foreign keys that reference this table, so that a change to one of them also
   // changes this definition, and aborts this table's concurrent writers.
   std::vector<ForeignKeyDefinition> incoming_foreign_keys;
+  // For each column whose domain has constraints: an expression that fails on a violation.
+  std::vector<ExpressionPtr> domain_checks;
 
   bool IsReplicated() const { return !distribution_column.has_value(); }
   // Skips dropped columns.
@@ -207,6 +212,7 @@ struct TableDefinition : OwnedObject {
 
   SNAPSHARD_OBJECT_FIELDS(storage_id, columns, distribution_column, is_distribution_explicit,
                           indexes, checks, foreign_keys, incoming_foreign_keys)
+  SNAPSHARD_ADDED_FIELDS(domain_checks)
 };
 
 struct NamedColumn {
@@ -219,8 +225,8 @@ struct NamedColumn {
 // What a relation name in a view's query meant when the view was created. It keeps the meaning of
 // the text fixed when relations and columns are later added or renamed.
 struct ViewReference {
-  uint32_t text_offset = 0;  // Of the name in ViewDefinition::query_text.
-  ObjectId relation_id = 0;
+  uint32_t text_offset = 0;               // Of the name in ViewDefinition::query_text.
+  ObjectId relation_id = 0;               // Or the ID of a type in a cast.
   std::string implicit_alias;             // The name as written, unless the query gives an alias.
   std::vector<std::string> column_names;  // By position. Empty for a dropped column.
   std::vector<ColumnPosition> used_columns;
@@ -256,6 +262,21 @@ struct SequenceDefinition : OwnedObject {
 
   SNAPSHARD_OBJECT_FIELDS(type, start, increment, minimum, maximum, cache_size, is_cyclic,
                           counter_id, origin, owning_table_id, owning_column)
+};
+
+// An enum or a domain.
+struct UserTypeDefinition : OwnedObject {
+  Type type;  // The enum itself, or the domain's base type.
+  bool is_domain = false;
+  // The rest is for a domain.
+  bool is_not_null = false;
+  ExpressionPtr default_value;          // Of `type`, or null.
+  std::vector<CheckDefinition> checks;  // In order of name. VALUE is position 0.
+
+  // The table against which its expressions are bound and printed.
+  TableDefinition MakeValueTable() const;
+
+  SNAPSHARD_OBJECT_FIELDS(type, is_domain, is_not_null, default_value, checks)
 };
 
 struct RoleDefinition {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/user_types.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/tokens.h"
 
@@ -64,7 +65,11 @@ std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& 
                         node->type);
   });
   return FormatExpression(
-      *renamed, [&](uint32_t position) { return QuoteIdentifier(table.columns[position].name); });
+      *ReplaceEnumTypes(renamed, [&](Type type) { return QualifyType(catalog, access, type); }),
+      [&](uint32_t position) {
+        // Only UserTypeDefinition::MakeValueTable() has no ID.
+        return table.id == 0 ? "VALUE" : QuoteIdentifier(table.columns[position].name);
+      });
 }
 
 std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
@@ -72,6 +77,11 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
   std::vector<RelationReplacement> replacements;
   replacements.reserve(view.references.size());
   for (const ViewReference& reference : view.references) {
+    if (const auto type_name = FormatUserTypeOid(catalog, access, reference.relation_id)) {
+      replacements.push_back(
+          {.offset = reference.text_offset, .text = *type_name, .is_name = true});
+      continue;
+    }
     const Relation relation = catalog.FindRelation(reference.relation_id);
     std::string text = FormatRelationName(catalog, access, relation);
     const std::string columns = FormatOriginalColumns(relation, reference);

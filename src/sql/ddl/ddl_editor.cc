@@ -61,6 +61,7 @@ void DdlEditor::StoreTable(TableDefinition table) {
     for (const auto& key : version->foreign_keys) parent_ids.insert(key.referenced_table_id);
   }
   std::ranges::sort(table.checks, {}, &CheckDefinition::name);
+  ApplyDomains(table);
   Store(table.id, table);
   for (const ObjectId parent_id : parent_ids) {
     TableDefinition parent = CopyTable(parent_id);
@@ -136,7 +137,8 @@ Result<const SchemaDefinition*> DdlEditor::ResolveCreationSchema(
 }
 
 Status DdlEditor::CheckRelationNameIsFree(ObjectId schema_id, const std::string& name) const {
-  if (!catalog_->FindRelation(schema_id, name).Exists()) return {};
+  if (!catalog_->FindRelation(schema_id, name).Exists())
+    return CheckTypeNameIsFree(schema_id, name);
   return MakeError(sql_state::kDuplicateTable, "relation \"{}\" already exists", name);
 }
 
@@ -144,7 +146,8 @@ Result<std::optional<OwnedObject>> DdlEditor::PrepareRelation(const ast::Qualifi
                                                               bool has_if_not_exists) {
   ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveCreationSchema(name));
   if (const Status status = CheckRelationNameIsFree(schema->id, name.name); !status.IsOk()) {
-    RETURN_IF_ERROR(SkipOrFail(has_if_not_exists, status.GetError()));
+    RETURN_IF_ERROR(SkipOrFail(has_if_not_exists && status.HasCode(sql_state::kDuplicateTable),
+                               status.GetError()));
     return std::nullopt;
   }
   return OwnedObject{AllocateId(), schema->id, name.name, options_.access.role};

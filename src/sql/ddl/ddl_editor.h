@@ -210,6 +210,34 @@ class DdlEditor {
                            const ast::Identity* identity);
   void RestartSequence(SequenceDefinition sequence, int64_t next_value);
 
+  // user_types.cc
+  Status Apply(const ast::CreateEnum& statement);
+  Status Apply(const ast::AlterEnum& statement);
+  Status Apply(const ast::SetTypeOwner& statement);
+  Status CheckTypeNameIsFree(ObjectId schema_id, const std::string& name) const;
+  Result<UserTypeDefinition> PrepareType(const ast::QualifiedName& name);
+  // Requires a type of that kind that the role owns.
+  Result<UserTypeDefinition> OpenType(const ast::QualifiedName& name, ast::ObjectKind kind) const;
+  // `schema` and `name` are empty to keep the current ones.
+  Status RenameType(const ast::ObjectName& object, const std::string& schema,
+                    const std::string& name);
+  // Also replaces the copies of the enum in the objects that use it.
+  void StoreEnum(UserTypeDefinition definition, const EnumType& type, bool changes_label_text);
+  void RemoveType(ObjectId id);
+  void RemoveTypeUses(ObjectId table_id, ObjectId type_id);
+
+  // domains.cc
+  Status Apply(const ast::CreateDomain& statement);
+  Status Apply(const ast::AlterDomain& statement);
+  Status AddDomainCheck(UserTypeDefinition& domain, const ast::Constraint& constraint);
+  Status SetDomainDefault(UserTypeDefinition& domain, const ast::Expression* value) const;
+  // Also updates the tables that have columns of it.
+  void StoreDomain(const UserTypeDefinition& domain, bool validates_rows);
+  // Sets the `type` and `domain_id` of `column`.
+  Status ResolveColumnType(const ast::TypeName& name, ColumnDefinition& column) const;
+  // Derives `domain_checks`, and the defaults that the columns take from their domains.
+  void ApplyDomains(TableDefinition& table) const;
+
   // roles.cc
   Status Apply(const ast::DefineRole& statement);
   Status Apply(const ast::DropRole& statement);

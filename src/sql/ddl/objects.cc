@@ -102,6 +102,7 @@ Status DdlEditor::Apply(const ast::CreateView& statement) {
 
 Status DdlEditor::Apply(const ast::Rename& statement) {
   const ast::ObjectName& object = statement.object;
+  if (ast::IsTypeKind(object.kind)) return RenameType(object, "", statement.new_name);
   if (object.kind == ObjectKind::kSchema) {
     ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveSchema(object.relation.name));
     RETURN_IF_ERROR(CheckOwner(*schema, "schema"));
@@ -176,6 +177,8 @@ Status DdlEditor::RenameConstraint(TableDefinition table, const ast::Rename& sta
 }
 
 Status DdlEditor::Apply(const ast::SetSchema& statement) {
+  if (ast::IsTypeKind(statement.object.kind))
+    return RenameType(statement.object, statement.schema, "");
   const ast::QualifiedName& name = statement.object.relation;
   ASSIGN_OR_RETURN(const Relation relation,
                    OpenRelation(name, GetRequiredKind(statement.object), statement.has_if_exists));
@@ -215,6 +218,12 @@ Status DdlEditor::Apply(const ast::Comment& statement) {
     SchemaDefinition commented = *schema;
     commented.comment = statement.text;
     Store(commented.id, commented);
+    return {};
+  }
+  if (ast::IsTypeKind(object.kind)) {
+    ASSIGN_OR_RETURN(UserTypeDefinition type, OpenType(object.relation, object.kind));
+    type.comment = statement.text;
+    Store(type.id, type);
     return {};
   }
   const bool is_member =

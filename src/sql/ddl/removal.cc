@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
 
 namespace snapshard::sql {
@@ -52,6 +53,14 @@ Result<ObjectId> DdlEditor::ResolveDropTarget(const ast::Drop& statement,
       RETURN_IF_ERROR(CheckOwner(**schema, "schema"));
       return (*schema)->id;
     }
+  }
+  if (ast::IsTypeKind(statement.kind)) {
+    const Result<UserTypeDefinition> type = OpenType(name, statement.kind);
+    if (type.IsOk()) return type->id;
+    const Status& status = type.GetStatus();
+    RETURN_IF_ERROR(SkipOrFail(
+        statement.has_if_exists && status.HasCode(sql_state::kUndefinedObject), status.GetError()));
+    return 0;
   }
   const Result<Relation> relation = OpenRelation(name, statement.kind);
   if (relation.GetStatus().HasCode(sql_state::kUndefinedTable)) {
@@ -104,6 +113,7 @@ Status DdlEditor::CheckDependents(const std::string& description, bool is_cascad
 }
 
 void DdlEditor::RemoveObject(ObjectId id) {
+  if (catalog_->Find<UserTypeDefinition>(id) != nullptr) return RemoveType(id);
   if (catalog_->Find<SchemaDefinition>(id) != nullptr) {
     std::vector<ObjectId> contents;
     const auto add_contents = [&](const auto& objects) {
@@ -114,6 +124,7 @@ void DdlEditor::RemoveObject(ObjectId id) {
     add_contents(catalog_->List<TableDefinition>());
     add_contents(catalog_->List<ViewDefinition>());
     add_contents(catalog_->List<SequenceDefinition>());
+    add_contents(catalog_->List<UserTypeDefinition>());
     for (const ObjectId content_id : contents) RemoveDependent(content_id);
     if (id == kPublicSchemaId) return Store(id, std::monostate());
     return ApplyChange({.definitions = {{id, std::nullopt}}});
@@ -128,6 +139,11 @@ void DdlEditor::RemoveObject(ObjectId id) {
 }
 
 void DdlEditor::RemoveDependent(ObjectId id) {
+  if (const auto* type = catalog_->Find<UserTypeDefinition>(id)) {
+    if (!drop_targets_.contains(id))
+      dependents_.push_back("type " + FormatUserTypeName(*catalog_, options_.access, *type));
+    return RemoveType(id);
+  }
   const Relation relation = catalog_->FindRelation(id);
   if (!relation.Exists()) return;
   if (!drop_targets_.contains(id)) {

@@ -115,6 +115,19 @@ RowWork PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id
   return work;
 }
 
+RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id) {
+  RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
+  const TableReference scan = StartWithScan(work.statement, work.catalog->GetTable(table_id));
+  const auto values = work.statement.MakeReferences(scan.columns);
+  std::vector<ExpressionPtr> conditions;  // Each evaluates a check, and is then FALSE.
+  for (const ExpressionPtr& check : scan.table->domain_checks) {
+    const ExpressionPtr is_null = MakeIsNull(SubstituteColumns(check, values));
+    conditions.push_back(MakeComparison(Comparison::kLess, is_null, MakeBoolConstant(false)));
+  }
+  AddParent(work.statement.root, Filter{MakeOr(std::move(conditions))});
+  return work;
+}
+
 RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
                     std::shared_ptr<const TableDefinition> old_table,
                     std::span<const ExpressionPtr> values) {

@@ -26,6 +26,9 @@ struct RowWork {
 RowWork PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
                        ObjectId member_id);
 
+// Fails on the first row that violates a constraint of a column's domain.
+RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id);
+
 // Copies the rows of `old_table` to its definition in `catalog`. `values` has one expression per
 // new column, over the old positions.
 RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,

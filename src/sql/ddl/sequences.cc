@@ -171,7 +171,7 @@ void DdlEditor::RestartSequence(SequenceDefinition sequence, int64_t next_value)
 Status DdlEditor::AddColumnSequence(TableDefinition& table, ColumnPosition position,
                                     const ast::Identity* identity) {
   ColumnDefinition& column = table.columns[position];
-  if (!GetValueRange(column.type)) {
+  if (!GetValueRange(column.type) || column.domain_id != 0) {
     return MakeOptionError("identity column type must be smallint, integer, or bigint");
   }
   const ast::SequenceOptions options =

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/expression/bounded_evaluation.h"
@@ -115,6 +116,7 @@ Status DdlEditor::AlterColumn(TableDefinition table, ColumnPosition position,
   if (action.kind == ActionKind::kSetDefault) {
     RETURN_IF_ERROR(CheckPlainColumn(table, column));
     column.default_value = nullptr;
+    column.has_domain_default = false;
     if (action.column.default_value != nullptr) {
       ASSIGN_OR_RETURN(column.default_value,
                        BindDefault(table, position, *action.column.default_value));
@@ -147,6 +149,7 @@ Status DdlEditor::AddColumn(TableDefinition table, const ast::AlterTableAction& 
   // Until the existing rows have their value, they read as NULL.
   const bool is_not_null = std::exchange(table.columns.back().is_not_null, false);
   RETURN_IF_ERROR(DefineColumn(table, action.column));
+  ApplyDomains(table);
 
   ColumnDefinition& column = table.columns.back();
   const ExpressionPtr value = column.default_value;
@@ -162,6 +165,12 @@ Status DdlEditor::AddColumn(TableDefinition table, const ast::AlterTableAction& 
     }
     column.is_not_null = is_not_null && !column.missing_value.IsNull();
     StoreTable(table);
+    if (const auto* domain = catalog_->Find<UserTypeDefinition>(column.domain_id)) {
+      const ExpressionPtr check =
+          AddDomainChecks(*domain, MakeConstant(column.missing_value, column.type));
+      if (!Evaluate(*check, {}, options_.evaluation).IsOk())
+        AddRowWork(PlanDomainValidation(CopyCatalog(), table_id));
+    }
     if (is_not_null) RETURN_IF_ERROR(SetNotNull(table, position));
     const ScopedValue uniform_column(uniform_column_, position);
     return AddConstraints(table_id, action.constraints);
@@ -198,7 +207,7 @@ Status DdlEditor::SetColumnType(TableDefinition table, ColumnPosition position,
                      is_generation_input ? "generated column" : "view or rule");
   }
   ColumnDefinition& column = table.columns[position];
-  ASSIGN_OR_RETURN(column.type, ResolveTypeName(*catalog_, options_.access, action.column.type));
+  RETURN_IF_ERROR(ResolveColumnType(action.column.type, column));
   RETURN_IF_ERROR(CheckColumnType(column.name, column.type));
   ExpressionPtr value = MakeColumn(position, old_type);
   if (action.conversion != nullptr) {
@@ -224,6 +233,7 @@ Status DdlEditor::SetColumnType(TableDefinition table, ColumnPosition position,
     RewriteTable(table, {{position, value}});
   } else {
     StoreTable(table);
+    if (column.domain_id != 0) AddRowWork(PlanDomainValidation(CopyCatalog(), table.id));
   }
   return RecheckForeignKeys(table, position, changes_values);
 }

@@ -58,10 +58,10 @@ Status DdlEditor::DeclareColumn(TableDefinition& table, const ast::ColumnDefinit
                      "multiple default values specified for column \"{}\" of table \"{}\"",
                      column.name.name, table.name);
   }
-  ASSIGN_OR_RETURN(const Type type, serial_type
-                                        ? *serial_type
-                                        : ResolveTypeName(*catalog_, options_.access, column.type));
-  RETURN_IF_ERROR(AppendColumn(table, column.name.name, type));
+  ColumnDefinition typed{.type = serial_type.value_or(Type())};
+  if (!serial_type) RETURN_IF_ERROR(ResolveColumnType(column.type, typed));
+  RETURN_IF_ERROR(AppendColumn(table, column.name.name, typed.type));
+  table.columns.back().domain_id = typed.domain_id;
   table.columns.back().is_not_null = column.is_not_null || serial_type;
   table.columns.back().is_generated = column.generation != nullptr;
   return {};
@@ -90,7 +90,8 @@ Result<ExpressionPtr> DdlEditor::BindDefault(const TableDefinition& table, Colum
                      "cannot use generated column \"{}\" in column generation expression",
                      table.columns[other].name);
   }
-  if (value->kind == ExpressionKind::kConstant && value->value.IsNull() && !column.is_generated) {
+  if (value->kind == ExpressionKind::kConstant && value->value.IsNull() && !column.is_generated &&
+      column.domain_id == 0) {
     return nullptr;
   }
   // GetWrittenDefault() must tell a written cast from the conversion to the column's type.

@@ -18,6 +18,7 @@ Result<const TableDefinition*> DdlEditor::CopyColumns(const ast::TableLike& like
   for (const ColumnDefinition& column : relation.table->columns) {
     if (column.is_dropped) continue;
     RETURN_IF_ERROR(AppendColumn(table, column.name, column.type));
+    table.columns.back().domain_id = column.domain_id;
     table.columns.back().is_not_null = column.is_not_null;
     table.columns.back().is_generated = column.is_generated && like.includes_generation;
     if (like.includes_comments) table.columns.back().comment = column.comment;
@@ -38,9 +39,12 @@ Status DdlEditor::CopyMembers(const ast::TableLike& like, const TableDefinition&
     return expression == nullptr ? nullptr : SubstituteColumns(expression, columns);
   };
   for (const ColumnDefinition& column : source.columns) {
-    if (column.is_dropped || column.identity != IdentityKind::kNone) continue;
+    if (column.is_dropped || column.identity != IdentityKind::kNone || column.has_domain_default)
+      continue;
     if (column.is_generated ? like.includes_generation : like.includes_defaults) {
-      table.columns[*table.FindColumn(column.name)].default_value = translate(column.default_value);
+      ColumnDefinition& copy = table.columns[*table.FindColumn(column.name)];
+      copy.default_value = translate(column.default_value);
+      copy.has_domain_default = false;
     }
   }
   for (const CheckDefinition& check : source.checks) {

@@ -8,6 +8,7 @@
 #include "sql/catalog/sequence_state.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/dump/table_dump.h"
+#include "sql/dump/type_dump.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
 #include "sql/types/text.h"
@@ -70,6 +71,17 @@ class SchemaDumper {
       }
       object.owner.clear();
       AddAttributes("SCHEMA", QuoteIdentifier(schema->name), object);
+    }
+  }
+
+  void AddTypes() {
+    std::vector<const UserTypeDefinition*> types = catalog_.List<UserTypeDefinition>();
+    // A domain may use an enum that was created after it.
+    std::ranges::sort(types, {},
+                      [](const auto* type) { return std::pair(type->is_domain, type->id); });
+    for (const UserTypeDefinition* type : types) {
+      before_.push_back(FormatTypeCreation(catalog_, *type));
+      AddAttributes("TYPE", FormatName(*type), *type);
     }
   }
 
@@ -189,6 +201,7 @@ Task<Result<SchemaDump>> DumpSchema(const Catalog& catalog, TransactionService& 
   SchemaDumper dumper(catalog);
   dumper.AddRoles();
   dumper.AddSchemas();
+  dumper.AddTypes();
   dumper.AddRelations();
   CO_RETURN_IF_ERROR(dumper.CheckViews());
   for (const SequenceDefinition* sequence : catalog.List<SequenceDefinition>()) {

@@ -1,6 +1,7 @@
 #include "sql/dump/table_dump.h"
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/user_types.h"
 #include "sql/dump/schema_dump.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
@@ -43,13 +44,14 @@ class TableDumper {
   void AddColumn(ColumnPosition position) {
     const ColumnDefinition& column = table_.columns[position];
     const std::string name = QuoteIdentifier(column.name);
-    std::string text =
-        fmt::format("{} {}{}", name, column.type.ToSql(), column.is_not_null ? " NOT NULL" : "");
+    const std::string type = FormatUserTypeOid(catalog_, access_, column.domain_id)
+                                 .value_or(QualifyType(catalog_, access_, column.type).ToSql());
+    std::string text = fmt::format("{} {}{}", name, type, column.is_not_null ? " NOT NULL" : "");
     if (column.identity != IdentityKind::kNone) {
       text += FormatIdentity(position);
     } else if (column.is_generated) {
       text += fmt::format(" GENERATED ALWAYS AS ({}) STORED", Format(column.GetWrittenDefault()));
-    } else if (column.default_value != nullptr) {
+    } else if (column.default_value != nullptr && !column.has_domain_default) {
       statements_.expressions.push_back(fmt::format("ALTER TABLE {} ALTER {} SET DEFAULT {}", name_,
                                                     name, Format(column.GetWrittenDefault())));
     }

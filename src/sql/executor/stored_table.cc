@@ -21,6 +21,7 @@ bool IsWellFormed(const TableDefinition& table) {
   };
   return (table.IsReplicated() || *table.distribution_column < column_count) &&
          std::ranges::all_of(table.indexes, is_valid_index) &&
+         std::ranges::count(table.domain_checks, nullptr) == 0 &&
          std::ranges::all_of(table.checks, [](const auto& check) { return !!check.condition; });
 }
 
@@ -64,9 +65,11 @@ void StoredTable::DecodeFrom(Decoder& decoder) {
 }
 
 bool StoredTable::UsesSettings() const {
-  return std::ranges::any_of(GetDefinition().checks, [](const CheckDefinition& check) {
-    return check.condition->Has(Expression::kUsesSettings);
-  });
+  const auto uses_settings = [](const ExpressionPtr& check) {
+    return check->Has(Expression::kUsesSettings);
+  };
+  return std::ranges::any_of(GetDefinition().checks, uses_settings, &CheckDefinition::condition) ||
+         std::ranges::any_of(GetDefinition().domain_checks, uses_settings);
 }
 
 Status StoredTable::DecodeRow(std::string_view bytes, Row& row) const {
@@ -86,6 +89,8 @@ std::string StoredTable::DescribeFailingRow(RowView row, const EvaluationContext
 
 Status StoredTable::CheckRow(RowView row, const EvaluationContext& context) const {
   const TableDefinition& table = GetDefinition();
+  for (const ExpressionPtr& check : table.domain_checks)
+    RETURN_IF_ERROR(Evaluate(*check, row, context).GetStatus());
   for (size_t position = 0; position < row.size(); ++position) {
     const ColumnDefinition& column = table.columns[position];
     if (!row[position].IsNull() || !column.is_not_null || column.is_dropped) continue;

@@ -21,7 +21,8 @@ bool IsArray(Type type) { return type.is_array || type.GetCategory() == TypeCate
 bool IsPreferred(Type type) { return !type.is_array && type.GetDefinition().is_preferred; }
 
 bool IsPolymorphic(Type type) {
-  return type.id == kAnyElement || type.id == kAnyNonArray || type.id == kAnyCompatible;
+  return type.id == kAnyElement || type.id == kAnyNonArray || type.id == kAnyCompatible ||
+         type.id == kAnyEnum;
 }
 
 Type GetDeclaredType(const FunctionDefinition& function, size_t index) {
@@ -41,10 +42,13 @@ std::optional<Type> InferElementType(const FunctionDefinition& function, Types a
     allows_conversion = declared.id == kAnyCompatible;
     requires_scalar |= declared.is_array || declared.id == kAnyNonArray;
     if (IsUnknown(actual)) continue;
+    if (declared.id == kAnyEnum && !actual.Is(kEnum)) return std::nullopt;
     if (declared.is_array && !IsArray(actual)) return std::nullopt;
     elements.push_back(
         (declared.is_array ? GetContainerElementType(actual) : actual).WithoutModifier());
   }
+  if (elements.empty() && std::ranges::count(function.argument_types, Type(kAnyEnum)) > 0)
+    return std::nullopt;
   if (elements.empty()) return allows_conversion ? Type(kText) : Type();
   const Result<Type> common_type = SelectCommonType(elements, "");
   if (!common_type.IsOk() || (requires_scalar && IsArray(*common_type))) return std::nullopt;

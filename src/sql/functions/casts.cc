@@ -194,7 +194,7 @@ Result<Value> CastThroughText(const FunctionCall& call) {
 
 Result<Value> CastArrayElements(const FunctionCall& call) {
   const Type source = GetContainerElementType(call.argument_types[0]);
-  const Type target = call.result_type.id;
+  const Type target = call.result_type.GetElementType().WithoutModifier();
   const std::optional<Cast> cast = FindCast(source, target);
   Array array = call[0].AsArray();
   for (Value& element : array.elements) {

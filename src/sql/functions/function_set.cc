@@ -61,7 +61,8 @@ FunctionSet CreateBuiltinFunctions() {
                                 AddQuotingFunctions,
                                 AddRangeBounds,
                                 AddSeriesFunctions,
-                                AddStringFunctions}) {
+                                AddStringFunctions,
+                                AddUserTypeFunctions}) {
     add_family(set);
   }
   return set;

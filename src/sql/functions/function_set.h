@@ -250,5 +250,6 @@ void AddQuotingFunctions(FunctionSet& set);
 void AddRangeBounds(FunctionSet& set);
 void AddSeriesFunctions(FunctionSet& set);
 void AddStringFunctions(FunctionSet& set);
+void AddUserTypeFunctions(FunctionSet& set);
 
 }  // namespace snapshard::sql

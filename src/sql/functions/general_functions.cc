@@ -67,7 +67,7 @@ void AddComparisonOperators(FunctionSet& set) {
   }
   for (const TypeId type :
        {kBool, kBytea, kChar, kOid, kXid, kXid8, kBpchar, kDate, kTime, kTimestamp, kTimestampTz,
-        kInterval, kNumeric, kUuid, kJsonb, kRecord}) {
+        kInterval, kNumeric, kUuid, kJsonb, kRecord, kAnyEnum}) {
     AddComparisons(set, type, type);
   }
   AddComparisons(set, Type::ArrayOf(kAnyElement), Type::ArrayOf(kAnyElement));

@@ -63,7 +63,7 @@ class Registry {
       return Cast{CoercionContext::kImplicit};
     }
     if (target.is_array && GetValueKind(source) == ValueKind::kArray) {
-      return FindArrayCast(GetContainerElementType(source), target.id);
+      return FindArrayCast(GetContainerElementType(source), target.GetElementType());
     }
     if (const auto found = casts_.find({source.id, target.id});
         found != casts_.end() && !source.is_array && !target.is_array) {

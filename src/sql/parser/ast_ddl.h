@@ -12,12 +12,26 @@
 
 namespace snapshard::sql::ast {
 
-enum class ObjectKind : uint8_t { kTable, kView, kIndex, kSequence, kSchema, kColumn, kConstraint };
+enum class ObjectKind : uint8_t {
+  kTable,
+  kView,
+  kIndex,
+  kSequence,
+  kSchema,
+  kColumn,
+  kConstraint,
+  kType,
+  kDomain
+};
 
 inline const char* GetKindName(ObjectKind kind) {
-  static constexpr const char* kNames[] = {"table",  "view",   "index",     "sequence",
-                                           "schema", "column", "constraint"};
+  static constexpr const char* kNames[] = {"table",  "view",       "index", "sequence", "schema",
+                                           "column", "constraint", "type",  "domain"};
   return kNames[static_cast<size_t>(kind)];
+}
+
+inline bool IsTypeKind(ObjectKind kind) {
+  return kind == ObjectKind::kType || kind == ObjectKind::kDomain;
 }
 
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
@@ -246,10 +260,42 @@ struct GrantRoles {
   NameList grantees;
 };
 
+struct CreateEnum {
+  QualifiedName name;
+  std::vector<std::string> labels;
+};
+
+// ALTER TYPE ADD VALUE or RENAME VALUE.
+struct AlterEnum {
+  QualifiedName name;
+  std::string label;
+  std::optional<std::string> old_label;  // For RENAME VALUE.
+  std::optional<std::string> neighbor;
+  bool is_after_neighbor = false;
+  bool has_if_not_exists = false;
+};
+
+struct CreateDomain {
+  QualifiedName name;
+  ColumnDefinition value;
+  std::vector<Constraint> constraints;
+};
+
+struct AlterDomain {
+  QualifiedName name;
+  AlterTableAction action;  // On its default, its NOT NULL or a check.
+};
+
+struct SetTypeOwner {
+  ObjectName object;
+  std::string owner;
+};
+
 struct Ddl {
   std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSchema, CreateSequence,
                AlterSequence, Drop, Truncate, AlterTable, Rename, SetSchema, Comment, DefineRole,
-               DropRole, GrantPrivileges, GrantRoles>
+               DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
+               AlterDomain, SetTypeOwner>
       node;
   std::string command_tag;  // "CREATE TABLE".
 };

@@ -59,9 +59,12 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
       const auto& raw = CastNode<AlterObjectSchemaStmt>(node);
       const ast::ObjectKind kind = ConvertObjectKind(raw.objectType);
       if (HasFailed()) return {};
-      return {
-          ast::SetSchema{{kind, ConvertRelationName(*raw.relation)}, raw.newschema, raw.missing_ok},
-          MakeCommandTag("ALTER", kind)};
+      return {ast::SetSchema{
+                  {kind, ast::IsTypeKind(kind) ? ConvertQualifiedName(&CastNode<List>(raw.object))
+                                               : ConvertRelationName(*raw.relation)},
+                  raw.newschema,
+                  raw.missing_ok},
+              MakeCommandTag("ALTER", kind)};
     }
     case T_CommentStmt:
       return ConvertComment(CastNode<CommentStmt>(node));
@@ -87,9 +90,27 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
     case T_AlterRoleSetStmt:
       Refuse("ALTER ROLE SET");
       return {};
-    case T_AlterOwnerStmt:
-      Refuse(GetStatementName(text_) + " OWNER TO");
-      return {};
+    case T_AlterOwnerStmt: {
+      const auto& raw = CastNode<AlterOwnerStmt>(node);
+      RefuseIf(raw.objectType != OBJECT_TYPE && raw.objectType != OBJECT_DOMAIN,
+               GetStatementName(text_) + " OWNER TO");
+      if (HasFailed()) return {};
+      const ast::ObjectKind kind = ConvertObjectKind(raw.objectType);
+      return {ast::SetTypeOwner{{kind, ConvertQualifiedName(&CastNode<List>(raw.object))},
+                                ConvertRole(*raw.newowner)},
+              MakeCommandTag("ALTER", kind)};
+    }
+    case T_CreateEnumStmt: {
+      const auto& raw = CastNode<CreateEnumStmt>(node);
+      return {ast::CreateEnum{ConvertQualifiedName(raw.typeName), ConvertNames(raw.vals)},
+              "CREATE TYPE"};
+    }
+    case T_AlterEnumStmt:
+      return ConvertAlterEnum(CastNode<AlterEnumStmt>(node));
+    case T_CreateDomainStmt:
+      return ConvertCreateDomain(CastNode<CreateDomainStmt>(node));
+    case T_AlterDomainStmt:
+      return ConvertAlterDomain(CastNode<AlterDomainStmt>(node));
     default:
       Refuse(GetStatementName(text_));
       return {};
@@ -117,6 +138,11 @@ ast::Ddl TreeConverter::ConvertDrop(const DropStmt& node) {
                  .is_cascade = node.behavior == DROP_CASCADE};
   if (HasFailed()) return {};
   for (const Node* object : GetElements(node.objects)) {
+    if (object->type == T_TypeName) {
+      drop.names.push_back(ConvertTypeName(CastNode<TypeName>(object)).name);
+      RefuseIf(CastNode<TypeName>(object).arrayBounds != nullptr, "dropping an array type");
+      continue;
+    }
     drop.names.push_back(object->type == T_List
                              ? ConvertQualifiedName(&CastNode<List>(object))
                              : ast::QualifiedName{.name = ConvertScalar(object)});
@@ -134,6 +160,8 @@ ast::Ddl TreeConverter::ConvertRename(const RenameStmt& node) {
   ast::ObjectKind statement_kind = rename.object.kind;
   if (statement_kind == kSchema) {
     rename.object.relation.name = node.subname;
+  } else if (ast::IsTypeKind(statement_kind)) {
+    rename.object.relation = ConvertQualifiedName(&CastNode<List>(node.object));
   } else {
     rename.object.relation = ConvertRelationName(*node.relation);
     rename.object.member = ToText(node.subname);
@@ -148,6 +176,10 @@ ast::Ddl TreeConverter::ConvertComment(const CommentStmt& node) {
   ast::Comment comment{.object = {.kind = ConvertObjectKind(node.objtype)},
                        .text = ToText(node.comment)};
   if (HasFailed()) return {};
+  if (ast::IsTypeKind(comment.object.kind)) {
+    comment.object.relation = ConvertTypeName(CastNode<TypeName>(node.object)).name;
+    return {std::move(comment), "COMMENT"};
+  }
   ast::NameList names = node.object->type == T_List ? ConvertNames(&CastNode<List>(node.object))
                                                     : ast::NameList{ConvertScalar(node.object)};
   if (comment.object.kind == kColumn || comment.object.kind == kConstraint) {
@@ -164,6 +196,7 @@ ast::Ddl TreeConverter::ConvertComment(const CommentStmt& node) {
 ast::Ddl TreeConverter::ConvertGrant(const GrantStmt& node) {
   RefuseIf(node.grant_option, "GRANT OPTION");
   RefuseIf(node.grantor != nullptr, "GRANTED BY");
+  RefuseIf(node.objtype == OBJECT_TYPE || node.objtype == OBJECT_DOMAIN, "a privilege on a type");
   if (node.objtype == OBJECT_DATABASE) {
     // Every role may connect, so granting that applies to no object.
     const bool is_connect =
@@ -270,13 +303,9 @@ int64_t TreeConverter::ConvertBigint(const DefElem& option) {
 ast::ObjectKind TreeConverter::ConvertObjectKind(ObjectType type) {
   using enum ast::ObjectKind;
   static constexpr std::pair<ObjectType, ast::ObjectKind> kKinds[] = {
-      {OBJECT_TABLE, kTable},
-      {OBJECT_VIEW, kView},
-      {OBJECT_INDEX, kIndex},
-      {OBJECT_SEQUENCE, kSequence},
-      {OBJECT_SCHEMA, kSchema},
-      {OBJECT_COLUMN, kColumn},
-      {OBJECT_TABCONSTRAINT, kConstraint}};
+      {OBJECT_TABLE, kTable},       {OBJECT_VIEW, kView},     {OBJECT_INDEX, kIndex},
+      {OBJECT_SEQUENCE, kSequence}, {OBJECT_SCHEMA, kSchema}, {OBJECT_COLUMN, kColumn},
+      {OBJECT_TYPE, kType},         {OBJECT_DOMAIN, kDomain}, {OBJECT_TABCONSTRAINT, kConstraint}};
   for (const auto& [raw_type, kind] : kKinds) {
     if (raw_type == type) return kind;
   }

@@ -160,6 +160,9 @@ class TreeConverter {
   // convert_ddl.cc
   ast::Ddl ConvertDdl(const Node* node);
   ast::Ddl ConvertCreateView(const ViewStmt& node);
+  ast::Ddl ConvertAlterEnum(const AlterEnumStmt& node);
+  ast::Ddl ConvertCreateDomain(const CreateDomainStmt& node);
+  ast::Ddl ConvertAlterDomain(const AlterDomainStmt& node);
   ast::Ddl ConvertDrop(const DropStmt& node);
   ast::Ddl ConvertRename(const RenameStmt& node);
   ast::Ddl ConvertComment(const CommentStmt& node);

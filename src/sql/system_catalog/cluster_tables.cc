@@ -22,26 +22,6 @@ std::string FormatPrivilegeLetters(PrivilegeMask privileges) {
   return letters;
 }
 
-void WriteType(RowWriter& writer, Type type) {
-  const TypeDefinition& definition = type.GetDefinition();
-  const bool is_pseudo =
-      definition.category == TypeCategory::kPseudo || type.id == TypeId::kUnknown;
-  const int size = type.GetSize();
-  writer.AddRow({{"oid", type.GetOid()},
-                 {"typname", fmt::format("{}{}", type.is_array ? "_" : "", definition.name)},
-                 {"typlen", size},
-                 {"typbyval", size > 0 && size <= 8},
-                 {"typtype", is_pseudo ? "p" : "b"},
-                 {"typcategory", std::string(1, static_cast<char>(type.GetCategory()))},
-                 {"typispreferred", definition.is_preferred && !type.is_array},
-                 {"typelem", type.is_array ? type.GetElementType().GetOid() : 0},
-                 {"typarray", type.is_array ? 0 : definition.array_oid},
-                 // Drivers recognize an array type by this function.
-                 {"typinput", type.is_array ? Value::FromNamedOid(kArrayInputFunctionId, "array_in")
-                                            : Value::FromNamedOid(0, "-")},
-                 {"typcollation", GetCollationId(type)}});
-}
-
 }  // namespace
 
 ObjectId GetRoleId(const Catalog& catalog, std::string_view name) {
@@ -117,13 +97,6 @@ void WriteRoles(RowWriter& writer) {
 
 void WriteTablespaces(RowWriter& writer) {
   writer.AddRow({{"oid", kDefaultTablespaceId}, {"spcname", "pg_default"}});
-}
-
-void WriteTypes(RowWriter& writer) {
-  for (const TypeDefinition& definition : GetTypeDefinitions()) {
-    WriteType(writer, definition.id);
-    if (definition.array_oid != 0) WriteType(writer, Type::ArrayOf(definition.id));
-  }
 }
 
 }  // namespace snapshard::sql

@@ -1,6 +1,7 @@
 #include "sql/system_catalog/description_functions.h"
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/user_types.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/string_functions.h"
@@ -26,10 +27,14 @@ DefinitionFormatter MakeFormatter(const FunctionCall& call, const TableDefinitio
   return {GetHost(call).GetCatalog(), GetHost(call).GetAccessContext(), table, is_pretty};
 }
 
-OptionalText FormatTypeName(const Value& oid, const Value& modifier) {
+OptionalText FormatTypeName(const Value& oid, const Value& modifier, const FunctionCall& call) {
   if (oid.IsNull()) return std::nullopt;
   std::optional<Type> type = Type::FromOid(oid.AsInteger());
-  if (!type) return oid.AsInteger() == 0 ? "-" : "???";
+  if (!type) {
+    return FormatUserTypeOid(GetHost(call).GetCatalog(), GetHost(call).GetAccessContext(),
+                             oid.AsInteger())
+        .value_or(oid.AsInteger() == 0 ? "-" : "???");
+  }
   if (modifier.IsNull()) return type->ToString();
   type->modifier = static_cast<int32_t>(std::max<int64_t>(modifier.AsInteger(), Type::kNoModifier));
   return type->ToSql();
@@ -58,6 +63,11 @@ OptionalText VisitConstraint(const Catalog& catalog, int64_t id, Function descri
     }
     for (const ForeignKeyDefinition& key : table->foreign_keys) {
       if (key.id == id) return describe(*table, key);
+    }
+  }
+  for (const auto* type : catalog.List<UserTypeDefinition>()) {
+    for (const CheckDefinition& check : type->checks) {
+      if (check.id == id) return describe(type->MakeValueTable(), check);
     }
   }
   return std::nullopt;
@@ -92,6 +102,14 @@ std::optional<bool> IsRelationVisible(int64_t id, const FunctionCall& call) {
   return found.IsOk() && found->Exists() && found->GetId() == id;
 }
 
+std::optional<bool> IsTypeVisible(int64_t oid, const FunctionCall& call) {
+  if (Type::FromOid(oid)) return true;
+  const Catalog& catalog = GetHost(call).GetCatalog();
+  const OptionalText name = FormatUserTypeOid(catalog, GetHost(call).GetAccessContext(), oid);
+  if (!name) return std::nullopt;
+  return name != FormatUserTypeOid(catalog, {.search_path = {}}, oid);
+}
+
 OptionalText OmitEmpty(const std::string& text) { return text.empty() ? OptionalText() : text; }
 
 // Objects of all kinds share one range of IDs, so the name of the system table is not needed.
@@ -99,6 +117,7 @@ OptionalText GetComment(int64_t id, std::optional<std::string_view> /*table_name
                         const FunctionCall& call) {
   const Catalog& catalog = GetHost(call).GetCatalog();
   if (const auto* schema = catalog.Find<SchemaDefinition>(id)) return OmitEmpty(schema->comment);
+  if (const auto* type = catalog.Find<UserTypeDefinition>(id)) return OmitEmpty(type->comment);
   if (const Relation relation = FindRelation(call, id); relation.Exists()) {
     return OmitEmpty(relation.index != nullptr ? relation.index->comment
                                                : relation.GetOwnedObject().comment);
@@ -199,6 +218,8 @@ void AddCatalogReaders(FunctionSet& set) {
   set.Add<DescribeIndex>("pg_get_indexdef", {kOid, kInt4, kBool}, kText);
   set.Add<DescribeConstraint>("pg_get_constraintdef", {kOid, kBool}, kText);
   set.Add<DescribeView>("pg_get_viewdef", {kRegclass, kBool}, kText);
+  set.Add<FormatTypeName>("format_type", {kOid, kInt4}, kText).AcceptNulls();
+  set.Add<IsTypeVisible>("pg_type_is_visible", {kOid}, kBool);
   set.Add<GetRoleName>("pg_get_userbyid", {kOid}, kName);
   set.Add<TestRole>("pg_has_role", {kOid, kText}, kBool);
   set.Add<IsRelationVisible>("pg_table_is_visible", {kOid}, kBool);
@@ -216,13 +237,10 @@ void AddCatalogReaders(FunctionSet& set) {
 }
 
 void AddFormatters(FunctionSet& set) {
-  set.Add<FormatTypeName>("format_type", {kOid, kInt4}, kText).AcceptNulls();
   set.Add("pg_get_expr", {kPgNodeTree, kOid, kBool}, kText,
           [](std::string_view text, int64_t /*table_id*/, std::optional<bool> is_pretty) {
             return is_pretty.value_or(false) ? RemoveOuterParentheses(text) : text;
           });
-  set.Add("pg_type_is_visible", {kOid}, kBool,
-          [](int64_t oid) { return Type::FromOid(oid) ? Value::FromBool(true) : Value(); });
   set.Add("pg_encoding_to_char", {kInt4}, kName,
           [](int64_t id) { return std::string_view(id == kUtf8EncodingId ? "UTF8" : ""); });
   set.Add<FormatByteCount>("pg_size_pretty", {kInt8}, kText);

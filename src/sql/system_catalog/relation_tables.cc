@@ -72,8 +72,8 @@ std::vector<ColumnDefinition> ListColumns(const Relation& relation) {
 }
 
 bool HasDefault(const ColumnDefinition& column) {
-  return column.default_value != nullptr && column.identity == IdentityKind::kNone &&
-         !column.is_dropped;
+  return column.default_value != nullptr && !column.has_domain_default &&
+         column.identity == IdentityKind::kNone && !column.is_dropped;
 }
 
 // psql's \d+ shows the options of a table.
@@ -232,11 +232,13 @@ void WriteAttributes(RowWriter& writer) {
           {{"attrelid", relation.GetId()},
            {"attname",
             column.is_dropped ? fmt::format("........pg.dropped.{}........", number) : column.name},
-           {"atttypid", column.is_dropped ? 0 : column.type.GetOid()},
+           {"atttypid", column.is_dropped       ? 0
+                        : column.domain_id != 0 ? column.domain_id
+                                                : column.type.GetOid()},
            {"attlen", column.type.GetSize()},
            {"attnum", number},
            {"attndims", column.type.is_array ? 1 : 0},
-           {"atttypmod", column.type.modifier},
+           {"atttypmod", column.domain_id != 0 ? Type::kNoModifier : column.type.modifier},
            {"attnotnull", column.is_not_null && !column.is_dropped},
            {"atthasdef", HasDefault(column)},
            {"attidentity", column.identity == IdentityKind::kNone     ? ""
@@ -268,6 +270,7 @@ void WriteIndexes(RowWriter& writer) {
 }
 
 void WriteConstraints(RowWriter& writer) {
+  WriteDomainConstraints(writer);
   for (const auto* table : writer.GetCatalog().List<TableDefinition>()) {
     for (const IndexDefinition& index : table->indexes) {
       if (index.constraint != IndexConstraint::kNone) WriteKeyConstraint(writer, *table, index);
@@ -318,6 +321,8 @@ void WriteDescriptions(RowWriter& writer) {
   };
   for (const auto* schema : writer.GetCatalog().List<SchemaDefinition>())
     add_comment(kNamespaceTableId, schema->id, 0, schema->comment);
+  for (const auto* type : writer.GetCatalog().List<UserTypeDefinition>())
+    add_comment(kTypeTableId, type->id, 0, type->comment);
   for (const Relation& relation : ListRelations(writer.GetCatalog())) {
     add_comment(
         kClassTableId, relation.GetId(), 0,

@@ -43,7 +43,8 @@ std::span<const SystemTable> GetSystemTables() {
        "deptype:char"},
       {2609, "pg_description", WriteDescriptions,
        "objoid:oid classoid:oid objsubid:int4 description:text"},
-      {3501, "pg_enum", nullptr, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
+      {3501, "pg_enum", WriteEnumLabels,
+       "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
       {3079, "pg_extension", nullptr,
        "oid:oid extname:name extowner:oid extnamespace:oid extrelocatable:bool extversion:text "
        "extconfig:_oid extcondition:_text"},

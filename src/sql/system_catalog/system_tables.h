@@ -10,6 +10,7 @@ namespace snapshard::sql {
 
 // PostgreSQL's OIDs.
 inline constexpr ObjectId kAdministratorId = 10;
+inline constexpr ObjectId kTypeTableId = 1247;
 inline constexpr ObjectId kClassTableId = 1259;
 inline constexpr ObjectId kConstraintTableId = 2606;
 inline constexpr ObjectId kNamespaceTableId = 2615;
@@ -87,6 +88,10 @@ void WriteNamespaces(RowWriter& writer);
 void WriteRoleMembers(RowWriter& writer);
 void WriteRoles(RowWriter& writer);
 void WriteTablespaces(RowWriter& writer);
+
+// In type_tables.cc.
+void WriteDomainConstraints(RowWriter& writer);
+void WriteEnumLabels(RowWriter& writer);
 void WriteTypes(RowWriter& writer);
 
 }  // namespace snapshard::sql

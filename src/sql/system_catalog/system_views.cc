@@ -59,23 +59,24 @@ constexpr SystemViewDefinition kViews[] = {
               r.relname AS table_name, a.attname AS column_name, a.attnum::int AS ordinal_position,
               (CASE WHEN a.attgenerated = '' THEN d.adbin::text END)::varchar AS column_default,
               (CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END)::varchar(3) AS is_nullable,
-              (CASE WHEN t.typelem <> 0 THEN 'ARRAY' ELSE format_type(t.oid, NULL) END)::varchar
-                AS data_type,
-              CASE WHEN t.typname IN ('bpchar', 'varchar') THEN nullif(a.atttypmod, -1) - 4 END
+              (CASE WHEN t.typelem <> 0 THEN 'ARRAY' WHEN t.typtype = 'e' THEN 'USER-DEFINED'
+                    ELSE format_type(t.oid, NULL) END)::varchar AS data_type,
+              CASE WHEN t.typname IN ('bpchar', 'varchar') THEN nullif(m.typmod, -1) - 4 END
                 AS character_maximum_length,
               CASE t.typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64
                    WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
-                   WHEN 'numeric' THEN (nullif(a.atttypmod, -1) - 4) >> 16 END AS numeric_precision,
+                   WHEN 'numeric' THEN (nullif(m.typmod, -1) - 4) >> 16 END AS numeric_precision,
               CASE WHEN t.typname IN ('int2', 'int4', 'int8', 'float4', 'float8') THEN 2
                    WHEN t.typname = 'numeric' THEN 10 END AS numeric_precision_radix,
               CASE WHEN t.typname IN ('int2', 'int4', 'int8') THEN 0
-                   WHEN t.typname = 'numeric' THEN (nullif(a.atttypmod, -1) - 4) & 65535 END
+                   WHEN t.typname = 'numeric' THEN (nullif(m.typmod, -1) - 4) & 65535 END
                 AS numeric_scale,
               CASE WHEN t.typname = 'date' THEN 0
-                   WHEN t.typcategory IN ('D', 'T') THEN least(a.atttypmod & 65535, 6) END
+                   WHEN t.typcategory IN ('D', 'T') THEN least(m.typmod & 65535, 6) END
                 AS datetime_precision,
-              NULL::name AS collation_name, NULL::name AS domain_name,
-              current_database() AS udt_catalog, 'pg_catalog'::name AS udt_schema,
+              NULL::name AS collation_name, CASE WHEN dt.typtype = 'd' THEN dt.typname END
+                AS domain_name,
+              current_database() AS udt_catalog, tn.nspname AS udt_schema,
               t.typname AS udt_name,
               (CASE a.attidentity WHEN '' THEN 'NO' ELSE 'YES' END)::varchar(3) AS is_identity,
               (CASE a.attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END)::varchar
@@ -84,7 +85,10 @@ constexpr SystemViewDefinition kViews[] = {
               (CASE WHEN a.attgenerated <> '' THEN d.adbin::text END)::varchar
                 AS generation_expression
        FROM )" ACCESSIBLE_RELATIONS R"( r JOIN pg_attribute a ON a.attrelid = r.oid
-       JOIN pg_type t ON t.oid = a.atttypid
+       JOIN pg_type dt ON dt.oid = a.atttypid
+       JOIN pg_type t ON t.oid = coalesce(nullif(dt.typbasetype, 0), dt.oid)
+       JOIN pg_namespace tn ON tn.oid = t.typnamespace
+       CROSS JOIN LATERAL (SELECT greatest(a.atttypmod, dt.typtypmod) AS typmod) m
        LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
        WHERE r.relkind IN ('r', 'v'))"},
     {kInformationSchemaId, "table_constraints", R"(

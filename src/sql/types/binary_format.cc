@@ -219,7 +219,7 @@ Result<Value> ReadValue(Type type, Decoder& decoder) {
       if (ReadInteger<char>(decoder) != kJsonbVersion) return MakeFormatError(type);
       [[fallthrough]];
     default:
-      return ParseText(type.id, read_rest(), {});
+      return ParseText(type.WithoutModifier(), read_rest(), {});
   }
 }
 
@@ -239,8 +239,13 @@ void AppendBinary(Type type, const Value& value, std::string& output) {
   switch (value.GetKind()) {
     case ValueKind::kBool:
       return output.push_back(static_cast<char>(value.AsBool()));
-    case ValueKind::kInteger:
-    case ValueKind::kNamedOid: {
+    case ValueKind::kNamedOid:
+      if (type.id == TypeId::kEnum) {
+        output += value.AsString();
+        return;
+      }
+      [[fallthrough]];
+    case ValueKind::kInteger: {
       const int size = type.GetSize();
       if (size == 2) return AppendInteger<int16_t>(value.AsInteger(), output);
       if (size == 4) return AppendInteger<int32_t>(value.AsInteger(), output);

@@ -6,6 +6,7 @@
 
 #include "sql/types/container_text.h"
 #include "sql/types/datetime.h"
+#include "sql/types/enum_type.h"
 #include "sql/types/json_parser.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
@@ -144,6 +145,8 @@ Result<Value> ParseScalar(Type type, std::string_view text, const SessionSetting
     }
     case kBytea:
       return ParseBytea(text);
+    case kEnum:
+      return type.enum_type->ParseLabel(text);
     case kUuid:
       return ParseUuid(text);
     case kChar:
@@ -223,7 +226,7 @@ void AppendText(Type type, const Value& value, const SessionSettings& settings,
     case ValueKind::kBool:
       return output.push_back(value.AsBool() ? 't' : 'f');
     case ValueKind::kNamedOid:
-      if (type.IsObjectReference()) break;
+      if (type.IsObjectReference() || type.id == TypeId::kEnum) break;
       [[fallthrough]];
     case ValueKind::kInteger: {
       if (type.id >= TypeId::kDate && type.id <= TypeId::kTimestampTz) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/types/enum_type.h"
 #include "sql/types/type_modifier.h"
 
 namespace snapshard::sql {
@@ -49,6 +50,7 @@ constexpr TypeDefinition kDefinitions[] = {
     {kAnyElement, "anyelement", "anyelement", 0, 4, Category::kPseudo},
     {kAnyNonArray, "anynonarray", "anynonarray", 0, 4, Category::kPseudo},
     {kUuid, "uuid", "uuid", 2951, 16, Category::kUser},
+    {kAnyEnum, "anyenum", "anyenum", 0, 4, Category::kPseudo},
     {kJsonb, "jsonb", "jsonb", 3807, -1, Category::kUser},
     {kRegnamespace, "regnamespace", "regnamespace", 4090, 4, Category::kNumeric},
     {kRegrole, "regrole", "regrole", 4097, 4, Category::kNumeric},
@@ -65,7 +67,11 @@ constexpr std::string_view kUnsupportedTypeNames[] = {
     "regconfig", "regoper",   "tid",      "timetz",     "tsquery", "tsrange",   "tstzrange",
     "tsvector",  "varbit",    "xml",      "regoperator"};
 
+// The names and OIDs are placeholders for those of the EnumType.
+constexpr TypeDefinition kEnumDefinition = {kEnum, "enum", "enum", 1, 4, Category::kEnum};
+
 const TypeDefinition* FindDefinition(TypeId id) {
+  if (id == kEnum) return &kEnumDefinition;
   const auto* found = std::ranges::lower_bound(kDefinitions, id, {}, &TypeDefinition::id);
   return found != std::end(kDefinitions) && found->id == id ? found : nullptr;
 }
@@ -117,6 +123,7 @@ const TypeDefinition& Type::GetDefinition() const {
 }
 
 uint32_t Type::GetOid() const {
+  if (enum_type != nullptr) return is_array ? enum_type->array_oid : enum_type->oid;
   return is_array ? GetDefinition().array_oid : static_cast<uint32_t>(id);
 }
 
@@ -135,7 +142,7 @@ bool Type::IsObjectReference() const {
 }
 
 std::string Type::ToString() const {
-  std::string text(GetDefinition().sql_name);
+  std::string text(enum_type != nullptr ? enum_type->sql_name : GetDefinition().sql_name);
   if (modifier != kNoModifier) {
     text.insert(std::min(text.find(" with"), text.size()), FormatModifier(id, modifier));
   }
@@ -147,11 +154,15 @@ std::string Type::ToSql() const {
   return is_array ? "bpchar[]" : "bpchar";
 }
 
-void Type::EncodeTo(Encoder& encoder) const { encoder.Write(std::tie(id, is_array, modifier)); }
+void Type::EncodeTo(Encoder& encoder) const {
+  encoder.Write(std::tie(id, is_array, modifier));
+  if (id == kEnum) encoder.Write(*enum_type);
+}
 
 void Type::DecodeFrom(Decoder& decoder) {
   auto fields = std::tie(id, is_array, modifier);
   decoder.Read(fields);
+  if (id == kEnum) enum_type = decoder.Read<EnumType>().ToType().enum_type;
   if (FindDefinition(id) == nullptr) {
     *this = {};
     decoder.Fail();

@@ -50,6 +50,7 @@ enum class TypeId : uint16_t {
   kVoid = 2278,      // kString, empty
   kInternal = 2281,  // any kind: the partial state of an aggregate
   kUuid = 2950,      // kString of 16 bytes
+  kEnum = 3501,      // kNamedOid. Its OID is that of Type::enum_type.
   kJsonb = 3802,     // kJsonb
   kRegnamespace = 4089,
   kRegrole = 4096,
@@ -60,6 +61,7 @@ enum class TypeId : uint16_t {
   kAny = 2276,
   kAnyElement = 2283,
   kAnyNonArray = 2776,
+  kAnyEnum = 3500,
   kAnyCompatible = 5077,
 };
 
@@ -68,6 +70,7 @@ enum class TypeCategory : char {
   kArray = 'A',
   kBoolean = 'B',
   kDateTime = 'D',
+  kEnum = 'E',
   kNumeric = 'N',
   kPseudo = 'P',
   kString = 'S',
@@ -90,13 +93,16 @@ struct TypeDefinition {
 
 std::span<const TypeDefinition> GetTypeDefinitions();
 
+struct EnumType;
+
 // A scalar type, or a one-dimensional array of one.
 struct Type {
   static constexpr int32_t kNoModifier = -1;
 
   TypeId id = TypeId::kUnknown;
   bool is_array = false;
-  int32_t modifier = kNoModifier;  // PostgreSQL's typmod, as in RowDescription.
+  int32_t modifier = kNoModifier;       // PostgreSQL's typmod, as in RowDescription.
+  const EnumType* enum_type = nullptr;  // For TypeId::kEnum; see EnumType::ToType().
 
   constexpr Type() = default;
   constexpr Type(TypeId id, int32_t modifier = kNoModifier) : id(id), modifier(modifier) {}
@@ -114,8 +120,16 @@ struct Type {
 
   // Whether this is the scalar type `other`, with any modifier.
   constexpr bool Is(TypeId other) const { return id == other && !is_array; }
-  constexpr Type GetElementType() const { return {id, modifier}; }
-  constexpr Type WithoutModifier() const { return is_array ? ArrayOf(id) : Type(id); }
+  constexpr Type GetElementType() const {
+    Type element = *this;
+    element.is_array = false;
+    return element;
+  }
+  constexpr Type WithoutModifier() const {
+    Type type = *this;
+    type.modifier = kNoModifier;
+    return type;
+  }
 
   const TypeDefinition& GetDefinition() const;  // Of the element type, for an array.
   uint32_t GetOid() const;
@@ -130,7 +144,11 @@ struct Type {
   // The same, but "bpchar" without a modifier, since "character" parses as character(1).
   std::string ToSql() const;
 
-  bool operator==(const Type&) const = default;
+  // The versions of one enum are equal.
+  bool operator==(const Type& other) const {
+    return id == other.id && is_array == other.is_array && modifier == other.modifier &&
+           (enum_type == other.enum_type || GetOid() == other.GetOid());
+  }
   void EncodeTo(Encoder& encoder) const;
   void DecodeFrom(Decoder& decoder);
 };

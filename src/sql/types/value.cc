@@ -16,7 +16,7 @@ constexpr int64_t kValueSize = sizeof(Value);
 ValueKind GetValueKind(Type type) {
   using enum TypeId;
   if (type.is_array) return ValueKind::kArray;
-  if (type.IsObjectReference()) return ValueKind::kNamedOid;
+  if (type.IsObjectReference() || type.id == kEnum) return ValueKind::kNamedOid;
   switch (type.id) {
     case kBool:
       return ValueKind::kBool;

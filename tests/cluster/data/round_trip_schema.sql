@@ -88,3 +88,18 @@ CREATE TABLE qualified_moved (a int);
 INSERT INTO qualified_moved VALUES (1);
 CREATE VIEW on_qualified_moved AS SELECT public.qualified_moved.a FROM qualified_moved;
 ALTER TABLE qualified_moved SET SCHEMA "Odd Schema";
+
+CREATE SCHEMA billing_types;
+CREATE DOMAIN billing_types.code AS text NOT NULL DEFAULT 'new';
+CREATE TYPE billing_types."State" AS ENUM ('new', 'it''s done');
+ALTER TYPE billing_types."State" ADD VALUE 'held' BEFORE 'it''s done';
+ALTER DOMAIN billing_types.code ADD CHECK (VALUE::billing_types."State" >= 'new');
+COMMENT ON DOMAIN billing_types.code IS 'The name of a state';
+SET search_path = billing_types;
+CREATE TABLE public.typed (
+    state "State" PRIMARY KEY DEFAULT 'held', history "State"[] CHECK ('new' = ANY (history)), code code
+);
+CREATE INDEX ON public.typed (code) WHERE state IN ('new', 'held');
+CREATE VIEW public.typed_codes AS SELECT code::"State" AS state, state::text::code AS code FROM public.typed;
+RESET search_path;
+INSERT INTO typed VALUES (DEFAULT, '{new,held}'), ('it''s done', NULL);

@@ -24,7 +24,7 @@ TEST(ParserTest, NamesWhatIsNotSupported) {
     std::string_view text, expected_name;
   } kTestCases[] = {
       {"/* a */ create or replace function f() returns int as ''", "CREATE FUNCTION"},
-      {"CREATE TYPE e AS ENUM ('a')", "CREATE TYPE"},
+      {"CREATE TYPE e AS (a int)", "CREATE TYPE"},
       {"DROP MATERIALIZED VIEW v", "DROP MATERIALIZED VIEW"},
       {"LISTEN a", "LISTEN"},
       {"PREPARE TRANSACTION 'a'", "PREPARE TRANSACTION"},

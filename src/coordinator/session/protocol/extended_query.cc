@@ -3,6 +3,7 @@
 #include "coordinator/session/protocol/session.h"
 #include "coordinator/session/query/value_formats.h"
 #include "rpc/loop_computation.h"
+#include "sql/catalog/user_types.h"
 
 namespace snapshard {
 namespace {
@@ -12,7 +13,9 @@ namespace backend = pgwire::backend;
 Result<std::vector<sql::Type>> ResolveParameterTypes(std::span<const uint32_t> type_oids) {
   std::vector<sql::Type> types;
   for (const uint32_t oid : type_oids) {
-    const std::optional<sql::Type> type = oid == 0 ? sql::Type() : sql::Type::FromOid(oid);
+    // An enum or a domain is inferred from its use, as an unspecified type is.
+    const std::optional<sql::Type> type =
+        oid == 0 || oid >= sql::kFirstUserObjectId ? sql::Type() : sql::Type::FromOid(oid);
     if (!type) {
       return MakeError(sql_state::kFeatureNotSupported,
                        "the type with OID {} of parameter ${} is not supported", oid,
@@ -23,8 +26,17 @@ Result<std::vector<sql::Type>> ResolveParameterTypes(std::span<const uint32_t> t
   return types;
 }
 
-Status ParseParameters(const pgwire::BindMessage& message, const sql::SessionSettings& settings,
-                       Portal& portal) {
+// An enum may have gained labels since the statement was prepared.
+sql::Type GetInputType(SessionState& session, sql::Type type) {
+  if (type.id != sql::TypeId::kEnum) [[likely]]
+    return type.WithoutModifier();
+  if (session.block.HasSnapshot()) return sql::GetCurrentType(session.GetCatalog(), type);
+  const auto catalog = session.host.GetCatalogCache().GetCatalog(
+      *session.host.GetTransactionService().GetCachedCatalog());
+  return catalog.IsOk() ? sql::GetCurrentType(**catalog, type) : type;
+}
+
+Status ParseParameters(const pgwire::BindMessage& message, SessionState& session, Portal& portal) {
   const std::vector<sql::Type>& types = portal.prepared->parameter_types;
   if (message.parameters.size() != types.size()) {
     return MakeError(
@@ -33,9 +45,10 @@ Status ParseParameters(const pgwire::BindMessage& message, const sql::SessionSet
         message.parameters.size(), message.statement_name, types.size());
   }
   portal.parameters.reserve(types.size());
+  const sql::SessionSettings settings = session.GetSettings();
   for (size_t index = 0; index < types.size(); ++index) {
     Result<sql::Value> value =
-        ParseFormattedValue(types[index].WithoutModifier(), message.parameters[index],
+        ParseFormattedValue(GetInputType(session, types[index]), message.parameters[index],
                             pgwire::GetColumnFormat(message.parameter_formats, index), settings);
     if (!value.IsOk())
       return AddErrorContext(value.GetStatus(), fmt::format("parameter ${}", index + 1));
@@ -93,7 +106,7 @@ Task<Status> Session::PrepareParsedText(ClientMessage& message) {
 Status Session::CreatePortal(ClientMessage& message, std::shared_ptr<PreparedStatement> prepared) {
   auto portal = std::make_shared<Portal>();
   portal->prepared = std::move(prepared);
-  RETURN_IF_ERROR(ParseParameters(message.bind, state_.GetSettings(), *portal));
+  RETURN_IF_ERROR(ParseParameters(message.bind, state_, *portal));
   portal->result = DescribeResult(state_, *portal->prepared);
   portal->bind_message_size = message.body.size();
   portal->result_formats = message.bind.result_formats;

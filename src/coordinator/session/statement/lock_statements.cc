@@ -26,6 +26,7 @@ Status CollectRelations(const sql::Catalog& catalog, const sql::AccessContext& a
        !pending.empty();) {
     const auto [relation, role_access] = std::move(pending.back());
     pending.pop_back();
+    if (!relation.Exists()) continue;  // A type that a view names.
     if (relation.index != nullptr || relation.sequence != nullptr) {
       if (relation.GetId() != root.GetId()) continue;
       return MakeError(sql_state::kWrongObjectType, R"(cannot lock relation "{}")",

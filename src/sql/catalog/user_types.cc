@@ -1,0 +1,137 @@
+#include "sql/catalog/user_types.h"
+
+#include <algorithm>
+
+#include "sql/functions/registry.h"
+#include "sql/functions/user_type_functions.h"
+#include "sql/parser/parser.h"
+#include "sql/types/enum_type.h"
+
+namespace snapshard::sql {
+
+Result<const UserTypeDefinition*> LookUpUserType(const Catalog& catalog,
+                                                 const AccessContext& access,
+                                                 const ast::QualifiedName& name) {
+  if (!name.schema.empty()) {
+    const SchemaDefinition* schema = catalog.FindSchema(name.schema);
+    if (schema == nullptr) return nullptr;
+    RETURN_IF_ERROR(CheckPrivilege(catalog, access, *schema, kUsagePrivilege, "schema"));
+    return catalog.FindType(schema->id, name.name);
+  }
+  if (!Type::FromName(name.name).GetStatus().HasCode(sql_state::kUndefinedObject)) return nullptr;
+  for (const SchemaDefinition* schema : GetSearchSchemas(catalog, access)) {
+    if (const UserTypeDefinition* type = catalog.FindType(schema->id, name.name)) return type;
+  }
+  return nullptr;
+}
+
+Result<Type> GetValueType(const UserTypeDefinition& definition, const ast::TypeName& name) {
+  if (!name.modifiers.empty()) {
+    return MakeErrorAt(name.name.position, sql_state::kSyntaxError,
+                       R"(type modifier is not allowed for type "{}")", definition.name);
+  }
+  if (!name.is_array) return definition.type;
+  if (!definition.is_domain) return Type::ArrayOf(definition.type);
+  return MakeErrorAt(name.name.position, sql_state::kFeatureNotSupported,
+                     "an array of a domain is not supported");
+}
+
+std::string FormatUserTypeName(const Catalog& catalog, const AccessContext& access,
+                               const UserTypeDefinition& definition) {
+  std::string name = QuoteIdentifier(definition.name);
+  if (*LookUpUserType(catalog, access, {.name = definition.name}) == &definition) return name;
+  return QuoteIdentifier(catalog.Find<SchemaDefinition>(definition.schema_id)->name) + "." + name;
+}
+
+std::optional<std::string> FormatUserTypeOid(const Catalog& catalog, const AccessContext& access,
+                                             ObjectId oid) {
+  if (const auto* type = catalog.Find<UserTypeDefinition>(oid))
+    return FormatUserTypeName(catalog, access, *type);
+  const auto* element = catalog.Find<UserTypeDefinition>(oid - 1);  // Its array has the next ID.
+  if (element == nullptr || element->is_domain) return std::nullopt;
+  return FormatUserTypeName(catalog, access, *element) + "[]";
+}
+
+Type QualifyType(const Catalog& catalog, const AccessContext& access, Type type) {
+  if (type.id != TypeId::kEnum) return type;
+  EnumType renamed = *type.enum_type;
+  renamed.sql_name = FormatUserTypeOid(catalog, access, renamed.oid).value_or(renamed.sql_name);
+  type.enum_type = renamed.ToType().enum_type;
+  return type;
+}
+
+Type GetCurrentType(const Catalog& catalog, Type type) {
+  if (type.id != TypeId::kEnum) return type;
+  const auto* definition = catalog.Find<UserTypeDefinition>(type.enum_type->oid);
+  if (definition != nullptr) type.enum_type = definition->type.enum_type;
+  return type;
+}
+
+ExpressionPtr ReplaceEnumTypes(const ExpressionPtr& expression,
+                               absl::FunctionRef<Type(Type)> replace) {
+  if (expression == nullptr) return nullptr;
+  Expression node = *expression;
+  bool has_enum = false;
+  const auto update = [&](Type& type) {
+    if (type.id != TypeId::kEnum) return;
+    type = replace(type);
+    has_enum = true;
+  };
+  update(node.type);
+  if (has_enum && node.kind == ExpressionKind::kConstant)
+    node.value = UpdateEnumLabels(node.type, node.value);
+  update(node.function.result_type);
+  std::ranges::for_each(node.function.argument_types, update);
+  for (ExpressionPtr& argument : node.arguments) argument = ReplaceEnumTypes(argument, replace);
+  return has_enum || node.arguments != expression->arguments ? MakeExpression(std::move(node))
+                                                             : expression;
+}
+
+ExpressionPtr AddDomainChecks(const UserTypeDefinition& domain, const ExpressionPtr& value) {
+  using enum TypeId;
+  ExpressionPtr result = value;
+  const auto add_check = [&](ExpressionPtr condition, Value constraint_name) {
+    result = MakeCall({FindOverloads(kCheckDomainFunctionName)[0],
+                       {value->type, kBool, kText, kText},
+                       value->type},
+                      {result, std::move(condition),
+                       MakeConstant(Value::FromString(QuoteIdentifier(domain.name)), kText),
+                       MakeConstant(std::move(constraint_name), kText)});
+  };
+  if (domain.is_not_null) add_check(MakeIsNotNull(value), Value());
+  for (const CheckDefinition& check : domain.checks) {
+    const auto substitute = [&](const ExpressionPtr& node) {
+      return node->kind == ExpressionKind::kColumn ? value : nullptr;
+    };
+    add_check(RewriteExpression(check.condition, substitute), Value::FromString(check.name));
+  }
+  return result;
+}
+
+std::vector<ObjectId> ListUsedTypeIds(const CatalogObject& object) {
+  std::set<ObjectId> ids;
+  const auto add_type = [&](Type type) {
+    if (type.id == TypeId::kEnum) ids.insert(type.enum_type->oid);
+  };
+  const auto add_table = [&](const TableDefinition& table) {
+    for (const ColumnDefinition& column : table.columns) {
+      if (!column.is_dropped) add_type(column.type);
+      if (column.domain_id != 0) ids.insert(column.domain_id);
+    }
+    VisitStoredExpressions(table, [&](const ExpressionPtr& expression) {
+      if (expression != nullptr)
+        VisitExpression(*expression, [&](const Expression& node) { add_type(node.type); });
+    });
+  };
+  if (const auto* table = std::get_if<TableDefinition>(&object)) add_table(*table);
+  if (const auto* type = std::get_if<UserTypeDefinition>(&object);
+      type != nullptr && type->is_domain) {
+    add_table(type->MakeValueTable());
+  }
+  if (const auto* view = std::get_if<ViewDefinition>(&object)) {
+    for (const NamedColumn& column : view->columns) add_type(column.type);
+  }
+  return {ids.begin(), ids.end()};
+}
+
+}  // namespace snapshard::sql

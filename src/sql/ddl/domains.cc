@@ -1,0 +1,104 @@
+#include <algorithm>
+
+#include "sql/catalog/format.h"
+#include "sql/catalog/user_types.h"
+#include "sql/ddl/ddl_editor.h"
+
+namespace snapshard::sql {
+
+Status DdlEditor::Apply(const ast::CreateDomain& statement) {
+  ASSIGN_OR_RETURN(UserTypeDefinition domain, PrepareType(statement.name));
+  domain.is_domain = true;
+  domain.is_not_null = statement.value.is_not_null;
+  ASSIGN_OR_RETURN(domain.type, ResolveTypeName(*catalog_, options_.access, statement.value.type));
+  RETURN_IF_ERROR(CheckColumnType(domain.name, domain.type));
+  RETURN_IF_ERROR(SetDomainDefault(domain, statement.value.default_value.get()));
+  for (const ast::Constraint& constraint : statement.constraints)
+    RETURN_IF_ERROR(AddDomainCheck(domain, constraint));
+  Store(domain.id, domain);
+  return {};
+}
+
+Status DdlEditor::Apply(const ast::AlterDomain& statement) {
+  using enum ast::AlterTableAction::Kind;
+  ASSIGN_OR_RETURN(UserTypeDefinition domain, OpenType(statement.name, ast::ObjectKind::kDomain));
+  const ast::AlterTableAction& action = statement.action;
+  if (action.kind == kSetDefault) {
+    RETURN_IF_ERROR(SetDomainDefault(domain, action.column.default_value.get()));
+  } else if (action.kind == kAddConstraint) {
+    RETURN_IF_ERROR(AddDomainCheck(domain, action.constraints[0]));
+  } else if (action.kind != kDropConstraint) {
+    domain.is_not_null = action.kind == kSetNotNull;
+  } else if (std::erase_if(domain.checks,
+                           [&](const auto& check) { return check.name == action.name; }) == 0) {
+    return SkipOrFail(
+        action.is_conditional,
+        MakeError(sql_state::kUndefinedObject, R"(constraint "{}" of domain "{}" does not exist)",
+                  action.name, domain.name));
+  }
+  StoreDomain(domain, action.kind == kAddConstraint || action.kind == kSetNotNull);
+  return {};
+}
+
+Status DdlEditor::SetDomainDefault(UserTypeDefinition& domain, const ast::Expression* value) const {
+  domain.default_value = nullptr;
+  if (value == nullptr) return {};
+  ASSIGN_OR_RETURN(domain.default_value, BindDefault(domain.MakeValueTable(), 0, *value));
+  if (ListNamedRelations(domain.default_value).empty()) return {};
+  return MakeError(sql_state::kFeatureNotSupported,
+                   "a sequence or a relation in the default of a domain is not supported");
+}
+
+Status DdlEditor::AddDomainCheck(UserTypeDefinition& domain, const ast::Constraint& constraint) {
+  if (constraint.kind != ast::Constraint::Kind::kCheck) {
+    return MakeErrorAt(constraint.position, sql_state::kSyntaxError,
+                       "key constraints are not possible for domains");
+  }
+  if (constraint.is_not_valid)
+    return MakeError(sql_state::kFeatureNotSupported, "NOT VALID on a domain is not supported");
+  const TableDefinition table = domain.MakeValueTable();
+  CheckDefinition check{.id = AllocateId()};
+  ASSIGN_OR_RETURN(check.name, GetConstraintName(table, constraint, "", "check"));
+  ASSIGN_OR_RETURN(check.condition,
+                   BindRowExpression(table, *constraint.check, StoredExpressionKind::kCheck));
+  domain.checks.push_back(std::move(check));
+  std::ranges::sort(domain.checks, {}, &CheckDefinition::name);
+  return CheckDepth(AddDomainChecks(domain, MakeColumn(0, domain.type))).GetStatus();
+}
+
+void DdlEditor::StoreDomain(const UserTypeDefinition& domain, bool validates_rows) {
+  Store(domain.id, domain);
+  for (const TableDefinition* table : catalog_->ListDependents<TableDefinition>(domain.id)) {
+    StoreTable(CopyTable(table->id));
+    if (validates_rows) AddRowWork(PlanDomainValidation(CopyCatalog(), table->id));
+  }
+}
+
+Status DdlEditor::ResolveColumnType(const ast::TypeName& name, ColumnDefinition& column) const {
+  ASSIGN_OR_RETURN(const UserTypeDefinition* type,
+                   LookUpUserType(*catalog_, options_.access, name.name));
+  ASSIGN_OR_RETURN(column.type, type != nullptr
+                                    ? GetValueType(*type, name)
+                                    : ResolveTypeName(*catalog_, options_.access, name));
+  column.domain_id = type != nullptr && type->is_domain ? type->id : 0;
+  if (std::exchange(column.has_domain_default, false)) column.default_value = nullptr;
+  return {};
+}
+
+void DdlEditor::ApplyDomains(TableDefinition& table) const {
+  table.domain_checks.clear();
+  for (ColumnPosition position = 0; position < table.columns.size(); ++position) {
+    ColumnDefinition& column = table.columns[position];
+    if (column.domain_id == 0) continue;
+    const auto& domain = *catalog_->Find<UserTypeDefinition>(column.domain_id);
+    if (column.has_domain_default || column.default_value == nullptr) {
+      column.default_value = domain.default_value;
+      column.has_domain_default = domain.default_value != nullptr;
+    }
+    const ExpressionPtr value = MakeColumn(position, column.type);
+    if (ExpressionPtr check = AddDomainChecks(domain, value); check != value)
+      table.domain_checks.push_back(std::move(check));
+  }
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string_view>
+
+namespace snapshard::sql {
+
+// (value, is_valid, domain_name, constraint_name): returns `value` unless `is_valid` is FALSE. A
+// NULL `constraint_name` stands for NOT NULL.
+inline constexpr std::string_view kCheckDomainFunctionName = "snapshard_check_domain";
+// (value): UpdateEnumLabels() with the result type. The space keeps queries from calling it.
+inline constexpr std::string_view kUpdateLabelsFunctionName = "update labels";
+
+}  // namespace snapshard::sql

@@ -1,0 +1,66 @@
+create domain amount as numeric(12, 2) not null default 0 constraint positive check (value >= 0) check (value < 1000);
+create domain currency as char(3) check (value ~ '^[A-Z]{3}$');
+create type kind as enum ('card', 'wire', 'cash');
+create domain remote_kind as kind default 'card' check (value <> 'cash');
+create domain tags as text[] check (cardinality(value) < 3);
+create domain amount as int;
+-- let definition: int default 'x' ; int check (other > 0) ; int check (value) ; int unique ; missing ; int null not null
+create domain bad as ${definition};
+-- expect: 0A000
+create domain bad as amount;
+-- expect: 0A000
+create table bad (a amount[]);
+create table invoices (id int primary key, total amount, tip amount default 1, c currency unique, k remote_kind, other remote_kind default null, t tags);
+insert into invoices (id) values (1);
+insert into invoices values (2, 10.555, default, 'EUR', 'wire', 'wire', '{a}');
+-- let assignment: total = -1 ; total = null ; total = 1000 ; tip = total + 995 ; c = 'eur' ; c = 'EURO' ; k = 'cash' ; t = '{a,b,c}' ; tip = total + 1
+update invoices set ${assignment} where id = 2;
+-- input: 3,-1
+copy invoices (id, total) from stdin csv;
+insert into invoices (id) values (1) on conflict (id) do update set total = -1;
+select * from invoices;
+-- let cast: 1.005::amount ; (-1)::amount ; null::amount ; null::currency ; 'usd'::currency ; 'USDX'::currency ; 'cash'::remote_kind ; (total - 5)::amount ; (total + 5)::amount - 100 ; case when id < 0 then (-id)::amount end
+select ${cast} from invoices;
+
+alter table invoices add fee amount;
+alter table invoices add bad amount default -1;
+alter table invoices add note text default 'note';
+alter table invoices alter note type currency using upper(left(note, 3));
+create domain short as text check (length(value) < 3);
+alter table invoices add label text default 'long';
+alter table invoices alter label type short;
+alter table invoices alter fee type numeric;
+update invoices set fee = -1;
+create table copied (like invoices);
+insert into copied (id, total) values (1, -1);
+insert into copied (id) values (1) returning *;
+
+alter domain amount add constraint small check (value < 11);
+alter domain amount add constraint small check (value < 20);
+alter domain amount add constraint small check (value < 30);
+alter domain amount drop constraint positive;
+alter domain amount drop constraint positive;
+alter domain amount drop constraint if exists positive;
+alter domain amount set default -5;
+alter domain amount drop not null;
+alter domain currency set not null;
+alter domain kind drop default;
+alter type kind add value 'crypto';
+alter type kind rename value 'card' to 'credit';
+alter domain amount rename to money_amount;
+insert into copied (id, tip, other) values (2, null, 'crypto') returning *;
+insert into invoices (id, total) values (4, 25);
+select * from copied;
+
+select typname, typtype, typnotnull, pg_get_expr(typdefaultbin, 0), format_type(typbasetype, typtypmod) from pg_type
+  where typnamespace = current_schema::regnamespace and typtype = 'd';
+select conname, pg_get_constraintdef(oid) from pg_constraint where contypid = 'short'::regtype;
+select attname, format_type(atttypid, atttypmod), atthasdef from pg_attribute where attrelid = 'invoices'::regclass and attnum > 0;
+select column_name::text, data_type::text, domain_name::text, udt_name::text, numeric_scale::int, character_maximum_length::int
+  from information_schema.columns where table_schema = current_schema and table_name = 'invoices';
+create view totals as select id::money_amount from invoices;
+drop domain money_amount;
+drop domain money_amount cascade;
+drop type kind cascade;
+select * from invoices;
+select * from totals;
