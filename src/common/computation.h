@@ -56,7 +56,9 @@ void RunCheckpoint();
 // The caller must tolerate that other code runs on its loop meanwhile, and an exception. So it
 // must not hold a mutex or be initializing a static variable.
 inline void AddWork(size_t cost) {
-  if ((Computation::GetThreadState().remaining_cost -= cost) < 0) [[unlikely]]
+  int64_t& remaining_cost = Computation::GetThreadState().remaining_cost;
+  remaining_cost -= static_cast<int64_t>(cost);
+  if (remaining_cost < 0) [[unlikely]]
     RunCheckpoint();
 }
 

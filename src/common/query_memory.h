@@ -32,7 +32,8 @@ void PublishCharges();
 // A negative `size_bytes` releases memory, on any thread. Never fails or suspends by itself.
 inline void ChargeQueryMemory(int64_t size_bytes) {
   using namespace query_memory_internal;
-  if (std::abs(unpublished_size += size_bytes) >= kStepSize) [[unlikely]]
+  unpublished_size += size_bytes;
+  if (std::abs(unpublished_size) >= kStepSize) [[unlikely]]
     PublishCharges();
 }
 

@@ -68,6 +68,11 @@ class FileCloser {
   std::vector<int> descriptors_;
 };
 
+FileCloser& GetFileCloser() {
+  static auto* const closer = new FileCloser;
+  return *closer;
+}
+
 Error MakeFileError(std::string_view action, int error_number) {
   return MakeError(error_number == ENOSPC ? sql_state::kDiskFull : sql_state::kIoError,
                    "could not {} a temporary file: {}", action,
@@ -87,8 +92,7 @@ TemporaryFile::~TemporaryFile() {
   if (size_ <= kMaxDirectlyClosedSize) {
     CloseFile(descriptor_);
   } else {
-    static auto* const closer = new FileCloser;
-    closer->Submit(descriptor_);
+    GetFileCloser().Submit(descriptor_);
   }
 }
 

@@ -9,9 +9,6 @@
 namespace snapshard::sql {
 namespace {
 
-constexpr size_t kBaseCost = 32;
-// Arithmetic is far cheaper, but a logarithm takes microseconds.
-constexpr size_t kNumericCost = 256;
 // Of each byte of a numeric that is not stored inline.
 constexpr size_t kNumericByteCost = 16;
 
@@ -96,7 +93,8 @@ size_t ApplyGrowth(Growth growth, RowView arguments, size_t argument_size) {
 
 }  // namespace
 
-size_t EstimateCallCost(const FunctionDefinition& definition, RowView arguments) {
+size_t call_cost_internal::EstimateSizeCost(const FunctionDefinition& definition,
+                                            RowView arguments) {
   // These use the session, so they cannot leave its thread.
   if (definition.is_coordinator_only) return kNumericCost;
   size_t argument_size = 0;
@@ -104,11 +102,9 @@ size_t EstimateCallCost(const FunctionDefinition& definition, RowView arguments)
     const size_t size = GetHeapSize(argument);
     argument_size += argument.GetKind() == ValueKind::kNumeric ? size * kNumericByteCost : size;
   }
-  const size_t base_cost = definition.result_type.id == TypeId::kNumeric ? kNumericCost : kBaseCost;
-  if (argument_size == 0 && definition.result_type.id != TypeId::kText) return base_cost;
   const auto entry = GetGrowthByName().find(definition.name);
-  if (entry == GetGrowthByName().end()) return base_cost + argument_size;
-  return base_cost + ApplyGrowth(entry->second, arguments, argument_size);
+  if (entry == GetGrowthByName().end()) return argument_size;
+  return ApplyGrowth(entry->second, arguments, argument_size);
 }
 
 }  // namespace snapshard::sql

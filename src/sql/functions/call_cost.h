@@ -12,13 +12,15 @@
 
 namespace snapshard::sql {
 
-// About the number of bytes that the call reads and writes.
-size_t EstimateCallCost(const FunctionDefinition& definition, RowView arguments);
-
 namespace call_cost_internal {
 
 // The slowest functions take about 20 ns per byte.
 inline constexpr size_t kMaxOnLoopCost = size_t{64} << 10;
+inline constexpr size_t kBaseCost = 32;
+// Arithmetic is far cheaper, but a logarithm takes microseconds.
+inline constexpr size_t kNumericCost = 256;
+
+size_t EstimateSizeCost(const FunctionDefinition& definition, RowView arguments);
 
 template <typename T>
 [[gnu::noinline]] T CallOffLoop(T (*function)(const FunctionCall&), const FunctionCall& call,
@@ -38,6 +40,18 @@ template <typename T>
 }
 
 }  // namespace call_cost_internal
+
+// About the number of bytes that the call reads and writes.
+inline size_t EstimateCallCost(const FunctionDefinition& definition, RowView arguments) {
+  using namespace call_cost_internal;
+  const TypeId result_type = definition.result_type.id;
+  const size_t base_cost = result_type == TypeId::kNumeric ? kNumericCost : kBaseCost;
+  // A large result of small arguments takes a count or a format.
+  const bool may_expand = result_type == TypeId::kText && arguments.size() > 1 &&
+                          (definition.is_variadic || arguments[1].GetKind() == ValueKind::kInteger);
+  if (!may_expand && GetMemorySize(arguments) == arguments.size_bytes()) return base_cost;
+  return base_cost + EstimateSizeCost(definition, arguments);
+}
 
 // Returns function(call), which must use nothing of its context but the settings.
 // `shared_arguments` may be the owner of call.arguments, which saves a copy.
