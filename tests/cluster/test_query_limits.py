@@ -19,8 +19,18 @@ MEBIBYTE = 1 << 20
 MEMORY_METRIC = "snapshard_node_query_memory_bytes"
 
 
+def restart_with_limits(cluster, **limits):
+    cluster.run("down")
+    config = cluster.config_file.read_text()
+    for key, value in limits.items():
+        config = config.replace(f"{key} = 0", f"{key} = {value}")
+    cluster.config_file.write_text(config)
+    cluster.run("up")
+
+
 @pytest.fixture(scope="module", autouse=True)
 def check_cluster_stability(cluster):
+    restart_with_limits(cluster, query_memory_mb=2048)  # The default depends on the machine.
     with expect_stable_cluster(cluster):
         yield
 
@@ -172,11 +182,7 @@ def test_a_statement_is_not_repeated_after_two_primaries_were_lost(start_cluster
 def small_cluster(tmp_path_factory):
     """One group and one coordinator, with low limits."""
     with run_cluster(tmp_path_factory.mktemp("cluster"), groups=1, coordinators=1) as cluster:
-        cluster.run("down")
-        config = cluster.config_file.read_text()
-        config = config.replace("query_memory_mb = 0", "query_memory_mb = 64")
-        cluster.config_file.write_text(config.replace("spill_limit_mb = 0", "spill_limit_mb = 32"))
-        cluster.run("up")
+        restart_with_limits(cluster, query_memory_mb=64, spill_limit_mb=32)
         yield cluster
 
 
