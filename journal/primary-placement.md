@@ -27,17 +27,22 @@ A primary with slow links cannot know from them alone whether it is the slow one
 | Compare with the standbys' link in the same second | With loss on all links, the busy ones stall more often than the idle one: 2 handovers in 30 s | Compare with its second slowest of 7 seconds: 1 handover |
 | | | And do nothing while that link is itself unsteady: none in 20 seeds |
 
+Real TCP behaved differently from the simulated loss. With 5% loss the primary moved after 4.8 to 9.0 s, and once in 11 trials not within 10 s. Logging the windows showed why:
+a link had a stall of 14 to 70 ms in every second, but the timeout of 200 ms that raises its mean in only about half of them, and both links needed four such seconds.
+A second now counts if one link's mean is slow and the other has at least a stall. 20 trials then took 3.1 to 7.4 s.
+
 A primary that is slow because it is busy would pass that on, so windows in which its loop used 70% of a core, or logged 8 MiB, do not count. For causes that follow
 the role and escape that test, the handover carries a count, and the successors stay 15 s, 1, 4 and 16 minutes: 4 handovers in 10 minutes, against one every 5 s without it.
 
 ## Results
 
-| Fault on the primary | Simulated, 5 seeds | Real processes in network namespaces: manager, data |
+| Fault on the primary | Simulated, 5 seeds | Real processes in network namespaces |
 |---|---|---|
-| Flushes 15 ms slower | 4 s | Not run |
+| Flushes about 15 ms slower | 4 s | 4.0 to 4.2 s in 20 trials |
 | 30 ms of delay | 4 to 5 s | 3.9 s, 3.5 s |
-| 5% loss | 4 to 5 s | 7.7 s, 9.0 s |
+| 5% loss | 4 to 5 s | 3.1 to 7.4 s in 20 trials |
 | Runs 10 ms of every 50 | 4 to 5 s | 4.3 s, 4.3 s |
 | Return after a restart | 30 to 40 s | 30.9 s |
 
-The real runs were `tests/faults/run.py --faults 'degrade|restart_first' --rate 1000`, once, on a shared machine with a load average near 90. They had no handover without a fault.
+The real runs were `tests/faults/run.py --faults 'degrade|restart_first' --rate 1000`, on manager and data primaries, on a shared machine with a load average of 50 to 90.
+In about 10 minutes they had no handover without a fault. The thresholds have not met a real network at peak load.

@@ -13,6 +13,8 @@ constexpr Duration kProbeInterval = 400ms;
 constexpr Duration kFrequentProbeInterval = 50ms;
 // A mean latency is much slower than another if it exceeds twice that one by this much.
 constexpr Duration kMinExcessLatency = 5ms;
+// A single round trip is a stall if it is this many times as long as a much slower mean.
+constexpr int kStallFactor = 3;
 // Of the windows in a WindowHistory.
 constexpr size_t kDegradedWindowCount = 4;
 constexpr size_t kUnhealthyWindowCount = 2;
@@ -64,7 +66,7 @@ void PrimaryPlacement::StartTerm(Duration now, HandoverState state, Duration cpu
   term_start_time_ = first_member_healthy_time_ = now;
   window_ = {.start_time = now, .start_cpu_time = cpu_time};
   needs_frequent_probes_ = false;
-  slow_flushes_ = slow_first_member_ = {};
+  slow_flushes_ = slow_network_ = slow_first_member_ = {};
   slow_links_ = {};
   standby_round_trips_.clear();
   return_jitter_ = Duration(random_number % kMaxReturnJitter.count());
@@ -106,6 +108,23 @@ PrimaryPlacement::Samples PrimaryPlacement::UpdateRoundTripBaseline() {
                     [](const Samples& samples) { return samples.total / samples.count; });
   const Samples baseline = windows[std::min<size_t>(1, windows.size() - 1)];
   return baseline.IsMuchSlowerThan(windows.back()) ? Samples() : baseline;
+}
+
+// Under loss, a link has short stalls in every window, but in only about half of them the
+// retransmission timeout that raises its mean.
+bool PrimaryPlacement::UpdateSlowLinks() {
+  const Samples baseline = UpdateRoundTripBaseline();
+  bool is_any_slow = false;
+  bool are_all_affected = true;
+  for (size_t standby = 0; standby < slow_links_.size(); ++standby) {
+    const StandbySamples& samples = window_.standbys[standby];
+    const bool is_slow = samples.round_trips.IsMuchSlowerThan(baseline);
+    RecordWindow(slow_links_[standby], is_slow);
+    is_any_slow |= is_slow;
+    are_all_affected &=
+        is_slow || Samples{samples.max_round_trip / kStallFactor, 1}.IsMuchSlowerThan(baseline);
+  }
+  return is_any_slow && are_all_affected;
 }
 
 Duration PrimaryPlacement::GetWindowEnd() const { return window_.start_time + kWindowDuration; }
@@ -152,12 +171,8 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
       slow_flushes_, std::ranges::all_of(window_.standbys, [&](const StandbySamples& samples) {
         return window_.own_flushes.IsMuchSlowerThan(samples.flushes);
       }));
-  const Samples baseline = UpdateRoundTripBaseline();
-  bool has_slow_links = true;
-  for (size_t standby = 0; standby < slow_links_.size(); ++standby) {
-    has_slow_links &= is_degraded(slow_links_[standby],
-                                  window_.standbys[standby].round_trips.IsMuchSlowerThan(baseline));
-  }
+  const bool has_slow_links =
+      is_degraded(slow_network_, UpdateSlowLinks()) && slow_links_[0].any() && slow_links_[1].any();
   if (!has_slow_disk && !has_slow_links) {
     if (now - term_start_time_ >= kStableTermDuration) state_.degraded_predecessor_count = 0;
     return std::nullopt;

@@ -86,6 +86,8 @@ class PrimaryPlacement {
 
   bool IsReturnPending() const;
   Samples UpdateRoundTripBaseline();
+  // Returns whether both links were affected in this window.
+  bool UpdateSlowLinks();
   std::optional<Handover> CheckDegradation(Duration now, const Observation& observation);
   std::optional<Handover> CheckReturn(Duration now, const Observation& observation);
 
@@ -102,6 +104,7 @@ class PrimaryPlacement {
   bool needs_frequent_probes_ = false;
   std::deque<Samples> standby_round_trips_;  // Of the last windows that have any.
   WindowHistory slow_flushes_;
+  WindowHistory slow_network_;
   std::array<WindowHistory, 2> slow_links_;
   WindowHistory slow_first_member_;
   Duration first_member_healthy_time_{};

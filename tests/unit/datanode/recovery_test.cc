@@ -283,6 +283,20 @@ TEST(PromotionTest, StoredDeletionDoesNotHideRowsSpilledAfterIt) {
   EXPECT_EQ(group.RunAlone("count k l; read k00099; insert k00098 other"), "100 new exists");
 }
 
+TEST(ReplicaReaderTest, WaitsForTheSpillsOfACommitWithoutAWriteSet) {
+  TestGroup group({}, {.spill_threshold = 0});
+  const int standby_index = (group.GetManager().primary_index + 1) % kMemberCount;
+  group.GetMember(standby_index).HangStore(2s);
+  group.RunAlone("load k 10 x");
+  const Snapshot snapshot = group.GetManager().Begin().snapshot;
+  group.GetSimulation().RunFor(1s);
+  EXPECT_TRUE(group.ReadReplica(standby_index, snapshot)
+                  .GetStatus()
+                  .HasCode(sql_state::kObjectNotInPrerequisiteState));
+  group.GetSimulation().RunFor(2s);
+  EXPECT_EQ(group.ReadReplica(standby_index, snapshot)->size(), 10);
+}
+
 TEST(BacklogTest, StandbyWithAHungStoreStopsAcknowledging) {
   constexpr size_t kMaxBacklogSize = 10'000;
   TestGroup group({}, {.max_backlog_size = kMaxBacklogSize});

@@ -149,6 +149,24 @@ TEST(HandoverChainTest, DegradationThatFollowsTheRoleCausesEverFewerHandovers) {
   EXPECT_LE(group.CountTerms(), 8);
 }
 
+TEST(PrimaryPlacementTest, TimeoutsMustAffectBothLinksButNeedNotCoincide) {
+  for (const int lossy_link_count : {1, 2}) {
+    PrimaryPlacement placement(0, kPlacementOptions);
+    placement.StartTerm({}, {}, {}, 0);
+    bool has_handover = false;
+    for (int second = 1; second <= 5; ++second) {
+      for (const int standby : {0, 1}) {
+        placement.RecordAppendReply(standby, 30ms, {});
+        placement.RecordProbeReply(
+            standby, second % lossy_link_count == standby ? 25ms : 1ms,
+            {.standby_round_trip_sum_us = 500, .standby_round_trip_count = 1});
+      }
+      has_handover |= placement.EndWindow(second * 1s, {}).has_value();
+    }
+    EXPECT_EQ(has_handover, lossy_link_count == 2);
+  }
+}
+
 TEST(PrimaryPlacementTest, BusyPrimaryIsNotDegraded) {
   const struct {
     Duration cpu_time;
