@@ -93,13 +93,24 @@ void AddWorkloadOptions(CLI::App& command, Options& options) {
   command.add_flag("--pipeline", scenario.is_pipelined, "Send each transaction in one round trip");
   AddNumber(command, "--transfer-accounts", scenario.transfer_account_count, 2, 16,
             "Accounts per transfer: one pays the others");
+  AddNumber(command, "--fee-accounts", scenario.fee_account_count, 0, 1'000'000,
+            "Each transfer also credits one of this many fee accounts");
+  AddNumber(command, "--shared-accounts", scenario.shared_account_count, 0, 1'000'000,
+            "Each transfer also credits one of this many other shared accounts");
   AddNumber(command, "--hot-accounts", options.hot_account_count, 1, 1'000'000'000,
             "Accounts that get 10% of the selections of load A");
   AddNumber(command, "--hot-set-drift", scenario.hot_set_drift, 0, 1e6,
             "How many of the hot accounts are replaced per second");
+  AddNumber(command, "--zipf", scenario.zipf_exponent, 0.01, 2,
+            "Draw the accounts from a Zipf distribution with this exponent")
+      ->excludes("--hot-accounts", "--hot-set-drift");
   AddNumber(command, "--merchant-rate", options.merchant_rate, 0.01, 1e6,
             "Additional pipelined transfers per second to one account");
-  AddNumber(command, "--merchant-connections", options.merchant_connection_count, 1, 256,
+  AddNumber(command, "--merchant-payouts", options.merchant_payout_percent, 0, 100,
+            "Percentage of --merchant-rate that is paid out of the account; above 50, its CHECK "
+            "constraint declines the excess")
+      ->needs("--merchant-rate");
+  AddNumber(command, "--merchant-connections", options.merchant_connection_count, 1, 10'000,
             "Connections for --merchant-rate");
   AddChoice(command, "--report", options.report_mode, {"none", "repeat", "held"},
             "Run the balance report in new snapshots, or in one that is held throughout");
@@ -152,6 +163,14 @@ Status PrepareDataset(Arguments& arguments) {
                    kMinAccountCount);
 }
 
+Status CheckSharedAccountCount(const Scenario& scenario) {
+  const uint64_t count = scenario.fee_account_count + scenario.shared_account_count;
+  if (count <= scenario.dataset.account_count / 2) return {};
+  return MakeError(sql_state::kInvalidParameterValue,
+                   "--fee-accounts plus --shared-accounts is {}, more than half of the {} accounts",
+                   count, scenario.dataset.account_count);
+}
+
 Result<RunResult> RunWallet(Arguments& arguments) {
   Options& options = arguments.options;
   options.scenario.start_time_ms = std::llround(arguments.start_time_s * 1000);
@@ -159,6 +178,7 @@ Result<RunResult> RunWallet(Arguments& arguments) {
   // A path that cannot be written must be reported before a long run, not after it.
   if (!arguments.output_file.empty()) RETURN_IF_ERROR(ClearResultFile(arguments.output_file));
   RETURN_IF_ERROR(PrepareDataset(arguments));
+  RETURN_IF_ERROR(CheckSharedAccountCount(options.scenario));
   RunResult result{.scenario = options.scenario};
   if (options.scenario.duration_s > 0) {
     ASSIGN_OR_RETURN(result, RunWorkload(options));
@@ -197,7 +217,7 @@ void PrintResult(const Arguments& arguments, const Result<RunResult>& result) {
   }
   if (arguments.is_json) fmt::print(stderr, "{}", FormatWarnings(*result));
   fmt::print("{}\n", arguments.is_json ? FormatJson(*result) : FormatText(*result));
-  if (result->evidence.HasFailure()) throw CLI::RuntimeError(1);
+  if (result->verification.HasFailure()) throw CLI::RuntimeError(1);
 }
 
 }  // namespace

@@ -13,13 +13,14 @@ struct RunPeriod {
   TimePoint end;
 };
 
-// The state of one worker thread. The worker empties `measurements` and `evidence` every second.
+// The state of one worker thread. The worker empties `measurements` and `verification` every
+// second.
 struct DriverContext {
   const Options& options;
   SystemEventLoop& loop;
   ServerList servers;
   Measurements measurements;
-  Evidence evidence;
+  VerificationData verification;
 };
 
 // A source of load that runs on one worker thread.

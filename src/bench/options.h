@@ -21,6 +21,9 @@ struct Scenario {
   Profile profile = Profile::kA;
   bool is_pipelined = false;
   uint32_t transfer_account_count = 2;
+  uint32_t fee_account_count = 0;
+  uint32_t shared_account_count = 0;
+  double zipf_exponent = 0;  // 0: the profile's own distribution.
   double hot_set_drift = 0;  // Hot accounts replaced per second.
   double mean_pause_ms = 333;
   uint32_t warmup_s = 5;
@@ -28,8 +31,9 @@ struct Scenario {
   int64_t start_time_ms = 0;  // Unix time of the start of the warm-up; 0 for "when connected".
 
   bool operator==(const Scenario&) const = default;
-  SNAPSHARD_FIELDS(dataset, profile, is_pipelined, transfer_account_count, hot_set_drift,
-                   mean_pause_ms, warmup_s, duration_s, start_time_ms)
+  SNAPSHARD_FIELDS(dataset, profile, is_pipelined, transfer_account_count, fee_account_count,
+                   shared_account_count, zipf_exponent, hot_set_drift, mean_pause_ms, warmup_s,
+                   duration_s, start_time_ms)
 };
 
 // command.cc describes each member.
@@ -42,6 +46,7 @@ struct Options {
   uint32_t thread_count = 4;
   uint32_t process_count = 0;
   double merchant_rate = 0;
+  uint32_t merchant_payout_percent = 0;
   uint32_t merchant_connection_count = 16;
   ReportMode report_mode = ReportMode::kRepeat;
   double report_interval_s = 0;

@@ -85,7 +85,7 @@ class ReportDriver final : public ObservingDriver {
   }
 
  private:
-  CheckResult& GetCheck(CheckType type) { return context.evidence.Get(type); }
+  CheckResult& GetCheck(CheckType type) { return context.verification.Get(type); }
 
   Task<Status> RunReport() {
     if (!held_rows_) CO_RETURN_IF_ERROR((co_await Query(kBeginSnapshotSql)).GetStatus());
@@ -118,7 +118,7 @@ class ReportDriver final : public ObservingDriver {
   }
 
   void RecordInterruption(const Status& status) {
-    ++context.evidence.report_interruption_count;
+    ++context.verification.report_interruption_count;
     if (!IsUnavailable(status) && !IsConflict(status)) {
       GetCheck(CheckType::kReportTotals).Record(status);
     }
@@ -146,7 +146,7 @@ class InFlightSampler final : public ObservingDriver {
         context.measurements.in_flight_count.Record(std::ranges::count(text, ',') +
                                                     (text.ends_with(':') ? 0 : 1));
       } else if (!IsUnavailable(rows.GetStatus())) {
-        context.evidence.Get(CheckType::kResponses)
+        context.verification.Get(CheckType::kResponses)
             .RecordFailure("pg_current_snapshot() returned no value: " +
                            rows.GetStatus().ToString());
       }

@@ -14,7 +14,7 @@ namespace snapshard::bench {
 namespace {
 
 // A result file is this header, then the checksum and the encoding of a RunResult.
-constexpr std::string_view kFileHeader = "snapshard bench result 1\n";
+constexpr std::string_view kFileHeader = "snapshard bench result 2\n";
 
 Error MakeFileError(std::string_view action, const std::string& path) {
   return MakeError(sql_state::kIoError, "cannot {} result file {}: {}", action, path,
@@ -32,6 +32,7 @@ void TransactionMeasurements::Merge(const TransactionMeasurements& other) {
   commit_count += other.commit_count;
   retry_count += other.retry_count;
   conflict_count += other.conflict_count;
+  declined_count += other.declined_count;
   failed_count += other.failed_count;
   unsent_count += other.unsent_count;
 }
@@ -68,11 +69,11 @@ void CheckResult::Record(const Status& status) {
   if (!status.IsOk()) RecordFailure(status.ToString());
 }
 
-bool Evidence::HasFailure() const {
+bool VerificationData::HasFailure() const {
   return std::ranges::any_of(checks, [](const auto& check) { return check.failure_count > 0; });
 }
 
-void Evidence::Merge(const Evidence& other) {
+void VerificationData::Merge(const VerificationData& other) {
   for (size_t index = 0; index < checks.size(); ++index) {
     CheckResult& check = checks[index];
     if (check.failure_count == 0) check.first_failure = other.checks[index].first_failure;
@@ -102,8 +103,9 @@ Status RunResult::Merge(const RunResult& other) {
     return MakeError(sql_state::kInvalidParameterValue,
                      "the runs differ in --start-at, --warmup, --duration or the workload");
   }
-  for (const WriteDigest& digest : other.evidence.write_digests) {
-    if (std::ranges::count(evidence.write_digests, digest.first_id, &WriteDigest::first_id) > 0) {
+  for (const WriteDigest& digest : other.verification.write_digests) {
+    if (std::ranges::count(verification.write_digests, digest.first_id, &WriteDigest::first_id) >
+        0) {
       return MakeError(sql_state::kInvalidParameterValue, "the same run is given twice");
     }
   }
@@ -116,7 +118,7 @@ Status RunResult::Merge(const RunResult& other) {
     series[index].write_commit_count += other.series[index].write_commit_count;
     series[index].transfer_latency_us.Merge(other.series[index].transfer_latency_us);
   }
-  evidence.Merge(other.evidence);
+  verification.Merge(other.verification);
   return {};
 }
 

@@ -21,12 +21,13 @@ struct TransactionMeasurements {
   uint64_t commit_count = 0;
   uint64_t retry_count = 0;
   uint64_t conflict_count = 0;  // Transactions with at least one conflict.
+  uint64_t declined_count = 0;  // For an insufficient balance.
   uint64_t failed_count = 0;
   uint64_t unsent_count = 0;
 
   void Merge(const TransactionMeasurements& other);
-  SNAPSHARD_FIELDS(latency_us, commit_count, retry_count, conflict_count, failed_count,
-                   unsent_count)
+  SNAPSHARD_FIELDS(latency_us, commit_count, retry_count, conflict_count, declined_count,
+                   failed_count, unsent_count)
 };
 
 // The performance of an interval. Those of the warm-up are not part of the result.
@@ -92,7 +93,7 @@ struct CheckResult {
 };
 
 // What the verdict rests on. It covers the warm-up too.
-struct Evidence {
+struct VerificationData {
   std::array<CheckResult, kCheckNames.size()> checks;
   std::vector<WriteDigest> write_digests;
   uint64_t reconnect_count = 0;
@@ -101,7 +102,7 @@ struct Evidence {
 
   CheckResult& Get(CheckType type) { return checks[static_cast<size_t>(type)]; }
   bool HasFailure() const;
-  void Merge(const Evidence& other);
+  void Merge(const VerificationData& other);
   SNAPSHARD_FIELDS(checks, write_digests, reconnect_count, unknown_outcome_count,
                    report_interruption_count)
 };
@@ -123,7 +124,7 @@ struct RunResult {
   // duration add only their latency.
   Measurements measurements;
   std::vector<SecondSample> series;  // From the start of the warm-up until the last transaction.
-  Evidence evidence;
+  VerificationData verification;
   bool is_verified = false;  // Whether the stored data has been checked.
 
   // Adds the measurements of the next second.
@@ -131,7 +132,7 @@ struct RunResult {
   // Adds a run that took place at the same time. Neither may have been verified.
   Status Merge(const RunResult& other);
 
-  SNAPSHARD_FIELDS(scenario, rate, connection_count, measurements, series, evidence)
+  SNAPSHARD_FIELDS(scenario, rate, connection_count, measurements, series, verification)
 };
 
 // Creates or empties the file.

@@ -23,7 +23,8 @@ constexpr size_t kReservedDescriptorCount = 512;
 // Returns how many processes the connections need under the limit on open files.
 size_t ChooseProcessCount(const Options& options) {
   const size_t limit = sysconf(_SC_OPEN_MAX);
-  const size_t capacity = limit - std::min(kReservedDescriptorCount, limit / 2);
+  const size_t capacity =
+      limit - std::min(kReservedDescriptorCount + options.merchant_connection_count, limit / 2);
   return std::max<size_t>(options.process_count, 1 + (options.connection_count - 1) / capacity);
 }
 
@@ -94,7 +95,7 @@ class WorkerPool {
     for (auto channel = channels_.begin(); channel != channels_.end();) {
       ASSIGN_OR_RETURN(const WorkerUpdate update, channel->Receive<WorkerUpdate>());
       merged.measurements.Merge(update.measurements);
-      merged.evidence.Merge(update.evidence);
+      merged.verification.Merge(update.verification);
       channel = update.is_last ? channels_.erase(channel) : std::next(channel);
     }
     merged.is_last = channels_.empty();
@@ -159,11 +160,11 @@ Result<RunResult> RunWorkload(const Options& options) {
   for (bool is_last = false; !is_last;) {
     ASSIGN_OR_RETURN(WorkerUpdate update, pool.ReceiveUpdate());
     is_last = update.is_last;
-    result.evidence.Merge(update.evidence);
+    result.verification.Merge(update.verification);
     result.AppendSecond(std::move(update.measurements));
     if (!options.is_quiet) fmt::print(stderr, "{}\n", FormatProgress(result));
   }
-  if (CheckResult& responses = result.evidence.Get(CheckType::kResponses);
+  if (CheckResult& responses = result.verification.Get(CheckType::kResponses);
       responses.checked_count == 0) {
     responses.RecordFailure("no transaction completed");
   }

@@ -25,11 +25,13 @@ double GetRate(const RunResult& result, uint64_t count) {
 }
 
 double GetConflictRate(const TransactionMeasurements& measurements) {
-  return Divide(measurements.conflict_count, measurements.commit_count + measurements.failed_count);
+  return Divide(
+      measurements.conflict_count,
+      measurements.commit_count + measurements.declined_count + measurements.failed_count);
 }
 
 std::string_view GetVerdict(const RunResult& result) {
-  if (result.evidence.HasFailure()) return "fail";
+  if (result.verification.HasFailure()) return "fail";
   return result.is_verified ? "pass" : "unverified";
 }
 
@@ -43,9 +45,9 @@ std::string_view GetPhase(const Scenario& scenario, size_t second) {
   return second < scenario.warmup_s + scenario.duration_s ? "measured" : "drain";
 }
 
-uint64_t CountUnsettled(const Evidence& evidence) {
+uint64_t CountUnsettled(const VerificationData& verification) {
   uint64_t count = 0;
-  for (const WriteDigest& digest : evidence.write_digests) count += digest.unsettled_ids.size();
+  for (const WriteDigest& digest : verification.write_digests) count += digest.unsettled_ids.size();
   return count;
 }
 
@@ -91,26 +93,34 @@ void AppendTable(std::string& text, const RunResult& result) {
 
 void AppendNotes(std::string& text, const RunResult& result) {
   const Measurements& measurements = result.measurements;
-  const Evidence& evidence = result.evidence;
+  const VerificationData& verification = result.verification;
   if (result.scenario.profile == Profile::kB) {
     const Histogram& in_flight = measurements.in_flight_count;
     Append(text, "latency excludes the pause and committed transactions that met a conflict\n");
     Append(text, "in-flight list: min {}, median {}, max {}\n", in_flight.GetQuantile(0),
            in_flight.GetQuantile(0.5), in_flight.GetMaximum());
   }
+  for (size_t index = 0; index < measurements.types.size(); ++index) {
+    if (const uint64_t count = measurements.types[index].declined_count; count > 0) {
+      Append(text, "{}: {} declined for an insufficient balance\n", kTransactionTypeNames[index],
+             count);
+    }
+  }
   Append(text, "reports: {} completed, median {} ms, {} interrupted\n",
          measurements.report_latency_us.GetCount(),
          FormatMilliseconds(measurements.report_latency_us, 0.5),
-         evidence.report_interruption_count);
+         verification.report_interruption_count);
   Append(text, "reconnects: {}; unknown outcomes: {}, of which {} are unsettled\n\n",
-         evidence.reconnect_count, evidence.unknown_outcome_count, CountUnsettled(evidence));
+         verification.reconnect_count, verification.unknown_outcome_count,
+         CountUnsettled(verification));
 }
 
 // Returns one line for each way in which the server did not carry the load.
 std::vector<std::string> ListWarnings(const RunResult& result) {
   std::vector<std::string> warnings;
   const auto add_counts = [&](const TransactionMeasurements& row, std::string_view subject) {
-    const uint64_t total_count = row.commit_count + row.failed_count + row.unsent_count;
+    const uint64_t total_count =
+        row.commit_count + row.declined_count + row.failed_count + row.unsent_count;
     if (row.failed_count > 0) {
       warnings.push_back(
           fmt::format("{} of {} {} FAILED: they reached --transaction-timeout or got an "
@@ -132,16 +142,16 @@ std::vector<std::string> ListWarnings(const RunResult& result) {
   if (warmup_failed_count > 0) {
     warnings.push_back(fmt::format("{} transactions FAILED in the warm-up", warmup_failed_count));
   }
-  if (const uint64_t count = result.evidence.reconnect_count; count > 0) {
+  if (const uint64_t count = result.verification.reconnect_count; count > 0) {
     warnings.push_back(
         fmt::format("{} RECONNECTS: a connection closed or reached --response-timeout", count));
   }
   return warnings;
 }
 
-void AppendChecks(std::string& text, const Evidence& evidence) {
-  for (size_t index = 0; index < evidence.checks.size(); ++index) {
-    const CheckResult& check = evidence.checks[index];
+void AppendChecks(std::string& text, const VerificationData& verification) {
+  for (size_t index = 0; index < verification.checks.size(); ++index) {
+    const CheckResult& check = verification.checks[index];
     if (check.checked_count + check.failure_count == 0) continue;
     Append(text, "{:<21}{}  {} checked", kCheckNames[index], GetCheckState(check),
            check.checked_count);
@@ -171,6 +181,7 @@ json::object ConvertTransactions(const RunResult& result, const TransactionMeasu
           {"latency_ms", ConvertLatency(row.latency_us)},
           {"retries", row.retry_count},
           {"conflict_rate", GetConflictRate(row)},
+          {"declined", row.declined_count},
           {"failed", row.failed_count},
           {"unsent", row.unsent_count}};
 }
@@ -187,10 +198,10 @@ json::object ConvertSettings(const RunResult& result) {
           {"start_time_ms", scenario.start_time_ms}};
 }
 
-json::object ConvertChecks(const Evidence& evidence) {
+json::object ConvertChecks(const VerificationData& verification) {
   json::object checks;
-  for (size_t index = 0; index < evidence.checks.size(); ++index) {
-    const CheckResult& check = evidence.checks[index];
+  for (size_t index = 0; index < verification.checks.size(); ++index) {
+    const CheckResult& check = verification.checks[index];
     checks[kCheckNames[index]] = {{"state", GetCheckState(check)},
                                   {"checked", check.checked_count},
                                   {"wrong", check.failure_count},
@@ -223,7 +234,7 @@ std::string FormatProgress(const RunResult& result) {
       result.series.size(), GetPhase(result.scenario, result.series.size() - 1),
       sample.mix.commit_count, FormatMilliseconds(sample.mix.latency_us, 0.99),
       FormatMilliseconds(sample.transfer_latency_us, 0.99), sample.mix.retry_count,
-      sample.mix.failed_count, result.evidence.HasFailure() ? "  A CHECK HAS FAILED" : "");
+      sample.mix.failed_count, result.verification.HasFailure() ? "  A CHECK HAS FAILED" : "");
 }
 
 std::string FormatWarnings(const RunResult& result) {
@@ -239,7 +250,7 @@ std::string FormatText(const RunResult& result) {
     AppendTable(text, result);
     AppendNotes(text, result);
   }
-  AppendChecks(text, result.evidence);
+  AppendChecks(text, result.verification);
   text += '\n' + FormatWarnings(result);
   if (has_run) {
     const Measurements& measurements = result.measurements;
@@ -255,7 +266,7 @@ std::string FormatText(const RunResult& result) {
 
 std::string FormatJson(const RunResult& result) {
   const Measurements& measurements = result.measurements;
-  const Evidence& evidence = result.evidence;
+  const VerificationData& verification = result.verification;
   json::object object = ConvertTransactions(result, measurements.SumMix());
   object["write_tps"] = GetRate(result, measurements.CountWriteCommits());
   object["verdict"] = GetVerdict(result);
@@ -266,16 +277,16 @@ std::string FormatJson(const RunResult& result) {
     types[kTransactionTypeNames[index]] = ConvertTransactions(result, measurements.types[index]);
   }
   object["reports"] = {{"completed", measurements.report_latency_us.GetCount()},
-                       {"interrupted", evidence.report_interruption_count},
+                       {"interrupted", verification.report_interruption_count},
                        {"latency_ms", ConvertLatency(measurements.report_latency_us)}};
   object["in_flight"] = {{"samples", measurements.in_flight_count.GetCount()},
                          {"min", measurements.in_flight_count.GetQuantile(0)},
                          {"median", measurements.in_flight_count.GetQuantile(0.5)},
                          {"max", measurements.in_flight_count.GetMaximum()}};
-  object["reconnects"] = evidence.reconnect_count;
-  object["unknown_outcomes"] = evidence.unknown_outcome_count;
-  object["unsettled_outcomes"] = CountUnsettled(evidence);
-  object["checks"] = ConvertChecks(evidence);
+  object["reconnects"] = verification.reconnect_count;
+  object["unknown_outcomes"] = verification.unknown_outcome_count;
+  object["unsettled_outcomes"] = CountUnsettled(verification);
+  object["checks"] = ConvertChecks(verification);
   object["series"] = ConvertSeries(result);
   return json::serialize(object);
 }

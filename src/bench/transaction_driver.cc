@@ -27,6 +27,10 @@ struct AttemptHistory {
   Duration total_pause{};
 };
 
+bool IsDeclined(const Transaction& transaction, const Status& status) {
+  return transaction.may_be_declined && status.HasCode(sql_state::kCheckViolation);
+}
+
 class TransactionDriver final : public Driver {
  public:
   TransactionDriver(DriverContext& context, const ClientShare& share)
@@ -51,7 +55,7 @@ class TransactionDriver final : public Driver {
     if (IsOpenLoop()) RecordBacklog();
     digest_.first_id = generator_.GetFirstId();
     digest_.id_count = generator_.GetIdCount();
-    context_.evidence.write_digests.push_back(digest_);
+    context_.verification.write_digests.push_back(digest_);
   }
 
  private:
@@ -94,8 +98,8 @@ class TransactionDriver final : public Driver {
       generator_.Generate(scheduled_time - period_.start, client.transaction);
       AttemptHistory history;
       const Status status = co_await RunWithRetries(client, history);
-      RecordMeasurements(client.transaction.type, status, history, Clock::now() - scheduled_time);
-      RecordEvidence(client.transaction, status, history);
+      RecordMeasurements(client.transaction, status, history, Clock::now() - scheduled_time);
+      RecordVerificationData(client.transaction, status, history);
     }
     co_return Status();
   }
@@ -110,6 +114,7 @@ class TransactionDriver final : public Driver {
         // If this fails, the connection is closed, and the next attempt opens another.
         std::ignore = co_await client.connection->Query("ROLLBACK");
       }
+      if (IsDeclined(client.transaction, status)) co_return status;
       // Every attempt inserts the same primary keys, so this error proves an earlier commit.
       const bool is_duplicate = status.HasCode(sql_state::kUniqueViolation);
       if (is_duplicate && history.may_have_committed) co_return Status();
@@ -128,7 +133,7 @@ class TransactionDriver final : public Driver {
     if (!client.connection->IsOpen()) {
       client.server_index = context_.servers.ChooseOtherServer(client.server_index);
       CO_RETURN_IF_ERROR(co_await ConnectClient(client));
-      ++context_.evidence.reconnect_count;
+      ++context_.verification.reconnect_count;
     }
     Connection& connection = *client.connection;
     const Transaction& transaction = client.transaction;
@@ -164,10 +169,14 @@ class TransactionDriver final : public Driver {
     co_return Status();
   }
 
-  void RecordMeasurements(TransactionType type, const Status& status, const AttemptHistory& history,
-                          Duration latency) {
-    TransactionMeasurements& measurements = context_.measurements.Get(type);
-    ++(status.IsOk() ? measurements.commit_count : measurements.failed_count);
+  void RecordMeasurements(const Transaction& transaction, const Status& status,
+                          const AttemptHistory& history, Duration latency) {
+    TransactionMeasurements& measurements = context_.measurements.Get(transaction.type);
+    if (IsDeclined(transaction, status)) {
+      ++measurements.declined_count;
+    } else {
+      ++(status.IsOk() ? measurements.commit_count : measurements.failed_count);
+    }
     measurements.retry_count += history.retry_count;
     measurements.conflict_count += history.has_conflict;
     // After a conflict with a pausing transaction, the latency is mostly that one's pause.
@@ -178,13 +187,13 @@ class TransactionDriver final : public Driver {
     }
   }
 
-  void RecordEvidence(const Transaction& transaction, const Status& status,
-                      const AttemptHistory& history) {
+  void RecordVerificationData(const Transaction& transaction, const Status& status,
+                              const AttemptHistory& history) {
     // A transaction that has timed out is a failure of availability, not of correctness.
-    if (!IsConflict(status) && !IsUnavailable(status)) {
-      context_.evidence.Get(CheckType::kResponses).Record(status);
+    if (!IsConflict(status) && !IsUnavailable(status) && !IsDeclined(transaction, status)) {
+      context_.verification.Get(CheckType::kResponses).Record(status);
     }
-    context_.evidence.unknown_outcome_count += history.may_have_committed;
+    context_.verification.unknown_outcome_count += history.may_have_committed;
     if (!status.IsOk()) {
       if (history.may_have_committed) digest_.unsettled_ids.insert(transaction.id);
     } else if (IsWrite(transaction.type)) {

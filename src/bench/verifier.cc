@@ -47,16 +47,21 @@ class Verifier {
  public:
   Verifier(pgclient::Connection& connection, const RunResult& result)
       : connection_(connection), dataset_(result.scenario.dataset) {
-    for (const WriteDigest& digest : result.evidence.write_digests) {
+    for (const WriteDigest& digest : result.verification.write_digests) {
       writers_[digest.first_id].acknowledged = &digest;
     }
   }
 
-  Task<Result<Evidence>> Run() {
+  Task<Result<VerificationData>> Run() {
     CO_RETURN_IF_ERROR((co_await connection_.Query(kBeginSnapshotSql)).GetStatus());
     CO_RETURN_IF_ERROR(co_await Scan(kAccounts, [this](const StoredRow& row) {
       total_ += row.amount;
       ++account_count_;
+      if (row.amount < 0) {
+        verification_.Get(CheckType::kFinalTotal)
+            .RecordFailure(
+                fmt::format("account {} has the negative balance {}", row.account_key, row.amount));
+      }
       AddDiscrepancy(row.account_key, static_cast<uint64_t>(row.amount) - kInitialBalance);
     }));
     CO_RETURN_IF_ERROR(co_await Scan(kLedgerEntries, [this](const StoredRow& row) {
@@ -65,12 +70,12 @@ class Verifier {
     }));
     CO_RETURN_IF_ERROR(co_await Scan(
         kHolds, [this](const StoredRow& row) { AddWrittenRow(row, &WriteDigest::holds); }));
-    evidence_.Get(CheckType::kFinalTotal).Record(CheckTotal(dataset_, total_, account_count_));
+    verification_.Get(CheckType::kFinalTotal).Record(CheckTotal(dataset_, total_, account_count_));
     CompareDigests("ledger entries", &WriteDigest::ledger_entries);
     CompareDigests("holds", &WriteDigest::holds);
     CO_RETURN_IF_ERROR(co_await CheckLedger());
     CO_RETURN_IF_ERROR((co_await connection_.Query("COMMIT")).GetStatus());
-    co_return evidence_;
+    co_return verification_;
   }
 
  private:
@@ -108,7 +113,7 @@ class Verifier {
   }
 
   void CompareDigests(std::string_view row_name, RowDigest WriteDigest::* table) {
-    CheckResult& check = evidence_.Get(CheckType::kAcknowledgedWrites);
+    CheckResult& check = verification_.Get(CheckType::kAcknowledgedWrites);
     for (const auto& [first_id, writer] : writers_) {
       const RowDigest& acknowledged = writer.acknowledged->*table;
       const RowDigest& stored = writer.stored.*table;
@@ -123,7 +128,7 @@ class Verifier {
 
   // After a mismatch, scans again for the accounts of one bucket, to name a wrong one.
   Task<Status> CheckLedger() {
-    CheckResult& check = evidence_.Get(CheckType::kLedger);
+    CheckResult& check = verification_.Get(CheckType::kLedger);
     check.checked_count = account_count_;
     const auto is_wrong = [](uint64_t sum) { return sum != 0; };
     check.failure_count = std::ranges::count_if(buckets_, is_wrong);
@@ -155,11 +160,11 @@ class Verifier {
   std::vector<uint64_t> buckets_ = std::vector<uint64_t>(size_t{1} << kBucketBitCount);
   uint64_t total_ = 0;
   uint64_t account_count_ = 0;
-  Evidence evidence_;
+  VerificationData verification_;
 };
 
-Task<Result<Evidence>> VerifyOnServer(ServerList& servers, size_t server_index,
-                                      const Options& options, const RunResult& result) {
+Task<Result<VerificationData>> VerifyOnServer(ServerList& servers, size_t server_index,
+                                              const Options& options, const RunResult& result) {
   CO_ASSIGN_OR_RETURN(
       const auto connection,
       co_await servers.Connect(server_index, ConvertSeconds(options.response_timeout_s)));
@@ -168,15 +173,16 @@ Task<Result<Evidence>> VerifyOnServer(ServerList& servers, size_t server_index,
   co_return co_await verifier.Run();
 }
 
-Task<Result<Evidence>> VerifyWithRetries(SystemEventLoop& loop, const Options& options,
-                                         const RunResult& result) {
+Task<Result<VerificationData>> VerifyWithRetries(SystemEventLoop& loop, const Options& options,
+                                                 const RunResult& result) {
   ServerList servers(loop, options.urls);
   const TimePoint deadline = Clock::now() + ConvertSeconds(options.transaction_timeout_s);
   for (uint32_t attempt = 0;; ++attempt) {
-    Result<Evidence> evidence = co_await VerifyOnServer(servers, attempt, options, result);
-    const Status& status = evidence.GetStatus();
-    if (!IsUnavailable(status) && !IsConflict(status)) co_return evidence;
-    if (Clock::now() >= deadline) co_return evidence;
+    Result<VerificationData> verification =
+        co_await VerifyOnServer(servers, attempt, options, result);
+    const Status& status = verification.GetStatus();
+    if (!IsUnavailable(status) && !IsConflict(status)) co_return verification;
+    if (Clock::now() >= deadline) co_return verification;
     co_await servers.BackOff(attempt);
   }
 }
@@ -193,13 +199,14 @@ Status CheckTotal(const Dataset& dataset, uint64_t total, uint64_t account_count
 
 void VerifyStoredData(const Options& options, RunResult& result) {
   const auto loop = SystemEventLoop::Create();
-  const Result<Evidence> evidence = RunUntilDone(*loop, VerifyWithRetries(*loop, options, result));
+  const Result<VerificationData> verification =
+      RunUntilDone(*loop, VerifyWithRetries(*loop, options, result));
   result.is_verified = true;
-  if (evidence.IsOk()) return result.evidence.Merge(*evidence);
+  if (verification.IsOk()) return result.verification.Merge(*verification);
   using enum CheckType;
   for (const CheckType type : {kFinalTotal, kLedger, kAcknowledgedWrites}) {
-    result.evidence.Get(type).RecordFailure("cannot read the tables: " +
-                                            evidence.GetStatus().ToString());
+    result.verification.Get(type).RecordFailure("cannot read the tables: " +
+                                                verification.GetStatus().ToString());
   }
 }
 

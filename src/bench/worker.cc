@@ -7,7 +7,7 @@ namespace {
 
 void SendUpdate(DriverContext& context, Channel& channel, bool is_last) {
   channel.Send(WorkerUpdate{.measurements = std::exchange(context.measurements, {}),
-                            .evidence = std::exchange(context.evidence, {}),
+                            .verification = std::exchange(context.verification, {}),
                             .is_last = is_last});
 }
 

@@ -13,10 +13,10 @@ using DriverFactory = std::function<std::unique_ptr<Driver>(DriverContext&)>;
 // What one worker has recorded since its previous update.
 struct WorkerUpdate {
   Measurements measurements;
-  Evidence evidence;
+  VerificationData verification;
   bool is_last = false;
 
-  SNAPSHARD_FIELDS(measurements, evidence, is_last)
+  SNAPSHARD_FIELDS(measurements, verification, is_last)
 };
 
 // Runs a driver on the calling thread. Over `channel`, it sends the Status of connecting, receives

@@ -9,6 +9,10 @@ namespace {
 
 constexpr uint64_t kHotPercent = 10;
 constexpr uint64_t kMaxAmount = 100;
+// With 55% payouts, the merchant's initial balance lasts for about 2,000 transfers.
+constexpr uint64_t kMaxAmountWithPayouts = kInitialBalance / 100;
+// A prime above any account count, so that multiplying by it permutes the accounts.
+constexpr __uint128_t kRankMultiplier = (uint64_t{1} << 61) - 1;
 
 constexpr Statement kBegin{"begin", "BEGIN ISOLATION LEVEL REPEATABLE READ"};
 constexpr Statement kCommit{"commit", "COMMIT"};
@@ -70,6 +74,8 @@ WorkloadGenerator::WorkloadGenerator(const Options& options, bool is_merchant, u
     : scenario_(options.scenario),
       hot_account_count_(options.hot_account_count),
       is_merchant_(is_merchant),
+      payout_percent_(is_merchant ? options.merchant_payout_percent : 0),
+      zipf_(scenario_.dataset.account_count, scenario_.zipf_exponent),
       random_(seed),
       first_id_(random_() >> 2) {}
 
@@ -88,7 +94,8 @@ void WorkloadGenerator::Generate(Duration elapsed, Transaction& transaction) {
     transaction.id_text.clear();
     AppendDecimal(transaction.id_text, transaction.id);
   }
-  ChooseEntries(elapsed, transaction);
+  ChooseAccounts(elapsed, transaction);
+  ChooseAmounts(transaction);
   for (auto& entry : transaction.entries) {
     entry.key_text.clear();
     entry.amount_text.clear();
@@ -110,6 +117,9 @@ uint64_t WorkloadGenerator::DrawBelow(uint64_t bound) {
 
 uint64_t WorkloadGenerator::ChooseAccount(Duration elapsed) {
   const uint64_t account_count = scenario_.dataset.account_count;
+  if (scenario_.zipf_exponent > 0) {
+    return 1 + static_cast<uint64_t>(zipf_.DrawRank(random_) * kRankMultiplier % account_count);
+  }
   if (scenario_.profile == Profile::kB || DrawBelow(100) >= kHotPercent) {
     return 1 + DrawBelow(account_count);
   }
@@ -119,22 +129,51 @@ uint64_t WorkloadGenerator::ChooseAccount(Duration elapsed) {
   return 1 + HashInteger(window_start + DrawBelow(hot_account_count_)) % account_count;
 }
 
-void WorkloadGenerator::ChooseEntries(Duration elapsed, Transaction& transaction) {
+// The last entry is the payer's. The fee accounts, then the shared ones, follow the merchant's.
+void WorkloadGenerator::ChooseAccounts(Duration elapsed, Transaction& transaction) {
   auto& entries = transaction.entries;
-  const bool is_transfer = transaction.type == TransactionType::kTransfer;
-  entries.resize(is_merchant_ ? 2 : is_transfer ? scenario_.transfer_account_count : 1);
-  int64_t total = 0;
-  for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
-    const bool is_payee_merchant = is_merchant_ && entry == entries.begin();
-    do {
-      entry->account_number = is_payee_merchant ? kMerchantAccountNumber : ChooseAccount(elapsed);
-    } while (std::ranges::find(entries.begin(), entry, entry->account_number,
-                               &Transaction::Entry::account_number) != entry);
-    entry->amount = 1 + DrawBelow(kMaxAmount);
-    total += entry->amount;
+  size_t entry_count = 0;
+  const auto add_account = [&](uint64_t account_number) {
+    if (entry_count == entries.size()) entries.emplace_back();
+    entries[entry_count++].account_number = account_number;
+  };
+  size_t customer_count = 1;
+  if (is_merchant_) add_account(kMerchantAccountNumber);
+  if (transaction.type == TransactionType::kTransfer) {
+    customer_count = scenario_.transfer_account_count;
+    uint64_t first_number = kMerchantAccountNumber + 1;
+    for (const uint64_t count : {scenario_.fee_account_count, scenario_.shared_account_count}) {
+      if (count > 0) add_account(first_number + DrawBelow(count));
+      first_number += count;
+    }
   }
+  const size_t total_count = entry_count + customer_count;
+  while (entry_count < total_count) {
+    const uint64_t account_number = ChooseAccount(elapsed);
+    if (std::ranges::count(std::span(entries).first(entry_count), account_number,
+                           &Transaction::Entry::account_number) == 0) {
+      add_account(account_number);
+    }
+  }
+  entries.resize(entry_count);
+  if (payout_percent_ > 0 && DrawBelow(100) < payout_percent_) std::ranges::reverse(entries);
+}
+
+void WorkloadGenerator::ChooseAmounts(Transaction& transaction) {
+  auto& entries = transaction.entries;
+  int64_t total = 0;
+  for (auto& entry : entries) {
+    entry.amount = 1 + DrawBelow(payout_percent_ > 0 ? kMaxAmountWithPayouts : kMaxAmount);
+    total += entry.amount;
+  }
+  transaction.may_be_declined = false;
   if (entries.size() == 1) return;
-  entries.back().amount -= total;  // The last account pays all the others.
+  Transaction::Entry& payer = entries.back();
+  payer.amount -= total;
+  // An earlier run with payouts may have emptied the merchant's account.
+  transaction.may_be_declined = payer.account_number == kMerchantAccountNumber ||
+                                payout_percent_ > 0 || scenario_.zipf_exponent > 0 ||
+                                entries.size() > scenario_.transfer_account_count;
   std::ranges::sort(entries, {}, &Transaction::Entry::account_number);
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "bench/options.h"
+#include "bench/zipf_distribution.h"
 #include "rpc/event_loop.h"
 
 namespace snapshard::bench {
@@ -53,13 +54,15 @@ struct Transaction {
   std::string id_text;
   std::vector<Entry> entries;  // In ascending account order, so that transfers cannot deadlock.
   std::vector<Step> steps;
+  // Whether the workload can exhaust the payer's balance, so that 23514 is a correct response.
+  bool may_be_declined = false;
   Duration pause{};  // After steps[1], the first statement after BEGIN.
 };
 
 // Draws transactions with the mix and the skew of examples/wallet.
 class WorkloadGenerator {
  public:
-  // With `is_merchant`, every transaction is a payment to the merchant account.
+  // With `is_merchant`, every transaction is a transfer to or from the merchant account.
   WorkloadGenerator(const Options& options, bool is_merchant, uint64_t seed);
 
   TransactionType ChooseType();
@@ -76,11 +79,14 @@ class WorkloadGenerator {
  private:
   uint64_t DrawBelow(uint64_t bound);
   uint64_t ChooseAccount(Duration elapsed);
-  void ChooseEntries(Duration elapsed, Transaction& transaction);
+  void ChooseAccounts(Duration elapsed, Transaction& transaction);
+  void ChooseAmounts(Transaction& transaction);
 
   const Scenario& scenario_;
   uint64_t hot_account_count_;
   bool is_merchant_;
+  uint64_t payout_percent_;
+  ZipfDistribution zipf_;
   std::mt19937_64 random_;
   uint64_t first_id_;
   uint64_t id_count_ = 0;

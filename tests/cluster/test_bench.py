@@ -84,6 +84,7 @@ def count_written_rows(url):
         "--pipeline --processes 2 --report held",
         "--key-type uuid --amount-type numeric --transfer-accounts 5",
         "--key-type text --hot-set-drift 500 --rate 200",
+        "--pipeline --zipf 0.99 --fee-accounts 20 --shared-accounts 5",
     ],
 )
 def test_run_passes_and_accounts_for_every_row(urls, options):
@@ -116,6 +117,16 @@ def test_merchant_is_reported_apart(urls):
     assert 0 < merchant_commit_count <= int(run_sql(urls[0], sql))
 
 
+def test_payouts_from_an_empty_account_are_declined_and_leave_no_rows(urls):
+    run_wallet(urls, "--load --duration 0")
+    run_sql(urls[0], build_transfer_sql(1, 2, 1000000))
+    result = run_wallet(urls, "--merchant-rate 100 --merchant-connections 2 --merchant-payouts 90")
+    assert_passed(result)
+    assert result["types"]["merchant"]["declined"] > 0
+    assert result["types"]["merchant"]["failed"] == result["unknown_outcomes"] == 0
+    assert result["checks"]["acknowledged_writes"]["checked"] == count_written_rows(urls[0]) - 2
+
+
 def test_simultaneous_and_repeated_runs_merge(urls, tmp_path):
     assert_passed(run_wallet(urls, "--load"))
     earlier_row_count = count_written_rows(urls[0])
@@ -135,6 +146,12 @@ def test_simultaneous_and_repeated_runs_merge(urls, tmp_path):
 
 def add_to_balance(account_id, amount):
     return f"UPDATE accounts SET balance = balance + ({amount}) WHERE id = {account_id};"
+
+
+def build_transfer_sql(payer_id, payee_id, amount):
+    updates = add_to_balance(payer_id, -amount) + add_to_balance(payee_id, amount)
+    entries = f"({payer_id}, 0, {-amount}), ({payee_id}, 0, {amount})"
+    return f"{updates} INSERT INTO ledger_entries VALUES {entries}"
 
 
 def undo_one_transfer(url):
@@ -170,6 +187,11 @@ CORRUPTIONS = {
     "extra account": (
         lambda url: "INSERT INTO accounts VALUES (0, 0, 0, 'active')",
         {"final_total": "2001 accounts", "ledger": "account 0"},
+    ),
+    "overdraft": (
+        lambda url: "ALTER TABLE accounts DROP CONSTRAINT accounts_balance_check;"
+        + build_transfer_sql(7, 8, 2000000),
+        {"final_total": "account 7 has the negative balance"},
     ),
     "missing table": (
         lambda url: "DROP TABLE holds",

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 
@@ -83,6 +84,52 @@ TEST(WorkloadTest, SplitsAreBalancedAndInAscendingAccountOrder) {
     ASSERT_LE(previous_account, 100);
     ASSERT_EQ(total, 0);
   }
+}
+
+TEST(WorkloadTest, ZipfSharesFollowThePowerLawOverAllAccounts) {
+  constexpr int kAccountCount = 100;
+  for (const double exponent : {0.5, 0.99, 1.0, 1.5}) {
+    const Options options{
+        .scenario = {.dataset = {.account_count = kAccountCount}, .zipf_exponent = exponent}};
+    WorkloadGenerator generator(options, /*is_merchant=*/false, 1);
+    std::vector<double> counts(kAccountCount);
+    Transaction transaction;
+    for (int total_count = 0; total_count < kTransactionCount;) {
+      generator.Generate({}, transaction);
+      if (transaction.entries.size() > 1) continue;
+      ++counts.at(transaction.entries[0].account_number - 1);
+      ++total_count;
+    }
+    std::ranges::sort(counts, std::greater());
+    double total_weight = 0;
+    for (int rank = 1; rank <= kAccountCount; ++rank) total_weight += std::pow(rank, -exponent);
+    for (int rank = 1; rank <= kAccountCount; ++rank) {
+      const double expected_count = kTransactionCount * std::pow(rank, -exponent) / total_weight;
+      EXPECT_NEAR(counts[rank - 1], expected_count, 4 * std::sqrt(expected_count))
+          << "exponent " << exponent << ", rank " << rank;
+    }
+  }
+}
+
+TEST(WorkloadTest, EachTransferCreditsOneFeeAccountAndOneSharedAccount) {
+  const Options options{
+      .scenario = {.dataset = kDataset, .fee_account_count = 3, .shared_account_count = 2}};
+  WorkloadGenerator generator(options, /*is_merchant=*/false, 1);
+  std::set<uint64_t> fee_accounts;
+  std::set<uint64_t> shared_accounts;
+  Transaction transaction;
+  for (int index = 0; index < 1000; ++index) {
+    generator.Generate({}, transaction);
+    const auto& entries = transaction.entries;
+    ASSERT_EQ(entries.size(), transaction.type == TransactionType::kTransfer ? 4 : 1);
+    if (entries.size() == 1) continue;
+    fee_accounts.insert(entries[0].account_number);
+    shared_accounts.insert(entries[1].account_number);
+    ASSERT_GT(std::min(entries[0].amount, entries[1].amount), 0);
+    ASSERT_EQ(entries[0].amount + entries[1].amount + entries[2].amount + entries[3].amount, 0);
+  }
+  EXPECT_EQ(fee_accounts, (std::set<uint64_t>{2, 3, 4}));
+  EXPECT_EQ(shared_accounts, (std::set<uint64_t>{5, 6}));
 }
 
 TEST(RunResultTest, ThroughputExcludesWarmUpAndDrainButLatencyIncludesDrain) {
