@@ -1,0 +1,132 @@
+#!/usr/bin/python3
+"""Finds each system's highest open-loop wallet rate with a transfer p99 within a limit.
+
+Clients are interactive and use TLS, the report repeats, and a commit waits for both standbys. Each
+search starts a new server under $TMPDIR, first times one client, and checks the stored data after
+each rate. The exit status is 1 after a failed check or another error.
+"""
+
+import argparse
+import contextlib
+import json
+import sys
+from collections import defaultdict
+from collections.abc import Callable
+from pathlib import Path
+
+from commands import BenchmarkError, run_command
+from local_cluster import Json
+from options import DEFAULT_BINARY, add_integer_options
+from servers import Server, start_postgres, start_snapshard
+from system_comparison import add_system_options, print_table
+
+RATE_GROWTH_FACTOR = 1.5
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add_system_options(parser)
+    parser.add_argument("--client", type=Path, default=DEFAULT_BINARY, help="the load generator")
+    add_integer_options(
+        parser,
+        ("--limit-ms", 50, "of the transfer p99"),
+        ("--accounts", 4_000_000, "number of accounts"),
+        ("--first-rate", 20_000, "transactions/s at which a search starts"),
+        ("--resolution", 5, "percentage of the rate to which the search narrows"),
+        ("--warmup", 2, "seconds before each measurement"),
+        ("--duration", 10, "measured seconds of each rate"),
+        ("--threads", 6, "of the load generator"),
+        ("--snapshard-clients", 2000, "connections"),
+        ("--postgres-clients", 200, "connections"),
+    )
+    return parser.parse_args()
+
+
+def start_server(
+    system: str, options: argparse.Namespace
+) -> contextlib.AbstractContextManager[Server]:
+    if system != "postgres":
+        return start_snapshard(
+            Path(system), "--port", options.port, "--groups", 4, "--coordinators", 2
+        )
+    settings = {
+        "shared_buffers": "8GB",
+        "max_connections": str(options.postgres_clients + 20),
+        "synchronous_standby_names": "ANY 2 (*)",
+    }
+    return start_postgres(options.port, 2, settings)
+
+
+def find_highest_rate(is_sustained: Callable[[int], bool], rate: int, resolution: int) -> int:
+    """Raises `rate` until it is not sustained, then bisects to `resolution` percent.
+
+    Returns 0 if a tenth of the first rate is not sustained either.
+    """
+    min_rate = rate / 10
+    sustained_rate = 0
+    while is_sustained(rate):
+        sustained_rate, rate = rate, round(rate * RATE_GROWTH_FACTOR)
+    while rate > min_rate and rate - sustained_rate > max(1, rate * resolution / 100):
+        middle_rate = (sustained_rate + rate) // 2
+        if is_sustained(middle_rate):
+            sustained_rate = middle_rate
+        else:
+            rate = middle_rate
+    return sustained_rate
+
+
+def measure_system(system: str, server: Server, options: argparse.Namespace) -> dict[str, str]:
+    """Returns the system's cell in each row of the table."""
+    client_count = options.postgres_clients if system == "postgres" else options.snapshard_clients
+
+    def run_wallet(*arguments: object) -> Json:
+        output = run_command(
+            options.client, "bench", "wallet", "--url", " ".join(server.urls), "--json", "--quiet",
+            "--accounts", options.accounts, "--threads", options.threads, *arguments,
+        )  # fmt: skip
+        result: Json = json.loads(output)
+        return result
+
+    def is_sustained(rate: int) -> bool:
+        result = run_wallet(
+            "--rate", rate, "--connections", client_count,
+            "--warmup", options.warmup, "--duration", options.duration,
+        )  # fmt: skip
+        transfer_ms = result["types"]["transfer"]["latency_ms"]
+        print(
+            f"{system} at {rate}/s: {result['tps']:.0f} tps, transfer p50 {transfer_ms['p50']:.1f} "
+            f"and p99 {transfer_ms['p99']:.1f} ms, "
+            f"read p99 {result['types']['balance']['latency_ms']['p99']:.1f} ms",
+            *result["warnings"],
+            sep="; ",
+            file=sys.stderr,
+        )
+        return not result["warnings"] and transfer_ms["p99"] <= options.limit_ms
+
+    run_wallet("--load", "--duration", 0)
+    idle = run_wallet("--connections", 1, "--report", "none", "--warmup", 1, "--duration", 2)
+    rate = find_highest_rate(is_sustained, options.first_rate, options.resolution)
+    cells = {f"Highest rate within {options.limit_ms} ms": str(rate)}
+    for name in ("transfer", "balance"):
+        cells[f"One client, {name} p50, ms"] = f"{idle['types'][name]['latency_ms']['p50']:.2f}"
+    return cells
+
+
+def main() -> None:
+    options = parse_options()
+    results = defaultdict(list)
+    for system in options.systems * options.rounds:
+        with start_server(system, options) as server:
+            cells = measure_system(system, server.with_sslmode("require"), options)
+        for name, cell in cells.items():
+            results[name, system].append(cell)
+    print_table(options.systems, results)
+
+
+if __name__ == "__main__":
+    try:
+        main()
+    except BenchmarkError as error:
+        sys.exit(f"error: {error}")
