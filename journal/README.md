@@ -14,6 +14,7 @@ those of their day; [docs](../docs) has the current ones.
 - [Retrying and overlapping the statements of a whole transaction](session-retries.md)
 - [What a role may learn](disclosure.md)
 - [Admission control](admission-control.md)
+- [Preempting statements, and bounding their memory](statement-preemption.md)
 - [Hot rows](hot-rows.md)
 
 ## Replication and storage
