@@ -38,7 +38,8 @@ class StepRunner {
         catalog_(std::move(catalog)),
         run_interruptibly_(std::move(run_interruptibly)) {}
 
-  // If it is set, each attempt calls it before it takes its final snapshot.
+  // If it is set, each attempt calls it before it takes its final snapshot. Its failure is not
+  // retried: a deadlock lasts for as long as the builder holds its own locks.
   std::function<Task<Status>(Transaction&)> lock_tables;
 
   Task<Status> Run(int max_attempt_count, Step step) {
@@ -47,7 +48,7 @@ class StepRunner {
       Status status = co_await run_interruptibly_(RunAttempt(transaction, step));
       if (status.IsOk()) status = co_await transaction->Commit();
       if (status.IsOk() || attempt_count == max_attempt_count || transaction == nullptr ||
-          !transaction->CanRetry(status)) {
+          has_lock_failed_ || !transaction->CanRetry(status)) {
         co_return status;
       }
     }
@@ -61,7 +62,9 @@ class StepRunner {
       CO_RETURN_IF_ERROR(co_await transaction->Retry());
     }
     if (lock_tables) {
-      CO_RETURN_IF_ERROR(co_await lock_tables(*transaction));
+      const Status status = co_await lock_tables(*transaction);
+      has_lock_failed_ = !status.IsOk();
+      CO_RETURN_IF_ERROR(status);
       CO_RETURN_IF_ERROR(co_await transaction->ConfirmSnapshot());
     }
     CO_ASSIGN_OR_RETURN(catalog_, Catalog::Decode(*transaction->GetCatalog(), catalog_.get()));
@@ -73,6 +76,7 @@ class StepRunner {
   TransactionService& service_;
   CatalogPointer catalog_;
   InterruptibleRunner run_interruptibly_;
+  bool has_lock_failed_ = false;
 };
 
 // Excludes no writer during the row work. The commit fails instead if one has used the tables
