@@ -213,6 +213,10 @@ The first two rows are of the final workload, the others of the commit before it
 CI's 60 seeds therefore miss two of them, which rely on their scripted tests. One case was new: an online build succeeded, its builder's
 own commit then failed because the manager session had expired, and the client got 40001 for an index that existed.
 
+Table locks brought two more. A step of an online build that lost a deadlock was retried 400 times while its builder kept the lock that
+caused the cycle, which stalled the table for over 20 s; the build now ends instead. After that fix, 2 of 400 seeds still had a client
+that waited for 60 s with no fault active. That cause was not found.
+
 Three of the known faults did not appear at first. Each showed something that the simulation lacked:
 
 | Fault | Attempt | Failing seeds |

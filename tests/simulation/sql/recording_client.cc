@@ -122,6 +122,9 @@ Task<Response> RecordingClient::SendRequest(std::span<const Statement> statement
     LogInfo("T{} sends {} statements to session {}: mode={} implicit={}", record.number,
             statements.size(), connection_->GetProcessId(), static_cast<int>(form.mode),
             form.is_implicit);
+    for (const Statement& statement : statements) {
+      LogInfo("T{} sends {}", record.number, statement.FormatText());
+    }
   }
   if (ShouldInterrupt()) ScheduleInterruption();
   if (statements.back().type == kCommit) record.commit_request_event = history_.AddEvent();
