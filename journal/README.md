@@ -12,6 +12,8 @@ those of their day; [docs](../docs) has the current ones.
 - [Fewer round trips per transaction](round-trips.md)
 - [One proxy and one set of links per event loop](coordinator-loops.md)
 - [Retrying and overlapping the statements of a whole transaction](session-retries.md)
+- [The layers of a session](session-layers.md)
+- [Thousands of logins at once](login-bursts.md)
 - [What a role may learn](disclosure.md)
 - [Admission control](admission-control.md)
 - [Preempting statements, and bounding their memory](statement-preemption.md)
