@@ -1,0 +1,2 @@
+add_executable(contention_benchmark contention_benchmark.cc)
+target_link_libraries(contention_benchmark PRIVATE bench session_harness)
