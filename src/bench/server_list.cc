@@ -25,8 +25,8 @@ Task<> ServerList::BackOff(uint32_t failure_count) {
 }
 
 bool IsConflict(const Status& status) {
-  constexpr SqlState kDeadlockDetected("40P01");
-  return status.HasCode(sql_state::kSerializationFailure) || status.HasCode(kDeadlockDetected);
+  return status.HasCode(sql_state::kSerializationFailure) ||
+         status.HasCode(sql_state::kDeadlockDetected);
 }
 
 bool IsUnavailable(const Status& status) {

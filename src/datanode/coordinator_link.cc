@@ -56,10 +56,8 @@ void CoordinatorLink::HandleMessage(std::string_view bytes) {
 void CoordinatorLink::HandleClose(const Status&) {
   for (const auto& [request_id, request] : requests_) request->Cancel();
   requests_.clear();
-  for (auto& [age, wait] : row_waits_) wait.request.unlink();
-  for (auto& [age, wait] : row_waits_) {
-    context_.transactions.GetLocks().ReleaseAfter(wait.owner, 0);
-  }
+  for (const auto& [age, reservation] : reservations_) reservation.holder->lock_request.unlink();
+  while (!reservations_.empty()) ReleaseReservations(reservations_.begin()->first);
   context_.transactions.AbortUnprepared(link_id_);
   std::exchange(handle_close_, nullptr)();
 }
@@ -149,7 +147,7 @@ Status CoordinatorLink::Handle(const protocol::Prepare& message) {
 
 Status CoordinatorLink::Handle(const protocol::WithdrawPrepare& message) {
   LocalTransaction* transaction = context_.transactions.Find(message.transaction_id);
-  if (transaction != nullptr && transaction->link_id == link_id_) {
+  if (transaction != nullptr && transaction->owner.link_id == link_id_) {
     context_.transactions.WithdrawPrepare(*transaction);
   }
   return {};
@@ -187,11 +185,7 @@ Status CoordinatorLink::Handle(const protocol::Cancel& message) {
   if (const auto entry = requests_.find(message.request_id); entry != requests_.end()) {
     entry->second->Cancel();
     requests_.erase(entry);
-    return {};
   }
-  const auto wait = std::ranges::find(row_waits_, message.request_id,
-                                      [](const auto& entry) { return entry.second.request_id; });
-  if (wait != row_waits_.end()) RemoveRowWaits(wait->first);
   return {};
 }
 
@@ -207,63 +201,56 @@ Status CoordinatorLink::Handle(const protocol::Decide& message) {
   return {};
 }
 
-Status CoordinatorLink::Handle(const protocol::DeclareOtherLocks& message) {
-  if (LocalTransaction* transaction = context_.transactions.Find(message.transaction_id)) {
-    transaction->owner.has_no_other_locks = false;
-    context_.transactions.GetLocks().ReviewRequest(transaction->lock_request);
-  }
+Status CoordinatorLink::Handle(const protocol::Probe& message) {
+  context_.deadlock_detector.HandleProbe(message);
   return {};
 }
 
-Status CoordinatorLink::Handle(const protocol::WaitForRow& message) {
-  if (!message.has_reservations) RemoveRowWaits(message.age);
-  RowWait& wait =
-      row_waits_.emplace(std::piecewise_construct, std::tuple(message.age), std::tuple())->second;
-  wait.request_id = message.request_id;
-  wait.owner = {.age = message.age, .has_no_other_locks = !message.has_reservations};
-  wait.request.owner = &wait.owner;
-  wait.request.takes_lock = message.reserves;
-  wait.request.handle_result = [this, &wait] {
+Status CoordinatorLink::Handle(const protocol::ReserveRow& message) {
+  Reservation& reservation = reservations_.emplace(message.age, Reservation())->second;
+  reservation.holder = std::make_unique<LocalTransaction>(
+      context_.environment.loop, kInvalidTransactionId, message.age, link_id_);
+  reservation.holder->owner.is_reservation = true;
+  LockRequest& request = reservation.holder->lock_request;
+  request.mode = LockMode::kNoKeyUpdate;
+  request.handle_result = [this, &request, request_id = message.request_id] {
     protocol::Response response{
-        .request_id = wait.request_id,
+        .request_id = request_id,
         .chunk = {.bytes = Encode(context_.transactions.GetLatestCommitVersion())}};
-    if (wait.request.result == LockResult::kMustAbort) {
-      response.status =
-          MakeError(sql_state::kObjectInUse, "the row is locked by an older transaction");
+    if (request.result != LockResult::kGranted) {
+      response.status = MakeError(sql_state::kDeadlockDetected, "deadlock detected");
     }
     SendReply(std::move(response));
   };
-  if (context_.transactions.AcquireLock(message.key, wait.request) != LockResult::kWaiting) {
-    wait.request.handle_result();
+  if (context_.transactions.AcquireLock(message.key, request) == LockResult::kWaiting) {
+    reservation.watch =
+        std::make_unique<DeadlockDetector::Watch>(context_.deadlock_detector, request);
+  } else {
+    request.handle_result();
   }
   return {};
 }
 
 Status CoordinatorLink::Handle(const protocol::ReleaseRows& message) {
-  RemoveRowWaits(message.age);
+  ReleaseReservations(message.age);
   return {};
 }
 
 Status CoordinatorLink::Handle(const protocol::GetActivity& message) {
+  GroupActivity activity = context_.transactions.CollectActivity();
+  activity.lock_waits = context_.deadlock_detector.ListWaits();
   SendReply(
-      protocol::Response{.request_id = message.request_id,
-                         .chunk = {.bytes = Encode(context_.transactions.CollectActivity())}});
+      protocol::Response{.request_id = message.request_id, .chunk = {.bytes = Encode(activity)}});
   return {};
 }
 
-void CoordinatorLink::RemoveRowWaits(TransactionId age) {
-  const auto [begin, end] = row_waits_.equal_range(age);
-  for (auto entry = begin; entry != end; ++entry) entry->second.request.unlink();
-  for (auto entry = begin; entry != end; ++entry) {
-    context_.transactions.GetLocks().ReleaseAfter(entry->second.owner, 0);
+void CoordinatorLink::ReleaseReservations(TransactionId age) {
+  while (const auto entry = reservations_.extract(age)) {
+    Reservation& reservation = entry.mapped();
+    reservation.watch.reset();
+    reservation.holder->lock_request.unlink();
+    context_.transactions.ReleaseLocks(std::move(reservation.holder));
   }
-  row_waits_.erase(begin, end);
-}
-
-void CoordinatorLink::RemoveFinishedRowWaits() {
-  erase_if(row_waits_, [](const auto& entry) {
-    return !entry.second.request.is_linked() && entry.second.owner.acquisitions.empty();
-  });
 }
 
 }  // namespace snapshard::datanode

@@ -20,21 +20,18 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   CoordinatorLink(PrimaryContext& context, uint64_t link_id, std::unique_ptr<Link> link,
                   Function<void()> handle_close);
 
-  // Frees the WaitForRow requests that neither wait nor hold a reservation any more.
-  void RemoveFinishedRowWaits();
+  void SendReply(const data_protocol::Reply& reply) override;
   // Sends a CopyNotice if `index` covers a vote that no earlier one has covered.
   void HandleSynchronousIndex(LogIndex index);
 
  private:
-  struct RowWait {
-    data_protocol::RequestId request_id = 0;
-    LockOwner owner;
-    LockRequest request;
+  struct Reservation {
+    std::unique_ptr<LocalTransaction> holder;
+    std::unique_ptr<DeadlockDetector::Watch> watch;
   };
 
   void HandleMessage(std::string_view bytes) override;
   void HandleClose(const Status& reason) override;
-  void SendReply(const data_protocol::Reply& reply) override;
   LogIndex RegisterVote() override;
   void RetireRequest(data_protocol::RequestId request_id) override;
   void DropRequest(data_protocol::RequestId request_id) override { requests_.erase(request_id); }
@@ -52,15 +49,15 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   Status Handle(const data_protocol::Prepare& message);
   Status Handle(const data_protocol::WithdrawPrepare& message);
   Status Handle(const data_protocol::Decide& message);
-  Status Handle(const data_protocol::WaitForRow& message);
+  Status Handle(const data_protocol::ReserveRow& message);
   Status Handle(const data_protocol::ReleaseRows& message);
-  Status Handle(const data_protocol::DeclareOtherLocks& message);
+  Status Handle(const data_protocol::Probe& message);
   Status Handle(const data_protocol::GetActivity& message);
   Status Handle(const data_protocol::AcknowledgeResponse& message);
 
   Result<std::shared_ptr<Request>> CreateRequest(data_protocol::RequestId request_id);
   void SendLargeResponses();
-  void RemoveRowWaits(TransactionId age);
+  void ReleaseReservations(TransactionId age);
 
   PrimaryContext& context_;
   const uint64_t link_id_;
@@ -73,7 +70,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   HashMap<uint64_t, std::shared_ptr<const Fragment>> fragments_;
   // Only the requests that did not finish within the call that started them.
   HashMap<data_protocol::RequestId, std::shared_ptr<Request>> requests_;
-  std::multimap<TransactionId, RowWait> row_waits_;  // By age.
+  std::multimap<TransactionId, Reservation> reservations_;  // By age.
   std::vector<std::shared_ptr<Request>> retired_requests_;
   DeferredCall release_call_;
 };

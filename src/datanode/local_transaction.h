@@ -37,8 +37,9 @@ struct LocalTransaction {
     size_t acquisition_count;
   };
 
-  LocalTransaction(EventLoop& loop, TransactionId transaction_id, TransactionId age)
-      : owner{.transaction_id = transaction_id, .age = age},
+  LocalTransaction(EventLoop& loop, TransactionId transaction_id, TransactionId age,
+                   uint64_t link_id)
+      : owner{.transaction_id = transaction_id, .age = age, .link_id = link_id},
         start_time(loop.GetTime()),
         changed(loop) {
     lock_request.owner = &owner;
@@ -55,7 +56,6 @@ struct LocalTransaction {
 
   std::optional<CommandStart> rollback_target;  // While a large rollback is in progress.
 
-  uint64_t link_id = 0;  // 0 if an earlier primary prepared it.
   TimePoint start_time;
   TimePoint prepare_time = start_time;
   TransactionPhase phase = TransactionPhase::kActive;

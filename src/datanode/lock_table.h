@@ -1,99 +1,107 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-#include <boost/intrusive/list.hpp>
+#include <absl/container/btree_set.h>
+#include <boost/intrusive/set.hpp>
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "common/functional.h"
 #include "common/hash_map.h"
-#include "txn/group_activity.h"
 #include "txn/identifiers.h"
 #include "txn/shard_access.h"
-#include "txn/snapshot.h"
 
 namespace snapshard::datanode {
 
 struct RowLock;
 
-// One attempt of a transaction, or a reservation of one row in LockMode::kUpdate for its next
-// attempt. It must outlive its locks, unless the table is destroyed with it.
+// One attempt of a transaction, or a reservation for its next attempt. It must outlive its locks,
+// unless the table is destroyed with it.
 struct LockOwner {
   struct Acquisition {
     RowLock* lock;
     std::optional<LockMode> previous_mode;
   };
 
-  TransactionId transaction_id = kInvalidTransactionId;  // Invalid for a reservation.
-  TransactionId age = kInvalidTransactionId;             // Lower is older.
-  // Its outcome is known, so it never waits again and anyone may wait for it.
-  bool is_finished = false;
-  // It neither holds nor requests a lock on another group.
-  bool has_no_other_locks = false;
-  // It holds locks that are not among its acquisitions.
-  bool has_spilled_rows = false;
+  TransactionId transaction_id = kInvalidTransactionId;
+  TransactionId age = kInvalidTransactionId;  // The ID of the first attempt. Lower is older.
+  uint64_t link_id = 0;                       // 0 if an earlier primary prepared it.
+  // Its locks exclude only the owners of other ages.
+  bool is_reservation = false;
   std::vector<Acquisition> acquisitions;  // Maintained by the LockTable, oldest first.
 };
 
 struct LockHolder {
-  LockOwner* owner;
+  // The strongest mode first, then the oldest transaction, and then its latest attempt.
+  bool operator<(const LockHolder& other) const {
+    return std::tie(other.mode, owner->age, other.owner->transaction_id) <
+           std::tie(mode, other.owner->age, owner->transaction_id);
+  }
+
+  mutable const LockOwner* owner;
   LockMode mode;
   // For the owner's use: the fields of a RowWrite that follow from the row that it has locked.
-  int64_t key_writer_offset = 0;
-  uint64_t predecessor = 0;
+  mutable int64_t key_writer_offset = 0;
+  mutable uint64_t predecessor = 0;
 };
 
 enum class LockResult : uint8_t {
   kGranted,
   kWaiting,
-  kMustAbort,    // Waiting could deadlock.
   kUnavailable,  // There is a conflicting holder, and the request does not wait.
+  // These are set by the DeadlockDetector. In the second case a transaction of the cycle did not
+  // lock its rows in the order of its statements, so the application may not be at fault.
+  kDeadlock,
+  kDeadlockAfterReordering,
 };
 
 // Destroying a request that waits withdraws it.
 struct LockRequest
-    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  // Oldest first within a queue, so that a retry returns to the position of its first attempt.
+  bool operator<(const LockRequest& other) const {
+    return std::tie(queue_index, owner->age) < std::tie(other.queue_index, other.owner->age);
+  }
+
+  // Ends the wait.
+  void Complete(LockResult final_result) {
+    unlink();
+    result = final_result;
+    handle_result();
+  }
+
   LockOwner* owner = nullptr;
   LockMode mode = LockMode::kUpdate;
   bool may_wait = true;
-  // Otherwise kGranted only says that it reached the head of the queue and met no conflict.
-  bool takes_lock = true;
-  // The owner's snapshot, if it has one. A holder that has finished in it never waits again.
-  const Snapshot* snapshot = nullptr;
   // Called when `result` changes from kWaiting. It must not call the LockTable.
   Function<void()> handle_result;
 
   // Set by the LockTable.
   LockResult result = LockResult::kWaiting;
   RowLock* lock = nullptr;  // Valid while the request waits.
+  // If the first request of a queue cannot be granted, neither can the others.
+  uint8_t queue_index = 0;
 };
 
 struct RowLock {
   std::string key;
   size_t hash = 0;
-  absl::InlinedVector<LockHolder, 1> holders;  // Never empty.
-  // Oldest first, so that a retry returns to the position of its first attempt.
-  boost::intrusive::list<LockRequest, boost::intrusive::constant_time_size<false>> waiters;
+  absl::btree_set<LockHolder> holders;  // Never empty.
+  boost::intrusive::multiset<LockRequest, boost::intrusive::constant_time_size<false>> waiters;
 };
 
-// The row locks of one group, with wait-die deadlock avoidance. A state machine without I/O.
-//
-// A request waits only for holders, never for other waiters. It may wait for a holder that is not
-// older, or that has finished; or for any holder if its owner holds no lock at all. No cycle can
-// consist of such edges. Waiters are evaluated again whenever the holders change.
+// The row locks of one group. A state machine without I/O. A request waits only for holders, never
+// for other waiters. A grant or a release examines a bounded number of holders and waiters.
 class LockTable {
  public:
-  // Sets and returns request.result. A reservation of the owner's age on `key` is replaced by the
-  // lock. Requires: the owner has no other request that waits.
+  // Sets and returns request.result. Requires: the owner has no other request that waits.
   LockResult Acquire(std::string_view key, LockRequest& request);
-
-  // Evaluates `request` again, if it waits, after its owner has lost has_no_other_locks.
-  void ReviewRequest(LockRequest& request);
 
   // Grants a lock regardless of other holders: for a transaction that an earlier primary prepared,
   // or that has spilled the row.
@@ -103,19 +111,20 @@ class LockTable {
   // oldest first.
   void ReleaseAfter(LockOwner& owner, size_t acquisition_count);
 
-  // Passes the lock of a spilled row to its batch.
-  // Requires: the last acquisition of `source` is a new lock, and the owners have the same age.
+  // Passes the lock of a spilled row to its batch. Requires: the last acquisition of `source` is a
+  // new lock, and the owners have the same ID and age.
   static void TransferLastLock(LockOwner& source, LockOwner& target);
 
+  // Returns the first of the holders that conflict with `request`, or null.
+  // Requires: request.lock is valid.
+  static const LockOwner* FindBlocker(const LockRequest& request);
   // Returns null if nobody holds `key`.
   const LockOwner* FindFirstOwner(std::string_view key) const;
   // Returns null if `owner` does not hold `key`. The next change invalidates the result.
-  LockHolder* FindHolder(std::string_view key, const LockOwner& owner);
-  static LockHolder* FindHolder(RowLock& lock, const LockOwner& owner);
+  const LockHolder* FindHolder(std::string_view key, const LockOwner& owner) const;
+  static const LockHolder* FindHolder(const RowLock& lock, const LockOwner& owner);
 
-  size_t GetLockCount() const { return locks_.size(); }
-  // Visits every lock.
-  std::vector<GroupActivity::LockWait> ListWaits() const;
+  size_t CountLocks() const;
 
  private:
   // Has the hash inline, so that growing the table reads no key.
@@ -142,16 +151,11 @@ class LockTable {
 
   RowLock* FindLock(const SearchKey& key) const;
   RowLock& GetOrCreateLock(std::string_view key);
-  // Returns whether there was one.
-  bool RemoveReservation(RowLock& lock, TransactionId age);
-  LockResult EvaluateRequest(const RowLock& lock, const LockRequest& request) const;
-  void GrantLock(RowLock& lock, LockOwner& owner, LockMode mode);
-  void UndoLastAcquisition(LockOwner& owner);
-  // Also removes `lock` if it is no longer held.
-  void ServeWaiters(RowLock& lock);
+  void RemoveLock(const RowLock& lock);
 
-  boost::unordered_flat_set<Slot, SlotTraits, SlotTraits> locks_;
-  HashMap<TransactionId, uint32_t> reservation_counts_;  // By age.
+  // Partitioned by hash, so that one rehash moves only a small part of millions of locks.
+  static constexpr size_t kPartitionCount = 256;
+  std::array<boost::unordered_flat_set<Slot, SlotTraits, SlotTraits>, kPartitionCount> partitions_;
 };
 
 }  // namespace snapshard::datanode

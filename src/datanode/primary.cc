@@ -42,12 +42,20 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
       log_writer_(environment.loop, log),
       transactions_(environment.loop, options, state, log_writer_,
                     [this] { heartbeat_sender_.RequestHeartbeat(); }),
+      deadlock_detector_(environment.loop, environment.node_id.group,
+                         [this](uint64_t link_id, const data_protocol::Probe& probe) {
+                           const auto link = links_.find(link_id);
+                           if (link != links_.end()) link->second->SendReply(probe);
+                         }),
       read_worker_(std::make_unique<MonitoredWorker>(environment.loop,
                                                      WorkerOptions{"read", kReadThreadCount})),
       scan_worker_(
           environment.loop.CreateWorker({"scan", kScanThreadCount, /*is_low_priority=*/true})),
-      context_{environment,      term,          log,          state, transactions_, mirror_,
-               fragment_decoder, *read_worker_, *scan_worker_},
+      context_{environment,   term,
+               log,           state,
+               transactions_, deadlock_detector_,
+               mirror_,       fragment_decoder,
+               *read_worker_, *scan_worker_},
       heartbeat_sender_(
           environment, [this] { return BuildHeartbeat(); },
           [this](group_protocol::HeartbeatReply reply) { HandleHeartbeatReply(std::move(reply)); }),
@@ -115,7 +123,7 @@ void Primary::RunPeriodicWork() {
   if (transactions_.IsRestoring())
     next_handover_time_ = environment_.loop.GetTime() + kHandoverInterval;
   log_writer_.Flush();
-  for (const auto& [link_id, link] : links_) link->RemoveFinishedRowWaits();
+
   const SnapshotVersion latest_version = mirror_.GetLatest().GetVersion();
   mirror_.DropBefore(latest_version - std::min(latest_version, kMaxMirroredVersionCount));
   if (environment_.loop.GetTime() - last_reply_time_ >= kProbeDelay) ProbeStandbys();

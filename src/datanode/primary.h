@@ -38,6 +38,7 @@ class Primary {
   ReplicatedLog& log_;
   LogWriter log_writer_;
   TransactionTable transactions_;
+  DeadlockDetector deadlock_detector_;
   SnapshotMirror mirror_;
   std::unique_ptr<MonitoredWorker> read_worker_;
   std::unique_ptr<Worker> scan_worker_;

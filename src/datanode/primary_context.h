@@ -1,5 +1,6 @@
 #pragma once
 
+#include "datanode/deadlock_detector.h"
 #include "datanode/group_state.h"
 #include "datanode/open_cursors.h"
 #include "datanode/transaction_table.h"
@@ -17,6 +18,7 @@ struct PrimaryContext {
   const ReplicatedLog& log;
   const GroupState& state;
   TransactionTable& transactions;
+  DeadlockDetector& deadlock_detector;
   SnapshotMirror& mirror;
   FragmentDecoder& fragment_decoder;
   Worker& read_worker;  // Repeats the reads that would have blocked.

@@ -70,8 +70,6 @@ Status Request::JoinTransaction(uint64_t link_id) {
   if (message_.acquires_locks) {
     is_locking_ = true;
     ++transaction->request_count;
-    transaction->owner.has_no_other_locks = message_.has_no_other_locks;
-    context_.transactions.GetLocks().ReviewRequest(transaction->lock_request);
   }
   return {};
 }
@@ -249,13 +247,19 @@ Status Request::CheckSnapshotRetention() const {
   return error;
 }
 
-Status Request::ReportConflict(std::string_view key, bool is_fatal) {
+Status Request::ReportConflict(std::string_view key) {
   conflict_key_ = key;
+  const LockResult result = transaction_->lock_request.result;
+  if (result == LockResult::kDeadlock) {
+    return MakeError(sql_state::kDeadlockDetected, "deadlock detected");
+  }
   Error error = MakeError(sql_state::kSerializationFailure,
                           "could not serialize access due to concurrent update");
-  if (!is_fatal) return error;
-  error.detail = "The row is locked by an older transaction, and waiting for it could deadlock.";
-  return fatal_error_ = std::move(error);
+  if (result == LockResult::kDeadlockAfterReordering) {
+    error.detail =
+        "Locks that were requested in parallel, or reserved for a retry, formed a cycle.";
+  }
+  return error;
 }
 
 void Request::RequireVersion(std::string_view key, SnapshotVersion version) {

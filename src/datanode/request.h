@@ -62,8 +62,8 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   Task<> DrainSpills();
   // Returns 72000 if versions that the snapshot sees may have been removed.
   Status CheckSnapshotRetention() const;
-  // Returns the 40001 for a conflict on `key`, and records it for the response.
-  Status ReportConflict(std::string_view key, bool is_fatal);
+  // Returns the error for a deadlock or a write conflict on `key`, and records it for the response.
+  Status ReportConflict(std::string_view key);
   // Records that only a snapshot from `version` on is known to see the earlier holders of `key`.
   void RequireVersion(std::string_view key, SnapshotVersion version);
   ReadTracker& GetReadTracker() { return read_tracker_; }

@@ -93,19 +93,18 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
   LockRequest& lock_request = transaction.lock_request;
   lock_request.mode = mode;
   lock_request.may_wait = policy == LockWaitPolicy::kWait;
-  lock_request.snapshot = &request_.GetSnapshot();
+
   while (true) {
     acquisition_count_ = transaction.owner.acquisitions.size();
     if (context_.transactions.AcquireLock(key, lock_request) == LockResult::kWaiting) {
       CO_RETURN_IF_ERROR(co_await WaitForLock());
     }
-    if (lock_request.result == LockResult::kMustAbort) {
-      co_return request_.ReportConflict(key, /*is_fatal=*/true);
-    }
+
     if (lock_request.result == LockResult::kUnavailable) {
       if (policy == LockWaitPolicy::kSkip) co_return std::nullopt;
       co_return MakeError(sql_state::kLockNotAvailable, "could not obtain lock on row");
     }
+    if (lock_request.result != LockResult::kGranted) co_return request_.ReportConflict(key);
     if (const WriteBuffer::Write* write = transaction.writes.Find(key)) {
       co_return RowVersion{transaction.GetId(), transaction.GetId(),
                            CopyValue(write->row.value, buffer), write->command_id};
@@ -143,7 +142,7 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
   }
   const Snapshot& snapshot = request_.GetSnapshot();
   if (snapshot.IsVisible(newest->writer_id)) {
-    LockHolder& holder = *context_.transactions.GetLocks().FindHolder(key, transaction.owner);
+    const LockHolder& holder = *context_.transactions.GetLocks().FindHolder(key, transaction.owner);
     holder.key_writer_offset =
         newest->value ? static_cast<int64_t>(transaction.GetId() - newest->key_writer_id) : 0;
     holder.predecessor = RowWrite::EncodePredecessor(transaction.GetId(), *newest);
@@ -154,7 +153,7 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
   }
   if (mode != LockMode::kKeyShare || !newest->value || !snapshot.IsVisible(newest->key_writer_id)) {
     ReleaseNewLock();
-    co_return request_.ReportConflict(key, /*is_fatal=*/false);
+    co_return request_.ReportConflict(key);
   }
   CO_ASSIGN_OR_RETURN(const OptionalValue value, co_await ReadVisible(key, buffer));
   co_return LockedRow{.value = value};
@@ -193,7 +192,7 @@ Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view 
   }
   if (!newest->undecided_command_id && !request_.GetSnapshot().IsVisible(newest->writer_id)) {
     ReleaseNewLock();
-    co_return request_.ReportConflict(key, /*is_fatal=*/false);
+    co_return request_.ReportConflict(key);
   }
   const CommandId command_id = request_.GetMessage().command_id;
   if (CanSpill(key, *newest)) {
@@ -252,12 +251,12 @@ Status RequestAccess::CheckCapacity() const {
 Task<Status> RequestAccess::WaitForLock() {
   LocalTransaction& transaction = *request_.GetTransaction();
   LockRequest& lock_request = transaction.lock_request;
-  for (const LockHolder& holder : lock_request.lock->holders) {
-    LocalTransaction* other = context_.transactions.Find(holder.owner->transaction_id);
-    if (other != nullptr && request_.GetSnapshot().IsVisible(other->GetId())) {
-      context_.transactions.MarkAwaited(*other);
-    }
+  LocalTransaction* blocker =
+      context_.transactions.Find(LockTable::FindBlocker(lock_request)->transaction_id);
+  if (blocker != nullptr && request_.GetSnapshot().IsVisible(blocker->GetId())) {
+    context_.transactions.MarkAwaited(*blocker);
   }
+  DeadlockDetector::Watch watch(context_.deadlock_detector, lock_request);
   std::unique_ptr<Timer> timer;
   if (const uint32_t timeout_ms = request_.GetMessage().lock_timeout_ms; timeout_ms > 0) {
     timer = request_.GetLoop().CreateTimer([&transaction] {

@@ -13,8 +13,8 @@ constexpr size_t kMaxSealedBatchCount = 16;
 
 void SpillQueue::Add(CommandId command_id, std::string_view key, std::string_view value) {
   if (open_batch_ == nullptr) {
-    open_batch_ = std::make_unique<LockOwner>(
-        LockOwner{.transaction_id = owner_.transaction_id, .age = owner_.age});
+    open_batch_ = std::make_unique<LockOwner>(LockOwner{
+        .transaction_id = owner_.transaction_id, .age = owner_.age, .link_id = owner_.link_id});
   }
   command_id_ = command_id;
   last_command_id_ = std::max(last_command_id_, command_id);

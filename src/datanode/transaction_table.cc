@@ -112,7 +112,7 @@ LockResult TransactionTable::AcquireLock(std::string_view key, LockRequest& requ
 void TransactionTable::RestoreWriteLocks(std::string_view key) {
   for (const RowVersion& version : overlay_.ListUndecided(key)) {
     LocalTransaction* writer = Find(version.writer_id);
-    if (writer == nullptr || writer->link_id != 0) continue;
+    if (writer == nullptr || writer->owner.link_id != 0) continue;
     const bool changes_key = version.key_writer_id == version.writer_id;
     locks_.Restore(key, writer->owner, changes_key ? LockMode::kUpdate : LockMode::kNoKeyUpdate);
   }
@@ -126,9 +126,9 @@ LocalTransaction* TransactionTable::Find(TransactionId transaction_id) {
 LocalTransaction& TransactionTable::Create(TransactionId transaction_id, TransactionId age,
                                            uint64_t link_id) {
   const auto [entry, is_new] = transactions_.emplace(
-      transaction_id, std::make_unique<LocalTransaction>(loop_, transaction_id, age));
+      transaction_id, std::make_unique<LocalTransaction>(loop_, transaction_id, age, link_id));
   CHECK(is_new);
-  entry->second->link_id = link_id;
+
   return *entry->second;
 }
 
@@ -255,7 +255,9 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
   const LockOwner& owner = transaction.owner;
   size_t& index = transaction.next_acquisition_index;
   const size_t end_index = std::min(index + options_.lock_slice_count, owner.acquisitions.size());
-  for (; index < end_index && lock_bytes_.size() < options_.prepare_part_size; ++index) {
+  for (; index < end_index &&
+         write_bytes_.size() + lock_bytes_.size() < 2 * options_.prepare_part_size;
+       ++index) {
     RowLock& lock = *owner.acquisitions[index].lock;
     const LockMode mode = LockTable::FindHolder(lock, owner)->mode;
     const WriteBuffer::Write* write = transaction.writes.Find(lock.key);
@@ -302,8 +304,8 @@ void TransactionTable::Abort(TransactionId transaction_id, const Status& reason)
 void TransactionTable::AbortUnprepared(uint64_t link_id) {
   std::vector<TransactionId> transaction_ids;
   for (const auto& [transaction_id, transaction] : transactions_) {
-    if (transaction->link_id == link_id && transaction->phase != TransactionPhase::kPrepared &&
-        !transaction->is_provisional) {
+    if (transaction->owner.link_id == link_id &&
+        transaction->phase != TransactionPhase::kPrepared && !transaction->is_provisional) {
       transaction_ids.push_back(transaction_id);
     }
   }
@@ -317,7 +319,7 @@ void TransactionTable::EndTransaction(const DecisionRecord& decision, const Stat
   if (entry == transactions_.end()) return;
   std::unique_ptr<LocalTransaction> transaction = std::move(entry->second);
   transactions_.erase(entry);
-  if (transaction->link_id == 0) --inherited_transaction_count_;
+  if (transaction->owner.link_id == 0) --inherited_transaction_count_;
 
   // The manager records a commit only after this group's vote, if the group has any part in it.
   const bool is_committed =
@@ -332,7 +334,8 @@ void TransactionTable::EndTransaction(const DecisionRecord& decision, const Stat
   }
   const DecisionRecord record{decision.transaction_id, is_committed, decision.version};
   if (transaction->spills != nullptr ||
-      (transaction->link_id == 0 && state_.GetBulkLoads().IsUndecided(record.transaction_id))) {
+      (transaction->owner.link_id == 0 &&
+       state_.GetBulkLoads().IsUndecided(record.transaction_id))) {
     log_writer_.Append(record);  // Spilled rows show only a logged outcome.
   } else if (logged != prepared.end() || transaction->phase == TransactionPhase::kPreparing) {
     log_writer_.AppendLazily(record);
@@ -343,11 +346,13 @@ void TransactionTable::EndTransaction(const DecisionRecord& decision, const Stat
   transaction->users.clear_and_dispose(
       [&](TransactionUser* user) { user->HandleTransactionEnd(reason); });
   transaction->changed.NotifyAll();
-  transaction->owner.is_finished = true;
-  if (!ReleaseLockSlice(*transaction)) {
-    releasing_transactions_.push_back(std::move(transaction));
-    cleanup_timer_->Start(0s);
-  }
+  ReleaseLocks(std::move(transaction));
+}
+
+void TransactionTable::ReleaseLocks(std::unique_ptr<LocalTransaction> transaction) {
+  if (ReleaseLockSlice(*transaction)) return;
+  releasing_transactions_.push_back(std::move(transaction));
+  cleanup_timer_->Start(0s);
 }
 
 Task<> TransactionTable::WaitForDecision(TransactionId transaction_id) {
@@ -404,7 +409,7 @@ TransactionStatistics TransactionTable::CollectStatistics() const {
 }
 
 GroupActivity TransactionTable::CollectActivity() const {
-  GroupActivity activity{.lock_waits = locks_.ListWaits()};
+  GroupActivity activity;
   for (const auto& [transaction_id, transaction] : transactions_) {
     if (transaction->phase == TransactionPhase::kActive) continue;
     const uint64_t age_ms = (loop_.GetTime() - transaction->prepare_time) / 1ms;

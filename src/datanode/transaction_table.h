@@ -12,6 +12,7 @@
 #include "datanode/lock_table.h"
 #include "datanode/log_writer.h"
 #include "storage/version_overlay.h"
+#include "txn/group_activity.h"
 
 namespace snapshard::datanode {
 
@@ -75,6 +76,8 @@ class TransactionTable final : private GroupStateListener {
   void Abort(TransactionId transaction_id, const Status& reason);
   // Aborts the transactions of a closed link that have not voted and are not provisional.
   void AbortUnprepared(uint64_t link_id);
+  // Releases the locks of an ended transaction or a reservation, in slices if they are many.
+  void ReleaseLocks(std::unique_ptr<LocalTransaction> transaction);
 
   // Returns once the rows of `transaction_id` show its outcome.
   Task<> WaitForDecision(TransactionId transaction_id);

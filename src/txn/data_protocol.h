@@ -55,7 +55,7 @@ struct ClearFragments {};
 struct Execute {
   RequestId request_id = 0;
   TransactionId transaction_id = kInvalidTransactionId;
-  // transaction_id minus the ID of the first attempt. That ID is the wait-die age: lower is older.
+  // transaction_id minus the ID of the first attempt. That ID is the age: lower is older.
   uint64_t age_offset = 0;
   SnapshotVersion snapshot_version = 0;
   CommandId command_id = 0;
@@ -63,9 +63,6 @@ struct Execute {
   // and cancelled ones included. A mismatch means that state was lost, and fails with 40001.
   uint32_t locking_request_count = 0;
   bool acquires_locks = false;
-  // The transaction holds no lock or reservation on another group, and has no request outstanding
-  // that could acquire one. While it holds none here either, it may wait for an older holder.
-  bool has_no_other_locks = false;
   // Prepare after the fragment has succeeded, and send the last chunk as the vote.
   bool prepares = false;
   // Fail unless the result is the same under every later snapshot.
@@ -76,16 +73,32 @@ struct Execute {
   std::string_view arguments;
 
   SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot_version, command_id,
-                   locking_request_count, acquires_locks, has_no_other_locks, prepares,
-                   is_snapshot_provisional, lock_timeout_ms, skipped_row_count, fragment_id,
-                   arguments)
+                   locking_request_count, acquires_locks, prepares, is_snapshot_provisional,
+                   lock_timeout_ms, skipped_row_count, fragment_id, arguments)
 };
 
-// Withdraws has_no_other_locks from the transaction's outstanding requests, because it is now
-// requesting locks on another group. Their waits are judged again. Not answered.
-struct DeclareOtherLocks {
-  TransactionId transaction_id = kInvalidTransactionId;
-  SNAPSHARD_FIELDS(transaction_id)
+// Follows lock waits in search of a cycle: from a primary to the coordinator of a blocker, and from
+// there to the primaries on which that transaction may be waiting. Not answered.
+struct Probe {
+  struct Wait {
+    TransactionId age = kInvalidTransactionId;
+    GroupId group = 0;
+    TransactionId blocker_age = kInvalidTransactionId;
+
+    bool operator==(const Wait&) const = default;
+    SNAPSHARD_FIELDS(age, group, blocker_age)
+  };
+
+  Wait initiator;
+  uint64_t probe_id = 0;         // Increases on the initiator's primary.
+  Wait victim;                   // Of the youngest transaction on the path.
+  bool has_found_cycle = false;  // It goes round again to fail the victim.
+  TransactionId target_age = kInvalidTransactionId;
+  TransactionId target_id = kInvalidTransactionId;  // Invalid for a reservation.
+  // A transaction on the path has not locked its rows in the order of its statements.
+  bool has_reordered_locks = false;
+  SNAPSHARD_FIELDS(initiator, probe_id, victim, has_found_cycle, target_age, target_id,
+                   has_reordered_locks)
 };
 
 // Asks for the next chunk after a Response whose chunk was not the last.
@@ -94,7 +107,7 @@ struct Fetch {
   SNAPSHARD_FIELDS(request_id)
 };
 
-// Stops an Execute or a WaitForRow. A Response may still arrive. An unknown ID is ignored.
+// Stops an Execute or a Prepare. A Response may still arrive. An unknown ID is ignored.
 struct Cancel {
   RequestId request_id = 0;
   SNAPSHARD_FIELDS(request_id)
@@ -135,21 +148,17 @@ struct Decide {
   SNAPSHARD_FIELDS(transaction_id, is_committed, version)
 };
 
-// Queues on a contended row on behalf of an aborted attempt, which holds no lock. Answered when it
-// reaches the head of the queue and the holder has finished. With `reserves`, the row then stays
-// locked for the next attempt of that age, until that attempt locks it, or until ReleaseRows or the
-// end of the link. The chunk holds the encoded highest Decide::version of the primary's commits.
-struct WaitForRow {
+// Queues on a contended row, and is answered once the row is locked against all writers but those
+// of `age`. The chunk holds the encoded highest Decide::version of the primary's commits. It fails
+// with 40P01 in a deadlock.
+struct ReserveRow {
   RequestId request_id = 0;
   TransactionId age = kInvalidTransactionId;
   std::string_view key;
-  bool reserves = false;
-  // Other rows are reserved for `age`, on any group. An older holder then fails it with 55006.
-  bool has_reservations = false;
-  SNAPSHARD_FIELDS(request_id, age, key, reserves, has_reservations)
+  SNAPSHARD_FIELDS(request_id, age, key)
 };
 
-// Drops the reservations of `age` that still exist.
+// Drops the reservations of `age`, also those that wait. So does the end of the link.
 struct ReleaseRows {
   TransactionId age = kInvalidTransactionId;
   SNAPSHARD_FIELDS(age)
@@ -167,10 +176,9 @@ struct AcknowledgeResponse {
   SNAPSHARD_FIELDS(chunk_size)
 };
 
-using Request =
-    std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute, Fetch,
-                 Cancel, RollBackToCommand, Prepare, Decide, WaitForRow, ReleaseRows,
-                 DeclareOtherLocks, GetActivity, WithdrawPrepare, AcknowledgeResponse>;
+using Request = std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute,
+                             Fetch, Cancel, RollBackToCommand, Prepare, Decide, ReserveRow,
+                             ReleaseRows, Probe, GetActivity, WithdrawPrepare, AcknowledgeResponse>;
 
 // How the result of a request, so far, depends on its snapshot.
 struct SnapshotUse {
@@ -189,7 +197,7 @@ struct Response {
   SnapshotUse snapshot_use;
   // The row that has caused a 40001 or snapshot_use.required_version, if any.
   std::string conflict_key;
-  // The transaction must abort as a whole (wait-die, lost state): no savepoint revives it.
+  // The transaction must abort as a whole because it has lost state: no savepoint revives it.
   bool is_fatal = false;
   // Unless it is 0, `chunk` holds only a part of a chunk's bytes, and this many follow in the next
   // responses. So no message is large, and a wide row does not delay the link's other requests.
@@ -222,6 +230,6 @@ struct CopyNotice {
   SNAPSHARD_FIELDS(synchronous_index)
 };
 
-using Reply = std::variant<Response, SnapshotMiss, Opened, CopyNotice>;
+using Reply = std::variant<Response, SnapshotMiss, Opened, CopyNotice, Probe>;
 
 }  // namespace snapshard::data_protocol

@@ -24,7 +24,7 @@ struct GroupActivity {
     SNAPSHARD_FIELDS(id, age_ms)
   };
 
-  std::vector<LockWait> lock_waits;  // One for each pair of a waiter and a holder of its row.
+  std::vector<LockWait> lock_waits;  // Each waiter, and the first holder that blocks it.
   std::vector<PreparedTransaction> prepared_transactions;
 
   SNAPSHARD_FIELDS(lock_waits, prepared_transactions)

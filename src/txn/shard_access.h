@@ -60,9 +60,9 @@ class ShardAccess {
   virtual std::unique_ptr<RowCursor> OpenCursor(KeyRange range) = 0;
 
   // Locks `key`, which need not have a row, until the transaction ends, and returns its row.
-  // Fails with 40001 if the newest committed version is not visible to the snapshot, or under
-  // wait-die; with 55P03 under kFail or the lock timeout. kKeyShare fails with 40001 only if the
-  // row was inserted, deleted or written under kUpdate since the snapshot.
+  // Fails with 40001 if the newest committed version is not visible to the snapshot; with 40001
+  // or 40P01 in a deadlock; with 55P03 under kFail or the lock timeout. kKeyShare fails with 40001
+  // only if the row was inserted, deleted or written under kUpdate since the snapshot.
   virtual Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode,
                                        LockWaitPolicy policy) = 0;
   // Locks `key` in kUpdate mode and writes `value`, unless the key has a row in the newest

@@ -102,7 +102,7 @@ class Transaction {
   // from cleanup. Also calls ExposeId(). Requires: no request so far, and none that acquires locks.
   virtual void ImportSnapshot(Snapshot snapshot) = 0;
   // Undoes the writes and locks of `command_id` and all later commands. Fails if the transaction
-  // was aborted as a whole: by wait-die, or because a participant was lost.
+  // was aborted as a whole, for example because a participant was lost.
   virtual Status RollBackToCommand(CommandId command_id) = 0;
 
   // Whether WaitForTables() would return OK at once.
@@ -141,13 +141,10 @@ class Transaction {
   // Aborts the transaction and releases its locks. Idempotent.
   virtual void Abort() = 0;
 
-  // After a 40001: aborts if the error was fatal to the transaction, and waits until the holder of
-  // the contended row has finished, so that the client's retry does not meet it again.
-  virtual Task<> WaitForConflictingHolder() = 0;
-  // Whether `error` is a conflict or a failover after which Retry() can succeed.
+  // Whether `error` is a conflict, a deadlock or a failover after which Retry() can succeed.
   virtual bool CanRetry(const Status& error) const = 0;
   // Aborts this attempt and starts another, with a new ID, snapshot and catalog but the same
-  // wait-die age. It queues on the contended rows first. Requires: no stream is open.
+  // age. It queues on the contended rows first. Requires: no stream is open.
   virtual Task<Status> Retry() = 0;
   // After a 40001 that the client gets: the argument of TransactionService::BeginClientRetry().
   virtual ConflictHistory GetConflictHistory() const = 0;

@@ -18,10 +18,7 @@ CREATE TABLE dependents (
 INSERT INTO parents VALUES (1, 'a'), (2, 'b'), (3, 'c');
 """
 SCENARIOS = read_scenarios("constraints.txt")
-# The excluded scenario ends with 40001 there: see "a removal loses to an uncommitted reference".
-REPLICATED_SCENARIOS = read_scenarios("replicated_constraints.txt") + [
-    steps for steps in SCENARIOS if steps.id != "a removal waits for an uncommitted reference"
-]
+REPLICATED_SCENARIOS = read_scenarios("replicated_constraints.txt") + SCENARIOS
 STATEMENTS = [
     "INSERT INTO parents VALUES ({0}, '{1}') ON CONFLICT DO NOTHING",
     "INSERT INTO parents VALUES ({0}, '{1}') ON CONFLICT (code) DO UPDATE SET id = excluded.id",

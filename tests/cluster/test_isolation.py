@@ -53,7 +53,7 @@ def wait_until_blocked(connection, observer):
 
 
 def wait_until_youngest(connection):
-    """Wait-die orders transactions by ID, and a busy coordinator takes its IDs ahead of use."""
+    """A deadlock fails the highest ID, and a busy coordinator takes its IDs ahead of use."""
     query = ("SELECT FROM pg_stat_activity "
              "WHERE backend_xid::text::bigint > pg_current_xact_id()::text::bigint")
     wait_until(lambda: "C SELECT 0" in connection.run_query(query))

@@ -15,6 +15,9 @@
 
 namespace snapshard::coordinator {
 
+class ProbeForwarder;
+using ProbeForwarders = HashMap<TransactionId, ProbeForwarder*>;  // By age.
+
 // What the transactions of one event loop share. It outlives them.
 struct ClusterAccess {
   EventLoop& loop;
@@ -23,6 +26,7 @@ struct ClusterAccess {
   const SnapshotCache& snapshots;
   const std::vector<std::unique_ptr<GroupClient>>& groups;
   LastRequestPredictor& predictor;
+  ProbeForwarders& probe_forwarders;
 };
 
 // A group to which an attempt has sent a request that acquires locks.
@@ -30,6 +34,7 @@ struct Participant {
   GroupClient* client = nullptr;
   uint64_t link_epoch = 0;  // Of the link that holds its unprepared state.
   uint32_t locking_request_count = 0;
+  uint32_t outstanding_request_count = 0;  // Of the locking requests.
   bool is_prepare_requested = false;
   bool is_prepared = false;
   uint64_t vote_index = 0;  // Of the client's CopyTracker, once all have voted.
@@ -47,8 +52,8 @@ struct Attempt {
   std::shared_ptr<const SharedSnapshot> latest_snapshot;  // Of TakeLatestSnapshot().
   TransactionId age = kInvalidTransactionId;
   boost::container::small_vector<Participant, 2> participants;
-  // Outstanding requests that were sent with has_no_other_locks.
-  uint32_t privileged_request_count = 0;
+  // Locking requests have been outstanding on several groups at once.
+  bool has_overlapping_requests = false;
   // The error that aborted the attempt as a whole.
   Status fatal_status;
   std::optional<ContendedRow> contended_row;
@@ -83,6 +88,7 @@ struct WaitContext {
   std::chrono::milliseconds lock_timeout{0};
   // The groups on which rows may be reserved for the transaction.
   std::vector<GroupClient*> reservation_clients;
+  GroupClient* reserving_client = nullptr;  // The group on which it waits for a reservation.
   PrimaryLosses primary_losses;
 };
 

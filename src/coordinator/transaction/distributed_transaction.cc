@@ -38,7 +38,8 @@ Histogram commit_histogram("coordinator_commit_seconds", "Time for the prepare a
 DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, TransactionStart start)
     : cluster_(cluster),
       context_(cluster.loop),
-      early_prepares_(cluster.predictor, attempt_, context_) {
+      early_prepares_(cluster.predictor, attempt_, context_),
+      probe_forwarder_(cluster.probe_forwarders, start.id, attempt_, context_) {
   attempt_.age = start.id;
   attempt_.start = std::move(start);
 }
@@ -48,6 +49,7 @@ DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster,
     : cluster_(cluster),
       context_(cluster.loop),
       early_prepares_(cluster.predictor, attempt_, context_),
+      probe_forwarder_(cluster.probe_forwarders, history.age, attempt_, context_),
       state_(State::kFinished) {
   attempt_.age = history.age;
   for (const ContendedRow& row : history.rows) reservations_.AddRow(row);
@@ -266,18 +268,10 @@ void DistributedTransaction::SendDecision(bool is_committed) {
   }
 }
 
-Task<> DistributedTransaction::WaitForConflictingHolder() {
-  if (attempt_.fatal_status.IsOk()) co_return;
-  Abort();
-  if (locks_.WasAbortedByTableLock()) std::ignore = co_await locks_.WaitForBlockingTableLocks();
-  if (!attempt_.contended_row) co_return;
-  // The caller reports the conflict however this wait ends.
-  std::ignore = co_await reservations_.WaitForHolder(attempt_.age, *attempt_.contended_row);
-}
-
 bool DistributedTransaction::CanRetry(const Status& error) const {
-  return error.HasCode(sql_state::kSerializationFailure) && !is_id_exposed_ &&
-         state_ != State::kDeciding && !context_.primary_losses.IsRepeated();
+  return (error.HasCode(sql_state::kSerializationFailure) ||
+          error.HasCode(sql_state::kDeadlockDetected)) &&
+         !is_id_exposed_ && state_ != State::kDeciding && !context_.primary_losses.IsRepeated();
 }
 
 Task<Status> DistributedTransaction::Retry() {

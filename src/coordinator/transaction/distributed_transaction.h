@@ -6,6 +6,7 @@
 #include "coordinator/transaction/early_prepares.h"
 #include "coordinator/transaction/group_client.h"
 #include "coordinator/transaction/manager_proxy.h"
+#include "coordinator/transaction/probe_forwarder.h"
 #include "coordinator/transaction/row_reservations.h"
 #include "coordinator/transaction/transaction_locks.h"
 #include "rpc/loop_computation.h"
@@ -63,7 +64,6 @@ class DistributedTransaction final : public Transaction {
   Task<Status> Commit() override;
   void Abort() override;
 
-  Task<> WaitForConflictingHolder() override;
   bool CanRetry(const Status& error) const override;
   Task<Status> Retry() override;
   ConflictHistory GetConflictHistory() const override;
@@ -90,6 +90,7 @@ class DistributedTransaction final : public Transaction {
   Attempt attempt_;
   WaitContext context_;
   EarlyPrepares early_prepares_;
+  ProbeForwarder probe_forwarder_;
   std::unique_ptr<Timer> early_prepare_timer_;  // From the first early prepare until the commit.
   RowReservations reservations_{cluster_, context_};
   State state_ = State::kActive;

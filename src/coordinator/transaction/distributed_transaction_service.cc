@@ -13,9 +13,16 @@ DistributedTransactionService::DistributedTransactionService(NodeEnvironment& en
       proxy_(environment,
              {environment.node_id.index, identity.loop_index, identity.process_incarnation},
              snapshots_, *this),
-      cluster_{environment.loop, proxy_, locks_, snapshots_, groups_, predictor_} {
+      cluster_{environment.loop, proxy_,     locks_,           snapshots_,
+               groups_,          predictor_, probe_forwarders_} {
+  const auto handle_probe = [this](const data_protocol::Probe& probe) {
+    const auto forwarder = probe_forwarders_.find(probe.target_age);
+    if (forwarder != probe_forwarders_.end())
+      forwarder->second->ForwardProbe(probe, cluster_.loop.GetTime());
+  };
   for (GroupId group = 0; group < environment.group_count; ++group) {
-    groups_.push_back(std::make_unique<coordinator::GroupClient>(environment, group, snapshots_));
+    groups_.push_back(
+        std::make_unique<coordinator::GroupClient>(environment, group, snapshots_, handle_probe));
   }
 }
 

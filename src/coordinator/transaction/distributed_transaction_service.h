@@ -53,6 +53,7 @@ class DistributedTransactionService final : public TransactionService,
   coordinator::GlobalLockClient locks_;
   coordinator::ManagerProxy proxy_;
   coordinator::LastRequestPredictor predictor_;
+  coordinator::ProbeForwarders probe_forwarders_;
   coordinator::ClusterAccess cluster_;
 };
 

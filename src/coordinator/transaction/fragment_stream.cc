@@ -95,23 +95,20 @@ void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
   auto& participants = attempt_.participants;
   Participant* participant = attempt_.FindParticipant(client);
   if (participant == nullptr) {
-    // Waiting for an older transaction there, while taking locks here, could close a cycle.
-    if (participants.size() == 1 && attempt_.privileged_request_count > 0) {
-      participants.front().client->Send(data_protocol::DeclareOtherLocks{attempt_.start.id});
-    }
     participant = &participants.emplace_back(Participant{&client, client.GetLinkEpoch()});
   }
   ++participant->locking_request_count;
   execute.prepares = participant->is_prepare_requested = request_.is_final;
-  execute.has_no_other_locks = is_privileged_ =
-      participants.size() == 1 &&
-      std::ranges::all_of(context_.reservation_clients,
-                          [&](const GroupClient* other) { return other == &client; });
-  attempt_.privileged_request_count += is_privileged_ ? 1 : 0;
+  ++participant->outstanding_request_count;
+  is_locking_ = true;
+  attempt_.has_overlapping_requests |= std::ranges::any_of(participants, [&](const auto& other) {
+    return &other != participant && other.outstanding_request_count > 0;
+  });
 }
 
-void FragmentStream::ReleasePrivilege() {
-  if (std::exchange(is_privileged_, false)) --attempt_.privileged_request_count;
+void FragmentStream::EndLockingRequest() {
+  if (!std::exchange(is_locking_, false)) return;
+  --attempt_.FindParticipant(GetClient())->outstanding_request_count;
 }
 
 Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response) {
@@ -163,7 +160,7 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
   }
   if (response.chunk.is_last) {
     Finish();
-    ReleasePrivilege();
+    EndLockingRequest();
     if (request_.acquires_locks && request_.is_final) {
       attempt_.FindParticipant(GetClient())->is_prepared = true;
     }
@@ -218,7 +215,7 @@ void FragmentStream::HandleFailure(const Status& status) {
 
 void FragmentStream::Fail(const Status& status, bool is_fatal) {
   Finish();
-  ReleasePrivilege();
+  EndLockingRequest();
   is_fetch_due_ = false;
   status_ = status;
   if (is_fatal && attempt_.fatal_status.IsOk()) attempt_.fatal_status = status;

@@ -20,7 +20,7 @@ class FragmentStream final : public ResultStream, private GroupCall {
   // Sends the request. `attempt` and `context` outlive the stream.
   FragmentStream(GroupClient& client, FragmentRequest request, Attempt& attempt,
                  WaitContext& context);
-  ~FragmentStream() override { ReleasePrivilege(); }
+  ~FragmentStream() override { EndLockingRequest(); }
 
   Task<Result<ResultChunk>> ReadChunk() override;
 
@@ -35,7 +35,7 @@ class FragmentStream final : public ResultStream, private GroupCall {
   Status RecordSnapshotUse(const data_protocol::Response& response);
   void AddChunk(data_protocol::Response& response);
   void SendDueFetch();
-  void ReleasePrivilege();
+  void EndLockingRequest();
   void Fail(const Status& status, bool is_fatal);
 
   FragmentRequest request_;
@@ -50,7 +50,7 @@ class FragmentStream final : public ResultStream, private GroupCall {
   MemoryCharge memory_charge_;     // For the arguments, `chunks_` and `partial_chunk_`.
   session_protocol::Route route_;  // Of the primary that got the request.
   Status status_;
-  bool is_privileged_ = false;
+  bool is_locking_ = false;  // It counts among the outstanding requests of its participant.
   bool is_fetch_due_ = false;
   bool is_resent_ = false;
 };

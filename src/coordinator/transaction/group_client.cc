@@ -39,9 +39,11 @@ void GroupCall::Cancel() {
 }
 
 GroupClient::GroupClient(NodeEnvironment& environment, GroupId group,
-                         const SnapshotCache& snapshots)
+                         const SnapshotCache& snapshots,
+                         Function<void(const data_protocol::Probe&)> handle_probe)
     : environment_(environment),
       snapshots_(snapshots),
+      handle_probe_(std::move(handle_probe)),
       route_{.group = group},
       outage_start_time_(environment.loop.GetTime()),
       timer_(environment.loop.CreateTimer([this] { HandleTimer(); })) {
@@ -181,6 +183,7 @@ void GroupClient::HandleMessage(std::string_view message) {
                  [&](data_protocol::SnapshotMiss miss) {
                    if (auto* call = find_call(miss.request_id)) call->HandleSnapshotMiss();
                  },
+                 [&](const data_protocol::Probe& probe) { handle_probe_(probe); },
                  [&](data_protocol::Opened opened) { HandleOpened(opened); },
                  [&](data_protocol::CopyNotice notice) {
                    copy_tracker_.RecordCopies(notice.synchronous_index);

@@ -58,7 +58,8 @@ class GroupClient final : private LinkHandler {
  public:
   static constexpr std::chrono::seconds kTimeout{30};
 
-  GroupClient(NodeEnvironment& environment, GroupId group, const SnapshotCache& snapshots);
+  GroupClient(NodeEnvironment& environment, GroupId group, const SnapshotCache& snapshots,
+              Function<void(const data_protocol::Probe&)> handle_probe);
 
   void SetRoute(const session_protocol::Route& route);
   const session_protocol::Route& GetRoute() const { return route_; }
@@ -89,6 +90,7 @@ class GroupClient final : private LinkHandler {
 
   NodeEnvironment& environment_;
   const SnapshotCache& snapshots_;
+  Function<void(const data_protocol::Probe&)> handle_probe_;
   session_protocol::Route route_;
   std::unique_ptr<Link> link_;
   bool is_open_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/scoped_value.h"
 #include "coordinator/transaction/control_call.h"
 
 namespace snapshard::coordinator {
@@ -22,9 +23,8 @@ Task<Status> RowReservations::Acquire(TransactionId age) {
     if (std::ranges::count(context_.reservation_clients, &client) == 0) {
       context_.reservation_clients.push_back(&client);
     }
-    const Result<SnapshotVersion> version = co_await WaitForRow(
-        client,
-        {.age = age, .key = rows_[index].key, .reserves = true, .has_reservations = index > 0});
+    const Result<SnapshotVersion> version =
+        co_await ReserveRow(client, {.age = age, .key = rows_[index].key});
     if (version.IsOk()) {
       minimum.version = std::max(minimum.version, *version);
       if (++index == rows_.size()) minimum_snapshot_ = minimum;
@@ -32,12 +32,10 @@ Task<Status> RowReservations::Acquire(TransactionId age) {
     }
     Release();
     const Status& status = version.GetStatus();
-    const bool is_held_by_older_transaction = status.HasCode(sql_state::kObjectInUse);
-    if (is_held_by_older_transaction && index > 0) {
-      // Wait-die allows that wait only without reservations, so the row has to come first.
-      AddRow(rows_[index]);
+    if (status.HasCode(sql_state::kDeadlockDetected)) {
+      AddRow(rows_[index]);  // The wait for the first row cannot be part of a cycle.
       index = 0;
-    } else if (is_held_by_older_transaction || status.HasCode(sql_state::kSerializationFailure)) {
+    } else if (status.HasCode(sql_state::kSerializationFailure)) {
       break;  // A link has broken. The next attempt finds out what holds the rows.
     } else {
       co_return status;
@@ -60,14 +58,10 @@ void RowReservations::ReleaseAfter(Duration delay) {
   release_timer_->Start(delay);
 }
 
-Task<Status> RowReservations::WaitForHolder(TransactionId age, ContendedRow row) {
-  GroupClient& client = *cluster_.groups.at(row.group);
-  co_return (co_await WaitForRow(client, {.age = age, .key = row.key})).GetStatus();
-}
-
-Task<Result<SnapshotVersion>> RowReservations::WaitForRow(GroupClient& client,
-                                                          data_protocol::WaitForRow message) {
+Task<Result<SnapshotVersion>> RowReservations::ReserveRow(GroupClient& client,
+                                                          data_protocol::ReserveRow message) {
   ControlCall call(client, message, context_);
+  const ScopedValue reserving_client(context_.reserving_client, &client);
   const auto timer = cluster_.loop.CreateTimer([&] {
     call.Complete(
         MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout"));

@@ -34,16 +34,13 @@ class RowReservations {
   // was acknowledged before Acquire(). The mirror usually has it, which saves the rows' queues a
   // round trip to the manager for each commit.
   const std::optional<MinimumSnapshot>& GetMinimumSnapshot() const { return minimum_snapshot_; }
-  // Releases the reservations that have not become locks.
+
   void Release();
   void ReleaseAfter(Duration delay);
 
-  // Waits until the holder of `row` has finished, and reserves nothing.
-  Task<Status> WaitForHolder(TransactionId age, ContendedRow row);
-
  private:
   // Returns the version of the group's latest commit.
-  Task<Result<SnapshotVersion>> WaitForRow(GroupClient& client, data_protocol::WaitForRow message);
+  Task<Result<SnapshotVersion>> ReserveRow(GroupClient& client, data_protocol::ReserveRow message);
 
   const ClusterAccess& cluster_;
   WaitContext& context_;

@@ -110,7 +110,7 @@ TEST_F(InterleavingTest, ParallelRequestsThatEachGetOneRowDoNotDeadlock) {
   EXPECT_EQ(Await(first), "OK");
 }
 
-TEST_F(InterleavingTest, WaiterIsJudgedAgainWhenTheHolderChanges) {
+TEST_F(InterleavingTest, DeadlockThatFormsWhenTheHolderChangesIsDetected) {
   constexpr RowKey kOtherRow{0, 1};
   RecordedTransaction& oldest = cluster_.Begin(0);
   RecordedTransaction& middle = cluster_.Begin(0);
@@ -120,7 +120,8 @@ TEST_F(InterleavingTest, WaiterIsJudgedAgainWhenTheHolderChanges) {
   const Future oldest_request = Start(0, oldest.Execute({{kAdd, kRow0}, {kAdd, kOtherRow}}));
   const Future middle_request = Start(0, middle.Execute({{kAdd, kRow0}}));
   youngest.GetTransaction().Abort();
-  EXPECT_EQ(Await(middle_request), "40001");
+  EXPECT_EQ(Await(middle_request), "40P01");
+  middle.GetTransaction().Abort();
   EXPECT_EQ(Await(oldest_request), "OK");
 }
 

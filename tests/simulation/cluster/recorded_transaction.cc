@@ -56,7 +56,7 @@ Task<Status> RecordedTransaction::Retry() {
 
 Task<Status> RecordedTransaction::RetryAsClient() {
   ConflictHistory history = transaction_->GetConflictHistory();
-  co_await transaction_->WaitForConflictingHolder();
+
   transaction_->Abort();
   const EventNumber begin_call = client_.history.AddEvent();
   CO_ASSIGN_OR_RETURN(transaction_, co_await client_.service.BeginClientRetry(std::move(history)));

@@ -127,10 +127,7 @@ Task<Status> Workload::RunTransaction(Client client, Procedure procedure) {
     if (status.IsOk()) status = co_await transaction.Commit();
     if (!get_handle().CanRetry(status) || attempt_count == kMaxAttemptCount) {
       if (!status.HasCode(sql_state::kSerializationFailure)) co_return status;
-      if (attempt_count == kMaxAttemptCount) {
-        co_await get_handle().WaitForConflictingHolder();
-        co_return status;
-      }
+      if (attempt_count == kMaxAttemptCount) co_return status;
       RecordLapse(status);
       CO_RETURN_IF_ERROR(co_await transaction.RetryAsClient());
       if (random_.IsOneIn(2)) get_handle().ExposeId();
@@ -157,10 +154,13 @@ void Workload::RecordLapse(const Status& status) {
 
 void Workload::RecordResult(Client client, const Status& status) {
   RecordLapse(status);
-  constexpr std::array kExpectedCodes = {
-      sql_state::kSuccessfulCompletion, sql_state::kSerializationFailure,
-      sql_state::kLockNotAvailable,     sql_state::kQueryCanceled,
-      sql_state::kCannotConnectNow,     sql_state::kTransactionResolutionUnknown};
+  constexpr std::array kExpectedCodes = {sql_state::kSuccessfulCompletion,
+                                         sql_state::kSerializationFailure,
+                                         sql_state::kDeadlockDetected,
+                                         sql_state::kLockNotAvailable,
+                                         sql_state::kQueryCanceled,
+                                         sql_state::kCannotConnectNow,
+                                         sql_state::kTransactionResolutionUnknown};
   const SqlState code = status.IsOk() ? sql_state::kSuccessfulCompletion : status.GetError().code;
   ++result_counts_[std::string(code.GetText())];
   if (std::ranges::count(kExpectedCodes, code) == 0) {

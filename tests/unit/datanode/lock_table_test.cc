@@ -6,6 +6,7 @@
 #include <map>
 #include <sstream>
 
+#include "common/metrics.h"
 #include "unit/datanode/script_fragment.h"
 
 namespace snapshard::datanode {
@@ -14,8 +15,9 @@ namespace {
 // Runs steps separated by commas. An owner is a digit, which is its ID and age, or R and an age for
 // a reservation. Returns every result, including those of the waiters that a step completes.
 //
-//   1 lock KEY MODE [first] [nowait] [watch] [seesN]    first: it has no lock on another group
-//   1 release [COUNT] | withdraw | finish | declare     COUNT: the acquisitions that it keeps
+//   1 lock KEY MODE [nowait]
+//   1 release [COUNT]            COUNT: the acquisitions that it keeps
+//   1 withdraw
 class LockScenario {
  public:
   std::string Run(std::string_view steps) {
@@ -31,14 +33,13 @@ class LockScenario {
   size_t ReleaseAllAndCountLocks() {
     for (auto& [name, actor] : actors_) actor.request.unlink();
     for (auto& [name, actor] : actors_) table_.ReleaseAfter(actor.owner, 0);
-    return table_.GetLockCount();
+    return table_.CountLocks();
   }
 
  private:
   struct Actor {
     LockOwner owner;
     LockRequest request;
-    Snapshot snapshot;
   };
 
   Actor& GetActor(const std::string& name) {
@@ -46,11 +47,12 @@ class LockScenario {
     Actor& actor = entry->second;
     if (!is_new) return actor;
     actor.owner.age = name.back() - '0';
-    if (name.front() != 'R') actor.owner.transaction_id = actor.owner.age;
+    actor.owner.is_reservation = name.front() == 'R';
+    if (!actor.owner.is_reservation) actor.owner.transaction_id = actor.owner.age;
     actor.request.owner = &actor.owner;
-    actor.request.snapshot = &actor.snapshot;
+
     actor.request.handle_result = [this, name, &actor] {
-      constexpr std::array kNames = {"granted", "waits", "dies", "unavailable"};
+      constexpr std::array kNames = {"granted", "waits", "unavailable"};
       events_.push_back(name + ":" + kNames[static_cast<size_t>(actor.request.result)]);
     };
     return actor;
@@ -63,27 +65,17 @@ class LockScenario {
       size_t kept_count = 0;
       words >> kept_count;
       table_.ReleaseAfter(actor.owner, kept_count);
-    } else if (action == "withdraw") {
-      actor.request.unlink();
-    } else if (action == "finish") {
-      actor.owner.is_finished = true;
     } else {
-      CHECK_EQ(action, "declare");
-      actor.owner.has_no_other_locks = false;
-      table_.ReviewRequest(actor.request);
+      CHECK_EQ(action, "withdraw");
+      actor.request.unlink();
     }
   }
 
   void AcquireLock(Actor& actor, std::istream& words) {
     std::string key, mode, option;
-    words >> key >> mode;
+    words >> key >> mode >> option;
     actor.request.mode = ParseLockMode(mode);
-    while (words >> option) {
-      if (option == "first") actor.owner.has_no_other_locks = true;
-      if (option == "nowait") actor.request.may_wait = false;
-      if (option == "watch") actor.request.takes_lock = false;
-      if (option.starts_with("sees")) actor.snapshot = Snapshot(1, option.back() - '0' + 1, {});
-    }
+    actor.request.may_wait = option != "nowait";
     table_.Acquire(key, actor.request);
     actor.request.handle_result();
   }
@@ -107,57 +99,71 @@ TEST(LockTableTest, FollowsPostgresConflictTable) {
   }
 }
 
-TEST(LockTableTest, AppliesWaitDie) {
+TEST(LockTableTest, ServesWaiters) {
   const struct {
     std::string_view name, steps, expected_events;
   } kTestCases[] = {
-      {"older request waits", "2 lock a update, 1 lock a update, 2 release",
-       "2:granted 1:waits 1:granted"},
-      {"younger request dies", "1 lock a update, 2 lock a update", "1:granted 2:dies"},
-      {"younger request without locks waits", "1 lock a update, 2 lock a update first, 1 release",
-       "1:granted 2:waits 2:granted"},
-      {"local lock forbids waiting for an older holder",
-       "1 lock a update, 2 lock b update first, 2 lock a update", "1:granted 2:granted 2:dies"},
-      {"parallel request on another group ends the wait",
-       "1 lock a update, 2 lock a update first, 2 declare", "1:granted 2:waits 2:dies"},
-      {"waiter dies when an older transaction takes over",
-       "2 lock r1 update, 3 lock r0 update, 1 lock r0 update, 2 lock r0 update, 3 release",
-       "2:granted 3:granted 1:waits 2:waits 1:granted 2:dies"},
-      {"waiter dies when an older holder joins", "3 lock a share, 2 lock a update, 1 lock a share",
-       "3:granted 2:waits 2:dies 1:granted"},
-      {"one of two upgrades dies",
-       "1 lock a share, 2 lock a share, 1 lock a update, 2 lock a update, 2 release",
-       "1:granted 2:granted 1:waits 2:dies 1:granted"},
-      {"holder has finished in the snapshot", "1 lock a update, 2 lock a update sees1, 1 release",
-       "1:granted 2:waits 2:granted"},
-      {"holder is releasing its locks", "1 lock a update, 1 finish, 2 lock a update",
-       "1:granted 2:waits"},
-      {"nowait neither waits nor dies", "1 lock a update, 2 lock a update nowait",
+      {"nowait does not wait", "1 lock a update, 2 lock a update nowait",
        "1:granted 2:unavailable"},
-      {"waiters are served oldest first",
-       "1 lock a update, 3 lock a update first, 2 lock a update first, 1 release, 2 release",
-       "1:granted 3:waits 2:waits 2:granted 3:granted"},
+      {"oldest first, across modes",
+       "1 lock a update, 4 lock a share, 3 lock a update, 2 lock a update, 1 release, 2 release",
+       "1:granted 4:waits 3:waits 2:waits 2:granted 3:granted"},
+      {"compatible waiters are granted together",
+       "1 lock a update, 2 lock a share, 3 lock a nokey, 4 lock a share, 1 release",
+       "1:granted 2:waits 3:waits 4:waits 2:granted 4:granted"},
+      {"upgrade passes an older waiter that its own lock blocks",
+       "2 lock a share, 3 lock a share, 1 lock a update, 3 lock a update, 2 release",
+       "2:granted 3:granted 1:waits 3:waits 3:granted"},
       {"withdrawn waiter is passed over",
        "3 lock a update, 1 lock a update, 2 lock a update, 1 withdraw, 3 release",
        "3:granted 1:waits 2:waits 2:granted"},
       {"rollback undoes an upgrade only",
-       "3 lock a share, 3 lock a update, 1 lock a share, 2 lock a update first, 3 release 1",
+       "3 lock a share, 3 lock a update, 1 lock a share, 2 lock a update, 3 release 1",
        "3:granted 3:granted 1:waits 2:waits 1:granted"},
-      {"reservation passes to its attempt ahead of the queue",
-       "1 lock a update, R3 lock a update first, 1 release, 2 lock a update first, 3 lock a nokey",
-       "1:granted R3:waits R3:granted 2:waits 3:granted"},
-      {"reservation counts as a lock of its attempt",
-       "1 lock a update, R2 lock b update first, 2 lock a update first",
-       "1:granted R2:granted 2:dies"},
-      {"watcher does not become a holder",
-       "3 lock a update, R1 lock a update first watch, 2 lock a update, 3 release",
-       "3:granted R1:waits 2:waits R1:granted 2:granted"},
+      {"reservation blocks only the writers of other ages",
+       "R3 lock a nokey, 2 lock a nokey, 1 lock a keyshare, 3 lock a nokey, R3 release, 3 release",
+       "R3:granted 2:waits 1:granted 3:granted 2:granted"},
+      {"attempt passes an older waiter that its reservation blocks",
+       "R3 lock a nokey, 2 lock a keyshare, 1 lock a update, 3 lock a update, 2 release",
+       "R3:granted 2:granted 1:waits 3:waits 3:granted"},
+      {"upgrade passes a waiter that has lost its reservation",
+       "R1 lock a nokey, 2 lock a keyshare, 1 lock a update, 2 lock a update, R1 release",
+       "R1:granted 2:granted 1:waits 2:waits 2:granted"},
   };
   for (const auto& test_case : kTestCases) {
     SCOPED_TRACE(test_case.name);
     LockScenario scenario;
     EXPECT_EQ(scenario.Run(test_case.steps), test_case.expected_events);
     EXPECT_EQ(scenario.ReleaseAllAndCountLocks(), 0);
+  }
+}
+
+uint64_t GetWaiterCheckCount() {
+  const std::string metrics = FormatMetrics(std::array<std::string_view, 1>{"data"});
+  constexpr std::string_view kPrefix = "\nsnapshard_data_lock_waiter_checks_total ";
+  return std::stoull(metrics.substr(metrics.find(kPrefix) + kPrefix.size()));
+}
+
+TEST(LockTableTest, CostOfAGrantDoesNotGrowWithTheWaiters) {
+  constexpr size_t kOwnerCount = 3000;
+  std::vector<LockOwner> owners(kOwnerCount);
+  std::vector<LockRequest> requests(kOwnerCount);
+  LockTable table;
+  for (size_t index = 0; index < kOwnerCount; ++index) {
+    owners[index].transaction_id = owners[index].age = index + 1;
+    requests[index].owner = &owners[index];
+    requests[index].handle_result = [] {};
+    for (const LockMode mode : {LockMode::kKeyShare, LockMode::kNoKeyUpdate}) {
+      requests[index].mode = mode;
+      table.Acquire("parent", requests[index]);
+    }
+  }
+  const uint64_t initial_check_count = GetWaiterCheckCount();
+  for (size_t index = 1; index < kOwnerCount; ++index) {
+    ASSERT_EQ(requests[index].result, LockResult::kWaiting);
+    table.ReleaseAfter(owners[index - 1], 0);
+    ASSERT_EQ(requests[index].result, LockResult::kGranted);
+    ASSERT_LE(GetWaiterCheckCount() - initial_check_count, 3 * index);
   }
 }
 

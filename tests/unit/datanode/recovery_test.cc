@@ -158,7 +158,7 @@ TEST_F(GroupTest, SpilledRowsAreStoredButInvisibleUntilTheCommit) {
   EXPECT_EQ(Run(load, "count k l; update k10000 3; delete k10001"), "20000 1 1");
   EXPECT_GT(CountStoredKeys(GetManager().primary_index, Keyspace::kRows), 15000);
   EXPECT_EQ(RunAlone("count k l; read k12000"), "0 none");
-  EXPECT_EQ(Run(younger, "insert k12000 2"), "40001! k12000");
+  EXPECT_EQ(Run(younger, "insert k12000 2", {.lock_timeout_ms = 100}), "55P03");
   const RequestId request_id = Send(older, "insert k13000 2");
   EXPECT_EQ(Await(request_id), "waiting");
 
@@ -229,16 +229,17 @@ TEST_F(GroupTest, MemberWithFullDiskStops) {
   ExpectStoredKeyCounts(6003, 0);
 }
 
-TEST_F(GroupTest, RowWaitRespectsAWriteOfAnEarlierPrimary) {
+TEST_F(GroupTest, ReservationRespectsAWriteOfAnEarlierPrimary) {
   TestTransaction writer = Begin();
   Run(writer, "update a 5; delete b", {.prepares = true});
   FailOver();
-  const RequestId request_id = SendWaitForRow(Begin().id, "a", /*reserves=*/false);
+  const RequestId request_id = SendReserveRow(/*age=*/100, "a");
   EXPECT_EQ(Await(request_id), "waiting");
   EXPECT_EQ(RunAlone("lock a keyshare skip; lock b keyshare skip; lock c update skip"),
             "1 skipped 3");
   GetManager().Finish(writer.id, true);
   EXPECT_EQ(Await(request_id), "");
+  SendMessage(protocol::ReleaseRows{.age = 100});
   EXPECT_EQ(RunAlone("update a 6"), "5");
 }
 

@@ -213,9 +213,8 @@ TestGroup::RequestId TestGroup::SendPrepare(const TestTransaction& transaction) 
   return last_request_id_;
 }
 
-TestGroup::RequestId TestGroup::SendWaitForRow(TransactionId age, std::string_view key,
-                                               bool reserves) {
-  SendMessage(protocol::WaitForRow{++last_request_id_, age, EncodeScriptKey(key), reserves});
+TestGroup::RequestId TestGroup::SendReserveRow(TransactionId age, std::string_view key) {
+  SendMessage(protocol::ReserveRow{++last_request_id_, age, EncodeScriptKey(key)});
   requests_[last_request_id_].has_text_result = false;
   return last_request_id_;
 }
@@ -251,13 +250,14 @@ void TestGroup::Abort(const TestTransaction& transaction) {
 }
 
 void TestGroup::HandleMessage(std::string_view bytes) {
-  std::visit(
-      Overloaded{[&](const protocol::Response& response) { HandleResponse(response); },
-                 [&](const protocol::SnapshotMiss& miss) {
-                   SendMessage(protocol::AddSnapshot{requests_[miss.request_id].snapshot});
-                 },
-                 [](protocol::CopyNotice) {}, [&](const protocol::Opened&) { is_opened_ = true; }},
-      *Decode<protocol::Reply>(bytes));
+  std::visit(Overloaded{[&](const protocol::Response& response) { HandleResponse(response); },
+                        [&](const protocol::SnapshotMiss& miss) {
+                          SendMessage(protocol::AddSnapshot{requests_[miss.request_id].snapshot});
+                        },
+                        [](protocol::CopyNotice) {},
+                        [&](const protocol::Probe& probe) { SendMessage(probe); },
+                        [&](const protocol::Opened&) { is_opened_ = true; }},
+             *Decode<protocol::Reply>(bytes));
 }
 
 void TestGroup::HandleResponse(const protocol::Response& response) {

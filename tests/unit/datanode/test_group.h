@@ -78,7 +78,7 @@ class TestGroup : private LinkHandler {
   RequestId Send(TestTransaction& transaction, std::string_view script,
                  data_protocol::Execute fields = {});
   RequestId SendPrepare(const TestTransaction& transaction);
-  RequestId SendWaitForRow(TransactionId age, std::string_view key, bool reserves);
+  RequestId SendReserveRow(TransactionId age, std::string_view key);
   // Returns the chunks joined by spaces; or a SQLSTATE, followed by "!" if it is fatal and by the
   // conflict key; or "waiting" after `timeout`; or "closed".
   std::string Await(RequestId request_id, Duration timeout = std::chrono::seconds(2));

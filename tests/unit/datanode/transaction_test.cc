@@ -114,27 +114,20 @@ TEST_F(TransactionTest, SecondWriterWaitsForTheOutcome) {
   }
 }
 
-TEST_F(TransactionTest, DyingTransactionLosesEverything) {
+TEST_F(TransactionTest, DeadlockFailsTheCommandOfTheYoungerTransaction) {
   TestTransaction older = Begin();
   TestTransaction younger = Begin();
   Run(older, "update a 7");
   Run(younger, "update b 7");
-  const RequestId dying_id = Send(younger, "update a 8");
+  const RequestId victim_id = Send(younger, "update a 8");
   const RequestId queued_id = Send(younger, "update c 8", {.prepares = true});
-  EXPECT_EQ(Await(dying_id), "40001! a");
-  EXPECT_EQ(Await(queued_id), "40001!");
-  EXPECT_EQ(Run(older, "lock b update nowait"), "2");
-  EXPECT_EQ(Await(SendPrepare(younger)), "40001!");
-}
-
-TEST_F(TransactionTest, DeclaringOtherLocksEndsAWait) {
-  TestTransaction older = Begin();
-  TestTransaction younger = Begin();
-  Run(older, "update a 7");
-  const RequestId request_id = Send(younger, "update a 8", {.has_no_other_locks = true});
-  EXPECT_EQ(Await(request_id), "waiting");
-  SendMessage(protocol::DeclareOtherLocks{younger.id});
-  EXPECT_EQ(Await(request_id), "40001! a");
+  EXPECT_EQ(Await(victim_id), "waiting");
+  const RequestId survivor_id = Send(older, "update b 8");
+  EXPECT_EQ(Await(victim_id, 150ms), "40P01 a");
+  EXPECT_EQ(Await(queued_id), "40P01");
+  EXPECT_EQ(Await(survivor_id), "waiting");
+  Abort(younger);
+  EXPECT_EQ(Await(survivor_id), "2");
 }
 
 TEST_F(TransactionTest, AppliesWaitPoliciesAndTimeout) {
@@ -207,8 +200,8 @@ TEST_F(TransactionTest, ReservationKeepsTheRowForTheRetry) {
   TestTransaction first_attempt = Begin();
   Run(holder, "update a 5");
   Abort(first_attempt);
-  const RequestId reservation_id = SendWaitForRow(first_attempt.id, "a", /*reserves=*/true);
-  const RequestId watcher_id = SendWaitForRow(first_attempt.id + 100, "a", /*reserves=*/false);
+  const RequestId reservation_id = SendReserveRow(first_attempt.id, "a");
+  const RequestId next_reservation_id = SendReserveRow(first_attempt.id + 100, "a");
   EXPECT_EQ(Await(reservation_id), "waiting");
   Commit(holder);
   EXPECT_EQ(Await(reservation_id), "");
@@ -216,9 +209,10 @@ TEST_F(TransactionTest, ReservationKeepsTheRowForTheRetry) {
 
   TestTransaction retry = Begin();
   EXPECT_EQ(Run(retry, "update a 6", {.age_offset = retry.id - first_attempt.id}), "5");
-  EXPECT_EQ(Await(watcher_id), "waiting");
+  EXPECT_EQ(Await(next_reservation_id), "waiting");
+  SendMessage(protocol::ReleaseRows{first_attempt.id});
   Commit(retry);
-  EXPECT_EQ(Await(watcher_id), "");
+  EXPECT_EQ(Await(next_reservation_id), "");
 }
 
 TEST_F(TransactionTest, ClosedLinkReleasesAllButPreparedTransactions) {
@@ -226,7 +220,7 @@ TEST_F(TransactionTest, ClosedLinkReleasesAllButPreparedTransactions) {
   TestTransaction prepared = Begin();
   Run(active, "update a 5");
   Run(prepared, "update b 5", {.prepares = true});
-  EXPECT_EQ(Await(SendWaitForRow(100, "c", /*reserves=*/true)), "");
+  EXPECT_EQ(Await(SendReserveRow(100, "c")), "");
   Connect();
   EXPECT_EQ(RunAlone("lock a update skip; lock b update skip; lock c update skip"), "1 skipped 3");
   EXPECT_EQ(Run(active, "read a"), "40001!");
@@ -277,13 +271,14 @@ TEST_F(TransactionTest, SurvivesBadMessages) {
   }
 }
 
-TEST(SpillTest, SpilledRowCountsAsALockForWaitDie) {
+TEST(SpillTest, DeadlockThroughASpilledRowIsDetected) {
   TestGroup group({}, {.spill_threshold = 0});
   TestTransaction older = group.GetManager().Begin();
   TestTransaction younger = group.GetManager().Begin();
   EXPECT_EQ(group.Run(older, "lock a update"), "none");
-  EXPECT_EQ(group.Run(younger, "insert b 1; lock a update", {.has_no_other_locks = true}),
-            "40001! a");
+  EXPECT_EQ(group.Run(younger, "insert b 1"), "ok");
+  group.Send(older, "insert b 2");
+  EXPECT_EQ(group.Run(younger, "lock a update"), "40P01 a");
 }
 
 }  // namespace

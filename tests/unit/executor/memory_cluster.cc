@@ -203,7 +203,7 @@ class MemoryTransaction final : public Transaction {
   Status RollBackToCommand(CommandId) override { Panic("unexpected call"); }
   void Interrupt(Status) override { Panic("unexpected call"); }
   void ClearInterrupt() override { Panic("unexpected call"); }
-  Task<> WaitForConflictingHolder() override { Panic("unexpected call"); }
+
   ConflictHistory GetConflictHistory() const override { Panic("unexpected call"); }
   Task<Status> Retry() override { Panic("unexpected call"); }
 

@@ -202,9 +202,6 @@ Task<bool> Session::RecoverFromError(Status error,
   } else if (Transaction* transaction = state_.block.FindTransaction();
              transaction != nullptr && error.HasCode(sql_state::kSerializationFailure)) {
     state_.block.RecordConflict();
-    // An interrupt only shortens the wait: the conflict is still the cause of the failure.
-    std::ignore =
-        co_await state_.interrupter.RunInterruptibly(transaction->WaitForConflictingHolder());
   }
   state_.EndStatement();
   state_.SendError(error.GetError());

@@ -1,0 +1,42 @@
+#include "coordinator/transaction/probe_forwarder.h"
+
+namespace snapshard::coordinator {
+namespace {
+
+// Further probes are dropped. Forgetting one instead would let it multiply in a cycle.
+constexpr size_t kMaxProbeCountPerSecond = 4096;
+
+}  // namespace
+
+ProbeForwarder::ProbeForwarder(ProbeForwarders& forwarders, TransactionId age,
+                               const Attempt& attempt, const WaitContext& context)
+    : forwarders_(forwarders), age_(age), attempt_(attempt), context_(context) {
+  forwarders_[age_] = this;
+}
+
+ProbeForwarder::~ProbeForwarder() {
+  const auto entry = forwarders_.find(age_);
+  if (entry != forwarders_.end() && entry->second == this) forwarders_.erase(entry);
+}
+
+void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
+  // The locks of an earlier attempt are about to be released.
+  if (probe.target_id != kInvalidTransactionId && probe.target_id != attempt_.start.id) return;
+  if (now >= expiry_time_) {
+    forwarded_probes_.clear();
+    expiry_time_ = now + std::chrono::seconds(1);
+  }
+  if (forwarded_probes_.size() == kMaxProbeCountPerSecond ||
+      !forwarded_probes_.emplace(probe.initiator.age, probe.initiator.group, probe.probe_id)
+           .second) {
+    return;
+  }
+  probe.has_reordered_locks |=
+      attempt_.has_overlapping_requests || probe.target_id == kInvalidTransactionId;
+  if (context_.reserving_client != nullptr) return context_.reserving_client->Send(probe);
+  for (const Participant& participant : attempt_.participants) {
+    if (participant.outstanding_request_count > 0) participant.client->Send(probe);
+  }
+}
+
+}  // namespace snapshard::coordinator

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <tuple>
+
+#include "common/hash_map.h"
+#include "coordinator/transaction/attempt.h"
+
+namespace snapshard::coordinator {
+
+// Passes the deadlock probes for one transaction to the groups on which it may be waiting.
+// See datanode/deadlock_detector.h.
+class ProbeForwarder {
+ public:
+  // Adds itself to `forwarders`. The arguments outlive it.
+  ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, const Attempt& attempt,
+                 const WaitContext& context);
+  ProbeForwarder(const ProbeForwarder&) = delete;
+  ~ProbeForwarder();
+
+  void ForwardProbe(data_protocol::Probe probe, TimePoint now);
+
+ private:
+  ProbeForwarders& forwarders_;
+  const TransactionId age_;
+  const Attempt& attempt_;
+  const WaitContext& context_;
+  // A probe that arrives on several paths, or that runs into another cycle, is forwarded once.
+  HashSet<std::tuple<TransactionId, GroupId, uint64_t>> forwarded_probes_;
+  TimePoint expiry_time_;  // Of all those.
+};
+
+}  // namespace snapshard::coordinator

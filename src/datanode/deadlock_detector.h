@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "datanode/lock_table.h"
+#include "rpc/event_loop.h"
+#include "txn/data_protocol.h"
+#include "txn/group_activity.h"
+
+namespace snapshard::datanode {
+
+// One primary's part in finding cycles of lock waits across groups, by edge chasing.
+//
+// A request that has waited a while for a younger transaction sends a probe to that one's
+// coordinator, which forwards it to the groups on which it waits, and so on. A probe never goes to
+// a transaction that is older than its initiator. So the oldest member of a cycle finds it, and a
+// queue in order of age sends nothing. The request of the youngest member fails.
+class DeadlockDetector {
+ public:
+  // Sends the probes of a waiting request. The request outlives it.
+  class Watch {
+   public:
+    Watch(DeadlockDetector& detector, LockRequest& request);
+    Watch(const Watch&) = delete;
+    ~Watch() { detector_.watches_.erase(entry_); }
+
+   private:
+    friend class DeadlockDetector;
+
+    data_protocol::Probe::Wait DescribeWait() const;
+    void StartProbe();
+    void HandleProbe(data_protocol::Probe probe);
+    void ForwardProbe(data_protocol::Probe probe) const;
+
+    DeadlockDetector& detector_;
+    LockRequest& request_;
+    const std::multimap<TransactionId, Watch*>::iterator entry_;
+    const TimePoint start_time_;
+    const uint64_t first_probe_id_;
+    std::unique_ptr<Timer> timer_;
+  };
+
+  using ProbeSender = Function<void(uint64_t link_id, const data_protocol::Probe&)>;
+
+  // `send_probe` ignores an unknown link ID.
+  DeadlockDetector(EventLoop& loop, GroupId group, ProbeSender send_probe)
+      : loop_(loop), group_(group), send_probe_(std::move(send_probe)) {}
+
+  void HandleProbe(const data_protocol::Probe& probe);
+  std::vector<GroupActivity::LockWait> ListWaits() const;
+
+ private:
+  EventLoop& loop_;
+  const GroupId group_;
+  ProbeSender send_probe_;
+  uint64_t last_probe_id_ = 0;
+  std::multimap<TransactionId, Watch*> watches_;  // By age.
+};
+
+}  // namespace snapshard::datanode
