@@ -197,7 +197,13 @@ Status CoordinatorLink::Handle(const protocol::RollBackToCommand& message) {
 }
 
 Status CoordinatorLink::Handle(const protocol::Decide& message) {
-  context_.transactions.Decide({message.transaction_id, message.is_committed, message.version});
+  if (!message.reserves_rows) {
+    context_.transactions.Decide({message.transaction_id, message.is_committed, message.version});
+  } else if (auto holder = context_.transactions.AbortAndReserve(message.transaction_id)) {
+    holder->owner.link_id = link_id_;
+    const TransactionId age = holder->owner.age;
+    reservations_.emplace(age, Reservation{.holder = std::move(holder)});
+  }
   return {};
 }
 
@@ -214,9 +220,7 @@ Status CoordinatorLink::Handle(const protocol::ReserveRow& message) {
   LockRequest& request = reservation.holder->lock_request;
   request.mode = LockMode::kNoKeyUpdate;
   request.handle_result = [this, &request, request_id = message.request_id] {
-    protocol::Response response{
-        .request_id = request_id,
-        .chunk = {.bytes = Encode(context_.transactions.GetLatestCommitVersion())}};
+    protocol::Response response{.request_id = request_id};
     if (request.result != LockResult::kGranted) {
       response.status = MakeError(sql_state::kDeadlockDetected, "deadlock detected");
     }

@@ -145,6 +145,11 @@ const LockOwner* LockTable::FindBlocker(const LockRequest& request) {
   return nullptr;
 }
 
+bool LockTable::ExcludesWriters(std::string_view key, const LockOwner& owner) const {
+  const LockHolder* holder = owner.acquisitions.empty() ? nullptr : FindHolder(key, owner);
+  return holder != nullptr && holder->mode != LockMode::kKeyShare;
+}
+
 const LockOwner* LockTable::FindFirstOwner(std::string_view key) const {
   const RowLock* lock = FindLock({HashKey(key), key});
   return lock == nullptr ? nullptr : lock->holders.begin()->owner;

@@ -118,6 +118,8 @@ class LockTable {
   // Returns the first of the holders that conflict with `request`, or null.
   // Requires: request.lock is valid.
   static const LockOwner* FindBlocker(const LockRequest& request);
+  // Whether `owner` holds `key` in LockMode::kShare or a stronger mode.
+  bool ExcludesWriters(std::string_view key, const LockOwner& owner) const;
   // Returns null if nobody holds `key`.
   const LockOwner* FindFirstOwner(std::string_view key) const;
   // Returns null if `owner` does not hold `key`. The next change invalidates the result.

@@ -14,18 +14,23 @@ namespace snapshard::datanode {
 // writers. A plan reads a row before it locks it, so the keys are checked before each response.
 class ReadTracker {
  public:
-  // `transaction` is null if it has no state on this group.
-  void RecordKey(std::string_view key, const LocalTransaction* transaction) {
-    has_unlocked_read_ |= transaction == nullptr || keys_.size() == kMaxKeyCount;
+  // The request may lock `key` later.
+  void RecordKey(std::string_view key) {
+    has_unlocked_read_ |= keys_.size() == kMaxKeyCount;
     if (!has_unlocked_read_) keys_.emplace_back(key);
   }
-  void RecordRange() { has_unlocked_read_ = true; }
+  void RecordUnlockedRead() { has_unlocked_read_ = true; }
+  // The request has locked a row whose newest version the snapshot does not see.
+  void RecordNewerVersion() { has_outdated_key_ |= !keys_.empty(); }
 
-  bool HasUnlockedRead(LockTable& locks, const LocalTransaction* transaction) {
-    has_unlocked_read_ |= std::ranges::any_of(keys_, [&](const std::string& key) {
-      const LockHolder* holder = locks.FindHolder(key, transaction->owner);
-      return holder == nullptr || holder->mode == LockMode::kKeyShare;
-    });
+  // Whether the reads are outdated, but would not be if the request ran again with its locks.
+  bool NeedsRestart() const { return has_outdated_key_ && !has_unlocked_read_; }
+
+  bool HasUnlockedRead(const LockTable& locks, const LocalTransaction* transaction) {
+    has_unlocked_read_ |=
+        has_outdated_key_ || std::ranges::any_of(keys_, [&](const std::string& key) {
+          return !locks.ExcludesWriters(key, transaction->owner);
+        });
     keys_.clear();
     return has_unlocked_read_;
   }
@@ -36,6 +41,7 @@ class ReadTracker {
 
   absl::InlinedVector<std::string, 2> keys_;
   bool has_unlocked_read_ = false;
+  bool has_outdated_key_ = false;
 };
 
 }  // namespace snapshard::datanode

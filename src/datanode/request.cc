@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kBacklogPollInterval = std::chrono::milliseconds(10);
 constexpr size_t kMaxChunkPartSize = size_t{512} << 10;
+constexpr int kMaxRestartCount = 8;
 
 }  // namespace
 
@@ -26,7 +27,7 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
   } else {
     owner_.SendReply(data_protocol::SnapshotMiss{request_id_});
   }
-  if (!snapshot_ || !HasTurn() || MustDrainSpills()) {
+  if (!snapshot_ || !HasTurn() || MustDrainSpills() || (message.locks_first && is_locking_)) {
     message_.arguments = argument_copy_.assign(message.arguments);
   }
   task_ = Run();
@@ -111,9 +112,12 @@ Task<> Request::Run() {
     result = co_await computation;
     co_await ResumeOnLoop();
   }
-  if (result.IsOk() && message_.prepares && transaction_ != nullptr) {
+  // The coordinator never commits such a request, so its prepare would be wasted.
+  const bool has_outdated_read = message_.locks_first && required_version_ > 0 && HasUnlockedRead();
+  if (result.IsOk() && message_.prepares && transaction_ != nullptr && !has_outdated_read) {
     if (transaction_->spills != nullptr) co_await DrainSpills();
-    while (context_.state.GetBacklogSize() > context_.transactions.GetOptions().max_backlog_size) {
+    while (transaction_->phase == TransactionPhase::kActive &&
+           context_.state.GetBacklogSize() > context_.transactions.GetOptions().max_backlog_size) {
       co_await Sleep(GetLoop(), kBacklogPollInterval);
     }
     EndLocking(Status());
@@ -129,18 +133,31 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
   CO_RETURN_IF_ERROR(CheckSnapshotRetention());
   RequestAccess request_access(*this);
   ProvisionalAccess provisional_access(request_access);
-  ShardAccess& access = message_.is_snapshot_provisional
+  ShardAccess& access = message_.is_snapshot_provisional && !message_.locks_first
                             ? static_cast<ShardAccess&>(provisional_access)
                             : request_access;
-  CO_ASSIGN_OR_RETURN(const auto execution,
-                      fragment_->Start(arguments, message_.skipped_row_count, access));
+  const size_t initial_write_count = is_locking_ ? transaction_->writes.GetWriteCount() : 0;
+  int remaining_restart_count = kMaxRestartCount;
+  std::unique_ptr<FragmentExecution> execution;
   while (true) {
+    if (execution == nullptr) {
+      CO_ASSIGN_OR_RETURN(execution,
+                          fragment_->Start(arguments, message_.skipped_row_count, access));
+    }
     Result<ResultChunk> chunk = co_await execution->ProduceChunk();
     co_await ResumeOnLoop();
     CO_RETURN_IF_ERROR(fatal_error_);
     // A snapshot that is retained now was retained during every read so far.
     CO_RETURN_IF_ERROR(CheckSnapshotRetention());
     CO_RETURN_IF_ERROR(provisional_access.CheckResult());
+    if (read_tracker_.NeedsRestart() && transaction_->spills == nullptr &&
+        remaining_restart_count-- > 0) {
+      transaction_->writes.Truncate(initial_write_count);
+      read_tracker_ = {};
+      execution.reset();
+      continue;
+    }
+    remaining_restart_count = 0;  // A chunk that has been sent cannot be undone.
     if (chunk.IsOk() && chunk->bytes.size() > kMaxChunkPartSize) {
       CO_RETURN_IF_ERROR(co_await SendLeadingParts(chunk->bytes));
     }
@@ -175,11 +192,14 @@ Task<Status> Request::SendAndAwaitFetch(Response response) {
   co_return {};
 }
 
+bool Request::HasUnlockedRead() {
+  return read_tracker_.HasUnlockedRead(context_.transactions.GetLocks(), transaction_);
+}
+
 void Request::SendResponse(Response response) {
   response.request_id = request_id_;
-  response.snapshot_use = {
-      read_tracker_.HasUnlockedRead(context_.transactions.GetLocks(), transaction_),
-      required_version_};
+  response.snapshot_use = {HasUnlockedRead(), required_version_};
+  response.lock_wait_us = std::exchange(lock_wait_time_, {}) / std::chrono::microseconds(1);
   response.conflict_key = conflict_key_;
   owner_.SendReply(std::move(response));
 }

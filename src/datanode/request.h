@@ -67,6 +67,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   // Records that only a snapshot from `version` on is known to see the earlier holders of `key`.
   void RequireVersion(std::string_view key, SnapshotVersion version);
   ReadTracker& GetReadTracker() { return read_tracker_; }
+  void RecordLockWait(Duration duration) { lock_wait_time_ += duration; }
 
   // Requires: the coroutine is on the loop's thread.
   auto ResumeOnWorker(Worker& worker) {
@@ -108,6 +109,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   // Sends all but the last part of `bytes`, and removes them from it.
   Task<Status> SendLeadingParts(std::string& bytes);
   Task<Status> SendAndAwaitFetch(data_protocol::Response response);
+  bool HasUnlockedRead();
   void SendResponse(data_protocol::Response response);
   void Finish(Result<ResultChunk> result);
 
@@ -115,7 +117,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   RequestOwner& owner_;
   const data_protocol::RequestId request_id_;
   data_protocol::Execute message_;
-  std::string argument_copy_;                 // Used only if the fragment cannot start at once.
+  std::string argument_copy_;                 // Only if the fragment may start later or again.
   std::shared_ptr<const Fragment> fragment_;  // Null for a Prepare.
   std::optional<Snapshot> snapshot_;
   LocalTransaction* transaction_ = nullptr;
@@ -127,6 +129,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   bool is_done_ = false;
   ReadTracker read_tracker_;
   SnapshotVersion required_version_ = 0;
+  Duration lock_wait_time_{};
   std::string conflict_key_;
   Status fatal_error_;
   Condition signal_;

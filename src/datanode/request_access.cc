@@ -31,12 +31,21 @@ Task<Result<OptionalValue>> RequestAccess::Read(std::string_view key) {
       co_return CopyValue(write->row.value, buffer);
     }
   }
-  request_.GetReadTracker().RecordKey(key, request_.GetTransaction());
+  if (!IsLockedAgainstWriters(key)) {
+    ReadTracker& tracker = request_.GetReadTracker();
+    request_.GetMessage().acquires_locks ? tracker.RecordKey(key) : tracker.RecordUnlockedRead();
+  } else if (request_.GetMessage().locks_first) {
+    CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
+    if (IsNewerThanSnapshot(newest, LockMode::kShare)) {
+      request_.RequireVersion(key, request_.GetSnapshot().GetVersion() + 1);
+      co_return newest.value;
+    }
+  }
   co_return co_await ReadVisible(key, buffer);
 }
 
 std::unique_ptr<RowCursor> RequestAccess::OpenCursor(KeyRange range) {
-  request_.GetReadTracker().RecordRange();
+  request_.GetReadTracker().RecordUnlockedRead();
   return std::make_unique<RangeCursor>(request_, *this, std::move(range));
 }
 
@@ -140,8 +149,9 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
                         .is_written_by_current_command =
                             newest->undecided_command_id == request_.GetMessage().command_id};
   }
-  const Snapshot& snapshot = request_.GetSnapshot();
-  if (snapshot.IsVisible(newest->writer_id)) {
+  const bool is_newer = IsNewerThanSnapshot(*newest, mode);
+  if (is_newer) CO_RETURN_IF_ERROR(AcceptNewerVersion(key));
+  if (is_newer || request_.GetSnapshot().IsVisible(newest->writer_id)) {
     const LockHolder& holder = *context_.transactions.GetLocks().FindHolder(key, transaction.owner);
     holder.key_writer_offset =
         newest->value ? static_cast<int64_t>(transaction.GetId() - newest->key_writer_id) : 0;
@@ -151,12 +161,33 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
     }
     co_return LockedRow{.value = newest->value};
   }
-  if (mode != LockMode::kKeyShare || !newest->value || !snapshot.IsVisible(newest->key_writer_id)) {
-    ReleaseNewLock();
-    co_return request_.ReportConflict(key);
-  }
   CO_ASSIGN_OR_RETURN(const OptionalValue value, co_await ReadVisible(key, buffer));
   co_return LockedRow{.value = value};
+}
+
+bool RequestAccess::IsLockedAgainstWriters(std::string_view key) const {
+  const LocalTransaction* transaction = request_.GetTransaction();
+  return transaction != nullptr &&
+         context_.transactions.GetLocks().ExcludesWriters(key, transaction->owner);
+}
+
+bool RequestAccess::IsNewerThanSnapshot(const RowVersion& newest, LockMode mode) const {
+  const bool needs_only_key = mode == LockMode::kKeyShare && newest.value;
+  return !newest.undecided_command_id &&
+         !request_.GetSnapshot().IsVisible(needs_only_key ? newest.key_writer_id
+                                                          : newest.writer_id);
+}
+
+Status RequestAccess::AcceptNewerVersion(std::string_view key) {
+  if (!request_.GetMessage().locks_first) {
+    ReleaseNewLock();
+    return request_.ReportConflict(key);
+  }
+  request_.RequireVersion(key, request_.GetSnapshot().GetVersion() + 1);
+  if (request_.GetTransaction()->owner.acquisitions.size() > acquisition_count_) {
+    request_.GetReadTracker().RecordNewerVersion();
+  }
+  return {};
 }
 
 Task<Status> RequestAccess::CheckLockMarkers(std::string_view key, LockMode mode) {
@@ -186,13 +217,13 @@ Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view 
   std::string buffer;
   CO_ASSIGN_OR_RETURN(const auto newest,
                       co_await LockNewest(key, LockMode::kUpdate, LockWaitPolicy::kWait, buffer));
+  if (IsNewerThanSnapshot(*newest, LockMode::kUpdate) &&
+      (!newest->value || request_.GetMessage().locks_first)) {
+    CO_RETURN_IF_ERROR(AcceptNewerVersion(key));
+  }
   if (newest->value) {
     CO_RETURN_IF_ERROR(co_await CheckLockMarkers(key, LockMode::kUpdate));
     co_return false;
-  }
-  if (!newest->undecided_command_id && !request_.GetSnapshot().IsVisible(newest->writer_id)) {
-    ReleaseNewLock();
-    co_return request_.ReportConflict(key);
   }
   const CommandId command_id = request_.GetMessage().command_id;
   if (CanSpill(key, *newest)) {

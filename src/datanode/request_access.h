@@ -59,6 +59,11 @@ class RequestAccess final : public ShardAccess {
   // Returns nothing if `policy` skips the row.
   Task<Result<std::optional<RowVersion>>> LockNewest(std::string_view key, LockMode mode,
                                                      LockWaitPolicy policy, std::string& buffer);
+  bool IsLockedAgainstWriters(std::string_view key) const;
+  // Whether a lock in `mode` depends on a change in `newest` that the snapshot does not see.
+  bool IsNewerThanSnapshot(const RowVersion& newest, LockMode mode) const;
+  // Fails with 40001, unless the request may work on the newer version of `key`.
+  Status AcceptNewerVersion(std::string_view key);
   // Reports the committed holders of `key`, in a conflicting mode, that the snapshot misses.
   Task<Status> CheckLockMarkers(std::string_view key, LockMode mode);
   // Makes the lock that a spilled row of another transaction stands for explicit.

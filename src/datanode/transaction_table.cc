@@ -21,6 +21,12 @@ size_t ApproachCount(size_t count, size_t target, size_t step) {
   return std::max(target, count - std::min(count, step));
 }
 
+const Status& GetEndedError() {
+  static const Status kEnded =
+      MakeError(sql_state::kSerializationFailure, "the transaction has already ended");
+  return kEnded;
+}
+
 void AppendLockMarker(std::string_view row_key, LockMode mode, std::string& segment) {
   if (mode == LockMode::kKeyShare) return;
   std::string key;
@@ -292,9 +298,14 @@ void TransactionTable::HandlePreparePart(LoggedTransaction& logged, std::string_
 }
 
 void TransactionTable::Decide(const DecisionRecord& decision) {
-  static const Status kEnded =
-      MakeError(sql_state::kSerializationFailure, "the transaction has already ended");
-  EndTransaction(decision, kEnded);
+  EndTransaction(decision, GetEndedError());
+}
+
+std::unique_ptr<LocalTransaction> TransactionTable::AbortAndReserve(TransactionId transaction_id) {
+  auto transaction = RemoveTransaction({.transaction_id = transaction_id}, GetEndedError());
+  if (transaction == nullptr) return nullptr;
+  transaction->owner.is_reservation = true;
+  return transaction;
 }
 
 void TransactionTable::Abort(TransactionId transaction_id, const Status& reason) {
@@ -315,8 +326,13 @@ void TransactionTable::AbortUnprepared(uint64_t link_id) {
 }
 
 void TransactionTable::EndTransaction(const DecisionRecord& decision, const Status& reason) {
+  if (auto transaction = RemoveTransaction(decision, reason)) ReleaseLocks(std::move(transaction));
+}
+
+std::unique_ptr<LocalTransaction> TransactionTable::RemoveTransaction(
+    const DecisionRecord& decision, const Status& reason) {
   const auto entry = transactions_.find(decision.transaction_id);
-  if (entry == transactions_.end()) return;
+  if (entry == transactions_.end()) return nullptr;
   std::unique_ptr<LocalTransaction> transaction = std::move(entry->second);
   transactions_.erase(entry);
   if (transaction->owner.link_id == 0) --inherited_transaction_count_;
@@ -324,7 +340,7 @@ void TransactionTable::EndTransaction(const DecisionRecord& decision, const Stat
   // The manager records a commit only after this group's vote, if the group has any part in it.
   const bool is_committed =
       decision.is_committed && transaction->phase == TransactionPhase::kPrepared;
-  if (is_committed) latest_commit_version_ = std::max(latest_commit_version_, decision.version);
+
   const auto& prepared = state_.GetPreparedTransactions();
   const auto logged = prepared.find(decision.transaction_id);
   if (logged != prepared.end()) {
@@ -346,7 +362,7 @@ void TransactionTable::EndTransaction(const DecisionRecord& decision, const Stat
   transaction->users.clear_and_dispose(
       [&](TransactionUser* user) { user->HandleTransactionEnd(reason); });
   transaction->changed.NotifyAll();
-  ReleaseLocks(std::move(transaction));
+  return transaction;
 }
 
 void TransactionTable::ReleaseLocks(std::unique_ptr<LocalTransaction> transaction) {

@@ -71,7 +71,9 @@ class TransactionTable final : private GroupStateListener {
   // Applies the outcome at once and logs it lazily: if this primary fails first, its successor gets
   // the same outcome from the manager. An unknown ID is ignored.
   void Decide(const DecisionRecord& decision);
-  SnapshotVersion GetLatestCommitVersion() const { return latest_commit_version_; }
+  // Aborts a transaction, and returns it with its locks as a reservation, or null for an unknown
+  // ID. The caller passes it to ReleaseLocks() later.
+  std::unique_ptr<LocalTransaction> AbortAndReserve(TransactionId transaction_id);
   // Ends a transaction that can never commit, and fails its requests with `reason`.
   void Abort(TransactionId transaction_id, const Status& reason);
   // Aborts the transactions of a closed link that have not voted and are not provisional.
@@ -113,6 +115,9 @@ class TransactionTable final : private GroupStateListener {
   bool RollBackSlice(LocalTransaction& transaction);
   void ProposePreparePart(LocalTransaction& transaction);
   void EndTransaction(const DecisionRecord& decision, const Status& reason);
+  // As EndTransaction(), but keeps the locks. Returns null for an unknown ID.
+  std::unique_ptr<LocalTransaction> RemoveTransaction(const DecisionRecord& decision,
+                                                      const Status& reason);
   void CheckAwaitedDecisions();
   // Returns whether all locks are released.
   bool ReleaseLockSlice(LocalTransaction& transaction);
@@ -129,7 +134,7 @@ class TransactionTable final : private GroupStateListener {
   HashMap<TransactionId, std::unique_ptr<LocalTransaction>> transactions_;
   size_t inherited_transaction_count_ = 0;  // Among transactions_.
   size_t inherited_spill_count_;
-  SnapshotVersion latest_commit_version_ = 0;
+
   Condition bulk_load_decided_;
   std::string write_bytes_;  // Reused by ProposePreparePart().
   std::string lock_bytes_;

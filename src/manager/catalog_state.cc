@@ -57,7 +57,8 @@ std::optional<RejectionReason> CatalogState::Validate(const Commit& commit) cons
     return image_.HasChangedSince(table_id, commit.base_version);
   };
   if (image_.version > commit.base_version &&
-      (commit.catalog_change || std::ranges::any_of(commit.used_table_ids, is_redefined))) {
+      (commit.catalog_change || commit.is_provisional ||
+       std::ranges::any_of(commit.used_table_ids, is_redefined))) {
     return RejectionReason::kCatalogChanged;
   }
   const auto is_used = [&](ObjectId table_id) {

@@ -65,8 +65,12 @@ struct Execute {
   bool acquires_locks = false;
   // Prepare after the fragment has succeeded, and send the last chunk as the vote.
   bool prepares = false;
-  // Fail unless the result is the same under every later snapshot.
+  // The snapshot may lack acknowledged commits. Without `locks_first`, the request fails unless its
+  // result is the same under every later snapshot.
   bool is_snapshot_provisional = false;
+  // A locked row is read in its newest version. If the snapshot does not see that, the request
+  // reports it in SnapshotUse::required_version, and does not fail.
+  bool locks_first = false;
   uint32_t lock_timeout_ms = 0;
   uint64_t skipped_row_count = 0;
   uint64_t fragment_id = 0;
@@ -74,7 +78,7 @@ struct Execute {
 
   SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot_version, command_id,
                    locking_request_count, acquires_locks, prepares, is_snapshot_provisional,
-                   lock_timeout_ms, skipped_row_count, fragment_id, arguments)
+                   locks_first, lock_timeout_ms, skipped_row_count, fragment_id, arguments)
 };
 
 // Follows lock waits in search of a cycle: from a primary to the coordinator of a blocker, and from
@@ -145,12 +149,13 @@ struct Decide {
   bool is_committed = false;
   // For a commit, a version whose snapshot shows the transaction as finished. Only for cleanup.
   SnapshotVersion version = 0;
-  SNAPSHARD_FIELDS(transaction_id, is_committed, version)
+  // For an abort: the locks become a reservation for the next attempt, until ReleaseRows.
+  bool reserves_rows = false;
+  SNAPSHARD_FIELDS(transaction_id, is_committed, version, reserves_rows)
 };
 
 // Queues on a contended row, and is answered once the row is locked against all writers but those
-// of `age`. The chunk holds the encoded highest Decide::version of the primary's commits. It fails
-// with 40P01 in a deadlock.
+// of `age`. It fails with 40P01 in a deadlock.
 struct ReserveRow {
   RequestId request_id = 0;
   TransactionId age = kInvalidTransactionId;
@@ -185,7 +190,7 @@ struct SnapshotUse {
   // It has read a range, or a key that the transaction has not locked against writers.
   bool has_unlocked_read = false;
   // Unless it is 0, the snapshot misses an earlier holder of a row that the request has locked, and
-  // the snapshot of this version sees them all.
+  // the snapshot of this version sees them all. With `locks_first`, only a new snapshot does.
   SnapshotVersion required_version = 0;
   SNAPSHARD_FIELDS(has_unlocked_read, required_version)
 };
@@ -204,12 +209,12 @@ struct Response {
   uint64_t remaining_chunk_size = 0;
   // Of a vote whose third copy is outstanding: the log index that a CopyNotice will reach.
   uint64_t vote_index = 0;
-
   // A large response is subject to flow control, so later replies can overtake it. A vote must
   // precede its CopyNotice.
   bool IsLarge() const { return chunk.bytes.size() >= (size_t{16} << 10) && vote_index == 0; }
+  uint64_t lock_wait_us = 0;  // Since the previous response.
   SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, is_fatal,
-                   remaining_chunk_size, vote_index)
+                   remaining_chunk_size, vote_index, lock_wait_us)
 };
 
 // The mirror lacks the snapshot of an Execute, which waits for AddSnapshot or Cancel.

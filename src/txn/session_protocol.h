@@ -60,8 +60,11 @@ struct Commit {
   SnapshotVersion base_version = 0;
   TableIds used_table_ids;  // Those whose rows it wrote, locked or checked.
   std::shared_ptr<const CatalogChange> catalog_change;
+  // It was planned under a catalog that may have been outdated, so it depends on all definitions.
+  bool is_provisional = false;
 
   SNAPSHARD_FIELDS(transaction_id, base_version, used_table_ids, catalog_change)
+  SNAPSHARD_ADDED_FIELDS(is_provisional)
 };
 
 struct CounterOperation {

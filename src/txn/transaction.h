@@ -69,6 +69,12 @@ struct ConflictHistory {
   std::vector<ContendedRow> rows;             // The latest conflict last.
 };
 
+// Summed over all attempts.
+struct WaitTimes {
+  std::chrono::nanoseconds lock{};      // In the queues of row locks.
+  std::chrono::nanoseconds decision{};  // For the manager's record of the commit.
+};
+
 // A transaction that has its ID and snapshot. It outlives its streams. Destroying it before
 // Commit() aborts it.
 class Transaction {
@@ -91,9 +97,17 @@ class Transaction {
   // Sends `request` at once, so that several streams run in parallel. A group runs the requests
   // that acquire locks in the order of these calls, each to its end.
   virtual std::unique_ptr<ResultStream> Execute(FragmentRequest request) = 0;
-  // Replaces the snapshot and the catalog of TransactionService::BeginProvisionally() by ones with
-  // every commit that was acknowledged before this call. A request that was sent earlier either
-  // fails, and must be rolled back, or has the result that it would have under the new snapshot.
+  // While the transaction is whole, the caller holds back all results and can retry it. Its
+  // requests then wait for their locks and read the newest versions, where others would fail with
+  // 40001.
+  virtual void SetWhole(bool is_whole) = 0;
+  // False for the snapshot of TransactionService::BeginProvisionally(), and after a whole
+  // transaction has read a version that its snapshot does not see. Results may then reach the
+  // client only after ConfirmSnapshot() or Commit() has succeeded.
+  virtual bool IsSnapshotConfirmed() const = 0;
+  // Replaces the snapshot and the catalog by ones with every commit that was acknowledged before
+  // this call. Each earlier request has then failed, or has the result that it would have under the
+  // new snapshot. Otherwise this fails with 40001.
   virtual Task<Status> ConfirmSnapshot() = 0;
   // Takes a second snapshot, with every commit that was recorded before this call, for integrity
   // checks that must also see rows committed since the transaction began.
@@ -143,11 +157,13 @@ class Transaction {
 
   // Whether `error` is a conflict, a deadlock or a failover after which Retry() can succeed.
   virtual bool CanRetry(const Status& error) const = 0;
-  // Aborts this attempt and starts another, with a new ID, snapshot and catalog but the same
-  // age. It queues on the contended rows first. Requires: no stream is open.
+  // Aborts this attempt and starts another, with a new ID, snapshot and catalog but the same age.
+  // If only its snapshot was too old, its rows stay locked for the next one. Requires: no stream is
+  // open.
   virtual Task<Status> Retry() = 0;
   // After a 40001 that the client gets: the argument of TransactionService::BeginClientRetry().
   virtual ConflictHistory GetConflictHistory() const = 0;
+  virtual WaitTimes GetWaitTimes() const = 0;
 };
 
 // The counter from which catalog objects and storage get their IDs.
@@ -162,8 +178,8 @@ class TransactionService {
   // The snapshot includes every commit that was acknowledged before this call.
   virtual Task<Result<std::unique_ptr<Transaction>>> Begin() = 0;
   // Begins at once with a snapshot that may be outdated, or returns null if that needs the manager.
-  // Until ConfirmSnapshot() has succeeded, the transaction can only send requests that acquire
-  // locks and are not final, or abort.
+  // Until ConfirmSnapshot() has succeeded, a transaction that is not whole can only send requests
+  // that acquire locks and are not final, or abort.
   virtual std::unique_ptr<Transaction> BeginProvisionally() = 0;
   // As Begin(), but with the age of a failed transaction of this loop, and after a bounded wait in
   // the queues of its contended rows. Requires: that transaction has ended, and is retried once.

@@ -57,18 +57,43 @@ struct Attempt {
   // The error that aborted the attempt as a whole.
   Status fatal_status;
   std::optional<ContendedRow> contended_row;
-  // Of all responses. A rollback does not reset it, because the client may have seen them.
-  data_protocol::SnapshotUse snapshot_use;
-  ContendedRow required_row;  // The cause of snapshot_use.required_version.
+  // A rollback to a savepoint resets none of the following, because the client may have seen
+  // results.
+
+  // The oldest snapshot under which it has read without a lock.
+  std::optional<SnapshotVersion> unlocked_read_version;
+  // The oldest snapshot that is known to see the earlier holders of its locks, and the row that
+  // needs it.
+  SnapshotVersion required_version = 0;
+  ContendedRow required_row;
+  // It is whole, and only a new snapshot would see the earlier holders of its locks.
+  bool needs_new_snapshot = false;
   // The highest command whose locking request has had a result that the client may have seen.
   CommandId last_locking_command_id = 0;
   // Such a command was rolled back. For the locks that follow, its reads count as unlocked.
   bool has_released_read = false;
 
-  // Whether it has read without a lock, under a snapshot that misses an earlier holder of a lock.
+  SnapshotVersion GetSnapshotVersion() const {
+    return start.shared_snapshot->snapshot.GetVersion();
+  }
+  bool IsSnapshotConfirmed() const { return !start.is_provisional && !needs_new_snapshot; }
+  void RecordUnlockedRead(SnapshotVersion version) {
+    unlocked_read_version = std::min(unlocked_read_version.value_or(version), version);
+  }
+  // Whether no current snapshot is known to give the results of both its locked and its other
+  // reads.
   bool HasOutdatedRead() const {
-    return snapshot_use.has_unlocked_read &&
-           snapshot_use.required_version > start.shared_snapshot->snapshot.GetVersion();
+    return unlocked_read_version &&
+           (!IsSnapshotConfirmed() ||
+            *unlocked_read_version < std::max(required_version, GetSnapshotVersion()));
+  }
+  static Error MakeOutdatedReadError() {
+    Error error = MakeError(sql_state::kSerializationFailure,
+                            "could not serialize access due to a concurrent row lock");
+    error.detail =
+        "A transaction that locked one of the same rows has committed since the snapshot, so a "
+        "read may have missed its writes.";
+    return error;
   }
 
   Participant* FindParticipant(const GroupClient& client) {
@@ -79,6 +104,11 @@ struct Attempt {
   }
 };
 
+inline bool IsConflict(const Status& status) {
+  return status.HasCode(sql_state::kSerializationFailure) ||
+         status.HasCode(sql_state::kDeadlockDetected);
+}
+
 // What the requests of a transaction need from it, across its attempts.
 struct WaitContext {
   explicit WaitContext(EventLoop& loop) : progress(loop) {}
@@ -86,8 +116,8 @@ struct WaitContext {
   Condition progress;  // Notified on every response, failure and interrupt.
   Status interrupt;
   std::chrono::milliseconds lock_timeout{0};
-  // The groups on which rows may be reserved for the transaction.
-  std::vector<GroupClient*> reservation_clients;
+  bool is_whole = false;
+  WaitTimes wait_times;
   GroupClient* reserving_client = nullptr;  // The group on which it waits for a reservation.
   PrimaryLosses primary_losses;
 };

@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 
 // A prepared transaction keeps its groups from truncating their logs, so an idle one withdraws.
 constexpr Duration kEarlyPrepareTimeout = 500ms;
-// A retry without a row to queue on waits for a random time of up to this much per earlier retry.
+// A retry without reserved rows waits for a random time of up to this much per earlier retry.
 constexpr Duration kRetryBackoffStep = 2ms;
 constexpr Duration kMaxRetryBackoff = 100ms;
 // A client's retry may not touch the contended rows again. So it waits no longer than this for
@@ -56,7 +56,8 @@ DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster,
 }
 
 std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest request) {
-  CHECK(!attempt_.start.is_provisional || (request.acquires_locks && !request.is_final));
+  CHECK(!attempt_.start.is_provisional || context_.is_whole ||
+        (request.acquires_locks && !request.is_final));
   // A transaction that has only read carries on after its session has expired.
   if (request.acquires_locks) std::ignore = CheckAlive();
   GroupClient& client = *cluster_.groups.at(request.group);
@@ -86,11 +87,21 @@ void DistributedTransaction::HandleEarlyPrepareTimeout() {
 }
 
 Task<Status> DistributedTransaction::ConfirmSnapshot() {
-  CO_ASSIGN_OR_RETURN(attempt_.start.shared_snapshot, co_await cluster_.proxy.TakeSnapshot());
-  attempt_.start.is_provisional = false;
+  // The new snapshot must follow all locks of a whole transaction.
+  while ((context_.is_whole || attempt_.needs_new_snapshot) && attempt_.fatal_status.IsOk() &&
+         std::ranges::any_of(attempt_.participants, &Participant::outstanding_request_count)) {
+    co_await context_.progress.Wait();
+  }
+  CO_RETURN_IF_ERROR(attempt_.fatal_status);
+  if (attempt_.HasOutdatedRead())
+    co_return attempt_.fatal_status = Attempt::MakeOutdatedReadError();
+  CO_ASSIGN_OR_RETURN(auto snapshot, co_await cluster_.proxy.TakeSnapshot());
   // The provisional results hold if their locks were held until this snapshot. A primary keeps them
   // until the ID has finished or its term has ended, and the snapshot would show either.
-  co_return CheckAlive();
+  CO_RETURN_IF_ERROR(CheckAlive());
+  attempt_.start = {.id = GetId(), .shared_snapshot = std::move(snapshot)};
+  attempt_.needs_new_snapshot = false;
+  co_return Status();
 }
 
 Task<Status> DistributedTransaction::TakeLatestSnapshot() {
@@ -177,7 +188,12 @@ Task<Status> DistributedTransaction::Commit() {
     CHECK(!attempt_.fatal_status.IsOk());
     co_return attempt_.fatal_status;
   }
-  CHECK(!attempt_.start.is_provisional);
+  CHECK(!attempt_.start.is_provisional || context_.is_whole);
+  if (attempt_.HasOutdatedRead())
+    co_return attempt_.fatal_status = Attempt::MakeOutdatedReadError();
+  if (attempt_.start.is_provisional && attempt_.participants.empty()) {
+    CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
+  }
   if (attempt_.participants.empty() && catalog_change_ == nullptr && !is_id_exposed_ &&
       !locks_.HasExplicitLocks() && attempt_.fatal_status.IsOk()) {
     state_ = State::kFinished;
@@ -198,13 +214,19 @@ Task<Status> DistributedTransaction::Commit() {
   }
   state_ = State::kDeciding;
   reservations_.Release();
-  Status status = co_await cluster_.proxy.Commit(BuildCommitRequest(
-      GetId(), *attempt_.start.shared_snapshot, locks_.GetTableAccesses(), catalog_change_.get()));
+  const TimePoint decision_start_time = cluster_.loop.GetTime();
+  session_protocol::Commit request = BuildCommitRequest(
+      GetId(), *attempt_.start.shared_snapshot, locks_.GetTableAccesses(), catalog_change_.get());
+  request.is_provisional = attempt_.start.is_provisional;
+  Status status = co_await cluster_.proxy.Commit(std::move(request));
+  context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;
   commit_histogram.Record(cluster_.loop.GetTime() - start_time);
   if (status.HasCode(sql_state::kTransactionResolutionUnknown)) {
     unknown_outcome_counter.Increment();
+    // The votes have shown that the results are current.
+    attempt_.start.is_provisional = attempt_.needs_new_snapshot = false;
   } else {
-    SendDecision(status.IsOk());
+    SendDecision({.is_committed = status.IsOk()});
   }
   CO_RETURN_IF_ERROR(status);
   for (const Participant& participant : attempt_.participants) {
@@ -245,6 +267,10 @@ Task<Status> DistributedTransaction::PrepareParticipants() {
 
 void DistributedTransaction::Abort() {
   reservations_.Release();
+  AbortAttempt(/*reserves_rows=*/false);
+}
+
+void DistributedTransaction::AbortAttempt(bool reserves_rows) {
   if (state_ != State::kActive) return;
   early_prepare_timer_.reset();
   if (attempt_.fatal_status.IsOk()) {
@@ -254,35 +280,36 @@ void DistributedTransaction::Abort() {
   // No commit was sent, so none can be recorded, and the participants need not wait for the
   // manager.
   cluster_.proxy.Abort(GetId());
-  SendDecision(/*is_committed=*/false);
+  SendDecision({.reserves_rows = reserves_rows});
 }
 
-void DistributedTransaction::SendDecision(bool is_committed) {
+void DistributedTransaction::SendDecision(data_protocol::Decide decision) {
   state_ = State::kFinished;
   locks_.ReleaseAll();
-  (is_committed ? commit_counter : abort_counter).Increment();
-  const data_protocol::Decide decision{GetId(), is_committed,
-                                       cluster_.snapshots.GetLatest().GetVersion()};
+  (decision.is_committed ? commit_counter : abort_counter).Increment();
+  decision.transaction_id = GetId();
+  decision.version = cluster_.snapshots.GetLatest().GetVersion();
   for (const Participant& participant : attempt_.participants) {
     participant.client->SendDecision(decision);
+    if (decision.reserves_rows) reservations_.AddGroup(attempt_.age, *participant.client);
   }
 }
 
 bool DistributedTransaction::CanRetry(const Status& error) const {
-  return (error.HasCode(sql_state::kSerializationFailure) ||
-          error.HasCode(sql_state::kDeadlockDetected)) &&
-         !is_id_exposed_ && state_ != State::kDeciding && !context_.primary_losses.IsRepeated();
+  return IsConflict(error) && !is_id_exposed_ && state_ != State::kDeciding &&
+         !context_.primary_losses.IsRepeated();
 }
 
 Task<Status> DistributedTransaction::Retry() {
   CHECK(!is_id_exposed_ && state_ != State::kDeciding);
-  Abort();
+  // The victim of a deadlock must release its locks.
+  const bool reserves_rows =
+      attempt_.HasOutdatedRead() && !attempt_.contended_row && !locks_.WasAbortedByTableLock();
+  if (!reserves_rows) reservations_.Release();
+  AbortAttempt(reserves_rows);
   if (locks_.WasAbortedByTableLock())
     CO_RETURN_IF_ERROR(co_await locks_.WaitForBlockingTableLocks());
-  if (attempt_.contended_row) {
-    reservations_.AddRow(*std::exchange(attempt_.contended_row, std::nullopt));
-    CO_RETURN_IF_ERROR(co_await reservations_.Acquire(attempt_.age));
-  } else if (retry_count_ > 0) {
+  if (!reserves_rows && retry_count_ > 0) {
     const Duration limit = std::min<Duration>(kRetryBackoffStep * retry_count_, kMaxRetryBackoff);
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % limit.count()));
   }
@@ -309,8 +336,7 @@ Task<Status> DistributedTransaction::BeginClientRetry() {
 }
 
 Task<Status> DistributedTransaction::BeginNextAttempt() {
-  Result<TransactionStart> start =
-      co_await cluster_.proxy.Begin(reservations_.GetMinimumSnapshot());
+  Result<TransactionStart> start = co_await cluster_.proxy.Begin();
   if (!start.IsOk()) {
     reservations_.Release();
     co_return start.GetStatus();

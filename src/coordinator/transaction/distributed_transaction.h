@@ -27,13 +27,18 @@ class DistributedTransaction final : public Transaction {
     return attempt_.start.shared_snapshot->catalog;
   }
   TransactionId GetId() const override { return attempt_.start.id; }
-  void ExposeId() override { is_id_exposed_ = true; }
+  void ExposeId() override {
+    is_id_exposed_ = true;
+    SetWhole(false);
+  }
 
   GroupId GetGroupCount() const override { return cluster_.groups.size(); }
   GroupId GetGroupOfBucket(BucketId bucket) const override { return bucket % GetGroupCount(); }
 
   CommandId StartCommand() override { return ++last_command_id_; }
   std::unique_ptr<ResultStream> Execute(FragmentRequest request) override;
+  void SetWhole(bool is_whole) override { context_.is_whole = is_whole; }
+  bool IsSnapshotConfirmed() const override { return attempt_.IsSnapshotConfirmed(); }
   Task<Status> ConfirmSnapshot() override;
   Task<Status> TakeLatestSnapshot() override;
   void ImportSnapshot(Snapshot snapshot) override;
@@ -67,6 +72,7 @@ class DistributedTransaction final : public Transaction {
   bool CanRetry(const Status& error) const override;
   Task<Status> Retry() override;
   ConflictHistory GetConflictHistory() const override;
+  WaitTimes GetWaitTimes() const override { return context_.wait_times; }
   Task<Status> BeginClientRetry();
 
  private:
@@ -83,7 +89,8 @@ class DistributedTransaction final : public Transaction {
   void PrepareEarly(const GroupClient& client, uint64_t fragment_id);
   void HandleEarlyPrepareTimeout();
   Task<Status> PrepareParticipants();
-  void SendDecision(bool is_committed);
+  void AbortAttempt(bool reserves_rows);
+  void SendDecision(data_protocol::Decide decision);
   Task<Status> BeginNextAttempt();
 
   const ClusterAccess& cluster_;

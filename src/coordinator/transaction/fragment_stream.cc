@@ -80,6 +80,7 @@ void FragmentStream::SendRequest() {
       .locking_request_count = participant == nullptr ? 0 : participant->locking_request_count,
       .acquires_locks = request_.acquires_locks,
       .is_snapshot_provisional = is_snapshot_provisional_,
+      .locks_first = locks_first_,
       .lock_timeout_ms = static_cast<uint32_t>(context_.lock_timeout.count()),
       .skipped_row_count = received_row_count_,
       .fragment_id = request_.code->id,
@@ -112,42 +113,44 @@ void FragmentStream::EndLockingRequest() {
 }
 
 Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response) {
-  const bool is_discarded = is_snapshot_provisional_ && !response.status.IsOk();
-  if (request_.uses_latest_snapshot || is_discarded || !attempt_.fatal_status.IsOk()) return {};
+  const bool is_repeated = is_snapshot_provisional_ && !locks_first_ && !response.status.IsOk();
+  if (request_.uses_latest_snapshot || is_repeated || !attempt_.fatal_status.IsOk()) return {};
   if (request_.acquires_locks) {
     attempt_.last_locking_command_id =
         std::max(attempt_.last_locking_command_id, request_.command_id);
   }
-  attempt_.snapshot_use.has_unlocked_read |=
-      response.snapshot_use.has_unlocked_read ||
-      (attempt_.has_released_read && response.snapshot_use.required_version > 0);
-  if (response.snapshot_use.required_version > attempt_.snapshot_use.required_version) {
-    attempt_.snapshot_use.required_version = response.snapshot_use.required_version;
+  const auto [has_unlocked_read, required_version] = response.snapshot_use;
+  if (has_unlocked_read || (attempt_.has_released_read && required_version > 0)) {
+    attempt_.RecordUnlockedRead(shared_snapshot_->snapshot.GetVersion());
+  }
+  if (locks_first_) {
+    attempt_.needs_new_snapshot |= required_version > 0;
+  } else if (required_version > attempt_.required_version) {
+    attempt_.required_version = required_version;
     attempt_.required_row = {request_.group, response.conflict_key};
   }
-  if (!attempt_.HasOutdatedRead()) return {};
-  conflict_counter.Increment();
-  attempt_.contended_row = attempt_.required_row;
-  Error error = MakeError(sql_state::kSerializationFailure,
-                          "could not serialize access due to a concurrent row lock");
-  error.detail =
-      "A transaction that locked one of the same rows has committed since the snapshot, so a read "
-      "may have missed its writes.";
-  return error;
+  if (IsConflict(response.status) && !response.conflict_key.empty()) {
+    conflict_counter.Increment();
+    attempt_.contended_row = {request_.group, response.conflict_key};
+    return {};
+  }
+  // A statement that runs to its end locks all the rows that its next attempt needs.
+  const bool continues = locks_first_ && request_.acquires_locks && !is_snapshot_provisional_;
+  if (continues || !attempt_.HasOutdatedRead()) return {};
+  if (!locks_first_) {
+    conflict_counter.Increment();
+    attempt_.contended_row = attempt_.required_row;
+  }
+  return Attempt::MakeOutdatedReadError();
 }
 
 void FragmentStream::HandleResponse(data_protocol::Response& response) {
+  context_.wait_times.lock += std::chrono::microseconds(response.lock_wait_us);
   if (const Status status = RecordSnapshotUse(response); !status.IsOk()) {
     Cancel();
     return Fail(status, /*is_fatal=*/true);
   }
   if (!response.status.IsOk()) {
-    if (response.status.HasCode(sql_state::kSerializationFailure) &&
-        !response.conflict_key.empty() && (response.is_fatal || !is_snapshot_provisional_) &&
-        attempt_.fatal_status.IsOk()) {
-      conflict_counter.Increment();
-      attempt_.contended_row = {request_.group, std::move(response.conflict_key)};
-    }
     if (response.status.HasCode(sql_state::kSnapshotTooOld)) {
       // Age alone never ends a snapshot's retention, so a retry can succeed, and clients retry
       // 40001.

@@ -43,6 +43,7 @@ class FragmentStream final : public ResultStream, private GroupCall {
   WaitContext& context_;
   std::shared_ptr<const SharedSnapshot> shared_snapshot_;
   const bool is_snapshot_provisional_ = attempt_.start.is_provisional;
+  const bool locks_first_ = context_.is_whole && !request_.uses_latest_snapshot;
   boost::container::small_vector<ResultChunk, 1> chunks_;
   size_t next_chunk_index_ = 0;
   uint64_t received_row_count_ = 0;

@@ -74,7 +74,8 @@ void GroupClient::Send(const data_protocol::Request& request) {
 
 void GroupClient::SendDecision(const data_protocol::Decide& decision) {
   if (is_open_) return Send(decision);
-  queued_decisions_.push_back(decision);
+  // A ReleaseRows could be dropped before the reservation exists.
+  queued_decisions_.emplace_back(decision).reserves_rows = false;
 }
 
 void GroupClient::SendPrerequisites(const Snapshot& snapshot, const FragmentCode& code) {

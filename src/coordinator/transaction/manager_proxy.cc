@@ -26,6 +26,8 @@ constexpr size_t kItemSize = 32;
 constexpr size_t kBatchSizeThreshold = kItemSize * session_protocol::kMaxBatchBeginCount;
 constexpr size_t kMaxCommitSize = session_protocol::kMaxRequestSize / 2;
 
+Counter provisional_begin_counter("coordinator_provisional_begins_total",
+                                  "Transactions that began without waiting for a snapshot.");
 Histogram begin_histogram("coordinator_begin_seconds", "Time to get an ID and a snapshot.");
 
 constexpr std::string_view kSessionExpiryCause = "the expiry of the coordinator's manager session";
@@ -98,15 +100,12 @@ bool ManagerProxy::IsConnected() const {
   return last_reply_time_ && loop_.GetTime() - *last_reply_time_ < kConnectedInterval;
 }
 
-Task<Result<TransactionStart>> ManagerProxy::Begin(std::optional<MinimumSnapshot> minimum) {
+Task<Result<TransactionStart>> ManagerProxy::Begin() {
   const TimePoint start_time = loop_.GetTime();
   ids_.RecordDemand();
   if (ids_.NeedsRefill()) RequestBatch();
   std::shared_ptr<const SharedSnapshot> snapshot;
-  if (minimum && minimum->batch_index < answered_batch_count_ &&
-      minimum->version <= snapshots_.GetLatest().GetVersion()) {
-    snapshot = snapshots_.ShareLatest(start_time);
-  } else if (ids_.HasPrefetchedIds() && reader_.IsAvailable()) {
+  if (ids_.HasPrefetchedIds() && reader_.IsAvailable()) {
     snapshot = co_await reader_.Read();
   }
 
@@ -125,6 +124,7 @@ std::optional<TransactionStart> ManagerProxy::BeginProvisionally() {
   if (!id) return std::nullopt;
   ids_.RecordDemand();
   if (ids_.NeedsRefill()) RequestBatch();
+  provisional_begin_counter.Increment();
   return TransactionStart{*id, snapshots_.ShareLatest(loop_.GetTime()), /*is_provisional=*/true};
 }
 
@@ -365,7 +365,6 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
 
   outstanding_batches_.pop_front();
   ++sequence_;
-  ++answered_batch_count_;
   send_next_batches_.Schedule();
 }
 

@@ -35,12 +35,6 @@ struct TransactionStart {
   bool is_provisional = false;  // The snapshot may lack acknowledged commits.
 };
 
-// A snapshot that is no older than the answer to a batch, and than a version.
-struct MinimumSnapshot {
-  uint64_t batch_index = 0;
-  SnapshotVersion version = 0;
-};
-
 // Combines the manager requests of one event loop into one batch per turn. A request never joins a
 // batch that was sent before it. A batch is resent until it is answered, across manager failovers
 // and session expiries. Under load a begin bypasses the log: it takes an ID that was granted ahead
@@ -57,12 +51,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
   // Whether the manager has answered within the last two seconds.
   bool IsConnected() const;
 
-  // The answer to this batch will include every commit that was acknowledged before the call.
-  uint64_t GetNextBatchIndex() const { return answered_batch_count_ + outstanding_batches_.size(); }
-
   // The caller passes the ID to exactly one of Commit(), CommitReadOnly() and Abort().
-  // With `minimum`, the snapshot is the mirror's latest if that satisfies it.
-  Task<Result<TransactionStart>> Begin(std::optional<MinimumSnapshot> minimum = {});
+  Task<Result<TransactionStart>> Begin();
   // As Begin(), with the mirror's snapshot. Returns nothing unless an ID is in the pool.
   std::optional<TransactionStart> BeginProvisionally();
   // Returns OK for a recorded commit, 40001 for a recorded abort, and otherwise 08007.
@@ -107,8 +97,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
   IdPool ids_;
   SnapshotReader reader_;
   session_protocol::SessionId session_id_ = 0;  // 0 while a session is being opened.
-  uint64_t sequence_ = 1;              // Of the first outstanding batch, or of the next one.
-  uint64_t answered_batch_count_ = 0;  // Over all sessions.
+  uint64_t sequence_ = 1;  // Of the first outstanding batch, or of the next one.
+
   std::deque<std::shared_ptr<PendingBatch>> unsent_batches_;
   std::deque<std::shared_ptr<PendingBatch>> outstanding_batches_;
   bool is_batch_requested_ = true;

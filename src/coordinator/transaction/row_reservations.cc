@@ -13,25 +13,22 @@ void RowReservations::AddRow(ContendedRow row) {
   rows_.insert(rows_.begin(), std::move(row));
 }
 
-Task<Status> RowReservations::Acquire(TransactionId age) {
-  Release();
+void RowReservations::AddGroup(TransactionId age, GroupClient& client) {
   age_ = age;
-  MinimumSnapshot minimum{.batch_index = cluster_.proxy.GetNextBatchIndex()};
+  if (std::ranges::count(clients_, &client) == 0) clients_.push_back(&client);
+}
+
+Task<Status> RowReservations::Acquire(TransactionId age) {
   for (size_t index = 0; index < rows_.size();) {
     GroupClient& client = *cluster_.groups.at(rows_[index].group);
     // Added first, so that a reservation that crosses a cancellation is released too.
-    if (std::ranges::count(context_.reservation_clients, &client) == 0) {
-      context_.reservation_clients.push_back(&client);
-    }
-    const Result<SnapshotVersion> version =
-        co_await ReserveRow(client, {.age = age, .key = rows_[index].key});
-    if (version.IsOk()) {
-      minimum.version = std::max(minimum.version, *version);
-      if (++index == rows_.size()) minimum_snapshot_ = minimum;
+    AddGroup(age, client);
+    const Status status = co_await ReserveRow(client, {.age = age, .key = rows_[index].key});
+    if (status.IsOk()) {
+      ++index;
       continue;
     }
     Release();
-    const Status& status = version.GetStatus();
     if (status.HasCode(sql_state::kDeadlockDetected)) {
       AddRow(rows_[index]);  // The wait for the first row cannot be part of a cycle.
       index = 0;
@@ -45,11 +42,10 @@ Task<Status> RowReservations::Acquire(TransactionId age) {
 }
 
 void RowReservations::Release() {
-  for (GroupClient* client : context_.reservation_clients) {
+  for (GroupClient* client : clients_) {
     client->Send(data_protocol::ReleaseRows{age_});
   }
-  context_.reservation_clients.clear();
-  minimum_snapshot_.reset();
+  clients_.clear();
   release_timer_.reset();
 }
 
@@ -58,8 +54,7 @@ void RowReservations::ReleaseAfter(Duration delay) {
   release_timer_->Start(delay);
 }
 
-Task<Result<SnapshotVersion>> RowReservations::ReserveRow(GroupClient& client,
-                                                          data_protocol::ReserveRow message) {
+Task<Status> RowReservations::ReserveRow(GroupClient& client, data_protocol::ReserveRow message) {
   ControlCall call(client, message, context_);
   const ScopedValue reserving_client(context_.reserving_client, &client);
   const auto timer = cluster_.loop.CreateTimer([&] {
@@ -67,8 +62,10 @@ Task<Result<SnapshotVersion>> RowReservations::ReserveRow(GroupClient& client,
         MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout"));
   });
   if (context_.lock_timeout.count() > 0) timer->Start(context_.lock_timeout);
-  CO_RETURN_IF_ERROR(co_await call.Wait());
-  co_return Decode<SnapshotVersion>(call.GetResultBytes());
+  const TimePoint start_time = cluster_.loop.GetTime();
+  Status status = co_await call.Wait();
+  context_.wait_times.lock += cluster_.loop.GetTime() - start_time;
+  co_return status;
 }
 
 }  // namespace snapshard::coordinator

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "coordinator/transaction/attempt.h"
@@ -30,23 +29,19 @@ class RowReservations {
   // so it returns OK without reservations. Fails with 55P03 after the context's lock timeout.
   // Requires: the transaction holds no lock.
   Task<Status> Acquire(TransactionId age);
-  // While the rows are reserved: a snapshot that sees their newest versions, and every commit that
-  // was acknowledged before Acquire(). The mirror usually has it, which saves the rows' queues a
-  // round trip to the manager for each commit.
-  const std::optional<MinimumSnapshot>& GetMinimumSnapshot() const { return minimum_snapshot_; }
-
+  // Records that rows may be reserved for `age` on the group of `client`.
+  void AddGroup(TransactionId age, GroupClient& client);
   void Release();
   void ReleaseAfter(Duration delay);
 
  private:
-  // Returns the version of the group's latest commit.
-  Task<Result<SnapshotVersion>> ReserveRow(GroupClient& client, data_protocol::ReserveRow message);
+  Task<Status> ReserveRow(GroupClient& client, data_protocol::ReserveRow message);
 
   const ClusterAccess& cluster_;
   WaitContext& context_;
   TransactionId age_ = kInvalidTransactionId;
   std::vector<ContendedRow> rows_;
-  std::optional<MinimumSnapshot> minimum_snapshot_;
+  std::vector<GroupClient*> clients_;  // The groups on which rows may be reserved.
   std::unique_ptr<Timer> release_timer_;
 };
 

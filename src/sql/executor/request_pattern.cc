@@ -24,7 +24,51 @@ bool IsOrdered(const physical::RemoteCall& call) {
   return call.acquires_locks && !(call.route.key && UsesSession(*call.route.key));
 }
 
+// Adds the scans of `node` to `unlocked_scan_count`, and subtracts the nodes that lock a scanned
+// row. Returns false if it reads in any other way.
+bool CountUnlockedScans(const PhysicalNode& node, int& unlocked_scan_count) {
+  bool is_eligible = true;
+  std::visit(
+      Overloaded{
+          [&](const physical::Scan& scan) {
+            is_eligible = scan.is_point && !scan.fetches_rows;
+            ++unlocked_scan_count;
+          },
+          [&](const physical::LockKey& lock) {
+            if (lock.mode != LockMode::kKeyShare) --unlocked_scan_count;
+          },
+          [&](const physical::WriteRow& write) {
+            if (write.kind != physical::WriteKind::kInsert) --unlocked_scan_count;
+          },
+          [&](const physical::Remote& remote) { is_eligible = remote.call.acquires_locks; },
+          [&](const physical::RemoteApply& apply) { is_eligible = apply.call.acquires_locks; },
+          [&](const physical::VirtualTableScan&) { is_eligible = false; },
+          [](const auto&) {},
+      },
+      node.operation);
+  VisitFields<ExpressionPtr>(node.operation, [&](const ExpressionPtr& expression) {
+    is_eligible &= expression == nullptr || !UsesSession(expression);
+  });
+  return is_eligible && std::ranges::all_of(node.children, [&](const PhysicalNode& child) {
+           return CountUnlockedScans(child, unlocked_scan_count);
+         });
+}
+
+bool LocksAllScans(const PhysicalNode& node) {
+  int unlocked_scan_count = 0;
+  return CountUnlockedScans(node, unlocked_scan_count) && unlocked_scan_count <= 0;
+}
+
 }  // namespace
+
+bool LocksAllReads(const ExecutablePlan& plan) {
+  return plan.acquires_locks && plan.fallback == nullptr && LocksAllScans(plan.root) &&
+         std::ranges::all_of(plan.initial_steps, LocksAllScans, &InitialStep::node) &&
+         std::ranges::all_of(plan.deferred_steps, LocksAllScans, &DeferredStep::node) &&
+         std::ranges::all_of(plan.buffers, [](const BufferPlan& buffer) {
+           return !buffer.producer || LocksAllScans(*buffer.producer);
+         });
+}
 
 RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
   if (!plan.initial_steps.empty() || !plan.deferred_steps.empty()) return RequestPattern::kOther;

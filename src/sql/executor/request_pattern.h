@@ -19,4 +19,8 @@ enum class RequestPattern : uint8_t {
 
 RequestPattern GetRequestPattern(const ExecutablePlan& plan);
 
+// Whether the plan is expected to read only rows that it locks, by their keys, and so to need no
+// current snapshot. Such a plan never uses the session. Data nodes check what it really reads.
+bool LocksAllReads(const ExecutablePlan& plan);
+
 }  // namespace snapshard::sql

@@ -39,10 +39,14 @@ constexpr TestCase kTestCases[] = {
        {"ALTER SCHEMA other RENAME TO public", "5;UPDATE 1;Z;"}}}},
 };
 
-int GetRepeatCount() {
-  constexpr std::string_view kPrefix = "\nsnapshard_coordinator_repeated_first_statements_total ";
+// Counts repeated first statements, or the begins that allow a whole transaction to meet a newer
+// row.
+int GetEventCount(bool is_interactive) {
+  const std::string_view prefix = is_interactive
+                                      ? "\nsnapshard_coordinator_repeated_first_statements_total "
+                                      : "\nsnapshard_coordinator_provisional_begins_total ";
   const std::string text = FormatMetrics(std::vector<std::string_view>{"coordinator"});
-  return std::stoi(text.substr(text.find(kPrefix) + kPrefix.size()));
+  return std::stoi(text.substr(text.find(prefix) + prefix.size()));
 }
 
 std::string RunPreparedStatement(SqlClient& client) {
@@ -59,10 +63,12 @@ std::string RunPreparedStatement(SqlClient& client) {
   return client.AwaitReplies();
 }
 
-class FirstStatementTest : public testing::TestWithParam<TestCase> {};
+// The second parameter says whether the transaction is interactive, or has arrived whole.
+class FirstStatementTest : public testing::TestWithParam<std::tuple<TestCase, bool>> {};
 
 TEST_P(FirstStatementTest, SeesWhatAnotherCoordinatorHasJustCommitted) {
-  const auto& [statement, steps] = GetParam();
+  const auto& [test_case, is_interactive] = GetParam();
+  const auto& [statement, steps] = test_case;
   SqlCluster cluster(ClusterOptions{.coordinator_count = 2});
   const auto writer = cluster.LogIn();
   const auto reader = cluster.LogIn(GetCoordinatorId(1));
@@ -70,7 +76,7 @@ TEST_P(FirstStatementTest, SeesWhatAnotherCoordinatorHasJustCommitted) {
       writer->RunQuery("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)"),
       "CREATE TABLE;INSERT 0 1;Z;");
   ASSERT_EQ(reader->RunQuery(fmt::format("PREPARE first AS {}", statement)), "PREPARE;Z;");
-  const int initial_count = GetRepeatCount();
+  const int initial_count = GetEventCount(is_interactive);
   for (int round = 0; round < 50; ++round) {
     for (const auto& [change, expected_replies] : steps) {
       // Only a busy coordinator keeps IDs ahead of use.
@@ -81,13 +87,16 @@ TEST_P(FirstStatementTest, SeesWhatAnotherCoordinatorHasJustCommitted) {
       coordinator.Pause();
       ASSERT_FALSE(writer->RunQuery(change).starts_with("error"));
       coordinator.Resume();
+      if (is_interactive) reader->RunQuery("BEGIN");
       ASSERT_EQ(RunPreparedStatement(*reader), expected_replies) << change;
+      if (is_interactive) reader->RunQuery("COMMIT");
     }
   }
-  EXPECT_GE(GetRepeatCount() - initial_count, 20);
+  EXPECT_GE(GetEventCount(is_interactive) - initial_count, 20);
 }
 
-INSTANTIATE_TEST_SUITE_P(AllStatements, FirstStatementTest, testing::ValuesIn(kTestCases));
+INSTANTIATE_TEST_SUITE_P(AllStatements, FirstStatementTest,
+                         testing::Combine(testing::ValuesIn(kTestCases), testing::Bool()));
 
 }  // namespace
 }  // namespace snapshard::simulation

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/environment/seeds.h"
-#include "simulation/session/harness/sql_cluster.h"
+#include "simulation/session/contention_fixture.h"
 
 namespace snapshard::simulation {
 namespace {
@@ -29,12 +29,6 @@ constexpr std::string_view kConflict = "error 40001;Z;";
 class LockedReadTest : public testing::Test {
  protected:
   LockedReadTest() { RunSuccessfully(*first_, kSetup); }
-
-  static void RunSuccessfully(SqlClient& client, std::string_view query) {
-    const std::string replies = client.RunQuery(query);
-    EXPECT_TRUE(replies.ends_with("Z;") && replies.find("error") == std::string::npos)
-        << query << ": " << replies;
-  }
 
   // Fixes the snapshot of `second_` without reading a row.
   void BeginSecond() { RunSuccessfully(*second_, "BEGIN; SELECT 1"); }

@@ -73,14 +73,16 @@ class AutomaticRetryTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_EQ(holder_->RunQuery(kSetup), "CREATE TABLE;INSERT 0 8;Z;"); }
 
-  // Returns a client whose first attempt has conflicted, and whose retry waits for `holder_`.
+  // Returns a client whose first attempt has deadlocked, and whose retry waits for `holder_`.
   std::unique_ptr<SqlClient> StartBlockedRetry() {
     auto client = cluster_.LogIn();
     EXPECT_EQ(client->RunQuery("SET statement_timeout = 500"), "SET;Z;");
     EXPECT_EQ(holder_->RunQuery("BEGIN; UPDATE t SET n = 2 WHERE id = 1"), "BEGIN;UPDATE 1;Z;");
     client->SendQuery(
-        "BEGIN; SAVEPOINT s; UPDATE t SET n = 3 WHERE id = 2; UPDATE t SET n = 3 WHERE id = 1; "
+        "BEGIN; SAVEPOINT s; UPDATE t SET n = 3 WHERE id = 3; UPDATE t SET n = 3 WHERE id = 1; "
         "END");
+    cluster_.simulation.RunFor(std::chrono::milliseconds(50));
+    EXPECT_EQ(holder_->RunQuery("UPDATE t SET n = 2 WHERE id = 3"), "UPDATE 1;Z;");
     cluster_.simulation.RunFor(std::chrono::milliseconds(200));
     return client;
   }

@@ -192,6 +192,9 @@ class MemoryTransaction final : public Transaction {
   Task<Status> WaitForTables(const TableAccessSet&) override { co_return {}; }
   Task<Status> AcquireTransactionLock(GlobalLockRequest) override { co_return {}; }
   void RecordTableAccess(const TableAccess&) override {}
+  void SetWhole(bool) override {}
+  bool IsSnapshotConfirmed() const override { return true; }
+  WaitTimes GetWaitTimes() const override { return {}; }
   bool CanRetry(const Status&) const override { return false; }
 
   // Only sessions call these.

@@ -93,6 +93,7 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
       .benefits_from_literals = BenefitsFromLiterals(bound.statement)});
   ASSIGN_OR_RETURN(planned->plan, sql::PlanStatement(std::move(bound.statement), *inputs.catalog));
   planned->acquires_locks = sql::AcquiresLocks(*planned->plan);
+  planned->locks_all_reads = sql::LocksAllReads(*planned->plan);
   planned->request_pattern = sql::GetRequestPattern(*planned->plan);
   return planned;
 }

@@ -174,6 +174,7 @@ class CopyInput final : public sql::RowSource {
 Task<Result<uint64_t>> RunCopyFrom(SessionState& session, PreparedStatement& prepared,
                                    const CopyFormat& format, std::string_view table_name,
                                    EncodingConverter* converter) {
+  CO_RETURN_IF_ERROR(co_await session.PreventRetry());
   CopyInput input(session, format, prepared.plan->result->types, table_name, converter);
   CO_ASSIGN_OR_RETURN(const auto execution,
                       StartExecution(session, prepared, {.row_source = &input}));

@@ -279,7 +279,7 @@ Status Session::HandleClose(std::string_view body) {
 Task<> Session::HandleSync() {
   state_.BeginStatement();
   Status status = co_await state_.block.Commit();
-  if (status.IsOk() || !co_await RecoverFromError(std::move(status), nullptr)) SendReadyForQuery();
+  if (status.IsOk() || !co_await RecoverFromError(std::move(status))) SendReadyForQuery();
 }
 
 }  // namespace snapshard

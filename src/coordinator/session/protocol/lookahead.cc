@@ -67,8 +67,10 @@ Result<std::optional<Lookahead::Step>> Lookahead::InterpretMessage(ClientMessage
           entry != statement_steps_.end()) {
         bound_portal_step_ = entry->second;
       } else {
-        ASSIGN_OR_RETURN(const auto prepared, session_.prepared_statements.Get(statement_name));
-        bound_portal_step_ = ClassifyStatement(prepared->statement.get());
+        // An unknown statement is the query of the current Parse, or its Bind will fail.
+        const auto* prepared = session_.prepared_statements.Find(statement_name);
+        bound_portal_step_ =
+            ClassifyStatement(prepared != nullptr ? (*prepared)->statement.get() : nullptr);
       }
       return std::nullopt;
     }
@@ -76,8 +78,14 @@ Result<std::optional<Lookahead::Step>> Lookahead::InterpretMessage(ClientMessage
       return message.execute.portal_name == bound_portal_name_
                  ? bound_portal_step_.value_or(Step::kUnknown)
                  : Step::kUnknown;
+    case pgwire::frontend::kClose: {
+      // A retry could not open a held cursor again.
+      ASSIGN_OR_RETURN(const pgwire::TargetMessage target, pgwire::DecodeTarget(message.body));
+      if (!target.is_portal) return std::nullopt;
+      const auto portal = session_.portals.Get(target.name, "portal");
+      return portal.IsOk() && (*portal)->is_held ? std::optional(Step::kUnknown) : std::nullopt;
+    }
     case pgwire::frontend::kDescribe:
-    case pgwire::frontend::kClose:
       return std::nullopt;
     default:
       return Step::kUnknown;

@@ -28,7 +28,10 @@ Error MakeShutdownError() {
 
 Session::Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
                  Function<void()> on_close)
-    : state_(host, process_id, std::move(stream), ReadSystemView, std::move(on_close)) {}
+    : state_(host, process_id, std::move(stream), ReadSystemView, std::move(on_close)) {
+  state_.block.SetWholeTransactionTest(
+      [this] { return state_.connection.CanRewindAllInput() && IsRestOfTransactionReceived(); });
+}
 
 void Session::Start(Function<Status()> admit_session) {
   task_ = Run(std::move(admit_session));
@@ -80,6 +83,10 @@ Task<Status> Session::ServeMessages() {
       continue;
     }
     if (connection.IsOutputFull() || connection.IsCongested()) {
+      if (Status status = co_await state_.block.MakeInteractive(); !status.IsOk()) {
+        is_skipping_to_sync_ = !co_await RecoverFromError(std::move(status));
+        continue;
+      }
       state_.EndStatement();
       CO_RETURN_IF_ERROR(co_await state_.DrainOutput());
     } else if (message_count > kMaxUnpacedStepCount) {
@@ -93,7 +100,7 @@ Task<Status> Session::ServeMessages() {
 
     if (!message->status.IsOk()) {
       BeginStatement();
-      is_skipping_to_sync_ = !co_await RecoverFromError(message->status, nullptr);
+      is_skipping_to_sync_ = !co_await RecoverFromError(message->status);
       continue;
     }
     Status status;
@@ -134,8 +141,7 @@ Task<Status> Session::ServeMessages() {
         break;
       case frontend::kFunctionCall:
         co_await RecoverFromError(MakeError(sql_state::kFeatureNotSupported,
-                                            "the function call message is not supported"),
-                                  nullptr);
+                                            "the function call message is not supported"));
         SendReadyForQuery();
         break;
       // The rest of a COPY that has failed.
@@ -147,8 +153,7 @@ Task<Status> Session::ServeMessages() {
         co_return MakeError(sql_state::kProtocolViolation, "invalid frontend message type {}",
                             static_cast<uint8_t>(message->type));
     }
-    if (!status.IsOk())
-      is_skipping_to_sync_ = !co_await RecoverFromError(std::move(status), nullptr);
+    if (!status.IsOk()) is_skipping_to_sync_ = !co_await RecoverFromError(std::move(status));
   }
   co_return Status();
 }
@@ -166,34 +171,49 @@ void Session::BeginStatement(size_t statement_index) {
   state_.BeginStatement();
 }
 
-bool Session::ShouldRetry(const Status& error, const Lookahead::Statements* remaining_statements) {
+bool Session::IsRestOfTransactionReceived() {
+  return (remaining_statements_ ? Lookahead(state_, *remaining_statements_)
+                                : Lookahead(state_, messages_))
+      .IsRestOfTransactionReceived();
+}
+
+// The statement is not ended, so its timeout keeps running.
+void Session::RewindToCheckpoint() {
+  state_.connection.RewindToCheckpoint();
+  state_.prepared_statements.RewindToCheckpoint();
+  is_rewound_ = true;
+}
+
+bool Session::ShouldRetry(const Status& error) {
   const Transaction* transaction = state_.block.FindTransaction();
   if (transaction == nullptr || !transaction->CanRetry(error)) return false;
   state_.connection.ExtendInput();
   if (!state_.connection.HasCheckpoint()) return false;
-  if (!state_.block.IsCommitRequested()) {
-    Lookahead lookahead = remaining_statements ? Lookahead(state_, *remaining_statements)
-                                               : Lookahead(state_, messages_);
-    if (!lookahead.IsRestOfTransactionReceived()) return false;
-  }
+  if (!state_.block.IsWhole() && !state_.block.IsCommitRequested() &&
+      !IsRestOfTransactionReceived())
+    return false;
   const TimePoint now = state_.host.GetLoop().GetTime();
   if (!retry_deadline_) retry_deadline_ = now + kMaxRetryDuration;
   return now < *retry_deadline_;
 }
 
-Task<bool> Session::RecoverFromError(Status error,
-                                     const Lookahead::Statements* remaining_statements) {
+Task<bool> Session::RecoverFromError(Status error) {
   messages_.Clear();  // Ends the executions that were started early.
   if (state_.GetSequenceState().NeedsFinishStatement()) {
     co_await state_.GetSequenceState().FinishStatement();
   }
-  if (ShouldRetry(error, remaining_statements)) {
+  if (Status pending_error = state_.block.TakePendingError(); !pending_error.IsOk())
+    error = std::move(pending_error);
+  // The error and the results before it count only under a current snapshot.
+  if (state_.block.HasUnconfirmedSnapshot() && !state_.block.IsCommitRequested() &&
+      !state_.block.GetTransaction().CanRetry(error)) {
+    if (Status status = co_await state_.block.ConfirmSnapshot(); !status.IsOk())
+      error = std::move(status);
+  }
+  if (ShouldRetry(error)) {
     if (state_.interrupter.GetReason().IsOk()) {
-      // The statement is not ended, so its timeout keeps running.
       state_.block.Rewind();
-      state_.connection.RewindToCheckpoint();
-      state_.prepared_statements.RewindToCheckpoint();
-      is_rewound_ = true;
+      RewindToCheckpoint();
       co_return true;
     }
     error = state_.interrupter.GetReason();
@@ -202,6 +222,15 @@ Task<bool> Session::RecoverFromError(Status error,
   } else if (Transaction* transaction = state_.block.FindTransaction();
              transaction != nullptr && error.HasCode(sql_state::kSerializationFailure)) {
     state_.block.RecordConflict();
+  }
+  if (state_.block.IsWhole() && state_.connection.IsOpen()) {
+    if (state_.block.HasUnconfirmedSnapshot()) {
+      // The first statement reports the error, so that the client sees none of the results.
+      state_.block.RewindToFail(std::move(error));
+      RewindToCheckpoint();
+      co_return true;
+    }
+    std::ignore = co_await state_.block.MakeInteractive();
   }
   state_.EndStatement();
   state_.SendError(error.GetError());

@@ -46,8 +46,10 @@ class Session {
   // Starts a statement, and marks the start of a transaction as the point to which a retry returns.
   void BeginStatement(size_t statement_index = 0);
   // Handles `error`, and returns true if the transaction was rewound to run again.
-  Task<bool> RecoverFromError(Status error, const Lookahead::Statements* remaining_statements);
-  bool ShouldRetry(const Status& error, const Lookahead::Statements* remaining_statements);
+  Task<bool> RecoverFromError(Status error);
+  bool ShouldRetry(const Status& error);
+  bool IsRestOfTransactionReceived();
+  void RewindToCheckpoint();
   void SendReadyForQuery();
 
   Task<> HandleQuery(std::string_view body);
@@ -89,6 +91,8 @@ class Session {
   SessionState state_;
   MessageQueue messages_{state_.connection};
   uint64_t message_position_ = 0;
+  // While a simple query runs: its statements after the current one.
+  std::optional<Lookahead::Statements> remaining_statements_;
   // The statements that the current transaction has executed.
   size_t executed_statement_count_ = 0;
   // The statement of a simple query with which the current transaction began.

@@ -1,5 +1,6 @@
 // The members of Session that implement the simple query protocol.
 
+#include "common/scoped_value.h"
 #include "coordinator/session/protocol/session.h"
 #include "rpc/computation_scheduler.h"
 #include "sql/types/datetime.h"
@@ -29,7 +30,7 @@ Task<> Session::HandleQuery(std::string_view body) {
   size_t index = is_rewound_ ? checkpoint_statement_index_ : 0;
   Result<SimpleQuery> query = co_await ParseSimpleQuery(body);
   if (!query.IsOk()) {
-    co_await RecoverFromError(query.GetStatus(), nullptr);
+    co_await RecoverFromError(query.GetStatus());
     co_return SendReadyForQuery();
   }
   const Lookahead::Statements statements = query->parsed->statements;
@@ -42,11 +43,11 @@ Task<> Session::HandleQuery(std::string_view body) {
   for (; index < statements.size() && state_.connection.IsOpen(); ++index) {
     if (index >= kMaxUnpacedStepCount)
       co_await state_.host.GetLoop().GetComputationScheduler().Yield();
+    const ScopedValue remaining_statements(remaining_statements_, statements.subspan(index + 1));
     Status status = co_await RunSimpleStatement(*query, index);
     if (status.IsOk()) continue;
     query->early_portals.clear();
-    const Lookahead::Statements remaining_statements = statements.subspan(index + 1);
-    if (co_await RecoverFromError(std::move(status), &remaining_statements)) co_return;
+    if (co_await RecoverFromError(std::move(status))) co_return;
     break;
   }
   SendReadyForQuery();

@@ -56,7 +56,9 @@ Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
       PreparedStatement{std::move(statement), std::move(declared_types)});
   if (prepared->statement->FindQuery() == nullptr) co_return prepared;
 
-  if (!session.block.HasSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
+  if (!session.block.HasSnapshot()) {
+    CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot(/*allows_provisional=*/true));
+  }
   const PlanningInputs inputs{session.block.GetCatalog(), session.GetAccessContext(),
                               prepared->parameter_types, allows_parameters};
   if (IsLargeStatement(*prepared->statement)) {
@@ -82,6 +84,11 @@ Status RefreshPlan(SessionState& session, PreparedStatement& prepared) {
   }
   prepared.plan = std::move(plan);
   return {};
+}
+
+bool NeedsConfirmedSnapshot(SessionState& session, PreparedStatement& prepared) {
+  return session.block.HasUnconfirmedSnapshot() &&
+         (!RefreshPlan(session, prepared).IsOk() || !prepared.plan->locks_all_reads);
 }
 
 Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,

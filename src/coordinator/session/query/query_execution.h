@@ -46,6 +46,9 @@ struct ExecutionOptions {
 // Plans the query again if the catalog, the role or the search path has changed. This and the next
 // two functions require session.block.HasSnapshot().
 Status RefreshPlan(SessionState& session, PreparedStatement& prepared);
+
+// Whether TransactionBlock::ConfirmSnapshot() must precede the start of `prepared`.
+bool NeedsConfirmedSnapshot(SessionState& session, PreparedStatement& prepared);
 // Refreshes the plan and starts it.
 Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
                                                        PreparedStatement& prepared,

@@ -55,6 +55,10 @@ class ClientConnection final : private ByteStreamHandler {
 
   // Records the output size and `input_position`, unless that input was already discarded.
   void SetCheckpoint(uint64_t input_position);
+  // Whether there is a checkpoint that consuming all of GetInput() does not remove.
+  bool CanRewindAllInput() const {
+    return has_checkpoint_ && input_.size() - checkpoint_read_offset_ <= kInputWindowSize;
+  }
   void RemoveCheckpoint() { has_checkpoint_ = false; }
   bool HasCheckpoint() const { return has_checkpoint_; }
   // Restores the input and discards the output since the checkpoint. Requires: HasCheckpoint().

@@ -98,7 +98,9 @@ void SessionState::Cancel(const Status& reason) {
 
 void SessionState::Terminate(const Error& reason) {
   // The buffer may hold the completion of a statement whose commit has not been recorded.
-  if (block.GetState() == TransactionBlock::State::kImplicit) connection.GetOutput().clear();
+  if (block.GetState() == TransactionBlock::State::kImplicit || block.HasUnconfirmedSnapshot()) {
+    connection.GetOutput().clear();
+  }
   pgwire::WriteDiagnostic(connection.GetOutput(), pgwire::Severity::kFatal, reason);
   Close();
 }
@@ -137,7 +139,16 @@ Task<Status> SessionState::WaitForClient(Task<> wait) {
   co_return status;
 }
 
-Task<Status> SessionState::DrainOutput() { return WaitForClient(connection.DrainOutput()); }
+Task<Status> SessionState::PreventRetry() {
+  CO_RETURN_IF_ERROR(co_await block.MakeInteractive());
+  connection.RemoveCheckpoint();
+  co_return Status();
+}
+
+Task<Status> SessionState::DrainOutput() {
+  if (block.IsWhole()) CO_RETURN_IF_ERROR(co_await block.MakeInteractive());
+  co_return co_await WaitForClient(connection.DrainOutput());
+}
 
 Task<Status> SessionState::WaitForInput() {
   return WaitForClient(WaitForConnectionInput(connection));

@@ -73,6 +73,8 @@ class SessionState final : public sql::FunctionHost,
   void SendNotice(pgwire::Severity severity, const Error& notice);
   // Flushes the output, and waits while the client lags behind.
   Task<Status> DrainOutput();
+  // Precedes an action of an open transaction that a retry could not undo.
+  Task<Status> PreventRetry();
   // For start-up and COPY. The message is consumed, and valid until the next read.
   Task<Result<pgwire::Message>> ReadMessage(size_t max_body_size);
   Task<Status> WaitForInput();

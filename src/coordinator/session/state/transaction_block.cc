@@ -67,7 +67,13 @@ Status TransactionBlock::LoadCatalog() {
   return {};
 }
 
-Task<Status> TransactionBlock::TakeSnapshot() {
+Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
+  CO_RETURN_IF_ERROR(pending_error_);
+  const bool is_whole = test_is_whole_();
+  if (is_whole && allows_provisional && BeginProvisionally()) {
+    transaction_->SetWhole(is_whole_ = true);
+    co_return interrupter_.GetReason();
+  }
   Status status;
   if (transaction_ != nullptr) {
     admission_.Acquire();
@@ -88,6 +94,7 @@ Task<Status> TransactionBlock::TakeSnapshot() {
     transaction_.reset();
     co_return status;
   }
+  transaction_->SetWhole(is_whole_ = is_whole);
   for (Savepoint& savepoint : savepoints_) {
     savepoint.command_id = transaction_->StartCommand();
     savepoint.catalog = catalog_;
@@ -97,10 +104,16 @@ Task<Status> TransactionBlock::TakeSnapshot() {
 }
 
 bool TransactionBlock::TakeProvisionalSnapshot() {
+  return !HasSnapshot() && pending_error_.IsOk() && !test_is_whole_() && BeginProvisionally();
+}
+
+bool TransactionBlock::BeginProvisionally() {
   if (transaction_ != nullptr || conflict_ != nullptr || HasSavepoints()) return false;
   TransactionService& service = host_.GetTransactionService();
   auto catalog = host_.GetCatalogCache().GetCatalog(*service.GetCachedCatalog());
-  if (!catalog.IsOk() || !admission_.TryAcquire()) return false;
+  if (!catalog.IsOk() || !roles_.CheckRolesExist(**catalog, variables_).IsOk() ||
+      !admission_.TryAcquire())
+    return false;
   transaction_ = service.BeginProvisionally();
   if (transaction_ == nullptr) return false;
   catalog_ = *std::move(catalog);
@@ -108,9 +121,18 @@ bool TransactionBlock::TakeProvisionalSnapshot() {
 }
 
 Task<Status> TransactionBlock::ConfirmSnapshot() {
+  const SnapshotVersion catalog_version = transaction_->GetCatalog()->version;
   CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(transaction_->ConfirmSnapshot()));
-  CO_RETURN_IF_ERROR(LoadCatalog());
+  has_used_outdated_catalog_ |= is_whole_ && transaction_->GetCatalog()->version != catalog_version;
+  if (has_used_outdated_catalog_) co_return MakeConcurrentSchemaChangeError();
+  if (!is_whole_) CO_RETURN_IF_ERROR(LoadCatalog());
   co_return interrupter_.GetReason();
+}
+
+Task<Status> TransactionBlock::MakeInteractive() {
+  if (HasUnconfirmedSnapshot()) CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
+  if (std::exchange(is_whole_, false)) transaction_->SetWhole(false);
+  co_return Status();
 }
 
 Status TransactionBlock::AddSavepoint(std::string name) {
@@ -186,7 +208,10 @@ Task<Status> TransactionBlock::RunPendingChecks(bool is_commit) {
 
 Task<Status> TransactionBlock::Commit() {
   is_commit_requested_ = true;
-  if (pending_checks_ != nullptr) CO_RETURN_IF_ERROR(co_await RunPendingChecks(/*is_commit=*/true));
+  if (pending_checks_ != nullptr) {
+    CO_RETURN_IF_ERROR(co_await MakeInteractive());
+    CO_RETURN_IF_ERROR(co_await RunPendingChecks(/*is_commit=*/true));
+  }
   if (portals_.HasNamedPortals()) {
     CO_RETURN_IF_ERROR(
         co_await portals_.MaterializeCursors(variables_.GetValues().work_memory_bytes));
@@ -227,6 +252,7 @@ void TransactionBlock::ResetState(bool is_committed) {
   catalog_.reset();
   state_ = State::kIdle;
   snapshot_use_ = SnapshotUse::kNone;
+  is_whole_ = has_used_outdated_catalog_ = false;
   is_commit_requested_ = false;
 }
 

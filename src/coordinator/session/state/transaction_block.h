@@ -68,11 +68,20 @@ class TransactionBlock {
   // Identifies the transaction by the client's messages from its first statement on, which
   // `input` starts with. Requires: !HasSnapshot().
   void SetFirstRequest(std::string_view input);
+  // `is_whole` tells TakeSnapshot() whether the whole transaction has arrived and can be retried.
+  void SetWholeTransactionTest(Function<bool()> is_whole) { test_is_whole_ = std::move(is_whole); }
+  // With `allows_provisional`, the snapshot of a whole transaction may be unconfirmed.
   // Requires: !HasSnapshot(), and kImplicit or kExplicit.
-  Task<Status> TakeSnapshot();
-  // As TakeSnapshot(), for TransactionService::BeginProvisionally(). If it returns true, the caller
-  // calls ConfirmSnapshot() before it shows the client any result.
+  Task<Status> TakeSnapshot(bool allows_provisional = false);
+  // As TakeSnapshot(), for the first statement of an interactive transaction. If it returns true,
+  // the caller calls ConfirmSnapshot() as soon as the statement has started.
   bool TakeProvisionalSnapshot();
+  // As Transaction::SetWhole(). The session must not send any output of a whole transaction.
+  bool IsWhole() const { return is_whole_; }
+  bool HasUnconfirmedSnapshot() const {
+    return HasSnapshot() && (!transaction_->IsSnapshotConfirmed() || has_used_outdated_catalog_);
+  }
+  // Requires: HasUnconfirmedSnapshot().
   Task<Status> ConfirmSnapshot();
   // The first query fixes the snapshot. Until then it is renewed after each wait for a table lock
   // or an advisory lock, so that it shows what the previous holder has committed.
@@ -84,6 +93,8 @@ class TransactionBlock {
   Task<Status> RefreshUnusedSnapshot();
   // For a query that has taken an advisory lock. It counts as a query only if it accesses a table.
   Task<Status> RefreshSnapshotWithinQuery();
+  // Confirms the snapshot of a whole transaction for good, so that output can be sent.
+  Task<Status> MakeInteractive();
   Transaction& GetTransaction() { return *transaction_; }
   // Includes the transaction's own DDL.
   std::shared_ptr<const sql::Catalog>& GetCatalog() { return catalog_; }
@@ -110,6 +121,13 @@ class TransactionBlock {
   // Undoes the session's state and becomes kIdle. The next TakeSnapshot() aborts the attempt and
   // waits for another. Requires: FindTransaction()->CanRetry().
   void Rewind() { ResetState(/*is_committed=*/false); }
+  // As Rewind(), but ends the transaction, and the next TakeSnapshot() fails with `error`.
+  void RewindToFail(Status error) {
+    RollBack();
+    pending_error_ = std::move(error);
+  }
+  // Returns the error of RewindToFail() once, or OK.
+  Status TakePendingError() { return std::exchange(pending_error_, {}); }
 
  private:
   // JDBC's autosave adds one for each statement, and releases none. The size is that of the names.
@@ -134,6 +152,7 @@ class TransactionBlock {
   };
 
   Task<Result<std::unique_ptr<Transaction>>> BeginTransaction();
+  bool BeginProvisionally();
   // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
   Status LoadCatalog();
   // Removes the later savepoints.
@@ -154,12 +173,16 @@ class TransactionBlock {
   std::vector<Savepoint> savepoints_;
   std::unique_ptr<sql::PendingChecks> pending_checks_;
   std::unique_ptr<Conflict> conflict_;  // Of the previous transaction.
+  Function<bool()> test_is_whole_;
+  Status pending_error_;
   uint64_t first_request_hash_ = 0;
   int64_t start_timestamp_ = 0;
   State state_ = State::kIdle;
   Modes modes_;
   SnapshotUse snapshot_use_ = SnapshotUse::kNone;
   Modes initial_modes_;  // What AND CHAIN inherits from a failed block.
+  bool is_whole_ = false;
+  bool has_used_outdated_catalog_ = false;
   bool is_commit_requested_ = false;
   bool is_committing_ = false;
 };

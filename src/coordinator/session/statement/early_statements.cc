@@ -27,6 +27,7 @@ bool StartEarly(SessionState& session, Portal& portal, bool is_last_statement) {
   if (GetRequestPattern(prepared) == sql::RequestPattern::kOther ||
       !RefreshPlan(session, prepared).IsOk() ||
       GetRequestPattern(prepared) == sql::RequestPattern::kOther ||
+      NeedsConfirmedSnapshot(session, prepared) ||
       !StartQuery(session, portal, prepared, {portal.parameters, is_last_statement}).IsOk()) {
     return false;
   }

@@ -53,6 +53,7 @@ GlobalLockKey GetAdvisoryKey(const FunctionCall& call) {
 }
 
 Task<Status> AcquireSessionLock(SessionState& session, GlobalLockRequest request) {
+  CO_RETURN_IF_ERROR(co_await session.block.MakeInteractive());
   const std::pair name(request.keys[0], request.mode);
   if (!session.advisory_locks.contains(name)) {
     // As in PostgreSQL, a client holds the lock for as long as it has its connection.
@@ -67,7 +68,7 @@ Task<Status> AcquireSessionLock(SessionState& session, GlobalLockRequest request
     session.advisory_locks[name].lock = std::move(lock);
   }
   ++session.advisory_locks[name].count;
-  session.connection.RemoveCheckpoint();  // A retry would count it twice.
+  CO_RETURN_IF_ERROR(co_await session.PreventRetry());  // A retry would count it twice.
   co_return Status();
 }
 
@@ -94,7 +95,7 @@ Task<Result<Value>> UnlockAdvisory(const FunctionCall& call) {
                                  kMode == kAccessShare ? "ShareLock" : "ExclusiveLock"));
     co_return Value::FromBool(false);
   }
-  session.connection.RemoveCheckpoint();
+  CO_RETURN_IF_ERROR(co_await session.PreventRetry());
   if (--entry->second.count == 0) {
     const auto node = session.advisory_locks.extract(entry);
     CO_RETURN_IF_ERROR(
@@ -149,7 +150,7 @@ Task<Status> RunLockTables(SessionState& session, const sql::ast::LockTables& st
 
 Task<Status> UnlockAllAdvisoryLocks(SessionState& session) {
   if (session.advisory_locks.empty()) co_return Status();
-  session.connection.RemoveCheckpoint();
+  CO_RETURN_IF_ERROR(co_await session.PreventRetry());
   co_return co_await session.interrupter.RunInterruptibly(
       ReleaseSessionLocks(std::exchange(session.advisory_locks, {})));
 }

@@ -66,6 +66,11 @@ Task<Result<bool>> RunProvisionally(SessionState& session, Portal& portal) {
   co_return false;
 }
 
+bool IsCommit(const ast::Statement& statement) {
+  const auto* control = statement.GetIf<ast::TransactionControl>();
+  return control != nullptr && control->kind == ast::TransactionControl::Kind::kCommit;
+}
+
 Completion GetCompletion(const Portal& portal, uint64_t sent_row_count) {
   switch (portal.tag_count) {
     case Portal::TagCount::kSentRows:
@@ -90,6 +95,10 @@ std::shared_ptr<const ResultDescription> DescribeResult(const SessionState& sess
 Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPosition position) {
   portal.is_started = true;
   if (portal.prepared->statement->GetNode().GetIf<ast::Query>() == nullptr) {
+    if (session.block.HasUnconfirmedSnapshot() &&
+        !IsCommit(portal.prepared->statement->GetNode())) {
+      CO_RETURN_IF_ERROR(co_await session.block.ConfirmSnapshot());
+    }
     co_return co_await RunUtilityStatement(session, portal, position);
   }
   if (position.is_awaited &&
@@ -98,9 +107,14 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
     CO_ASSIGN_OR_RETURN(const bool has_result, co_await RunProvisionally(session, portal));
     if (has_result) co_return Status();
   }
-  if (!session.block.HasSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
+  if (!session.block.HasSnapshot()) {
+    CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot(portal.prepared->plan->locks_all_reads));
+  }
   if (MustWaitBeforeFirstQuery(session, *portal.prepared)) [[unlikely]] {
     CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, *portal.prepared));
+  }
+  if (NeedsConfirmedSnapshot(session, *portal.prepared)) {
+    CO_RETURN_IF_ERROR(co_await session.block.ConfirmSnapshot());
   }
   co_return StartQuery(session, portal, *portal.prepared,
                        {.parameters = portal.parameters, .is_last_statement = position.is_last});

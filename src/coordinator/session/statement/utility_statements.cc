@@ -131,7 +131,7 @@ class UtilityRunner {
       session_.prepared_statements.RemoveNamedStatements();
     }
     if (statement.kind == Kind::kAll || statement.kind == Kind::kSequences) {
-      session_.connection.RemoveCheckpoint();
+      CO_RETURN_IF_ERROR(co_await session_.PreventRetry());
       session_.GetSequenceState().Discard();
     }
     co_return Status();
@@ -216,7 +216,7 @@ class UtilityRunner {
                           statement.cursor_name);
     }
     // A retry could not restore the position.
-    if (cursor->is_held) session_.connection.RemoveCheckpoint();
+    if (cursor->is_held) CO_RETURN_IF_ERROR(co_await session_.PreventRetry());
     portal_.rows = cursor->rows;
     portal_.tag_count = Portal::TagCount::kSentRows;
     portal_.command_tag = statement.is_move ? "MOVE" : "FETCH";
@@ -243,10 +243,10 @@ class UtilityRunner {
     portal_.command_tag = statement.name ? "CLOSE CURSOR" : "CLOSE CURSOR ALL";
     if (statement.name) {
       CO_ASSIGN_OR_RETURN(const auto cursor, session_.portals.Get(*statement.name, "cursor"));
-      if (cursor->is_held) session_.connection.RemoveCheckpoint();
+      if (cursor->is_held) CO_RETURN_IF_ERROR(co_await session_.PreventRetry());
       session_.portals.Close(*statement.name);
     } else if (session_.portals.HasNamedPortals()) {
-      session_.connection.RemoveCheckpoint();
+      CO_RETURN_IF_ERROR(co_await session_.PreventRetry());
       session_.portals.CloseNamedPortals();
     }
     co_return Status();

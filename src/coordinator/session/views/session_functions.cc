@@ -25,7 +25,9 @@ Result<Value> GetCurrentTransactionId(const FunctionCall& call) {
 }
 
 Result<Value> GetCurrentSnapshot(const FunctionCall& call) {
-  const Snapshot& snapshot = GetSession(call).block.GetTransaction().GetSnapshot();
+  Transaction& transaction = GetSession(call).block.GetTransaction();
+  transaction.SetWhole(false);  // Later statements must keep this snapshot.
+  const Snapshot& snapshot = transaction.GetSnapshot();
   return Value::FromString(fmt::format("{}:{}:{}", snapshot.GetXmin(), snapshot.GetXmax(),
                                        fmt::join(snapshot.ListInFlightIds(), ",")));
 }

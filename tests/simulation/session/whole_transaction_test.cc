@@ -1,0 +1,183 @@
+// A transaction that has arrived whole locks first, and takes its snapshot last or not at all.
+
+#include "simulation/session/contention_fixture.h"
+
+namespace snapshard::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+class WholeTransactionTest : public ContentionFixture {
+ protected:
+  // Makes coordinator 0 keep IDs ahead of use, so that it can begin without the manager.
+  void PrefetchIds() {
+    for (int count = 0; count < 300; ++count) {
+      RunSuccessfully(*client_, "SELECT 1");
+      simulation_.RunFor(1ms);
+    }
+  }
+
+  // Starts `query` on coordinator 0 before that can have heard of the commit of `earlier_query`.
+  std::string RunWithOutdatedMirror(std::string_view earlier_query, std::string_view query) {
+    PrefetchIds();
+    simulation_.Block(manager_, coordinator_);
+    RunSuccessfully(*other_client_, earlier_query);
+    StartQuery(*client_, query);
+    simulation_.HealNetwork();
+    return client_->AwaitReplies();
+  }
+
+  // Starts `query` while `earlier_query` holds its locks, and commits that.
+  std::string RunBehind(std::string_view earlier_query, std::string_view query) {
+    RunSuccessfully(*other_client_, fmt::format("BEGIN; {}", earlier_query));
+    StartQuery(*client_, query);
+    EXPECT_EQ(client_->TakeReplies(), "");
+    RunSuccessfully(*other_client_, "COMMIT");
+    return client_->AwaitReplies();
+  }
+
+  SimulatedNode& coordinator_ = cluster_.GetNode(GetCoordinatorId(0));
+  SimulatedNode& manager_ = cluster_.GetNode(GetManagerId(0));
+};
+
+TEST_F(WholeTransactionTest, PreparesWithoutAskingTheManager) {
+  PrefetchIds();
+  simulation_.Block(manager_, coordinator_);
+  StartQuery(*client_,
+             fmt::format("BEGIN; {}; {}; COMMIT", FormatAddition(1, -5), FormatAddition(2, 5)));
+  EXPECT_EQ(other_client_->RunQuery("SELECT balance FROM accounts ORDER BY id"),
+            "95;105;SELECT 2;Z;");
+  EXPECT_EQ(client_->TakeReplies(), "");
+}
+
+TEST_F(WholeTransactionTest, ConflictIsAWaitAndNotARetry) {
+  EXPECT_EQ(RunBehind(FormatAddition(1, 1), FormatAddition(1, 10)), "111;UPDATE 1;Z;");
+  EXPECT_EQ(response_count_, 3);  // The interactive transaction's statement and vote, and one more.
+  PrefetchIds();
+  EXPECT_EQ(RunBehind(FormatAddition(1, 1), FormatAddition(1, 10)), "122;UPDATE 1;Z;");
+  EXPECT_EQ(response_count_, 6);
+}
+
+TEST_F(WholeTransactionTest, ConditionIsEvaluatedOnTheNewestVersion) {
+  constexpr std::string_view kDebit =
+      "UPDATE accounts SET balance = 0 WHERE id = 1 AND balance >= 100";
+  EXPECT_EQ(RunBehind(FormatAddition(1, -1), kDebit), "UPDATE 0;Z;");
+  EXPECT_EQ(RunWithOutdatedMirror(FormatAddition(1, 1), kDebit), "UPDATE 1;Z;");
+  EXPECT_EQ(RunBehind(FormatAddition(1, 5), FormatAddition(1, -5)), "0;UPDATE 1;Z;");
+  EXPECT_EQ(RunBehind("DELETE FROM accounts WHERE id = 1", FormatAddition(1, 5)), "UPDATE 0;Z;");
+  EXPECT_EQ(RunWithOutdatedMirror("INSERT INTO accounts VALUES (1, 7)", FormatAddition(1, 5)),
+            "12;UPDATE 1;Z;");
+  EXPECT_EQ(RunBehind("INSERT INTO accounts VALUES (3, 7)",
+                      "INSERT INTO accounts AS a VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET "
+                      "balance = a.balance + 1 RETURNING balance"),
+            "8;INSERT 0 1;Z;");
+}
+
+TEST_F(WholeTransactionTest, UnlockedReadHasTheSameSnapshotAsTheLockedRows) {
+  constexpr std::string_view kIncrement = "UPDATE accounts SET balance = balance + 1";
+  constexpr std::string_view kRead = "SELECT balance FROM accounts WHERE id = 2";
+  EXPECT_EQ(RunBehind(kIncrement, fmt::format("{}; {}", kRead, FormatAddition(1, 0))),
+            "101;SELECT 1;101;UPDATE 1;Z;");
+  EXPECT_EQ(RunBehind(kIncrement, fmt::format("{}; {}", FormatAddition(1, 0), kRead)),
+            "102;UPDATE 1;102;SELECT 1;Z;");
+  EXPECT_EQ(
+      RunBehind(
+          kIncrement,
+          fmt::format("UPDATE accounts SET balance = balance - ({}) WHERE id = 1 RETURNING balance",
+                      kRead)),
+      "0;UPDATE 1;Z;");
+}
+
+TEST_F(WholeTransactionTest, UsesEveryAcknowledgedDefinition) {
+  EXPECT_EQ(RunWithOutdatedMirror("TRUNCATE accounts", FormatAddition(1, 5)), "UPDATE 0;Z;");
+  EXPECT_EQ(RunWithOutdatedMirror("CREATE TABLE log (id int)", "INSERT INTO log VALUES (1)"),
+            "INSERT 0 1;Z;");
+  // The table to which the name referred is unchanged.
+  RunSuccessfully(*client_, "CREATE SCHEMA first; SET search_path = first, public");
+  EXPECT_EQ(RunWithOutdatedMirror("CREATE TABLE first.log (id int)", "INSERT INTO log VALUES (2)"),
+            "INSERT 0 1;Z;");
+  EXPECT_EQ(client_->RunQuery("SELECT id FROM first.log"), "2;SELECT 1;Z;");
+}
+
+TEST_F(WholeTransactionTest, ErrorOfADeposedPrimaryIsNotReported) {
+  SimulatedNode& old_primary = FindPrimaryOfAccount(1);
+  PrefetchIds();
+  simulation_.Block(manager_, coordinator_);
+  // The standbys see their links close and elect a successor at once.
+  old_primary.Pause();
+  for (SimulatedNode& node : simulation_.GetNodes()) {
+    if (&node == &coordinator_ || &node == &old_primary) continue;
+    simulation_.GetNetwork().BreakLinksBetween(old_primary.GetHost(), node.GetHost());
+  }
+  RunSuccessfully(*other_client_, FormatAddition(1, 100));
+  for (SimulatedNode& node : simulation_.GetNodes()) {
+    if (&node != &coordinator_) simulation_.Partition(old_primary, node);
+  }
+  old_primary.Resume();
+  StartQuery(*client_, FormatAddition(1, -150));
+  ASSERT_EQ(last_responder_, old_primary.GetId());
+  simulation_.HealNetwork();
+  EXPECT_EQ(client_->AwaitReplies(), "50;UPDATE 1;Z;");
+}
+
+TEST_F(WholeTransactionTest, BecomesInteractiveAfterAnError) {
+  EXPECT_EQ(RunBehind("UPDATE accounts SET balance = 5",
+                      fmt::format("BEGIN; SAVEPOINT s; {}; {}; COMMIT", FormatAddition(1, 1),
+                                  FormatAddition(1, -7))),
+            "BEGIN;SAVEPOINT;6;UPDATE 1;error 23514;Z;");
+  RunSuccessfully(*other_client_, FormatAddition(2, 1));
+  EXPECT_EQ(client_->RunQuery("ROLLBACK TO s; SELECT balance FROM accounts WHERE id = 2"),
+            "ROLLBACK;5;SELECT 1;Z;");
+  EXPECT_EQ(client_->RunQuery(FormatAddition(2, 1) + "; COMMIT"), "error 40001;Z;");
+}
+
+TEST_F(WholeTransactionTest, LargeResultIsSentOnlyUnderAConfirmedSnapshot) {
+  const std::string replies = RunWithOutdatedMirror(
+      "INSERT INTO accounts VALUES (3, 7)",
+      "UPDATE accounts SET balance = 1 WHERE id = 1 RETURNING repeat('x', 100000);" +
+          FormatAddition(3, 1));
+  EXPECT_EQ(replies, std::string(100000, 'x') + ";UPDATE 1;8;UPDATE 1;Z;");
+}
+
+TEST_F(WholeTransactionTest, DeadlockIsRetried) {
+  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
+  StartQuery(*client_, fmt::format("{}; {}", FormatAddition(1, 10), FormatAddition(2, 10)));
+  RunSuccessfully(*other_client_, FormatAddition(2, 1));
+  RunSuccessfully(*other_client_, "COMMIT");
+  EXPECT_EQ(client_->AwaitReplies(), "111;UPDATE 1;111;UPDATE 1;Z;");
+}
+
+TEST_F(WholeTransactionTest, DeadlockOfParallelRequestsIsNotBlamedOnTheApplication) {
+  const auto holder = cluster_.LogIn();
+  RunSuccessfully(*holder, "BEGIN;" + FormatAddition(2, 0));
+  RunSuccessfully(*client_, "INSERT INTO accounts SELECT generate_series(3, 20), 0");
+  // It locks the rows of account 2's group only after that account, and the others before.
+  StartQuery(*client_, "UPDATE accounts SET balance = 0");
+  RunSuccessfully(*other_client_, "BEGIN; SELECT FROM accounts FOR UPDATE SKIP LOCKED");
+  RunSuccessfully(*holder, "ROLLBACK");
+  EXPECT_EQ(other_client_->RunQuery(FormatAddition(1, 1)), "error 40001;Z;");
+  EXPECT_EQ(client_->AwaitReplies(), "UPDATE 20;Z;");
+}
+
+TEST_F(WholeTransactionTest, UpdateOfAllRowsFinishesBesideTrafficInTwoAttempts) {
+  RunSuccessfully(
+      *client_,
+      "INSERT INTO accounts SELECT generate_series(3, 5000), 100; CREATE SEQUENCE attempts");
+  std::vector<std::string> transfers;
+  for (int id = 1; id <= 40; ++id) {
+    transfers.push_back(
+        fmt::format("{}; {}", FormatAddition(125 * id, 1), FormatAddition(5001 - 125 * id, 1)));
+  }
+  simulation_.Schedule(200ms, [&] {
+    client_->SendQuery("SELECT nextval('attempts'); UPDATE accounts SET balance = balance - 100");
+  });
+  std::string replies;
+  const int transfer_count =
+      RunTraffic(transfers, [&] { return !(replies = client_->TakeReplies()).empty(); });
+  EXPECT_EQ(replies, "2;SELECT 1;UPDATE 5000;Z;");
+  EXPECT_EQ(client_->RunQuery("SELECT sum(balance) FROM accounts"),
+            fmt::format("{};SELECT 1;Z;", 2 * transfer_count));
+}
+
+}  // namespace
+}  // namespace snapshard::simulation
