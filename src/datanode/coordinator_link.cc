@@ -181,6 +181,17 @@ Status CoordinatorLink::Handle(const protocol::Fetch& message) {
   return {};
 }
 
+Status CoordinatorLink::Handle(const protocol::Proceed& message) {
+  LocalTransaction* transaction = context_.transactions.Find(message.transaction_id);
+  if (transaction == nullptr || transaction->owner.link_id != link_id_) return {};
+  transaction->max_level = message.max_level;
+  transaction->may_chain |= message.may_chain;
+  transaction->lock_release = message.lock_release;
+  transaction->changed.NotifyAll();
+  context_.transactions.GetChains().PassLocksOn(*transaction);
+  return {};
+}
+
 Status CoordinatorLink::Handle(const protocol::Cancel& message) {
   if (const auto entry = requests_.find(message.request_id); entry != requests_.end()) {
     entry->second->Cancel();

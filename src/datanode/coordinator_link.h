@@ -44,6 +44,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   Status Handle(const data_protocol::ClearFragments& message);
   Status Handle(const data_protocol::Execute& message);
   Status Handle(const data_protocol::Fetch& message);
+  Status Handle(const data_protocol::Proceed& message);
   Status Handle(const data_protocol::Cancel& message);
   Status Handle(const data_protocol::RollBackToCommand& message);
   Status Handle(const data_protocol::Prepare& message);

@@ -87,6 +87,8 @@ void GroupState::ApplyRecord(const PrepareRecord& record) {
     transaction = std::make_unique<LoggedTransaction>();
     transaction->write_set.transaction_id = record.transaction_id;
     transaction->write_set.prepare_index = applied_index_;
+    transaction->write_set.prepare_number = ++prepare_count_;
+    transaction->predecessor_ids = record.predecessor_ids;
     transaction->age = record.transaction_id - record.age_offset;
   }
   transaction->size += record.writes.size() + record.locks.size();

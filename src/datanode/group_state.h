@@ -21,6 +21,7 @@ namespace snapshard::datanode {
 struct LoggedTransaction {
   WriteSet write_set;
   TransactionId age = kInvalidTransactionId;
+  std::vector<TransactionId> predecessor_ids;
   std::string locks;                        // Encoded LoggedLocks.
   size_t size = sizeof(LoggedTransaction);  // Approximate bytes of memory.
   LogIndex decision_index = 0;              // 0 until its decision is applied.
@@ -139,6 +140,7 @@ class GroupState {
 
   LogIndex applied_index_ = 0;
   LogIndex durable_index_ = 0;
+  uint64_t prepare_count_ = 0;
   Progress progress_;  // The indexes and loads are those of the last job that was started.
   std::atomic<SnapshotVersion> shared_horizon_ = 0;  // That of progress_, for other threads.
   PreparedTransactions prepared_;

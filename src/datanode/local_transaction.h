@@ -12,6 +12,7 @@
 #include "datanode/spill_queue.h"
 #include "datanode/write_buffer.h"
 #include "rpc/event_loop.h"
+#include "txn/data_protocol.h"
 
 namespace snapshard::datanode {
 
@@ -47,6 +48,9 @@ struct LocalTransaction {
   }
 
   TransactionId GetId() const { return owner.transaction_id; }
+  bool HasMoreToPrepare() const {
+    return next_write_key || next_acquisition_index < owner.acquisitions.size();
+  }
 
   LockOwner owner;
   LockRequest lock_request;  // Locking requests run one at a time, so they share this.
@@ -63,6 +67,15 @@ struct LocalTransaction {
   // cannot know in time that a link has closed, so only the outcome releases them.
   bool is_provisional = false;
   bool is_awaited = false;  // A request waits for its decision.
+
+  data_protocol::ContentionLevel held_level = 0;  // The highest among its rows.
+  // As of the coordinator's latest Proceed.
+  data_protocol::ContentionLevel max_level = 0;
+  bool may_chain = false;
+  data_protocol::LockRelease lock_release = data_protocol::LockRelease::kAtDecision;
+  // Those whose locks it has taken over, and those that have taken over its own.
+  std::vector<TransactionId> predecessor_ids;
+  std::vector<TransactionId> dependent_ids;
 
   // Locking requests are numbered on receipt. Those below next_request_index have ended.
   uint32_t request_count = 0;

@@ -1,5 +1,6 @@
 #include "datanode/lock_table.h"
 
+#include <absl/container/inlined_vector.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -13,6 +14,10 @@ namespace {
 
 // A partition that has grown beyond this shrinks when it is nearly empty.
 constexpr size_t kMaxIdleBucketCount = size_t{1} << 10;
+// Bounds the aborts that one abort causes, and the work of a reader that skips the chain's
+// versions.
+constexpr uint32_t kMaxChainLength = 1024;
+constexpr uint8_t kFirstChainingQueueIndex = 8;
 constexpr std::array kLockModes = {LockMode::kKeyShare, LockMode::kShare, LockMode::kNoKeyUpdate,
                                    LockMode::kUpdate};
 
@@ -22,6 +27,10 @@ Counter examined_waiter_counter("data_lock_waiter_checks_total",
 // PostgreSQL's conflict table is a triangle: the modes' ranks add up to at least kUpdate's.
 bool AreConflicting(LockMode left, LockMode right) {
   return static_cast<int>(left) + static_cast<int>(right) >= static_cast<int>(LockMode::kUpdate);
+}
+
+bool IsChainMember(const LockHolder& holder) {
+  return holder.owner->IsChained() && holder.mode >= LockMode::kNoKeyUpdate;
 }
 
 size_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
@@ -36,7 +45,8 @@ uint8_t ComputeQueueIndex(const LockRequest& request) {
     return holder != request.lock->holders.end() && holder->owner->age == request.owner->age &&
            AreConflicting(holder->mode, request.mode);
   });
-  return 2 * static_cast<int>(request.mode) + (is_upgrade ? 1 : 0);
+  return (request.may_chain ? kFirstChainingQueueIndex : 0) + 2 * static_cast<int>(request.mode) +
+         (is_upgrade ? 1 : 0);
 }
 
 void EnqueueRequest(LockRequest& request) {
@@ -61,11 +71,48 @@ void GrantLock(RowLock& lock, LockOwner& owner, LockMode mode) {
   }
 }
 
+auto FindNextQueue(const LockRequest& request) {
+  return request.lock->waiters.upper_bound(request.queue_index,
+                                           [](uint8_t queue_index, const LockRequest& other) {
+                                             return queue_index < other.queue_index;
+                                           });
+}
+
+const LockOwner* FindConflictingOwner(const LockRequest& request, bool skips_chain) {
+  const auto& holders = request.lock->holders;
+  for (auto holder = holders.begin();
+       holder != holders.end() && AreConflicting(holder->mode, request.mode);) {
+    const LockOwner* owner = holder->owner;
+    if (skips_chain && IsChainMember(*holder)) {
+      const LockOwner before_chain{.chain_position = 0};
+      holder = holders.lower_bound({&before_chain, holder->mode});
+    } else if (owner == request.owner ||
+               (owner->is_reservation && owner->age == request.owner->age)) {
+      ++holder;
+    } else {
+      return owner;
+    }
+  }
+  return nullptr;
+}
+
+bool CanJoinChain(const LockRequest& request) {
+  RowLock& lock = *request.lock;
+  if (!request.may_chain || lock.chain_length >= kMaxChainLength || lock.stalled_owner != nullptr)
+    return false;
+  for (auto head = lock.waiters.begin(); head != lock.waiters.end() && !head->may_chain;
+       head = FindNextQueue(*head)) {
+    if (head->owner->age < request.owner->age) return false;
+  }
+  return true;
+}
+
+bool IsGrantable(const LockRequest& request) {
+  return FindConflictingOwner(request, CanJoinChain(request)) == nullptr;
+}
+
 // Returns the oldest waiter that conflicts with no holder, or null.
 LockRequest* FindGrantableWaiter(RowLock& lock) {
-  const auto is_in_later_queue = [](uint8_t queue_index, const LockRequest& request) {
-    return queue_index < request.queue_index;
-  };
   LockRequest* oldest = nullptr;
   for (auto position = lock.waiters.begin(); position != lock.waiters.end();) {
     examined_waiter_counter.Increment();
@@ -77,9 +124,9 @@ LockRequest* FindGrantableWaiter(RowLock& lock) {
       position = lock.waiters.begin();
       continue;
     }
-    position = lock.waiters.upper_bound(head.queue_index, is_in_later_queue);
+    position = FindNextQueue(head);
     if (oldest != nullptr && oldest->owner->age <= head.owner->age) continue;
-    if (LockTable::FindBlocker(head) == nullptr) oldest = &head;
+    if (IsGrantable(head)) oldest = &head;
   }
   return oldest;
 }
@@ -99,7 +146,7 @@ LockResult LockTable::Acquire(std::string_view key, LockRequest& request) {
   const LockHolder* holder = FindHolder(lock, *request.owner);
   if (holder != nullptr && holder->mode >= request.mode)
     return request.result = LockResult::kGranted;
-  if (FindBlocker(request) == nullptr) {
+  if (IsGrantable(request)) {
     GrantLock(lock, *request.owner, request.mode);
     return request.result = LockResult::kGranted;
   }
@@ -117,6 +164,8 @@ void LockTable::ReleaseAfter(LockOwner& owner, size_t acquisition_count) {
     const auto [lock, previous_mode] = owner.acquisitions.back();
     owner.acquisitions.pop_back();
     const LockHolder holder = *FindHolder(*lock, owner);
+    if (IsChainMember(holder) && previous_mode < LockMode::kNoKeyUpdate) --lock->chain_length;
+    if (lock->stalled_owner == &owner) lock->stalled_owner = nullptr;
     if (previous_mode) {
       ChangeMode(*lock, holder, *previous_mode);
     } else {
@@ -135,14 +184,45 @@ void LockTable::TransferLastLock(LockOwner& source, LockOwner& target) {
   FindHolder(*acquisition.lock, source)->owner = &target;
 }
 
-const LockOwner* LockTable::FindBlocker(const LockRequest& request) {
-  for (const LockHolder& holder : request.lock->holders) {
-    if (!AreConflicting(holder.mode, request.mode)) break;
-    const bool is_own_reservation =
-        holder.owner->is_reservation && holder.owner->age == request.owner->age;
-    if (holder.owner != request.owner && !is_own_reservation) return holder.owner;
+void LockTable::AppendToChains(LockOwner& owner) {
+  // The position is part of the holders' order.
+  absl::InlinedVector<std::pair<RowLock*, LockHolder>, 4> holders;
+  for (const auto& [lock, previous_mode] : owner.acquisitions) {
+    if (!previous_mode)
+      lock->holders.erase(holders.emplace_back(lock, *FindHolder(*lock, owner)).second);
   }
-  return nullptr;
+  owner.chain_position = ++last_chain_position_;
+  for (const auto& [lock, holder] : holders) {
+    lock->holders.insert(holder);
+    lock->chain_length += IsChainMember(holder) ? 1 : 0;
+    ServeWaiters(*lock);
+  }
+}
+
+void LockTable::CloseChains(const LockOwner& owner) {
+  for (const auto& [lock, previous_mode] : owner.acquisitions) {
+    if (lock->stalled_owner == nullptr && IsChainMember(*FindHolder(*lock, owner)))
+      lock->stalled_owner = &owner;
+  }
+}
+
+const LockOwner* LockTable::FindPrecedingChainMember(std::string_view key,
+                                                     const LockOwner& owner) const {
+  const auto& holders = FindLock({HashKey(key), key})->holders;
+  const LockOwner preceding_position{.chain_position = owner.chain_position - 1};
+  const LockOwner* member = nullptr;
+  for (const LockMode mode : {LockMode::kNoKeyUpdate, LockMode::kUpdate}) {
+    const auto holder = holders.lower_bound({&preceding_position, mode});
+    if (holder == holders.end() || holder->mode != mode) continue;
+    if (member == nullptr || holder->owner->chain_position > member->chain_position)
+      member = holder->owner;
+  }
+  return member;
+}
+
+const LockOwner* LockTable::FindBlocker(const LockRequest& request) {
+  const LockOwner* owner = FindConflictingOwner(request, /*skips_chain=*/true);
+  return owner != nullptr ? owner : FindConflictingOwner(request, /*skips_chain=*/false);
 }
 
 bool LockTable::ExcludesWriters(std::string_view key, const LockOwner& owner) const {

@@ -29,19 +29,25 @@ struct LockOwner {
     std::optional<LockMode> previous_mode;
   };
 
+  static constexpr uint64_t kNotChained = UINT64_MAX;
+
+  bool IsChained() const { return chain_position != kNotChained; }
+
   TransactionId transaction_id = kInvalidTransactionId;
   TransactionId age = kInvalidTransactionId;  // The ID of the first attempt. Lower is older.
   uint64_t link_id = 0;                       // 0 if an earlier primary prepared it.
   // Its locks exclude only the owners of other ages.
   bool is_reservation = false;
+  uint64_t chain_position = kNotChained;  // Set by LockTable::AppendToChains().
   std::vector<Acquisition> acquisitions;  // Maintained by the LockTable, oldest first.
 };
 
 struct LockHolder {
-  // The strongest mode first, then the oldest transaction, and then its latest attempt.
+  // The strongest mode first; then the end of the chain, the oldest age, and the latest attempt.
   bool operator<(const LockHolder& other) const {
-    return std::tie(other.mode, owner->age, other.owner->transaction_id) <
-           std::tie(mode, other.owner->age, owner->transaction_id);
+    return std::tie(other.mode, other.owner->chain_position, owner->age,
+                    other.owner->transaction_id) <
+           std::tie(mode, owner->chain_position, other.owner->age, owner->transaction_id);
   }
 
   mutable const LockOwner* owner;
@@ -79,6 +85,7 @@ struct LockRequest
   LockOwner* owner = nullptr;
   LockMode mode = LockMode::kUpdate;
   bool may_wait = true;
+  bool may_chain = false;  // Requires: `mode` is exclusive.
   // Called when `result` changes from kWaiting. It must not call the LockTable.
   Function<void()> handle_result;
 
@@ -92,7 +99,9 @@ struct LockRequest
 struct RowLock {
   std::string key;
   size_t hash = 0;
-  absl::btree_set<LockHolder> holders;  // Never empty.
+  uint32_t chain_length = 0;
+  const LockOwner* stalled_owner = nullptr;  // The chain does not grow while it has this member.
+  absl::btree_set<LockHolder> holders;       // Never empty.
   boost::intrusive::multiset<LockRequest, boost::intrusive::constant_time_size<false>> waiters;
 };
 
@@ -111,12 +120,21 @@ class LockTable {
   // oldest first.
   void ReleaseAfter(LockOwner& owner, size_t acquisition_count);
 
+  // Makes `owner` the last member of the chain of each row that it holds exclusively. A request
+  // with `may_chain` does not wait for a chain, unless that is closed or full or an older request
+  // waits for it. Requires: `owner` acquires no further lock.
+  void AppendToChains(LockOwner& owner);
+  // Closes the chains of `owner` until it has released its locks.
+  static void CloseChains(const LockOwner& owner);
+  // Returns the last member before `owner`, or of the whole chain if `owner` is not chained, or
+  // null. Requires: `owner` holds `key`.
+  const LockOwner* FindPrecedingChainMember(std::string_view key, const LockOwner& owner) const;
+
   // Passes the lock of a spilled row to its batch. Requires: the last acquisition of `source` is a
   // new lock, and the owners have the same ID and age.
   static void TransferLastLock(LockOwner& source, LockOwner& target);
 
-  // Returns the first of the holders that conflict with `request`, or null.
-  // Requires: request.lock is valid.
+  // Returns a holder that conflicts with a waiting request, and if possible one outside the chain.
   static const LockOwner* FindBlocker(const LockRequest& request);
   // Whether `owner` holds `key` in LockMode::kShare or a stronger mode.
   bool ExcludesWriters(std::string_view key, const LockOwner& owner) const;
@@ -158,6 +176,7 @@ class LockTable {
   // Partitioned by hash, so that one rehash moves only a small part of millions of locks.
   static constexpr size_t kPartitionCount = 256;
   std::array<boost::unordered_flat_set<Slot, SlotTraits, SlotTraits>, kPartitionCount> partitions_;
+  uint64_t last_chain_position_ = 0;
 };
 
 }  // namespace snapshard::datanode

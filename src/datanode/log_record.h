@@ -24,9 +24,11 @@ struct LoggedLock {
 struct PrepareRecord {
   TransactionId transaction_id = kInvalidTransactionId;
   uint64_t age_offset = 0;
-  std::string_view writes;  // Encoded RowWrites.
-  std::string_view locks;   // Encoded LoggedLocks.
+  std::string_view writes;                     // Encoded RowWrites.
+  std::string_view locks;                      // Encoded LoggedLocks.
+  std::vector<TransactionId> predecessor_ids;  // Their commits must be logged before its own.
   SNAPSHARD_FIELDS(transaction_id, age_offset, writes, locks)
+  SNAPSHARD_ADDED_FIELDS(predecessor_ids)
 };
 
 struct DecisionRecord {

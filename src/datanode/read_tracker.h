@@ -20,6 +20,7 @@ class ReadTracker {
     if (!has_unlocked_read_) keys_.emplace_back(key);
   }
   void RecordUnlockedRead() { has_unlocked_read_ = true; }
+  bool HasRecordedUnlockedRead() const { return has_unlocked_read_; }
   // The request has locked a row whose newest version the snapshot does not see.
   void RecordNewerVersion() { has_outdated_key_ |= !keys_.empty(); }
 

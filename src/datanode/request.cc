@@ -14,6 +14,7 @@ constexpr int kMaxRestartCount = 8;
 
 }  // namespace
 
+using data_protocol::LockRelease;
 using data_protocol::Response;
 
 void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_id,
@@ -93,6 +94,13 @@ Task<> Request::DrainSpills() {
   }
 }
 
+Task<> Request::PauseForContention(data_protocol::ContentionLevel level) {
+  owner_.SendReply(data_protocol::RowContended{request_id_, level});
+  const TimePoint start_time = GetLoop().GetTime();
+  while (transaction_->max_level < level) co_await transaction_->changed.Wait();
+  RecordLockWait(GetLoop().GetTime() - start_time);
+}
+
 Task<> Request::Run() {
   while (fragment_ != nullptr && !snapshot_) co_await signal_.Wait();
   Result<ResultChunk> result = ResultChunk();
@@ -121,7 +129,14 @@ Task<> Request::Run() {
       co_await Sleep(GetLoop(), kBacklogPollInterval);
     }
     EndLocking(Status());
+    if (transaction_->lock_release == LockRelease::kWithoutPrepare) {
+      context_.transactions.RollBackToCommand(*transaction_, 0);
+      co_return Finish(std::move(result));
+    }
     context_.transactions.StartPrepare(*transaction_);
+    if (fragment_ != nullptr && transaction_->max_level > 0 && !HasUnlockedRead()) {
+      owner_.SendReply(data_protocol::FragmentFinished{request_id_});
+    }
     while (transaction_->phase != TransactionPhase::kPrepared) {
       co_await transaction_->changed.Wait();
     }
@@ -200,6 +215,7 @@ void Request::SendResponse(Response response) {
   response.request_id = request_id_;
   response.snapshot_use = {HasUnlockedRead(), required_version_};
   response.lock_wait_us = std::exchange(lock_wait_time_, {}) / std::chrono::microseconds(1);
+  if (transaction_ != nullptr) response.predecessor_ids = transaction_->predecessor_ids;
   response.conflict_key = conflict_key_;
   owner_.SendReply(std::move(response));
 }
@@ -210,6 +226,11 @@ void Request::Finish(Result<ResultChunk> result) {
   if (status.IsOk() && message_.prepares) response.vote_index = owner_.RegisterVote();
   if (result.IsOk()) response.chunk = *std::move(result);
   SendResponse(std::move(response));
+  // No savepoint can revive such a transaction, so a contended row need not wait for its abort.
+  if (is_locking_ && !status.IsOk() && transaction_->lock_release != LockRelease::kAtDecision) {
+    transaction_->lock_request.unlink();
+    context_.transactions.RollBackToCommand(*transaction_, 0);
+  }
   const bool aborts = transaction_ != nullptr && !fatal_error_.IsOk();
   LeaveTransaction(status);
   if (aborts) context_.transactions.Abort(message_.transaction_id, status);

@@ -60,6 +60,8 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
 
   // Returns once the transaction's spilled rows are in the row store. Requires: it has spilled.
   Task<> DrainSpills();
+  // Reports a contended row to the coordinator, and returns once that has answered with Proceed.
+  Task<> PauseForContention(data_protocol::ContentionLevel level);
   // Returns 72000 if versions that the snapshot sees may have been removed.
   Status CheckSnapshotRetention() const;
   // Returns the error for a deadlock or a write conflict on `key`, and records it for the response.

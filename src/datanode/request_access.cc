@@ -14,6 +14,14 @@ OptionalValue CopyValue(OptionalValue value, std::string& buffer) {
   return value ? OptionalValue(buffer.assign(*value)) : std::nullopt;
 }
 
+// A wait for a less contended row would stall the queue of a hot row that `transaction` holds. A
+// first attempt fails instead, and its retry reserves that row first.
+bool MayWaitAtLevel(const LocalTransaction& transaction, ContentionEstimator::Level level) {
+  const bool holds_hotter_row = transaction.held_level >= ContentionEstimator::kMinHotLevel &&
+                                transaction.held_level > level + 1;
+  return level > 0 && (!holds_hotter_row || transaction.owner.age != transaction.GetId());
+}
+
 Status CheckRowSize(std::string_view key, std::string_view value) {
   if (key.size() + value.size() <= kMaxRowSize) return {};
   return MakeError(sql_state::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
@@ -73,6 +81,13 @@ Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std
 }
 
 Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::string& buffer) {
+  LocalTransaction& transaction = *request_.GetTransaction();
+  if (transaction.may_chain && IsLockedAgainstWriters(key)) {
+    if (auto version = context_.transactions.GetChains().JoinChain(transaction, key)) {
+      version->value = CopyValue(version->value, buffer);
+      co_return *version;
+    }
+  }
   while (true) {
     auto lookup = context_.transactions.GetOverlay().FindNewest(key, request_.GetSnapshot());
     if (lookup.version) {
@@ -101,19 +116,31 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
   LocalTransaction& transaction = *request_.GetTransaction();
   LockRequest& lock_request = transaction.lock_request;
   lock_request.mode = mode;
-  lock_request.may_wait = policy == LockWaitPolicy::kWait;
-
+  const bool is_eligible = policy == LockWaitPolicy::kWait && IsEligibleForChains();
+  const bool is_exclusive = mode >= LockMode::kNoKeyUpdate;
+  ContentionEstimator& estimator = context_.transactions.GetContentionEstimator();
+  ContentionEstimator::Level level = 0;
+  if (is_eligible && is_exclusive && estimator.IsHot(key) && !IsLockedAgainstWriters(key)) {
+    level = estimator.RecordRequest(key);
+  }
   while (true) {
+    if (level > transaction.max_level) co_await request_.PauseForContention(level);
+    lock_request.may_wait =
+        is_eligible ? MayWaitAtLevel(transaction, level) : policy == LockWaitPolicy::kWait;
+    lock_request.may_chain = level > 0 && transaction.may_chain && is_exclusive;
     acquisition_count_ = transaction.owner.acquisitions.size();
     if (context_.transactions.AcquireLock(key, lock_request) == LockResult::kWaiting) {
       CO_RETURN_IF_ERROR(co_await WaitForLock());
     }
-
-    if (lock_request.result == LockResult::kUnavailable) {
+    if (lock_request.result == LockResult::kUnavailable && level == 0) {
       if (policy == LockWaitPolicy::kSkip) co_return std::nullopt;
-      co_return MakeError(sql_state::kLockNotAvailable, "could not obtain lock on row");
+      if (!is_eligible)
+        co_return MakeError(sql_state::kLockNotAvailable, "could not obtain lock on row");
+      level = estimator.RecordRequest(key);
+      continue;
     }
     if (lock_request.result != LockResult::kGranted) co_return request_.ReportConflict(key);
+    transaction.held_level = std::max(transaction.held_level, level);
     if (const WriteBuffer::Write* write = transaction.writes.Find(key)) {
       co_return RowVersion{transaction.GetId(), transaction.GetId(),
                            CopyValue(write->row.value, buffer), write->command_id};
@@ -163,6 +190,12 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
   }
   CO_ASSIGN_OR_RETURN(const OptionalValue value, co_await ReadVisible(key, buffer));
   co_return LockedRow{.value = value};
+}
+
+bool RequestAccess::IsEligibleForChains() const {
+  return request_.GetMessage().locks_first &&
+         !request_.GetReadTracker().HasRecordedUnlockedRead() &&
+         request_.GetTransaction()->owner.acquisitions.size() < CommitChains::kMaxLockCount;
 }
 
 bool RequestAccess::IsLockedAgainstWriters(std::string_view key) const {
@@ -242,8 +275,9 @@ bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) con
   return acquisitions.size() >
              start.acquisition_count + context_.transactions.GetOptions().spill_threshold &&
          start.command_id == request_.GetMessage().command_id &&
-         newest.writer_id == kInvalidTransactionId && acquisitions.size() > acquisition_count_ &&
-         acquisitions.back().lock->key == key && !acquisitions.back().previous_mode;
+         newest.writer_id == kInvalidTransactionId && transaction.predecessor_ids.empty() &&
+         acquisitions.size() > acquisition_count_ && acquisitions.back().lock->key == key &&
+         !acquisitions.back().previous_mode;
 }
 
 Status RequestAccess::Write(std::string_view key, OptionalValue value) {
@@ -296,7 +330,9 @@ Task<Status> RequestAccess::WaitForLock() {
     });
     timer->Start(std::chrono::milliseconds(timeout_ms));
   }
+  const TimePoint start_time = request_.GetLoop().GetTime();
   while (lock_request.is_linked()) co_await transaction.changed.Wait();
+  request_.RecordLockWait(request_.GetLoop().GetTime() - start_time);
   if (lock_request.result != LockResult::kWaiting) co_return Status();
   co_return MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
 }

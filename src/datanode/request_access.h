@@ -53,7 +53,8 @@ class RequestAccess final : public ShardAccess {
 
   Task<Result<std::optional<std::string_view>>> ReadVisible(std::string_view key,
                                                             std::string& buffer);
-  // Returns the newest version that is committed or spilled. Requires: `key` is locked.
+  // Returns the newest version that is committed, spilled or in a chain that the transaction joins.
+  // Requires: `key` is locked.
   Task<Result<RowVersion>> ReadNewest(std::string_view key, std::string& buffer);
   // Locks `key`, and returns the transaction's own version or else the newest committed one.
   // Returns nothing if `policy` skips the row.
@@ -70,6 +71,8 @@ class RequestAccess final : public ShardAccess {
   Task<> RestoreSpilledLock(std::string_view key, TransactionId writer_id);
 
   Status CheckCapacity() const;
+  // Whether the request leaves the order of its contended locks to the coordinator, and may chain.
+  bool IsEligibleForChains() const;
   Task<Status> WaitForLock();
   // Gives up the lock that the last LockNewest() has acquired.
   void ReleaseNewLock();

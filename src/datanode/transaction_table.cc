@@ -27,6 +27,11 @@ const Status& GetEndedError() {
   return kEnded;
 }
 
+// The manager records a commit only after this group's vote, if the group has any part in it.
+bool IsCommit(const DecisionRecord& decision, const LocalTransaction& transaction) {
+  return decision.is_committed && transaction.phase == TransactionPhase::kPrepared;
+}
+
 void AppendLockMarker(std::string_view row_key, LockMode mode, std::string& segment) {
   if (mode == LockMode::kKeyShare) return;
   std::string key;
@@ -34,11 +39,6 @@ void AppendLockMarker(std::string_view row_key, LockMode mode, std::string& segm
       row_key, mode == LockMode::kShare ? LockMarkerKind::kShared : LockMarkerKind::kExclusive,
       key);
   Encoder(segment).Write(RowWrite{.key = key});
-}
-
-bool HasMoreToPrepare(const LocalTransaction& transaction) {
-  return transaction.next_write_key ||
-         transaction.next_acquisition_index < transaction.owner.acquisitions.size();
 }
 
 }  // namespace
@@ -60,6 +60,7 @@ TransactionTable::TransactionTable(EventLoop& loop, const DataNodeOptions& optio
     // This member may have seen the outcome as an earlier primary, without logging it.
     logged->write_set.outcome = TransactionOutcome::kInProgress;
     InheritTransaction(transaction_id, logged->age);
+    Find(transaction_id)->predecessor_ids = logged->predecessor_ids;
     InheritParts(*logged);
     if (!logged->locks.empty())
       inherited_parts_.push_back({nullptr, transaction_id, logged->locks});
@@ -236,14 +237,12 @@ bool TransactionTable::CanWithdrawPrepare(const LocalTransaction& transaction) {
 
 void TransactionTable::WithdrawPrepare(LocalTransaction& transaction) {
   if (transaction.phase == TransactionPhase::kActive) return;
+  if (transaction.owner.IsChained()) return Decide({.transaction_id = transaction.GetId()});
   const auto& prepared = state_.GetPreparedTransactions();
   if (const auto logged = prepared.find(transaction.GetId()); logged != prepared.end()) {
     logged->second->write_set.outcome = TransactionOutcome::kAborted;
   }
-  if (transaction.phase == TransactionPhase::kPreparing) {
-    ++transaction.withdrawn_part_count;
-    log_writer_.EndEntry();  // The overlay tells a transaction's prepares apart by their index.
-  }
+  if (transaction.phase == TransactionPhase::kPreparing) ++transaction.withdrawn_part_count;
   log_writer_.AppendLazily(DecisionRecord{.transaction_id = transaction.GetId()});
   transaction.phase = TransactionPhase::kActive;
   transaction.has_withdrawn_prepare = true;
@@ -277,7 +276,9 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
   log_writer_.Append(PrepareRecord{.transaction_id = owner.transaction_id,
                                    .age_offset = owner.transaction_id - owner.age,
                                    .writes = write_bytes_,
-                                   .locks = lock_bytes_});
+                                   .locks = lock_bytes_,
+                                   .predecessor_ids = transaction.predecessor_ids});
+  chains_.PassLocksOn(transaction);
 }
 
 void TransactionTable::HandlePreparePart(LoggedTransaction& logged, std::string_view segment) {
@@ -289,7 +290,7 @@ void TransactionTable::HandlePreparePart(LoggedTransaction& logged, std::string_
   }
   if (transaction == nullptr || transaction->phase != TransactionPhase::kPreparing) {
     logged.write_set.outcome = TransactionOutcome::kAborted;  // Its decision follows in the log.
-  } else if (HasMoreToPrepare(*transaction)) {
+  } else if (transaction->HasMoreToPrepare()) {
     ProposePreparePart(*transaction);
   } else {
     transaction->phase = TransactionPhase::kPrepared;
@@ -302,6 +303,10 @@ void TransactionTable::Decide(const DecisionRecord& decision) {
 }
 
 std::unique_ptr<LocalTransaction> TransactionTable::AbortAndReserve(TransactionId transaction_id) {
+  if (const LocalTransaction* found = Find(transaction_id);
+      found != nullptr && found->owner.IsChained()) {
+    Decide({.transaction_id = transaction_id});
+  }
   auto transaction = RemoveTransaction({.transaction_id = transaction_id}, GetEndedError());
   if (transaction == nullptr) return nullptr;
   transaction->owner.is_reservation = true;
@@ -326,7 +331,14 @@ void TransactionTable::AbortUnprepared(uint64_t link_id) {
 }
 
 void TransactionTable::EndTransaction(const DecisionRecord& decision, const Status& reason) {
-  if (auto transaction = RemoveTransaction(decision, reason)) ReleaseLocks(std::move(transaction));
+  const LocalTransaction* transaction = Find(decision.transaction_id);
+  if (transaction == nullptr) return;
+  const bool is_committed = IsCommit(decision, *transaction);
+  for (const TransactionId other_id :
+       is_committed ? chains_.ListAncestors(*transaction) : chains_.ListDescendants(*transaction)) {
+    ReleaseLocks(RemoveTransaction({other_id, is_committed, decision.version}, GetEndedError()));
+  }
+  ReleaseLocks(RemoveTransaction(decision, reason));
 }
 
 std::unique_ptr<LocalTransaction> TransactionTable::RemoveTransaction(
@@ -337,9 +349,7 @@ std::unique_ptr<LocalTransaction> TransactionTable::RemoveTransaction(
   transactions_.erase(entry);
   if (transaction->owner.link_id == 0) --inherited_transaction_count_;
 
-  // The manager records a commit only after this group's vote, if the group has any part in it.
-  const bool is_committed =
-      decision.is_committed && transaction->phase == TransactionPhase::kPrepared;
+  const bool is_committed = IsCommit(decision, *transaction);
 
   const auto& prepared = state_.GetPreparedTransactions();
   const auto logged = prepared.find(decision.transaction_id);
@@ -366,6 +376,8 @@ std::unique_ptr<LocalTransaction> TransactionTable::RemoveTransaction(
 }
 
 void TransactionTable::ReleaseLocks(std::unique_ptr<LocalTransaction> transaction) {
+  // A chain has only members that are in transactions_.
+  if (transaction->owner.IsChained()) return locks_.ReleaseAfter(transaction->owner, 0);
   if (ReleaseLockSlice(*transaction)) return;
   releasing_transactions_.push_back(std::move(transaction));
   cleanup_timer_->Start(0s);

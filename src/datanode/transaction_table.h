@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "common/hash_map.h"
+#include "datanode/commit_chains.h"
+#include "datanode/contention_estimator.h"
 #include "datanode/data_node_options.h"
 #include "datanode/group_state.h"
 #include "datanode/local_transaction.h"
@@ -35,6 +37,8 @@ class TransactionTable final : private GroupStateListener {
 
   const DataNodeOptions& GetOptions() const { return options_; }
   LockTable& GetLocks() { return locks_; }
+  CommitChains& GetChains() { return chains_; }
+  ContentionEstimator& GetContentionEstimator() { return contention_estimator_; }
   const VersionOverlay& GetOverlay() const { return overlay_; }
 
   // As LockTable::Acquire(), but also respects the writes that an earlier primary has prepared.
@@ -65,11 +69,13 @@ class TransactionTable final : private GroupStateListener {
   // costly to repeat.
   static bool CanWithdrawPrepare(const LocalTransaction& transaction);
   // Logs an abort of what has been prepared, and makes the phase kActive again. The locks and the
-  // buffered writes stay. Requires: CanWithdrawPrepare() held at the start of the prepare.
+  // buffered writes stay, but a transaction that has passed its locks on is aborted. Requires:
+  // CanWithdrawPrepare() held at the start of the prepare.
   void WithdrawPrepare(LocalTransaction& transaction);
 
   // Applies the outcome at once and logs it lazily: if this primary fails first, its successor gets
-  // the same outcome from the manager. An unknown ID is ignored.
+  // the same outcome from the manager. An unknown ID is ignored. It also decides the transactions
+  // of a chain whose outcomes follow from this one.
   void Decide(const DecisionRecord& decision);
   // Aborts a transaction, and returns it with its locks as a reservation, or null for an unknown
   // ID. The caller passes it to ReleaseLocks() later.
@@ -131,7 +137,9 @@ class TransactionTable final : private GroupStateListener {
 
   LockTable locks_;
   VersionOverlay overlay_;
-  HashMap<TransactionId, std::unique_ptr<LocalTransaction>> transactions_;
+  LocalTransactions transactions_;
+  ContentionEstimator contention_estimator_{loop_};
+  CommitChains chains_{loop_, locks_, transactions_};
   size_t inherited_transaction_count_ = 0;  // Among transactions_.
   size_t inherited_spill_count_;
 

@@ -52,6 +52,7 @@ class WriteBuffer {
   std::optional<std::string_view> EncodeSegment(std::string_view first_key, size_t max_size,
                                                 std::string& segment) const;
 
+  const Write& GetWrite(size_t index) const { return writes_[index]; }
   size_t GetWriteCount() const { return writes_.GetSize(); }
   // The bytes of all keys and values that were added, including those that were undone.
   size_t GetSize() const { return size_; }

@@ -25,6 +25,7 @@ StepResult ManagerState::ApplyStep(std::span<const Command> commands) {
     step.result.opened_session_ids.push_back(0);
     std::visit([&](const auto& alternative) { Apply(alternative, step); }, command);
   }
+  DecideDeferredCommits(step);
 
   step.delta.begin_count = xmax_ - previous_xmax;
   if (step.delta.begin_count > 0 || !step.delta.finished_ids.empty() ||
@@ -70,19 +71,13 @@ void ManagerState::Apply(const Batch& batch, Step& step) {
   BatchResult& result = session.recent_results.emplace_back(BatchResult{.first_id = xmax_});
 
   for (const Commit& commit : batch.commits) {
-    const TransactionId id = commit.transaction_id;
-    if (!Finish(id, batch.session_id, step)) {
-      result.rejections.push_back({id, RejectionReason::kNotInFlight});
-    } else if (const auto reason = locks_.IsExcluded(commit)
-                                       ? RejectionReason::kTableLocked
-                                       : catalog_.ApplyCommit(commit, step.version)) {
-      result.rejections.push_back({id, *reason});
-      step.result.aborted_ids.push_back(id);
+    if (const auto reason = DecideCommit(commit, batch.session_id, step)) {
+      result.rejections.push_back({commit.transaction_id, *reason});
     }
   }
   for (const TransactionId id : batch.read_only_commit_ids) Finish(id, batch.session_id, step);
   for (const TransactionId id : batch.abort_ids) {
-    if (Finish(id, batch.session_id, step)) step.result.aborted_ids.push_back(id);
+    if (Finish(id, batch.session_id, step)) RecordAbort(id, step);
   }
   in_flight_.Add(xmax_, batch.begin_count, batch.session_id);
   xmax_ += batch.begin_count;
@@ -108,7 +103,7 @@ void ManagerState::Apply(const ExpireSession& command, Step& step) {
               [&](const auto& context) { locks_.RemoveSession(command.session_id, context); });
   for (const TransactionId id : in_flight_.ListOwnedIds(command.session_id)) {
     Finish(id, command.session_id, step);
-    step.result.aborted_ids.push_back(id);
+    RecordAbort(id, step);
   }
 }
 
@@ -128,6 +123,43 @@ void ManagerState::Apply(const ForgetDroppedStorage& command, Step& /*step*/) {
 
 void ManagerState::Apply(const ForgetOutcomes& command, Step& step) {
   step.result.first_retained_id = std::max(step.result.first_retained_id, command.end_id);
+}
+
+std::optional<RejectionReason> ManagerState::DecideCommit(const Commit& commit,
+                                                          SessionId session_id, Step& step) {
+  const TransactionId id = commit.transaction_id;
+  std::optional<RejectionReason> reason;
+  for (const TransactionId predecessor_id : commit.predecessor_ids) {
+    if (IsInFlight(predecessor_id) && IsInFlight(id)) {
+      dependencies_.DeferCommit(predecessor_id, {session_id, commit});
+      return RejectionReason::kDeferred;
+    }
+    if (dependencies_.MayHaveAborted(predecessor_id)) {
+      reason = RejectionReason::kPredecessorAborted;
+      break;
+    }
+  }
+  if (!Finish(id, session_id, step)) return RejectionReason::kNotInFlight;
+  if (!reason && locks_.IsExcluded(commit)) reason = RejectionReason::kTableLocked;
+  if (!reason) reason = catalog_.ApplyCommit(commit, step.version);
+  if (reason) RecordAbort(id, step);
+  return reason;
+}
+
+void ManagerState::DecideDeferredCommits(Step& step) {
+  const auto& finished_ids = step.delta.finished_ids;  // It grows with each decision.
+  for (size_t index = 0; index < finished_ids.size() && dependencies_.HasDeferredCommits();
+       ++index) {
+    for (const auto& [session_id, commit] :
+         dependencies_.TakeDeferredCommits(finished_ids[index])) {
+      DecideCommit(commit, session_id, step);
+    }
+  }
+}
+
+void ManagerState::RecordAbort(TransactionId transaction_id, Step& step) {
+  step.result.aborted_ids.push_back(transaction_id);
+  dependencies_.RecordAbort(transaction_id);
 }
 
 bool ManagerState::Finish(TransactionId transaction_id, SessionId session_id, Step& step) {

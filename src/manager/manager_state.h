@@ -9,6 +9,7 @@
 #include "common/fields.h"
 #include "manager/catalog_state.h"
 #include "manager/command.h"
+#include "manager/commit_dependencies.h"
 #include "manager/global_lock_table.h"
 #include "manager/in_flight_list.h"
 #include "txn/delta.h"
@@ -74,7 +75,7 @@ class ManagerState {
 
   SNAPSHARD_FIELDS(version_, xmax_, in_flight_, next_session_id_, sessions_, routes_,
                    routes_version_, catalog_)
-  SNAPSHARD_ADDED_FIELDS(locks_)
+  SNAPSHARD_ADDED_FIELDS(locks_, dependencies_)
 
  private:
   struct Step;
@@ -93,6 +94,11 @@ class ManagerState {
   void Apply(const ForgetDroppedStorage& command, Step& step);
   void Apply(const ForgetOutcomes& command, Step& step);
 
+  // Commits, aborts or defers the transaction. Returns nothing if it has committed.
+  std::optional<session_protocol::RejectionReason> DecideCommit(
+      const session_protocol::Commit& commit, SessionId session_id, Step& step);
+  void DecideDeferredCommits(Step& step);
+  void RecordAbort(TransactionId transaction_id, Step& step);
   // Removes the ID from the list. Returns false unless it was in flight and owned by the session.
   bool Finish(TransactionId transaction_id, SessionId session_id, Step& step);
   // Calls `update` with the context that `locks_` needs.
@@ -109,6 +115,7 @@ class ManagerState {
   SnapshotVersion routes_version_ = 0;
   CatalogState catalog_;
   GlobalLockTable locks_;
+  CommitDependencies dependencies_;
 };
 
 }  // namespace snapshard::manager

@@ -25,8 +25,7 @@ int VersionOverlay::CompareWithPrefix(const Key& left, const Key& right) {
 
 bool VersionOverlay::EntryOrder::operator()(const Entry& left, const Entry& right) const {
   if (const int order = CompareWithPrefix(left.key, right.key); order != 0) return order < 0;
-  return std::tie(left.write_set->prepare_index, left.write_set->transaction_id) >
-         std::tie(right.write_set->prepare_index, right.write_set->transaction_id);
+  return left.write_set->prepare_number > right.write_set->prepare_number;
 }
 
 bool VersionOverlay::EntryOrder::operator()(const Entry& left, const Key& right) const {

@@ -55,8 +55,10 @@ struct RowWrite {
 // The writes of one transaction to one group, from their prepare until they are in the row store.
 struct WriteSet {
   TransactionId transaction_id = kInvalidTransactionId;
-  // Orders the write sets of a key: a writer prepares after its predecessor has released the lock.
   uint64_t prepare_index = 0;
+  // Increases with the position in the log, also within an entry. It orders the write sets of a
+  // key.
+  uint64_t prepare_number = 0;
   TransactionOutcome outcome = TransactionOutcome::kInProgress;
   // The row store has its writes, and may have newer ones.
   bool is_stored = false;

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "common/fields.h"
 #include "common/node_id.h"
@@ -105,6 +106,28 @@ struct Probe {
                    has_reordered_locks)
 };
 
+// The bit width of the number of requests per second that compete for a row.
+using ContentionLevel = uint8_t;
+inline constexpr ContentionLevel kMaxContentionLevel = UINT8_MAX;
+
+enum class LockRelease : uint8_t {
+  kAtDecision,
+  // The transaction has all its locks on other groups, and requests no more. It passes its locks on
+  // once its prepare is queued.
+  kAtPrepare,
+  // The transaction will not commit. Its requests run only for their results.
+  kWithoutPrepare,
+};
+
+// Answers a RowContended, or changes `lock_release` from kAtDecision. Not answered.
+struct Proceed {
+  TransactionId transaction_id = kInvalidTransactionId;
+  ContentionLevel max_level = kMaxContentionLevel;  // Its requests pause only for rows above it.
+  bool may_chain = false;  // They may take over the locks of undecided transactions.
+  LockRelease lock_release = LockRelease::kAtDecision;
+  SNAPSHARD_FIELDS(transaction_id, max_level, may_chain, lock_release)
+};
+
 // Asks for the next chunk after a Response whose chunk was not the last.
 struct Fetch {
   RequestId request_id = 0;
@@ -181,9 +204,10 @@ struct AcknowledgeResponse {
   SNAPSHARD_FIELDS(chunk_size)
 };
 
-using Request = std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute,
-                             Fetch, Cancel, RollBackToCommand, Prepare, Decide, ReserveRow,
-                             ReleaseRows, Probe, GetActivity, WithdrawPrepare, AcknowledgeResponse>;
+using Request =
+    std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute, Fetch,
+                 Cancel, RollBackToCommand, Prepare, Decide, ReserveRow, ReleaseRows, Probe,
+                 GetActivity, WithdrawPrepare, AcknowledgeResponse, Proceed>;
 
 // How the result of a request, so far, depends on its snapshot.
 struct SnapshotUse {
@@ -213,12 +237,28 @@ struct Response {
   // precede its CopyNotice.
   bool IsLarge() const { return chunk.bytes.size() >= (size_t{16} << 10) && vote_index == 0; }
   uint64_t lock_wait_us = 0;  // Since the previous response.
+  // The transactions whose locks this one has taken over on the group. It commits only after them.
+  std::vector<TransactionId> predecessor_ids;
   SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, is_fatal,
-                   remaining_chunk_size, vote_index, lock_wait_us)
+                   remaining_chunk_size, vote_index, lock_wait_us, predecessor_ids)
 };
 
 // The mirror lacks the snapshot of an Execute, which waits for AddSnapshot or Cancel.
 struct SnapshotMiss {
+  RequestId request_id = 0;
+  SNAPSHARD_FIELDS(request_id)
+};
+
+// An Execute with `locks_first` needs a contended row, and pauses until Proceed or Cancel.
+struct RowContended {
+  RequestId request_id = 0;
+  ContentionLevel level = 0;
+  SNAPSHARD_FIELDS(request_id, level)
+};
+
+// The fragment of an Execute with `prepares` has succeeded, and only the vote is outstanding. Sent
+// only for a transaction that has paused.
+struct FragmentFinished {
   RequestId request_id = 0;
   SNAPSHARD_FIELDS(request_id)
 };
@@ -235,6 +275,7 @@ struct CopyNotice {
   SNAPSHARD_FIELDS(synchronous_index)
 };
 
-using Reply = std::variant<Response, SnapshotMiss, Opened, CopyNotice, Probe>;
+using Reply =
+    std::variant<Response, SnapshotMiss, Opened, CopyNotice, Probe, RowContended, FragmentFinished>;
 
 }  // namespace snapshard::data_protocol

@@ -62,9 +62,10 @@ struct Commit {
   std::shared_ptr<const CatalogChange> catalog_change;
   // It was planned under a catalog that may have been outdated, so it depends on all definitions.
   bool is_provisional = false;
+  std::vector<TransactionId> predecessor_ids;  // It commits only with or after all of them.
 
   SNAPSHARD_FIELDS(transaction_id, base_version, used_table_ids, catalog_change)
-  SNAPSHARD_ADDED_FIELDS(is_provisional)
+  SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids)
 };
 
 struct CounterOperation {
@@ -141,6 +142,8 @@ enum class RejectionReason : uint8_t {
   kCatalogChanged,  // Aborted: it depends on a definition that changed after its base_version.
   kTableWritten,    // Aborted: one of its consumed_table_ids was used after its base_version.
   kTableLocked,     // Aborted: another transaction holds an exclusive lock on a table that it used.
+  kDeferred,        // Still in flight: it is decided when its predecessors have finished.
+  kPredecessorAborted,
 };
 
 struct Rejection {

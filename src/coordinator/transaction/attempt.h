@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "coordinator/transaction/global_lock_client.h"
@@ -38,7 +39,14 @@ struct Participant {
   bool is_prepare_requested = false;
   bool is_prepared = false;
   uint64_t vote_index = 0;  // Of the client's CopyTracker, once all have voted.
+  bool has_finished_fragments = false;
+  data_protocol::ContentionLevel contention_level = 0;  // Of its last RowContended, or 0.
+  bool is_paused = false;                               // That has not been answered yet.
+  data_protocol::LockRelease lock_release = data_protocol::LockRelease::kAtDecision;
 
+  bool ReleasesLocksEarly() const {
+    return lock_release != data_protocol::LockRelease::kAtDecision;
+  }
   bool HasLostState() const { return !is_prepared && link_epoch != client->GetLinkEpoch(); }
   Error MakeLostStateError() const {
     return MakeError(sql_state::kSerializationFailure, "lost the transaction's state on group {}",
@@ -54,6 +62,11 @@ struct Attempt {
   boost::container::small_vector<Participant, 2> participants;
   // Locking requests have been outstanding on several groups at once.
   bool has_overlapping_requests = false;
+  bool has_sent_final_request = false;
+  bool has_failed_request = false;  // A locking one, whose command has not been rolled back.
+  // The transactions whose locks it has taken over. The first ones are known to have committed.
+  std::vector<TransactionId> predecessor_ids;
+  size_t committed_predecessor_count = 0;
   // The error that aborted the attempt as a whole.
   Status fatal_status;
   std::optional<ContendedRow> contended_row;
@@ -77,6 +90,14 @@ struct Attempt {
     return start.shared_snapshot->snapshot.GetVersion();
   }
   bool IsSnapshotConfirmed() const { return !start.is_provisional && !needs_new_snapshot; }
+  // Returns whether any of `transaction_ids` is new.
+  bool AddPredecessors(std::span<const TransactionId> transaction_ids) {
+    const size_t previous_count = predecessor_ids.size();
+    for (const TransactionId id : transaction_ids) {
+      if (std::ranges::count(predecessor_ids, id) == 0) predecessor_ids.push_back(id);
+    }
+    return predecessor_ids.size() > previous_count;
+  }
   void RecordUnlockedRead(SnapshotVersion version) {
     unlocked_read_version = std::min(unlocked_read_version.value_or(version), version);
   }
@@ -111,9 +132,11 @@ inline bool IsConflict(const Status& status) {
 
 // What the requests of a transaction need from it, across its attempts.
 struct WaitContext {
-  explicit WaitContext(EventLoop& loop) : progress(loop) {}
+  explicit WaitContext(EventLoop& loop, Function<void()> advance_requests = nullptr)
+      : progress(loop), advance_call(loop, TurnPhase::kBatch, std::move(advance_requests)) {}
 
-  Condition progress;  // Notified on every response, failure and interrupt.
+  Condition progress;         // Notified on every response, failure and interrupt.
+  DeferredCall advance_call;  // Scheduled when a locking request is final, has paused or has ended.
   Status interrupt;
   std::chrono::milliseconds lock_timeout{0};
   bool is_whole = false;

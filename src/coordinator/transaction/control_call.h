@@ -25,6 +25,7 @@ class ControlCall final : private GroupCall {
   // Cancels the call if it is outstanding, and makes Wait() return `status`.
   void Complete(const Status& status);
   const std::string& GetResultBytes() const { return result_bytes_; }
+  std::span<const TransactionId> GetPredecessorIds() const { return predecessor_ids_; }
 
  private:
   void SendRequest() override;
@@ -35,6 +36,7 @@ class ControlCall final : private GroupCall {
   WaitContext& context_;
   std::optional<Status> status_;
   std::string result_bytes_;
+  std::vector<TransactionId> predecessor_ids_;
 };
 
 }  // namespace snapshard::coordinator

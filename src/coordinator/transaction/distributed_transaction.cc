@@ -6,6 +6,7 @@
 #include "common/metrics.h"
 #include "common/scoped_value.h"
 #include "coordinator/transaction/commit_request.h"
+#include "coordinator/transaction/contended_requests.h"
 #include "coordinator/transaction/control_call.h"
 #include "coordinator/transaction/fragment_stream.h"
 
@@ -37,7 +38,7 @@ Histogram commit_histogram("coordinator_commit_seconds", "Time for the prepare a
 
 DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, TransactionStart start)
     : cluster_(cluster),
-      context_(cluster.loop),
+
       early_prepares_(cluster.predictor, attempt_, context_),
       probe_forwarder_(cluster.probe_forwarders, start.id, attempt_, context_) {
   attempt_.age = start.id;
@@ -47,7 +48,7 @@ DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, Tra
 DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster,
                                                const ConflictHistory& history)
     : cluster_(cluster),
-      context_(cluster.loop),
+
       early_prepares_(cluster.predictor, attempt_, context_),
       probe_forwarder_(cluster.probe_forwarders, history.age, attempt_, context_),
       state_(State::kFinished) {
@@ -60,6 +61,12 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
         (request.acquires_locks && !request.is_final));
   // A transaction that has only read carries on after its session has expired.
   if (request.acquires_locks) std::ignore = CheckAlive();
+  if (request.acquires_locks && attempt_.fatal_status.IsOk() &&
+      std::ranges::any_of(attempt_.participants, &Participant::ReleasesLocksEarly)) {
+    // Waiting for a lock now could close a cycle of commits that wait for each other.
+    attempt_.fatal_status = MakeError(sql_state::kSerializationFailure,
+                                      "a lock was requested after the transaction's final request");
+  }
   GroupClient& client = *cluster_.groups.at(request.group);
   early_prepares_.Withdraw(client);
   const bool acquires_locks = request.acquires_locks;
@@ -86,6 +93,29 @@ void DistributedTransaction::HandleEarlyPrepareTimeout() {
   early_prepare_timer_->Start(kEarlyPrepareTimeout);
 }
 
+void DistributedTransaction::AdvanceRequests() {
+  if (state_ != State::kActive || !attempt_.fatal_status.IsOk()) return;
+  if (!attempt_.has_sent_final_request &&
+      std::ranges::any_of(attempt_.participants, &Participant::is_prepare_requested)) {
+    attempt_.has_sent_final_request = true;
+    early_prepare_timer_.reset();
+    early_prepares_.PrepareAll();
+  }
+  ResumePausedRequests(attempt_);
+}
+
+Task<Status> DistributedTransaction::WaitForPredecessors() {
+  size_t& index = attempt_.committed_predecessor_count;
+  for (; index < attempt_.predecessor_ids.size(); ++index) {
+    const TransactionOutcome outcome =
+        co_await cluster_.proxy.WaitForOutcome(attempt_.predecessor_ids[index]);
+    if (outcome != TransactionOutcome::kCommitted) {
+      co_return attempt_.fatal_status = MakePredecessorError();
+    }
+  }
+  co_return Status();
+}
+
 Task<Status> DistributedTransaction::ConfirmSnapshot() {
   // The new snapshot must follow all locks of a whole transaction.
   while ((context_.is_whole || attempt_.needs_new_snapshot) && attempt_.fatal_status.IsOk() &&
@@ -95,6 +125,7 @@ Task<Status> DistributedTransaction::ConfirmSnapshot() {
   CO_RETURN_IF_ERROR(attempt_.fatal_status);
   if (attempt_.HasOutdatedRead())
     co_return attempt_.fatal_status = Attempt::MakeOutdatedReadError();
+  CO_RETURN_IF_ERROR(co_await WaitForPredecessors());
   CO_ASSIGN_OR_RETURN(auto snapshot, co_await cluster_.proxy.TakeSnapshot());
   // The provisional results hold if their locks were held until this snapshot. A primary keeps them
   // until the ID has finished or its term has ended, and the snapshot would show either.
@@ -105,6 +136,7 @@ Task<Status> DistributedTransaction::ConfirmSnapshot() {
 }
 
 Task<Status> DistributedTransaction::TakeLatestSnapshot() {
+  CO_RETURN_IF_ERROR(co_await WaitForPredecessors());
   CO_ASSIGN_OR_RETURN(attempt_.latest_snapshot, co_await cluster_.proxy.TakeSnapshot());
   co_return CheckAlive();
 }
@@ -144,6 +176,7 @@ Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
     participant.client->Send(data_protocol::RollBackToCommand{GetId(), command_id});
   }
   attempt_.has_released_read |= attempt_.last_locking_command_id >= command_id;
+  attempt_.has_failed_request = false;
   attempt_.contended_row.reset();
   return {};
 }
@@ -218,13 +251,16 @@ Task<Status> DistributedTransaction::Commit() {
   session_protocol::Commit request = BuildCommitRequest(
       GetId(), *attempt_.start.shared_snapshot, locks_.GetTableAccesses(), catalog_change_.get());
   request.is_provisional = attempt_.start.is_provisional;
+  request.predecessor_ids = attempt_.predecessor_ids;
   Status status = co_await cluster_.proxy.Commit(std::move(request));
   context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;
   commit_histogram.Record(cluster_.loop.GetTime() - start_time);
   if (status.HasCode(sql_state::kTransactionResolutionUnknown)) {
     unknown_outcome_counter.Increment();
-    // The votes have shown that the results are current.
-    attempt_.start.is_provisional = attempt_.needs_new_snapshot = false;
+    // The votes have shown that the results are current, unless they depend on a predecessor.
+    attempt_.start.is_provisional = false;
+    attempt_.needs_new_snapshot &=
+        attempt_.committed_predecessor_count < attempt_.predecessor_ids.size();
   } else {
     SendDecision({.is_committed = status.IsOk()});
   }
@@ -241,6 +277,7 @@ Task<Status> DistributedTransaction::PrepareParticipants() {
   CO_RETURN_IF_ERROR(CheckAlive());
   early_prepare_timer_.reset();
   early_prepares_.RecordCommit();
+  PassContendedLocksOn(attempt_);
   std::list<ControlCall> calls;
   const auto send_prepare = [&](const Participant& participant) -> Status {
     if (participant.HasLostState()) return participant.MakeLostStateError();
@@ -257,10 +294,12 @@ Task<Status> DistributedTransaction::PrepareParticipants() {
   }
   for (const Participant& participant : attempt_.participants) {
     ControlCall* early_prepare = early_prepares_.FindPrepare(*participant.client);
-    if (early_prepare == nullptr || (co_await early_prepare->Wait()).IsOk()) continue;
-    CO_RETURN_IF_ERROR(send_prepare(participant));
+    if (early_prepare == nullptr) continue;
+    if (!(co_await early_prepare->Wait()).IsOk()) CO_RETURN_IF_ERROR(send_prepare(participant));
+    attempt_.AddPredecessors(early_prepare->GetPredecessorIds());
   }
   for (ControlCall& call : calls) CO_RETURN_IF_ERROR(co_await call.Wait());
+  for (const ControlCall& call : calls) attempt_.AddPredecessors(call.GetPredecessorIds());
   // Abort() may have been called while the votes were awaited.
   co_return attempt_.fatal_status;
 }
@@ -309,7 +348,10 @@ Task<Status> DistributedTransaction::Retry() {
   AbortAttempt(reserves_rows);
   if (locks_.WasAbortedByTableLock())
     CO_RETURN_IF_ERROR(co_await locks_.WaitForBlockingTableLocks());
-  if (!reserves_rows && retry_count_ > 0) {
+  if (attempt_.contended_row) {
+    reservations_.AddRow(*std::exchange(attempt_.contended_row, std::nullopt));
+    CO_RETURN_IF_ERROR(co_await reservations_.Acquire(attempt_.age));
+  } else if (!reserves_rows && retry_count_ > 0) {
     const Duration limit = std::min<Duration>(kRetryBackoffStep * retry_count_, kMaxRetryBackoff);
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % limit.count()));
   }

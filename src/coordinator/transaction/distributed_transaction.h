@@ -88,6 +88,9 @@ class DistributedTransaction final : public Transaction {
   Status CheckAlive();
   void PrepareEarly(const GroupClient& client, uint64_t fragment_id);
   void HandleEarlyPrepareTimeout();
+  void AdvanceRequests();
+  // Fails the attempt unless they commit.
+  Task<Status> WaitForPredecessors();
   Task<Status> PrepareParticipants();
   void AbortAttempt(bool reserves_rows);
   void SendDecision(data_protocol::Decide decision);
@@ -95,7 +98,7 @@ class DistributedTransaction final : public Transaction {
 
   const ClusterAccess& cluster_;
   Attempt attempt_;
-  WaitContext context_;
+  WaitContext context_{cluster_.loop, [this] { AdvanceRequests(); }};
   EarlyPrepares early_prepares_;
   ProbeForwarder probe_forwarder_;
   std::unique_ptr<Timer> early_prepare_timer_;  // From the first early prepare until the commit.

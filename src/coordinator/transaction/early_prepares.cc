@@ -20,7 +20,7 @@ Counter withdrawn_prepare_counter("coordinator_withdrawn_prepares_total",
 void EarlyPrepares::Withdraw(GroupClient& client) {
   const auto latest = std::ranges::find(latest_requests_, &client, &LatestRequest::client);
   if (latest == latest_requests_.end()) return;
-  predictor_.RecordNotLast(latest->slot);
+  if (latest->slot) predictor_.RecordNotLast(*latest->slot);
   if (latest->prepare != nullptr) {
     latest->prepare.reset();
     client.Send(data_protocol::WithdrawPrepare{attempt_.start.id});
@@ -34,12 +34,28 @@ void EarlyPrepares::WithdrawAll() {
 }
 
 bool EarlyPrepares::HandleLockingRequest(const Participant& participant, uint64_t fragment_id) {
-  if (++request_count_ > kMaxPredictedRequestCount) return false;
+  ++request_count_;
   LatestRequest& latest = latest_requests_.emplace_back(
       LatestRequest{.client = participant.client,
                     .slot = LastRequestPredictor::ComputeSlot(fragment_id, request_count_,
                                                               participant.locking_request_count)});
-  if (participant.is_prepare_requested || !predictor_.IsLikelyLast(latest.slot)) return false;
+  if (request_count_ > kMaxPredictedRequestCount) latest.slot.reset();
+  if (participant.is_prepare_requested || !latest.slot || !predictor_.IsLikelyLast(*latest.slot))
+    return false;
+  SendPrepare(participant, latest);
+  return true;
+}
+
+void EarlyPrepares::PrepareAll() {
+  for (LatestRequest& latest : latest_requests_) {
+    const Participant& participant = *attempt_.FindParticipant(*latest.client);
+    if (latest.prepare != nullptr || participant.is_prepare_requested || participant.HasLostState())
+      continue;
+    SendPrepare(participant, latest);
+  }
+}
+
+void EarlyPrepares::SendPrepare(const Participant& participant, LatestRequest& latest) {
   latest.prepare = std::make_unique<ControlCall>(
       *participant.client,
       data_protocol::Prepare{.transaction_id = attempt_.start.id,
@@ -47,7 +63,6 @@ bool EarlyPrepares::HandleLockingRequest(const Participant& participant, uint64_
                              .is_early = true},
       context_);
   early_prepare_counter.Increment();
-  return true;
 }
 
 ControlCall* EarlyPrepares::FindPrepare(const GroupClient& client) {
@@ -56,7 +71,9 @@ ControlCall* EarlyPrepares::FindPrepare(const GroupClient& client) {
 }
 
 void EarlyPrepares::RecordCommit() {
-  for (const LatestRequest& latest : latest_requests_) predictor_.RecordLast(latest.slot);
+  for (const LatestRequest& latest : latest_requests_) {
+    if (latest.slot) predictor_.RecordLast(*latest.slot);
+  }
 }
 
 void EarlyPrepares::Clear() {

@@ -26,6 +26,8 @@ class EarlyPrepares {
   // Called after a locking request was sent to `participant`. Returns whether a prepare has
   // followed it.
   bool HandleLockingRequest(const Participant& participant, uint64_t fragment_id);
+  // Prepares every group that has no prepare yet, because the final request has been sent.
+  void PrepareAll();
   // Returns the prepare that covers all requests to the group of `client`, or null.
   ControlCall* FindPrepare(const GroupClient& client);
   // Confirms that the latest request to each group was the last.
@@ -35,9 +37,11 @@ class EarlyPrepares {
  private:
   struct LatestRequest {
     GroupClient* client = nullptr;
-    LastRequestPredictor::Slot slot = 0;
+    std::optional<LastRequestPredictor::Slot> slot;
     std::unique_ptr<ControlCall> prepare;
   };
+
+  void SendPrepare(const Participant& participant, LatestRequest& latest);
 
   LastRequestPredictor& predictor_;
   Attempt& attempt_;

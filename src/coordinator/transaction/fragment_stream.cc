@@ -102,6 +102,7 @@ void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
   execute.prepares = participant->is_prepare_requested = request_.is_final;
   ++participant->outstanding_request_count;
   is_locking_ = true;
+  if (request_.is_final) context_.advance_call.Schedule();
   attempt_.has_overlapping_requests |= std::ranges::any_of(participants, [&](const auto& other) {
     return &other != participant && other.outstanding_request_count > 0;
   });
@@ -110,9 +111,11 @@ void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
 void FragmentStream::EndLockingRequest() {
   if (!std::exchange(is_locking_, false)) return;
   --attempt_.FindParticipant(GetClient())->outstanding_request_count;
+  context_.advance_call.Schedule();
 }
 
 Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response) {
+  attempt_.needs_new_snapshot |= attempt_.AddPredecessors(response.predecessor_ids) && locks_first_;
   const bool is_repeated = is_snapshot_provisional_ && !locks_first_ && !response.status.IsOk();
   if (request_.uses_latest_snapshot || is_repeated || !attempt_.fatal_status.IsOk()) return {};
   if (request_.acquires_locks) {
@@ -151,6 +154,7 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
     return Fail(status, /*is_fatal=*/true);
   }
   if (!response.status.IsOk()) {
+    attempt_.has_failed_request |= request_.acquires_locks;
     if (response.status.HasCode(sql_state::kSnapshotTooOld)) {
       // Age alone never ends a snapshot's retention, so a retry can succeed, and clients retry
       // 40001.
@@ -199,6 +203,18 @@ void FragmentStream::AddChunk(data_protocol::Response& response) {
 
 void FragmentStream::HandleSnapshotMiss() {
   GetClient().Send(data_protocol::AddSnapshot{shared_snapshot_->snapshot});
+}
+
+void FragmentStream::HandleContention(data_protocol::ContentionLevel level) {
+  Participant& participant = *attempt_.FindParticipant(GetClient());
+  participant.contention_level = level;
+  participant.is_paused = true;
+  context_.advance_call.Schedule();
+}
+
+void FragmentStream::HandleFragmentFinished() {
+  attempt_.FindParticipant(GetClient())->has_finished_fragments = true;
+  context_.advance_call.Schedule();
 }
 
 void FragmentStream::HandleFailure(const Status& status) {

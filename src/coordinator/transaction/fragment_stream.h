@@ -28,6 +28,8 @@ class FragmentStream final : public ResultStream, private GroupCall {
   void SendRequest() override;
   void HandleResponse(data_protocol::Response& response) override;
   void HandleSnapshotMiss() override;
+  void HandleContention(data_protocol::ContentionLevel level) override;
+  void HandleFragmentFinished() override;
   void HandleFailure(const Status& status) override;
 
   void RegisterLockingRequest(data_protocol::Execute& execute);

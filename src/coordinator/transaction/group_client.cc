@@ -185,6 +185,13 @@ void GroupClient::HandleMessage(std::string_view message) {
                    if (auto* call = find_call(miss.request_id)) call->HandleSnapshotMiss();
                  },
                  [&](const data_protocol::Probe& probe) { handle_probe_(probe); },
+                 [&](data_protocol::RowContended notice) {
+                   if (auto* call = find_call(notice.request_id))
+                     call->HandleContention(notice.level);
+                 },
+                 [&](data_protocol::FragmentFinished notice) {
+                   if (auto* call = find_call(notice.request_id)) call->HandleFragmentFinished();
+                 },
                  [&](data_protocol::Opened opened) { HandleOpened(opened); },
                  [&](data_protocol::CopyNotice notice) {
                    copy_tracker_.RecordCopies(notice.synchronous_index);

@@ -40,6 +40,8 @@ class GroupCall : public boost::intrusive::list_base_hook<
   virtual void SendRequest() = 0;
   virtual void HandleResponse(data_protocol::Response& response) = 0;
   virtual void HandleSnapshotMiss() {}
+  virtual void HandleContention(data_protocol::ContentionLevel /*level*/) {}
+  virtual void HandleFragmentFinished() {}
   // The call has finished: with 40001 if the link broke after SendRequest(), and with 57P03 if the
   // group has had no reachable primary for GroupClient::kTimeout. It may be started again.
   virtual void HandleFailure(const Status& status) = 0;

@@ -18,6 +18,8 @@ using session_protocol::RejectionReason;
 // Also the interval of keep-alive batches and retention reports.
 constexpr Duration kTickInterval = IdPool::kInterval;
 constexpr Duration kConnectedInterval = 2s;
+// A wait for a predecessor's commit cannot be cancelled, so a long one ends in a retry.
+constexpr Duration kPredecessorTimeout = 1s;
 constexpr Duration kOutcomeRetryDelay = 5ms;
 constexpr int kBatchCountPerRoundTrip = 4;
 
@@ -37,6 +39,10 @@ Error MakeConflictError(std::string_view cause) {
 }
 
 }  // namespace
+
+Error MakePredecessorError() {
+  return MakeConflictError("an earlier holder of a row lock that has not committed");
+}
 
 struct ManagerProxy::PendingBatch {
   explicit PendingBatch(EventLoop& loop) : answered(loop) {}
@@ -159,6 +165,8 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit) {
                         size, kMaxCommitSize);
   }
   BatchAwaiter batch(loop_, AddItem(size));
+  std::optional<OutcomeWatches::Watch> watch;
+  if (!commit.predecessor_ids.empty()) watch.emplace(outcome_watches_, id);
   batch->request.batch.commits.push_back(std::move(commit));
   RequestBatch();
 
@@ -175,12 +183,20 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit) {
     if (rejection->reason == RejectionReason::kTableLocked) {
       co_return MakeConflictError("a concurrent table lock");
     }
-    // The session has expired, but an earlier copy of the batch may have committed before that.
-    const auto outcome = co_await GetOutcome(id);
+    if (rejection->reason == RejectionReason::kPredecessorAborted) co_return MakePredecessorError();
+    const bool is_deferred = rejection->reason == RejectionReason::kDeferred;
+    Result<TransactionOutcome> outcome = TransactionOutcome::kInProgress;
+    if (is_deferred) outcome = co_await watch->WaitForOutcome(kPredecessorTimeout);
+    if (*outcome == TransactionOutcome::kInProgress) {
+      // The manager records whichever comes first. A commit that was not deferred has met an
+      // expired session, but an earlier copy of its batch may have committed before that.
+      if (is_deferred) Abort(id);
+      outcome = co_await GetOutcome(id);
+    }
     if (outcome.IsOk() && *outcome != TransactionOutcome::kForgotten) {
       if (*outcome == TransactionOutcome::kCommitted) co_return Status();
       CHECK(*outcome == TransactionOutcome::kAborted);
-      co_return MakeConflictError(kSessionExpiryCause);
+      co_return is_deferred ? MakePredecessorError() : MakeConflictError(kSessionExpiryCause);
     }
   }
   Error error = MakeError(sql_state::kTransactionResolutionUnknown,
@@ -208,6 +224,12 @@ Task<Result<TransactionOutcome>> ManagerProxy::GetOutcome(TransactionId transact
     if (const auto outcome = batch->outcomes.at(index)) co_return *outcome;
     co_await Sleep(loop_, kOutcomeRetryDelay);
   }
+}
+
+Task<TransactionOutcome> ManagerProxy::WaitForOutcome(TransactionId transaction_id) {
+  OutcomeWatches::Watch watch(outcome_watches_, transaction_id);
+  RequestBatch();
+  co_return co_await watch.WaitForOutcome(kPredecessorTimeout);
 }
 
 Task<Result<uint64_t>> ManagerProxy::UpdateCounter(session_protocol::CounterOperation operation) {
@@ -263,6 +285,7 @@ void ManagerProxy::SendNextBatches() {
       batch.request.batch.retention = snapshots_.ComputeRetention(loop_.GetTime());
       unreachable_routes_ = observer_.ListUnreachableRoutes();
     }
+    outcome_watches_.AppendQueries(batch.request.outcome_queries);
     batch.request.unreachable_routes = unreachable_routes_;
     SendBatch(batch, sequence_ + outstanding_batches_.size() - 1);
   }
@@ -361,6 +384,8 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
   batch.is_answered = true;
   batch.result = std::move(reply.result);
   batch.outcomes = std::move(reply.outcomes);
+  outcome_watches_.HandleAnswers(batch.request.outcome_queries, batch.outcomes);
+  if (outcome_watches_.HasUndecided()) RequestBatch();
   batch.answered.NotifyAll();
 
   outstanding_batches_.pop_front();

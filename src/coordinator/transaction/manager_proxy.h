@@ -6,6 +6,7 @@
 
 #include "common/task.h"
 #include "coordinator/transaction/id_pool.h"
+#include "coordinator/transaction/outcome_watches.h"
 #include "coordinator/transaction/request_pacer.h"
 #include "coordinator/transaction/snapshot_cache.h"
 #include "coordinator/transaction/snapshot_reader.h"
@@ -34,6 +35,9 @@ struct TransactionStart {
   std::shared_ptr<const SharedSnapshot> shared_snapshot;
   bool is_provisional = false;  // The snapshot may lack acknowledged commits.
 };
+
+// The 40001 for a transaction that has worked on the versions of one that does not commit.
+Error MakePredecessorError();
 
 // Combines the manager requests of one event loop into one batch per turn. A request never joins a
 // batch that was sent before it. A batch is resent until it is answered, across manager failovers
@@ -64,6 +68,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
   // The snapshot has every commit that was acknowledged before this call.
   Task<Result<std::shared_ptr<const SharedSnapshot>>> TakeSnapshot();
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id);
+  // Returns kInProgress if the outcome is not known within a second.
+  Task<TransactionOutcome> WaitForOutcome(TransactionId transaction_id);
   Task<Result<uint64_t>> UpdateCounter(session_protocol::CounterOperation operation);
   // Its effect arrives as a LockView. It is dropped if the session expires first.
   void SendLockOperation(session_protocol::LockOperation operation);
@@ -95,6 +101,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   ProxyObserver& observer_;
   PrimaryLink link_;
   IdPool ids_;
+  OutcomeWatches outcome_watches_{loop_};
   SnapshotReader reader_;
   session_protocol::SessionId session_id_ = 0;  // 0 while a session is being opened.
   uint64_t sequence_ = 1;  // Of the first outstanding batch, or of the next one.

@@ -32,7 +32,8 @@ class ContentionFixture : public testing::Test {
     simulation_.GetNetwork().SetObserver([this](const ObservedMessage& message) {
       if (message.service != Service::kData || message.sender.role != NodeRole::kData) return;
       const auto reply = *Decode<data_protocol::Reply>(message.bytes);
-      if (std::holds_alternative<data_protocol::Response>(reply)) {
+      if (const auto* response = std::get_if<data_protocol::Response>(&reply)) {
+        chained_response_count_ += response->predecessor_ids.empty() ? 0 : 1;
         ++response_count_;
         last_responder_ = message.sender;
       }
@@ -76,6 +77,7 @@ class ContentionFixture : public testing::Test {
   }
 
   int response_count_ = 0;  // Of the data primaries.
+  int chained_response_count_ = 0;
   NodeId last_responder_;
   SqlCluster cluster_{ClusterOptions{}};
   Simulation& simulation_ = cluster_.simulation;

@@ -13,8 +13,9 @@ using enum StatementType;
 // CheckRows() and CheckAccounts() verify the cause of an error that depends on the data.
 bool IsErrorPossible(const Statement& statement, SqlState code) {
   constexpr std::array kGeneralCodes = {
-      sql_state::kSerializationFailure, sql_state::kLockNotAvailable, sql_state::kQueryCanceled,
-      sql_state::kCannotConnectNow, sql_state::kTransactionResolutionUnknown};
+      sql_state::kSerializationFailure, sql_state::kDeadlockDetected,
+      sql_state::kLockNotAvailable,     sql_state::kQueryCanceled,
+      sql_state::kCannotConnectNow,     sql_state::kTransactionResolutionUnknown};
   const StatementType type = statement.type;
   if (code == sql_state::kCheckViolation) return type == kUpdateAccounts;
   if (code == sql_state::kUniqueViolation) return type == kInsert || type == kReplace;

@@ -254,7 +254,8 @@ void TestGroup::HandleMessage(std::string_view bytes) {
                         [&](const protocol::SnapshotMiss& miss) {
                           SendMessage(protocol::AddSnapshot{requests_[miss.request_id].snapshot});
                         },
-                        [](protocol::CopyNotice) {},
+                        [](protocol::CopyNotice) {}, [](const protocol::RowContended&) {},
+                        [](const protocol::FragmentFinished&) {},
                         [&](const protocol::Probe& probe) { SendMessage(probe); },
                         [&](const protocol::Opened&) { is_opened_ = true; }},
              *Decode<protocol::Reply>(bytes));

@@ -60,6 +60,49 @@ TEST_F(ManagerStateTest, RepeatedBatchHasNoEffect) {
   EXPECT_THAT(next.previous_counter_values, ElementsAre(10));
 }
 
+TEST_F(ManagerStateTest, DeferredCommitsAreValidatedWhenTheirPredecessorFinishes) {
+  const SessionId session_id = Open({});
+  const Commit first = Begin(session_id);
+  Commit second = Begin(session_id);
+  Commit provisional = Begin(session_id);
+  Commit last = Begin(session_id);
+  second.predecessor_ids = {first.transaction_id};
+  provisional.predecessor_ids = {second.transaction_id};
+  provisional.is_provisional = true;
+  last.predecessor_ids = {first.transaction_id, provisional.transaction_id};
+  const BatchResult result =
+      Submit({.session_id = session_id, .commits = {last, provisional, second}});
+  EXPECT_THAT(result.rejections,
+              testing::AllOf(testing::SizeIs(3),
+                             testing::Each(testing::Field(&session_protocol::Rejection::reason,
+                                                          RejectionReason::kDeferred))));
+
+  Commit ddl = Begin(session_id);
+  ddl.catalog_change =
+      std::make_shared<CatalogChange>(CatalogChange{.definitions = {{7, "table"}}});
+  Submit({.session_id = session_id, .commits = {ddl}});
+  EXPECT_THAT(ListInFlightIds(), testing::SizeIs(4));
+  const uint64_t sequence = state_.GetSessions().at(session_id).last_sequence + 1;
+  EXPECT_THAT(
+      Apply(Batch{.session_id = session_id, .sequence = sequence, .commits = {first}}).aborted_ids,
+      ElementsAre(provisional.transaction_id, last.transaction_id));
+  EXPECT_THAT(ListInFlightIds(), IsEmpty());
+}
+
+TEST_F(ManagerStateTest, PredecessorWhoseAbortWasForgottenDoesNotCountAsCommitted) {
+  const SessionId session_id = Open({});
+  Batch aborts{.session_id = session_id,
+               .abort_ids = std::vector<TransactionId>(CommitDependencies::kMaxAbortCount + 1)};
+  std::ranges::generate(aborts.abort_ids, [id = kFirstTransactionId]() mutable { return id++; });
+  Submit({.session_id = session_id, .begin_count = CommitDependencies::kMaxAbortCount});
+  Begin(session_id);
+  Submit(aborts);
+  Commit commit = Begin(session_id);
+  commit.predecessor_ids = {kFirstTransactionId};
+  EXPECT_EQ(Submit({.session_id = session_id, .commits = {commit}}).rejections.at(0).reason,
+            RejectionReason::kPredecessorAborted);
+}
+
 TEST_F(ManagerStateTest, ExpiryAbortsOnlyTheUndecidedTransactionsOfItsSession) {
   const SessionId expiring = Open({.coordinator_index = 0});
   const SessionId other = Open({.coordinator_index = 1});

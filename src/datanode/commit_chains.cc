@@ -1,0 +1,100 @@
+#include "datanode/commit_chains.h"
+
+#include <algorithm>
+
+#include "common/metrics.h"
+
+namespace snapshard::datanode {
+namespace {
+
+// Behind a transaction that stays undecided for longer, others wait for the lock, where they can be
+// cancelled, and not for their commits.
+constexpr Duration kStallTimeout = std::chrono::milliseconds(500);
+
+Counter dependency_counter("data_commit_dependencies_total",
+                           "Locks that were taken over from an undecided transaction.");
+
+}  // namespace
+
+CommitChains::CommitChains(EventLoop& loop, LockTable& locks, const LocalTransactions& transactions)
+    : loop_(loop),
+      locks_(locks),
+      transactions_(transactions),
+      stall_timer_(loop.CreateTimer([this] { CloseStalledChains(); })) {}
+
+void CommitChains::PassLocksOn(LocalTransaction& transaction) {
+  if (transaction.lock_release != data_protocol::LockRelease::kAtPrepare ||
+      transaction.phase == TransactionPhase::kActive || transaction.HasMoreToPrepare() ||
+      transaction.owner.IsChained() || transaction.spills != nullptr ||
+      transaction.owner.acquisitions.size() > kMaxLockCount ||
+      transaction.writes.GetWriteCount() > kMaxLockCount) {
+    return;
+  }
+  // The next holder of a row must also find the index entries that only the row's lock protects.
+  for (size_t index = 0; index < transaction.writes.GetWriteCount(); ++index) {
+    locks_.Restore(transaction.writes.GetWrite(index).row.key, transaction.owner,
+                   LockMode::kNoKeyUpdate);
+  }
+  locks_.AppendToChains(transaction.owner);
+  if (decision_deadlines_.empty()) stall_timer_->Start(kStallTimeout);
+  decision_deadlines_.emplace_back(loop_.GetTime() + kStallTimeout, transaction.GetId());
+}
+
+std::optional<RowVersion> CommitChains::JoinChain(LocalTransaction& transaction,
+                                                  std::string_view key) {
+  const LockOwner* member = locks_.FindPrecedingChainMember(key, transaction.owner);
+  if (member != nullptr &&
+      std::ranges::count(transaction.predecessor_ids, member->transaction_id) == 0) {
+    transaction.predecessor_ids.push_back(member->transaction_id);
+    transactions_.at(member->transaction_id)->dependent_ids.push_back(transaction.GetId());
+    dependency_counter.Increment();
+  }
+  for (; member != nullptr; member = locks_.FindPrecedingChainMember(key, *member)) {
+    const WriteBuffer::Write* write = transactions_.at(member->transaction_id)->writes.Find(key);
+    if (write != nullptr) return write->row.GetVersion(member->transaction_id);
+  }
+  return std::nullopt;
+}
+
+std::vector<TransactionId> CommitChains::ListAncestors(const LocalTransaction& transaction) const {
+  return ListReachable(transaction, &LocalTransaction::predecessor_ids);
+}
+
+std::vector<TransactionId> CommitChains::ListDescendants(
+    const LocalTransaction& transaction) const {
+  return ListReachable(transaction, &LocalTransaction::dependent_ids);
+}
+
+std::vector<TransactionId> CommitChains::ListReachable(
+    const LocalTransaction& start, std::vector<TransactionId> LocalTransaction::* edges) const {
+  std::vector<TransactionId> reached_ids;
+  if ((start.*edges).empty()) return reached_ids;
+  HashSet<TransactionId> visited_ids;
+  // Each transaction with the index of its next edge.
+  std::vector<std::pair<const LocalTransaction*, size_t>> path = {{&start, 0}};
+  while (!path.empty()) {
+    auto& [transaction, edge_index] = path.back();
+    if (edge_index == (transaction->*edges).size()) {
+      if (transaction != &start) reached_ids.push_back(transaction->GetId());
+      path.pop_back();
+      continue;
+    }
+    const auto next = transactions_.find((transaction->*edges)[edge_index++]);
+    if (next != transactions_.end() && visited_ids.insert(next->first).second) {
+      path.emplace_back(next->second.get(), 0);
+    }
+  }
+  return reached_ids;
+}
+
+void CommitChains::CloseStalledChains() {
+  for (; !decision_deadlines_.empty(); decision_deadlines_.pop_front()) {
+    const auto [deadline, transaction_id] = decision_deadlines_.front();
+    const auto entry = transactions_.find(transaction_id);
+    if (entry == transactions_.end()) continue;
+    if (deadline > loop_.GetTime()) return stall_timer_->Start(deadline - loop_.GetTime());
+    LockTable::CloseChains(entry->second->owner);
+  }
+}
+
+}  // namespace snapshard::datanode

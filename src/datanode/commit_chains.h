@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "datanode/local_transaction.h"
+
+namespace snapshard::datanode {
+
+using LocalTransactions = HashMap<TransactionId, std::unique_ptr<LocalTransaction>>;
+
+// Lets the commits on a row overlap. A transaction that has all its locks, on every group, passes
+// its exclusive ones on once its prepare is queued for the log. The next holder works on its
+// undecided versions, and names it as a predecessor in its vote. The manager commits no transaction
+// before or without its predecessors.
+class CommitChains {
+ public:
+  // A transaction with more locks neither joins a chain nor passes its locks on.
+  static constexpr size_t kMaxLockCount = 256;
+
+  CommitChains(EventLoop& loop, LockTable& locks, const LocalTransactions& transactions);
+
+  // Has no effect until the coordinator has allowed it and the whole prepare is queued.
+  void PassLocksOn(LocalTransaction& transaction);
+  // Makes `transaction` depend on the chain of `key`, and returns the chain's newest write to it,
+  // if there is one. Requires: `transaction` has locked `key` against writers.
+  std::optional<RowVersion> JoinChain(LocalTransaction& transaction, std::string_view key);
+
+  // The undecided transactions that have committed if `transaction` has, in the order of the log.
+  std::vector<TransactionId> ListAncestors(const LocalTransaction& transaction) const;
+  // The transactions that can never commit if `transaction` aborts.
+  std::vector<TransactionId> ListDescendants(const LocalTransaction& transaction) const;
+
+ private:
+  // Returns what is reachable from `start` through `edges`, each after all that it reaches.
+  std::vector<TransactionId> ListReachable(
+      const LocalTransaction& start, std::vector<TransactionId> LocalTransaction::* edges) const;
+  void CloseStalledChains();
+
+  EventLoop& loop_;
+  LockTable& locks_;
+  const LocalTransactions& transactions_;
+  std::deque<std::pair<TimePoint, TransactionId>> decision_deadlines_;
+  std::unique_ptr<Timer> stall_timer_;
+};
+
+}  // namespace snapshard::datanode

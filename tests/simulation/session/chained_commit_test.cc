@@ -1,0 +1,156 @@
+// Whole transactions that take over the lock of an undecided one.
+
+#include "simulation/session/contention_fixture.h"
+
+namespace snapshard::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ChainedCommitTest : public ContentionFixture {
+ protected:
+  ChainedCommitTest() {
+    RunSuccessfully(
+        *client_,
+        "CREATE TABLE entries (account_id bigint, id bigint, PRIMARY KEY (account_id, id))");
+  }
+
+  // Runs `query` behind `head_query`, which locks account 1 and whose commit is held back.
+  void StartChain(std::string_view head_query, std::string_view query) {
+    const auto holder = cluster_.LogIn();
+    RunSuccessfully(*holder, "BEGIN;" + FormatAddition(1, 0));
+    StartQuery(*other_client_, head_query);
+    for (uint16_t index = 0; index < kMemberCount; ++index) {
+      simulation_.Block(head_coordinator_, cluster_.GetNode(GetManagerId(index)));
+    }
+    RunSuccessfully(*holder, "ROLLBACK");
+    chained_response_count_ = 0;
+    StartQuery(*client_, query);
+    EXPECT_GT(chained_response_count_, 0);
+    EXPECT_EQ(client_->TakeReplies(), "");
+  }
+
+  // These return the replies to the second query of StartChain().
+  std::string CommitHead() {
+    simulation_.HealNetwork();
+    EXPECT_EQ(other_client_->AwaitReplies().find("error"), std::string::npos);
+    return client_->AwaitReplies();
+  }
+  std::string AbortHead() {
+    head_coordinator_.Kill();
+    simulation_.HealNetwork();
+    CHECK_OK(head_coordinator_.Start());  // The new process ends the old one's manager session.
+    std::string replies = client_->AwaitReplies();
+    other_client_ = cluster_.LogIn(GetCoordinatorId(1));
+    RunSuccessfully(*other_client_, "SELECT FROM accounts");
+    return replies;
+  }
+
+  SimulatedNode& head_coordinator_ = cluster_.GetNode(GetCoordinatorId(1));
+};
+
+TEST_F(ChainedCommitTest, ResultsAndErrorsFollowTheOutcomeOfThePredecessor) {
+  const std::string head_query = FormatAddition(1, -60) + "; INSERT INTO entries VALUES (1, 1)";
+  const struct {
+    std::string query, replies_after_commit, replies_after_abort;
+  } kTestCases[] = {
+      {FormatAddition(1, 1), "41;UPDATE 1;Z;", "101;UPDATE 1;Z;"},
+      {FormatAddition(1, -60), "error 23514;Z;", "40;UPDATE 1;Z;"},
+      {"INSERT INTO entries VALUES (1, 1)", "error 23505;Z;", "INSERT 0 1;Z;"},
+      {"INSERT INTO entries VALUES (1, 1) ON CONFLICT DO NOTHING", "INSERT 0 0;Z;",
+       "INSERT 0 1;Z;"},
+      {"DELETE FROM accounts WHERE id = 1 AND balance = 100", "DELETE 0;Z;", "DELETE 1;Z;"},
+      {"BEGIN;" + FormatAddition(1, 1) + "; ROLLBACK", "BEGIN;41;UPDATE 1;ROLLBACK;Z;",
+       "BEGIN;101;UPDATE 1;ROLLBACK;Z;"},
+      {"SELECT FROM accounts WHERE id = 1 FOR UPDATE; SELECT count(*) FROM entries",
+       ";SELECT 1;1;SELECT 1;Z;", ";SELECT 1;0;SELECT 1;Z;"},
+  };
+  for (const auto& test_case : kTestCases) {
+    SCOPED_TRACE(test_case.query);
+    for (const bool is_committed : {true, false}) {
+      RunSuccessfully(
+          *client_,
+          "DELETE FROM entries; DELETE FROM accounts; INSERT INTO accounts VALUES (1, 100)");
+      StartChain(head_query, test_case.query);
+      EXPECT_EQ(is_committed ? CommitHead() : AbortHead(),
+                is_committed ? test_case.replies_after_commit : test_case.replies_after_abort);
+    }
+  }
+}
+
+TEST_F(ChainedCommitTest, ReadSeesTheEntryOfAPredecessorThatOnlyLockedTheRow) {
+  constexpr std::string_view kLock = "SELECT FROM accounts WHERE id = 1 FOR UPDATE";
+  StartChain(fmt::format("{}; INSERT INTO entries VALUES (1, 1)", kLock),
+             fmt::format("{}; SELECT count(*) FROM entries", kLock));
+  EXPECT_EQ(CommitHead(), ";SELECT 1;1;SELECT 1;Z;");
+}
+
+TEST_F(ChainedCommitTest, TimeoutShowsNoUndecidedValue) {
+  RunSuccessfully(*client_, "SET statement_timeout = 100");
+  StartChain(FormatAddition(1, -60), "BEGIN;" + FormatAddition(1, 1) + "; SELECT 1; COMMIT");
+  EXPECT_EQ(client_->AwaitReplies(), "BEGIN;error 57014;Z;");
+}
+
+TEST_F(ChainedCommitTest, UnknownOutcomeShowsNoUndecidedValue) {
+  StartChain(FormatAddition(1, -60), FormatAddition(1, 1));
+  for (uint16_t index = 0; index < kMemberCount; ++index)
+    cluster_.GetNode(GetManagerId(index)).Pause();
+  EXPECT_EQ(client_->AwaitReplies(), "error 08007;Z;");
+}
+
+TEST_F(ChainedCommitTest, RemovalOfAParentSeesTheChildOfItsPredecessor) {
+  RunSuccessfully(*client_, "ALTER TABLE entries ADD FOREIGN KEY (account_id) REFERENCES accounts");
+  StartChain("INSERT INTO entries VALUES (1, 1);" + FormatAddition(1, 1),
+             "DELETE FROM accounts WHERE id = 1");
+  EXPECT_EQ(CommitHead(), "error 23503;Z;");
+}
+
+TEST_F(ChainedCommitTest, IndexEntryThatThePredecessorDeletedIsInsertedAgain) {
+  RunSuccessfully(*client_, "CREATE INDEX ON accounts (balance)");
+  StartChain(FormatAddition(1, 1), FormatAddition(1, -1));
+  EXPECT_EQ(CommitHead(), "100;UPDATE 1;Z;");
+  EXPECT_EQ(
+      client_->RunQuery("SELECT id FROM accounts WHERE balance IN (100, 101) ORDER BY id + 0"),
+      "1;2;SELECT 2;Z;");
+}
+
+TEST_F(ChainedCommitTest, WaitBehindAStalledPredecessorEndsAtTheLockTimeout) {
+  RunSuccessfully(*client_, "SET lock_timeout = 100");
+  StartChain(FormatAddition(1, 1), FormatAddition(1, 1));
+  EXPECT_EQ(client_->AwaitReplies(), "error 55P03;Z;");
+}
+
+TEST_F(ChainedCommitTest, TransfersInBothDirectionsNeverWaitForEachOthersCommits) {
+  std::vector<std::string> transfers;
+  for (int id = 0; id < 24; ++id) {
+    transfers.push_back(fmt::format("{}; {}", FormatAddition(1 + id / 2 % 2, 1),
+                                    FormatAddition(2 - id / 2 % 2, 1)));
+  }
+  const Duration start_time = simulation_.GetTime();
+  const int transfer_count = RunTraffic(transfers, [&] { return chained_response_count_ >= 500; });
+  EXPECT_LT(simulation_.GetTime() - start_time, 1s);  // A cycle of commits would last that long.
+  EXPECT_EQ(client_->RunQuery("SELECT DISTINCT balance - 100 FROM accounts"),
+            fmt::format("{};SELECT 1;Z;", transfer_count));
+}
+
+TEST_F(ChainedCommitTest, InteractiveWriterFailsOnceAndIsNotStarved) {
+  const std::array<std::string, 6> requests = {"BEGIN", FormatAddition(1, -100), "ROLLBACK",
+                                               "BEGIN", FormatAddition(1, -100), "COMMIT"};
+  std::vector<std::string> replies;
+  simulation_.Schedule(200ms, [&] { client_->SendQuery(requests[0]); });
+  const int payment_count = RunTraffic(std::vector(20, FormatAddition(1, 1)), [&] {
+    if (std::string reply = client_->TakeReplies(); !reply.empty()) {
+      replies.push_back(std::move(reply));
+      if (replies.size() < requests.size()) client_->SendQuery(requests[replies.size()]);
+    }
+    return replies.size() == requests.size();
+  });
+  ASSERT_EQ(replies.size(), requests.size());
+  EXPECT_EQ(replies[1], "error 40001;Z;");
+  EXPECT_EQ(replies[5], "COMMIT;Z;");
+  EXPECT_EQ(client_->RunQuery("SELECT balance FROM accounts WHERE id = 1"),
+            fmt::format("{};SELECT 1;Z;", payment_count));
+}
+
+}  // namespace
+}  // namespace snapshard::simulation
