@@ -22,6 +22,8 @@ class SegmentedVector {
     return (is_last ? last_segment_ : full_segments_[segment_index])[index % kSegmentSize];
   }
 
+  const T& GetLast() const { return (*this)[GetSize() - 1]; }
+
   void Append(T element) {
     if (last_segment_.size() == kSegmentSize) {
       full_segments_.push_back(std::exchange(last_segment_, {}));

@@ -26,7 +26,7 @@ void CommitChains::PassLocksOn(LocalTransaction& transaction) {
   if (transaction.lock_release != data_protocol::LockRelease::kAtPrepare ||
       transaction.phase == TransactionPhase::kActive || transaction.HasMoreToPrepare() ||
       transaction.owner.IsChained() || transaction.spills != nullptr ||
-      transaction.owner.acquisitions.size() > kMaxLockCount ||
+      transaction.owner.acquisitions.GetSize() > kMaxLockCount ||
       transaction.writes.GetWriteCount() > kMaxLockCount) {
     return;
   }

@@ -34,8 +34,8 @@ DeadlockDetector::Watch::Watch(DeadlockDetector& detector, LockRequest& request)
       start_time_(detector.loop_.GetTime()),
       first_probe_id_(detector.last_probe_id_ + 1),
       timer_(detector.loop_.CreateTimer([this] { StartProbe(); })) {
-  timer_->Start(request.owner->acquisitions.size() > kMaxLockCountForDelay ? 0s
-                                                                           : kMinProbeInterval);
+  timer_->Start(request.owner->acquisitions.GetSize() > kMaxLockCountForDelay ? 0s
+                                                                              : kMinProbeInterval);
 }
 
 Probe::Wait DeadlockDetector::Watch::DescribeWait() const {

@@ -49,7 +49,7 @@ struct LocalTransaction {
 
   TransactionId GetId() const { return owner.transaction_id; }
   bool HasMoreToPrepare() const {
-    return next_write_key || next_acquisition_index < owner.acquisitions.size();
+    return next_write_key || next_acquisition_index < owner.acquisitions.GetSize();
   }
 
   LockOwner owner;

@@ -63,10 +63,10 @@ void ChangeMode(RowLock& lock, LockHolder holder, LockMode mode) {
 void GrantLock(RowLock& lock, LockOwner& owner, LockMode mode) {
   const LockHolder* holder = LockTable::FindHolder(lock, owner);
   if (holder == nullptr) {
-    owner.acquisitions.push_back({&lock, std::nullopt});
+    owner.acquisitions.Append({&lock, std::nullopt});
     CHECK(lock.holders.insert({&owner, mode}).second);
   } else if (holder->mode < mode) {
-    owner.acquisitions.push_back({&lock, holder->mode});
+    owner.acquisitions.Append({&lock, holder->mode});
     ChangeMode(lock, *holder, mode);
   }
 }
@@ -160,9 +160,9 @@ void LockTable::Restore(std::string_view key, LockOwner& owner, LockMode mode) {
 }
 
 void LockTable::ReleaseAfter(LockOwner& owner, size_t acquisition_count) {
-  while (owner.acquisitions.size() > acquisition_count) {
-    const auto [lock, previous_mode] = owner.acquisitions.back();
-    owner.acquisitions.pop_back();
+  while (owner.acquisitions.GetSize() > acquisition_count) {
+    const auto [lock, previous_mode] = owner.acquisitions.GetLast();
+    owner.acquisitions.RemoveLast();
     const LockHolder holder = *FindHolder(*lock, owner);
     if (IsChainMember(holder) && previous_mode < LockMode::kNoKeyUpdate) --lock->chain_length;
     if (lock->stalled_owner == &owner) lock->stalled_owner = nullptr;
@@ -177,17 +177,18 @@ void LockTable::ReleaseAfter(LockOwner& owner, size_t acquisition_count) {
 }
 
 void LockTable::TransferLastLock(LockOwner& source, LockOwner& target) {
-  const LockOwner::Acquisition acquisition = source.acquisitions.back();
+  const LockOwner::Acquisition acquisition = source.acquisitions.GetLast();
   CHECK(!acquisition.previous_mode);
-  source.acquisitions.pop_back();
-  target.acquisitions.push_back(acquisition);
+  source.acquisitions.RemoveLast();
+  target.acquisitions.Append(acquisition);
   FindHolder(*acquisition.lock, source)->owner = &target;
 }
 
 void LockTable::AppendToChains(LockOwner& owner) {
   // The position is part of the holders' order.
   absl::InlinedVector<std::pair<RowLock*, LockHolder>, 4> holders;
-  for (const auto& [lock, previous_mode] : owner.acquisitions) {
+  for (size_t index = 0; index < owner.acquisitions.GetSize(); ++index) {
+    const auto [lock, previous_mode] = owner.acquisitions[index];
     if (!previous_mode)
       lock->holders.erase(holders.emplace_back(lock, *FindHolder(*lock, owner)).second);
   }
@@ -200,7 +201,8 @@ void LockTable::AppendToChains(LockOwner& owner) {
 }
 
 void LockTable::CloseChains(const LockOwner& owner) {
-  for (const auto& [lock, previous_mode] : owner.acquisitions) {
+  for (size_t index = 0; index < owner.acquisitions.GetSize(); ++index) {
+    const auto [lock, previous_mode] = owner.acquisitions[index];
     if (lock->stalled_owner == nullptr && IsChainMember(*FindHolder(*lock, owner)))
       lock->stalled_owner = &owner;
   }
@@ -226,7 +228,7 @@ const LockOwner* LockTable::FindBlocker(const LockRequest& request) {
 }
 
 bool LockTable::ExcludesWriters(std::string_view key, const LockOwner& owner) const {
-  const LockHolder* holder = owner.acquisitions.empty() ? nullptr : FindHolder(key, owner);
+  const LockHolder* holder = owner.acquisitions.GetSize() == 0 ? nullptr : FindHolder(key, owner);
   return holder != nullptr && holder->mode != LockMode::kKeyShare;
 }
 

@@ -10,10 +10,10 @@
 #include <string>
 #include <string_view>
 #include <tuple>
-#include <vector>
 
 #include "common/functional.h"
 #include "common/hash_map.h"
+#include "common/segmented_vector.h"
 #include "txn/identifiers.h"
 #include "txn/shard_access.h"
 
@@ -38,8 +38,8 @@ struct LockOwner {
   uint64_t link_id = 0;                       // 0 if an earlier primary prepared it.
   // Its locks exclude only the owners of other ages.
   bool is_reservation = false;
-  uint64_t chain_position = kNotChained;  // Set by LockTable::AppendToChains().
-  std::vector<Acquisition> acquisitions;  // Maintained by the LockTable, oldest first.
+  uint64_t chain_position = kNotChained;      // Set by LockTable::AppendToChains().
+  SegmentedVector<Acquisition> acquisitions;  // Maintained by the LockTable, oldest first.
 };
 
 struct LockHolder {

@@ -128,7 +128,7 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
     lock_request.may_wait =
         is_eligible ? MayWaitAtLevel(transaction, level) : policy == LockWaitPolicy::kWait;
     lock_request.may_chain = level > 0 && transaction.may_chain && is_exclusive;
-    acquisition_count_ = transaction.owner.acquisitions.size();
+    acquisition_count_ = transaction.owner.acquisitions.GetSize();
     if (context_.transactions.AcquireLock(key, lock_request) == LockResult::kWaiting) {
       CO_RETURN_IF_ERROR(co_await WaitForLock());
     }
@@ -183,7 +183,8 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
     holder.key_writer_offset =
         newest->value ? static_cast<int64_t>(transaction.GetId() - newest->key_writer_id) : 0;
     holder.predecessor = RowWrite::EncodePredecessor(transaction.GetId(), *newest);
-    if (mode != LockMode::kKeyShare && transaction.owner.acquisitions.size() > acquisition_count_) {
+    if (mode != LockMode::kKeyShare &&
+        transaction.owner.acquisitions.GetSize() > acquisition_count_) {
       CO_RETURN_IF_ERROR(co_await CheckLockMarkers(key, mode));
     }
     co_return LockedRow{.value = newest->value};
@@ -195,7 +196,7 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
 bool RequestAccess::IsEligibleForChains() const {
   return request_.GetMessage().locks_first &&
          !request_.GetReadTracker().HasRecordedUnlockedRead() &&
-         request_.GetTransaction()->owner.acquisitions.size() < CommitChains::kMaxLockCount;
+         request_.GetTransaction()->owner.acquisitions.GetSize() < CommitChains::kMaxLockCount;
 }
 
 bool RequestAccess::IsLockedAgainstWriters(std::string_view key) const {
@@ -217,7 +218,7 @@ Status RequestAccess::AcceptNewerVersion(std::string_view key) {
     return request_.ReportConflict(key);
   }
   request_.RequireVersion(key, request_.GetSnapshot().GetVersion() + 1);
-  if (request_.GetTransaction()->owner.acquisitions.size() > acquisition_count_) {
+  if (request_.GetTransaction()->owner.acquisitions.GetSize() > acquisition_count_) {
     request_.GetReadTracker().RecordNewerVersion();
   }
   return {};
@@ -272,12 +273,12 @@ bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) con
   const LocalTransaction& transaction = *request_.GetTransaction();
   const auto& acquisitions = transaction.owner.acquisitions;
   const LocalTransaction::CommandStart& start = transaction.command_starts.back();
-  return acquisitions.size() >
+  return acquisitions.GetSize() >
              start.acquisition_count + context_.transactions.GetOptions().spill_threshold &&
          start.command_id == request_.GetMessage().command_id &&
          newest.writer_id == kInvalidTransactionId && transaction.predecessor_ids.empty() &&
-         acquisitions.size() > acquisition_count_ && acquisitions.back().lock->key == key &&
-         !acquisitions.back().previous_mode;
+         acquisitions.GetSize() > acquisition_count_ && acquisitions.GetLast().lock->key == key &&
+         !acquisitions.GetLast().previous_mode;
 }
 
 Status RequestAccess::Write(std::string_view key, OptionalValue value) {
@@ -302,7 +303,7 @@ Status RequestAccess::CheckCapacity() const {
   const LocalTransaction& transaction = *request_.GetTransaction();
   if (transaction.writes.GetSize() >= kMaxBufferedSize ||
       transaction.writes.GetWriteCount() >= kMaxBufferedRowCount ||
-      transaction.owner.acquisitions.size() >= kMaxBufferedRowCount) {
+      transaction.owner.acquisitions.GetSize() >= kMaxBufferedRowCount) {
     Error error =
         MakeError(sql_state::kProgramLimitExceeded,
                   "transaction exceeds the limit of {} rows or {} bytes on group {}",

@@ -143,7 +143,7 @@ void TransactionTable::StartRequest(LocalTransaction& transaction, CommandId com
   auto& starts = transaction.command_starts;
   if (starts.empty() || starts.back().command_id < command_id) {
     starts.push_back(
-        {command_id, transaction.writes.GetWriteCount(), transaction.owner.acquisitions.size()});
+        {command_id, transaction.writes.GetWriteCount(), transaction.owner.acquisitions.GetSize()});
   }
 }
 
@@ -187,11 +187,11 @@ bool TransactionTable::RollBackSlice(LocalTransaction& transaction) {
   const auto [command_id, write_count, acquisition_count] = *transaction.rollback_target;
   WriteBuffer& writes = transaction.writes;
   writes.Truncate(ApproachCount(writes.GetWriteCount(), write_count, options_.lock_slice_count));
-  const size_t held_count = transaction.owner.acquisitions.size();
+  const size_t held_count = transaction.owner.acquisitions.GetSize();
   locks_.ReleaseAfter(transaction.owner,
                       ApproachCount(held_count, acquisition_count, options_.lock_slice_count));
   if (writes.GetWriteCount() > write_count ||
-      transaction.owner.acquisitions.size() > acquisition_count) {
+      transaction.owner.acquisitions.GetSize() > acquisition_count) {
     return false;
   }
   transaction.rollback_target.reset();
@@ -221,7 +221,7 @@ void TransactionTable::StartPrepare(LocalTransaction& transaction) {
   if (transaction.phase != TransactionPhase::kActive) return;
   transaction.prepare_time = loop_.GetTime();
   // A vote must follow the replication of a withdrawal, or a successor would commit the old writes.
-  if (transaction.owner.acquisitions.empty() && transaction.writes.GetWriteCount() == 0 &&
+  if (transaction.owner.acquisitions.GetSize() == 0 && transaction.writes.GetWriteCount() == 0 &&
       !transaction.has_withdrawn_prepare) {
     transaction.phase = TransactionPhase::kPrepared;
     return;
@@ -232,7 +232,7 @@ void TransactionTable::StartPrepare(LocalTransaction& transaction) {
 
 bool TransactionTable::CanWithdrawPrepare(const LocalTransaction& transaction) {
   return transaction.spills == nullptr && transaction.writes.GetSize() <= kMaxWithdrawnWriteSize &&
-         transaction.owner.acquisitions.size() <= kMaxWithdrawnLockCount;
+         transaction.owner.acquisitions.GetSize() <= kMaxWithdrawnLockCount;
 }
 
 void TransactionTable::WithdrawPrepare(LocalTransaction& transaction) {
@@ -259,7 +259,8 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
   lock_bytes_.clear();
   const LockOwner& owner = transaction.owner;
   size_t& index = transaction.next_acquisition_index;
-  const size_t end_index = std::min(index + options_.lock_slice_count, owner.acquisitions.size());
+  const size_t end_index =
+      std::min(index + options_.lock_slice_count, owner.acquisitions.GetSize());
   for (; index < end_index &&
          write_bytes_.size() + lock_bytes_.size() < 2 * options_.prepare_part_size;
        ++index) {
@@ -453,7 +454,7 @@ void TransactionTable::HandleRemoval(std::unique_ptr<LoggedTransaction> logged) 
 }
 
 bool TransactionTable::ReleaseLockSlice(LocalTransaction& transaction) {
-  const size_t held_count = transaction.owner.acquisitions.size();
+  const size_t held_count = transaction.owner.acquisitions.GetSize();
   locks_.ReleaseAfter(transaction.owner, ApproachCount(held_count, 0, options_.lock_slice_count));
   return transaction.writes.DiscardKeys(options_.lock_slice_count) &&
          held_count <= options_.lock_slice_count;
