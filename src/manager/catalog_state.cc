@@ -47,7 +47,9 @@ std::optional<RejectionReason> CatalogState::ApplyCommit(const Commit& commit,
   if (commit.catalog_change) ApplyChange(*commit.catalog_change, version);
   for (const ObjectId table_id : commit.used_table_ids) {
     const auto table = last_use_versions_.find(table_id);
-    if (table != last_use_versions_.end()) table->second = version;
+    if (table == last_use_versions_.end() || table->second == version) continue;
+    uses_by_version_.erase({std::exchange(table->second, version), table_id});
+    uses_by_version_.emplace(version, table_id);
   }
   return std::nullopt;
 }
@@ -58,6 +60,7 @@ std::optional<RejectionReason> CatalogState::Validate(const Commit& commit) cons
   };
   if (image_.version > commit.base_version &&
       (commit.catalog_change || commit.is_provisional ||
+       std::ranges::any_of(commit.read_table_ids, is_redefined) ||
        std::ranges::any_of(commit.used_table_ids, is_redefined))) {
     return RejectionReason::kCatalogChanged;
   }
@@ -68,6 +71,7 @@ std::optional<RejectionReason> CatalogState::Validate(const Commit& commit) cons
       std::ranges::any_of(commit.catalog_change->consumed_table_ids, is_used)) {
     return RejectionReason::kTableWritten;
   }
+  if (std::ranges::any_of(commit.read_table_ids, is_used)) return RejectionReason::kReadTableUsed;
   return std::nullopt;
 }
 
@@ -84,6 +88,7 @@ void CatalogState::ApplyChange(const CatalogChange& change, SnapshotVersion vers
     if (definition) {
       last_use_versions_.try_emplace(object_id);
     } else {
+      uses_by_version_.erase({GetLastUseVersion(object_id), object_id});
       last_use_versions_.erase(object_id);
       counters_.erase(object_id);
     }
@@ -119,6 +124,7 @@ void CatalogState::DecodeFrom(Decoder& decoder) {
   for (const StoredObjectVersions& object : stored.object_versions) {
     definition_versions[object.id] = object.definition;
     last_use_versions_[object.id] = object.last_use;
+    if (object.last_use > 0) uses_by_version_.emplace(object.last_use, object.id);
   }
   image_.version = stored.version;
   for (const auto& [id, bytes] : stored.definitions) {

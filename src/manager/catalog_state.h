@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -21,11 +23,17 @@ namespace snapshard::manager {
 //   - A commit depends on the definition of each table whose rows it wrote, locked or checked.
 //   - A catalog change also depends on all definitions, and on the rows of each table that it
 //     consumed. The rows count as changed by any commit that depends on the table's definition.
+//   - A commit whose snapshot is the list just before it depends on the rows of the tables that it
+//   read
+//     without locks.
 //   - A counter operation depends on the definition of the counter's owner.
 class CatalogState {
  public:
   // Returns what a proxy lacks whose mirror is at `known_version`, or null if it lacks nothing.
   std::shared_ptr<const CatalogDelta> BuildDelta(SnapshotVersion known_version) const;
+  std::vector<session_protocol::TableUse> ListUsesAfter(SnapshotVersion known_version) const {
+    return {uses_by_version_.lower_bound({known_version + 1, 0}), uses_by_version_.end()};
+  }
   // Of the last commit that wrote, locked or checked rows of the table.
   SnapshotVersion GetLastUseVersion(ObjectId table_id) const;
 
@@ -50,7 +58,8 @@ class CatalogState {
   void ApplyChange(const CatalogChange& change, SnapshotVersion version);
 
   CatalogImage image_;
-  HashMap<ObjectId, SnapshotVersion> last_use_versions_;  // Has each object of `image_`.
+  HashMap<ObjectId, SnapshotVersion> last_use_versions_;         // Has each object of `image_`.
+  absl::btree_set<session_protocol::TableUse> uses_by_version_;  // An index of the above.
   HashMap<ObjectId, uint64_t> counters_;
   DroppedStorage dropped_storage_;
   // The consecutive predecessors of `image_`, newest first. Not replicated: it only shortens

@@ -16,6 +16,7 @@ session_protocol::StateUpdate BuildStateUpdate(const ManagerStore& store,
     update.snapshot = state.BuildSnapshot();
   }
   update.catalog = state.GetCatalog().BuildDelta(known_version);
+  update.table_uses = state.GetCatalog().ListUsesAfter(known_version);
   return update;
 }
 

@@ -63,9 +63,11 @@ struct Commit {
   // It was planned under a catalog that may have been outdated, so it depends on all definitions.
   bool is_provisional = false;
   std::vector<TransactionId> predecessor_ids;  // It commits only with or after all of them.
+  // It has read them without locks, and counts as having done so at its commit.
+  TableIds read_table_ids;
 
   SNAPSHARD_FIELDS(transaction_id, base_version, used_table_ids, catalog_change)
-  SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids)
+  SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids, read_table_ids)
 };
 
 struct CounterOperation {
@@ -144,6 +146,7 @@ enum class RejectionReason : uint8_t {
   kTableLocked,     // Aborted: another transaction holds an exclusive lock on a table that it used.
   kDeferred,        // Still in flight: it is decided when its predecessors have finished.
   kPredecessorAborted,
+  kReadTableUsed,  // Aborted: one of its read_table_ids was used after its base_version.
 };
 
 struct Rejection {
@@ -169,13 +172,17 @@ struct SessionOpened {
 // This copy of the batch had no effect, but an earlier copy may have been applied.
 struct SessionExpired {};
 
+// The last version at which a table was among the used_table_ids of a commit.
+using TableUse = std::pair<SnapshotVersion, ObjectId>;
+
 // All that changed after the request's known_version and after the link's earlier updates.
 struct StateUpdate {
   std::variant<DeltaRange, Snapshot> snapshot;
   std::vector<Route> routes;
   std::shared_ptr<const CatalogDelta> catalog;
+  std::vector<TableUse> table_uses;
 
-  SNAPSHARD_FIELDS(snapshot, routes, catalog)
+  SNAPSHARD_FIELDS(snapshot, routes, catalog, table_uses)
 };
 
 struct BatchApplied {

@@ -26,10 +26,13 @@ namespace snapshard {
 // An encoded Fragment. A link carries the bytes once, and afterwards only the ID.
 struct FragmentCode {
   // Assigns an ID that is unique within the process. Thread-safe.
-  static std::shared_ptr<const FragmentCode> Create(std::string bytes);
+  static std::shared_ptr<const FragmentCode> Create(std::string bytes,
+                                                    std::vector<ObjectId> scanned_table_ids);
 
   uint64_t id = 0;
   std::string bytes;
+  // The tables that it may read without a lock. Empty if they are not known.
+  std::vector<ObjectId> scanned_table_ids;
 };
 
 struct FragmentRequest {

@@ -75,6 +75,9 @@ struct Attempt {
 
   // The oldest snapshot under which it has read without a lock.
   std::optional<SnapshotVersion> unlocked_read_version;
+  // Rarely used tables that it has read while it was whole. Those reads do not count as unlocked:
+  // they hold under a later snapshot if the tables stay unused.
+  session_protocol::TableIds stable_table_ids;
   // The oldest snapshot that is known to see the earlier holders of its locks, and the row that
   // needs it.
   SnapshotVersion required_version = 0;

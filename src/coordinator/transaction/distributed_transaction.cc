@@ -71,7 +71,8 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
   early_prepares_.Withdraw(client);
   const bool acquires_locks = request.acquires_locks;
   const uint64_t fragment_id = request.code->id;
-  auto stream = std::make_unique<FragmentStream>(client, std::move(request), attempt_, context_);
+  auto stream = std::make_unique<FragmentStream>(client, std::move(request), attempt_, context_,
+                                                 cluster_.proxy.GetTableUses());
   if (acquires_locks) PrepareEarly(client, fragment_id);
   return stream;
 }
@@ -123,13 +124,13 @@ Task<Status> DistributedTransaction::ConfirmSnapshot() {
     co_await context_.progress.Wait();
   }
   CO_RETURN_IF_ERROR(attempt_.fatal_status);
-  if (attempt_.HasOutdatedRead())
-    co_return attempt_.fatal_status = Attempt::MakeOutdatedReadError();
+  CO_RETURN_IF_ERROR(CheckReads());
   CO_RETURN_IF_ERROR(co_await WaitForPredecessors());
   CO_ASSIGN_OR_RETURN(auto snapshot, co_await cluster_.proxy.TakeSnapshot());
   // The provisional results hold if their locks were held until this snapshot. A primary keeps them
   // until the ID has finished or its term has ended, and the snapshot would show either.
   CO_RETURN_IF_ERROR(CheckAlive());
+  CO_RETURN_IF_ERROR(CheckReads());
   attempt_.start = {.id = GetId(), .shared_snapshot = std::move(snapshot)};
   attempt_.needs_new_snapshot = false;
   co_return Status();
@@ -147,6 +148,22 @@ void DistributedTransaction::ImportSnapshot(Snapshot snapshot) {
   imported->snapshot = std::move(snapshot);
   imported->catalog = GetCatalog();
   attempt_.start.shared_snapshot = std::move(imported);
+}
+
+void DistributedTransaction::SetWhole(bool is_whole) {
+  context_.is_whole = is_whole;
+  if (!attempt_.stable_table_ids.empty())
+    attempt_.RecordUnlockedRead(attempt_.GetSnapshotVersion());
+}
+
+Status DistributedTransaction::CheckReads() {
+  const SnapshotVersion version = attempt_.GetSnapshotVersion();
+  for (const ObjectId table_id : attempt_.stable_table_ids) {
+    if (!cluster_.proxy.GetTableUses().IsUnusedSince(table_id, version))
+      attempt_.RecordUnlockedRead(version);
+  }
+  if (!attempt_.HasOutdatedRead()) return {};
+  return attempt_.fatal_status = Attempt::MakeOutdatedReadError();
 }
 
 Status DistributedTransaction::CheckAlive() {
@@ -222,8 +239,7 @@ Task<Status> DistributedTransaction::Commit() {
     co_return attempt_.fatal_status;
   }
   CHECK(!attempt_.start.is_provisional || context_.is_whole);
-  if (attempt_.HasOutdatedRead())
-    co_return attempt_.fatal_status = Attempt::MakeOutdatedReadError();
+  CO_RETURN_IF_ERROR(CheckReads());
   if (attempt_.start.is_provisional && attempt_.participants.empty()) {
     CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
   }
@@ -252,15 +268,17 @@ Task<Status> DistributedTransaction::Commit() {
       GetId(), *attempt_.start.shared_snapshot, locks_.GetTableAccesses(), catalog_change_.get());
   request.is_provisional = attempt_.start.is_provisional;
   request.predecessor_ids = attempt_.predecessor_ids;
+  if (!IsSnapshotConfirmed()) request.read_table_ids = attempt_.stable_table_ids;
   Status status = co_await cluster_.proxy.Commit(std::move(request));
   context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;
   commit_histogram.Record(cluster_.loop.GetTime() - start_time);
   if (status.HasCode(sql_state::kTransactionResolutionUnknown)) {
     unknown_outcome_counter.Increment();
-    // The votes have shown that the results are current, unless they depend on a predecessor.
-    attempt_.start.is_provisional = false;
-    attempt_.needs_new_snapshot &=
-        attempt_.committed_predecessor_count < attempt_.predecessor_ids.size();
+    // The votes have shown that the locked rows are current.
+    if (attempt_.committed_predecessor_count == attempt_.predecessor_ids.size() &&
+        attempt_.stable_table_ids.empty()) {
+      attempt_.start.is_provisional = attempt_.needs_new_snapshot = false;
+    }
   } else {
     SendDecision({.is_committed = status.IsOk()});
   }

@@ -37,7 +37,7 @@ class DistributedTransaction final : public Transaction {
 
   CommandId StartCommand() override { return ++last_command_id_; }
   std::unique_ptr<ResultStream> Execute(FragmentRequest request) override;
-  void SetWhole(bool is_whole) override { context_.is_whole = is_whole; }
+  void SetWhole(bool is_whole) override;
   bool IsSnapshotConfirmed() const override { return attempt_.IsSnapshotConfirmed(); }
   Task<Status> ConfirmSnapshot() override;
   Task<Status> TakeLatestSnapshot() override;
@@ -86,6 +86,8 @@ class DistributedTransaction final : public Transaction {
 
   // Returns the error that has aborted the attempt as a whole, if there is one.
   Status CheckAlive();
+  // Fails the attempt if a new snapshot is needed, and could change what it has read.
+  Status CheckReads();
   void PrepareEarly(const GroupClient& client, uint64_t fragment_id);
   void HandleEarlyPrepareTimeout();
   void AdvanceRequests();

@@ -14,11 +14,12 @@ Counter conflict_counter("coordinator_conflicts_total", "Requests that failed on
 }  // namespace
 
 FragmentStream::FragmentStream(GroupClient& client, FragmentRequest request, Attempt& attempt,
-                               WaitContext& context)
+                               WaitContext& context, const TableUses& table_uses)
     : GroupCall(client),
       request_(std::move(request)),
       attempt_(attempt),
       context_(context),
+      table_uses_(table_uses),
       shared_snapshot_(request_.uses_latest_snapshot ? attempt.latest_snapshot
                                                      : attempt.start.shared_snapshot) {
   CHECK(shared_snapshot_ != nullptr);
@@ -114,6 +115,22 @@ void FragmentStream::EndLockingRequest() {
   context_.advance_call.Schedule();
 }
 
+bool FragmentStream::RecordStableRead() {
+  const std::vector<ObjectId>& table_ids = request_.code->scanned_table_ids;
+  const auto is_stable = [&](ObjectId table_id) {
+    return table_uses_.IsRarelyUsed(table_id) &&
+           table_uses_.IsUnusedSince(table_id, shared_snapshot_->snapshot.GetVersion());
+  };
+  if (!locks_first_ || !context_.is_whole || table_ids.empty() ||
+      !std::ranges::all_of(table_ids, is_stable))
+    return false;
+  for (const ObjectId table_id : table_ids) {
+    if (std::ranges::count(attempt_.stable_table_ids, table_id) == 0)
+      attempt_.stable_table_ids.push_back(table_id);
+  }
+  return true;
+}
+
 Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response) {
   attempt_.needs_new_snapshot |= attempt_.AddPredecessors(response.predecessor_ids) && locks_first_;
   const bool is_repeated = is_snapshot_provisional_ && !locks_first_ && !response.status.IsOk();
@@ -123,7 +140,8 @@ Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response
         std::max(attempt_.last_locking_command_id, request_.command_id);
   }
   const auto [has_unlocked_read, required_version] = response.snapshot_use;
-  if (has_unlocked_read || (attempt_.has_released_read && required_version > 0)) {
+  if (required_version > 0 ? has_unlocked_read || attempt_.has_released_read
+                           : has_unlocked_read && !RecordStableRead()) {
     attempt_.RecordUnlockedRead(shared_snapshot_->snapshot.GetVersion());
   }
   if (locks_first_) {

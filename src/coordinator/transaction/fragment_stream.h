@@ -17,9 +17,9 @@ namespace snapshard::coordinator {
 // large chunk of a read are fetched only while the consumer waits for it.
 class FragmentStream final : public ResultStream, private GroupCall {
  public:
-  // Sends the request. `attempt` and `context` outlive the stream.
+  // Sends the request. The referenced objects outlive the stream.
   FragmentStream(GroupClient& client, FragmentRequest request, Attempt& attempt,
-                 WaitContext& context);
+                 WaitContext& context, const TableUses& table_uses);
   ~FragmentStream() override { EndLockingRequest(); }
 
   Task<Result<ResultChunk>> ReadChunk() override;
@@ -33,6 +33,8 @@ class FragmentStream final : public ResultStream, private GroupCall {
   void HandleFailure(const Status& status) override;
 
   void RegisterLockingRequest(data_protocol::Execute& execute);
+  // Returns false, and records nothing, unless the request has scanned only rarely used tables.
+  bool RecordStableRead();
   // Fails if the attempt now has an outdated read.
   Status RecordSnapshotUse(const data_protocol::Response& response);
   void AddChunk(data_protocol::Response& response);
@@ -43,6 +45,7 @@ class FragmentStream final : public ResultStream, private GroupCall {
   FragmentRequest request_;
   Attempt& attempt_;
   WaitContext& context_;
+  const TableUses& table_uses_;
   std::shared_ptr<const SharedSnapshot> shared_snapshot_;
   const bool is_snapshot_provisional_ = attempt_.start.is_provisional;
   const bool locks_first_ = context_.is_whole && !request_.uses_latest_snapshot;

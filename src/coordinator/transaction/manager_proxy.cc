@@ -183,6 +183,9 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit) {
     if (rejection->reason == RejectionReason::kTableLocked) {
       co_return MakeConflictError("a concurrent table lock");
     }
+    if (rejection->reason == RejectionReason::kReadTableUsed) {
+      co_return MakeConflictError("a concurrent change of a table that the transaction has read");
+    }
     if (rejection->reason == RejectionReason::kPredecessorAborted) co_return MakePredecessorError();
     const bool is_deferred = rejection->reason == RejectionReason::kDeferred;
     Result<TransactionOutcome> outcome = TransactionOutcome::kInProgress;
@@ -395,6 +398,7 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
 
 void ManagerProxy::ApplyUpdate(session_protocol::StateUpdate& update) {
   snapshots_.Update(update.snapshot, update.catalog.get());
+  table_uses_.Update(update.table_uses);
   for (const auto& route : update.routes) observer_.HandleRoute(route);
 }
 

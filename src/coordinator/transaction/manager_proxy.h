@@ -10,6 +10,7 @@
 #include "coordinator/transaction/request_pacer.h"
 #include "coordinator/transaction/snapshot_cache.h"
 #include "coordinator/transaction/snapshot_reader.h"
+#include "coordinator/transaction/table_uses.h"
 #include "rpc/node_environment.h"
 #include "rpc/primary_link.h"
 #include "txn/session_protocol.h"
@@ -54,6 +55,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
 
   // Whether the manager has answered within the last two seconds.
   bool IsConnected() const;
+  const TableUses& GetTableUses() const { return table_uses_; }
 
   // The caller passes the ID to exactly one of Commit(), CommitReadOnly() and Abort().
   Task<Result<TransactionStart>> Begin();
@@ -101,6 +103,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   ProxyObserver& observer_;
   PrimaryLink link_;
   IdPool ids_;
+  TableUses table_uses_{loop_};
   OutcomeWatches outcome_watches_{loop_};
   SnapshotReader reader_;
   session_protocol::SessionId session_id_ = 0;  // 0 while a session is being opened.

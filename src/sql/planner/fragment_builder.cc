@@ -23,6 +23,15 @@ bool UsesSettings(const PhysicalNode& root) {
   return is_found;
 }
 
+void CollectScannedTables(const PhysicalNode& node, std::vector<ObjectId>& table_ids) {
+  if (const auto* scan = std::get_if<physical::Scan>(&node.operation)) {
+    table_ids.push_back(scan->table->id);
+  } else if (const auto* conflict = std::get_if<physical::FindConflict>(&node.operation)) {
+    table_ids.push_back(conflict->table.GetDefinition().id);
+  }
+  for (const PhysicalNode& child : node.children) CollectScannedTables(child, table_ids);
+}
+
 }  // namespace
 
 std::vector<uint32_t> ListParameterUses(const PhysicalNode& node) {
@@ -54,8 +63,10 @@ physical::RemoteCall EncodeFragment(FragmentPlan& fragment, Route route, bool ac
       fragment.root, [&](const ParameterBinding& binding) { count_parameter(binding.parameter); });
   fragment.uses_settings = UsesSettings(fragment.root);
   fragment.is_large_scan &= !acquires_locks;
+  std::vector<ObjectId> scanned_table_ids;
+  CollectScannedTables(fragment.root, scanned_table_ids);
   return {.route = std::move(route),
-          .code = FragmentCode::Create(Encode(fragment)),
+          .code = FragmentCode::Create(Encode(fragment), std::move(scanned_table_ids)),
           .shared_parameters = shared,
           .uses_settings = fragment.uses_settings,
           .acquires_locks = acquires_locks};

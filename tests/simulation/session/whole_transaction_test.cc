@@ -88,6 +88,23 @@ TEST_F(WholeTransactionTest, UnlockedReadHasTheSameSnapshotAsTheLockedRows) {
       "0;UPDATE 1;Z;");
 }
 
+TEST_F(WholeTransactionTest, ReadOfARarelyUsedTableIsRepeatedOnlyIfThatHasChanged) {
+  RunSuccessfully(*client_,
+                  "CREATE TABLE fees (id int PRIMARY KEY, fee int); INSERT INTO fees VALUES (1, "
+                  "1); CREATE SEQUENCE attempts");
+  const std::string payment =
+      "BEGIN; SELECT nextval('attempts'), fee FROM fees WHERE id = 1;" + FormatAddition(1, 0);
+  const std::string fee_change = FormatAddition(1, 1) + "; UPDATE fees SET fee = fee + 1";
+  simulation_.RunFor(1s);
+  EXPECT_EQ(RunBehind(FormatAddition(1, 1), payment + "; COMMIT"),
+            "BEGIN;1 1;SELECT 1;101;UPDATE 1;COMMIT;Z;");
+  EXPECT_EQ(RunBehind(fee_change, payment + "; COMMIT"),
+            "BEGIN;3 2;SELECT 1;102;UPDATE 1;COMMIT;Z;");
+  simulation_.RunFor(1s);
+  EXPECT_EQ(RunBehind(fee_change, payment + "; ROLLBACK"),
+            "BEGIN;5 3;SELECT 1;103;UPDATE 1;ROLLBACK;Z;");
+}
+
 TEST_F(WholeTransactionTest, UsesEveryAcknowledgedDefinition) {
   EXPECT_EQ(RunWithOutdatedMirror("TRUNCATE accounts", FormatAddition(1, 5)), "UPDATE 0;Z;");
   EXPECT_EQ(RunWithOutdatedMirror("CREATE TABLE log (id int)", "INSERT INTO log VALUES (1)"),
