@@ -54,8 +54,20 @@ void EnqueueRequest(LockRequest& request) {
   request.lock->waiters.insert(request);
 }
 
+auto FindHolderPosition(const RowLock& lock, const LockHolder& holder) {
+  for (auto position = lock.holders.lower_bound(holder);
+       position != lock.holders.end() && !(holder < *position); ++position) {
+    if (position->owner == holder.owner) return position;
+  }
+  return lock.holders.end();
+}
+
+void RemoveHolder(RowLock& lock, const LockHolder& holder) {
+  lock.holders.erase(FindHolderPosition(lock, holder));
+}
+
 void ChangeMode(RowLock& lock, LockHolder holder, LockMode mode) {
-  lock.holders.erase(holder);
+  RemoveHolder(lock, holder);
   holder.mode = mode;
   lock.holders.insert(holder);
 }
@@ -64,7 +76,7 @@ void GrantLock(RowLock& lock, LockOwner& owner, LockMode mode) {
   const LockHolder* holder = LockTable::FindHolder(lock, owner);
   if (holder == nullptr) {
     owner.acquisitions.Append({&lock, std::nullopt});
-    CHECK(lock.holders.insert({&owner, mode}).second);
+    lock.holders.insert({&owner, mode});
   } else if (holder->mode < mode) {
     owner.acquisitions.Append({&lock, holder->mode});
     ChangeMode(lock, *holder, mode);
@@ -169,7 +181,7 @@ void LockTable::ReleaseAfter(LockOwner& owner, size_t acquisition_count) {
     if (previous_mode) {
       ChangeMode(*lock, holder, *previous_mode);
     } else {
-      lock->holders.erase(holder);
+      RemoveHolder(*lock, holder);
     }
     ServeWaiters(*lock);
     if (lock->holders.empty()) RemoveLock(*lock);
@@ -190,7 +202,7 @@ void LockTable::AppendToChains(LockOwner& owner) {
   for (size_t index = 0; index < owner.acquisitions.GetSize(); ++index) {
     const auto [lock, previous_mode] = owner.acquisitions[index];
     if (!previous_mode)
-      lock->holders.erase(holders.emplace_back(lock, *FindHolder(*lock, owner)).second);
+      RemoveHolder(*lock, holders.emplace_back(lock, *FindHolder(*lock, owner)).second);
   }
   owner.chain_position = ++last_chain_position_;
   for (const auto& [lock, holder] : holders) {
@@ -246,8 +258,8 @@ const LockHolder* LockTable::FindHolder(const RowLock& lock, const LockOwner& ow
   if (lock.holders.empty()) return nullptr;
   if (lock.holders.begin()->owner == &owner) return &*lock.holders.begin();
   for (const LockMode mode : kLockModes) {
-    const auto holder = lock.holders.find(LockHolder{&owner, mode});
-    if (holder != lock.holders.end() && holder->owner == &owner) return &*holder;
+    const auto holder = FindHolderPosition(lock, {&owner, mode});
+    if (holder != lock.holders.end()) return &*holder;
   }
   return nullptr;
 }

@@ -101,7 +101,8 @@ struct RowLock {
   size_t hash = 0;
   uint32_t chain_length = 0;
   const LockOwner* stalled_owner = nullptr;  // The chain does not grow while it has this member.
-  absl::btree_set<LockHolder> holders;       // Never empty.
+  // Never empty. Equal holders are a transaction and its spilled batches or late requests.
+  absl::btree_multiset<LockHolder> holders;
   boost::intrusive::multiset<LockRequest, boost::intrusive::constant_time_size<false>> waiters;
 };
 
