@@ -202,7 +202,10 @@ Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
 Task<Status> DistributedTransaction::WaitForTables(const TableAccessSet& accesses) {
   reservations_.Release();
   const ScopedValue is_waiting(is_waiting_for_tables_, true);
-  co_return co_await locks_.WaitForTables(accesses);
+  Status status = co_await locks_.WaitForTables(accesses);
+  context_.progress
+      .NotifyAll();  // An earlier statement may be waiting, and must notice a fatal error.
+  co_return status;
 }
 
 Task<Status> DistributedTransaction::AcquireTransactionLock(GlobalLockRequest request) {

@@ -92,7 +92,11 @@ TEST_F(TransactionTest, ReportsTheLastSharedHolderWhateverTheOrderOfDecisions) {
     const SnapshotVersion last_version = GetManager().Finish(last.id, true);
     SendMessage(protocol::Decide{last.id, true, last_version});
     if (write_back_count > 0) GetManager().AdvanceHorizon({&locker});
-    if (write_back_count > 1) GetSimulation().RunFor(300ms);
+    if (write_back_count > 1) {
+      // The manager's answers must not bring the first decision meanwhile.
+      GetManager().is_committed_by_id.erase(first.id);
+      GetSimulation().RunFor(1s);
+    }
     SendMessage(protocol::Decide{first.id, true, first_version});
     GetSimulation().RunFor(1s);
     EXPECT_EQ(Run(locker, "lock a update"), "1");
@@ -277,7 +281,7 @@ TEST(SpillTest, DeadlockThroughASpilledRowIsDetected) {
   TestTransaction younger = group.GetManager().Begin();
   EXPECT_EQ(group.Run(older, "lock a update"), "none");
   EXPECT_EQ(group.Run(younger, "insert b 1"), "ok");
-  group.Send(older, "insert b 2");
+  EXPECT_EQ(group.Await(group.Send(older, "insert b 2")), "waiting");
   EXPECT_EQ(group.Run(younger, "lock a update"), "40P01 a");
 }
 
