@@ -45,7 +45,7 @@ class DeadlockDetector {
 
   using ProbeSender = Function<void(uint64_t link_id, const data_protocol::Probe&)>;
 
-  // `send_probe` ignores an unknown link ID.
+  // `send_probe` sends on all links if the link ID is unknown.
   DeadlockDetector(EventLoop& loop, GroupId group, ProbeSender send_probe)
       : loop_(loop), group_(group), send_probe_(std::move(send_probe)) {}
 

@@ -44,8 +44,7 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
                     [this] { heartbeat_sender_.RequestHeartbeat(); }),
       deadlock_detector_(environment.loop, environment.node_id.group,
                          [this](uint64_t link_id, const data_protocol::Probe& probe) {
-                           const auto link = links_.find(link_id);
-                           if (link != links_.end()) link->second->SendReply(probe);
+                           SendDeadlockProbe(link_id, probe);
                          }),
       read_worker_(std::make_unique<MonitoredWorker>(environment.loop,
                                                      WorkerOptions{"read", kReadThreadCount})),
@@ -137,6 +136,14 @@ bool Primary::IsBlockedByStore() const {
       state_.GetBacklogSize() > transactions_.GetOptions().max_backlog_size;
   return read_worker_->GetStallTime() >= kStoreStallTimeout ||
          (is_write_back_awaited && state_.GetWriteBackStallTime() >= kStoreStallTimeout);
+}
+
+void Primary::SendDeadlockProbe(uint64_t link_id, const data_protocol::Probe& probe) {
+  if (const auto link = links_.find(link_id); link != links_.end()) {
+    return link->second->SendReply(probe);
+  }
+  // The blocker prepared on an earlier link or primary, and can still wait on another group.
+  for (const auto& [id, link] : links_) link->SendReply(probe);
 }
 
 void Primary::ProbeStandbys() {

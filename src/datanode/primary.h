@@ -30,6 +30,7 @@ class Primary {
   void ProposeCleanup(group_protocol::HeartbeatReply reply);
   void RunPeriodicWork();
   bool IsBlockedByStore() const;
+  void SendDeadlockProbe(uint64_t link_id, const data_protocol::Probe& probe);
   void ProbeStandbys();
   void StartHandover(std::optional<uint16_t> member_index, std::string_view reason);
 
