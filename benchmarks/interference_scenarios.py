@@ -91,6 +91,23 @@ async def create_wide_table(client: Client) -> None:
     await client.execute(f"CREATE TABLE defaults (id int PRIMARY KEY, {columns})")
 
 
+async def create_checked_table(client: Client) -> None:
+    columns = ", ".join(f"c{index} int CHECK (c{index} > 0)" for index in range(1600))
+    await client.execute(f"CREATE TABLE checked ({columns}); DROP TABLE checked")
+
+
+async def run_migration(client: Client) -> None:
+    """Changes the wallet's tables in one transaction, as a migration tool does, once a second."""
+    connection = await client.connect()
+    await asyncio.sleep(1)
+    async with connection.transaction():
+        for statement in ["SELECT version FROM migrations", "ALTER TABLE holds ADD note text",
+                          "CREATE INDEX ON holds (note, hold_id)", "ALTER TABLE holds DROP note",
+                          "ALTER TABLE accounts ADD note text, DROP note",
+                          "UPDATE migrations SET version = version + 1"]:
+            await connection.execute(statement)
+
+
 SCENARIOS = [
     Scenario("idle", "SELECT pg_sleep(0.5)"),
     Scenario(
@@ -129,6 +146,8 @@ SCENARIOS = [
     Scenario("many-readers", "SELECT * FROM accounts LIMIT 50000", client_count=300),
     Scenario("logins", log_in, client_count=5000, is_repeated=False, connects_in_advance=False),
     Scenario("wide-create-table", create_wide_table),
+    Scenario("many-checks", create_checked_table),
+    Scenario("migrations", run_migration, "CREATE TABLE migrations AS SELECT 0 AS version"),
     Scenario(
         "drop-tables",
         "DROP SCHEMA many CASCADE",
