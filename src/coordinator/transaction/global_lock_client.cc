@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "coordinator/transaction/attempt.h"
+
 namespace snapshard::coordinator {
 namespace {
 
@@ -76,8 +78,12 @@ Task<> GlobalLockClient::DetectBlockedRowsPeriodically() {
     old_waiters_.splice(old_waiters_.end(), new_waiters_);
     co_await Sleep(loop_, kDetectionInterval);
     std::set<GroupId> groups;
-    for (const Waiter& waiter : old_waiters_)
-      groups.insert(waiter.groups.begin(), waiter.groups.end());
+    for (const Waiter& waiter : old_waiters_) {
+      if (waiter.attempt == nullptr) continue;
+      for (const Participant& participant : waiter.attempt->participants) {
+        groups.insert(participant.client->GetRoute().group);
+      }
+    }
     std::set<TransactionId> blocking_ids;
     for (const GroupId group : groups) {
       const Result<GroupActivity> activity = co_await service_.GetGroupActivity(group);
@@ -85,7 +91,8 @@ Task<> GlobalLockClient::DetectBlockedRowsPeriodically() {
       for (const auto& wait : activity->lock_waits) blocking_ids.insert(wait.holder_id);
     }
     for (Waiter& waiter : old_waiters_) {
-      waiter.is_blocking_row = blocking_ids.contains(waiter.transaction_id);
+      waiter.is_blocking_row =
+          waiter.attempt != nullptr && blocking_ids.contains(waiter.attempt->start.id);
       if (waiter.is_blocking_row) waiter.progress->NotifyAll();
     }
   }

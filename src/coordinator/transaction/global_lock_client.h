@@ -11,6 +11,8 @@
 
 namespace snapshard::coordinator {
 
+struct Attempt;
+
 // One event loop's side of the manager's table locks and advisory locks. It outlives its requests
 // and waiters.
 class GlobalLockClient {
@@ -43,9 +45,10 @@ class GlobalLockClient {
   struct Waiter : boost::intrusive::list_base_hook<
                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     Condition* progress = nullptr;  // Notified when a lock or `is_blocking_row` has changed.
-    TransactionId transaction_id = kInvalidTransactionId;
-    std::vector<GroupId> groups;  // Where it holds row locks.
-    // Another transaction waits for one of those. Neither the manager nor a data node can tell
+    // Null if it holds no row locks. Its participants can grow during the wait, since a request is
+    // queued while its group has no primary.
+    const Attempt* attempt = nullptr;
+    // Another transaction waits for one of its rows. Neither the manager nor a data node can tell
     // whether that is a deadlock.
     bool is_blocking_row = false;
   };

@@ -161,12 +161,7 @@ Task<Status> TransactionLocks::WaitUntil(absl::FunctionRef<bool()> is_done, bool
   const TimePoint start_time = cluster_.loop.GetTime();
   GlobalLockClient::Waiter waiter;
   waiter.progress = &context_.progress;
-  if (is_active) {
-    waiter.transaction_id = attempt_.start.id;
-    for (const Participant& participant : attempt_.participants) {
-      waiter.groups.push_back(participant.client->GetRoute().group);
-    }
-  }
+  if (is_active) waiter.attempt = &attempt_;
   cluster_.locks.AddWaiter(waiter);
   bool is_timed_out = false;
   const auto timer = cluster_.loop.CreateTimer([&] {

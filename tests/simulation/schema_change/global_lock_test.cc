@@ -31,6 +31,23 @@ TEST(GlobalLockTest, ACycleThroughARowLockEnds) {
   }
 }
 
+TEST(GlobalLockTest, ACycleEndsIfTheRowIsLockedDuringTheWait) {
+  SqlCluster cluster({.simulation = {.seed = 1, .group_count = 1}, .coordinator_count = 1});
+  const auto holder = cluster.LogIn();
+  const auto writer = cluster.LogIn();
+  holder->RunQuery(
+      "CREATE TABLE entries (id int); CREATE TABLE accounts (id int PRIMARY KEY, n int)");
+  holder->RunQuery("INSERT INTO accounts VALUES (1, 0)");
+  holder->RunQuery("BEGIN; LOCK entries");
+  // The UPDATE is sent after the failover, when the INSERT already waits.
+  cluster.deployment.FindPrimary({NodeRole::kData})->Kill();
+  cluster.simulation.RunFor(5ms);
+  writer->SendQuery("UPDATE accounts SET n = n + 1 WHERE id = 1; INSERT INTO entries VALUES (1)");
+  cluster.simulation.RunFor(10s);
+  EXPECT_EQ(holder->RunQuery("UPDATE accounts SET n = 5; COMMIT"), "UPDATE 1;COMMIT;Z;");
+  EXPECT_EQ(writer->AwaitReplies(), "UPDATE 1;INSERT 0 1;Z;");
+}
+
 TEST(GlobalLockTest, LocksAndWaitsSurviveAManagerFailover) {
   ForEachSeed(20, [](uint64_t seed) {
     SqlCluster cluster(seed);
