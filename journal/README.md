@@ -14,6 +14,7 @@ those of their day; [docs](../docs) has the current ones.
 - [Retrying and overlapping the statements of a whole transaction](session-retries.md)
 - [The layers of a session](session-layers.md)
 - [Thousands of logins at once](login-bursts.md)
+- [A transaction's latency by stage](latency-stages.md)
 - [What a role may learn](disclosure.md)
 - [Admission control](admission-control.md)
 - [Preempting statements, and bounding their memory](statement-preemption.md)

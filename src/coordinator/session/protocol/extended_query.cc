@@ -141,11 +141,12 @@ Result<std::shared_ptr<Portal>> Session::HandleBind(ClientMessage& message) {
 }
 
 Task<Result<std::shared_ptr<Portal>>> Session::HandleLargeBind(ClientMessage& message) {
-  const auto bind = [&]() -> Task<Result<std::shared_ptr<Portal>>> {
-    co_return HandleBind(message);
+  const auto bind = [](Session& session,
+                       ClientMessage& bind_message) -> Task<Result<std::shared_ptr<Portal>>> {
+    co_return session.HandleBind(bind_message);
   };
   ComputationContext context(state_.host.GetLoop());
-  co_return co_await state_.interrupter.RunInterruptibly(context.Run(bind()));
+  co_return co_await state_.interrupter.RunInterruptibly(context.Run(bind(*this, message)));
 }
 
 Task<Status> Session::StartBoundPortal(Portal& portal) {

@@ -232,9 +232,9 @@ Task<bool> Session::RecoverFromError(Status error) {
     }
     std::ignore = co_await state_.block.MakeInteractive();
   }
-  state_.EndStatement();
   state_.SendError(error.GetError());
   state_.block.HandleError();
+  state_.EndStatement();
   state_.connection.Flush();
   co_return false;
 }

@@ -102,6 +102,7 @@ Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
                                  ? "SELECT FOR UPDATE"
                                  : GetCommandName(plan.command));
   }
+  if (plan.acquires_locks) session.block.GetStageClock().RecordLockingStatement();
   const VariableValues& variables = session.variables.GetValues();
   Transaction& transaction = session.block.GetTransaction();
   transaction.SetLockTimeout(variables.lock_timeout);

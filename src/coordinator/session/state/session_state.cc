@@ -82,7 +82,9 @@ void SessionState::EndStatement() {
   statement_end_timestamp_ = host.GetTimestamp();
   const std::chrono::milliseconds threshold = variables.GetValues().slow_statement_duration;
   const std::chrono::microseconds duration(statement_end_timestamp_ - statement_timestamp_);
-  statement_histogram.Record(std::max<Duration>(duration, {}));
+  statement_histogram.Record(duration);
+  block.GetStageClock().RecordStatement(std::max<Duration>(duration, {}),
+                                        block.GetState() != TransactionBlock::State::kIdle);
   if (duration >= threshold && threshold.count() >= 0 && statement_text_ != nullptr) [[unlikely]] {
     LogInfo("slow statement: duration_ms={} pid={} user={:?} statement={:?}",
             duration.count() / 1000, identity.process_id, identity.user,

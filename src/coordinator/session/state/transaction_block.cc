@@ -77,6 +77,7 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
   Status status;
   if (transaction_ != nullptr) {
     admission_.Acquire();
+    const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
     status = co_await interrupter_.RunInterruptibly(transaction_->Retry());
   } else {
     if (conflict_ != nullptr && conflict_->first_request_hash != first_request_hash_) {
@@ -85,13 +86,15 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
     if (conflict_ != nullptr) {
       admission_.Acquire();  // Its first attempt has been through the queue.
     } else if (!admission_.TryAcquire()) {
+      const auto measurement = stage_clock_.MeasureStage(kQueueStage);
       CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(admission_.WaitForAdmission()));
     }
+    const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
     CO_ASSIGN_OR_RETURN(transaction_, co_await interrupter_.RunInterruptibly(BeginTransaction()));
   }
   if (status.IsOk()) status = LoadCatalog();
   if (!status.IsOk()) {
-    transaction_.reset();
+    DestroyTransaction();
     co_return status;
   }
   transaction_->SetWhole(is_whole_ = is_whole);
@@ -121,6 +124,7 @@ bool TransactionBlock::BeginProvisionally() {
 }
 
 Task<Status> TransactionBlock::ConfirmSnapshot() {
+  const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
   const SnapshotVersion catalog_version = transaction_->GetCatalog()->version;
   CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(transaction_->ConfirmSnapshot()));
   has_used_outdated_catalog_ |= is_whole_ && transaction_->GetCatalog()->version != catalog_version;
@@ -152,6 +156,7 @@ Status TransactionBlock::AddSavepoint(std::string name) {
 
 Task<Status> TransactionBlock::RefreshUnusedSnapshot() {
   if (!IsSnapshotUnused()) co_return Status();
+  const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
   CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(transaction_->ConfirmSnapshot()));
   if (transaction_->GetCatalog()->version == catalog_->GetVersion()) co_return Status();
   if (catalog_->HasUncommittedChange()) co_return MakeConcurrentSchemaChangeError();
@@ -221,6 +226,7 @@ Task<Status> TransactionBlock::Commit() {
     if (catalog_->HasUncommittedChange()) {
       transaction_->SetCatalogChange(catalog_->GetUncommittedChange());
     }
+    const auto measurement = stage_clock_.MeasureStage(kPrepareStage);
     is_committing_ = true;
     Status status = co_await transaction_->Commit();
     is_committing_ = false;
@@ -258,6 +264,11 @@ void TransactionBlock::ResetState(bool is_committed) {
 
 void TransactionBlock::End(bool is_committed) {
   ResetState(is_committed);
+  DestroyTransaction();
+}
+
+void TransactionBlock::DestroyTransaction() {
+  if (transaction_ != nullptr) stage_clock_.RecordEnd();
   transaction_.reset();
 }
 

@@ -11,6 +11,7 @@
 #include "coordinator/session/host/session_host.h"
 #include "coordinator/session/state/interrupter.h"
 #include "coordinator/session/state/portal.h"
+#include "coordinator/session/state/stage_clock.h"
 #include "coordinator/session/variables/session_roles.h"
 #include "coordinator/session/variables/variables.h"
 #include "sql/executor/pending_checks.h"
@@ -48,6 +49,7 @@ class TransactionBlock {
   State GetState() const { return state_; }
   bool IsInBlock() const { return state_ >= State::kExplicit; }
   bool HasSavepoints() const { return !savepoints_.empty(); }
+  StageClock& GetStageClock() { return stage_clock_; }
   const Modes& GetModes() const { return modes_; }
   int64_t GetStartTimestamp() const { return start_timestamp_; }
   // Whether Commit() was called and has not succeeded.
@@ -160,6 +162,7 @@ class TransactionBlock {
   Status UndoToLastSavepoint();
   void ResetState(bool is_committed);
   void End(bool is_committed);
+  void DestroyTransaction();
 
   SessionHost& host_;
   SessionVariables& variables_;
@@ -168,6 +171,7 @@ class TransactionBlock {
   Interrupter& interrupter_;
   AdmissionControl::Ticket& admission_;
   std::unique_ptr<Transaction> transaction_;
+  StageClock stage_clock_{host_.GetLoop(), host_.GetLatencyRecorder(), transaction_};
   std::shared_ptr<const sql::Catalog> catalog_;
   Quota savepoint_quota_{kSavepointLimits};
   std::vector<Savepoint> savepoints_;
