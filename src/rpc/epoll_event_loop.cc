@@ -88,11 +88,8 @@ Worker& EpollEventLoop::GetHandshakeWorker() {
 }
 
 void EpollEventLoop::Post(Function<void()> callback) {
-  {
-    const std::lock_guard lock(post_mutex_);
-    posted_callbacks_.push_back(std::move(callback));
-    if (!std::exchange(is_sleeping_, false)) return;
-  }
+  posted_callbacks_.Push(std::move(callback));
+  if (!is_sleeping_.exchange(false)) return;
   CHECK_EQ(eventfd_write(post_event_.Get(), 1), 0);
 }
 
@@ -129,19 +126,16 @@ bool EpollEventLoop::PrepareToSleep() {
       CHECK_EQ(timerfd_settime(wake_up_timer_.Get(), TFD_TIMER_ABSTIME, &setting, nullptr), 0);
     }
   }
-  const std::lock_guard lock(post_mutex_);
-  is_sleeping_ = posted_callbacks_.empty();
-  return is_sleeping_;
+  // In this order, a concurrent Post() either is seen here or sees the flag.
+  is_sleeping_ = true;
+  return posted_callbacks_.IsEmpty();
 }
 
 void EpollEventLoop::PollSockets() {
   const bool may_sleep = PrepareToSleep();
   const int count = epoll_wait(epoll_.Get(), events_.data(), events_.size(), may_sleep ? -1 : 0);
   CHECK(count >= 0 || errno == EINTR);
-  if (may_sleep) {
-    const std::lock_guard lock(post_mutex_);
-    is_sleeping_ = false;
-  }
+  is_sleeping_ = false;
   pending_events_ = std::span(events_).first(std::max(count, 0));
 }
 
@@ -157,10 +151,7 @@ void EpollEventLoop::HandleSocketEvents() {
 }
 
 void EpollEventLoop::RunPostedCallbacks() {
-  {
-    const std::lock_guard lock(post_mutex_);
-    running_callbacks_.swap(posted_callbacks_);
-  }
+  posted_callbacks_.PopAll(running_callbacks_);
   for (Function<void()>& callback : running_callbacks_) std::exchange(callback, nullptr)();
   running_callbacks_.clear();
 }

@@ -6,12 +6,14 @@
 #include <sys/epoll.h>
 
 #include <array>
-#include <mutex>
+#include <atomic>
+#include <deque>
 #include <random>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "common/atomic_queue.h"
 #include "rpc/computation_scheduler.h"
 #include "rpc/system_event_loop.h"
 
@@ -121,15 +123,14 @@ class EpollEventLoop final : public SystemEventLoop {
   std::span<epoll_event> pending_events_;  // The part of events_ that has not been handled.
   boost::intrusive::multiset<LoopTimer, boost::intrusive::constant_time_size<false>> timers_;
   LoopTimer* expiring_timer_ = nullptr;  // Null once its callback has destroyed it.
-  std::vector<Function<void()>> running_callbacks_;
+  std::deque<Function<void()>> running_callbacks_;
   bool is_stopping_ = false;
   std::mt19937_64 random_generator_;
   std::vector<char> read_buffer_;
   std::string decryption_buffer_;
 
-  std::mutex post_mutex_;  // Guards the next two members.
-  std::vector<Function<void()>> posted_callbacks_;
-  bool is_sleeping_ = false;
+  AtomicQueue<Function<void()>> posted_callbacks_;
+  std::atomic<bool> is_sleeping_ = false;
 
   // Last, because their threads call Post().
   ComputationScheduler computation_scheduler_{*this};

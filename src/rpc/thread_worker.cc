@@ -1,17 +1,19 @@
 #include "rpc/thread_worker.h"
 
 #include <sched.h>
+#include <semaphore.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <condition_variable>
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <optional>
 #include <thread>
 #include <vector>
 
+#include "common/atomic_queue.h"
 #include "rpc/lifetime.h"
 
 namespace snapshard {
@@ -37,29 +39,27 @@ void LowerThreadPriority() {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+// The loop shares no mutex with the threads, and no condition variable either: notifying one can
+// block until a thread that was notified earlier has run, which takes long at a low priority.
 class ThreadWorker final : public Worker {
  public:
   ThreadWorker(EventLoop& loop, const WorkerOptions& options) : loop_(loop) {
+    sem_init(&semaphore_, /*pshared=*/0, /*value=*/0);
     for (int index = 0; index < options.thread_count; ++index) {
       threads_.emplace_back([this, options] { RunJobs(options); });
     }
   }
 
   ~ThreadWorker() override {
-    {
-      const std::lock_guard lock(mutex_);
-      is_stopping_ = true;
-    }
-    job_available_.notify_all();
+    is_stopping_ = true;
+    for (size_t count = 0; count < threads_.size(); ++count) sem_post(&semaphore_);
     for (std::thread& thread : threads_) thread.join();
+    sem_destroy(&semaphore_);
   }
 
   void Submit(Function<void()> job, Function<void()> completion) override {
-    {
-      const std::lock_guard lock(mutex_);
-      pending_items_.push_back({.job = std::move(job), .completion = std::move(completion)});
-    }
-    job_available_.notify_one();
+    submitted_items_.Push({.job = std::move(job), .completion = std::move(completion)});
+    sem_post(&semaphore_);
   }
 
  private:
@@ -79,9 +79,11 @@ class ThreadWorker final : public Worker {
   }
 
   std::optional<Item> TakeItem() {
-    std::unique_lock lock(mutex_);
-    job_available_.wait(lock, [this] { return is_stopping_ || !pending_items_.empty(); });
+    while (sem_wait(&semaphore_) != 0) {  // EINTR
+    }
     if (is_stopping_) return std::nullopt;
+    const std::lock_guard lock(mutex_);
+    if (pending_items_.empty()) submitted_items_.PopAll(pending_items_);
     Item item = std::move(pending_items_.front());
     pending_items_.pop_front();
     return item;
@@ -89,40 +91,32 @@ class ThreadWorker final : public Worker {
 
   // Wakes the loop once for all the items that finish before it runs.
   void FinishItem(Item item) {
-    {
-      const std::lock_guard lock(mutex_);
-      finished_items_.push_back(std::move(item));
-      if (finished_items_.size() > 1) return;
-    }
+    if (!finished_items_.Push(std::move(item))) return;
     loop_.Post(lifetime_.Guard([this] { RunCompletions(); }));
   }
 
   void RunCompletions() {
     const Lifetime::Token token = lifetime_.GetToken();
-    std::vector<Item> items = std::move(spare_items_);
-    {
-      const std::lock_guard lock(mutex_);
-      items.swap(finished_items_);
+    finished_items_.PopAll(completing_items_);
+    while (token.IsAlive() && !completing_items_.empty()) {
+      Function<void()> completion = std::move(completing_items_.front().completion);
+      completing_items_.pop_front();
+      completion();
     }
-    for (Item& item : items) {
-      item.job = nullptr;
-      std::exchange(item.completion, nullptr)();
-      if (!token.IsAlive()) return;
-    }
-    items.clear();
-    spare_items_ = std::move(items);
   }
 
   EventLoop& loop_;
   Lifetime lifetime_;
-  std::vector<Item> spare_items_;  // Empty; keeps its capacity for finished_items_.
+  std::deque<Item> completing_items_;
   std::vector<std::thread> threads_;
 
-  std::mutex mutex_;  // Guards the members below.
-  std::condition_variable job_available_;
+  AtomicQueue<Item> submitted_items_;
+  AtomicQueue<Item> finished_items_;
+  sem_t semaphore_;  // Counts the items that no thread has claimed.
+  std::atomic<bool> is_stopping_ = false;
+
+  std::mutex mutex_;  // Guards the next member. The loop never takes it.
   std::deque<Item> pending_items_;
-  std::vector<Item> finished_items_;
-  bool is_stopping_ = false;
 };
 
 }  // namespace

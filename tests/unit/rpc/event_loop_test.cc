@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <atomic>
+#include <csignal>
 #include <numeric>
+#include <thread>
 #include <vector>
 
 #include "unit/rpc/loop_test_fixture.h"
@@ -67,6 +70,32 @@ TEST_F(EventLoopTest, SingleThreadedWorkerKeepsSubmissionOrder) {
   ASSERT_TRUE(RunUntil([&] { return completed.size() == expected.size(); }));
   EXPECT_EQ(run, expected);
   EXPECT_EQ(completed, expected);
+}
+
+// A signal handler holds the worker's thread wherever it is, as a busy scheduler does. If the loop
+// waits for that thread, the test hangs.
+TEST_F(EventLoopTest, LoopDoesNotWaitForDescheduledWorkerThread) {
+  static std::atomic<bool> is_suspended;
+  const auto previous_handler = std::signal(SIGUSR1, [](int /*signal_number*/) {
+    for (is_suspended = true; is_suspended;) std::this_thread::sleep_for(milliseconds(1));
+  });
+  for (int round = 0; round < 10; ++round) {
+    const auto worker = loop->CreateWorker({.name = "test", .thread_count = 2});
+    pthread_t thread = 0;
+    int completion_count = 0;
+    worker->Submit([&] { thread = pthread_self(); }, [&] { ++completion_count; });
+    ASSERT_TRUE(RunUntil([&] { return completion_count == 1; }));
+    RunFor(milliseconds(round));
+    ASSERT_EQ(pthread_kill(thread, SIGUSR1), 0);
+    while (!is_suspended) std::this_thread::yield();
+    for (int index = 0; index < 3; ++index) {
+      worker->Submit([] {}, [&] { ++completion_count; });
+      RunFor(milliseconds(1));
+    }
+    is_suspended = false;
+    ASSERT_TRUE(RunUntil([&] { return completion_count == 4; }));
+  }
+  std::signal(SIGUSR1, previous_handler);
 }
 
 TEST_F(EventLoopTest, DestroyedWorkerCallsNoFurtherCompletion) {
