@@ -97,6 +97,8 @@ Status CoordinatorLink::Handle(const protocol::Open& message) {
 }
 
 Status CoordinatorLink::Handle(const protocol::AddDeltas& message) {
+  // After a gap, the request that follows reports a miss.
+  if (message.deltas.first_version > context_.mirror.GetLatest().GetVersion() + 1) return {};
   return context_.mirror.ApplyDeltas(message.deltas);
 }
 

@@ -26,7 +26,8 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
   if (const Snapshot* snapshot = context_.mirror.Find(message.snapshot_version)) {
     snapshot_ = *snapshot;
   } else {
-    owner_.SendReply(data_protocol::SnapshotMiss{request_id_});
+    owner_.SendReply(
+        data_protocol::SnapshotMiss{request_id_, context_.mirror.GetLatest().GetVersion()});
   }
   if (!snapshot_ || !HasTurn() || MustDrainSpills() || (message.locks_first && is_locking_)) {
     message_.arguments = argument_copy_.assign(message.arguments);

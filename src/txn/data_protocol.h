@@ -246,7 +246,8 @@ struct Response {
 // The mirror lacks the snapshot of an Execute, which waits for AddSnapshot or Cancel.
 struct SnapshotMiss {
   RequestId request_id = 0;
-  SNAPSHARD_FIELDS(request_id)
+  SnapshotVersion mirror_version = 0;  // The latest version that the primary has.
+  SNAPSHARD_FIELDS(request_id, mirror_version)
 };
 
 // An Execute with `locks_first` needs a contended row, and pauses until Proceed or Cancel.

@@ -15,8 +15,6 @@ constexpr Duration kMaxReconnectDelay = 250ms;
 // another, and a silent link has already taken 2 s to close.
 constexpr Duration kNewPrimaryTimeout = 1s;
 constexpr Duration kReconnectTimeout = 250ms;
-// About the size of a whole snapshot with 20,000 IDs in flight.
-constexpr size_t kMaxForwardedDeltaSize = size_t{20} << 10;
 constexpr size_t kMaxCachedFragmentCount = 4096;
 constexpr size_t kMaxCachedFragmentSize = size_t{4} << 20;
 
@@ -42,7 +40,7 @@ GroupClient::GroupClient(NodeEnvironment& environment, GroupId group,
                          const SnapshotCache& snapshots,
                          Function<void(const data_protocol::Probe&)> handle_probe)
     : environment_(environment),
-      snapshots_(snapshots),
+      delta_feed_(snapshots, environment.group_count),
       handle_probe_(std::move(handle_probe)),
       route_{.group = group},
       outage_start_time_(environment.loop.GetTime()),
@@ -79,16 +77,7 @@ void GroupClient::SendDecision(const data_protocol::Decide& decision) {
 }
 
 void GroupClient::SendPrerequisites(const Snapshot& snapshot, const FragmentCode& code) {
-  if (snapshot.GetVersion() > sent_version_) {
-    const auto deltas = snapshots_.GetDeltas().GetRange(sent_version_, snapshot.GetVersion());
-    if (deltas && deltas->bytes.size() <= kMaxForwardedDeltaSize) {
-      Send(data_protocol::AddDeltas{*deltas});
-    } else {
-      Send(data_protocol::AddSnapshot{snapshot});
-    }
-    sent_version_ = snapshot.GetVersion();
-  }
-
+  if (const auto update = delta_feed_.Advance(snapshot)) Send(*update);
   if (sent_fragment_ids_.contains(code.id)) return;
   if (sent_fragment_ids_.size() >= kMaxCachedFragmentCount ||
       sent_fragment_size_ >= kMaxCachedFragmentSize) {
@@ -121,7 +110,7 @@ void GroupClient::Disconnect() {
   outage_start_time_ = environment_.loop.GetTime();
   unreachable_time_ = outage_start_time_ + kReconnectTimeout;
   timer_->Start(kMinReconnectDelay);
-  sent_version_ = 0;
+  delta_feed_.Reset();
   sent_fragment_ids_.clear();
   sent_fragment_size_ = 0;
 
@@ -182,6 +171,7 @@ void GroupClient::HandleMessage(std::string_view message) {
                    if (auto* call = find_call(response.request_id)) call->HandleResponse(response);
                  },
                  [&](data_protocol::SnapshotMiss miss) {
+                   if (const auto deltas = delta_feed_.FillGap(miss.mirror_version)) Send(*deltas);
                    if (auto* call = find_call(miss.request_id)) call->HandleSnapshotMiss();
                  },
                  [&](const data_protocol::Probe& probe) { handle_probe_(probe); },

@@ -7,7 +7,7 @@
 
 #include "common/hash_map.h"
 #include "coordinator/transaction/copy_tracker.h"
-#include "coordinator/transaction/snapshot_cache.h"
+#include "coordinator/transaction/delta_feed.h"
 #include "rpc/node_environment.h"
 #include "txn/data_protocol.h"
 #include "txn/session_protocol.h"
@@ -91,7 +91,7 @@ class GroupClient final : private LinkHandler {
   void HandleClose(const Status& reason) override;
 
   NodeEnvironment& environment_;
-  const SnapshotCache& snapshots_;
+  DeltaFeed delta_feed_;
   Function<void(const data_protocol::Probe&)> handle_probe_;
   session_protocol::Route route_;
   std::unique_ptr<Link> link_;
@@ -102,7 +102,6 @@ class GroupClient final : private LinkHandler {
   TimePoint unreachable_time_;
   std::unique_ptr<Timer> timer_;  // Runs while the link is not open.
 
-  SnapshotVersion sent_version_ = 0;
   HashSet<uint64_t> sent_fragment_ids_;
   size_t sent_fragment_size_ = 0;
 

@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include <deque>
 #include <memory>
 #include <variant>
 
@@ -36,6 +37,10 @@ class SnapshotCache {
   const Snapshot& GetLatest() const { return mirror_.GetLatest(); }
   const std::shared_ptr<const CatalogImage>& GetCatalog() const { return catalog_; }
   const DeltaLog& GetDeltas() const { return deltas_; }
+  // Returns the version of the last update that precedes the one with `version` by at least
+  // `delta_size` bytes of deltas, or `min_version` if that is higher.
+  SnapshotVersion FindEarlierUpdate(SnapshotVersion version, size_t delta_size,
+                                    SnapshotVersion min_version) const;
 
   // A null `catalog` means that it has not changed.
   // Requires: deltas start right after the latest version, and a snapshot is not below it.
@@ -47,6 +52,7 @@ class SnapshotCache {
  private:
   SnapshotMirror mirror_;
   DeltaLog deltas_;
+  std::deque<SnapshotVersion> update_versions_;  // Of the recent updates, increasing.
   std::shared_ptr<const CatalogImage> catalog_ = std::make_shared<CatalogImage>();
   // Oldest first.
   boost::intrusive::list<SharedSnapshot, boost::intrusive::constant_time_size<false>> in_use_;
