@@ -3,13 +3,13 @@
 import collections
 import typing
 
-from history import UNIQUE_VIOLATION
+from history import CONFLICT_ERRORS, UNIQUE_VIOLATION
 
 OUTAGE_LIMIT = 10
 UNAFFECTED_GROUP_LIMIT = 2
 INTERNAL_RETRY_DURATION = 20
 # Conflicts, unknown outcomes, and a coordinator that is stopping or starting.
-DOCUMENTED_ERRORS = {"40001", "08007", "57P01", "57P03", "disconnected", "timeout"}
+DOCUMENTED_ERRORS = {*CONFLICT_ERRORS, "08007", "57P01", "57P03", "disconnected", "timeout"}
 
 
 class Gap(typing.NamedTuple):
@@ -60,7 +60,7 @@ def check_timeouts(history):
 
 def check_internal_retries(history):
     for transaction in history.get_transactions("transfer"):
-        if (transaction.get("is_whole") and transaction.get("error") == "40001"
+        if (transaction.get("is_whole") and transaction.get("error") in CONFLICT_ERRORS
                 and transaction["end"] - transaction["start"] < INTERNAL_RETRY_DURATION):
             yield f"the coordinator did not retry a transaction that arrived whole: {transaction}"
 

@@ -6,7 +6,7 @@ import socket
 
 import asyncpg
 
-from history import get_time
+from history import CONFLICT_ERRORS, get_time
 
 # Longer than the promised outage, so that the server's own recovery is what gets measured.
 RESPONSE_TIMEOUT = 15
@@ -115,7 +115,8 @@ class Client:
         is_unknown = self.may_have_committed and not is_definite_failure(error)
         self.record.update(end=get_time(), outcome="unknown" if is_unknown else "aborted",
                            error=describe_error(error))
-        if self.record["error"] != "40001" or self.record["workload"] not in CONTENDED_WORKLOADS:
+        if (self.record["error"] not in CONFLICT_ERRORS
+                or self.record["workload"] not in CONTENDED_WORKLOADS):
             self.record["message"] = str(error)
         if self.record["error"] == "timeout":
             self.record["timeout"] = self.timeout

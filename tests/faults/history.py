@@ -13,6 +13,7 @@ ACCOUNT_COUNT = 20_000
 HOT_ACCOUNT_COUNT = 500  # Money never moves between these accounts and the others.
 INITIAL_BALANCE = 1_000_000
 COPY_ROW_COUNT = 10  # Of the table that a schema change replaces.
+CONFLICT_ERRORS = {"40001", "40P01"}  # The workloads lock rows in random order.
 UNIQUE_VIOLATION = "23505"
 
 # Forked processes inherit the offset, so their times are comparable even if the wall clock jumps.

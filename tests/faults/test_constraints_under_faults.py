@@ -43,7 +43,7 @@ REQUIRED_OUTCOMES = {
     }.items()
     for outcome in outcomes
 }
-EXPECTED_ERRORS = ("23503", "23505", "40001", "55P03", "57P03")
+EXPECTED_ERRORS = ("23503", "23505", "40001", "40P01", "55P03", "57P03")
 FAULTS = [
     ("kill", "coordinator"), ("kill", 0), ("kill", "manager"),
     ("pause", "coordinator"), ("pause", 1), ("pause", "manager"),

@@ -5,7 +5,8 @@ import functools
 import random
 
 from client import REQUEST_ERRORS
-from history import ACCOUNT_COUNT, COPY_ROW_COUNT, HOT_ACCOUNT_COUNT, UNIQUE_VIOLATION, get_time
+from history import (ACCOUNT_COUNT, CONFLICT_ERRORS, COPY_ROW_COUNT, HOT_ACCOUNT_COUNT,
+                     UNIQUE_VIOLATION, get_time)
 from schema import LIST_KEY_COUNT
 
 # The contended list keys are a window that moves with the time, which keeps the lists short.
@@ -153,7 +154,7 @@ async def run_locking_list_transaction(client, other_client):
     for _ in range(MAX_LIST_ATTEMPT_COUNT):
         record = await client.run_transaction("list", True, send_operations, fetches_id_first=False,
                                               rolls_back=random.random() < 0.03, operations=[])
-        if record.get("error") != "40001" or not await client.connect():
+        if record.get("error") not in CONFLICT_ERRORS or not await client.connect():
             break
     await read_written_lists(other_client, record)
 

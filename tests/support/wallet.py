@@ -67,7 +67,7 @@ class TransferLoad:
             connection.commit()
             self.acknowledged_ids.add(transfer_id)
         except psycopg.OperationalError as error:
-            assert error.sqlstate in (None, "40001", "57P01", "57P03"), error
+            assert error.sqlstate in (None, "40001", "40P01", "57P01", "57P03"), error
             if is_committing and error.sqlstate is None:
                 self.unknown_ids.add(transfer_id)
             with contextlib.suppress(psycopg.OperationalError):
