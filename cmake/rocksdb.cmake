@@ -40,6 +40,10 @@ block()
   string(REGEX REPLACE "(started with a recycled record\n +)return kBadRecord;"
          "\\1*drop_size = buffer_.size(); buffer_.clear(); return kBadRecordChecksum;"
          patched_text "${original_text}")
+  # After a zeroed record header, the reader continues with the next block, and silently omits the
+  # records in between. Ending there instead gives an earlier, consistent state.
+  string(REGEX REPLACE "(mmap writes to manifest and log files\n +buffer_.clear\\(\\);\n +)return kBadRecord;"
+         "\\1eof_ = true; return kEof;" patched_text "${patched_text}")
   file(CONFIGURE OUTPUT ${output_directory}/patched_log_reader.cc CONTENT "@patched_text@" @ONLY)
   list(TRANSFORM sources REPLACE "^db/log_reader" "patched_log_reader")
 

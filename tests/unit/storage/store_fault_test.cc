@@ -275,6 +275,35 @@ TEST_F(StoreFaultTest, TruncatedManifestKeepsTheKeyspacesConsistent) {
   }
 }
 
+// RocksDB skips the rest of a block after a header of zeros. If the next block starts with a whole
+// record, nothing shows that records are missing in between.
+TEST_F(StoreFaultTest, ZeroedRecordsInTheManifestKeepTheKeyspacesConsistent) {
+  constexpr size_t kBlockSize = 32768;
+  constexpr size_t kHeaderSize = 7;
+  const Path path = GetManifestPath();
+  std::ifstream file(path);
+  const std::string manifest(std::istreambuf_iterator<char>(file), {});
+  ASSERT_LT(manifest.size(), kBlockSize);
+  std::vector<size_t> offsets;
+  for (size_t offset = 0; offset < manifest.size();) {
+    offsets.push_back(offset);
+    offset += kHeaderSize + static_cast<uint8_t>(manifest[offset + 4]) +
+              size_t{256} * static_cast<uint8_t>(manifest[offset + 5]);
+  }
+  for (size_t first = 0; first < offsets.size(); ++first) {
+    for (size_t end = first + 1; end < offsets.size(); ++end) {
+      faults_.RestoreFiles();
+      std::ofstream(path) << manifest.substr(0, offsets[first])
+                          << std::string(kBlockSize - offsets[first], '\0')
+                          << manifest.substr(offsets[end]);
+      SCOPED_TRACE(fmt::format("records {} to {} are zeroed", first, end - 1));
+      const auto store = faults_.Open();
+      ASSERT_TRUE(store.IsOk()) << store.GetStatus().ToString();
+      EXPECT_TRUE(CheckContentsOfPrefix(**store).IsOk());
+    }
+  }
+}
+
 TEST_F(StoreFaultTest, DamagedRecordTypeInTheManifestGivesAnEmptyStore) {
   // A record starts with a checksum of 4 bytes, a length of 2 bytes, and its type, which is 1.
   for (char type = 2; type < 16; ++type) {
