@@ -80,11 +80,21 @@ Row FindSubscripts(const Array& array, const Value& element) {
   return subscripts;
 }
 
-Value FindFirstSubscript(const Value& array, const Value& element, std::optional<int64_t> start) {
-  for (const Value& subscript : FindSubscripts(CopyArray(array), element)) {
-    if (subscript.AsInteger() >= start.value_or(INT32_MIN)) return subscript;
+Result<Value> FindFirstSubscript(const FunctionCall& call) {
+  const auto subscripts = FindSubscripts(CopyArray(call[0]), call[1]);
+  // PostgreSQL returns in these cases before it looks at the start.
+  if (call[0].IsNull() || call[0].AsArray().elements.empty() ||
+      (call[1].IsNull() && subscripts.empty())) {
+    return Value();
   }
-  return {};
+  const bool has_start = call.arguments.size() == 3;
+  if (has_start && call[2].IsNull()) {
+    return MakeError(sql_state::kNullValueNotAllowed, "initial position must not be null");
+  }
+  for (const Value& subscript : subscripts) {
+    if (!has_start || subscript.AsInteger() >= call[2].AsInteger()) return subscript;
+  }
+  return Value();
 }
 
 // array_remove with two arguments, and array_replace with three.
@@ -208,6 +218,8 @@ void AddArrayFunctions(FunctionSet& set) {
           [](const Array& array, const Array& items) { return IsSubset(items, array); });
   set.Add("&&", {kAnyArray, kAnyArray}, kBool,
           [](const Array& left, const Array& right) { return CountMembers(left, right) > 0; });
+  set.Add<FindFirstSubscript>("array_position", {kCompatibleArray, kAnyCompatible}, kInt4)
+      .AcceptNulls();
   set.Add<FindFirstSubscript>("array_position", {kCompatibleArray, kAnyCompatible, kInt4}, kInt4)
       .AcceptNulls();
   set.Add("array_positions", {kCompatibleArray, kAnyCompatible}, Type::ArrayOf(kInt4),

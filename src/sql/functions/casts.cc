@@ -100,7 +100,7 @@ void AddStringCasts(FunctionSet& set) {
   set.AddRelabeling(kText, kVarchar, kImplicit);
   set.AddRelabeling(kVarchar, kText, kImplicit);
   set.AddRelabeling(kName, kText, kImplicit);
-  set.AddRelabeling(kChar, kText, kImplicit);
+  set.AddCast<ConvertString>(kChar, kText, kImplicit);
   set.AddRelabeling(kPgNodeTree, kText, kImplicit);
   for (const TypeId type : {kText, kVarchar}) {
     set.AddCast<TrimPadding>(kBpchar, type, kImplicit);

@@ -78,23 +78,92 @@ Result<string_view> GetClassRanges(string_view name, bool is_complement) {
   return MakeInvalidError("invalid character class");
 }
 
-// Rewrites a pattern in RE2's syntax.
+// RE2's word boundaries know only ASCII. This puts each character between two copies of an ASCII
+// byte of its class, at which the boundaries and the line anchors are right.
+class PaddedText {
+ public:
+  // A surrogate, which no text contains. It precedes each character, so that only an empty match
+  // can start within the padding.
+  static constexpr string_view kMarker = "\xed\xa0\x80";
+  static constexpr string_view kMarkerPattern = "\\x{d800}";
+
+  explicit PaddedText(string_view text) : original_(text) {
+    memory_charge_.SetSize(text.size() * (kPaddingSize + 1));
+    while (!text.empty()) {
+      AddWork(32);
+      const char32_t character = ConsumeCharacter(text);
+      char padding = character == '\n' ? '\n' : ' ';
+      if (character == '_' || iswalnum_l(character, GetUnicodeLocale()) != 0) padding = '_';
+      AppendCharacter(character, text_.append(1, padding).append(kMarker));
+      text_ += padding;
+    }
+  }
+
+  // As RE2::Match() on the original text. Requires: `offset` does not decrease between calls.
+  bool FindMatch(const RE2& program, size_t offset, std::span<re2::StringPiece> groups) {
+    while (cursor_.original_offset < offset) AdvanceCursor(cursor_);
+    while (program.Match(text_, cursor_.padded_offset, text_.size(), RE2::UNANCHORED, groups.data(),
+                         static_cast<int>(groups.size()))) {
+      SeekCursor(cursor_, groups[0].begin());
+      if (text_.data() + cursor_.padded_offset != groups[0].begin()) continue;
+      for (re2::StringPiece& group : groups) {
+        if (group.data() == nullptr) continue;
+        Cursor cursor = cursor_;
+        const size_t begin = SeekCursor(cursor, group.begin());
+        group = original_.substr(begin, SeekCursor(cursor, group.end()) - begin);
+      }
+      return true;
+    }
+    return false;
+  }
+
+ private:
+  static constexpr size_t kPaddingSize = kMarker.size() + 2;
+
+  struct Cursor {
+    size_t original_offset = 0;
+    size_t padded_offset = 0;
+  };
+
+  void AdvanceCursor(Cursor& cursor) const {
+    AddWork(8);
+    const size_t size = TakeCharacters(original_.substr(cursor.original_offset), 1).size();
+    cursor.original_offset += size;
+    cursor.padded_offset += size + kPaddingSize;
+  }
+
+  // Moves to the first character at or after `position` in `text_`, and returns its original
+  // offset.
+  size_t SeekCursor(Cursor& cursor, const char* position) const {
+    while (text_.data() + cursor.padded_offset < position) AdvanceCursor(cursor);
+    return cursor.original_offset;
+  }
+
+  string_view original_;
+  std::string text_;
+  MemoryCharge memory_charge_;
+  Cursor cursor_;
+};
+
+// Rewrites a pattern in RE2's syntax, for a PaddedText if `is_padded`.
 class PatternTranslator {
  public:
-  PatternTranslator(string_view pattern, const RE2::Options& options)
+  PatternTranslator(string_view pattern, const RE2::Options& options, bool is_padded = false)
       : rest_(pattern),
+        is_padded_(is_padded),
         is_multiline_(!options.dot_nl()),
         ignores_case_(!options.case_sensitive()),
         output_(is_multiline_ ? "(?m)" : "") {}
 
   bool HasGreedyOperator() const { return has_greedy_; }
   bool HasLazyQuantifier() const { return has_lazy_; }
-  // Where the translation has \b or \B.
-  const std::vector<size_t>& GetBoundaryOffsets() const { return boundary_offsets_; }
+  bool HasWordBoundary() const { return has_word_boundary_; }
 
   Result<std::string> Translate() {
     if (rest_.starts_with("(?i)")) output_ += Take(4);
     while (!rest_.empty()) {
+      const bool adds_padding = is_padded_ && StartsWithCharacter();
+      if (adds_padding) output_.append("(?:\\C").append(PaddedText::kMarkerPattern);
       if (ConsumeByte(rest_, '\\')) {
         RETURN_IF_ERROR(TranslateEscape(/*is_in_class=*/false));
       } else if (ConsumeByte(rest_, '[')) {
@@ -106,6 +175,7 @@ class PatternTranslator {
       } else {
         TranslateOperator();
       }
+      if (adds_padding) output_ += "\\C)";
     }
     return std::move(output_);
   }
@@ -115,6 +185,14 @@ class PatternTranslator {
     const string_view prefix = rest_.substr(0, size);
     rest_.remove_prefix(prefix.size());
     return prefix;
+  }
+
+  bool StartsWithBound() const { return rest_.size() > 1 && rest_[0] == '{' && IsDigit(rest_[1]); }
+
+  // Whether the next token matches one character.
+  bool StartsWithCharacter() const {
+    if (rest_[0] == '\\') return rest_.substr(1, 1).find_first_of("AyYZ") == string_view::npos;
+    return !StartsWithBound() && string_view("()|*+?^$").find(rest_[0]) == string_view::npos;
   }
 
   Status AppendClass(string_view name, bool is_complement, bool is_in_class) {
@@ -129,8 +207,9 @@ class PatternTranslator {
   }
 
   void TranslateOperator() {
-    const bool is_bound = rest_.size() > 1 && rest_[0] == '{' && IsDigit(rest_[1]);
-    const string_view token = Take(is_bound ? std::min(rest_.find('}'), rest_.size()) + 1 : 1);
+    const bool is_bound = StartsWithBound();
+    const string_view token = Take(is_bound ? std::min(rest_.find('}'), rest_.size()) + 1
+                                            : TakeCharacters(rest_, 1).size());
     output_ += token;
     if (token == "|") has_greedy_ = true;
     const bool is_range = is_bound && token.find(',') != string_view::npos;
@@ -148,7 +227,7 @@ class PatternTranslator {
     const auto* known =
         std::ranges::find(kEscapes, escape, &std::pair<string_view, string_view>::first);
     if (known != std::end(kEscapes)) {
-      if (escape == "y" || escape == "Y") boundary_offsets_.push_back(output_.size());
+      has_word_boundary_ |= escape == "y" || escape == "Y";
       output_ += known->second;
     } else if (const size_t index = string_view("wWsS").find(escape); index != string_view::npos) {
       RETURN_IF_ERROR(
@@ -195,12 +274,13 @@ class PatternTranslator {
   }
 
   string_view rest_;
+  bool is_padded_;
   bool is_multiline_;
   bool ignores_case_;
   std::string output_;
   bool has_greedy_ = false;
   bool has_lazy_ = false;
-  std::vector<size_t> boundary_offsets_;
+  bool has_word_boundary_ = false;
 };
 
 }  // namespace
@@ -234,29 +314,25 @@ Result<std::shared_ptr<const RegularExpression>> RegularExpression::Compile(stri
   auto expression = std::make_shared<RegularExpression>(
       translated, options, translator.HasLazyQuantifier() && translator.HasGreedyOperator());
   if (!expression->program_.ok()) return MakeInvalidError(expression->program_.error());
-  if (!translator.GetBoundaryOffsets().empty()) {
-    for (const size_t offset : translator.GetBoundaryOffsets()) translated.replace(offset, 2, "()");
-    expression->program_without_boundaries_ = std::make_unique<RE2>(translated, options);
+  if (translator.HasWordBoundary()) {
+    ASSIGN_OR_RETURN(translated,
+                     PatternTranslator(pattern, options, /*is_padded=*/true).Translate());
+    expression->padded_program_ = std::make_unique<RE2>(translated, options);
+    if (!expression->padded_program_->ok())
+      return MakeInvalidError(expression->padded_program_->error());
   }
   if (cache.size() == kMaxCachedCount) cache.clear();
   cache.emplace(pattern, expression);
   return expression;
 }
 
-Status RegularExpression::CheckWordBoundaries(string_view text) const {
-  if (!program_without_boundaries_ || !RE2::PartialMatch(text, *program_without_boundaries_))
-    return {};
-  while (!text.empty()) {
-    const char32_t character = ConsumeCharacter(text);
-    if (character >= 0x80 && iswalnum_l(character, GetUnicodeLocale()) != 0) {
-      return MakeUnsupportedError("\\y or \\Y on text with non-ASCII letters");
-    }
-  }
-  return {};
+bool RegularExpression::NeedsPadding(string_view text) const {
+  return padded_program_ != nullptr && CountCharacters(text) != text.size();
 }
 
-Result<bool> RegularExpression::Matches(string_view text) const {
-  RETURN_IF_ERROR(CheckWordBoundaries(text));
+bool RegularExpression::Matches(string_view text) const {
+  if (re2::StringPiece match; NeedsPadding(text))
+    return PaddedText(text).FindMatch(*padded_program_, 0, {&match, 1});
   return RE2::PartialMatch(text, program_);
 }
 
@@ -266,13 +342,17 @@ Result<std::vector<RegularExpression::Match>> RegularExpression::FindMatches(
   if (has_mixed_greediness_) {
     return MakeUnsupportedError("extracting a match that has both greedy and non-greedy parts");
   }
-  RETURN_IF_ERROR(CheckWordBoundaries(text));
+  std::optional<PaddedText> padded_text;
+  if (NeedsPadding(text)) padded_text.emplace(text);
   std::vector<Match> matches;
   MemoryCharge memory_charge;
   std::vector<re2::StringPiece> groups(program_.NumberOfCapturingGroups() + 1);
-  for (size_t offset = 0; matches.size() < max_count &&
-                          program_.Match(text, offset, text.size(), RE2::UNANCHORED, groups.data(),
-                                         static_cast<int>(groups.size()));) {
+  const auto find_match = [&](size_t offset) {
+    if (padded_text) return padded_text->FindMatch(*padded_program_, offset, groups);
+    return program_.Match(text, offset, text.size(), RE2::UNANCHORED, groups.data(),
+                          static_cast<int>(groups.size()));
+  };
+  for (size_t offset = 0; matches.size() < max_count && find_match(offset);) {
     if (matches.size() * groups.size() > kMaxArraySize) return MakeStringSizeError();
     memory_charge.AddSize(sizeof(Match) + groups.size() * sizeof(string_view));
     AddWork(text.size() - offset);  // The search for the longest match may have read all of it.

@@ -26,18 +26,16 @@ class RegularExpression {
                     bool has_mixed_greediness)
       : program_(translated_pattern, options), has_mixed_greediness_(has_mixed_greediness) {}
 
-  Result<bool> Matches(std::string_view text) const;
+  bool Matches(std::string_view text) const;
   // Returns up to `max_count` matches that do not overlap.
   Result<std::vector<Match>> FindMatches(std::string_view text, size_t max_count) const;
 
  private:
-  // RE2's word boundaries know only ASCII, so this refuses a text with other letters, unless it
-  // cannot match anyway.
-  Status CheckWordBoundaries(std::string_view text) const;
+  bool NeedsPadding(std::string_view text) const;
 
   RE2 program_;
   bool has_mixed_greediness_;
-  std::unique_ptr<RE2> program_without_boundaries_;  // Null if the pattern has none.
+  std::unique_ptr<RE2> padded_program_;  // Null if the pattern has no word boundary.
 };
 
 }  // namespace snapshard::sql

@@ -214,7 +214,7 @@ Result<Value> ReadValue(Type type, Decoder& decoder) {
     case kPgSnapshot:
       return ReadSnapshot(decoder);
     case kChar:
-      return Value::FromString(FormatInternalChar(ReadInteger<uint8_t>(decoder)));
+      return Value::FromString(EncodeInternalChar(ReadInteger<uint8_t>(decoder)));
     case kJsonb:
       if (ReadInteger<char>(decoder) != kJsonbVersion) return MakeFormatError(type);
       [[fallthrough]];
@@ -272,7 +272,7 @@ void AppendBinary(Type type, const Value& value, std::string& output) {
     default:
       if (type.id == TypeId::kPgSnapshot) return AppendSnapshot(value.AsString(), output);
       if (type.id == TypeId::kChar) {
-        return output.push_back(static_cast<char>(ParseInternalChar(value.AsString())));
+        return output.push_back(static_cast<char>(DecodeInternalChar(value.AsString())));
       }
       output += value.AsString();
   }

@@ -82,9 +82,19 @@ std::string_view TrimWhitespace(std::string_view text) {
   return text;
 }
 
+std::string EncodeInternalChar(uint8_t byte) {
+  std::string value;
+  if (byte != 0) AppendCharacter(byte, value);
+  return value;
+}
+
+uint8_t DecodeInternalChar(std::string_view value) {
+  return value.empty() ? 0 : ConsumeCharacter(value);
+}
+
 std::string FormatInternalChar(uint8_t byte) {
   if (byte >= 0x80) return fmt::format("\\{:o}", byte);
-  return std::string(byte == 0 ? 0 : 1, static_cast<char>(byte));
+  return EncodeInternalChar(byte);
 }
 
 uint8_t ParseInternalChar(std::string_view text) {

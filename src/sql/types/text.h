@@ -66,7 +66,11 @@ inline std::string_view TrimPadding(std::string_view text) {
   return text.substr(0, text.find_last_not_of(' ') + 1);
 }
 
-// A value of type "char" is the text of its byte: empty for 0, and an octal escape above 127.
+// A value of type "char" holds the character whose code point is its byte, so that it sorts as that
+// byte does. It is empty for 0.
+std::string EncodeInternalChar(uint8_t byte);
+uint8_t DecodeInternalChar(std::string_view value);
+// The text of a byte is empty for 0, and an octal escape above 127.
 std::string FormatInternalChar(uint8_t byte);
 // Reads an octal escape, or else the first byte.
 uint8_t ParseInternalChar(std::string_view text);

@@ -150,7 +150,7 @@ Result<Value> ParseScalar(Type type, std::string_view text, const SessionSetting
     case kUuid:
       return ParseUuid(text);
     case kChar:
-      return Value::FromString(FormatInternalChar(ParseInternalChar(text)));
+      return Value::FromString(EncodeInternalChar(ParseInternalChar(text)));
     case kName:
       return Value::FromString(TruncateUtf8(text, kMaxNameSize));
     case kDate:
@@ -252,6 +252,10 @@ void AppendText(Type type, const Value& value, const SessionSettings& settings,
       return AppendRecordText(value.AsRecord(), settings, output);
     default:
       if (type.id == TypeId::kUuid) return AppendUuid(value.AsString(), output);
+      if (type.id == TypeId::kChar) {
+        output += FormatInternalChar(DecodeInternalChar(value.AsString()));
+        return;
+      }
       if (type.id == TypeId::kBytea) return AppendHex(value.AsString(), output.append("\\x"));
   }
   output += value.AsString();

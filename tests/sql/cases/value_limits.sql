@@ -38,6 +38,11 @@ SELECT to_number(${digits});
 SELECT ${byte}::"char", ${byte}::text::"char"::text;
 -- binary
 SELECT ${byte}::"char";
+SELECT c, c < 'z', c::varchar, c::name, ARRAY[c], to_json(c), concat(c)
+FROM unnest(ARRAY['a', '\351', '~', '\200', '', '\']::"char"[]) c ORDER BY 1;
+-- let searched: ARRAY[1, 2] ; ARRAY[1, NULL] ; '{}'::int[] ; NULL::int[]
+-- let search: 1, NULL ; 3, NULL ; NULL, NULL ; NULL, 1 ; 1, 2
+SELECT array_position(${searched}, ${search});
 
 -- let sample: (0), (5e-500), (-5e-500), (1e-500 - 1e-16383), (-1e-500 + 1e-16383) ; (0), (1e-500), (-1e-500), (2e-500 - 1e-16383), (-2e-500 + 1e-16383)
 -- let sample: (8e131071), (8e131071 + 3), (8e131071 + 7) ; (1.5), (2.25), (3) ; (1.0), ('Infinity') ; (2.0), (2.0)
@@ -63,5 +68,8 @@ SELECT regexp_replace(${text}, '${escape}', '', 'g');
 SELECT '中' ~* '[[:upper:]]', '-' ~ '[\w-]';
 SELECT '-' ~ '[\w-.]';
 SELECT '5 € net' ~ '\ynet\y';
--- expect: 0A000
-SELECT 'caféine' ~ '\yine';
+-- let words: 'caféine é_a «Zoë»' ; E'é\n中 a.\n' ; '€'
+-- let boundary: \yine ; \y ; \Y ; \y\w+\y ; (.)\y(x)?(.) ; é\Y.{1,2} ; ^\y.|[^a]\y$ ; \yZOË\y ; \A\Y|\Y\Z ; \y\x61\. ; _?\y ?
+-- let flags: g ; gni
+SELECT ${words} ~ '${boundary}', regexp_replace(${words}, '${boundary}', '<\&>', '${flags}'),
+  regexp_match(${words}, '${boundary}');
