@@ -4,6 +4,7 @@
 #include "backup/backup.h"
 #include "backup/client.h"
 #include "backup/jobs.h"
+#include "backup/rejected_definitions.h"
 
 namespace snapshard::backup {
 namespace {
@@ -27,13 +28,17 @@ Status RunWithRetries(Function<Result<uint64_t>()> run) {
 
 Status AddContext(const Status& status, std::string_view context) {
   if (status.IsOk()) return {};
-  return MakeError(status.GetError().code, "{}: {}", context, status.GetError().message);
+  Error error = status.GetError();
+  error.message = fmt::format("{}: {}", context, error.message);
+  return error;
 }
 
-Status RunStatements(Client& client, const std::vector<std::string>& statements) {
+Status RunStatements(Client& client, const std::vector<std::string>& statements,
+                     RejectedDefinitions& rejected) {
   for (const std::string& statement : statements) {
-    RETURN_IF_ERROR(AddContext(RunWithRetries([&] { return client.Query(statement); }),
-                               statement.substr(0, statement.find(" PASSWORD "))));
+    const Status status = RunWithRetries([&] { return client.Query(statement); });
+    if (status.IsOk() || rejected.OmitStatement(statement, status.GetError())) continue;
+    return AddContext(status, statement.substr(0, statement.find(" PASSWORD ")));
   }
   return {};
 }
@@ -53,13 +58,13 @@ Status LoadChunk(Client& client, const ArchiveReader& reader, const Chunk& chunk
   return AddContext(RunWithRetries(copy_rows), chunk.file_name);
 }
 
-Status ProcessChunks(std::string_view activity, size_t job_count, const Manifest& manifest,
+Status ProcessChunks(std::string_view activity, size_t job_count, const std::vector<Chunk>& chunks,
                      const std::function<Status(size_t, const Chunk&)>& process) {
   std::atomic<uint64_t> row_count = 0;
-  return RunJobs(activity, job_count, manifest.chunks.size(), row_count,
+  return RunJobs(activity, job_count, chunks.size(), row_count,
                  [&](size_t job_index, size_t chunk_index) -> Status {
-                   RETURN_IF_ERROR(process(job_index, manifest.chunks[chunk_index]));
-                   row_count += manifest.chunks[chunk_index].row_count;
+                   RETURN_IF_ERROR(process(job_index, chunks[chunk_index]));
+                   row_count += chunks[chunk_index].row_count;
                    return {};
                  });
 }
@@ -72,15 +77,40 @@ Status CheckClusterIsEmpty(Client& client) {
                    "the cluster is not empty: it has schemas, relations, roles or grants");
 }
 
-Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader) {
+// Leaves in `chunks` those that violated a definition, which it drops.
+Status LoadChunks(std::vector<Client>& clients, const ArchiveReader& reader,
+                  std::vector<Chunk>& chunks, RejectedDefinitions& rejected) {
+  std::mutex mutex;
+  // By COPY target and constraint name.
+  std::map<std::pair<std::string, std::string>, std::pair<Chunk, Error>> violations;
+  const auto load_chunk = [&](size_t job_index, const Chunk& chunk) {
+    Status status = LoadChunk(clients[job_index], reader, chunk);
+    if (!status.HasCode(sql_state::kCheckViolation) && !status.HasCode(sql_state::kUniqueViolation))
+      return status;
+    const std::scoped_lock lock(mutex);
+    chunks.push_back(chunk);
+    violations.try_emplace({chunk.copy_target, status.GetError().constraint_name}, chunk,
+                           status.GetError());
+    return Status();
+  };
+  RETURN_IF_ERROR(ProcessChunks("restore", clients.size(), std::exchange(chunks, {}), load_chunk));
+  for (const auto& [key, violation] : violations) {
+    RETURN_IF_ERROR(
+        rejected.DropViolatedDefinition(clients.front(), violation.first, violation.second));
+  }
+  return {};
+}
+
+Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader,
+                  RejectedDefinitions& rejected) {
   const Manifest& manifest = reader.GetManifest();
-  RETURN_IF_ERROR(RunStatements(clients.front(), manifest.statements_before_data));
-  RETURN_IF_ERROR(
-      ProcessChunks("restore", clients.size(), manifest, [&](size_t job_index, const Chunk& chunk) {
-        return LoadChunk(clients[job_index], reader, chunk);
-      }));
+  RETURN_IF_ERROR(RunStatements(clients.front(), manifest.statements_before_data, rejected));
+  for (std::vector<Chunk> chunks = manifest.chunks; !chunks.empty();) {
+    RETURN_IF_ERROR(LoadChunks(clients, reader, chunks, rejected));
+  }
+  RETURN_IF_ERROR(RunStatements(clients.front(), rejected.GetCheckStatements(), rejected));
   fmt::print(stderr, "restore: foreign keys, sequences and roles\n");
-  return RunStatements(clients.front(), manifest.statements_after_data);
+  return RunStatements(clients.front(), manifest.statements_after_data, rejected);
 }
 
 }  // namespace
@@ -90,10 +120,12 @@ Status Restore(const Options& options) {
   ASSIGN_OR_RETURN(std::vector<Client> clients, ConnectJobs(options, kTimeout));
   RETURN_IF_ERROR(CheckClusterIsEmpty(clients.front()));
   RETURN_IF_ERROR(ProcessChunks(
-      "verify", clients.size(), reader.GetManifest(),
+      "verify", clients.size(), reader.GetManifest().chunks,
       [&](size_t, const Chunk& chunk) { return reader.ReadChunk(chunk).GetStatus(); }));
-  RETURN_IF_ERROR(AddContext(LoadBackup(clients, reader),
+  RejectedDefinitions rejected;
+  RETURN_IF_ERROR(AddContext(LoadBackup(clients, reader, rejected),
                              "the restore is incomplete; repeat it on a new cluster"));
+  RETURN_IF_ERROR(rejected.GetStatus());
   fmt::print("Restored the backup as of {}\n", reader.GetManifest().start_time);
   return {};
 }

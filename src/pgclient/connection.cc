@@ -36,6 +36,7 @@ Error ParseErrorResponse(std::string_view body) {
     if (field == 'D') error.detail = value;
     if (field == 'H') error.hint = value;
     if (field == 'W') error.context = value;
+    if (field == 'n') error.constraint_name = value;
   }
   return error;
 }

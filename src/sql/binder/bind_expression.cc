@@ -416,6 +416,11 @@ Result<StatementBinder::Expressions> StatementBinder::BindExpandedList(
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Subscript& node) {
   ASSIGN_OR_RETURN(ExpressionPtr operand, BindExpression(scope, *node.operand));
   ASSIGN_OR_RETURN(ExpressionPtr lower, BindOptional(scope, node.lower));
+  // Views in data directories and backups of format 1 have subscripts of any type.
+  if (!node.is_slice && operand->type.Is(TypeId::kJsonb) &&
+      (is_view_definition_ || current_view_ != nullptr)) {
+    ASSIGN_OR_RETURN(lower, resolver_.Coerce(lower, TypeId::kText, CoercionContext::kAssignment));
+  }
   if (!node.is_slice) return resolver_.ResolveSubscript(std::move(operand), std::move(lower));
   ASSIGN_OR_RETURN(ExpressionPtr upper, BindOptional(scope, node.upper));
   return resolver_.ResolveSlice(std::move(operand), std::move(lower), std::move(upper));
