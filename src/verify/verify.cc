@@ -85,6 +85,8 @@ Task<Status> RunChecks(VerificationState& state, Session& session, GroupId group
     TableVerifier verifier(state, table);
     CO_RETURN_IF_ERROR(co_await verifier.RunChecks());
   }
+  for (const std::string& description : session.plan.stale_indexes)
+    state.ReportProblem(description + ": its rebuild after an upgrade has not finished");
   for (const auto& [description, query] : session.plan.foreign_keys) {
     const auto values = co_await ReadRow(*session.connection, query, 2);
     if (!values.IsOk()) {

@@ -8,10 +8,7 @@ import contextlib
 import itertools
 import json
 import os
-import re
-import shutil
 import signal
-import subprocess
 import sys
 import tempfile
 import threading
@@ -20,8 +17,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from support.cluster import (kill_processes, pause_processes, reserve_cluster, run_cluster,
-                             run_snapshard, wait_until)
+from support.cluster import kill_processes, pause_processes, run_cluster, run_snapshard, wait_until
+from support.cluster_archive import create_archive, extract_archive, run_archived_cluster
 
 DATA_DIRECTORY = Path(__file__).parent / "data"
 SCHEMA = """
@@ -129,16 +126,13 @@ def write_archive(archive):
         cluster.connect().execute(LOGGED_CHANGES)
         run_snapshard("backup", "--url", cluster.get_urls()[0], Path(name, "backup"))
         Path(name, "committed.json").write_text(json.dumps(kill_under_load(cluster)))
-        subprocess.run(["tar", "-cJf", archive, "-C", name, "--exclude=LOG*", "data", "backup",
-                        "cluster.toml", "committed.json"], check=True)
+        create_archive(archive, name, "committed.json")
 
 
 @pytest.fixture(params=sorted(DATA_DIRECTORY.glob("format-*.tar.xz")), ids=lambda path: path.name)
 def archive_directory(request, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("archive")
-    subprocess.run(["tar", "-xof", request.param, "-C", directory], check=True)
-    yield directory
-    shutil.rmtree(directory)
+    with extract_archive(request.param, tmp_path_factory.mktemp("archive")) as directory:
+        yield directory
 
 
 def check_samples(cluster, postgresql_connection):
@@ -160,13 +154,7 @@ def check_samples(cluster, postgresql_connection):
 
 def test_a_cluster_that_was_killed_under_load_opens(archive_directory, tmp_path,
                                                     postgresql_connection):
-    with reserve_cluster(tmp_path) as cluster:
-        cluster.run("init", "--hosts", "127.0.0.1")  # For its secrets.
-        (archive_directory / "data").rename(tmp_path / "data")
-        ports = itertools.count(cluster.first_port)
-        cluster.config_file.write_text(re.sub(r"port = \d+", lambda _: f"port = {next(ports)}",
-                                              (archive_directory / "cluster.toml").read_text()))
-        cluster.run("up")
+    with run_archived_cluster(archive_directory, tmp_path) as cluster:
         assert '"format_version":2' in (tmp_path / "data/manager-0/node.json").read_text()
         check_samples(cluster, postgresql_connection)
 

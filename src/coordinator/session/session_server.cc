@@ -1,11 +1,13 @@
 #include "coordinator/session/session_server.h"
 
+#include "common/logging.h"
 #include "common/metrics.h"
 #include "coordinator/session/protocol/session.h"
 #include "coordinator/session/statement/lock_statements.h"
 #include "coordinator/session/views/session_functions.h"
 #include "coordinator/session/views/system_views.h"
 #include "sql/ddl/ddl.h"
+#include "sql/ddl/index_rebuild.h"
 
 namespace snapshard {
 namespace {
@@ -36,6 +38,8 @@ SessionServer::SessionServer(NodeEnvironment& environment, TransactionService& t
   if (host_.GetOptions().loop_index == 0) {
     build_cleanup_task_ = RemoveAbandonedBuildsPeriodically();
     build_cleanup_task_.Start();
+    index_rebuild_task_ = RebuildStaleIndexes();
+    index_rebuild_task_.Start();
   }
 }
 
@@ -132,18 +136,43 @@ void SessionServer::Drain(Function<void()> on_drained) {
   removal_call_.Schedule();
 }
 
-Task<> SessionServer::RemoveAbandonedBuildsPeriodically() {
+Task<std::shared_ptr<const sql::Catalog>> SessionServer::PollCatalog() {
   while (true) {
     co_await Sleep(host_.GetLoop(), std::chrono::seconds(1));
     const std::shared_ptr<const CatalogImage> image =
         host_.GetTransactionService().GetCachedCatalog();
     if (image == nullptr) continue;
-    const Result<std::shared_ptr<const sql::Catalog>> catalog =
-        host_.GetCatalogCache().GetCatalog(*image);
+    const auto catalog = host_.GetCatalogCache().GetCatalog(*image);
+    if (catalog.IsOk()) co_return *catalog;
+  }
+}
+
+Task<> SessionServer::RemoveAbandonedBuildsPeriodically() {
+  while (true) {
+    const auto catalog = co_await PollCatalog();
     // A failure is a failover or a conflict with another coordinator; the next round tries again.
-    if (catalog.IsOk()) {
-      std::ignore = co_await sql::RemoveAbandonedBuilds(host_.GetTransactionService(), *catalog);
+    std::ignore = co_await sql::RemoveAbandonedBuilds(host_.GetTransactionService(), catalog);
+  }
+}
+
+Task<> SessionServer::RebuildStaleIndexes() {
+  constexpr Duration kMaxRetryDelay = std::chrono::minutes(5);
+  for (Duration delay = std::chrono::milliseconds(100);;) {
+    const auto catalog = co_await PollCatalog();
+    const std::vector<ObjectId> index_ids = catalog->ListIndexesToRebuild();
+    if (index_ids.empty()) continue;
+    for (const ObjectId id : index_ids) {
+      const std::string& name = catalog->FindRelation(id).GetName();
+      const Status status = co_await sql::RebuildIndex(host_.GetTransactionService(), catalog, id);
+      if (status.IsOk()) {
+        LogInfo("rebuilt a stale index: name={:?}", name);
+      } else {
+        LogWarning("could not rebuild a stale index: name={:?} error={:?}", name,
+                   status.GetError().message);
+      }
     }
+    co_await Sleep(host_.GetLoop(), delay);
+    delay = std::min(2 * delay, kMaxRetryDelay);
   }
 }
 

@@ -40,6 +40,9 @@ class SessionServer {
   SessionReply HandleRequest(const SessionRequest& request);
   void RemoveSessions();
   Task<> RemoveAbandonedBuildsPeriodically();
+  Task<> RebuildStaleIndexes();
+  // Waits for at least a second, and returns the latest catalog that this loop has received.
+  Task<std::shared_ptr<const sql::Catalog>> PollCatalog();
 
   const uint16_t coordinator_index_;
   const size_t max_connection_count_;
@@ -51,6 +54,7 @@ class SessionServer {
   DeferredCall removal_call_;
   Function<void()> on_drained_;
   Task<> build_cleanup_task_;
+  Task<> index_rebuild_task_;
 };
 
 }  // namespace snapshard

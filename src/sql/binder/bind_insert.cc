@@ -209,6 +209,7 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
                                                              const ast::OnConflict& node,
                                                              const TableReference& existing) {
   const TableDefinition& table = *existing.table;
+  for (const IndexDefinition& index : table.indexes) RETURN_IF_ERROR(index.CheckAcceptsKeys());
   std::vector<ObjectId> arbiters;
   if (!node.constraint_name.empty()) {
     const auto index =

@@ -6,6 +6,7 @@
 #include "common/functional.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/function_versions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
 
@@ -162,6 +163,11 @@ Status Catalog::AddEntry(ObjectId id, std::string_view bytes) {
   ASSIGN_OR_RETURN(CatalogObject object, snapshard::Decode<CatalogObject>(bytes));
   if (auto* sequence = std::get_if<SequenceDefinition>(&object)) {
     sequence->committed_version = image_.GetDefinitionVersion(id);
+  } else if (auto* table = std::get_if<TableDefinition>(&object)) {
+    for (IndexDefinition& index : table->indexes) {
+      if (index.state == BuildState::kValid && UsesChangedFunction(index))
+        index.state = BuildState::kStale;
+    }
   }
   std::vector<ObjectId> referenced_ids = ListReferencedIds(object);
   auto entry = std::make_shared<const Entry>(Entry{std::move(object), std::move(referenced_ids)});
@@ -205,7 +211,10 @@ void Catalog::UpdateIndexes(ObjectId id, const Entry& entry, bool is_added) {
           [&](const SequenceDefinition& sequence) { update_relation({.sequence = &sequence}); },
           [&](const TableDefinition& table) {
             update_relation({.table = &table});
-            for (const auto& index : table.indexes) update_relation({&table, &index});
+            for (const auto& index : table.indexes) {
+              update_relation({&table, &index});
+              if (index.NeedsRebuild()) update(rebuild_index_ids_, index.id);
+            }
             VisitMembers(table, [&](const auto& member) {
               if (member.builder_id != kInvalidTransactionId) update(building_table_ids_, id);
             });

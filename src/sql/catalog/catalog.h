@@ -125,6 +125,7 @@ class Catalog {
   }
   // The tables of which an index or a constraint has a `builder_id`, in order of ID.
   std::vector<const TableDefinition*> ListTablesWithBuilds() const;
+  std::vector<ObjectId> ListIndexesToRebuild() const { return rebuild_index_ids_.ListKeys(); }
 
  private:
   struct Entry {
@@ -152,6 +153,7 @@ class Catalog {
   PersistentMap<ObjectId, Relation> relations_by_id_;
   PersistentSet<std::pair<ObjectId, ObjectId>> dependencies_;  // Referenced object, then dependent.
   PersistentSet<ObjectId> building_table_ids_;
+  PersistentSet<ObjectId> rebuild_index_ids_;
 };
 
 }  // namespace snapshard::sql

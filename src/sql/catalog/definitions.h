@@ -91,7 +91,9 @@ enum class BuildState : uint8_t {
   kValid,
   // An online build is under way. It is abandoned once the transaction `builder_id` has ended.
   kBuilding,
-  kNotValid,  // A constraint that was added as NOT VALID.
+  kNotValid,    // A constraint that was added as NOT VALID.
+  kStale,       // An index whose entries an earlier release computed with other function results.
+  kRebuilding,  // A formerly stale index, whose new storage is being filled.
 };
 
 struct IndexKey {
@@ -131,11 +133,25 @@ struct IndexDefinition {
   TransactionId builder_id = kInvalidTransactionId;
   std::string comment;
   std::string constraint_comment;
+  uint32_t function_version = 0;  // The kFunctionVersion in which the storage was created.
+
+  bool NeedsRebuild() const {
+    return state == BuildState::kStale || state == BuildState::kRebuilding;
+  }
+  // Fails if the index is unique and its entries cannot prove that a key is new.
+  Status CheckAcceptsKeys() const {
+    if (!is_unique || !NeedsRebuild()) return {};
+    Error error =
+        MakeError(sql_state::kObjectNotInPrerequisiteState,
+                  "unique index \"{}\" accepts no new key until it has been rebuilt", name);
+    error.hint = "The coordinators rebuild it after an upgrade, and log the reason of a failure.";
+    return error;
+  }
 
   SNAPSHARD_FIELDS(id, name, storage_id, keys, included_columns, predicate, is_unique,
                    is_nulls_not_distinct, is_clustered, is_global, constraint, constraint_id, state,
                    builder_id, comment)
-  SNAPSHARD_ADDED_FIELDS(constraint_comment)
+  SNAPSHARD_ADDED_FIELDS(constraint_comment, function_version)
 };
 
 struct CheckDefinition {

@@ -17,7 +17,7 @@ std::string FormatObjectName(const Catalog& catalog, const AccessContext& access
   if (type.Is(TypeId::kRegclass)) {
     const Relation relation = catalog.FindRelation(id);
     const bool is_unfinished =
-        relation.index != nullptr && relation.index->state != BuildState::kValid;
+        relation.index != nullptr && relation.index->state == BuildState::kBuilding;
     if (relation.Exists() && !is_unfinished) return FormatRelationName(catalog, access, relation);
   } else if (type.Is(TypeId::kRegnamespace)) {
     if (const auto* schema = catalog.Find<SchemaDefinition>(id))

@@ -6,6 +6,7 @@
 
 #include "common/computation.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/function_versions.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/expression/bounded_evaluation.h"
@@ -226,6 +227,7 @@ void DdlEditor::AddIndex(TableDefinition& table, IndexDefinition index) {
   const ObjectId index_id = index.storage_id = index.id = AllocateId();
   const bool is_primary_key = index.constraint == IndexConstraint::kPrimaryKey;
   index.is_global = IsGlobal(table, index);
+  index.function_version = kFunctionVersion;
   InitializeState(index);
   table.indexes.push_back(std::move(index));
   // The primary key decides where and in which order the rows are stored.

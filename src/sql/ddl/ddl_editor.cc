@@ -4,6 +4,7 @@
 
 #include "common/codec.h"
 #include "common/computation.h"
+#include "sql/catalog/function_versions.h"
 #include "sql/types/text.h"
 
 namespace snapshard::sql {
@@ -230,6 +231,20 @@ void DdlEditor::FinishBuild(TransactionId builder_id, bool is_successful) {
     });
     StoreTable(std::move(table));
   }
+}
+
+void DdlEditor::AdvanceRebuild(ObjectId index_id) {
+  TableDefinition table = *catalog_->FindRelation(index_id).table;
+  IndexDefinition& index = *std::ranges::find(table.indexes, index_id, &IndexDefinition::id);
+  CHECK(index.NeedsRebuild());
+  if (index.state == BuildState::kStale) {
+    ApplyChange({.dropped_storage_ids = {std::exchange(index.storage_id, AllocateId())}});
+    index.function_version = kFunctionVersion;
+    index.state = BuildState::kRebuilding;
+  } else {
+    index.state = BuildState::kValid;
+  }
+  StoreTable(std::move(table));
 }
 
 }  // namespace snapshard::sql

@@ -36,6 +36,8 @@ class DdlEditor {
   Status Apply(const ast::Ddl& statement);
   // Makes the indexes and constraints of `builder_id` valid, or removes them.
   void FinishBuild(TransactionId builder_id, bool is_successful);
+  // Gives a stale index new storage, or makes one that is being rebuilt valid.
+  void AdvanceRebuild(ObjectId index_id);
 
   // The editor must not be used to make a change afterwards.
   std::shared_ptr<const Catalog> GetCatalog() const { return catalog_; }

@@ -22,6 +22,15 @@ Task<Status> RunEditor(DdlEditor& editor, const ast::Ddl& statement) {
 
 }  // namespace
 
+Task<Result<ObjectId>> ReserveObjectIds(TransactionService& service, uint32_t id_count) {
+  CO_ASSIGN_OR_RETURN(const uint64_t counter,
+                      co_await service.AdvanceCounter(kObjectIdCounter, id_count));
+  if (kFirstUserObjectId + counter + id_count > kFirstProvisionalId) {
+    co_return MakeError(sql_state::kProgramLimitExceeded, "the cluster has used all object IDs");
+  }
+  co_return static_cast<ObjectId>(kFirstUserObjectId + counter);
+}
+
 // The editor is synchronous, so a first run with provisional IDs counts the IDs to reserve.
 Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext& context,
                                     CatalogPointer catalog, TransactionId builder_id,
@@ -35,12 +44,7 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
                         co_await context.service.AdvanceCounter(sequence->GetCounter(), 0));
   }
   if (trial) {
-    CO_ASSIGN_OR_RETURN(const uint64_t counter,
-                        co_await context.service.AdvanceCounter(kObjectIdCounter, id_count));
-    if (kFirstUserObjectId + counter + id_count > kFirstProvisionalId) {
-      co_return MakeError(sql_state::kProgramLimitExceeded, "the cluster has used all object IDs");
-    }
-    options.first_id = static_cast<ObjectId>(kFirstUserObjectId + counter);
+    CO_ASSIGN_OR_RETURN(options.first_id, co_await ReserveObjectIds(context.service, id_count));
   }
   DdlEditor editor(*catalog, options);
   CO_RETURN_IF_ERROR(co_await context.transaction.RunComputation(RunEditor(editor, statement)));

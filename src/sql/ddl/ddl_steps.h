@@ -9,6 +9,9 @@ namespace snapshard::sql {
 
 using CatalogPointer = std::shared_ptr<const Catalog>;
 
+// Returns the first of `id_count` consecutive IDs.
+Task<Result<ObjectId>> ReserveObjectIds(TransactionService& service, uint32_t id_count);
+
 // Applies `statement` to `catalog`. `builder_id` is as in DdlEditor::Options. With a `trial` of the
 // same arguments, new objects get IDs that this reserves. Without, their IDs are provisional.
 Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext& context,

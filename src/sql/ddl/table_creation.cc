@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/function_versions.h"
 #include "sql/ddl/ddl_editor.h"
 
 namespace snapshard::sql {
@@ -158,6 +159,8 @@ void DdlEditor::ReplaceStorage(TableDefinition& table) {
     table.storage_id = AllocateId();
   }
   for (IndexDefinition& index : table.indexes) {
+    index.function_version = kFunctionVersion;
+    if (index.NeedsRebuild()) index.state = BuildState::kValid;
     if (index.is_clustered) {
       index.storage_id = table.storage_id;
     } else {

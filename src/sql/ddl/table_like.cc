@@ -55,7 +55,8 @@ Status DdlEditor::CopyMembers(const ast::TableLike& like, const TableDefinition&
                             .comment = like.includes_comments ? check.comment : ""});
   }
   for (IndexDefinition index : source.indexes) {
-    if (!like.includes_indexes || index.state != BuildState::kValid) continue;
+    if (!like.includes_indexes || index.state == BuildState::kBuilding) continue;
+    index.state = BuildState::kValid;
     for (IndexKey& key : index.keys) key.expression = translate(key.expression);
     for (ColumnPosition& position : index.included_columns) position = columns[position]->index;
     index.predicate = translate(index.predicate);

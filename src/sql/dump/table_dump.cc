@@ -25,7 +25,7 @@ class TableDumper {
     // Indexes exist while the rows load, which spreads their cost over all connections.
     std::vector<std::string> index_statements;
     for (const IndexDefinition& index : table_.indexes) {
-      if (index.state == BuildState::kValid) AddIndex(index, index_statements);
+      if (index.state != BuildState::kBuilding) AddIndex(index, index_statements);
     }
     for (const CheckDefinition& check : table_.checks)
       AddConstraint(check, statements_.expressions);

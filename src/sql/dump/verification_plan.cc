@@ -36,6 +36,11 @@ VerificationPlan PlanVerification(const Catalog& catalog, const Snapshot& snapsh
   VerificationPlan plan{.snapshot = snapshot};
   for (const TableDefinition* table : catalog.List<TableDefinition>()) {
     const std::string name = FormatQualifiedName(catalog, *table);
+    for (const IndexDefinition& index : table->indexes) {
+      if (!index.NeedsRebuild()) continue;
+      plan.stale_indexes.push_back(
+          fmt::format("index {} of table {}", QuoteIdentifier(index.name), name));
+    }
     TableDefinition definition = *table;
     std::erase_if(definition.indexes,
                   [](const IndexDefinition& index) { return index.state != BuildState::kValid; });

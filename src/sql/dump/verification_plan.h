@@ -26,8 +26,9 @@ struct VerificationPlan {
 
   Snapshot snapshot;
   std::vector<Table> tables;
-  std::vector<ForeignKey> foreign_keys;  // The validated ones.
-  SNAPSHARD_FIELDS(snapshot, tables, foreign_keys)
+  std::vector<ForeignKey> foreign_keys;    // The validated ones.
+  std::vector<std::string> stale_indexes;  // Descriptions of those that await a rebuild.
+  SNAPSHARD_FIELDS(snapshot, tables, foreign_keys, stale_indexes)
 };
 
 // `catalog` is that of `snapshot`.

@@ -21,6 +21,7 @@ class EntryWriter {
       : table_(table), index_(index), state_(state), shard_(*state.shard) {}
 
   Task<Status> Insert(const IndexEntry& entry, RowView row) const {
+    CO_RETURN_IF_ERROR(index_.CheckAcceptsKeys());
     CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await shard_.Insert(entry.key, entry.value));
     if (is_inserted || !entry.is_unique) co_return {};
     co_return table_.MakeDuplicateError(index_, row, false, state_.context);
@@ -37,7 +38,7 @@ class EntryWriter {
   }
 
   Task<Status> Backfill(const IndexEntry& entry, RowView row) const {
-    if (index_.is_unique && index_.state == BuildState::kBuilding) {
+    if (index_.is_unique && index_.state != BuildState::kValid) {
       // An entry in the snapshot is maintained by the writers, whatever they have done since.
       CO_ASSIGN_OR_RETURN(const auto existing, co_await shard_.Read(entry.key));
       if (existing && HaveSameRowKey(*existing, entry.value)) co_return {};

@@ -1,0 +1,15 @@
+#pragma once
+
+// An index stores the results of functions, so a release that changes a result invalidates entries.
+
+#include "sql/catalog/definitions.h"
+
+namespace snapshard::sql {
+
+// Increment it in each release that changes the result of an immutable function.
+inline constexpr uint32_t kFunctionVersion = 1;
+
+// Whether a key or the predicate may have had another value in `index.function_version`.
+bool UsesChangedFunction(const IndexDefinition& index);
+
+}  // namespace snapshard::sql
