@@ -284,6 +284,10 @@ class Evaluator {
     const Value* array = left == nullptr ? nullptr : GetValue(*node.arguments[1], storage[1]);
     if (array == nullptr) return Truth::kError;
     if (array->IsNull()) return Truth::kNull;
+    if (array->GetKind() != ValueKind::kArray) {
+      Fail("the operand of ANY or ALL is not an array");
+      return Truth::kError;
+    }
     if (!node.value.IsNull()) return SearchSortedArray(node, *left);
     return CombineTruths(node.kind == kAll, array->AsArray().elements,
                          [&](const Value& element) { return TestElement(node, *left, element); });

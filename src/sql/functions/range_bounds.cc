@@ -15,13 +15,9 @@ Error MakeOffsetError() {
                    "invalid preceding or following size in window function");
 }
 
-Result<Value> ShiftInteger(int64_t key, int64_t offset, bool is_subtracted) {
+Result<Numeric> ShiftInteger(int64_t key, int64_t offset, bool is_subtracted) {
   if (offset < 0) return MakeOffsetError();
-  int64_t bound = 0;
-  if (__builtin_add_overflow(key, is_subtracted ? -offset : offset, &bound)) {
-    return Value::FromFloat(is_subtracted ? -HUGE_VAL : HUGE_VAL);
-  }
-  return Value::FromInteger(bound);
+  return Numeric(key).Add(Numeric(is_subtracted ? -offset : offset));
 }
 
 // Every number is within an infinite distance of an infinity.
@@ -52,13 +48,14 @@ Result<int64_t> ShiftTimestamp(int64_t key, Interval offset, bool is_subtracted,
 }
 
 // A frame does not wrap around midnight.
-Result<Value> ShiftTime(int64_t key, Interval offset, bool is_subtracted) {
+Result<Numeric> ShiftTime(int64_t key, Interval offset, bool is_subtracted) {
   return ShiftInteger(key, offset.microseconds, is_subtracted);
 }
 
 template <auto kShift>
 Overloads AddBound(FunctionSet& set, TypeId key_type, TypeId offset_type) {
-  return set.Add<kShift>(kRangeBoundFunctionName, {key_type, offset_type, kBool, kBool}, key_type);
+  return set.Add<kShift>(kRangeBoundFunctionName, {key_type, offset_type, kBool, kBool},
+                         key_type == kInt8 || key_type == kTime ? kNumeric : key_type);
 }
 
 }  // namespace

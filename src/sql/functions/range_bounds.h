@@ -5,17 +5,18 @@
 #include <string_view>
 
 #include "sql/types/comparison.h"
+#include "sql/types/numeric.h"
 
 namespace snapshard::sql {
 
 // (key, offset, is_subtracted, is_lower_bound) gives the sort key at which the frame begins or
-// ends. It fails with 22013 for a negative or NaN offset. If an integer overflows, the result is a
-// float infinity, so only CompareWithRangeBound() may read it.
+// ends. It fails with 22013 for a negative or NaN offset. For an integer or a time, the result is
+// a numeric, which cannot overflow.
 inline constexpr std::string_view kRangeBoundFunctionName = "(range bound)";
 
 inline int CompareWithRangeBound(const Value& key, const Value& bound, SortOrder order) {
-  if (key.GetKind() == ValueKind::kInteger && bound.GetKind() == ValueKind::kFloat) {
-    return CompareValues(Value::FromFloat(0), bound, order);
+  if (key.GetKind() == ValueKind::kInteger && bound.GetKind() == ValueKind::kNumeric) {
+    return CompareValues(Value::FromNumeric(Numeric(key.AsInteger())), bound, order);
   }
   return CompareValues(key, bound, order);
 }
