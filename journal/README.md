@@ -72,6 +72,7 @@ those of their day; [docs](../docs) has the current ones.
 
 - [Deterministic simulation](simulation.md)
 - [An independent check of real processes](fault-check.md)
+- [An independent search for wrong answers, and indexes across an upgrade](wrong-answer-audit.md)
 - [The load generator](load-generator.md)
 - [The baseline](baseline.md)
 - [What bounds the wallet on one machine](roofline.md)

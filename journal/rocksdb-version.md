@@ -47,7 +47,7 @@ flips a bit in each block. `manager_store_test.cc` does so for outcomes. They fo
   keyspaces go back together. A test now truncates the manifest within each record and checks that.
 - **One flipped bit in a manifest record's type made the open loop forever.** The reader rejects a recyclable record in an ordinary log
   without consuming it. The same run found it, and was taken for slow until a debugger was attached. `cmake/rocksdb.cmake` changes that
-  line to report corruption. It is our only patch.
+  line to report corruption. A [later check](wrong-answer-audit.md) added a second patch.
 
 Two more gaps were seen while writing them:
 

@@ -19,6 +19,8 @@ struct Step {
 struct TestCase {
   std::string_view statement;
   std::array<Step, 2> steps;
+  // A table lock waits for every coordinator, so a stale snapshot cannot be forced by a pause.
+  bool takes_table_lock = false;
 };
 
 constexpr std::string_view kLockRow = "SELECT n FROM t WHERE id = 1 FOR UPDATE";
@@ -37,6 +39,10 @@ constexpr TestCase kTestCases[] = {
     {"UPDATE t SET n = 5 WHERE id = 1 RETURNING n",
      {{{"ALTER SCHEMA public RENAME TO other", "error 42P01;Z;"},
        {"ALTER SCHEMA other RENAME TO public", "5;UPDATE 1;Z;"}}}},
+    {"UPDATE t SET n = 5 WHERE id = 1 RETURNING n",
+     {{{"ALTER TABLE t ADD CONSTRAINT small CHECK (n < 5) NOT VALID", "error 23514;Z;"},
+       {"ALTER TABLE t DROP CONSTRAINT small", "5;UPDATE 1;Z;"}}},
+     true},
 };
 
 // Counts repeated first statements, or the begins that allow a whole transaction to meet a newer
@@ -68,7 +74,7 @@ class FirstStatementTest : public testing::TestWithParam<std::tuple<TestCase, bo
 
 TEST_P(FirstStatementTest, SeesWhatAnotherCoordinatorHasJustCommitted) {
   const auto& [test_case, is_interactive] = GetParam();
-  const auto& [statement, steps] = test_case;
+  const auto& [statement, steps, takes_table_lock] = test_case;
   SqlCluster cluster(ClusterOptions{.coordinator_count = 2});
   const auto writer = cluster.LogIn();
   const auto reader = cluster.LogIn(GetCoordinatorId(1));
@@ -84,14 +90,15 @@ TEST_P(FirstStatementTest, SeesWhatAnotherCoordinatorHasJustCommitted) {
       // While it is paused, its latest snapshot cannot come to include the change.
       SimulatedNode& coordinator = cluster.deployment.GetNode(GetCoordinatorId(1));
       cluster.simulation.RunFor(std::chrono::milliseconds(20));
-      coordinator.Pause();
+      if (!takes_table_lock) coordinator.Pause();
       ASSERT_FALSE(writer->RunQuery(change).starts_with("error"));
-      coordinator.Resume();
+      if (!takes_table_lock) coordinator.Resume();
       if (is_interactive) reader->RunQuery("BEGIN");
       ASSERT_EQ(RunPreparedStatement(*reader), expected_replies) << change;
       if (is_interactive) reader->RunQuery("COMMIT");
     }
   }
+  if (takes_table_lock) return;
   EXPECT_GE(GetEventCount(is_interactive) - initial_count, 20);
 }
 

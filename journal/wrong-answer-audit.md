@@ -1,0 +1,74 @@
+# An independent search for wrong answers, and indexes across an upgrade
+
+A model-run trial. The model had written none of the fixes for 0.1.0's wrong answers, lost writes and leaks. It used psql and psycopg on
+clusters of 1 to 3 groups, with PostgreSQL 15 as the reference, on a machine with a load average of 70 to 110 on 32 cores.
+
+## The original reproductions
+
+| Reproduction | Result |
+|---|---|
+| The list of differing SQL statements | PostgreSQL's results, except 0A000 for `FETCH BACKWARD` and for one upsert that reads another |
+| Batches of 18,000 rows, with each killed primary promoted again | 0 wrong reads of 5,848; with emptied directories, 0 of 2,442 |
+| DDL beside a transfer, a foreign key, a row lock and a sequence; lock, check, write | PostgreSQL's result, or 40001 |
+| `CREATE UNIQUE INDEX` under timeouts of 1 to 99 ms | 115 successes with an index, and 35 errors without |
+| 70 statements and 53 system relations as a role with only write grants; a dropped role | No value disclosed |
+| 600,000 rows read after eviction from the page cache, and one flipped bit | Right, and repaired. **0.1.0 passed this script too**, so it proves nothing. `test_table_files.py` aims at the file boundaries: it fails on 0.1.0 and passes now |
+
+Each kind has a test. The batches are tested on a simulated group and on RocksDB, not on real processes.
+
+## Faults found
+
+| Fault | How it was found | State |
+|---|---|---|
+| After an upgrade, queries through an expression index missed rows | Definitions written for each function in the diff since 0.1.0 | Fixed, below |
+| A stored check with `\y` refused rows that it had accepted | The same | Fixed: word boundaries beyond ASCII are implemented. 2,500 random patterns agree with PostgreSQL |
+| One view or check that is now rejected made a backup unrestorable | The same | The rows are restored, below |
+| Zeroed records in RocksDB's manifest gave wrong rows without an error | Reading its log reader | Fixed, below |
+| After a transaction's first query, `LOCK TABLE accounts` did not protect a read of `entries` | 3 of about 50 scripted interleavings | Reported to its author |
+| A deadlock of `FOR UPDATE` and `FOR KEY SHARE` never ended | Twice in over 60,000 transactions on three rows | Reported to its author. The lock waits suggest that a third transaction's reservation is the victim again and again |
+| A bound of a `RANGE` frame had another type than declared, and a corrupted `ANY` aborted a node | Two seeded fuzz tests, once an added function and an added field had shifted their inputs | Fixed |
+| An uncorrelated subquery in a `CASE` branch that no row takes can fail the statement | 1 of 241 statements on keys, indexes, joins, windows, time zones, enums and domains | Open. It runs before the scan so that the expression can go to the data nodes |
+
+Nothing wrong came from 14,000 completed transfers and locked checks (interactive, in one string and pipelined) beside timeouts, 65 schema changes and 39 kills. Nor
+did it from 568 whole transactions that followed a change on another coordinator, or from the 60,000 transactions above, which each checked
+that their statements saw one state.
+
+Two alarms were false. 26000 in psycopg's pipelines occurs on PostgreSQL too. One member could not listen 0.5 s after its kill, probably because the old
+process had not exited, and the script had deleted its lock file.
+
+## Definitions that an upgrade changes
+
+Checks and indexes are stored bound, so a stricter binder affects only views and backups. A corrected function affects them all.
+
+| Option for an index | Verdict |
+|---|---|
+| Tell users to recreate it | What the changelog did. Until they do, results are silently wrong |
+| Keep each old function under its old ID | Keeps the wrong results and their code, and no query would match the index again. Not built |
+| Build a second index, and swap | The stale one admits duplicates of exactly the affected keys meanwhile. Not built |
+| Mark it stale when the catalog is decoded, and rebuild it in place | Chosen. A unique one refuses new keys until then |
+
+A cluster of 400,000 rows was killed under load in 0.1.0 and upgraded. Both coordinators, a data member and a manager were then killed during the rebuild.
+Two indexes were valid after 24 s, no commit was lost, and `cluster verify` passed.
+
+A view may subscript `jsonb` with any type, as in 0.1.0. Other views that 0.1.0 accepted still fail when they are read: those with an ungrouped column beside an outer aggregate, an invalid `time`
+or `interval` literal, a renamed field of a whole row, or one of two uses of grouping sets that are now refused. A restore lists and omits them.
+
+## The manifest
+
+The store's test accepts an earlier consistent state after damage to the manifest. That is sound, since it equals an old disk. But after a header of zeros, RocksDB skips to the
+next block without a report. If that block starts with a whole record, later edits apply without the skipped ones. Of 136 such gaps in a manifest of 17 records,
+14 opened and returned wrong rows. The reader now ends at such a header. Reporting corruption instead would discard a store whose file merely ends in zeros after a power loss, possibly on all three members.
+
+## Changed tests
+
+| Test | Verdict |
+|---|---|
+| Encrypted rows between hosts | As strict. It records every link, and its unencrypted case still proves that it sees the rows |
+| The package's libraries | It allows, and requires, exactly one more |
+| First statements | The stale snapshot is now forced, but the case of an added check had been replaced. It is back, unforced, because a table lock waits for a paused coordinator |
+| The archive of format 1 | It was regenerated. The original still opens and verifies |
+| Unique counter values, and `TRUNCATE`, under random faults | They moved from a run of 500 seeds to the SQL simulation, which has 60 |
+| Schema changes, deadlocks, the second standby | They assert the new behavior as exactly as the old. The fault tests accept 40P01 wherever they accepted 40001 |
+
+Reading [the argument for forgetting outcomes](outcome-retention.md) against the code found no counterexample. A committed ID below a reported `xmin` has voted, so it is in the
+applied log until its decision is.
