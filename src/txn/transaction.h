@@ -130,6 +130,9 @@ class Transaction {
   // Directly follows the success of one of these, and precedes the requests of each plan. The
   // commit is validated by these records, so their catalog may be older than the snapshot.
   virtual void RecordTableAccess(const TableAccess& access) = 0;
+  // A query has read a system table. If a whole transaction also reads a row version that is newer
+  // than its snapshot, it then commits only if the catalog is unchanged.
+  virtual void RecordCatalogRead() = 0;
   // Replaces the change that Commit() applies.
   virtual void SetCatalogChange(CatalogChange change) = 0;
 

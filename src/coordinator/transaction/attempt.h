@@ -75,6 +75,7 @@ struct Attempt {
 
   // The oldest snapshot under which it has read without a lock.
   std::optional<SnapshotVersion> unlocked_read_version;
+  bool has_read_catalog = false;
   // Rarely used tables that it has read while it was whole. Those reads do not count as unlocked:
   // they hold under a later snapshot if the tables stay unused.
   session_protocol::TableIds stable_table_ids;

@@ -269,7 +269,8 @@ Task<Status> DistributedTransaction::Commit() {
   const TimePoint decision_start_time = cluster_.loop.GetTime();
   session_protocol::Commit request = BuildCommitRequest(
       GetId(), *attempt_.start.shared_snapshot, locks_.GetTableAccesses(), catalog_change_.get());
-  request.is_provisional = attempt_.start.is_provisional;
+  request.is_provisional =
+      attempt_.start.is_provisional || (attempt_.needs_new_snapshot && attempt_.has_read_catalog);
   request.predecessor_ids = attempt_.predecessor_ids;
   if (!IsSnapshotConfirmed()) request.read_table_ids = attempt_.stable_table_ids;
   Status status = co_await cluster_.proxy.Commit(std::move(request));
@@ -279,7 +280,7 @@ Task<Status> DistributedTransaction::Commit() {
     unknown_outcome_counter.Increment();
     // The votes have shown that the locked rows are current.
     if (attempt_.committed_predecessor_count == attempt_.predecessor_ids.size() &&
-        attempt_.stable_table_ids.empty()) {
+        attempt_.stable_table_ids.empty() && !attempt_.has_read_catalog) {
       attempt_.start.is_provisional = attempt_.needs_new_snapshot = false;
     }
   } else {

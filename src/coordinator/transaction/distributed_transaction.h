@@ -38,6 +38,7 @@ class DistributedTransaction final : public Transaction {
   CommandId StartCommand() override { return ++last_command_id_; }
   std::unique_ptr<ResultStream> Execute(FragmentRequest request) override;
   void SetWhole(bool is_whole) override;
+  void RecordCatalogRead() override { attempt_.has_read_catalog = true; }
   bool IsSnapshotConfirmed() const override { return attempt_.IsSnapshotConfirmed(); }
   Task<Status> ConfirmSnapshot() override;
   Task<Status> TakeLatestSnapshot() override;

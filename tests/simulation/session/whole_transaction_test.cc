@@ -105,6 +105,13 @@ TEST_F(WholeTransactionTest, ReadOfARarelyUsedTableIsRepeatedOnlyIfThatHasChange
             "BEGIN;5 3;SELECT 1;103;UPDATE 1;ROLLBACK;Z;");
 }
 
+TEST_F(WholeTransactionTest, SystemTablesAreAsRecentAsTheLockedRows) {
+  EXPECT_EQ(RunBehind(FormatAddition(1, 1) + "; CREATE TABLE log (id int)",
+                      "BEGIN; SELECT count(*) FROM pg_class WHERE relname = 'log';" +
+                          FormatAddition(1, 0) + "; COMMIT"),
+            "BEGIN;1;SELECT 1;101;UPDATE 1;COMMIT;Z;");
+}
+
 TEST_F(WholeTransactionTest, UsesEveryAcknowledgedDefinition) {
   EXPECT_EQ(RunWithOutdatedMirror("TRUNCATE accounts", FormatAddition(1, 5)), "UPDATE 0;Z;");
   EXPECT_EQ(RunWithOutdatedMirror("CREATE TABLE log (id int)", "INSERT INTO log VALUES (1)"),

@@ -193,6 +193,7 @@ class MemoryTransaction final : public Transaction {
   Task<Status> AcquireTransactionLock(GlobalLockRequest) override { co_return {}; }
   void RecordTableAccess(const TableAccess&) override {}
   void SetWhole(bool) override {}
+  void RecordCatalogRead() override {}
   bool IsSnapshotConfirmed() const override { return true; }
   WaitTimes GetWaitTimes() const override { return {}; }
   bool CanRetry(const Status&) const override { return false; }

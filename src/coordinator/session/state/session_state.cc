@@ -59,6 +59,7 @@ const sql::AccessContext& SessionState::GetAccessContext() {
 std::string_view SessionState::GetAdministratorName() { return host.GetOptions().superuser_name; }
 
 Task<Result<std::vector<sql::Row>>> SessionState::ReadVirtualTable(std::string_view name) {
+  block.GetTransaction().RecordCatalogRead();
   return read_view_(*this, name);
 }
 
