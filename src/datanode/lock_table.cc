@@ -17,6 +17,7 @@ constexpr size_t kMaxIdleBucketCount = size_t{1} << 10;
 // Bounds the aborts that one abort causes, and the work of a reader that skips the chain's
 // versions.
 constexpr uint32_t kMaxChainLength = 1024;
+constexpr size_t kMaxBlockerCandidateCount = 32;
 constexpr uint8_t kFirstChainingQueueIndex = 8;
 constexpr std::array kLockModes = {LockMode::kKeyShare, LockMode::kShare, LockMode::kNoKeyUpdate,
                                    LockMode::kUpdate};
@@ -90,7 +91,10 @@ auto FindNextQueue(const LockRequest& request) {
                                            });
 }
 
-const LockOwner* FindConflictingOwner(const LockRequest& request, bool skips_chain) {
+// Returns the earliest arrival among the first `candidate_count` conflicting holders, or null.
+const LockOwner* FindConflictingOwner(const LockRequest& request, bool skips_chain,
+                                      size_t candidate_count = 1) {
+  const LockOwner* earliest = nullptr;
   const auto& holders = request.lock->holders;
   for (auto holder = holders.begin();
        holder != holders.end() && AreConflicting(holder->mode, request.mode);) {
@@ -102,10 +106,12 @@ const LockOwner* FindConflictingOwner(const LockRequest& request, bool skips_cha
                (owner->is_reservation && owner->age == request.owner->age)) {
       ++holder;
     } else {
-      return owner;
+      if (earliest == nullptr || owner->arrival_index < earliest->arrival_index) earliest = owner;
+      if (--candidate_count == 0) break;
+      ++holder;
     }
   }
-  return nullptr;
+  return earliest;
 }
 
 bool CanJoinChain(const LockRequest& request) {
@@ -155,6 +161,7 @@ void ServeWaiters(RowLock& lock) {
 LockResult LockTable::Acquire(std::string_view key, LockRequest& request) {
   RowLock& lock = GetOrCreateLock(key);
   request.lock = &lock;
+  if (request.owner->arrival_index == 0) request.owner->arrival_index = ++last_arrival_index_;
   const LockHolder* holder = FindHolder(lock, *request.owner);
   if (holder != nullptr && holder->mode >= request.mode)
     return request.result = LockResult::kGranted;
@@ -235,7 +242,8 @@ const LockOwner* LockTable::FindPrecedingChainMember(std::string_view key,
 }
 
 const LockOwner* LockTable::FindBlocker(const LockRequest& request) {
-  const LockOwner* owner = FindConflictingOwner(request, /*skips_chain=*/true);
+  const LockOwner* owner =
+      FindConflictingOwner(request, /*skips_chain=*/true, kMaxBlockerCandidateCount);
   return owner != nullptr ? owner : FindConflictingOwner(request, /*skips_chain=*/false);
 }
 

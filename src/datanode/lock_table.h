@@ -38,6 +38,7 @@ struct LockOwner {
   uint64_t link_id = 0;                       // 0 if an earlier primary prepared it.
   // Its locks exclude only the owners of other ages.
   bool is_reservation = false;
+  uint64_t arrival_index = 0;                 // Set by its first LockTable::Acquire().
   uint64_t chain_position = kNotChained;      // Set by LockTable::AppendToChains().
   SegmentedVector<Acquisition> acquisitions;  // Maintained by the LockTable, oldest first.
 };
@@ -136,6 +137,8 @@ class LockTable {
   static void TransferLastLock(LockOwner& source, LockOwner& target);
 
   // Returns a holder that conflicts with a waiting request, and if possible one outside the chain.
+  // It prefers the earliest arrival, so that a deadlock victim that keeps returning to a shared
+  // lock does not hide a cycle through another holder.
   static const LockOwner* FindBlocker(const LockRequest& request);
   // Whether `owner` holds `key` in LockMode::kShare or a stronger mode.
   bool ExcludesWriters(std::string_view key, const LockOwner& owner) const;
@@ -178,6 +181,7 @@ class LockTable {
   static constexpr size_t kPartitionCount = 256;
   std::array<boost::unordered_flat_set<Slot, SlotTraits, SlotTraits>, kPartitionCount> partitions_;
   uint64_t last_chain_position_ = 0;
+  uint64_t last_arrival_index_ = 0;
 };
 
 }  // namespace snapshard::datanode

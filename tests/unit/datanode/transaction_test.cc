@@ -87,21 +87,21 @@ TEST_F(TransactionTest, ReportsTheLastSharedHolderWhateverTheOrderOfDecisions) {
     TestTransaction first = Begin();
     Run(last, "lock a share", {.prepares = true});
     Run(first, "lock a share", {.prepares = true});
+    TestTransaction reader = Begin();  // Its snapshot retains both markers.
     const SnapshotVersion first_version = GetManager().Finish(first.id, true);
     TestTransaction locker = Begin();
     const SnapshotVersion last_version = GetManager().Finish(last.id, true);
     SendMessage(protocol::Decide{last.id, true, last_version});
-    if (write_back_count > 0) GetManager().AdvanceHorizon({&locker});
-    if (write_back_count > 1) {
-      // The manager's answers must not bring the first decision meanwhile.
-      GetManager().is_committed_by_id.erase(first.id);
-      GetSimulation().RunFor(1s);
-    }
+    // The manager's answers must not bring the first decision meanwhile.
+    if (write_back_count > 1) GetManager().is_committed_by_id.erase(first.id);
+    if (write_back_count > 0) GetManager().AdvanceHorizon({&reader, &locker});
+    if (write_back_count > 1) GetSimulation().RunFor(1s);
     SendMessage(protocol::Decide{first.id, true, first_version});
     GetSimulation().RunFor(1s);
     EXPECT_EQ(Run(locker, "lock a update"), "1");
     EXPECT_EQ(*required_version, last_version) << "write_back_count " << write_back_count;
     Abort(locker);
+    Abort(reader);
   }
 }
 
@@ -132,6 +132,17 @@ TEST_F(TransactionTest, DeadlockFailsTheCommandOfTheYoungerTransaction) {
   EXPECT_EQ(Await(survivor_id), "waiting");
   Abort(younger);
   EXPECT_EQ(Await(survivor_id), "2");
+}
+
+TEST_F(TransactionTest, LaterHolderOfASharedLockDoesNotHideADeadlock) {
+  TestTransaction older = Begin();
+  TestTransaction later_holder = Begin();
+  TestTransaction younger = Begin();
+  Run(older, "update b 7");
+  Run(younger, "lock a share");
+  Run(later_holder, "lock a share");
+  EXPECT_EQ(Await(Send(older, "update a 8")), "waiting");
+  EXPECT_EQ(Await(Send(younger, "update b 8"), 150ms), "40P01 b");
 }
 
 TEST_F(TransactionTest, AppliesWaitPoliciesAndTimeout) {
