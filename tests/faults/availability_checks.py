@@ -3,13 +3,15 @@
 import collections
 import typing
 
-from history import CONFLICT_ERRORS, UNIQUE_VIOLATION
+from history import CHECK_VIOLATION, CONFLICT_ERRORS, UNIQUE_VIOLATION
 
 OUTAGE_LIMIT = 10
 UNAFFECTED_GROUP_LIMIT = 2
 INTERNAL_RETRY_DURATION = 20
 # Conflicts, unknown outcomes, and a coordinator that is stopping or starting.
 DOCUMENTED_ERRORS = {*CONFLICT_ERRORS, "08007", "57P01", "57P03", "disconnected", "timeout"}
+# check_payments and check_merchant_responses decide whether these are right.
+CONSTRAINT_ERRORS = {("payment", UNIQUE_VIOLATION), ("merchant", CHECK_VIOLATION)}
 
 
 class Gap(typing.NamedTuple):
@@ -34,7 +36,8 @@ def find_gaps(history):
 
 
 def is_affected(fault, group, coordinator):
-    return fault.affects_manager or group in fault.groups or coordinator in fault.coordinators
+    return (fault.affects_manager or fault.is_partial_partition or group in fault.groups
+            or coordinator in fault.coordinators)
 
 
 def check_outages(history):
@@ -59,7 +62,7 @@ def check_timeouts(history):
 
 
 def check_internal_retries(history):
-    for transaction in history.get_transactions("transfer"):
+    for transaction in history.get_transactions("transfer", "merchant"):
         if (transaction.get("is_whole") and transaction.get("error") in CONFLICT_ERRORS
                 and transaction["end"] - transaction["start"] < INTERNAL_RETRY_DURATION):
             yield f"the coordinator did not retry a transaction that arrived whole: {transaction}"
@@ -69,8 +72,8 @@ def check_errors(history):
     for transaction in history.transactions:
         if "error" not in transaction:
             continue
-        if (transaction["workload"], transaction["error"]) == ("payment", UNIQUE_VIOLATION):
-            continue  # check_payments decides whether it is right.
+        if (transaction["workload"], transaction["error"]) in CONSTRAINT_ERRORS:
+            continue
         if transaction["error"] not in DOCUMENTED_ERRORS:
             yield f"an undocumented error: {transaction}"
         elif "group" in transaction and not any(

@@ -6,15 +6,26 @@ import typing
 
 import disk_faults
 import network_faults
+import partial_partition_faults
 import placement_faults
 import process_faults
 import transaction_faults
+from hosts import FILTER_ACTIONS
 from testbed import MANAGER
 
 
 def select_standby(testbed, generator, group):
     return generator.choice(testbed.get_peers(testbed.get_primary(group)))
 
+
+def select_relays(node_indexes, is_data_host, testbed, generator, _):
+    node = generator.choice(testbed.data_nodes if is_data_host else testbed.coordinators)
+    return [testbed.get_host_nodes(node)[index] for index in node_indexes]
+
+
+RELAYS = {f"{role}_host_{name}": functools.partial(select_relays, node_indexes, role == "data")
+          for role in ("data", "coordinator")
+          for name, node_indexes in [("relay", [0]), ("relays", [0, 1])]}
 
 # Each returns the nodes, given the testbed, a random generator and a random data group.
 TARGETS = {
@@ -33,6 +44,7 @@ TARGETS = {
                                                     for group in [None, MANAGER, *testbed.groups]],
     "all": lambda testbed, *_: list(testbed.nodes),
     "none": lambda *_: [],
+    **RELAYS,
 }
 
 PRIMARIES = ["manager_primary", "data_primary"]
@@ -62,16 +74,29 @@ ACTIONS = [
     (transaction_faults.stop_reading, ["none"]),
 ]
 
+# These need hosts with several nodes.
+RELAY_ACTIONS = [(action, RELAYS) for action in (
+    process_faults.kill, process_faults.pause, process_faults.restart, process_faults.terminate)]
+
+# These need a network namespace for each host, and run with each of FILTER_ACTIONS.
+PARTIAL_PARTITIONS = [
+    (partial_partition_faults.cut_between_zones, PRIMARIES),
+    (partial_partition_faults.cut_from_half_of_coordinators, PRIMARIES),
+    (partial_partition_faults.cut_group_from_manager_and_kill, ["data_primary"]),
+]
+
 # These need a network namespace or a file system for each node.
 ISOLATED_ACTIONS = [
     (network_faults.isolate, EVERY_TARGET),
     (network_faults.drop_inbound, EVERY_ROLE),
     (network_faults.drop_outbound, EVERY_ROLE),
-    (network_faults.cut_from_managers, ["data_primary", "coordinator"]),
-    (network_faults.cut_from_manager_primary, ["data_primary", "coordinator"]),
-    (network_faults.cut_from_data_primary, ["coordinator"]),
-    (network_faults.cut_from_coordinators, PRIMARIES),
-    (network_faults.cut_from_data_nodes, ["manager_primary"]),
+    (partial_partition_faults.cut_from_managers, ["data_primary", "coordinator"]),
+    (partial_partition_faults.cut_from_manager_primary, ["data_primary", "coordinator"]),
+    (partial_partition_faults.cut_from_data_primary, ["coordinator"]),
+    (partial_partition_faults.cut_from_coordinators, PRIMARIES),
+    (partial_partition_faults.cut_from_data_nodes, ["manager_primary"]),
+    (network_faults.cut_routes_to_managers, ["data_primary", "coordinator"]),
+    (network_faults.cut_routes_to_coordinators, PRIMARIES),
     (network_faults.cut_from_peers, PRIMARIES),
     (network_faults.cut_from_one_peer, PRIMARIES),
     (network_faults.isolate_with_coordinator, PRIMARIES),
@@ -90,6 +115,7 @@ ISOLATED_ACTIONS = [
     (disk_faults.slow_disk, PRIMARIES),
     (disk_faults.fail_disk, PRIMARIES),
     (disk_faults.cut_power, ["every_primary", "all"]),
+    (transaction_faults.abort_commit_chains, ["coordinator"]),
     (transaction_faults.delay_first_snapshot, ["data_primary"]),
     (transaction_faults.vanish, ["none"]),
     (transaction_faults.vanish_before_response, ["none"]),
@@ -110,10 +136,15 @@ class FaultKind(typing.NamedTuple):
     select_nodes: typing.Callable
 
 
-def list_faults(is_isolated):
-    actions = [(action.__name__, action, targets)
-               for action, targets in ACTIONS + (ISOLATED_ACTIONS if is_isolated else [])]
+def list_faults(is_isolated, shares_hosts):
+    actions = [(action.__name__, action, targets) for action, targets in ACTIONS + (
+        RELAY_ACTIONS if shares_hosts else ISOLATED_ACTIONS if is_isolated else [])]
     if is_isolated:
+        actions += [(f"{action.__name__}_with_{name}",
+                     functools.partial(action, filter_action=filter_action), targets)
+                    for name, filter_action in FILTER_ACTIONS.items()
+                    for action, targets in PARTIAL_PARTITIONS]
+    if is_isolated and not shares_hosts:
         actions += [(f"{verb}_after_{step}",
                      functools.partial(transaction_faults.interrupt_commit,
                                        signal_number=signal_number, **counts), ["coordinator"])

@@ -12,12 +12,13 @@ import sys
 import availability_checks
 import data_checks
 import list_checks
+import merchant_checks
 import snapshot_checks
 from history import History
 from measurements import format_table
 
 WORKLOADS = ["transfer", "payment", "total", "list", "probe", "held_write", "report",
-             "schema_change", "sequence"]
+             "schema_change", "sequence", "merchant"]
 PRINTED_VIOLATION_COUNT = 5
 
 
@@ -36,10 +37,10 @@ def sum_path_counts(history):
 
 
 def check_path_coverage(history):
-    """A coordinator takes some paths only under a suitable load."""
+    """A node takes some paths only under a suitable load."""
     for name, count in sum_path_counts(history).items():
         if count == 0:
-            yield f"no coordinator counted {name} during a fault"
+            yield f"no node counted {name} during a fault"
 
 
 def check_fault_assertions(history):
@@ -66,6 +67,10 @@ CHECKS = [
     data_checks.check_schema_changes,
     data_checks.check_replicas,
     data_checks.check_outcomes,
+    merchant_checks.check_merchant_balances,
+    merchant_checks.check_merchant_versions,
+    merchant_checks.check_merchant_visibility,
+    merchant_checks.check_merchant_responses,
     list_checks.check_list_contents,
     list_checks.check_snapshot_isolation,
     list_checks.check_reads_match_snapshots,

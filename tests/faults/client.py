@@ -5,6 +5,7 @@ import random
 import socket
 
 import asyncpg
+import psycopg
 
 from history import CONFLICT_ERRORS, get_time
 
@@ -12,8 +13,19 @@ from history import CONFLICT_ERRORS, get_time
 RESPONSE_TIMEOUT = 15
 CONNECT_TIMEOUT = 3
 CONTENDED_WORKLOADS = ("transfer", "payment", "list")
+
+
+class ServerError(Exception):
+    """An error response that libpq has received."""
+
+    def __init__(self, message: str, severity: str, sqlstate: str) -> None:
+        super().__init__(message)
+        self.severity = severity
+        self.sqlstate = sqlstate
+
+
 REQUEST_ERRORS = (asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError,
-                  OSError)
+                  OSError, ServerError, psycopg.OperationalError)
 
 
 def describe_error(error):
@@ -46,13 +58,16 @@ class Client:
         self.record = {}
         self.may_have_committed = False
 
+    async def open_connection(self, url):
+        connection = await asyncpg.connect(url, timeout=CONNECT_TIMEOUT)
+        enable_keepalive(connection)
+        return connection
+
     async def connect(self):
         """Returns whether the client is connected, after one attempt at most."""
         if self.connection is None or self.connection.is_closed():
             try:
-                self.connection = await asyncpg.connect(self.recorder.urls[self.coordinator],
-                                                        timeout=CONNECT_TIMEOUT)
-                enable_keepalive(self.connection)
+                self.connection = await self.open_connection(self.recorder.urls[self.coordinator])
             except REQUEST_ERRORS:
                 self.connection = None
                 await asyncio.sleep(0.05)

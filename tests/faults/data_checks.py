@@ -9,19 +9,19 @@ from list_checks import ListHistory, get_appends
 SETTLE_LIMIT = 30
 
 
-def group_entries(history):
+def group_entries(history, table="entries"):
     entries = collections.defaultdict(dict)
-    for transfer_id, account_id, amount in history.stored["entries"]:
+    for transfer_id, account_id, amount in history.stored[table]:
         entries[transfer_id][account_id] = amount
     return entries
 
 
 def check_transfers(history):
-    entries = group_entries(history)
-    for transfer in history.get_transactions("transfer"):
+    entries = group_entries(history) | group_entries(history, "merchant_entries")
+    for transfer in history.get_transactions("transfer", "merchant"):
         stored_amounts = entries.pop(transfer["transfer_id"], None)
         if stored_amounts is None:
-            if transfer["outcome"] == "committed":
+            if transfer["outcome"] == "committed" and transfer["amounts"]:
                 yield f"an acknowledged transfer is not stored: {transfer}"
         elif transfer["outcome"] == "aborted":
             yield f"an aborted transfer is stored: {transfer}"

@@ -15,6 +15,8 @@ INITIAL_BALANCE = 1_000_000
 COPY_ROW_COUNT = 10  # Of the table that a schema change replaces.
 CONFLICT_ERRORS = {"40001", "40P01"}  # The workloads lock rows in random order.
 UNIQUE_VIOLATION = "23505"
+CHECK_VIOLATION = "23514"
+INITIAL_TRANSFER_ID = -1  # Of version 0 of a merchant's row.
 
 # Forked processes inherit the offset, so their times are comparable even if the wall clock jumps.
 CLOCK_OFFSET = time.time() - time.monotonic()
@@ -45,6 +47,7 @@ class Fault:
     coordinators: list = dataclasses.field(default_factory=list)  # They need not answer until end.
     # The affected groups lack a majority until `end`, so P5 counts from there.
     loses_majority: bool = False
+    is_partial_partition: bool = False  # Any write may be delayed while its links change routes.
     nodes: list = dataclasses.field(default_factory=list)
     abandoned_ids: list = dataclasses.field(default_factory=list)  # Their clients keep them open.
     violations: list = dataclasses.field(default_factory=list)  # From the fault's own assertions.

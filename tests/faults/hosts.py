@@ -1,4 +1,4 @@
-"""A network namespace and a file system for each node.
+"""A network namespace for each host, and a file system for each node.
 
 The calling process must have its own network and mount namespaces, so that no packet can leave and
 nothing remains after it exits. Clients connect from its network namespace, which has the bridge.
@@ -14,6 +14,10 @@ import time
 SUBNET_PREFIX = "192.0.2."
 CLIENT_ADDRESS = f"{SUBNET_PREFIX}1"
 DISK_SIZE = "6G"
+# What a packet filter does. A rejection must itself pass the filter of the other side.
+DROP = "drop"
+FILTER_ACTIONS = {"drop": DROP, "reset": "tcp flags & rst == 0 reject with tcp reset",
+                  "icmp": "ip protocol tcp reject with icmp type admin-prohibited"}
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
@@ -43,9 +47,9 @@ class NetworkHost:
         run_ip_commands("link set lo up", f"address add {address}/24 dev eth0", "link set eth0 up",
                         prefix=self.command_prefix)
 
-    def drop_input(self, *conditions):
-        """Replaces the nftables conditions under which arriving packets are silently dropped."""
-        rules = "".join(f"{condition} drop; " for condition in conditions)
+    def drop_input(self, *conditions, action=DROP):
+        """Replaces the nftables conditions under which arriving packets are discarded."""
+        rules = "".join(f"{condition} {action}; " for condition in conditions)
         chain = f"chain input {{ type filter hook input priority 0; {rules}}}"
         run_command(*self.command_prefix, "nft", "-f", "-",
                     input=f"flush ruleset\ntable ip faults {{ {chain}; }}\n")

@@ -1,8 +1,12 @@
 """Partitions, loss and delay between the nodes. Clients reach every coordinator throughout."""
 
+import contextlib
 import signal
 import time
 
+import psycopg
+
+from availability_checks import OUTAGE_LIMIT
 from testbed import MANAGER
 
 
@@ -30,30 +34,29 @@ def drop_outbound(injection):
     hold_and_heal(injection)
 
 
-def cut_from_managers(injection):
-    hold_partition(injection, injection.testbed.get_members(MANAGER))
+def cut_every_route(injection, targets, neighbors):
+    """The node reaches only its neighbors, which cannot forward its links to the targets.
+
+    A route has one forwarder at most, so the neighbors' own links to the targets still work.
+    """
+    distant_nodes = [node for node in injection.get_other_nodes() if node not in neighbors]
+    injection.fault.is_partial_partition = True
+    injection.testbed.cut_links([(injection.nodes, distant_nodes), (neighbors, targets)])
+    hold_and_heal(injection)
 
 
-def cut_from_manager_primary(injection):
-    # The manager may hand over to a standby that everybody reaches.
-    injection.fault.affects_manager = True
-    hold_partition(injection, [injection.testbed.get_primary(MANAGER)])
-
-
-def cut_from_data_primary(injection):
-    group = injection.generator.choice(injection.testbed.groups)
-    injection.fault.groups.append(group)
-    hold_partition(injection, [injection.testbed.get_primary(group)])
-
-
-def cut_from_coordinators(injection):
-    hold_partition(injection, injection.testbed.coordinators)
-
-
-def cut_from_data_nodes(injection):
+def cut_routes_to_managers(injection):
+    """Links between the coordinators and the data primaries remain, and so does replication."""
     testbed = injection.testbed
-    injection.fault.groups = testbed.groups
-    hold_partition(injection, [node for node in testbed.nodes if node.group in testbed.groups])
+    neighbors = (list(map(testbed.get_primary, testbed.groups)) if injection.node.group is None
+                 else testbed.get_peers(injection.node) + testbed.coordinators)
+    cut_every_route(injection, testbed.get_members(MANAGER), neighbors)
+
+
+def cut_routes_to_coordinators(injection):
+    """The primary keeps its majority, and must hand over by itself."""
+    testbed = injection.testbed
+    cut_every_route(injection, testbed.coordinators, testbed.get_peers(injection.node))
 
 
 def cut_from_peers(injection):
@@ -78,10 +81,23 @@ def keep_coordinator_on_old_primary(injection):
     testbed = injection.testbed
     coordinator = injection.generator.choice(testbed.coordinators)
     injection.add_affected([coordinator])
-    peers = testbed.get_peers(injection.node)
-    testbed.partition(injection.nodes, injection.get_other_nodes())
-    testbed.cut_input([coordinator], peers)
-    hold_and_heal(injection)
+    # The manager's standbys forward the coordinator's links to their primary. So the deposed
+    # primary is two forwarders away from it, as the coordinator is from the successor.
+    standbys = testbed.get_peers(testbed.get_primary(MANAGER))
+    other_nodes = injection.get_other_nodes()
+    testbed.cut_links([(injection.nodes, other_nodes),
+                       ([coordinator], [node for node in other_nodes if node not in standbys]),
+                       (standbys, testbed.get_peers(injection.node))])
+    injection.wait_for_failover()
+    with testbed.connect(coordinator) as connection:
+        connection.execute(f"SET statement_timeout = '{OUTAGE_LIMIT}s'")
+        connection.execute("SELECT pg_current_snapshot()")
+        connection.execute("SET statement_timeout = 300")
+        with contextlib.suppress(psycopg.errors.QueryCanceled):
+            key = testbed.marker_keys[injection.node.group]
+            connection.execute(f"SELECT value FROM fault_markers WHERE id = {key}")
+            injection.expect(False, f"{coordinator.name} has read a row without its primary")
+    testbed.heal_network()
 
 
 def overlap_faults(injection):

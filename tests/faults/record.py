@@ -19,6 +19,8 @@ import schema
 import workloads
 from client import RESPONSE_TIMEOUT, Client
 from history import HistoryWriter, get_time
+from merchant_workload import run_merchant_transfer
+from pipeline_client import PipelineClient
 
 SHORT_TIMEOUT = 1  # Clients that give up early, which yields unknown outcomes.
 STATUS_SAMPLE_RATE = 0.02  # Of the known outcomes, which pg_xact_status() must confirm.
@@ -75,6 +77,7 @@ class Recorder:
             timeout = SHORT_TIMEOUT if index % 2 else RESPONSE_TIMEOUT
             other_client = Client(self, (coordinator + 1) % len(self.urls), SHORT_TIMEOUT)
             yield workloads.run_transfer, pause, Client(self, coordinator, timeout)
+            yield run_merchant_transfer, 0, PipelineClient(self, coordinator, timeout)
             yield (workloads.run_list_transaction, pause, Client(self, coordinator, timeout),
                    other_client)
         for index in range((self.options.clients + 1) // 2):
@@ -132,7 +135,7 @@ def parse_options():
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
     parser.add_argument("--duration", type=float, default=60, help="seconds")
     parser.add_argument("--clients", type=int, default=4,
-                        help="transfer clients, and list clients, per coordinator; half as many "
+                        help="transfer, merchant and list clients per coordinator; half as many "
                              "run payments, and locking list transactions")
     parser.add_argument("--pause", type=float, default=0.02,
                         help="mean seconds between a client's transactions")

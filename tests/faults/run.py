@@ -24,7 +24,7 @@ import schema
 from check import check_history
 from history import HistoryWriter, get_time
 from injection import Injection
-from testbed import MANAGER, Testbed
+from testbed import MANAGER, PATH_COUNTERS, Testbed
 
 DIRECTORY = Path(__file__).resolve().parent
 GROUP_COUNT = 5
@@ -67,7 +67,7 @@ class LoadGenerator:
 
 def draw_faults(options, generator):
     """Yields (kind, duration)."""
-    kinds = [kind for kind in catalog.list_faults(options.isolate)
+    kinds = [kind for kind in catalog.list_faults(options.isolate, options.shared_hosts)
              if re.search(options.faults, kind.name)]
     if not kinds:
         sys.exit(f"no fault matches {options.faults}")
@@ -99,7 +99,7 @@ def promote_recovered_members(injection):
 def inject_fault(testbed, writer, generator, kind, duration):
     """Returns whether the cluster has recovered."""
     nodes = kind.select_nodes(testbed, generator, generator.choice(testbed.groups))
-    earlier_values = testbed.read_path_counters()
+    earlier_values = testbed.read_metrics(testbed.nodes, PATH_COUNTERS)
     injection = Injection(kind.name, testbed, nodes, generator, duration)
     fault = injection.fault
     print(time.strftime("%T", time.gmtime()), kind.name, *fault.nodes[:7], flush=True)
@@ -111,7 +111,7 @@ def inject_fault(testbed, writer, generator, kind, duration):
         for coordinator in testbed.coordinators:
             injection.expect(testbed.wait_for_writes(coordinator, 30), "writes did not resume")
         counts = collections.Counter()
-        for (process, name), value in testbed.read_path_counters().items():
+        for (process, name), value in testbed.read_metrics(testbed.nodes, PATH_COUNTERS).items():
             counts[name] += value - earlier_values.get((process, name), 0)
         writer.write("path_counts", **counts)
         time.sleep(SETTLING_TIME)
@@ -178,12 +178,12 @@ def parse_options():
     add("--random-minutes", type=float, help="apply faults in random order, for random durations")
     add("--seed", type=int, default=1, help="determines the order, targets and durations")
     add("--isolate", action=argparse.BooleanOptionalAction, default=True,
-        help="give each node a network namespace and a file system")
-    add("--shared-hosts", action="store_true",
-        help="put the nodes on three addresses, within which they use Unix-domain sockets; "
-             "requires --no-isolate")
+        help="give each host a network namespace, and each node a file system")
+    add("--shared-hosts", type=int, choices=[3, 6], nargs="?", const=3,
+        help="put the nodes on that many hosts, so that they share relays; with 6, the data nodes "
+             "have three of their own")
     add("--setting", action="append", default=[], help="KEY=VALUE, a top-level key of cluster.toml")
-    add("--port", type=int, default=7432, help="the first of three ports on each node's address")
+    add("--port", type=int, default=7432, help="the first port on each host")
     add("--coordinators", type=int, default=3)
     add("--accounts", type=int, default=200_000, help="of the load generator")
     add("--rate", type=int, default=3000, help="the load generator's transactions per second")
@@ -191,8 +191,6 @@ def parse_options():
     add("--load-duration", type=int, default=90, help="seconds of each run of the load generator")
     add("--pause", type=float, default=0.02, help="passed to record.py")
     options = parser.parse_args(namespace=argparse.Namespace(groups=GROUP_COUNT))
-    if options.shared_hosts and options.isolate:
-        parser.error("--shared-hosts requires --no-isolate")
     options.output = options.output.resolve()
     return options
 

@@ -5,7 +5,7 @@ import re
 
 import psycopg
 
-from history import ACCOUNT_COUNT, HOT_ACCOUNT_COUNT, INITIAL_BALANCE
+from history import ACCOUNT_COUNT, HOT_ACCOUNT_COUNT, INITIAL_BALANCE, INITIAL_TRANSFER_ID
 
 LIST_KEY_COUNT = 40_000
 COUNTERS_PER_GROUP = 256
@@ -16,6 +16,12 @@ TABLES = {
                      "PRIMARY KEY (account_id, transfer_id)",
     "fault_lists": "id bigint PRIMARY KEY, elements text NOT NULL",
     "fault_counters": "id bigint, slot integer, value bigint NOT NULL, PRIMARY KEY (id, slot)",
+    "fault_merchants": "id bigint PRIMARY KEY, version bigint, "
+                       "balance bigint CHECK (balance >= 0), transfer_id bigint, "
+                       "previous_transfer_id bigint",
+    "fault_merchant_entries": "transfer_id bigint, merchant_id bigint, "
+                              "amount bigint CHECK (amount <> 0), "
+                              "PRIMARY KEY (transfer_id, merchant_id)",
 }
 
 
@@ -46,6 +52,8 @@ def create_tables(url):
         copy_rows(connection, "fault_accounts",
                   ((key, INITIAL_BALANCE, "x" * 300) for key in range(ACCOUNT_COUNT)))
         copy_rows(connection, "fault_lists", ((key, "") for key in range(LIST_KEY_COUNT)))
+        copy_rows(connection, "fault_merchants",
+                  ((key, 0, 0, INITIAL_TRANSFER_ID, INITIAL_TRANSFER_ID) for key in range(2)))
         counter_keys = [keys[0] for keys in keys_by_group.values()]
         copy_rows(connection, "fault_counters",
                   itertools.product(counter_keys, range(COUNTERS_PER_GROUP), [0]))
@@ -59,6 +67,8 @@ def read_tables(url):
         "entries": "SELECT transfer_id, account_id, amount FROM fault_entries",
         "lists": "SELECT id, elements FROM fault_lists WHERE elements <> ''",
         "counters": "SELECT id, slot, value FROM fault_counters WHERE value <> 0",
+        "merchants": "SELECT id, version, balance, transfer_id FROM fault_merchants",
+        "merchant_entries": "SELECT transfer_id, merchant_id, amount FROM fault_merchant_entries",
     }
     with psycopg.connect(url) as connection:
         connection.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ

@@ -19,18 +19,34 @@ def make_transaction(workload, start=0, end=1, outcome="committed", coordinator=
             "outcome": outcome, "coordinator": coordinator, **fields}
 
 
-def make_stored(entries=(), lists=(), counters=(), balance_changes=None):
+def make_stored(entries=(), lists=(), counters=(), balance_changes=None, merchants=(),
+                merchant_entries=()):
     changes = collections.Counter(
         {account: amount for _, account, amount in entries} if balance_changes is None
         else balance_changes)
     return {"type": "stored", "entries": list(entries), "lists": list(lists),
-            "counters": list(counters),
+            "counters": list(counters), "merchants": list(merchants),
+            "merchant_entries": list(merchant_entries),
             "accounts": [[key, INITIAL_BALANCE + changes[key]] for key in range(ACCOUNT_COUNT)]}
 
 
 def make_transfer(outcome="committed", workload="transfer", **fields):
     return make_transaction(workload, outcome=outcome, transfer_id=1,
                             amounts=[[10, -5], [11, 5]], **fields)
+
+
+def make_merchant_transfer(transfer_id, amount, version, *arguments, **fields):
+    """`version` is the (version, balance, transfer_id) that it saw. With no amount it is a read."""
+    return make_transaction("merchant", *arguments, transfer_id=transfer_id,
+                            amounts=[[0, amount]] if amount else [],
+                            versions=[[0, *version]] if version else [], **fields)
+
+
+def make_merchant(amounts_by_transfer, balance=None):
+    amounts = amounts_by_transfer.values()
+    return make_stored(
+        merchants=[[0, len(amounts), balance or sum(amounts), max(amounts_by_transfer)]],
+        merchant_entries=[[key, 0, amount] for key, amount in amounts_by_transfer.items()])
 
 
 def make_list(script, start=0, end=10, **fields):
@@ -69,6 +85,8 @@ UNKNOWN_TRANSFER = make_transfer("unknown", id=7)
 FAILED = {"outcome": "aborted", "error": "40001"}
 UNKNOWN_PAYMENT = make_transfer("unknown", "payment")
 DUPLICATE_PAYMENT = make_transfer("aborted", "payment", start=2, error="23505")
+DECLINED = {"outcome": "aborted", "error": "23514"}
+DEPOSIT = make_merchant_transfer(1, 10, (0, 0, -1))
 STUCK_ID = [make_snapshot(9, "7:10:7"), make_snapshot(20, "7:21:7", start=40, end=41)]
 TIMED_OUT = make_transfer("aborted", end=15, error="timeout", timeout=15)
 
@@ -91,6 +109,9 @@ CASES = {
         ("aborted but stored", False, [make_transfer("aborted"), make_stored(ENTRIES)]),
         ("partly stored", False, [UNKNOWN_TRANSFER, make_stored(ENTRIES[:1])]),
         ("never sent", False, [make_stored(ENTRIES)]),
+        ("a merchant's entry", True, [DEPOSIT, make_merchant({1: 10})]),
+        ("a merchant's lost entry", False, [DEPOSIT]),
+        ("a merchant's declined entry", False, [{**DEPOSIT, **DECLINED}, make_merchant({1: 10})]),
         ("a payment", True, [UNKNOWN_PAYMENT, make_stored(ENTRIES)]),
     ],
     "check_payments": [
@@ -157,6 +178,42 @@ CASES = {
          [make_probe(0, 1, workload="held_write", id=7), make_status("aborted")]),
         ("NULL status", False, [make_probe(0, 1, workload="held_write", id=7, outcome="unknown"),
                                 make_status(None)]),
+    ],
+    "check_merchant_balances": [
+        ("consistent", True, [make_merchant({1: 10, 2: -4})]),
+        ("lost update", False, [make_merchant({1: 10, 2: 5}, balance=5)]),
+    ],
+    "check_merchant_versions": [
+        (description, is_valid, [DEPOSIT, transfer, make_merchant({1: 10, 2: 5, 3: -8})])
+        for description, is_valid, transfer in [
+            ("serial", True, make_merchant_transfer(2, 5, (1, 10, 1))),
+            ("declined", True, make_merchant_transfer(4, -20, (2, 15, 2), **DECLINED)),
+            ("a result from an aborted transfer", False, make_merchant_transfer(4, 0, (2, 15, 9))),
+            ("an error from an aborted transfer", False,
+             make_merchant_transfer(4, -20, (2, 15, 9), **DECLINED)),
+            ("an aborted amount in the balance", False, make_merchant_transfer(4, 0, (2, 16, 2))),
+            ("an aborted attempt of a retry", False, make_merchant_transfer(4, 0, (2, 2, 3))),
+            ("two successors of a version", False, make_merchant_transfer(2, 5, (0, 0, -1))),
+        ]
+    ] + [("overdrawn", False, [make_merchant({1: -5})])],
+    "check_merchant_visibility": [
+        (description, is_valid, [DEPOSIT, make_merchant_transfer(2, -20, version, start, 3,
+                                                                 **DECLINED)])
+        for description, is_valid, version, start in [
+            ("current", True, (1, 10, 1), 2),
+            ("concurrent", True, (0, 0, -1), 0.5),
+            ("declined on a stale balance", False, (0, 0, -1), 2),
+        ]
+    ],
+    "check_merchant_responses": [
+        (description, is_valid, [{**DEPOSIT, **fields}]) for description, is_valid, fields in [
+            ("committed", True, {}),
+            ("overdraft", True, {**DECLINED, "declined_balance": -1}),
+            ("invalid entry", True, {**DECLINED, "has_invalid_entry": True}),
+            ("declined without an overdraft", False, {**DECLINED, "declined_balance": 0}),
+            ("committed with an invalid entry", False, {"has_invalid_entry": True}),
+            ("no row", False, {"versions": []}),
+        ]
     ],
     "check_list_contents": [
         ("serial", True, [make_list("x+1 x=1,"), make_list("x=1, x+2"), make_lists(x="1,2,")]),
@@ -247,6 +304,8 @@ CASES = {
         ("never resumed", False,
          [make_probe(0, 1), make_probe(15, 16, **FAILED), make_fault(groups=[0])]),
         ("another group delayed", False, [make_probe(0, 3), make_fault(groups=[1])]),
+        ("rerouted", True, [make_probe(0, 9), make_fault(is_partial_partition=True)]),
+        ("rerouted late", False, [make_probe(0, 11), make_fault(is_partial_partition=True)]),
         ("no majority", True, [make_probe(0, 29), make_fault(groups=[0], loses_majority=True)]),
         ("late after the majority returned", False,
          [make_probe(0, 31), make_fault(groups=[0], loses_majority=True)]),
@@ -266,6 +325,9 @@ CASES = {
         ("conflict", True, [make_transfer(**FAILED)]),
         ("internal error", False, [make_transfer("aborted", error="XX000")]),
         ("its group failed over", True, [make_probe(0, 1, **FAILED), make_fault(groups=[0])]),
+        ("a declined merchant transfer", True, [{**DEPOSIT, **DECLINED}]),
+        ("aborted by a partial partition", False,
+         [make_probe(0, 1, **FAILED), make_fault(is_partial_partition=True)]),
         ("spurious abort", False, [make_probe(0, 1, **FAILED)]),
         ("aborted by a manager failover", False,
          [make_probe(0, 1, **FAILED), make_fault(affects_manager=True)]),

@@ -14,12 +14,15 @@ PROCESS_FAULTS = [
     "kill:one_per_group", "pause:manager_primary", "pause:coordinator", "restart:every_primary",
     "kill_beyond_limit:all", "saturate:none", "erase_disk:data_primary",
     "restore_old_disk:manager_primary", "tear_log_tail:data_primary",
+    "pause:data_host_relays",
 ]
 ISOLATED_FAULTS = [
     "isolate_with_coordinator:manager_primary", "keep_coordinator_on_old_primary:data_primary",
-    "drop_inbound:data_primary", "cut_from_managers:data_primary", "cut_power:all",
+    "drop_inbound:data_primary", "cut_routes_to_managers:data_primary", "cut_power:all",
     "hang_disk:data_primary", "kill_after_2_prepares:coordinator",
     "pause_after_2_decisions:coordinator", "delay_first_snapshot:data_primary",
+    "cut_between_zones_with_drop:data_primary",
+    "cut_group_from_manager_and_kill_with_reset:data_primary",
 ]
 
 
@@ -35,18 +38,18 @@ def can_isolate_nodes():
             and subprocess.run(command, stderr=subprocess.DEVNULL).returncode == 0)
 
 
-@pytest.mark.parametrize("isolation_option, faults", [
-    pytest.param("--no-isolate", PROCESS_FAULTS, id="processes"),
-    pytest.param("--isolate", ISOLATED_FAULTS, id="networks-and-disks", marks=pytest.mark.skipif(
+@pytest.mark.parametrize("layout_options, faults", [
+    pytest.param(["--no-isolate", "--shared-hosts", 6], PROCESS_FAULTS, id="processes"),
+    pytest.param(["--isolate"], ISOLATED_FAULTS, id="networks-and-disks", marks=pytest.mark.skipif(
         not can_isolate_nodes(), reason="namespaces or loop devices are not permitted")),
 ])
-def test_the_promises_hold_under_faults(tmp_path, isolation_option, faults):
-    with reserve_ports(3) as port:
+def test_the_promises_hold_under_faults(tmp_path, layout_options, faults):
+    with reserve_ports(10) as port:
         status, output = run_script(
             "run.py", "--output", tmp_path / "run", "--binary", BINARY, "--port", port,
-            isolation_option, "--faults", f"^({'|'.join(faults)})$", "--fault-duration", 1,
+            *layout_options, "--faults", f"^({'|'.join(faults)})$", "--fault-duration", 1,
             "--coordinators", 2, "--accounts", 20_000, "--rate", 300, "--connections", 60,
-            "--load-duration", 60, "--pause", 0.05)
+            "--load-duration", 72, "--pause", 0.05)
     assert status == 0, output
     assert all(f"| {name} " in output for name in faults), output
 

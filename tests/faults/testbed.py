@@ -1,5 +1,7 @@
 """A cluster whose nodes are child processes, driven only by the documented commands."""
 
+import collections
+import concurrent.futures
 import dataclasses
 import json
 import os
@@ -18,8 +20,10 @@ from history import get_time
 
 RESTART_DELAY = 2  # As RestartSec in the systemd unit.
 MANAGER = "manager"
-PATH_COUNTERS = ["early_prepares", "withdrawn_prepares", "repeated_first_statements", "retries",
-                 "client_retries"]
+PATH_COUNTERS = ["coordinator_early_prepares_total", "coordinator_withdrawn_prepares_total",
+                 "coordinator_repeated_first_statements_total", "coordinator_retries_total",
+                 "coordinator_client_retries_total", "data_commit_dependencies_total"]
+ZONE_COUNT = 3
 
 
 @dataclasses.dataclass(eq=False)
@@ -29,6 +33,7 @@ class Node:
     metrics_port: int
     data_directory: object
     log_file: object
+    zone: int = 0
     host: hosts.NetworkHost = None
     disk: hosts.Disk = None
     process: subprocess.Popen = None  # None unless the node is meant to run.
@@ -53,12 +58,13 @@ class Testbed:
         prefix = hosts.SUBNET_PREFIX if options.isolate else "127.0.0."
         addresses = [f"{prefix}{10 + index}"
                      for index in range(3 + options.coordinators + 3 * options.groups)]
-        if options.shared_hosts:
-            addresses = [addresses[index % 3] for index in range(len(addresses))]
         data_index = 3 + options.coordinators
+        if options.shared_hosts:  # The data nodes are on the last three.
+            addresses = [addresses[index % 3 + (options.shared_hosts - 3) * (index >= data_index)]
+                         for index in range(len(addresses))]
         self.run("init", "--manager-hosts", ",".join(addresses[:3]),
                  "--coordinator-hosts", ",".join(addresses[3:data_index]),
-                 "--hosts", ",".join(dict.fromkeys(addresses[data_index:])),
+                 "--hosts", ",".join(sorted(set(addresses[data_index:]))),
                  "--groups", options.groups, "--coordinators", options.coordinators,
                  "--event-loops", 2, "--port", options.port)
         config_file = self.directory / "cluster.toml"
@@ -74,6 +80,9 @@ class Testbed:
                       for name, fields in config["nodes"].items()]
         self.groups = list(range(options.groups))
         self.coordinators = self.get_members(None)
+        self.data_nodes = [node for node in self.nodes if node.group in self.groups]
+        for node in self.nodes:
+            node.zone = self.get_host_nodes(node)[0].index % ZONE_COUNT
         self.urls = self.run("url").split()
         if options.isolate:
             self.isolate_nodes()
@@ -81,7 +90,8 @@ class Testbed:
     def isolate_nodes(self):
         hosts.create_bridge()
         for node in self.nodes:
-            node.host = hosts.NetworkHost(node.name, node.address)
+            node.host = (self.get_host_nodes(node)[0].host
+                         or hosts.NetworkHost(node.name, node.address))
             if node.group is not None:
                 node.disk = hosts.Disk(self.directory / f"{node.name}.img", node.data_directory)
 
@@ -148,20 +158,24 @@ class Testbed:
     def get_peers(self, node):
         return [member for member in self.get_members(node.group) if member is not node]
 
+    def get_host_nodes(self, node):
+        """Returns the nodes on the node's host. The first two have the host's relays."""
+        return [other for other in self.nodes if other.address == node.address]
+
     def get_states(self, directory=None):
         status = json.loads(self.run("status", "--json", directory=directory))
         return {node["name"]: node["state"] for node in status["nodes"]}
 
-    def read_path_counters(self):
-        """Returns {(a coordinator's process, a name in PATH_COUNTERS): value}."""
+    def read_metrics(self, nodes, names):
+        """Returns {(a node's process, name): value}, with 0 for a metric that a node lacks."""
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         values = {}
-        for node in self.coordinators:
+        for node in nodes:
             with opener.open(f"http://{node.address}:{node.metrics_port}/metrics") as response:
                 text = response.read().decode()
-            for name in PATH_COUNTERS:
-                match = re.search(rf"(?m)^snapshard_coordinator_{name}_total\S* (\d+)", text)
-                values[node.process, name] = int(match[1])
+            for name in names:
+                values[node.process, name] = sum(
+                    map(int, re.findall(rf"(?m)^snapshard_{name}\S* (\d+)", text)))
         return values
 
     def get_primary(self, group):
@@ -176,15 +190,29 @@ class Testbed:
     def wait_until_recovered(self):
         self.run("wait", "--all", "--timeout", 120)
 
-    def cut_input(self, receivers, senders):
-        """Drops what the senders send to the receivers, in place of any earlier rule of theirs."""
-        for receiver in receivers:
-            receiver.host.drop_input(*(f"ip saddr {sender.address}" for sender in senders
-                                       if sender is not receiver))
+    def set_filters(self, senders_by_receiver, action=hosts.DROP):
+        """Discards each receiver's input from its senders, in place of its host's earlier rules."""
+        conditions = {receiver.host: {f"ip saddr {sender.address}" for sender in senders
+                                      if sender.host is not receiver.host}
+                      for receiver, senders in senders_by_receiver.items()}
+        with concurrent.futures.ThreadPoolExecutor(len(self.nodes)) as executor:
+            list(executor.map(lambda host: host.drop_input(*conditions[host], action=action),
+                              conditions))
 
-    def partition(self, side, other_side):
-        self.cut_input(side, other_side)
-        self.cut_input(other_side, side)
+    def cut_input(self, receivers, senders):
+        self.set_filters(dict.fromkeys(receivers, senders))
+
+    def cut_links(self, side_pairs, action=hosts.DROP):
+        """Separates the two sides of each pair, in both directions."""
+        senders_by_receiver = collections.defaultdict(list)
+        for sides in side_pairs:
+            for receivers, senders in (sides, reversed(sides)):
+                for receiver in receivers:
+                    senders_by_receiver[receiver] += senders
+        self.set_filters(senders_by_receiver, action)
+
+    def partition(self, side, other_side, action=hosts.DROP):
+        self.cut_links([(side, other_side)], action)
 
     def heal_network(self):
         self.cut_input(self.nodes, [])

@@ -1,7 +1,6 @@
 """Coordinators and clients that fail at a chosen point of a transaction on every group."""
 
 import contextlib
-import select
 import signal
 import socket
 import time
@@ -12,7 +11,10 @@ from availability_checks import OUTAGE_LIMIT
 from data_checks import SETTLE_LIMIT
 from history import get_time
 from testbed import MANAGER
+from workloads import IDLE_DURATION
 
+COMMIT_STEP_TIMEOUT = 5
+LOCK_MERCHANT = b"BEGIN; SELECT FROM fault_merchants WHERE id = 0 FOR UPDATE"
 VANISHED_CLIENT_LIMIT = 75  # TCP keepalive gives up after 60 s.
 
 
@@ -45,6 +47,22 @@ def wait_for_outcome(injection, transaction_id, new_value):
     return status
 
 
+def block_coordinator(injection, targets, reachable_nodes):
+    """Drops the coordinator's packets to the targets, and those of the possible forwarders."""
+    forwarders = [node for node in reachable_nodes if node not in targets]
+    injection.testbed.cut_input(targets, injection.nodes + forwarders)
+    injection.testbed.cut_input(forwarders, [])
+
+
+def expect_rows(injection, connection, query, expected_values):
+    """Repeats the query until it returns those values, in any order."""
+    deadline = get_time() + COMMIT_STEP_TIMEOUT
+    while (values := sorted(row[0] for row in connection.execute(query))) != expected_values:
+        if get_time() > deadline:
+            return injection.expect(False, f"{query} returns {values}; expected {expected_values}")
+        time.sleep(0.005)
+
+
 def interrupt_commit(injection, signal_number, prepare_count, decision_count=None):
     """Stops the coordinator when its prepares, and its decisions, have reached that many groups.
 
@@ -53,21 +71,38 @@ def interrupt_commit(injection, signal_number, prepare_count, decision_count=Non
     testbed, coordinator = injection.testbed, injection.nodes
     primaries = [testbed.get_primary(group) for group in testbed.groups]
     managers = testbed.get_members(MANAGER)
-    with contextlib.closing(testbed.connect(injection.node)) as connection:
+    participants = primaries + managers
+    with (contextlib.closing(testbed.connect(injection.node)) as connection,
+          testbed.connect(injection.get_healthy_coordinators()[0]) as observer):
+        testbed.cut_input([node for node in testbed.nodes if node not in participants], coordinator)
         transaction_id, new_value = lock_markers(connection)
-        testbed.cut_input(primaries[prepare_count:] or managers, coordinator)
+        prepared_groups = ("SELECT group_id FROM snapshard_prepared_transactions "
+                           f"WHERE xid = '{transaction_id}'")
+        time.sleep(IDLE_DURATION)  # Until any early prepare has been withdrawn.
+        expect_rows(injection, observer, prepared_groups, [])
+        blocked_nodes = primaries[prepare_count:] or managers
+        block_coordinator(injection, blocked_nodes, participants)
         send_query(connection, "COMMIT")
-        time.sleep(0.05)
+        expect_rows(injection, observer, prepared_groups, testbed.groups[:prepare_count])
         if decision_count is not None:
-            testbed.cut_input(primaries[decision_count:], coordinator)
-            testbed.cut_input(managers, [])
-            select.select([connection], [], [], 2)
+            blocked_nodes = primaries[decision_count:]
+            block_coordinator(injection, blocked_nodes, participants)
+            expect_rows(injection, observer, f"SELECT pg_xact_status('{transaction_id}')",
+                        ["committed"])
+            expect_rows(injection, observer, f"{prepared_groups} AND group_id < {decision_count}",
+                        [])
         if signal_number == signal.SIGKILL:
             testbed.stop(coordinator)
         else:
             testbed.send_signal(coordinator, signal_number)
+        # A group also fetches a late decision from the manager, so this count can be lower.
+        undecided_count = observer.execute(prepared_groups).rowcount
+        testbed.cut_input(blocked_nodes, coordinator)
         status = wait_for_outcome(injection, transaction_id, new_value)
-        print(f"  the interrupted transaction is {status}", flush=True)
+        print(f"  {undecided_count} groups were left prepared, and the transaction is {status}",
+              flush=True)
+        injection.expect((status == "aborted") == (decision_count is None),
+                         f"{transaction_id} is {status} with decision_count={decision_count}")
         injection.wait_for_failover()
         testbed.heal_network()
         if signal_number == signal.SIGKILL:
@@ -78,6 +113,23 @@ def interrupt_commit(injection, signal_number, prepare_count, decision_count=Non
         sqlstate = response.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
         injection.expect(is_acknowledged == (status == "committed") or sqlstate == b"08007",
                          f"{transaction_id} is {status}, but its client got {sqlstate or 'COMMIT'}")
+
+
+def abort_commit_chains(injection):
+    """Kills a coordinator whose transactions have passed on their locks, but cannot commit."""
+    testbed = injection.testbed
+    with testbed.connect(injection.get_healthy_coordinators()[0]) as connection:
+        # The clients of all coordinators queue behind this lock, and have their IDs by then.
+        while connection.pgconn.exec_(LOCK_MERCHANT).error_message:
+            connection.execute("ROLLBACK")
+        time.sleep(0.2)
+        testbed.cut_input(testbed.get_members(MANAGER), injection.nodes)
+        connection.execute("ROLLBACK")
+        time.sleep(0.1)  # A link moves to a forwarder after 0.5 s.
+        testbed.stop(injection.nodes)
+    injection.wait_for_failover()
+    testbed.heal_network()
+    testbed.start(injection.nodes)
 
 
 def delay_first_snapshot(injection):
@@ -95,7 +147,7 @@ def delay_first_snapshot(injection):
         connection.pgconn.prepare(b"lock", f"{query.format(locked_key)} FOR UPDATE".encode())
         connection.pgconn.exec_prepared(b"lock", [])
         connection.execute("BEGIN")
-        testbed.cut_input([coordinator], testbed.get_members(MANAGER))
+        testbed.cut_input([coordinator], injection.get_other_nodes())  # Any could forward.
         connection.pgconn.send_query_prepared(b"lock", [])
         connection.pgconn.flush()
         time.sleep(0.03)
