@@ -43,7 +43,8 @@ void GlobalLockTable::ReleaseHistory::Add(const GlobalLockKey& key, const Entry&
 SnapshotVersion GlobalLockTable::ReleaseHistory::GetLastVersion(const GlobalLockKey& key,
                                                                 const Entry& entry) const {
   SnapshotVersion last_version = forgotten_version_;
-  for (const auto mode : {GlobalLockMode::kAccessShare, GlobalLockMode::kAccessExclusive}) {
+  for (int index = 0; index <= static_cast<int>(GlobalLockMode::kAccessExclusive); ++index) {
+    const auto mode = static_cast<GlobalLockMode>(index);
     if (!AreModesConflicting(mode, entry.lock.request.mode)) continue;
     for (const Generation* generation : {&current_, &previous_}) {
       const auto& [version, client] = FindOrDefault(*generation, {key, mode});
@@ -125,7 +126,7 @@ void GlobalLockTable::Release(LockSerial serial, const Context& context) {
   const Entry entry = std::move(entries_.extract(serial).mapped());
   UpdateIndexes(serial, entry, false);
   for (const GlobalLockKey& key : entry.lock.request.keys) {
-    if (key.kind != GlobalLockKey::Kind::kTable && entry.IsHolder()) {
+    if (entry.lock.request.protects_all_reads && entry.status.state == LockState::kGranted) {
       releases_.Add(key, entry, context.version);
     }
   }
@@ -190,9 +191,11 @@ void GlobalLockTable::Advance(LockSerial serial, const Context& context) {
   } else {
     state = LockState::kGranted;
     for (const GlobalLockKey& key : entry.lock.request.keys) {
-      const SnapshotVersion version = key.kind == GlobalLockKey::Kind::kTable
-                                          ? context.catalog.GetLastUseVersion(key.value)
-                                          : releases_.GetLastVersion(key, entry);
+      SnapshotVersion version = releases_.GetLastVersion(key, entry);
+      if (key.kind == GlobalLockKey::Kind::kTable) {
+        if (!entry.ConflictsWithImplicitLocks()) break;  // It promises nothing about rows.
+        version = std::max(version, context.catalog.GetLastUseVersion(key.value));
+      }
       if (version > entry.lock.snapshot_version) entry.status.changed_keys[key] = version;
     }
   }

@@ -67,7 +67,7 @@ class GlobalLockTable {
     SNAPSHARD_FIELDS(session_id, id, lock, status, unacknowledged_session_ids)
   };
 
-  // The recent releases of advisory locks, in two generations of bounded size.
+  // The recent releases of locks with `protects_all_reads`, in two generations of bounded size.
   class ReleaseHistory {
    public:
     void Add(const GlobalLockKey& key, const Entry& entry, SnapshotVersion version);

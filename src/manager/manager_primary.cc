@@ -231,6 +231,7 @@ void ManagerPrimary::SendReply(Connection& connection, const SubmitBatch& reques
   if (auto* applied = std::get_if<session_protocol::BatchApplied>(&*reply);
       applied != nullptr && std::exchange(connection.sent_lock_revision, revision) != revision) {
     applied->locks = std::make_unique<session_protocol::LockView>(locks.BuildView(revision.first));
+    applied->locks->version = store_.GetState().GetVersion();
   }
   connection.link->Send(*reply);
 }

@@ -54,8 +54,12 @@ struct GlobalLockRequest {
   // Unique among the connections of one event loop. A client's locks never conflict with its own.
   uint32_t client_id = 0;
   bool is_nowait = false;
+  // The client has asked for it, and may rely on it for reads of any table. A lock of DDL protects
+  // only its own tables.
+  bool protects_all_reads = false;
 
   SNAPSHARD_FIELDS(keys, mode, client_id, is_nowait)
+  SNAPSHARD_ADDED_FIELDS(protects_all_reads)
 };
 
 // A lock that outlives the transaction that acquired it. Destroying it starts its release.

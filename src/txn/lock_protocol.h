@@ -69,7 +69,7 @@ struct TableLock {
 };
 
 // For each key, the last version at which what it protects may have changed: a commit that used the
-// table, or another client's release of the advisory lock.
+// table, or another client's release of a conflicting lock.
 using KeyVersions = std::map<GlobalLockKey, SnapshotVersion>;
 
 struct LockStatus {
@@ -85,8 +85,9 @@ struct LockView {
   // The session's own requests, except those whose status is the default one.
   std::map<LockOperationId, LockStatus> statuses;
   std::map<LockSerial, TableLock> table_locks;
+  SnapshotVersion version = 0;
 
-  SNAPSHARD_FIELDS(last_operation_id, statuses, table_locks)
+  SNAPSHARD_FIELDS(last_operation_id, statuses, table_locks, version)
 };
 
 }  // namespace snapshard::session_protocol

@@ -58,7 +58,7 @@ void GlobalLockClient::HandleView(session_protocol::LockView view) {
   // A new session reports 0 until its first operation.
   last_applied_id_ = std::max(last_applied_id_, view.last_operation_id);
   statuses_ = std::move(view.statuses);
-  implicit_locks_.SetTableLocks(std::move(view.table_locks));
+  implicit_locks_.SetTableLocks(std::move(view.table_locks), view.version);
   view_changed_.NotifyAll();
   for (Waiters* waiters : {&old_waiters_, &new_waiters_}) {
     for (const Waiter& waiter : *waiters) waiter.progress->NotifyAll();

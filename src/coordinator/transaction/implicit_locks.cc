@@ -18,7 +18,20 @@ bool ImplicitLocks::KnownLock::Excludes(const Holder& holder,
          });
 }
 
-void ImplicitLocks::SetTableLocks(std::map<LockSerial, session_protocol::TableLock> locks) {
+void ImplicitLocks::RecordRelease(const KnownLock& lock, SnapshotVersion version) {
+  if (!lock.request.protects_all_reads || lock.state == LockState::kAnnounced) return;
+  for (const auto mode : {GlobalLockMode::kRowShare, GlobalLockMode::kRowExclusive}) {
+    if (!AreModesConflicting(mode, lock.request.mode)) continue;
+    for (const GlobalLockKey& key : lock.request.keys)
+      release_versions_[{key.value, mode}] = version;
+  }
+}
+
+void ImplicitLocks::SetTableLocks(std::map<LockSerial, session_protocol::TableLock> locks,
+                                  SnapshotVersion version) {
+  for (const auto& [serial, lock] : locks_) {
+    if (!locks.contains(serial)) RecordRelease(lock, version);
+  }
   std::erase_if(locks_, [&](const auto& entry) { return !locks.contains(entry.first); });
   for (auto& [serial, new_lock] : locks) {
     if (locks_.contains(serial) && locks_.at(serial).state == new_lock.state) continue;

@@ -24,13 +24,22 @@ class ImplicitLocks {
   explicit ImplicitLocks(Function<void(session_protocol::AcknowledgeLock)> acknowledge)
       : acknowledge_(std::move(acknowledge)) {}
 
-  // Replaces the known table locks.
-  void SetTableLocks(std::map<session_protocol::LockSerial, session_protocol::TableLock> locks);
+  // Replaces the known table locks by those of `version`.
+  void SetTableLocks(std::map<session_protocol::LockSerial, session_protocol::TableLock> locks,
+                     SnapshotVersion version);
 
   // Whether a table lock of another transaction excludes one of `accesses` for `holder`.
   bool IsBlocked(const Holder& holder, const TableAccessSet& accesses) const;
   // Whether a table lock waits for `holder`.
   bool IsAwaited(const Holder& holder) const;
+  // An upper bound on the version of the last release of a lock with `protects_all_reads` that
+  // excluded `access`, or 0.
+  SnapshotVersion GetReleaseVersion(const TableAccess& access) const {
+    if (release_versions_.empty() || !access.DependsOnDefinition()) [[likely]]
+      return 0;
+    const auto entry = release_versions_.find({access.table_id, GetImplicitLockMode(access)});
+    return entry == release_versions_.end() ? 0 : entry->second;
+  }
 
   void AddAccess(Holder& holder, const TableAccess& access) {
     holder.accesses.Add(access);
@@ -47,9 +56,12 @@ class ImplicitLocks {
     bool Excludes(const Holder& holder, const TableAccessSet& accesses) const;
   };
 
+  void RecordRelease(const KnownLock& lock, SnapshotVersion version);
+
   Function<void(session_protocol::AcknowledgeLock)> acknowledge_;
   boost::intrusive::list<Holder, boost::intrusive::constant_time_size<false>> holders_;
   std::map<session_protocol::LockSerial, KnownLock> locks_;
+  std::map<std::pair<ObjectId, GlobalLockMode>, SnapshotVersion> release_versions_;
 };
 
 }  // namespace snapshard::coordinator

@@ -46,11 +46,14 @@ Status TransactionLocks::CheckAccessesAreCurrent(const TableAccessSet& accesses)
         catalog.HasChangedSince(access.table_id, access.catalog_version)) {
       return MakeConcurrentSchemaChangeError();
     }
-    if (explicit_ == nullptr || (access.kinds & TableAccess::kRead) == 0) continue;
-    const auto table = explicit_->changed_tables.find(GlobalLockKey::ForTable(access.table_id));
-    const SnapshotVersion change_version =
-        std::max(explicit_->advisory_change_version,
-                 table == explicit_->changed_tables.end() ? 0 : table->second);
+    if ((access.kinds & TableAccess::kRead) == 0) continue;
+    // A locking read of a changed row fails by itself.
+    SnapshotVersion change_version = access.DependsOnDefinition() ? 0 : excluding_release_version_;
+    if (explicit_ != nullptr) {
+      const auto table = explicit_->changed_tables.find(GlobalLockKey::ForTable(access.table_id));
+      change_version = std::max({change_version, explicit_->any_change_version,
+                                 table == explicit_->changed_tables.end() ? 0 : table->second});
+    }
     if (change_version <= attempt_.start.shared_snapshot->snapshot.GetVersion()) continue;
     return Error{
         .code = sql_state::kSerializationFailure,
@@ -123,6 +126,7 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
         GlobalLockClient::kMaxRequestCount);
   }
   const bool is_nowait = parameters.is_nowait;
+  const bool protects_all_reads = parameters.protects_all_reads;
   std::list<Request> reported_locks;
   for (GlobalLockRequest& lock : ListImplicitLocks(holder_.accesses, parameters.client_id)) {
     if (is_nowait) break;
@@ -148,9 +152,8 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
   }
   if (explicit_ == nullptr) explicit_ = std::make_unique<ExplicitLocks>();
   for (const auto& [key, version] : status.changed_keys) {
-    SnapshotVersion& known_version = key.kind == GlobalLockKey::Kind::kTable
-                                         ? explicit_->changed_tables[key]
-                                         : explicit_->advisory_change_version;
+    SnapshotVersion& known_version =
+        !protects_all_reads ? explicit_->changed_tables[key] : explicit_->any_change_version;
     known_version = std::max(known_version, version);
   }
   co_return request;
@@ -195,6 +198,7 @@ void TransactionLocks::RollBackToCommand(CommandId command_id) {
 void TransactionLocks::ReleaseAll() {
   implicit_locks_.Release(holder_);
   explicit_.reset();
+  excluding_release_version_ = 0;
 }
 
 }  // namespace snapshard::coordinator

@@ -30,6 +30,8 @@ class TransactionLocks {
   Task<Status> WaitForTables(const TableAccessSet& accesses);
   void RecordTableAccess(const TableAccess& access) {
     implicit_locks_.AddAccess(GetHolder(), access);
+    excluding_release_version_ =
+        std::max(excluding_release_version_, implicit_locks_.GetReleaseVersion(access));
   }
 
   Task<Status> AcquireTransactionLock(GlobalLockRequest request, CommandId command_id);
@@ -56,7 +58,7 @@ class TransactionLocks {
     std::vector<HeldLock> locks;  // In order of their commands.
     std::set<std::pair<GlobalLockKey, GlobalLockMode>> held_keys;
     session_protocol::KeyVersions changed_tables;
-    SnapshotVersion advisory_change_version = 0;
+    SnapshotVersion any_change_version = 0;
   };
 
   ImplicitLocks::Holder& GetHolder() {
@@ -74,6 +76,8 @@ class TransactionLocks {
   Attempt& attempt_;
   WaitContext& context_;
   ImplicitLocks::Holder holder_;
+  SnapshotVersion excluding_release_version_ =
+      0;                                     // The greatest GetReleaseVersion() of its accesses.
   std::unique_ptr<ExplicitLocks> explicit_;  // Null until the attempt's first request.
   std::unique_ptr<TableAccessSet> blocked_accesses_;
 };

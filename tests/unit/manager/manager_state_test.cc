@@ -132,6 +132,36 @@ TEST_F(ManagerStateTest, RestartEndsTheSessionsOfAllLoopsOfThatCoordinator) {
   EXPECT_THAT(ListInFlightIds(), ElementsAre(3));
 }
 
+TEST_F(ManagerStateTest, GrantsATableLockOnceEachLiveSessionHasAcknowledgedBothRounds) {
+  using session_protocol::AcknowledgeLock;
+  using enum session_protocol::LockState;
+  const SessionId owner = Open({.coordinator_index = 0});
+  const SessionId other = Open({.coordinator_index = 1});
+  const Commit migration = Begin(owner);
+  const session_protocol::AcquireLock lock{{{GlobalLockKey::ForTable(1)}},
+                                           migration.transaction_id};
+  Submit({.session_id = owner, .lock_operations = {{1, lock}}});
+  const auto acknowledge = [&](SessionId session_id, session_protocol::LockState state) {
+    Submit({.session_id = session_id, .lock_operations = {{2, AcknowledgeLock{1, state}}}});
+    return state_.GetLocks().BuildView(session_id).table_locks.at(1).state;
+  };
+  EXPECT_EQ(acknowledge(owner, kAnnounced), kAnnounced);
+  const SessionId late = Open({.coordinator_index = 2});
+  EXPECT_EQ(acknowledge(other, kAnnounced), kDraining);
+  EXPECT_EQ(acknowledge(owner, kDraining), kDraining);
+  EXPECT_EQ(acknowledge(other, kDraining), kDraining);
+  EXPECT_EQ(acknowledge(late, kAnnounced), kDraining);
+  Apply(ExpireSession{late});
+
+  Commit write = Begin(other);
+  write.used_table_ids = {1};
+  const auto rejections = Submit({.session_id = other, .commits = {write}}).rejections;
+  ASSERT_EQ(rejections.size(), 1U);
+  EXPECT_EQ(rejections[0].reason, RejectionReason::kTableLocked);
+  Submit({.session_id = owner, .commits = {migration}});
+  EXPECT_TRUE(state_.GetLocks().IsEmpty());
+}
+
 TEST_F(ManagerStateTest, OrdersConcurrentSchemaChangesAndWrites) {
   const auto make_change = [](CatalogChange change) {
     return Commit{.catalog_change = std::make_shared<CatalogChange>(std::move(change))};

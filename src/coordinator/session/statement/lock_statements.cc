@@ -75,7 +75,11 @@ Task<Status> AcquireSessionLock(SessionState& session, GlobalLockRequest request
 template <GlobalLockMode kMode, bool kIsTransactional, bool kIsNowait>
 Task<Result<Value>> LockAdvisory(const FunctionCall& call) {
   auto& session = call.GetHost<SessionState>();
-  GlobalLockRequest request{{GetAdvisoryKey(call)}, kMode, session.GetLockClientId(), kIsNowait};
+  GlobalLockRequest request{{GetAdvisoryKey(call)},
+                            kMode,
+                            session.GetLockClientId(),
+                            kIsNowait,
+                            /*protects_all_reads=*/true};
   const Status status = co_await (
       kIsTransactional ? session.block.GetTransaction().AcquireTransactionLock(std::move(request))
                        : AcquireSessionLock(session, std::move(request)));
@@ -140,8 +144,11 @@ Task<Status> RunLockTables(SessionState& session, const sql::ast::LockTables& st
       CO_RETURN_IF_ERROR(
           CollectRelations(*catalog, session.GetAccessContext(), relation, mode, keys));
     }
-    GlobalLockRequest request{
-        {keys.begin(), keys.end()}, mode, session.GetLockClientId(), statement.is_nowait};
+    GlobalLockRequest request{{keys.begin(), keys.end()},
+                              mode,
+                              session.GetLockClientId(),
+                              statement.is_nowait,
+                              /*protects_all_reads=*/true};
     CO_RETURN_IF_ERROR(co_await transaction.AcquireTransactionLock(std::move(request)));
     CO_RETURN_IF_ERROR(co_await session.block.RefreshUnusedSnapshot());
   }
