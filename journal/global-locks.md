@@ -43,7 +43,9 @@ remembers the last 8,192 to 16,384 releases, and answers with an upper bound bey
 Waits are in three places: the manager, the loops and the data nodes. A transaction that asks the manager for anything reports its implicit locks
 along with it, so the manager sees every cycle among requests. A client that holds a lock ignores the queue order, which leaves only waits for holders in the graph
 and removes the need for PostgreSQL's queue reordering. A cycle through a row lock is visible nowhere. The first plan, to abort any waiter with row locks after a second, would
-have failed writers behind every slow migration. Instead the loop asks the waiters' groups once a second, and aborts only those for which somebody waits.
+have failed writers behind every slow migration. Instead the loop asks the waiters' groups, and aborts only those for which somebody waits.
+A writer is first checked after 20 ms, because the writers that queue on one row are aborted one by one: at a second each, the simulator found tables blocked
+for over ten seconds. An explicit request is checked after a second, and its retry after a random delay, since two upgrades otherwise abort each other in turn.
 
 A request names all its tables and is granted whole. With a request per table, dropping 4,000 tables would need 8,000 acknowledgements from each loop, and a
 grant could close a cycle.

@@ -62,6 +62,15 @@ struct GlobalLockRequest {
   SNAPSHARD_ADDED_FIELDS(protects_all_reads)
 };
 
+// A row of pg_locks.
+struct GlobalLockDescription {
+  GlobalLockKey key;
+  GlobalLockMode mode = GlobalLockMode::kAccessExclusive;
+  bool is_granted = true;
+
+  SNAPSHARD_FIELDS(key, mode, is_granted)
+};
+
 // A lock that outlives the transaction that acquired it. Destroying it starts its release.
 class SessionLock {
  public:

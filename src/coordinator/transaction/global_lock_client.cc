@@ -5,16 +5,10 @@
 #include "coordinator/transaction/attempt.h"
 
 namespace snapshard::coordinator {
-namespace {
 
 using session_protocol::LockOperation;
 using session_protocol::LockOperationId;
 using session_protocol::LockState;
-
-// PostgreSQL's default deadlock_timeout.
-constexpr Duration kDetectionInterval = std::chrono::seconds(1);
-
-}  // namespace
 
 GlobalLockClient::Request::Request(GlobalLockClient& client, session_protocol::AcquireLock lock)
     : client_(client), id_(client.Send(std::move(lock))) {
@@ -45,6 +39,7 @@ GlobalLockClient::GlobalLockClient(EventLoop& loop, TransactionService& service,
       send_(std::move(send)),
       implicit_locks_([this](session_protocol::AcknowledgeLock action) { Send(action); }),
       view_changed_(loop),
+      waiter_added_(loop),
       detection_task_(DetectBlockedRowsPeriodically()) {
   detection_task_.Start();
 }
@@ -60,9 +55,13 @@ void GlobalLockClient::HandleView(session_protocol::LockView view) {
   statuses_ = std::move(view.statuses);
   implicit_locks_.SetTableLocks(std::move(view.table_locks), view.version);
   view_changed_.NotifyAll();
-  for (Waiters* waiters : {&old_waiters_, &new_waiters_}) {
-    for (const Waiter& waiter : *waiters) waiter.progress->NotifyAll();
-  }
+  for (const Waiter& waiter : waiters_) waiter.progress->NotifyAll();
+}
+
+void GlobalLockClient::AddWaiter(Waiter& waiter) {
+  waiter.check_time = loop_.GetTime() + waiter.check_interval;
+  waiters_.push_back(waiter);
+  waiter_added_.NotifyAll();
 }
 
 void GlobalLockClient::HandleSessionExpiry() {
@@ -75,11 +74,14 @@ void GlobalLockClient::HandleSessionExpiry() {
 
 Task<> GlobalLockClient::DetectBlockedRowsPeriodically() {
   while (true) {
-    old_waiters_.splice(old_waiters_.end(), new_waiters_);
-    co_await Sleep(loop_, kDetectionInterval);
+    while (waiters_.empty()) co_await waiter_added_.Wait();
+    co_await Sleep(loop_, kMinCheckInterval);
+    const auto is_due = [now = loop_.GetTime()](const Waiter& waiter) {
+      return waiter.attempt != nullptr && waiter.check_time <= now;
+    };
     std::set<GroupId> groups;
-    for (const Waiter& waiter : old_waiters_) {
-      if (waiter.attempt == nullptr) continue;
+    for (const Waiter& waiter : waiters_) {
+      if (!is_due(waiter)) continue;
       for (const Participant& participant : waiter.attempt->participants) {
         groups.insert(participant.client->GetRoute().group);
       }
@@ -90,9 +92,11 @@ Task<> GlobalLockClient::DetectBlockedRowsPeriodically() {
       if (!activity.IsOk()) continue;  // Its locks are lost with its primary.
       for (const auto& wait : activity->lock_waits) blocking_ids.insert(wait.holder_id);
     }
-    for (Waiter& waiter : old_waiters_) {
-      waiter.is_blocking_row =
-          waiter.attempt != nullptr && blocking_ids.contains(waiter.attempt->start.id);
+    for (Waiter& waiter : waiters_) {
+      if (!is_due(waiter)) continue;
+      waiter.check_interval = std::min(2 * waiter.check_interval, kMaxCheckInterval);
+      waiter.check_time = loop_.GetTime() + waiter.check_interval;
+      waiter.is_blocking_row = blocking_ids.contains(waiter.attempt->start.id);
       if (waiter.is_blocking_row) waiter.progress->NotifyAll();
     }
   }

@@ -41,6 +41,10 @@ class GlobalLockClient {
     session_protocol::LockOperationId id_;
   };
 
+  static constexpr Duration kMinCheckInterval = std::chrono::milliseconds(20);
+  // PostgreSQL's default deadlock_timeout.
+  static constexpr Duration kMaxCheckInterval = std::chrono::seconds(1);
+
   // A transaction that waits for a global lock.
   struct Waiter : boost::intrusive::list_base_hook<
                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -48,6 +52,9 @@ class GlobalLockClient {
     // Null if it holds no row locks. Its participants can grow during the wait, since a request is
     // queued while its group has no primary.
     const Attempt* attempt = nullptr;
+    // The time until the next check of `is_blocking_row`. It doubles up to kMaxCheckInterval.
+    Duration check_interval = kMaxCheckInterval;
+    TimePoint check_time;
     // Another transaction waits for one of its rows. Neither the manager nor a data node can tell
     // whether that is a deadlock.
     bool is_blocking_row = false;
@@ -59,7 +66,7 @@ class GlobalLockClient {
 
   ImplicitLocks& GetImplicitLocks() { return implicit_locks_; }
   size_t GetRequestCount() const { return requests_.size(); }
-  void AddWaiter(Waiter& waiter) { new_waiters_.push_back(waiter); }
+  void AddWaiter(Waiter& waiter);
 
   void HandleView(session_protocol::LockView view);
   // Requires: no operation that was sent so far reaches the next session.
@@ -80,8 +87,8 @@ class GlobalLockClient {
   std::map<session_protocol::LockOperationId, session_protocol::LockStatus> statuses_;
   std::map<session_protocol::LockOperationId, Request*> requests_;
   Condition view_changed_;
-  Waiters new_waiters_;
-  Waiters old_waiters_;  // They were waiting at the start of the current detection interval.
+  Waiters waiters_;
+  Condition waiter_added_;
   Task<> detection_task_;
 };
 

@@ -3,12 +3,15 @@
 #include <list>
 
 #include "common/metrics.h"
+#include "common/scoped_value.h"
 
 namespace snapshard::coordinator {
 namespace {
 
 using session_protocol::AcquireLock;
 using session_protocol::LockState;
+
+constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
 
 Histogram wait_histogram("coordinator_global_lock_wait_seconds",
                          "Time for which a statement waited for a table lock or an advisory lock.");
@@ -84,8 +87,9 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
       CO_RETURN_IF_ERROR(status);
     }
   }
-  Status status =
-      co_await WaitUntil([&] { return !is_blocked() || implicit_locks_.IsAwaited(holder_); });
+  Status status = co_await WaitUntil(
+      ListImplicitLocks(accesses, 0),
+      [&] { return !is_blocked() || implicit_locks_.IsAwaited(holder_); }, WaitKind::kImplicitLock);
   if (status.IsOk() && is_blocked()) status = attempt_.fatal_status = MakePossibleDeadlockError();
   if (!attempt_.fatal_status.IsOk()) blocked_accesses_ = std::make_unique<TableAccessSet>(accesses);
   co_return status.IsOk() ? CheckAccessesAreCurrent(accesses) : status;
@@ -93,8 +97,13 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
 
 Task<Status> TransactionLocks::WaitForBlockingTableLocks() {
   const std::unique_ptr<TableAccessSet> accesses = std::move(blocked_accesses_);
-  co_return co_await WaitUntil([&] { return !implicit_locks_.IsBlocked(holder_, *accesses); },
-                               /*is_active=*/false);
+  if (std::exchange(needs_backoff_, false)) {
+    // Two transactions that write one row and then lock its table would abort each other in turn.
+    co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % kMaxBackoff.count()));
+  }
+  co_return co_await WaitUntil(
+      ListImplicitLocks(*accesses, 0),
+      [&] { return !implicit_locks_.IsBlocked(holder_, *accesses); }, WaitKind::kAfterAbort);
 }
 
 Task<Status> TransactionLocks::AcquireTransactionLock(GlobalLockRequest request,
@@ -135,10 +144,16 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
                                                             .is_implicit = true});
   }
   auto request = std::make_unique<Request>(
-      cluster_.locks, AcquireLock{std::move(parameters), transaction_id,
+      cluster_.locks, AcquireLock{parameters, transaction_id,
                                   attempt_.start.shared_snapshot->snapshot.GetVersion()});
-  CO_RETURN_IF_ERROR(
-      co_await WaitUntil([&] { return request->GetStatus().state >= LockState::kGranted; }));
+  const Status wait_status = co_await WaitUntil(
+      {parameters}, [&] { return request->GetStatus().state >= LockState::kGranted; },
+      WaitKind::kExplicitLock);
+  if (!attempt_.fatal_status.IsOk() && parameters.keys[0].kind == GlobalLockKey::Kind::kTable) {
+    blocked_accesses_ = std::make_unique<TableAccessSet>(holder_.accesses);
+    needs_backoff_ = true;
+  }
+  CO_RETURN_IF_ERROR(wait_status);
 
   const session_protocol::LockStatus status = request->GetStatus();
   if (status.state == LockState::kDeadlocked) {
@@ -159,12 +174,17 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
   co_return request;
 }
 
-Task<Status> TransactionLocks::WaitUntil(absl::FunctionRef<bool()> is_done, bool is_active) {
+Task<Status> TransactionLocks::WaitUntil(std::vector<GlobalLockRequest> awaited_locks,
+                                         absl::FunctionRef<bool()> is_done, WaitKind kind) {
   if (is_done()) co_return Status();
+  const ScopedValue awaited(awaited_locks_, std::move(awaited_locks));
   const TimePoint start_time = cluster_.loop.GetTime();
   GlobalLockClient::Waiter waiter;
   waiter.progress = &context_.progress;
+  const bool is_active = kind != WaitKind::kAfterAbort;
   if (is_active) waiter.attempt = &attempt_;
+  // The table's holder may need a row on which many writers queue, which are aborted one by one.
+  if (kind == WaitKind::kImplicitLock) waiter.check_interval = GlobalLockClient::kMinCheckInterval;
   cluster_.locks.AddWaiter(waiter);
   bool is_timed_out = false;
   const auto timer = cluster_.loop.CreateTimer([&] {
@@ -184,6 +204,21 @@ Task<Status> TransactionLocks::WaitUntil(absl::FunctionRef<bool()> is_done, bool
   } while (!is_done());
   wait_histogram.Record(cluster_.loop.GetTime() - start_time);
   co_return Status();
+}
+
+std::vector<GlobalLockDescription> TransactionLocks::ListGlobalLocks() const {
+  std::vector<GlobalLockDescription> locks;
+  const auto add_requests = [&](const std::vector<GlobalLockRequest>& requests, bool is_granted) {
+    for (const GlobalLockRequest& request : requests) {
+      for (const GlobalLockKey& key : request.keys)
+        locks.push_back({key, request.mode, is_granted});
+    }
+  };
+  add_requests(awaited_locks_, false);
+  add_requests(ListImplicitLocks(holder_.accesses, 0), true);
+  if (explicit_ == nullptr) return locks;
+  for (const auto& [key, mode] : explicit_->held_keys) locks.push_back({key, mode});
+  return locks;
 }
 
 void TransactionLocks::RollBackToCommand(CommandId command_id) {

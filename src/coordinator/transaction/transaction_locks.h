@@ -37,6 +37,7 @@ class TransactionLocks {
   Task<Status> AcquireTransactionLock(GlobalLockRequest request, CommandId command_id);
   Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest request,
                                                                 Function<void()> on_loss);
+  std::vector<GlobalLockDescription> ListGlobalLocks() const;
   // Implicit locks stay.
   void RollBackToCommand(CommandId command_id);
   // Requires: the attempt has ended.
@@ -46,6 +47,8 @@ class TransactionLocks {
   Task<Status> WaitForBlockingTableLocks();
 
  private:
+  enum class WaitKind { kExplicitLock, kImplicitLock, kAfterAbort };
+
   using Request = GlobalLockClient::Request;
 
   struct HeldLock {
@@ -68,8 +71,10 @@ class TransactionLocks {
   Status CheckAccessesAreCurrent(const TableAccessSet& accesses) const;
   Task<Result<std::unique_ptr<Request>>> Acquire(GlobalLockRequest parameters,
                                                  TransactionId transaction_id);
-  // Fails on an interrupt and on the lock timeout. If `is_active`, also if it may be deadlocked.
-  Task<Status> WaitUntil(absl::FunctionRef<bool()> is_done, bool is_active = true);
+  // Fails on an interrupt and on the lock timeout. Except for kAfterAbort, also if it may be
+  // deadlocked.
+  Task<Status> WaitUntil(std::vector<GlobalLockRequest> awaited_locks,
+                         absl::FunctionRef<bool()> is_done, WaitKind kind);
 
   const ClusterAccess& cluster_;
   ImplicitLocks& implicit_locks_;
@@ -80,6 +85,8 @@ class TransactionLocks {
       0;                                     // The greatest GetReleaseVersion() of its accesses.
   std::unique_ptr<ExplicitLocks> explicit_;  // Null until the attempt's first request.
   std::unique_ptr<TableAccessSet> blocked_accesses_;
+  bool needs_backoff_ = false;  // The attempt was aborted while it requested a table lock.
+  std::vector<GlobalLockRequest> awaited_locks_;  // During WaitUntil().
 };
 
 }  // namespace snapshard::coordinator

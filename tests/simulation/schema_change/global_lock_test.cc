@@ -48,6 +48,38 @@ TEST(GlobalLockTest, ACycleEndsIfTheRowIsLockedDuringTheWait) {
   EXPECT_EQ(writer->AwaitReplies(), "UPDATE 1;INSERT 0 1;Z;");
 }
 
+TEST(GlobalLockTest, AHolderGetsARowOnWhichManyBlockedWritersQueue) {
+  SqlCluster cluster(/*seed=*/1);
+  const auto holder = cluster.LogIn();
+  holder->RunQuery(
+      "CREATE TABLE entries (id int); CREATE TABLE accounts (id int PRIMARY KEY, n int)");
+  holder->RunQuery("INSERT INTO accounts VALUES (1, 0)");
+  holder->RunQuery("BEGIN; LOCK entries");
+  std::vector<std::unique_ptr<SqlClient>> writers(20);
+  for (auto& writer : writers) writer = cluster.LogIn();
+  for (const auto& writer : writers) {
+    writer->SendQuery("UPDATE accounts SET n = n + 1 WHERE id = 1; INSERT INTO entries VALUES (1)");
+  }
+  cluster.simulation.RunFor(10ms);
+  holder->SendQuery("UPDATE accounts SET n = 5 WHERE id = 1; COMMIT");
+  cluster.simulation.RunFor(2s);
+  EXPECT_EQ(holder->TakeReplies(), "UPDATE 1;COMMIT;Z;");
+  for (const auto& writer : writers) EXPECT_EQ(writer->AwaitReplies(), "UPDATE 1;INSERT 0 1;Z;");
+}
+
+TEST(GlobalLockTest, TwoWritersOfOneRowBothLockItsTable) {
+  ForEachSeed(20, [](uint64_t seed) {
+    SqlCluster cluster(seed);
+    const std::unique_ptr<SqlClient> clients[] = {cluster.LogIn(), cluster.LogIn()};
+    clients[0]->RunQuery("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)");
+    for (const auto& client : clients)
+      client->SendQuery("UPDATE t SET n = n + 1 WHERE id = 1; LOCK t");
+    cluster.simulation.RunFor(6s);
+    for (const auto& client : clients)
+      EXPECT_EQ(client->TakeReplies(), "UPDATE 1;LOCK TABLE;Z;") << seed;
+  });
+}
+
 TEST(GlobalLockTest, LocksAndWaitsSurviveAManagerFailover) {
   ForEachSeed(20, [](uint64_t seed) {
     SqlCluster cluster(seed);
