@@ -140,7 +140,7 @@ def test_only_a_superuser_gets_the_plan(connection):
         connection.execute("SELECT snapshard_plan_verification()")
 
 
-def test_reports_a_stopped_member_and_checks_the_others(start_cluster):
+def test_reports_a_stopped_member_unless_it_returns_in_time(start_cluster):
     cluster = start_cluster(groups=1)
     cluster.connect(1).execute("CREATE TABLE items AS SELECT 1 AS id")
     cluster.wait_until_recovered()
@@ -150,3 +150,12 @@ def test_reports_a_stopped_member_and_checks_the_others(start_cluster):
     assert result.returncode != 0
     assert "data-0-0 could not be checked" in result.stdout
     assert "with 1 rows and 0 index entries on 2 replicas" in result.stdout
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        verification = executor.submit(cluster.run, "verify")
+        observer = cluster.connect(1)
+        wait_until(lambda: observer.execute(
+            "SELECT FROM pg_stat_activity WHERE state = 'idle in transaction'").rowcount)
+        observer.execute("DELETE FROM items")
+        cluster.run("start", "data-0-0")
+        assert "with 1 rows and 0 index entries on 3 replicas" in verification.result().stdout

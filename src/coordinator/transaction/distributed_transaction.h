@@ -10,6 +10,7 @@
 #include "coordinator/transaction/row_reservations.h"
 #include "coordinator/transaction/transaction_locks.h"
 #include "rpc/loop_computation.h"
+#include "txn/bucket_map.h"
 #include "txn/transaction.h"
 
 namespace snapshard::coordinator {
@@ -33,7 +34,9 @@ class DistributedTransaction final : public Transaction {
   }
 
   GroupId GetGroupCount() const override { return cluster_.groups.size(); }
-  GroupId GetGroupOfBucket(BucketId bucket) const override { return bucket % GetGroupCount(); }
+  GroupId GetGroupOfBucket(BucketId bucket) const override {
+    return snapshard::GetGroupOfBucket(bucket, GetGroupCount());
+  }
 
   CommandId StartCommand() override { return ++last_command_id_; }
   std::unique_ptr<ResultStream> Execute(FragmentRequest request) override;

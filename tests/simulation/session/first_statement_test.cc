@@ -64,7 +64,7 @@ std::string RunPreparedStatement(SqlClient& client) {
       .WriteInteger<uint16_t>(0)
       .WriteInteger<uint16_t>(0);
   pgwire::MessageWriter(bytes, pgwire::frontend::kExecute).WriteString("").WriteInteger<int32_t>(0);
-  pgwire::MessageWriter(bytes, pgwire::frontend::kSync);
+  std::ignore = pgwire::MessageWriter(bytes, pgwire::frontend::kSync);
   client.Send(bytes);
   return client.AwaitReplies();
 }
