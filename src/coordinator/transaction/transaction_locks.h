@@ -81,8 +81,8 @@ class TransactionLocks {
   Attempt& attempt_;
   WaitContext& context_;
   ImplicitLocks::Holder holder_;
-  SnapshotVersion excluding_release_version_ =
-      0;                                     // The greatest GetReleaseVersion() of its accesses.
+  // The greatest GetReleaseVersion() of its accesses.
+  SnapshotVersion excluding_release_version_ = 0;
   std::unique_ptr<ExplicitLocks> explicit_;  // Null until the attempt's first request.
   std::unique_ptr<TableAccessSet> blocked_accesses_;
   bool needs_backoff_ = false;  // The attempt was aborted while it requested a table lock.
