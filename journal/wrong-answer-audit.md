@@ -24,8 +24,8 @@ Each kind has a test. The batches are tested on a simulated group and on RocksDB
 | A stored check with `\y` refused rows that it had accepted | The same | Fixed: word boundaries beyond ASCII are implemented. 2,500 random patterns agree with PostgreSQL |
 | One view or check that is now rejected made a backup unrestorable | The same | The rows are restored, below |
 | Zeroed records in RocksDB's manifest gave wrong rows without an error | Reading its log reader | Fixed, below |
-| After a transaction's first query, `LOCK TABLE accounts` did not protect a read of `entries` | 3 of about 50 scripted interleavings | Reported to its author |
-| A deadlock of `FOR UPDATE` and `FOR KEY SHARE` never ended | Twice in over 60,000 transactions on three rows | Reported to its author. The lock waits suggest that a third transaction's reservation is the victim again and again |
+| After a transaction's first query, `LOCK TABLE accounts` did not protect a read of `entries` | 3 of about 50 scripted interleavings | Fixed in 498fa84. All three now give 40001 |
+| A deadlock of `FOR UPDATE` and `FOR KEY SHARE` never ended | Twice in over 60,000 transactions on three rows | Fixed in 4f44883. A third holder of the row was the victim again and again. A script of three sessions hung before, and now gives PostgreSQL's 40P01 |
 | A bound of a `RANGE` frame had another type than declared, and a corrupted `ANY` aborted a node | Two seeded fuzz tests, once an added function and an added field had shifted their inputs | Fixed |
 | An uncorrelated subquery in a `CASE` branch that no row takes can fail the statement | 1 of 241 statements on keys, indexes, joins, windows, time zones, enums and domains | Open. It runs before the scan so that the expression can go to the data nodes |
 
