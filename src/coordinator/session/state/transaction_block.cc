@@ -50,13 +50,21 @@ void TransactionBlock::SetFirstRequest(std::string_view input) {
 void TransactionBlock::RecordConflict() {
   conflict_ =
       std::make_unique<Conflict>(Conflict{first_request_hash_, transaction_->GetConflictHistory()});
+  if (retried_conflict_ == nullptr) return;
+  conflict_->history.age = retried_conflict_->history.age;
+  conflict_->needs_reservations = true;
+}
+
+void TransactionBlock::ForgetUnrelatedConflict() {
+  if (conflict_ != nullptr && conflict_->first_request_hash != first_request_hash_)
+    conflict_.reset();
 }
 
 Task<Result<std::unique_ptr<Transaction>>> TransactionBlock::BeginTransaction() {
   TransactionService& service = host_.GetTransactionService();
-  const std::unique_ptr<Conflict> conflict = std::move(conflict_);
-  return conflict == nullptr ? service.Begin()
-                             : service.BeginClientRetry(std::move(conflict->history));
+  retried_conflict_ = std::move(conflict_);
+  return retried_conflict_ == nullptr ? service.Begin()
+                                      : service.BeginClientRetry(retried_conflict_->history);
 }
 
 Status TransactionBlock::LoadCatalog() {
@@ -80,9 +88,7 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
     const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
     status = co_await interrupter_.RunInterruptibly(transaction_->Retry());
   } else {
-    if (conflict_ != nullptr && conflict_->first_request_hash != first_request_hash_) {
-      conflict_.reset();
-    }
+    ForgetUnrelatedConflict();
     if (conflict_ != nullptr) {
       admission_.Acquire();  // Its first attempt has been through the queue.
     } else if (!admission_.TryAcquire()) {
@@ -111,7 +117,9 @@ bool TransactionBlock::TakeProvisionalSnapshot() {
 }
 
 bool TransactionBlock::BeginProvisionally() {
-  if (transaction_ != nullptr || conflict_ != nullptr || HasSavepoints()) return false;
+  if (transaction_ != nullptr || HasSavepoints()) return false;
+  ForgetUnrelatedConflict();
+  if (conflict_ != nullptr && conflict_->needs_reservations) return false;
   TransactionService& service = host_.GetTransactionService();
   auto catalog = host_.GetCatalogCache().GetCatalog(*service.GetCachedCatalog());
   if (!catalog.IsOk() || !roles_.CheckRolesExist(**catalog, variables_).IsOk() ||
@@ -120,6 +128,16 @@ bool TransactionBlock::BeginProvisionally() {
   transaction_ = service.BeginProvisionally();
   if (transaction_ == nullptr) return false;
   catalog_ = *std::move(catalog);
+  retried_conflict_ = std::move(conflict_);
+  return true;
+}
+
+bool TransactionBlock::DiscardProvisionalRetry() {
+  if (retried_conflict_ == nullptr) return false;
+  conflict_ = std::move(retried_conflict_);
+  conflict_->needs_reservations = true;
+  catalog_.reset();
+  transaction_.reset();
   return true;
 }
 
@@ -270,6 +288,7 @@ void TransactionBlock::End(bool is_committed) {
 void TransactionBlock::DestroyTransaction() {
   if (transaction_ != nullptr) stage_clock_.RecordEnd();
   transaction_.reset();
+  retried_conflict_.reset();
 }
 
 }  // namespace snapshard

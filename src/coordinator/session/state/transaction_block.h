@@ -78,6 +78,9 @@ class TransactionBlock {
   // As TakeSnapshot(), for the first statement of an interactive transaction. If it returns true,
   // the caller calls ConfirmSnapshot() as soon as the statement has started.
   bool TakeProvisionalSnapshot();
+  // After that statement has failed. If the transaction is a client's retry, discards it and
+  // returns true; TakeSnapshot() then reserves its rows first.
+  bool DiscardProvisionalRetry();
   // As Transaction::SetWhole(). The session must not send any output of a whole transaction.
   bool IsWhole() const { return is_whole_; }
   bool HasUnconfirmedSnapshot() const {
@@ -151,9 +154,12 @@ class TransactionBlock {
   struct Conflict {
     uint64_t first_request_hash = 0;
     ConflictHistory history;
+    // A first retry usually finds its rows free, so it begins provisionally, like any transaction.
+    bool needs_reservations = false;
   };
 
   Task<Result<std::unique_ptr<Transaction>>> BeginTransaction();
+  void ForgetUnrelatedConflict();
   bool BeginProvisionally();
   // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
   Status LoadCatalog();
@@ -176,7 +182,8 @@ class TransactionBlock {
   Quota savepoint_quota_{kSavepointLimits};
   std::vector<Savepoint> savepoints_;
   std::unique_ptr<sql::PendingChecks> pending_checks_;
-  std::unique_ptr<Conflict> conflict_;  // Of the previous transaction.
+  std::unique_ptr<Conflict> conflict_;          // Of the previous transaction.
+  std::unique_ptr<Conflict> retried_conflict_;  // The one that `transaction_` is the retry of.
   Function<bool()> test_is_whole_;
   Status pending_error_;
   uint64_t first_request_hash_ = 0;

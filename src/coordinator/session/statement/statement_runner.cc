@@ -62,6 +62,7 @@ Task<Result<bool>> RunProvisionally(SessionState& session, Portal& portal) {
   if (is_started && is_plan_valid() && (co_await portal.rows->Refill()).IsOk()) co_return true;
   portal.rows.reset();
   repeated_statement_counter.Increment();
+  if (block.DiscardProvisionalRetry()) co_return false;
   CO_RETURN_IF_ERROR(block.GetTransaction().RollBackToCommand(command_id));
   co_return false;
 }
