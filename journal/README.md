@@ -19,6 +19,9 @@ those of their day; [docs](../docs) has the current ones.
 - [Admission control](admission-control.md)
 - [Preempting statements, and bounding their memory](statement-preemption.md)
 - [Hot rows](hot-rows.md)
+- [Lock, check, write](locked-reads.md)
+- [Deadlock detection in place of wait-die](deadlocks.md)
+- [Locking first, and chained commits](whole-transactions.md)
 
 ## Replication and storage
 

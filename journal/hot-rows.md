@@ -1,5 +1,7 @@
 # Hot rows
 
+[Deadlock detection](deadlocks.md) and [chained commits](whole-transactions.md) have since replaced wait-die and lifted the limit of one row.
+
 ## Problem
 
 On separate machines, interactive clients at 60,000/s had not drained the backlog of a 2 s outage 32 s later, and 611 of 18 million
@@ -44,6 +46,11 @@ wait-die: if an older transaction holds a later row, it releases everything and 
 The server cannot know that the next transaction is the retry. With a connection pool it often is not, and it would then wait for a row that it does not
 need, and keep it from those who do. So it must begin with the same bytes as the failed one (a hash of up to 1 KiB), and both the wait and an unused
 reservation end after 1 s. A retry that has timed out fails once more and returns with its age, so a long queue costs one attempt per waiter and second.
+
+Reservation, snapshot and first statement are three sequential round trips, and the few percent that conflict are the interactive p99. So a *first* retry now begins
+provisionally, in one round trip, and reserves only if its first statement finds the row locked or changed. `contention_benchmark --interactive-percent 100`, changed to send
+first statements with Bind, gave a transfer p99 of 76, 79 and 78 ms before and 66, 70 and 69 ms after (seeds 1 to 3). With `--hot-accounts 60` it went from 499-671 to 520-606 ms,
+and the retries rose from 15-17% to 22-26%.
 
 Not covered: a retry on another connection, and one whose first statement changes, such as an insert with a new random key. They behave as before.
 

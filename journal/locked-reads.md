@@ -25,6 +25,9 @@ The primary must then know a row's earlier holders for as long as any snapshot m
 Shared holders finish in any order, and their decisions reach the group in another. "The last marker in the log" was therefore wrong for `FOR SHARE`; the stored
 marker has the highest commit version.
 
+The wallet's conflict rate has not changed measurably. At 3,000/s with 30 hot accounts, over a delayed loopback on an overloaded machine, alternating runs gave
+7.3, 6.7 and 7.6% before (f82de28), and 7.5, 7.6 and 6.5% after (9dbde0c).
+
 ## What went wrong
 
 The simulator's new history check found that an insert which meets an existing row keeps its lock without having looked at the markers. It now looks.

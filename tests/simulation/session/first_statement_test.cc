@@ -55,7 +55,7 @@ int GetEventCount(bool is_interactive) {
   return std::stoi(text.substr(text.find(prefix) + prefix.size()));
 }
 
-std::string RunPreparedStatement(SqlClient& client) {
+void SendPreparedStatement(SqlClient& client) {
   std::string bytes;
   pgwire::MessageWriter(bytes, pgwire::frontend::kBind)
       .WriteString("")
@@ -66,6 +66,10 @@ std::string RunPreparedStatement(SqlClient& client) {
   pgwire::MessageWriter(bytes, pgwire::frontend::kExecute).WriteString("").WriteInteger<int32_t>(0);
   std::ignore = pgwire::MessageWriter(bytes, pgwire::frontend::kSync);
   client.Send(bytes);
+}
+
+std::string RunPreparedStatement(SqlClient& client) {
+  SendPreparedStatement(client);
   return client.AwaitReplies();
 }
 
@@ -104,6 +108,34 @@ TEST_P(FirstStatementTest, SeesWhatAnotherCoordinatorHasJustCommitted) {
 
 INSTANTIATE_TEST_SUITE_P(AllStatements, FirstStatementTest,
                          testing::Combine(testing::ValuesIn(kTestCases), testing::Bool()));
+
+TEST(ProvisionalRetryTest, ReservesItsRowOnlyIfThatIsLocked) {
+  for (const bool is_locked_again : {false, true}) {
+    SqlCluster cluster(/*seed=*/1);
+    const auto holder = cluster.LogIn();
+    const auto retrier = cluster.LogIn();
+    holder->RunQuery("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)");
+    retrier->RunQuery(fmt::format("PREPARE first AS {}", kLockRow));
+    const auto run_attempt = [&](bool is_locked) {
+      holder->RunQuery(is_locked ? "BEGIN; UPDATE t SET n = n + 1" : "BEGIN");
+      retrier->RunQuery("BEGIN");
+      SendPreparedStatement(*retrier);
+      cluster.simulation.RunFor(std::chrono::milliseconds(20));
+      holder->RunQuery("COMMIT");
+      std::string replies = retrier->AwaitReplies();
+      retrier->RunQuery("ROLLBACK");
+      return replies;
+    };
+    for (int count = 0; count < 300; ++count) {
+      holder->RunQuery("SELECT 1");
+      cluster.simulation.RunFor(std::chrono::milliseconds(1));
+    }
+    ASSERT_EQ(run_attempt(/*is_locked=*/true), "error 40001;Z;");
+    const int begin_count = GetEventCount(/*is_interactive=*/false);
+    EXPECT_EQ(run_attempt(is_locked_again), is_locked_again ? "2;SELECT 1;Z;" : "1;SELECT 1;Z;");
+    EXPECT_EQ(GetEventCount(/*is_interactive=*/false), begin_count + 1);
+  }
+}
 
 }  // namespace
 }  // namespace snapshard::simulation
