@@ -7,8 +7,10 @@ namespace snapshard {
 // The sizes from which a transaction counts as large. A simulation lowers them, so that small
 // transactions take those paths too. All are positive, except that spill_threshold may be 0.
 struct DataNodeOptions {
-  // Once a command has locked this many rows, the rows that it inserts are spilled to the store.
+  // Once a command has locked this many rows or written this many bytes, the rows that it inserts
+  // are spilled to the store.
   size_t spill_threshold = 4096;
+  size_t spill_threshold_size = size_t{4} << 20;
   size_t spill_batch_size = size_t{128} << 10;   // In bytes.
   size_t prepare_part_size = size_t{256} << 10;  // In bytes.
   size_t lock_slice_count = 8192;  // The locks of one transaction that a turn logs or releases.

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 
+#include "common/query_memory.h"
 #include "common/status.h"
 #include "datanode/lock_table.h"
 #include "datanode/spill_queue.h"
@@ -36,6 +37,7 @@ struct LocalTransaction {
     CommandId command_id;
     size_t write_count;
     size_t acquisition_count;
+    size_t write_size;  // In bytes.
   };
 
   LocalTransaction(EventLoop& loop, TransactionId transaction_id, TransactionId age,
@@ -55,6 +57,7 @@ struct LocalTransaction {
   LockOwner owner;
   LockRequest lock_request;  // Locking requests run one at a time, so they share this.
   WriteBuffer writes;
+  MemoryCharge memory_charge;                           // For its writes and locks.
   std::unique_ptr<SpillQueue> spills;                   // Null unless it has spilled rows.
   absl::InlinedVector<CommandStart, 4> command_starts;  // In increasing order of command.
 

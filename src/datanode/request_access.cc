@@ -1,12 +1,16 @@
 #include "datanode/request_access.h"
 
+#include "common/scoped_value.h"
 #include "datanode/range_cursor.h"
 #include "storage/lock_marker.h"
 
 namespace snapshard::datanode {
 namespace {
 
-constexpr size_t kRowAccessCost = 1000;  // Of a point read or a lock, for AddWork().
+constexpr size_t kRowAccessCost = 1000;   // Of a point read or a lock, for AddWork().
+constexpr size_t kEntryMemorySize = 192;  // Of a lock, or of a write besides its bytes.
+constexpr size_t kWriteCopyCount = 3;     // During a prepare: the buffer, the log and the overlay.
+constexpr std::string_view kSplitHint = "Split the change into several transactions.";
 
 using OptionalValue = std::optional<std::string_view>;
 
@@ -162,8 +166,8 @@ Task<> RequestAccess::RestoreSpilledLock(std::string_view key, TransactionId wri
 
 Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
                                             LockWaitPolicy policy) {
-  CO_RETURN_IF_ERROR(CheckCapacity());
   CO_RETURN_IF_ERROR(CheckRowSize(key, ""));  // A lock without a row is logged too.
+  CO_RETURN_IF_ERROR(ReserveCapacity(key.size()));
   LocalTransaction& transaction = *request_.GetTransaction();
   if (transaction.spills != nullptr && transaction.spills->Contains(key)) {
     co_await request_.DrainSpills();
@@ -241,8 +245,8 @@ Task<Status> RequestAccess::CheckLockMarkers(std::string_view key, LockMode mode
 }
 
 Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view value) {
-  CO_RETURN_IF_ERROR(CheckCapacity());
   CO_RETURN_IF_ERROR(CheckRowSize(key, value));
+  CO_RETURN_IF_ERROR(ReserveCapacity(key.size() + value.size()));
   LocalTransaction& transaction = *request_.GetTransaction();
   if (transaction.spills != nullptr) {
     if (transaction.spills->Contains(key)) co_return false;
@@ -273,8 +277,9 @@ bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) con
   const LocalTransaction& transaction = *request_.GetTransaction();
   const auto& acquisitions = transaction.owner.acquisitions;
   const LocalTransaction::CommandStart& start = transaction.command_starts.back();
-  return acquisitions.GetSize() >
-             start.acquisition_count + context_.transactions.GetOptions().spill_threshold &&
+  const DataNodeOptions& options = context_.transactions.GetOptions();
+  return (acquisitions.GetSize() > start.acquisition_count + options.spill_threshold ||
+          transaction.writes.GetSize() > start.write_size + options.spill_threshold_size) &&
          start.command_id == request_.GetMessage().command_id &&
          newest.writer_id == kInvalidTransactionId && transaction.predecessor_ids.empty() &&
          acquisitions.GetSize() > acquisition_count_ && acquisitions.GetLast().lock->key == key &&
@@ -282,8 +287,8 @@ bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) con
 }
 
 Status RequestAccess::Write(std::string_view key, OptionalValue value) {
-  RETURN_IF_ERROR(CheckCapacity());
   RETURN_IF_ERROR(CheckRowSize(key, value.value_or("")));
+  RETURN_IF_ERROR(ReserveCapacity(key.size() + value.value_or("").size()));
   LocalTransaction& transaction = *request_.GetTransaction();
   RowWrite write{key, value};
   const LockHolder* holder = context_.transactions.GetLocks().FindHolder(key, transaction.owner);
@@ -296,11 +301,11 @@ Status RequestAccess::Write(std::string_view key, OptionalValue value) {
   return {};
 }
 
-Status RequestAccess::CheckCapacity() const {
+Status RequestAccess::ReserveCapacity(size_t size) {
   if (!request_.GetMessage().acquires_locks) {
     return MakeError(sql_state::kInternalError, "a read-only request attempted to lock or write");
   }
-  const LocalTransaction& transaction = *request_.GetTransaction();
+  LocalTransaction& transaction = *request_.GetTransaction();
   if (transaction.writes.GetSize() >= kMaxBufferedSize ||
       transaction.writes.GetWriteCount() >= kMaxBufferedRowCount ||
       transaction.owner.acquisitions.GetSize() >= kMaxBufferedRowCount) {
@@ -308,10 +313,20 @@ Status RequestAccess::CheckCapacity() const {
         MakeError(sql_state::kProgramLimitExceeded,
                   "transaction exceeds the limit of {} rows or {} bytes on group {}",
                   kMaxBufferedRowCount, kMaxBufferedSize, context_.environment.node_id.group);
-    error.hint = "Split the change into several transactions.";
+    error.hint = kSplitHint;
     return error;
   }
-  return {};
+  if (transaction.spills != nullptr) size += transaction.spills->GetSize();
+  // The charge outlives this request, so it is not part of its computation's share.
+  const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
+  transaction.memory_charge.SetSize(
+      static_cast<int64_t>(kWriteCopyCount * (transaction.writes.GetSize() + size) +
+                           kEntryMemorySize * (transaction.writes.GetWriteCount() +
+                                               transaction.owner.acquisitions.GetSize())));
+  if (!ExceedsQueryMemoryShare(transaction.memory_charge.GetSize())) return {};
+  Error error = MakeQueryMemoryError();
+  error.hint = fmt::format("{} Or raise query_memory_mb.", kSplitHint);
+  return error;
 }
 
 Task<Status> RequestAccess::WaitForLock() {

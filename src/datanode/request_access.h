@@ -70,7 +70,8 @@ class RequestAccess final : public ShardAccess {
   // Makes the lock that a spilled row of another transaction stands for explicit.
   Task<> RestoreSpilledLock(std::string_view key, TransactionId writer_id);
 
-  Status CheckCapacity() const;
+  // Fails unless the transaction may hold one more lock or write, of `size` bytes.
+  Status ReserveCapacity(size_t size);
   // Whether the request leaves the order of its contended locks to the coordinator, and may chain.
   bool IsEligibleForChains() const;
   Task<Status> WaitForLock();

@@ -8,6 +8,7 @@ namespace snapshard::datanode {
 namespace {
 
 constexpr size_t kMaxSealedBatchCount = 16;
+constexpr size_t kMaxSealedSize = size_t{2} << 20;  // A batch can be one wide row.
 
 }  // namespace
 
@@ -29,29 +30,34 @@ void SpillQueue::Seal() {
                                  .age_offset = owner_.transaction_id - owner_.age,
                                  .command_id = *command_id_,
                                  .rows = rows_});
+  sealed_batches_.push_back({std::move(open_batch_), rows_.size()});
+  sealed_size_ += rows_.size();
   rows_.clear();
-  sealed_batches_.push_back(std::move(open_batch_));
+  if (rows_.capacity() > kMaxSealedSize) rows_.shrink_to_fit();
 }
 
 void SpillQueue::RollBackToCommand(CommandId command_id) {
   if (command_id > last_command_id_) return;
   Seal();
   log_writer_.Append(SpillRollbackRecord{owner_.transaction_id, command_id, last_command_id_});
-  sealed_batches_.push_back(std::make_unique<LockOwner>());
+  sealed_batches_.push_back({std::make_unique<LockOwner>()});
   command_id_.reset();
 }
 
 void SpillQueue::HandleRecordStored() {
-  locks_.ReleaseAfter(*sealed_batches_.front(), 0);
+  locks_.ReleaseAfter(*sealed_batches_.front().owner, 0);
+  sealed_size_ -= sealed_batches_.front().size;
   sealed_batches_.pop_front();
 }
 
 void SpillQueue::ReleaseLocks() {
-  if (open_batch_ != nullptr) sealed_batches_.push_back(std::move(open_batch_));
+  if (open_batch_ != nullptr) sealed_batches_.push_back({std::move(open_batch_)});
   while (!sealed_batches_.empty()) HandleRecordStored();
 }
 
-bool SpillQueue::IsFull() const { return sealed_batches_.size() >= kMaxSealedBatchCount; }
+bool SpillQueue::IsFull() const {
+  return sealed_batches_.size() >= kMaxSealedBatchCount || sealed_size_ >= kMaxSealedSize;
+}
 
 bool SpillQueue::Contains(std::string_view key) const {
   const LockOwner* holder = locks_.FindFirstOwner(key);

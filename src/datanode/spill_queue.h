@@ -34,11 +34,18 @@ class SpillQueue {
 
   bool IsEmpty() const { return open_batch_ == nullptr && sealed_batches_.empty(); }
   bool IsFull() const;
+  // The bytes of the rows that are not stored yet.
+  size_t GetSize() const { return sealed_size_ + rows_.size(); }
   // Whether a request of `command_id` may run before the queue is empty.
   bool AdmitsCommand(CommandId command_id) const { return command_id == command_id_; }
   bool Contains(std::string_view key) const;
 
  private:
+  struct SealedBatch {
+    std::unique_ptr<LockOwner> owner;
+    size_t size = 0;  // In bytes.
+  };
+
   LockOwner& owner_;
   LockTable& locks_;
   LogWriter& log_writer_;
@@ -47,7 +54,8 @@ class SpillQueue {
   CommandId last_command_id_ = 0;        // The highest that has spilled.
   std::string rows_;                     // Of the open batch.
   std::unique_ptr<LockOwner> open_batch_;
-  std::deque<std::unique_ptr<LockOwner>> sealed_batches_;
+  std::deque<SealedBatch> sealed_batches_;
+  size_t sealed_size_ = 0;
 };
 
 }  // namespace snapshard::datanode

@@ -142,8 +142,8 @@ LocalTransaction& TransactionTable::Create(TransactionId transaction_id, Transac
 void TransactionTable::StartRequest(LocalTransaction& transaction, CommandId command_id) {
   auto& starts = transaction.command_starts;
   if (starts.empty() || starts.back().command_id < command_id) {
-    starts.push_back(
-        {command_id, transaction.writes.GetWriteCount(), transaction.owner.acquisitions.GetSize()});
+    starts.push_back({command_id, transaction.writes.GetWriteCount(),
+                      transaction.owner.acquisitions.GetSize(), transaction.writes.GetSize()});
   }
 }
 
@@ -184,7 +184,8 @@ void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandI
 
 bool TransactionTable::RollBackSlice(LocalTransaction& transaction) {
   if (!transaction.rollback_target) return true;
-  const auto [command_id, write_count, acquisition_count] = *transaction.rollback_target;
+  const auto [command_id, write_count, acquisition_count, write_size] =
+      *transaction.rollback_target;
   WriteBuffer& writes = transaction.writes;
   writes.Truncate(ApproachCount(writes.GetWriteCount(), write_count, options_.lock_slice_count));
   const size_t held_count = transaction.owner.acquisitions.GetSize();
@@ -379,7 +380,10 @@ std::unique_ptr<LocalTransaction> TransactionTable::RemoveTransaction(
 void TransactionTable::ReleaseLocks(std::unique_ptr<LocalTransaction> transaction) {
   // A chain has only members that are in transactions_.
   if (transaction->owner.IsChained()) return locks_.ReleaseAfter(transaction->owner, 0);
-  if (ReleaseLockSlice(*transaction)) return;
+  // Many large transactions can end in one turn, which releases a slice of only the first.
+  const bool must_wait = !releasing_transactions_.empty() &&
+                         transaction->owner.acquisitions.GetSize() > options_.lock_slice_count;
+  if (!must_wait && ReleaseLockSlice(*transaction)) return;
   releasing_transactions_.push_back(std::move(transaction));
   cleanup_timer_->Start(0s);
 }

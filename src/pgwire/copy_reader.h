@@ -37,6 +37,7 @@ class CopyReader {
   std::span<const Field> GetFields() const { return fields_; }
   // The line (in binary data: the row) on which the last row or error began, from 1.
   uint64_t GetLineNumber() const { return line_number_; }
+  size_t GetMemorySize() const { return buffer_.capacity() + unescaped_text_.capacity(); }
 
  private:
   enum class LineEnding : uint8_t { kUnknown, kLf, kCr, kCrLf };

@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
+#include <list>
 #include <memory>
 
 #include "rpc/blocking_call.h"
@@ -16,6 +17,9 @@ namespace {
 
 // A larger buffer is freed once it is empty, so that idle connections hold little memory.
 constexpr size_t kMaxRetainedCapacity = size_t{512} << 10;
+// Output beyond this size waits in separate parts. So a turn encrypts or moves only about this
+// much, however long the queue is.
+constexpr size_t kMaxOutputPartSize = size_t{1} << 20;
 
 constexpr Duration kDeliveryCheckInterval = std::chrono::seconds(15);
 
@@ -54,8 +58,9 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
 
   ~TcpStream() override {
     if (state_ != State::kOpen) return;
+    TakeWaitingPart();
     EncryptOutput();
-    if (tls_ && !is_handshake_on_worker_) tls_->Close();
+    if (tls_ && !is_handshake_on_worker_ && waiting_size_ == 0) tls_->Close();
     SendOutput();
   }
 
@@ -90,13 +95,17 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
 
   void Write(std::string_view bytes) override {
     if (state_ == State::kClosed || has_write_failed_) return;
-    (tls_ ? unencrypted_output_ : output_).append(bytes);
+    if (waiting_parts_.empty() && GetQueuedSize() + bytes.size() <= kMaxOutputPartSize) [[likely]] {
+      AppendOutput(bytes);
+    } else {
+      AppendWaitingParts(bytes);
+    }
     if (GetQueuedSize() >= kDrainThreshold) is_drain_expected_ = true;
     ScheduleOutput();
   }
 
   size_t GetQueuedSize() const override {
-    return output_.size() - sent_size_ + unencrypted_output_.size();
+    return output_.size() - sent_size_ + unencrypted_output_.size() + waiting_size_;
   }
 
   void SetInputPaused(bool is_paused) override {
@@ -232,6 +241,30 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
     Close(status.GetError().message);
   }
 
+  void AppendOutput(std::string_view bytes) {
+    (tls_ ? unencrypted_output_ : output_).append(bytes);
+  }
+
+  void AppendWaitingParts(std::string_view bytes) {
+    waiting_size_ += bytes.size();
+    while (!bytes.empty()) {
+      if (waiting_parts_.empty() || waiting_parts_.back().size() == kMaxOutputPartSize) {
+        waiting_parts_.emplace_back().reserve(kMaxOutputPartSize);
+      }
+      const std::string_view prefix =
+          bytes.substr(0, kMaxOutputPartSize - waiting_parts_.back().size());
+      waiting_parts_.back().append(prefix);
+      bytes.remove_prefix(prefix.size());
+    }
+  }
+
+  void TakeWaitingPart() {
+    if (waiting_parts_.empty() || GetQueuedSize() - waiting_size_ >= kMaxOutputPartSize) return;
+    AppendOutput(waiting_parts_.front());
+    waiting_size_ -= waiting_parts_.front().size();
+    waiting_parts_.pop_front();
+  }
+
   void ScheduleOutput() {
     if (state_ == State::kOpen && (GetWatchedEvents() & EPOLLOUT) == 0 && GetQueuedSize() > 0) {
       loop_.Schedule(TurnPhase::kOutput, *this);
@@ -267,14 +300,19 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
     if (state_ != State::kOpen) return;
     if (!std::exchange(is_delivery_check_pending_, true))
       delivery_timer_->Start(kDeliveryCheckInterval);
+    TakeWaitingPart();
     EncryptOutput();
     if (const int error = SendOutput()) {
       // The peer's last bytes may explain the failure, so a reader sees them before the close.
       has_write_failed_ = true;
+      waiting_parts_.clear();
+      waiting_size_ = 0;
       if (!IsReading()) return Close(error);
     }
-    WatchEvents(output_.empty() ? GetWatchedEvents() & ~EPOLLOUT : GetWatchedEvents() | EPOLLOUT);
-    if (!output_.empty()) {
+    // Unencrypted output waits for the handshake, and not for the socket.
+    const bool has_output = !output_.empty() || (waiting_size_ > 0 && unencrypted_output_.empty());
+    WatchEvents(has_output ? GetWatchedEvents() | EPOLLOUT : GetWatchedEvents() & ~EPOLLOUT);
+    if (has_output) {
       is_drain_expected_ = true;
     } else if (unencrypted_output_.empty() && std::exchange(is_drain_expected_, false)) {
       // In a later turn, or a producer with a fast peer would never let this turn end.
@@ -319,6 +357,8 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   std::string output_;
   size_t sent_size_ = 0;  // The prefix of output_ that the socket has accepted.
   std::string unencrypted_output_;
+  std::list<std::string> waiting_parts_;  // They follow all other output.
+  size_t waiting_size_ = 0;
   std::shared_ptr<TlsSession> tls_;
   State state_ = State::kConnecting;
   bool is_peer_loopback_ = false;

@@ -10,7 +10,7 @@
 namespace snapshard {
 namespace {
 
-constexpr size_t kPageOverhead = 160;  // A Page and its share of the index, in bytes.
+constexpr size_t kPageOverhead = 176;  // A Page and its share of the index, in bytes.
 constexpr size_t kPageCountPerLock = 64;
 constexpr size_t kMaxRunPageCount = 32;  // Bounds the time for which PutRun() excludes readers.
 constexpr size_t kCacheLineSize = 64;
@@ -77,8 +77,8 @@ PageTable::PageTable(size_t page_size, size_t capacity)
 PageTable::Presence PageTable::Find(std::string_view key, std::string& value) const {
   const std::shared_lock index_lock(index_mutex_);
   Page& page = *FindSlot(key)->page;
-  const std::lock_guard page_lock(page.mutex);
-  page.is_referenced = true;
+  const std::shared_lock page_lock(page.mutex);
+  page.is_referenced.store(true, std::memory_order_relaxed);
   std::string_view rest = std::string_view(page.records).substr(FindOffset(page.records, key));
   if (!rest.empty()) {
     if (const CacheRecord record = CacheRecord::TakeFrom(rest); record.key == key) {
@@ -103,7 +103,7 @@ bool PageTable::CopyRecords(KeyRange& range, size_t page_count, std::string& rec
     const bool has_begin = !SlotOrder()(begin, *slot);
     const bool has_end = next == index_.end() || !SlotOrder()(*next, end);
     if (!has_end && !range.is_reverse) __builtin_prefetch(next->page.get());
-    const std::lock_guard page_lock(page.mutex);
+    const std::shared_lock page_lock(page.mutex);
     if (count == page_count || records.size() >= page_count * page_size_ ||
         page.is_complete != is_complete.value_or(page.is_complete)) {
       range.is_reverse ? range.begin = next->page->begin : range.end = page.begin;
@@ -111,7 +111,7 @@ bool PageTable::CopyRecords(KeyRange& range, size_t page_count, std::string& rec
     }
     is_complete = page.is_complete;
     // A long scan does not protect pages from eviction.
-    if (page_count <= 2) page.is_referenced = true;
+    if (page_count <= 2) page.is_referenced.store(true, std::memory_order_relaxed);
     std::string_view part = page.records;
     if (has_end) part = part.substr(0, FindOffset(part, range.end));
     if (has_begin) part.remove_prefix(FindOffset(part, range.begin));
@@ -157,7 +157,7 @@ void PageTable::Put(std::string_view records) {
       __builtin_prefetch(changes.back().page);
     }
     for (const Change& change : changes) {
-      const std::lock_guard page_lock(change.page->mutex);
+      const std::shared_lock page_lock(change.page->mutex);
       Prefetch(change.page->records);
     }
     for (const auto& [key, record, page] : changes) {
@@ -296,7 +296,7 @@ void PageTable::Evict() {
   // The rest of this revolution and the next one clear the reference bits.
   for (int count = 0; lock.owns_lock() && count < 3 && GetCleanSize() > capacity_; ++count) {
     eviction_key_ = VisitPages(std::move(eviction_key_), [&](Page& page) {
-      if (page.is_complete && !std::exchange(page.is_referenced, false)) {
+      if (page.is_complete && !page.is_referenced.exchange(false)) {
         page.is_complete = false;
         FilterRecords(page, [](const CacheRecord& record) { return record.is_dirty; });
       }

@@ -54,11 +54,13 @@ class PageTable {
 
  private:
   struct Page {
-    std::mutex mutex;  // Guards all members but `begin`, unless the index is locked exclusively.
+    // Guards all members but `begin`, unless the index is locked exclusively. Readers share it, so
+    // that a point read does not wait for a descheduled scan.
+    std::shared_mutex mutex;
     std::string records;
     bool is_complete = false;
     bool has_dirty_record = false;
-    bool is_referenced = true;
+    std::atomic<bool> is_referenced = true;
     std::string begin;  // Its range ends where the next page begins.
   };
 

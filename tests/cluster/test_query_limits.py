@@ -254,3 +254,69 @@ def test_open_cursors_leave_memory_for_other_transactions(small_cluster, numbers
         assert small_cluster.connect().execute(query).rowcount == 3000
         assert connection.execute("FETCH ALL c0").rowcount == 2999
     wait_until_query_memory_is_released(small_cluster)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        pytest.param(f"SELECT 1 IN ({'1,' * 200_000}1)", id="many tokens"),
+        pytest.param("SELECT 1;" * 40_000, id="many statements"),
+        "SELECT jsonb_typeof(('[' || repeat('1,', 1000000) || '1]')::jsonb)",
+        "SELECT json_array_length(('[' || repeat('1,', 1000000) || '1]')::json)",
+        "SELECT length(to_char(now(), repeat('-', 1000000)))",
+    ],
+)
+def test_the_memory_of_parsers_is_limited(small_cluster, statement):
+    connection = small_cluster.connect()
+    with pytest.raises(psycopg.errors.OutOfMemory):
+        connection.execute(statement)
+    assert connection.execute(f"SELECT 1 IN ({'1,' * 20_000}1)").fetchone() == (True,)
+    wait_until_query_memory_is_released(small_cluster)
+
+
+def test_the_memory_of_incomplete_input_is_limited(small_cluster, numbers):
+    connection = small_cluster.connect()
+    with expect_stable_cluster(small_cluster):
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            with connection.cursor().copy("COPY numbers FROM STDIN") as copy:
+                copy.write(b" " * (40 * MEBIBYTE))
+        select_length = "SELECT length(%b)"
+        assert connection.execute(select_length, [b"x" * MEBIBYTE]).fetchone() == (MEBIBYTE,)
+        with pytest.raises(psycopg.OperationalError, match="out of memory"):
+            connection.execute(select_length, [b"x" * (20 * MEBIBYTE)])
+    wait_until_query_memory_is_released(small_cluster)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE held SET body = repeat('x', 3000000) WHERE id = {}",
+        "SELECT FROM held FOR SHARE",
+    ],
+)
+def test_the_writes_and_locks_of_all_transactions_are_limited(small_cluster, statement):
+    connection = small_cluster.connect()
+    connection.execute(
+        "DROP TABLE IF EXISTS held; CREATE TABLE held (id int PRIMARY KEY, body text);"
+        "INSERT INTO held SELECT generate_series(0, 50000)"
+    )
+    with expect_stable_cluster(small_cluster), contextlib.ExitStack() as stack:
+        holders = []
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            for index in range(10):
+                holder = stack.enter_context(contextlib.closing(small_cluster.connect()))
+                holder.execute("BEGIN;" + statement.format(index))
+                holders.append(holder)
+        assert len(holders) >= 2
+        connection.execute("INSERT INTO held VALUES (-1)")
+        assert holders[0].execute("COMMIT").statusmessage == "COMMIT"
+    wait_until_query_memory_is_released(small_cluster)
+
+
+def test_an_insertion_of_wide_rows_can_exceed_the_memory(small_cluster):
+    connection = small_cluster.connect()
+    connection.execute("CREATE TABLE loaded (id int PRIMARY KEY, body text)")
+    with connection.cursor().copy("COPY loaded FROM STDIN") as copy:
+        for key in range(500):
+            copy.write_row((key, "x" * 100_000))
+    assert connection.execute("SELECT sum(length(body)) FROM loaded").fetchone() == (50_000_000,)

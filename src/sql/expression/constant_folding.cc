@@ -11,13 +11,19 @@ using enum ExpressionKind;
 bool IsConstant(const ExpressionPtr& node) { return node->kind == kConstant; }
 
 // Planning cannot be preempted or cancelled, so it leaves an expensive call to the execution. A
-// cast costs about as much as the parsing of its literal. Requires: the operands are constants.
+// cast costs about as much as the parsing of its literal, unless it pads.
+// Requires: the operands are constants.
 bool IsTooExpensiveToPlan(const Expression& node) {
   constexpr size_t kMaxCost = 4096;
-  if (node.function.definition == nullptr || node.kind == kCast) return false;
+  if (node.kind == kCast) {
+    const int32_t max_length = node.type.is_array ? 64 : kMaxCost;
+    return node.type.id == TypeId::kBpchar && node.type.modifier > max_length;
+  }
+  if (node.function.definition == nullptr) return false;
   Row arguments;
   for (const ExpressionPtr& argument : node.arguments) arguments.push_back(argument->value);
-  return EstimateCallCost(*node.function.definition, arguments) > kMaxCost;
+  return EstimateCallCost(*node.function.definition, arguments) > kMaxCost ||
+         UsesRegularExpression(*node.function.definition, arguments);
 }
 
 class ConstantFolder {

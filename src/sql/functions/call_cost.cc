@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/hash_map.h"
+#include "sql/functions/pattern_cost.h"
 #include "sql/functions/registry.h"
 #include "sql/types/text.h"
 
@@ -72,7 +73,9 @@ size_t ApplyGrowth(Growth growth, RowView arguments, size_t argument_size) {
     case Growth::kRegularExpression:
       if (arguments[1].GetKind() != ValueKind::kString)
         return argument_size;  // substring(text, int)
-      return 16 * ApplyGrowth(Growth::kMatch, arguments, argument_size);
+      if (argument_size > call_cost_internal::kMaxOnLoopCost) return 16 * argument_size;
+      return 16 * argument_size +
+             GetHeapSize(arguments[0]) * EstimateMatchStepsPerByte(arguments[1].AsString());
     case Growth::kMatch: {
       const size_t text_size = GetHeapSize(arguments[0]);
       return argument_size + text_size * ((argument_size - text_size) / 32);
@@ -92,6 +95,12 @@ size_t ApplyGrowth(Growth growth, RowView arguments, size_t argument_size) {
 }
 
 }  // namespace
+
+bool UsesRegularExpression(const FunctionDefinition& definition, RowView arguments) {
+  const auto entry = GetGrowthByName().find(definition.name);
+  return entry != GetGrowthByName().end() && entry->second == Growth::kRegularExpression &&
+         arguments[1].GetKind() == ValueKind::kString;
+}
 
 size_t call_cost_internal::EstimateSizeCost(const FunctionDefinition& definition,
                                             RowView arguments) {

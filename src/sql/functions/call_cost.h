@@ -53,6 +53,9 @@ inline size_t EstimateCallCost(const FunctionDefinition& definition, RowView arg
   return base_cost + EstimateSizeCost(definition, arguments);
 }
 
+// Whether the call may compile a pattern, which EstimateCallCost() does not include.
+bool UsesRegularExpression(const FunctionDefinition& definition, RowView arguments);
+
 // Returns function(call), which must use nothing of its context but the settings.
 // `shared_arguments` may be the owner of call.arguments, which saves a copy.
 template <typename T>

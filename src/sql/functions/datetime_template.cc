@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "common/computation.h"
+#include "common/query_memory.h"
 #include "sql/types/text.h"
 
 namespace snapshard::sql {
@@ -112,7 +114,10 @@ std::vector<TemplateItem> ParseDatetimeTemplate(std::string_view text) {
   items.reserve(std::min<size_t>(text.size(), 32));
   bool is_quoted = false;
   bool is_exact = false;
+  MemoryCharge memory_charge;
   while (!text.empty()) {
+    memory_charge.SetSize(static_cast<int64_t>(2 * items.capacity() * sizeof(TemplateItem)));
+    AddWork(sizeof(TemplateItem));
     if (TemplateItem item{.is_exact = is_exact}; !is_quoted && ParseField(text, item)) {
       items.push_back(item);
     } else if (ConsumeByte(text, '"')) {

@@ -3,6 +3,7 @@
 #include "sql/functions/function_set.h"
 #include "sql/functions/json_functions.h"
 #include "sql/types/json_parser.h"
+#include "sql/types/value_vector.h"
 
 namespace snapshard::sql {
 namespace {
@@ -119,8 +120,10 @@ Generator ListElements(const Value& json) {
   ASSIGN_OR_RETURN(const JsonNode node, JsonNode::Open(json));
   RETURN_IF_ERROR(node.Expect(JsonKind::kArray));
   Row values;
+  MemoryCharge memory_charge;
   for (size_t index = 0; index < node.GetSize(); ++index) {
-    ASSIGN_OR_RETURN(values.emplace_back(), node.ConvertChild(node.GetChild(index), kIsText));
+    ASSIGN_OR_RETURN(AppendValue(values, memory_charge),
+                     node.ConvertChild(node.GetChild(index), kIsText));
   }
   return MakeListGenerator(std::move(values));
 }
@@ -130,10 +133,12 @@ Generator ListMembers(const Value& json) {
   ASSIGN_OR_RETURN(const JsonNode node, JsonNode::Open(json));
   RETURN_IF_ERROR(node.Expect(JsonKind::kObject));
   Row values;
+  MemoryCharge memory_charge;
   for (size_t index = 0; index < node.GetSize(); ++index) {
-    values.push_back(Value::FromString(node.GetKey(index)));
+    AppendValue(values, memory_charge) = Value::FromString(node.GetKey(index));
     if (!kHasValues) continue;
-    ASSIGN_OR_RETURN(values.emplace_back(), node.ConvertChild(node.GetChild(index), kIsText));
+    ASSIGN_OR_RETURN(AppendValue(values, memory_charge),
+                     node.ConvertChild(node.GetChild(index), kIsText));
   }
   return MakeListGenerator(std::move(values));
 }
@@ -141,11 +146,13 @@ Generator ListMembers(const Value& json) {
 template <bool kIsSet>
 Generator ListObjects(const Value& json) {
   Row objects;
+  MemoryCharge memory_charge;
   if (kIsSet) {
     ASSIGN_OR_RETURN(const JsonNode node, JsonNode::Open(json));
     RETURN_IF_ERROR(node.Expect(JsonKind::kArray));
     for (size_t index = 0; index < node.GetSize(); ++index) {
-      ASSIGN_OR_RETURN(objects.emplace_back(), node.ConvertChild(node.GetChild(index), false));
+      ASSIGN_OR_RETURN(AppendValue(objects, memory_charge),
+                       node.ConvertChild(node.GetChild(index), false));
     }
   } else if (json.IsNull()) {
     return MakeListGenerator({json});  // One row of NULLs.

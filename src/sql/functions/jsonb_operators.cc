@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/computation.h"
+#include "common/query_memory.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/json_functions.h"
 #include "sql/types/json_parser.h"
@@ -27,6 +28,9 @@ struct Children {
 
   void Append(JsonbView json) {
     if (json.GetKind() != kind) return members.push_back({"", json});
+    // The vector doubles, and Build() needs as much again as it holds.
+    memory_charge.AddSize(static_cast<int64_t>(3 * sizeof(Jsonb::Member) * json.GetSize()));
+    AddWork(json.GetSize());
     for (uint32_t index = 0; index < json.GetSize(); ++index) {
       members.push_back(
           {std::string(json.IsObject() ? json.GetKey(index) : ""), json.GetElement(index)});
@@ -43,6 +47,7 @@ struct Children {
 
   JsonKind kind;
   std::vector<Jsonb::Member> members;
+  MemoryCharge memory_charge;
 };
 
 Result<Jsonb> CheckDepth(Jsonb json) {

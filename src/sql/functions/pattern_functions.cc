@@ -2,6 +2,7 @@
 
 #include "common/computation.h"
 #include "sql/functions/function_set.h"
+#include "sql/functions/pattern_cost.h"
 #include "sql/functions/regular_expression.h"
 #include "sql/functions/string_functions.h"
 #include "sql/types/container_text.h"
@@ -47,11 +48,15 @@ Result<bool> MatchLikeIgnoringCase(string_view text, string_view pattern) {
   return MatchLike(ConvertToLowercase(text), ConvertToLowercase(pattern));
 }
 
+Result<bool> MatchWithFlags(string_view text, string_view pattern, string_view flags) {
+  RETURN_IF_ERROR(CheckMatchCost(pattern, text.size()));
+  ASSIGN_OR_RETURN(const auto expression, RegularExpression::Compile(pattern, flags));
+  return expression->Matches(text);
+}
+
 template <bool kIgnoresCase>
 Result<bool> MatchRegularExpression(string_view text, string_view pattern) {
-  ASSIGN_OR_RETURN(const auto expression,
-                   RegularExpression::Compile(pattern, kIgnoresCase ? "i" : ""));
-  return expression->Matches(text);
+  return MatchWithFlags(text, pattern, kIgnoresCase ? "i" : "");
 }
 
 template <auto kMatch>
@@ -126,6 +131,7 @@ Status RefuseGlobal(Flags flags) {
 }
 
 Result<Matches> FindMatches(string_view text, string_view pattern, Flags flags, bool finds_all) {
+  RETURN_IF_ERROR(CheckMatchCost(pattern, text.size()));
   ASSIGN_OR_RETURN(const auto expression, RegularExpression::Compile(pattern, flags.value_or("")));
   return expression->FindMatches(text, finds_all ? SIZE_MAX : 1);
 }
@@ -211,9 +217,7 @@ void AddRegularExpressionFunctions(FunctionSet& set) {
   set.Add("regexp_like", with_flags, kBool,
           [](string_view text, string_view pattern, Flags flags) -> Result<bool> {
             RETURN_IF_ERROR(RefuseGlobal(flags));
-            ASSIGN_OR_RETURN(const auto expression,
-                             RegularExpression::Compile(pattern, flags.value_or("")));
-            return expression->Matches(text);
+            return MatchWithFlags(text, pattern, flags.value_or(""));
           });
   set.Add("regexp_count", {kText, kText}, kInt4,
           [](string_view text, string_view pattern) -> Result<int64_t> {

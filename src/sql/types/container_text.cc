@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "sql/types/text.h"
+#include "sql/types/value_vector.h"
 
 namespace snapshard::sql {
 namespace {
@@ -49,8 +50,9 @@ class ArrayParser {
     if (ConsumeToken('{')) return MakeMultidimensionalArrayError();
     std::vector<Value> elements;
     if (!ConsumeToken('}')) {
+      MemoryCharge memory_charge;
       do {
-        ASSIGN_OR_RETURN(elements.emplace_back(), ParseElement());
+        ASSIGN_OR_RETURN(AppendValue(elements, memory_charge), ParseElement());
       } while (ConsumeToken(',') && elements.size() <= kMaxArraySize);
       if (!ConsumeToken('}') && elements.size() <= kMaxArraySize) return MakeFormatError();
     }

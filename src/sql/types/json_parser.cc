@@ -1,9 +1,15 @@
 #include "sql/types/json_parser.h"
 
+#include "common/computation.h"
+#include "common/query_memory.h"
 #include "sql/types/text.h"
 
 namespace snapshard::sql {
 namespace {
+
+// Of a child in its container's vectors, which double as they grow.
+constexpr int64_t kChildMemorySize = 96;
+constexpr size_t kChildCost = 64;  // For AddWork().
 
 class JsonParser {
  public:
@@ -26,10 +32,13 @@ class JsonParser {
     ASSIGN_OR_RETURN(const JsonKind kind, PeekKind());
     std::string text;
     if (kind == JsonKind::kArray || kind == JsonKind::kObject) {
+      MemoryCharge memory_charge;
       std::vector<Jsonb> elements;
       std::vector<Jsonb::Member> members;
       RETURN_IF_ERROR(ParseChildren(kind, &text, [&]() -> Status {
         ASSIGN_OR_RETURN(Jsonb child, ParseValue());
+        memory_charge.AddSize(kChildMemorySize + 2 * std::ssize(child.bytes));
+        AddWork(kChildCost + child.bytes.size());
         if (kind == JsonKind::kArray) {
           elements.push_back(std::move(child));
         } else {
@@ -57,10 +66,13 @@ class JsonParser {
       return outline;
     }
     std::string key;
+    MemoryCharge memory_charge;
     RETURN_IF_ERROR(ParseChildren(outline.kind, &key, [&]() -> Status {
       SkipWhitespace();
       const char* start = rest_.begin();
       RETURN_IF_ERROR(SkipValue());
+      memory_charge.AddSize(kChildMemorySize);
+      AddWork(kChildCost);
       outline.children.push_back({std::exchange(key, {}), {start, rest_.begin()}});
       return {};
     }));

@@ -23,4 +23,11 @@ inline void ReserveValues(Row& values, size_t min_count, MemoryCharge& charge) {
   values.swap(new_values);
 }
 
+// Appends a NULL and returns it. It is a checkpoint, so a loop ends once the memory is exhausted.
+inline Value& AppendValue(Row& values, MemoryCharge& charge) {
+  ReserveValues(values, values.size() + 1, charge);
+  AddWork(16);
+  return values.emplace_back();
+}
+
 }  // namespace snapshard::sql

@@ -1,6 +1,7 @@
 #include "coordinator/session/cache/sql_scanner.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace snapshard {
 namespace {
@@ -124,6 +125,24 @@ bool SqlScanner::SkipQuotedText(bool has_backslash_escapes) {
 
 void SqlScanner::SkipDigits() {
   while (IsDigit(Peek())) ++offset_;
+}
+
+TokenCounts EstimateTokenCounts(std::string_view text) {
+  TokenCounts counts;
+  SqlScanner scanner(text);
+  for (size_t offset = 0;;) {
+    const std::optional<SqlToken> token = scanner.ReadToken();
+    for (bool is_in_word = false; offset < (token ? token->offset : text.size()); ++offset) {
+      const bool was_in_word =
+          std::exchange(is_in_word, IsLetter(text[offset]) || IsDigit(text[offset]));
+      if (!(was_in_word && is_in_word) && static_cast<uint8_t>(text[offset]) > ' ')
+        ++counts.token_count;
+    }
+    if (!token) return counts;
+    offset += token->size;
+    ++counts.token_count;
+    if (token->kind == SqlToken::Kind::kSemicolon) ++counts.semicolon_count;
+  }
 }
 
 std::string RedactLiterals(std::string_view text) {

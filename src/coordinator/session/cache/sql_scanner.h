@@ -53,6 +53,13 @@ class SqlScanner {
   size_t offset_ = 0;
 };
 
+struct TokenCounts {
+  size_t token_count = 0;  // Each byte of an operator counts as one.
+  size_t semicolon_count = 0;
+};
+
+TokenCounts EstimateTokenCounts(std::string_view text);
+
 // Replaces each literal and comment by "?", so that the text can be logged.
 std::string RedactLiterals(std::string_view text);
 

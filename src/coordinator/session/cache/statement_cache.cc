@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/session/cache/sql_scanner.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
 
@@ -24,6 +25,24 @@ bool BenefitsFromLiterals(const sql::BoundStatement& statement) {
   return HasIndexWithExpression(statement.root) ||
          std::ranges::any_of(statement.common_tables, HasIndexWithExpression,
                              &sql::CommonTable::plan);
+}
+
+// The parser cannot be stopped, so the peak of parsing and planning `text` is charged in advance.
+// journal/stress-trial.md has the measurements. Returns null for a text that the cache bounds, or
+// that the parser refuses.
+Result<std::shared_ptr<MemoryCharge>> ChargeStatementMemory(std::string_view text) {
+  constexpr size_t kTokenMemorySize = 160;
+  constexpr size_t kStatementMemorySize = 1024;
+  constexpr size_t kTextCopyCount = 4;
+  if (text.size() <= StatementCache::kMaxTextSize || text.size() > sql::kMaxSqlTextSize)
+    return nullptr;
+  const TokenCounts counts = EstimateTokenCounts(text);
+  auto charge = std::make_shared<MemoryCharge>();
+  charge->SetSize(static_cast<int64_t>(kTextCopyCount * text.size() +
+                                       kTokenMemorySize * counts.token_count +
+                                       kStatementMemorySize * counts.semicolon_count));
+  if (ExceedsQueryMemoryShare(charge->GetSize())) return MakeQueryMemoryError();
+  return charge;
 }
 
 }  // namespace
@@ -100,10 +119,12 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
 
 Result<std::shared_ptr<const ParsedText>> ParsedText::Create(
     std::shared_ptr<const std::string> text) {
+  ASSIGN_OR_RETURN(const auto charge, ChargeStatementMemory(*text));
   ASSIGN_OR_RETURN(std::vector<sql::ast::StatementPointer> nodes, sql::ParseStatements(*text));
   auto parsed = std::make_shared<ParsedText>(ParsedText{std::move(text)});
   for (sql::ast::StatementPointer& node : nodes) {
-    parsed->statements.push_back(std::make_shared<ParsedStatement>(parsed->text, std::move(node)));
+    parsed->statements.push_back(
+        std::make_shared<ParsedStatement>(parsed->text, std::move(node), charge));
   }
   return parsed;
 }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/hash_map.h"
+#include "common/query_memory.h"
 #include "pgwire/backend_messages.h"
 #include "sql/binder/binder.h"
 #include "sql/executor/request_pattern.h"
@@ -64,8 +65,9 @@ struct PlannedStatement {
 class ParsedStatement {
  public:
   // `text` is the whole text to which the positions in `node` refer.
-  ParsedStatement(std::shared_ptr<const std::string> text, sql::ast::StatementPointer node)
-      : text_(std::move(text)), node_(std::move(node)) {}
+  ParsedStatement(std::shared_ptr<const std::string> text, sql::ast::StatementPointer node,
+                  std::shared_ptr<const MemoryCharge> memory_charge = nullptr)
+      : text_(std::move(text)), node_(std::move(node)), memory_charge_(std::move(memory_charge)) {}
 
   const std::shared_ptr<const std::string>& GetText() const { return text_; }
   const sql::ast::Statement& GetNode() const { return *node_; }
@@ -80,11 +82,12 @@ class ParsedStatement {
  private:
   std::shared_ptr<const std::string> text_;
   sql::ast::StatementPointer node_;
+  std::shared_ptr<const MemoryCharge> memory_charge_;  // For all statements of a large text.
   std::vector<std::shared_ptr<const PlannedStatement>> plans_;
 };
 
 struct ParsedText {
-  // Thread-safe.
+  // Thread-safe. Fails with 53200 if the node has no memory for a large text.
   static Result<std::shared_ptr<const ParsedText>> Create(std::shared_ptr<const std::string> text);
   std::shared_ptr<const std::string> text;
   std::vector<std::shared_ptr<ParsedStatement>> statements;

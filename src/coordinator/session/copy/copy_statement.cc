@@ -56,6 +56,8 @@ class CopyInput final : public sql::RowSource {
       if (is_at_end_) co_return Status();
       // Most clients send one message per row, so only an incomplete one starts a coroutine.
       CO_ASSIGN_OR_RETURN(const bool has_message, ConsumeMessage());
+      memory_charge_.SetSize(static_cast<int64_t>(reader_.GetMemorySize()));
+      AddWork(1);  // Fails if an incomplete row exceeds the statement's share of the memory.
       if (!has_message) CO_RETURN_IF_ERROR(co_await session_.WaitForInput());
     }
   }
@@ -163,6 +165,7 @@ class CopyInput final : public sql::RowSource {
   EncodingConverter* converter_;  // May be null.
   sql::SessionSettings settings_;
   pgwire::CopyReader reader_;
+  MemoryCharge memory_charge_;
   std::deque<LineOffset> line_offsets_;
   uint64_t row_count_ = 0;
   size_t max_batch_row_count_ = 0;

@@ -70,6 +70,7 @@ Task<Status> Session::ServeMessages() {
     const std::string_view input = connection.GetInput();
     CO_ASSIGN_OR_RETURN(ClientMessage* const message, messages_.TakeMessage());
     if (message == nullptr) {
+      CO_RETURN_IF_ERROR(connection.CheckInputMemory());
       if (connection.ExtendInput()) continue;
       state_.EndStatement();
       state_.StartClientTimeout();

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxIdleBufferCapacity = 4096;
 constexpr size_t kMaxWriteSize = size_t{256} << 10;
+constexpr size_t kMaxUnchargedInputSize = size_t{256} << 10;
 
 void ReleaseUnusedBuffer(std::string& buffer) {
   if (buffer.empty() && buffer.capacity() > kMaxIdleBufferCapacity) buffer.shrink_to_fit();
@@ -35,6 +36,9 @@ bool ClientConnection::ExtendInput() {
   discarded_size_ += obsolete_size;
   read_offset_ -= obsolete_size;
   checkpoint_read_offset_ = 0;
+  // Handling a message copies it.
+  const size_t size = input_.size() - read_offset_ + new_input_.size();
+  input_charge_.SetSize(size > kMaxUnchargedInputSize ? static_cast<int64_t>(2 * size) : 0);
   if (new_input_.empty()) return false;
 
   if (input_.empty()) {
@@ -44,6 +48,14 @@ bool ClientConnection::ExtendInput() {
     new_input_.clear();
   }
   return true;
+}
+
+Status ClientConnection::CheckInputMemory() const {
+  if (GetInput().size() > kMaxUnchargedInputSize &&
+      ExceedsQueryMemoryShare(input_charge_.GetSize())) {
+    return MakeQueryMemoryError();
+  }
+  return {};
 }
 
 Condition::Awaiter ClientConnection::WaitForInput() {

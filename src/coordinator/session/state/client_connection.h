@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "common/functional.h"
+#include "common/query_memory.h"
 #include "common/task.h"
 #include "rpc/byte_stream.h"
 #include "rpc/event_loop.h"
@@ -41,6 +42,8 @@ class ClientConnection final : private ByteStreamHandler {
   uint64_t GetInputGeneration() const { return input_generation_; }
   // Appends what has arrived since the last call to GetInput(). Returns false if that is nothing.
   bool ExtendInput();
+  // Fails with 53200 if the node has no memory for more of the incomplete message in GetInput().
+  Status CheckInputMemory() const;
   // Requires: ExtendInput() has just returned false.
   Condition::Awaiter WaitForInput();
 
@@ -73,6 +76,7 @@ class ClientConnection final : private ByteStreamHandler {
   Function<void()> on_close_;
   Condition has_event_;
   std::string input_;
+  MemoryCharge input_charge_;
   // Separate from `input_`, into which a suspended coroutine may hold views.
   std::string new_input_;
   std::string output_;
