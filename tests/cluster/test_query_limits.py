@@ -60,6 +60,15 @@ def table(connection):
         " FROM generate_series(1, 600000) g) w",
         "SELECT repeat(md5(g::text), 437500) FROM generate_series(1, 2000) g ORDER BY 1",
         "SELECT j @> j FROM (SELECT jsonb_agg(g) j FROM generate_series(1, 200000) g) a",
+        r"SELECT FROM generate_series(1, 10000) g WHERE 'a' ~ ('\w{200}' || g)",
+        pytest.param(
+            "SELECT " + ", ".join(rf"'a' ~ '\w{{200}}{index}'" for index in range(400)),
+            id="constant patterns",
+        ),
+        pytest.param(
+            "SELECT " + ", ".join(f"md5('{index}'::char(10000000))" for index in range(1600)),
+            id="constant padding",
+        ),
     ],
 )
 def test_timeout_ends_the_work_on_every_node(connection, table, statement):
@@ -89,6 +98,13 @@ def test_an_expensive_default_of_a_new_column_is_refused(connection, table):
         connection.execute(f"ALTER TABLE t ADD c bool DEFAULT ({ENDLESS_MATCH.format(0)})")
     connection.execute("ALTER TABLE t ADD c text DEFAULT repeat('x', 1000000)")
     assert connection.execute("SELECT sum(length(c)) FROM t").fetchone() == (2_000_000,)
+
+
+def test_a_match_that_could_take_minutes_is_refused(connection):
+    match = "SELECT repeat('a', %s) ~ '[ab]{250}([ab]{250}){3}c'"
+    assert connection.execute(match, [4_000_000]).fetchone() == (False,)
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        connection.execute(match, [5_000_000])
 
 
 def test_a_preempted_statement_is_not_overtaken_by_the_next_one(connection, table):
@@ -263,6 +279,7 @@ def test_open_cursors_leave_memory_for_other_transactions(small_cluster, numbers
         pytest.param("SELECT 1;" * 40_000, id="many statements"),
         "SELECT jsonb_typeof(('[' || repeat('1,', 1000000) || '1]')::jsonb)",
         "SELECT json_array_length(('[' || repeat('1,', 1000000) || '1]')::json)",
+        "SELECT string_to_array(repeat('a', 2000000), NULL) IS NULL",
         "SELECT length(to_char(now(), repeat('-', 1000000)))",
     ],
 )

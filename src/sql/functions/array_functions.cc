@@ -5,6 +5,7 @@
 #include "sql/functions/string_functions.h"
 #include "sql/types/comparison.h"
 #include "sql/types/container_text.h"
+#include "sql/types/value_vector.h"
 
 namespace snapshard::sql {
 namespace {
@@ -134,16 +135,20 @@ Result<Value> SplitToArray(const Value& value, const Value& delimiter,
                            std::optional<std::string_view> null_text) {
   if (value.IsNull()) return Value();
   std::string_view text = value.AsString();
-  std::vector<std::string_view> parts;
-  if (!delimiter.IsNull() && !text.empty()) parts = SplitText(text, delimiter.AsString());
-  for (; delimiter.IsNull() && !text.empty() && parts.size() <= kMaxArraySize;
-       ConsumeCharacter(text)) {
-    parts.push_back(TakeCharacters(text, 1));
-  }
-  parts.resize(std::min(parts.size(), kMaxArraySize + 1));
   Row elements;
-  for (const std::string_view part : parts)
-    elements.push_back(part == null_text ? Value() : Value::FromString(part));
+  MemoryCharge memory_charge;
+  const auto append_part = [&](std::string_view part) {
+    AppendValue(elements, memory_charge) = part == null_text ? Value() : Value::FromString(part);
+    return elements.size() <= kMaxArraySize;
+  };
+  if (delimiter.IsNull()) {
+    while (!text.empty() && append_part(TakeCharacters(text, 1))) ConsumeCharacter(text);
+  } else if (!text.empty()) {
+    for (const std::string_view part : SplitText(text, delimiter.AsString())) {
+      if (!append_part(part)) break;
+    }
+  }
+  memory_charge.SetSize(0);  // The array charges its elements.
   return MakeArray(std::move(elements));
 }
 

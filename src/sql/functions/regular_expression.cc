@@ -6,6 +6,7 @@
 #include "common/computation.h"
 #include "common/hash_map.h"
 #include "common/query_memory.h"
+#include "sql/functions/pattern_cost.h"
 #include "sql/functions/string_functions.h"
 #include "sql/types/container_text.h"
 #include "sql/types/text.h"
@@ -18,6 +19,9 @@ using std::string_view;
 constexpr size_t kMaxCachedCount = 32;
 constexpr size_t kMaxPatternSize = 1 << 16;
 constexpr size_t kMaxTranslatedSize = 4 << 20;
+// A class such as \w translates to thousands of ranges, and a bound multiplies them.
+constexpr size_t kMaxOnLoopCompilationSize = 1024;
+constexpr size_t kCompilationCostPerByte = 256;  // For AddWork().
 
 Error MakeUnsupportedError(string_view construct) {
   return MakeError(sql_state::kFeatureNotSupported, "{} is not supported in a regular expression",
@@ -311,15 +315,25 @@ Result<std::shared_ptr<const RegularExpression>> RegularExpression::Compile(stri
   PatternTranslator translator(pattern, options);
   ASSIGN_OR_RETURN(std::string translated, translator.Translate());
   options.set_longest_match(!translator.HasLazyQuantifier());
-  auto expression = std::make_shared<RegularExpression>(
-      translated, options, translator.HasLazyQuantifier() && translator.HasGreedyOperator());
-  if (!expression->program_.ok()) return MakeInvalidError(expression->program_.error());
+  const size_t size = translated.size() + EstimateMatchStepsPerByte(pattern);
+  const bool is_large = size > kMaxOnLoopCompilationSize;
+  std::optional<std::string> padded;
   if (translator.HasWordBoundary()) {
-    ASSIGN_OR_RETURN(translated,
-                     PatternTranslator(pattern, options, /*is_padded=*/true).Translate());
-    expression->padded_program_ = std::make_unique<RE2>(translated, options);
-    if (!expression->padded_program_->ok())
-      return MakeInvalidError(expression->padded_program_->error());
+    ASSIGN_OR_RETURN(padded, PatternTranslator(pattern, options, /*is_padded=*/true).Translate());
+  }
+  auto compile = [translated = std::move(translated), padded = std::move(padded), options, is_large,
+                  is_mixed = translator.HasLazyQuantifier() && translator.HasGreedyOperator()] {
+    auto result = std::make_shared<RegularExpression>(translated, options, is_mixed);
+    if (padded) result->padded_program_ = std::make_unique<RE2>(*padded, options);
+    // Otherwise the first match compiles the reverse program, on the loop.
+    if (is_large) result->program_.ReverseProgramSize();
+    return result;
+  };
+  AddWork(size * kCompilationCostPerByte);
+  const auto expression =
+      is_large ? RunOffLoop(OffLoopWork::kFunctionCall, std::move(compile)) : compile();
+  for (const RE2* program : {&expression->program_, expression->padded_program_.get()}) {
+    if (program != nullptr && !program->ok()) return MakeInvalidError(program->error());
   }
   if (cache.size() == kMaxCachedCount) cache.clear();
   cache.emplace(pattern, expression);
