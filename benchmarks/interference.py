@@ -28,7 +28,7 @@ LOGIN_TARGET_P99_MS = 200
 CONNECT_TIME_S = 1.5  # For the wallet's clients, before its warm-up.
 WARMUP_S = 1
 TURN_BUCKET_PATTERN = re.compile(r'snapshard_node_turn_seconds_bucket\{le="(.+)"\}')
-ROW_FORMAT = "{:<19}{:>8}{:>9}{:>7}{:>7}{:>8}{:>8}{:>10}  {:<5} {}"
+ROW_FORMAT = "{:<19}{:>8}{:>9}{:>7}{:>7}{:>8}{:>7}{:>10} {:<4} {}"
 HEADER = "\n".join([
     f"{'':<19}{'transfer p99, ms':>17}{'longest turn <= ms':>22}",
     ROW_FORMAT.format("scenario", "all", "worst s", "coord", "data", "manager", "failed",

@@ -118,6 +118,13 @@ SCENARIOS = [
     ),
     Scenario("wide-select", "SELECT * FROM wide", WIDE_ROWS),
     Scenario("wide-backup", run_backup, WIDE_ROWS),
+    Scenario(
+        "wide-insert",
+        """BEGIN; INSERT INTO uploads SELECT repeat(md5(g::text), 3125)
+        FROM generate_series(1, 100) g; ROLLBACK""",
+        "CREATE TABLE uploads (body text)",
+        client_count=12,
+    ),
     Scenario("huge-value", "SELECT repeat(body, 800) FROM wide WHERE id = 1", WIDE_ROWS),
     Scenario(
         "wide-sort",

@@ -41,6 +41,8 @@ class Computation {
   // These may suspend the caller, or throw ComputationUnwind.
   virtual void RunCheckpoint() = 0;
   virtual void RunOffLoop(OffLoopWork kind, Function<void()> job) = 0;
+  // Counts as being preempted, unlike a coroutine that waits.
+  virtual void Sleep(std::chrono::nanoseconds duration) = 0;
 
   int64_t memory_size = 0;  // The query memory that it has allocated and not freed.
   bool is_out_of_memory = false;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "common/query_memory.h"
 #include "common/scoped_value.h"
@@ -40,6 +41,7 @@ class LoopComputation::OffLoopJob final : public Computation {
     if (is_abandoned || is_out_of_memory) throw ComputationUnwind();
   }
   void RunOffLoop(OffLoopWork /*kind*/, Function<void()> job) override { job(); }
+  void Sleep(Duration duration) override { std::this_thread::sleep_for(duration); }
 };
 
 LoopComputation::LoopComputation(ComputationContext& context) : context_(context) {
@@ -154,6 +156,16 @@ void LoopComputation::RunOffLoop(OffLoopWork kind, Function<void()> job) {
   while (!off_loop_job->is_finished) SuspendFiber();
   memory_size = off_loop_job->memory_size;
   if (off_loop_job->is_out_of_memory) Fail(MakeQueryMemoryError());
+}
+
+void LoopComputation::Sleep(Duration duration) {
+  RunCheckpoint();
+  if (running_fiber_ == nullptr) return std::this_thread::sleep_for(duration);
+  const std::unique_ptr<Timer> timer = context_.loop_.CreateTimer([this] {
+    if (!ScheduledCall::is_linked()) Enqueue();
+  });
+  timer->Start(duration);
+  SuspendFiber();
 }
 
 void ComputationContext::Interrupt(Status reason) {

@@ -38,6 +38,7 @@ class LoopComputation final : public Computation, public ScheduledCall, public P
 
   void RunCheckpoint() override;
   void RunOffLoop(OffLoopWork kind, Function<void()> job) override;
+  void Sleep(Duration duration) override;
   void Run() override;
 
   // Resumes `handle`, or the suspended fiber if there is one. Returns what to resume afterwards.

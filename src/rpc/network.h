@@ -53,6 +53,8 @@ class Link {
   // Queues a copy of `message`; the queue is written once per turn. Valid before the connection is
   // established, and ignored after it has closed. Requires: size <= kMaxLinkMessageSize.
   virtual void SendBytes(std::string_view message) = 0;
+  // The bytes that a message sent now would wait behind on this node.
+  virtual size_t GetQueuedSize() const { return 0; }
   virtual NodeId GetPeer() const = 0;
   virtual void SetHandler(LinkHandler& handler) = 0;
 
@@ -61,9 +63,12 @@ class Link {
     encoding_buffer_.clear();
     Encoder(encoding_buffer_).Write(message);
     SendBytes(encoding_buffer_);
+    if (encoding_buffer_.capacity() > kMaxRetainedCapacity) std::string().swap(encoding_buffer_);
   }
 
  private:
+  static constexpr size_t kMaxRetainedCapacity = size_t{8} << 20;
+
   std::string encoding_buffer_;
 };
 

@@ -75,7 +75,7 @@ void StreamLink::HandleInterval() {
     return HandleClose(MakeError(sql_state::kConnectionFailure, "connection with {}: timeout",
                                  stream_->GetPeerAddress()));
   }
-  const size_t queued_size = stream_->GetQueuedSize() + early_output_.size();
+  const size_t queued_size = GetQueuedSize();
   if (queued_size > kMaxQueuedSize) {
     return HandleClose(MakeError(sql_state::kConnectionFailure,
                                  "connection with {}: {} bytes of output are queued",

@@ -24,6 +24,9 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   void HandleInterval();
 
   void SendBytes(std::string_view message) override;
+  size_t GetQueuedSize() const override {
+    return stream_ == nullptr ? 0 : stream_->GetQueuedSize() + early_output_.size();
+  }
   NodeId GetPeer() const override { return peer_; }
   void SetHandler(LinkHandler& handler) override { handler_ = &handler; }
 

@@ -100,6 +100,8 @@ class Transaction {
   // Sends `request` at once, so that several streams run in parallel. A group runs the requests
   // that acquire locks in the order of these calls, each to its end.
   virtual std::unique_ptr<ResultStream> Execute(FragmentRequest request) = 0;
+  // The bytes of all transactions that wait to be sent on the link to `group`.
+  virtual size_t GetQueuedRequestSize(GroupId /*group*/) const { return 0; }
   // While the transaction is whole, the caller holds back all results and can retry it. Its
   // requests then wait for their locks and read the newest versions, where others would fail with
   // 40001.

@@ -149,6 +149,33 @@ def test_the_widest_rows_can_be_read_and_restored(cluster, connection, start_clu
     assert target.connect().execute(list_digests).fetchall() == expected_digests
 
 
+def test_large_requests_wait_for_their_link_and_keep_their_order(cluster, connection):
+    connection.execute("CREATE TABLE queued (id int PRIMARY KEY, body bytea, n int)")
+
+    def insert_and_update(key):
+        with cluster.connect() as client:
+            client.execute(
+                f"INSERT INTO queued VALUES ({key}, repeat(random()::text, 400000)::bytea, 1);"
+                f"UPDATE queued SET n = n + 1, body = NULL WHERE id = {key}"
+            )
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(insert_and_update, range(8)))
+    assert connection.execute("SELECT n, body FROM queued").fetchall() == [(2, None)] * 8
+
+
+def test_large_schema_changes(connection):
+    columns = ", ".join(f"c{index} int DEFAULT {index}" for index in range(1599))
+    connection.execute(
+        f"CREATE SCHEMA many; CREATE TABLE many.wide (id int PRIMARY KEY, {columns});"
+        + "".join(f"CREATE TABLE many.t{index} (id int PRIMARY KEY);" for index in range(4000))
+    )
+    row = connection.execute("INSERT INTO many.wide VALUES (1) RETURNING c1598").fetchone()
+    assert row == (1598,)
+    connection.execute("DROP SCHEMA many CASCADE")
+    assert connection.execute("SELECT FROM pg_tables WHERE schemaname = 'many'").rowcount == 0
+
+
 def test_a_sort_of_wide_rows_merges_in_several_passes(connection):
     connection.execute("SET work_mem = '64kB'")
     rows = connection.execute(

@@ -40,6 +40,9 @@ class DistributedTransaction final : public Transaction {
 
   CommandId StartCommand() override { return ++last_command_id_; }
   std::unique_ptr<ResultStream> Execute(FragmentRequest request) override;
+  size_t GetQueuedRequestSize(GroupId group) const override {
+    return cluster_.groups.at(group)->GetQueuedSize();
+  }
   void SetWhole(bool is_whole) override;
   void RecordCatalogRead() override { attempt_.has_read_catalog = true; }
   bool IsSnapshotConfirmed() const override { return attempt_.IsSnapshotConfirmed(); }

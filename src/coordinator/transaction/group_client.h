@@ -66,6 +66,7 @@ class GroupClient final : private LinkHandler {
   void SetRoute(const session_protocol::Route& route);
   const session_protocol::Route& GetRoute() const { return route_; }
   bool IsOpen() const { return is_open_; }
+  size_t GetQueuedSize() const { return is_open_ ? link_->GetQueuedSize() : 0; }
   // Whether the route's primary has not answered for long enough that it should hand over.
   bool IsUnreachable() const;
   // Counts the open links that have broken. The primary drops a link's unprepared transactions.

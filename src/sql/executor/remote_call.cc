@@ -14,6 +14,20 @@ Status RemovePosition(const Status& status) {
   return error;
 }
 
+// Short transactions share the link, and would wait behind the large requests of all sessions. This
+// does not await, because a pipeline starts its next statement unless this one is preempted.
+void WaitForLinkCapacity(const Transaction& transaction, GroupId group, size_t request_size) {
+  constexpr size_t kMinLargeRequestSize = size_t{32} << 10;
+  constexpr size_t kMaxQueuedSize = size_t{512} << 10;
+  Computation* const computation = Computation::GetCurrent();
+  if (request_size < kMinLargeRequestSize || computation == nullptr) return;
+  MemoryCharge memory_charge;
+  memory_charge.SetSize(static_cast<int64_t>(request_size));
+  while (transaction.GetQueuedRequestSize(group) > kMaxQueuedSize) {
+    computation->Sleep(std::chrono::milliseconds(1));
+  }
+}
+
 }  // namespace
 
 GroupId GetGroupOfKey(const Value& key, const Transaction& transaction) {
@@ -76,6 +90,7 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
     ++statistics.request_count;
     statistics.groups.insert(group);
   }
+  WaitForLinkCapacity(coordinator.transaction, group, arguments.size());
   return coordinator.transaction.Execute(
       {.group = group,
        .code = call.code,

@@ -15,6 +15,7 @@ class BoundedComputation final : public Computation {
     cost_ += kCostPerCheckpoint - GetThreadState().remaining_cost;
     if (cost_ > kMaxCost) throw ComputationUnwind();
   }
+  void Sleep(std::chrono::nanoseconds /*duration*/) override { throw ComputationUnwind(); }
   void RunOffLoop(OffLoopWork /*kind*/, Function<void()> job) override { job(); }
 
   int64_t cost_ = 0;
