@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "pgwire/frontend_messages.h"
+#include "pgwire/message_writer.h"
 #include "simulation/environment/seeds.h"
 #include "simulation/session/harness/sql_cluster.h"
 
@@ -113,6 +115,22 @@ TEST(GlobalLockTest, ADisconnectAtAnyStepLeavesNoLock) {
     ASSERT_EQ(observer->RunQuery("LOCK t; SELECT 1 FROM pg_advisory_xact_lock(1)"),
               "LOCK TABLE;1;SELECT 1;Z;");
   }
+}
+
+TEST(GlobalLockTest, CopyWaitsForAMigrationAndThenUsesItsColumns) {
+  SqlCluster cluster(/*seed=*/1);
+  const auto migration = cluster.LogIn();
+  const auto loader = cluster.LogIn();
+  migration->RunQuery("CREATE TABLE t (id int)");
+  migration->RunQuery("BEGIN; ALTER TABLE t ADD n int");
+  loader->SendQuery("COPY t FROM STDIN");
+  std::string input;
+  pgwire::MessageWriter(input, pgwire::frontend::kCopyData).WriteBytes("1\t2\n");
+  pgwire::MessageWriter(input, pgwire::frontend::kCopyDone);
+  loader->Send(input);
+  cluster.simulation.RunFor(1s);
+  migration->RunQuery("COMMIT");
+  EXPECT_THAT(loader->AwaitReplies(), testing::EndsWith("COPY 1;Z;"));
 }
 
 TEST(GlobalLockTest, TheNumberOfLocksIsLimited) {

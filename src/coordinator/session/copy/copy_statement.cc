@@ -279,10 +279,14 @@ Task<Result<uint64_t>> RunCopyTo(SessionState& session, PreparedStatement& prepa
 Task<Result<uint64_t>> RunCopy(SessionState& session, std::shared_ptr<ParsedStatement> statement,
                                const sql::ast::Copy& copy) {
   PreparedStatement prepared{std::move(statement)};
-  CO_ASSIGN_OR_RETURN(prepared.plan,
-                      prepared.statement->GetPlan({.catalog = session.block.GetCatalog(),
-                                                   .access = session.GetAccessContext(),
-                                                   .allows_parameters = false}));
+  do {
+    if (prepared.plan != nullptr)
+      CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, prepared));
+    CO_ASSIGN_OR_RETURN(prepared.plan,
+                        prepared.statement->GetPlan({.catalog = session.block.GetCatalog(),
+                                                     .access = session.GetAccessContext(),
+                                                     .allows_parameters = false}));
+  } while (MustWaitBeforeFirstQuery(session, prepared));
   CO_ASSIGN_OR_RETURN(const CopyFormat format,
                       ParseCopyOptions(copy, prepared.plan->result->fields));
   CO_ASSIGN_OR_RETURN(const auto only_group,
