@@ -11,6 +11,31 @@ namespace {
 
 using namespace std::chrono_literals;
 
+TEST(GlobalLockTest, ATableLockWaitsForARunningWriter) {
+  SqlCluster cluster(/*seed=*/1);
+  const auto writer = cluster.LogIn();
+  const auto requester = cluster.LogIn();
+  writer->RunQuery("CREATE TABLE t (id int)");
+  writer->RunQuery("BEGIN; INSERT INTO t VALUES (1)");
+  requester->SendQuery("BEGIN; LOCK t; SELECT count(*) FROM t");
+  cluster.simulation.RunFor(1s);
+  EXPECT_EQ(writer->RunQuery("COMMIT"), "COMMIT;Z;");
+  EXPECT_EQ(requester->AwaitReplies(), "BEGIN;LOCK TABLE;1;SELECT 1;Z;");
+}
+
+TEST(GlobalLockTest, AMigrationFailsIfItsTableWasWrittenBetweenItsReadAndItsLock) {
+  for (const std::string_view ddl : {"DROP TABLE t", "ALTER TABLE t RENAME TO old_t"}) {
+    SqlCluster cluster(/*seed=*/1);
+    const auto migration = cluster.LogIn();
+    migration->RunQuery("CREATE TABLE t (id int); CREATE TABLE new_t (id int)");
+    migration->RunQuery("BEGIN; INSERT INTO new_t SELECT * FROM t");
+    ASSERT_EQ(cluster.LogIn()->RunQuery("INSERT INTO t VALUES (1)"), "INSERT 0 1;Z;");
+    EXPECT_THAT(migration->RunQuery(fmt::format("{}; COMMIT", ddl)),
+                testing::EndsWith("error 40001;Z;"))
+        << ddl;
+  }
+}
+
 TEST(GlobalLockTest, ACycleThroughARowLockEnds) {
   const struct {
     std::string_view lock, blocked_statement;
