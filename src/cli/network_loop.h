@@ -13,7 +13,7 @@ namespace snapshard::cli {
 struct NetworkLoop {
   NetworkLoop(const SharedConfig& config, const LinkCredentials& credentials);
 
-  std::unique_ptr<SystemEventLoop> loop = SystemEventLoop::Create();
+  std::unique_ptr<SystemEventLoop> loop = SystemEventLoop::Create(/*defers_acknowledgements=*/true);
   StreamNetwork direct_network;
   routing::RoutingEnvironment routing_environment;
 };

@@ -48,12 +48,13 @@ void WatchedSocket::WatchEvents(uint32_t events) {
   watched_events_ = events;
 }
 
-std::unique_ptr<SystemEventLoop> SystemEventLoop::Create() {
-  return std::make_unique<EpollEventLoop>();
+std::unique_ptr<SystemEventLoop> SystemEventLoop::Create(bool defers_acknowledgements) {
+  return std::make_unique<EpollEventLoop>(defers_acknowledgements);
 }
 
-EpollEventLoop::EpollEventLoop()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
+EpollEventLoop::EpollEventLoop(bool defers_acknowledgements)
+    : defers_acknowledgements_(defers_acknowledgements),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
       post_event_(eventfd(0, EFD_CLOEXEC)),
       wake_up_timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)),
       random_generator_(GenerateSecureInteger()),

@@ -52,7 +52,7 @@ class WatchedSocket {
 // A turn is one epoll_wait(), then socket events, posted callbacks, timers and scheduled calls.
 class EpollEventLoop final : public SystemEventLoop {
  public:
-  EpollEventLoop();
+  explicit EpollEventLoop(bool defers_acknowledgements);
 
   TimePoint GetTime() const override { return std::chrono::steady_clock::now(); }
   std::chrono::system_clock::time_point GetWallTime() const override;
@@ -74,6 +74,7 @@ class EpollEventLoop final : public SystemEventLoop {
       Function<void(AcceptedSocket, uint8_t)> accept) override;
   std::unique_ptr<ByteStream> Adopt(AcceptedSocket socket) override;
 
+  bool DefersAcknowledgements() const { return defers_acknowledgements_; }
   // All streams share these, so that an idle connection holds no input memory.
   std::span<char> GetReadBuffer() { return read_buffer_; }
   std::string& GetDecryptionBuffer() { return decryption_buffer_; }
@@ -115,6 +116,7 @@ class EpollEventLoop final : public SystemEventLoop {
   void RunPostedCallbacks();
   void RunExpiredTimers();
 
+  const bool defers_acknowledgements_;
   FileDescriptor epoll_;
   FileDescriptor post_event_;
   FileDescriptor wake_up_timer_;

@@ -25,7 +25,9 @@ class Listener {
 // must be destroyed before it, on its thread or while it is not running.
 class SystemEventLoop : public EventLoop {
  public:
-  static std::unique_ptr<SystemEventLoop> Create();
+  // Nodes defer acknowledgements (see SocketReader). Clients do not, so that they behave like
+  // libpq.
+  static std::unique_ptr<SystemEventLoop> Create(bool defers_acknowledgements = false);
 
   // Runs turns on the calling thread until Stop(). May be called again afterwards.
   virtual void Run() = 0;

@@ -10,6 +10,7 @@
 #include "rpc/epoll_event_loop.h"
 #include "rpc/lifetime.h"
 #include "rpc/socket_address.h"
+#include "rpc/socket_reader.h"
 #include "rpc/tls_session.h"
 
 namespace snapshard {
@@ -59,6 +60,7 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   ~TcpStream() override {
     if (state_ != State::kOpen) return;
     TakeWaitingPart();
+    reader_.PrepareToClose(GetSocket());
     EncryptOutput();
     if (tls_ && !is_handshake_on_worker_ && waiting_size_ == 0) tls_->Close();
     SendOutput();
@@ -166,6 +168,7 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
       if (peer_address_.empty()) peer_address_ = address.ToString();
       is_peer_loopback_ = IsLoopbackHost(address.host);
       ConfigureSocket(GetSocket());
+      if (loop_.DefersAcknowledgements() && !is_peer_loopback_) reader_.DeferAcknowledgements();
     }
     state_ = State::kOpen;
     WatchEvents(IsReading() ? uint32_t{EPOLLIN} : 0);
@@ -191,11 +194,10 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
 
   // Reads once per turn, so that a fast sender cannot starve the other streams.
   void ReadInput() {
-    const std::span<char> buffer = loop_.GetReadBuffer();
-    const ssize_t size = recv(GetSocket(), buffer.data(), buffer.size(), 0);
-    if (size == 0) return Close("closed by the peer");
-    if (size < 0) return errno == EAGAIN ? void() : Close(errno);
-    const std::string_view input(buffer.data(), size);
+    const std::optional<std::string_view> bytes = reader_.Read(GetSocket(), loop_.GetReadBuffer());
+    if (!bytes) return errno == EAGAIN ? void() : Close(errno);
+    const std::string_view input = *bytes;
+    if (input.empty()) return Close("closed by the peer");
     if (!tls_) return DeliverInput(input, {});
     if (tls_->IsInCertificateHandshake()) return DecryptOnWorker(input);
     std::string& plaintext = loop_.GetDecryptionBuffer();
@@ -336,6 +338,7 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   // May destroy this stream.
   void Close(std::string_view reason) {
     state_ = State::kClosed;
+    reader_.PrepareToClose(GetSocket());
     SetSocket(FileDescriptor());
     close_reason_ =
         MakeError(sql_state::kConnectionFailure, "connection with {}: {}", peer_address_, reason);
@@ -354,6 +357,7 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   ByteStreamHandler* handler_ = nullptr;
   std::string peer_address_;
   Status close_reason_;  // Set from the close until the handler has been told.
+  SocketReader reader_;
   std::string output_;
   size_t sent_size_ = 0;  // The prefix of output_ that the socket has accepted.
   std::string unencrypted_output_;

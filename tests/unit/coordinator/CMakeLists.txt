@@ -1,0 +1,1 @@
+snapshard_add_test(coordinator_test coordinator_transaction)
