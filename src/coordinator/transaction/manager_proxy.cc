@@ -21,7 +21,7 @@ constexpr Duration kConnectedInterval = 2s;
 // A wait for a predecessor's commit cannot be cancelled, so a long one ends in a retry.
 constexpr Duration kPredecessorTimeout = 1s;
 constexpr Duration kOutcomeRetryDelay = 5ms;
-constexpr int kBatchCountPerRoundTrip = 4;
+constexpr int kBatchCountPerRoundTrip = session_protocol::kMaxOutstandingBatchCount;
 
 // An upper bound on the encoded size of an item without table IDs or DDL.
 constexpr size_t kItemSize = 32;
