@@ -31,6 +31,6 @@ snapshard_import_library(rapidcheck rapidcheck)
 snapshard_import_library(re2 re2)
 snapshard_import_library(zstd zstd)
 
-add_compile_definitions(FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL XXH_INLINE_ALL)
+add_compile_definitions(SPDLOG_FMT_EXTERNAL XXH_INLINE_ALL)
 
 include(${CMAKE_CURRENT_LIST_DIR}/rocksdb.cmake)
