@@ -65,6 +65,7 @@ those of their day; [docs](../docs) has the current ones.
 
 - [The event loop: Asio, then epoll](event-loop.md)
 - [Shared, movable links between hosts](link-layer.md)
+- [The transfer p99 on the reference layout](main-job.md)
 - [Server CPU on one machine](coordinator-cpu.md)
 - [Who protects TLS records](tls-records.md)
 - [Creating, finding and stopping nodes](cluster-lifecycle.md)
