@@ -25,6 +25,9 @@ its successor commits only if it does (7bb6ece). The [architecture](../docs/arch
 
 The middle column understates that step: a mistake then made every contended transaction run twice. CPU time is free in the simulator, so none of this is a throughput.
 
+Real processes on one overloaded machine (2 groups, in `/dev/shm`; one run each of `bench wallet --pipeline --rate 500 --merchant-rate 1000 --merchant-connections 200`):
+f82de28 fell behind at 442 merchant transfers a second, and 998fdc0 kept up, with a p50 of 10 ms.
+
 ## Alternatives
 
 | Option | Verdict |

@@ -122,6 +122,7 @@ TEST_F(ChainedCommitTest, WaitBehindAStalledPredecessorEndsAtTheLockTimeout) {
 
 TEST_F(ChainedCommitTest, TransfersInBothDirectionsNeverWaitForEachOthersCommits) {
   std::vector<std::string> transfers;
+  transfers.reserve(24);
   for (int id = 0; id < 24; ++id) {
     transfers.push_back(fmt::format("{}; {}", FormatAddition(1 + id / 2 % 2, 1),
                                     FormatAddition(2 - id / 2 % 2, 1)));
