@@ -69,6 +69,9 @@ def table(connection):
             "SELECT " + ", ".join(f"md5('{index}'::char(10000000))" for index in range(1600)),
             id="constant padding",
         ),
+        pytest.param(
+            f"SELECT length('[{'1,' * 120_000}1]'{'::jsonb::text' * 240})", id="constant casts"
+        ),
     ],
 )
 def test_timeout_ends_the_work_on_every_node(connection, table, statement):
@@ -91,6 +94,18 @@ def test_plan_size_is_limited(connection, table):
     levels = "".join(f", c{i + 1} AS (SELECT a.id FROM c{i} a, c{i} b)" for i in range(40))
     with pytest.raises(psycopg.errors.StatementTooComplex):
         connection.execute(f"SELECT (WITH c0 AS (SELECT t.id){levels} TABLE c40) FROM t")
+
+
+def test_many_sessions_plan_large_joins_together(cluster, table):
+    joins = " ".join(f"JOIN t t{index} ON t{index}.v = t.v" for index in range(300))
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(contextlib.closing(cluster.connect())) for _ in range(60)]
+
+        def plan_join(index):
+            return clients[index].execute(f"SELECT t.v c{index} FROM t {joins} LIMIT 0").rowcount
+
+        with ThreadPoolExecutor(len(clients)) as executor:
+            assert set(executor.map(plan_join, range(len(clients)))) == {0}
 
 
 def test_an_expensive_default_of_a_new_column_is_refused(connection, table):
@@ -315,6 +330,14 @@ def test_the_memory_of_parsers_is_limited(small_cluster, statement):
     with pytest.raises(psycopg.errors.OutOfMemory):
         connection.execute(statement)
     assert connection.execute(f"SELECT 1 IN ({'1,' * 20_000}1)").fetchone() == (True,)
+    wait_until_query_memory_is_released(small_cluster)
+
+
+def test_the_variables_that_savepoints_keep_are_limited(small_cluster):
+    with contextlib.closing(small_cluster.connect()) as connection:
+        connection.execute("BEGIN; SELECT set_config('a.b', repeat('x', 60000), false)")
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            connection.execute("SAVEPOINT s; SET a.c = 1;" * 2000)
     wait_until_query_memory_is_released(small_cluster)
 
 

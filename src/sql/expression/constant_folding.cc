@@ -11,11 +11,14 @@ using enum ExpressionKind;
 bool IsConstant(const ExpressionPtr& node) { return node->kind == kConstant; }
 
 // Planning cannot be preempted or cancelled, so it leaves an expensive call to the execution. A
-// cast costs about as much as the parsing of its literal, unless it pads.
-// Requires: the operands are constants.
-bool IsTooExpensiveToPlan(const Expression& node) {
+// cast costs about as much as the parsing of its literal, unless it pads or its operand is no
+// literal. Requires: the operands are constants.
+bool IsTooExpensiveToPlan(const Expression& node, bool has_folded_operand) {
   constexpr size_t kMaxCost = 4096;
   if (node.kind == kCast) {
+    constexpr size_t kMaxFoldedOperandSize = 256;
+    if (has_folded_operand && node.arguments[0]->value.GetMemorySize() > kMaxFoldedOperandSize)
+      return true;
     const int32_t max_length = node.type.is_array ? 64 : kMaxCost;
     return node.type.id == TypeId::kBpchar && node.type.modifier > max_length;
   }
@@ -44,7 +47,8 @@ class ConstantFolder {
     const bool is_foldable = node->kind == kLet ? IsConstant(node->arguments[0])
                                                 : std::ranges::all_of(node->arguments, IsConstant);
     if (IsConstant(node) || !is_foldable || node->Has(blocking_properties_)) return node;
-    if (Computation::GetCurrent() == nullptr && IsTooExpensiveToPlan(*node)) return node;
+    if (Computation::GetCurrent() == nullptr && IsTooExpensiveToPlan(*node, node != original))
+      return node;
     Result<Value> value = Evaluate(*node, {}, context_);
     return value.IsOk() ? MakeConstant(*std::move(value), node->type) : node;
   }

@@ -24,6 +24,11 @@ Error MakeShutdownError() {
                    "terminating connection because the coordinator is shutting down");
 }
 
+bool HasLongText(const ClientMessage& message) {
+  return message.body.size() >= kMinPacedTextSize &&
+         (message.type == frontend::kQuery || message.type == frontend::kParse);
+}
+
 }  // namespace
 
 Session::Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
@@ -90,7 +95,7 @@ Task<Status> Session::ServeMessages() {
       }
       state_.EndStatement();
       CO_RETURN_IF_ERROR(co_await state_.DrainOutput());
-    } else if (message_count > kMaxUnpacedStepCount) {
+    } else if (message_count > kMaxUnpacedStepCount || HasLongText(*message)) {
       co_await state_.host.GetLoop().GetComputationScheduler().Yield();
     }
     if (!state_.block.HasSnapshot() && StartsStatement(message->type)) {

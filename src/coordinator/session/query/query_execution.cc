@@ -1,5 +1,7 @@
 #include "coordinator/session/query/query_execution.h"
 
+#include "rpc/computation_scheduler.h"
+
 namespace snapshard {
 namespace {
 
@@ -58,6 +60,10 @@ Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
 
   if (!session.block.HasSnapshot()) {
     CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot(/*allows_provisional=*/true));
+    // One snapshot resumes many sessions together.
+    if (prepared->statement->GetNode().text_size >= kMinPacedTextSize) {
+      co_await session.host.GetLoop().GetComputationScheduler().Yield();
+    }
   }
   const PlanningInputs inputs{session.block.GetCatalog(), session.GetAccessContext(),
                               prepared->parameter_types, allows_parameters};

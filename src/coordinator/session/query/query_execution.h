@@ -9,6 +9,10 @@
 
 namespace snapshard {
 
+// A text of this size is parsed and planned in a slice of the ComputationScheduler, so that a turn
+// does not serve those of all sessions.
+inline constexpr size_t kMinPacedTextSize = 4096;
+
 // Where a statement stands in its transaction.
 struct StatementPosition {
   // The transaction commits right after it.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/query_memory.h"
 #include "sql/functions/missing_names.h"
 #include "sql/types/value_io.h"
 
@@ -26,12 +27,24 @@ Error MakeUnknownVariableError(std::string_view name) {
                    name);
 }
 
+int64_t GetMemorySize(const VariableValues& values) {
+  constexpr int64_t kEntrySize = 96;
+  int64_t size = 0;
+  for (const auto& [name, text] : values.texts)
+    size += kEntrySize + std::ssize(name) + std::ssize(text);
+  return size;
+}
+
 Result<std::shared_ptr<const VariableValues>> CopyWithText(const VariableValues& values,
                                                            std::string_view name,
                                                            std::string_view text) {
-  auto copy = std::make_shared<VariableValues>(values);
+  struct ChargedValues : VariableValues {
+    MemoryCharge memory_charge;
+  };
+  auto copy = std::make_shared<ChargedValues>(ChargedValues{values});
+  copy->memory_charge.SetSize(GetMemorySize(values));
   RETURN_IF_ERROR(copy->SetText(name, text));
-  return copy;
+  return std::shared_ptr<const VariableValues>(std::move(copy));
 }
 
 }  // namespace
@@ -104,6 +117,11 @@ Status SessionVariables::Set(std::string_view name, std::optional<std::string_vi
   if (!text) {
     const Result<std::string_view> initial_text = initial_->GetText(name);
     text = initial_text.IsOk() ? *initial_text : "";
+  }
+  // Each savepoint can keep a copy, so the session is taken to hold several.
+  constexpr int64_t kAssumedCopyCount = 16;
+  if (ExceedsQueryMemoryShare(kAssumedCopyCount * GetMemorySize(*state_.current))) {
+    return MakeQueryMemoryError();
   }
   const bool has_local_changes = state_.current != state_.after_commit;
   ASSIGN_OR_RETURN(state_.current, CopyWithText(*state_.current, name, *text));
