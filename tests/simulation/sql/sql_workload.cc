@@ -73,9 +73,8 @@ Status SqlWorkload::CheckRecovery() {
                    simulation.GetRandom());
   }
   simulation.RunFor(kBacklogTime);
-  // With the tiny batches of some seeds, a standby catches up only without load.
+  // A node with slow slices may never catch up under load.
   simulation.Schedule(kBacklogTime, [this] {
-    is_stopped_ = true;
     for (SimulatedNode* node : cluster_.deployment.GetNodes()) {
       if (node->IsRunning()) node->GetLoop().SetExtraSliceTime({});
     }

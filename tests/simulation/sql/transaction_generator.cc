@@ -119,8 +119,6 @@ Statements TransactionGenerator::GenerateLocksOnAllRows() {
   Statements statements = {{"SELECT FROM accounts FOR UPDATE"}};
   for (const Table table : kRowTables)
     statements.push_back({fmt::format("SELECT FROM {} FOR UPDATE", GetTableName(table))});
-  // Some seeds would take a round trip to prepare each lock.
-  EncloseInSavepoint(statements, /*rolls_back=*/true);
   return statements;
 }
 
