@@ -47,13 +47,6 @@ def wait_for_outcome(injection, transaction_id, new_value):
     return status
 
 
-def block_coordinator(injection, targets, reachable_nodes):
-    """Drops the coordinator's packets to the targets, and those of the possible forwarders."""
-    forwarders = [node for node in reachable_nodes if node not in targets]
-    injection.testbed.cut_input(targets, injection.nodes + forwarders)
-    injection.testbed.cut_input(forwarders, [])
-
-
 def expect_rows(injection, connection, query, expected_values):
     """Repeats the query until it returns those values, in any order."""
     deadline = get_time() + COMMIT_STEP_TIMEOUT
@@ -71,7 +64,11 @@ def interrupt_commit(injection, signal_number, prepare_count, decision_count=Non
     testbed, coordinator = injection.testbed, injection.nodes
     primaries = [testbed.get_primary(group) for group in testbed.groups]
     managers = testbed.get_members(MANAGER)
+    manager_primary = testbed.get_primary(MANAGER)
     participants = primaries + managers
+    reached_count = prepare_count if decision_count is None else decision_count
+    blocked_nodes = primaries[reached_count:] or managers
+    forwarders = [node for node in participants if node not in blocked_nodes]
     with (contextlib.closing(testbed.connect(injection.node)) as connection,
           testbed.connect(injection.get_healthy_coordinators()[0]) as observer):
         testbed.cut_input([node for node in testbed.nodes if node not in participants], coordinator)
@@ -79,14 +76,19 @@ def interrupt_commit(injection, signal_number, prepare_count, decision_count=Non
         prepared_groups = ("SELECT group_id FROM snapshard_prepared_transactions "
                            f"WHERE xid = '{transaction_id}'")
         time.sleep(IDLE_DURATION)  # Until any early prepare has been withdrawn.
-        expect_rows(injection, observer, prepared_groups, [])
-        blocked_nodes = primaries[prepare_count:] or managers
-        block_coordinator(injection, blocked_nodes, participants)
-        send_query(connection, "COMMIT")
-        expect_rows(injection, observer, prepared_groups, testbed.groups[:prepare_count])
+        with observer.transaction():  # Its one snapshot precedes the manager's pause.
+            expect_rows(injection, observer, prepared_groups, [])
+            if decision_count is None:
+                testbed.cut_input(blocked_nodes, coordinator + forwarders)
+            else:
+                injection.fault.affects_manager = True
+                testbed.send_signal([manager_primary], signal.SIGSTOP)
+            send_query(connection, "COMMIT")
+            expect_rows(injection, observer, prepared_groups, testbed.groups[:prepare_count])
+            if decision_count is not None:
+                testbed.cut_input(blocked_nodes, coordinator + forwarders)
+                testbed.send_signal([manager_primary], signal.SIGCONT)
         if decision_count is not None:
-            blocked_nodes = primaries[decision_count:]
-            block_coordinator(injection, blocked_nodes, participants)
             expect_rows(injection, observer, f"SELECT pg_xact_status('{transaction_id}')",
                         ["committed"])
             expect_rows(injection, observer, f"{prepared_groups} AND group_id < {decision_count}",
@@ -177,8 +179,13 @@ def abandon_transaction(injection, release_limit, settings=""):
         transaction_id, _ = lock_markers(client)
         injection.fault.abandoned_ids.append(int(transaction_id))
         yield client
-        injection.expect(testbed.wait_for_writes(testbed.coordinators[-1], release_limit),
-                         f"the client's locks are still held after {release_limit} s")
+        # A transaction stays in flight while it waits for a lock, so each attempt is short.
+        deadline = get_time() + release_limit
+        while not testbed.wait_for_writes(testbed.coordinators[-1],
+                                          min(OUTAGE_LIMIT, deadline - get_time())):
+            if get_time() >= deadline:
+                injection.expect(False, f"the client's locks are held after {release_limit} s")
+                return
         print(f"  locks released after {get_time() - injection.fault.start:.1f} s", flush=True)
 
 
