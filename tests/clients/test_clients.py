@@ -1,49 +1,31 @@
 """Unmodified clients. Most run against PostgreSQL too, and must observe the same."""
 
 import re
-import subprocess
 import urllib.parse
-from pathlib import Path
 
 import psycopg
 import pytest
 
 import python_clients
+from client_programs import (
+    PROGRAMS,
+    assert_same_observations,
+    create_reference_database,
+    run_node,
+    run_program,
+    run_psql,
+)
 
-PROGRAMS = Path(__file__).with_name("programs")
 JDBC_DRIVER = "/usr/share/java/postgresql.jar"
-
-
-def run_program(*arguments, **options):
-    result = subprocess.run(
-        list(map(str, arguments)), capture_output=True, text=True, timeout=600, **options
-    )
-    assert result.returncode == 0, f"{arguments}:\n{result.stdout}{result.stderr}"
-    return result.stdout
-
-
-def run_psql(url, *arguments, **options):
-    return run_program("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", url, *arguments, **options)
 
 
 @pytest.fixture(scope="module")
 def urls(cluster, postgresql_url):
     """Snapshard and PostgreSQL, with the same user, database name and schema."""
-    own = urllib.parse.urlsplit(cluster.get_urls()[0])
-    with psycopg.connect(postgresql_url, autocommit=True) as connection:
-        connection.execute(f"CREATE ROLE {own.username} SUPERUSER LOGIN PASSWORD 'reference'")
-        connection.execute(f"CREATE DATABASE {own.path[1:]} OWNER {own.username}")
-    address = postgresql_url.split("@")[1].split("/")[0]
-    both = [own.geturl(), f"postgresql://{own.username}:reference@{address}{own.path}"]
+    both = [cluster.get_urls()[0], create_reference_database(postgresql_url)]
     for url in both:
         run_psql(url, "--file", PROGRAMS / "schema.sql")
     return both
-
-
-def assert_same_observations(urls, observe):
-    actual, expected = (list(observe(url)) for url in urls)
-    assert expected
-    assert actual == expected
 
 
 @pytest.mark.parametrize(
@@ -68,6 +50,9 @@ def assert_same_observations(urls, observe):
         r"\dn audit",
         r"\df",
         r"\dT",
+        r"\dd",
+        r"\ddp",
+        r"\dy",
     ],
 )
 def test_psql_describes_objects(urls, command):
@@ -77,7 +62,9 @@ def test_psql_describes_objects(urls, command):
 def test_psql_shows_the_database_and_the_distribution(urls):
     assert re.search(r"snapshard \| snapshard \| UTF8", run_psql(urls[0], "-c", r"\l"))
     assert "One row per customer" in run_psql(urls[0], "-c", r"\dt+")
-    assert "Options: distribute_by=hash(account_id)" in run_psql(urls[0], "-c", r"\d+ entries")
+    assert "public|entries|hash|account_id|f" in run_psql(
+        urls[0], "-Atc", "TABLE snapshard_distribution"
+    )
     assert "SELECT id, balance FROM accounts;" in run_psql(urls[0], "-c", r"\d+ balances")
 
 
@@ -158,10 +145,7 @@ def test_jdbc(urls):
 
 
 def test_node_postgres(urls):
-    run_program("npm", "ci", "--ignore-scripts", "--prefer-offline", "--no-audit", cwd=PROGRAMS)
-    assert_same_observations(
-        urls, lambda url: run_program("node", PROGRAMS / "node_client.js", url).splitlines()
-    )
+    assert_same_observations(urls, lambda url: run_node("node_client.js", url).splitlines())
 
 
 def test_pgbench_built_in_scripts(urls):

@@ -107,6 +107,11 @@ Status StatementBinder::BindRelation(Scope& scope, const ast::QualifiedName& nam
   const auto scan = std::make_unique<BoundQuery>();
   RETURN_IF_ERROR(
       ScanRelation(scope, relation, alias.name.empty() ? name.name : alias.name, *scan));
+  std::optional<NamedExpression> system_column;
+  if (relation.virtual_table != nullptr && scan->columns.back().name == kTableOidColumn) {
+    system_column = std::move(scan->columns.back());
+    scan->columns.pop_back();
+  }
   if (recorded_references_ != nullptr) {
     recorded_references_->emplace_back(
         ViewReference{name.position, relation.GetId(), alias.name.empty() ? name.name : ""},
@@ -131,6 +136,7 @@ Status StatementBinder::BindRelation(Scope& scope, const ast::QualifiedName& nam
        .written_schema = reference != nullptr ? name.schema : "",
        .columns = std::move(scan->columns),
        .row_fields = std::move(row_fields),
+       .system_column = std::move(system_column),
        .has_not_null_column =
            relation.IsTable() &&
            std::ranges::any_of(relation.table->columns, &ColumnDefinition::is_not_null),

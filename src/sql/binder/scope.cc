@@ -51,6 +51,8 @@ Result<const NamedExpression*> FindRangeColumn(const Range& range, std::string_v
     if (match != nullptr) return MakeAmbiguityError(name);
     match = &column;
   }
+  if (match == nullptr && range.system_column && range.system_column->name == name)
+    match = &*range.system_column;
   if (match != nullptr && range.is_lateral_forbidden) {
     return MakeInvalidReferenceError(sql_state::kInvalidColumnReference, range.name);
   }

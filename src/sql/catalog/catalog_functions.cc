@@ -1,5 +1,7 @@
 #include "sql/catalog/catalog_functions.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 #include <charconv>
 #include <mutex>
@@ -27,6 +29,11 @@ std::shared_ptr<const Node> ParseExpression(std::string_view prefix, std::string
 }
 
 Result<ast::QualifiedName> ParseQualifiedName(std::string_view text) {
+  // Any database name denotes the cluster's only database.
+  static const LazyRE2 kThreePartName = {
+      R"((?:"[^"]*"|[^".])+\.((?:"[^"]*"|[^".])+\.(?:"[^"]*"|[^".])+))"};
+  std::string local_name;
+  if (RE2::FullMatch(text, *kThreePartName, &local_name)) text = local_name;
   // After a dot, a reserved word is an ordinary name.
   const auto reference = ParseExpression<ast::ColumnReference>("x.", text);
   if (reference.get() == nullptr || reference->is_star) {

@@ -11,6 +11,9 @@
 
 namespace snapshard::sql {
 
+// A last column of this name is a system column, which `*` does not include.
+inline constexpr std::string_view kTableOidColumn = "tableoid";
+
 // `id` is below kFirstUserObjectId, and `schema_id` is kSystemSchemaId or kInformationSchemaId.
 // `grants` decides who besides a superuser may read it.
 struct VirtualTable : OwnedObject {

@@ -11,6 +11,7 @@
 #include "sql/ddl/restorable_definition.h"
 #include "sql/expression/bounded_evaluation.h"
 #include "sql/expression/evaluator.h"
+#include "sql/functions/registry.h"
 
 namespace snapshard::sql {
 namespace {
@@ -111,6 +112,20 @@ Status SetTiming(ForeignKeyDefinition& key, const ast::Constraint& constraint) {
                    "DEFERRABLE with MATCH FULL on several columns is not supported");
 }
 
+// A stored value must not depend on the session that wrote it.
+ExpressionPtr UseDefaultIntervalStyle(const ExpressionPtr& expression) {
+  return RewriteExpression(expression, [](const ExpressionPtr& node) {
+    if (node->kind != ExpressionKind::kCast || node->arguments[0]->type.id != TypeId::kInterval ||
+        !node->Has(Expression::kUsesSettings)) {
+      return ExpressionPtr();
+    }
+    Expression cast = *node;
+    cast.function.definition = GetImmutableCast(cast.function.definition);
+    cast.arguments[0] = UseDefaultIntervalStyle(cast.arguments[0]);
+    return MakeExpression(std::move(cast));
+  });
+}
+
 }  // namespace
 
 Status DdlEditor::CheckIndexKeys(const std::vector<IndexKey>& keys) {
@@ -151,6 +166,7 @@ Result<ExpressionPtr> DdlEditor::BindRowExpression(const TableDefinition& table,
                      "constraint");
   }
   if (kind == kConversion) return value;
+  if (kind != kCheck && kind != kDefault) value = UseDefaultIntervalStyle(value);
   if (kind == kCheck || kind == kDefault ||
       !value->Has(Expression::kUsesSettings | Expression::kVolatile |
                   Expression::kCoordinatorOnly)) {

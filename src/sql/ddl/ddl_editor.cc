@@ -30,6 +30,12 @@ Status DdlEditor::Apply(const ast::Ddl& statement) {
   return std::visit([&](const auto& node) { return Apply(node); }, statement.node);
 }
 
+Status DdlEditor::Apply(const ast::DoBlock& block) {
+  // A statement that fails can leave its editor with a part of its changes.
+  const Status trial = DdlEditor(*catalog_, options_).Apply(*block.statement);
+  return trial.HasCode(sql_state::kDuplicateObject) ? Status() : Apply(*block.statement);
+}
+
 BindContext DdlEditor::GetBindContext() const {
   return {.catalog = *catalog_,
           .access = options_.access,

@@ -49,6 +49,7 @@ class DdlEditor {
 
  private:
   // ddl_editor.cc
+  Status Apply(const ast::DoBlock& block);
   ObjectId AllocateId() { return next_id_++; }
   BindContext GetBindContext() const;
   void Store(ObjectId id, const CatalogObject& object);
@@ -193,6 +194,7 @@ class DdlEditor {
 
   // objects.cc
   Status Apply(const ast::CreateSchema& statement);
+  Status Apply(const ast::SetSchemaOwner& statement);
   Status Apply(const ast::CreateView& statement);
   Status Apply(const ast::Rename& statement);
   Status Apply(const ast::SetSchema& statement);

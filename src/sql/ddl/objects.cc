@@ -67,6 +67,17 @@ Status DdlEditor::Apply(const ast::CreateSchema& statement) {
   return {};
 }
 
+Status DdlEditor::Apply(const ast::SetSchemaOwner& statement) {
+  ASSIGN_OR_RETURN(const SchemaDefinition* old_schema, ResolveSchema(statement.name));
+  SchemaDefinition schema = *old_schema;
+  RETURN_IF_ERROR(CheckOwner(schema, "schema"));
+  ASSIGN_OR_RETURN(schema.owner, ResolveOwner(statement.owner));
+  if (schema.owner == old_schema->owner) return {};
+  RETURN_IF_ERROR(CheckSuperuser("change the owner of a schema"));
+  Store(schema.id, schema);
+  return {};
+}
+
 Status DdlEditor::Apply(const ast::CreateView& statement) {
   ASSIGN_OR_RETURN(BoundView bound, BindView(statement, GetBindContext()));
   if (statement.column_names.size() > bound.columns.size()) {

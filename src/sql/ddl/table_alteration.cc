@@ -81,6 +81,13 @@ Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& ac
   }
   if (action.kind == ActionKind::kDropColumn)
     return DropColumn(table_id, *position, action.is_cascade);
+  if (const bool is_replicated = action.kind == ActionKind::kDistributeByReplication;
+      is_replicated || action.kind == ActionKind::kDistributeByHash) {
+    table.distribution_column.reset();
+    RETURN_IF_ERROR(SetDistribution(table, ast::Distribution{is_replicated, {action.name}}));
+    RewriteTable(std::move(table), {});
+    return {};
+  }
   if (action.kind == ActionKind::kSetNotNull) return SetNotNull(std::move(table), *position);
   if (action.kind == ActionKind::kSetType)
     return SetColumnType(std::move(table), *position, action);

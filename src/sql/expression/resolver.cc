@@ -146,6 +146,13 @@ Result<ExpressionPtr> ExpressionResolver::ResolveOperator(std::string_view name,
   if (left != nullptr) operands.insert(operands.begin(), std::move(left));
   const std::vector<Type> types = GetTypes(operands);
   ASSIGN_OR_RETURN(BoundFunction function, SelectOperator(name, types));
+  if (const auto interval = std::ranges::find(types, TypeId::kInterval, &Type::id);
+      !comparison && function.definition->converts_arguments_to_text && interval != types.end()) {
+    // Only a cast follows IntervalStyle.
+    ExpressionPtr& operand = operands[interval - types.begin()];
+    ASSIGN_OR_RETURN(operand, Coerce(operand, TypeId::kText, kAssignment));
+    return ResolveOperator(name, operands[0], operands[1]);
+  }
   ASSIGN_OR_RETURN(ResolvedCall call, CoerceArguments(std::move(function), std::move(operands)));
   if (!comparison) return MakeCall(std::move(call.function), std::move(call.arguments));
   RETURN_IF_ERROR(CheckComparable(call.arguments[0]->type));
@@ -320,6 +327,10 @@ Result<ExpressionPtr> ExpressionResolver::ResolveSubscript(ExpressionPtr contain
     }
     ASSIGN_OR_RETURN(subscript, Coerce(std::move(subscript), TypeId::kText, kAssignment));
     return ResolveScalarCall("jsonb_extract_path", {container, subscript});
+  }
+  if (container->type.Is(TypeId::kName)) {
+    ASSIGN_OR_RETURN(subscript, Coerce(std::move(subscript), TypeId::kInt4, kAssignment));
+    return ResolveScalarCall(kNameSubscriptFunctionName, {container, subscript});
   }
   return ResolveArrayAccess(kSubscriptFunctionName, {std::move(container), subscript});
 }

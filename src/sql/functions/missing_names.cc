@@ -12,7 +12,7 @@ namespace {
 using enum TypeId;
 
 constexpr std::string_view kFunctionNames =
-    "aclcontains acldefault aclexplode aclinsert aclremove acosd acosh amvalidate array_fill "
+    "aclcontains aclexplode aclinsert aclremove acosd acosh amvalidate array_fill "
     "asind asinh atan2d atand atanh bit_count convert corr cosd cot cotd current_query currtid2 "
     "dexp dlog1 dlog10 dround dtrunc factorial get_bit get_current_ts_config getdatabaseencoding "
     "gin_clean_pending_list hashtext hashtextextended int4inc int8dec int8inc is_normalized "
@@ -74,29 +74,25 @@ constexpr Overload kOverloads[] = {{"age", 1, kXid},
                                    {"rtrim", 2, kBytea}};
 
 constexpr std::string_view kCatalogRelationNames =
-    "pg_aggregate pg_amop pg_amproc pg_authid pg_available_extension_versions "
-    "pg_available_extensions pg_backend_memory_contexts pg_cast pg_config pg_conversion "
-    "pg_cursors pg_db_role_setting pg_default_acl pg_event_trigger pg_file_settings "
-    "pg_foreign_data_wrapper pg_foreign_server pg_foreign_table pg_group pg_hba_file_rules "
-    "pg_ident_file_mappings pg_init_privs pg_language pg_largeobject pg_largeobject_metadata "
-    "pg_locks pg_matviews pg_operator pg_opfamily pg_parameter_acl pg_policies "
+    "pg_aggregate pg_authid pg_available_extension_versions pg_available_extensions "
+    "pg_backend_memory_contexts pg_config pg_cursors pg_file_settings pg_group pg_hba_file_rules "
+    "pg_ident_file_mappings pg_largeobject pg_locks pg_parameter_acl pg_policies "
     "pg_prepared_statements pg_prepared_xacts pg_publication_tables pg_replication_origin "
-    "pg_replication_origin_status pg_replication_slots pg_rules pg_seclabel pg_seclabels "
-    "pg_shadow pg_shdepend pg_shdescription pg_shmem_allocations pg_shseclabel "
-    "pg_stat_all_indexes pg_stat_all_tables pg_stat_archiver pg_stat_bgwriter pg_stat_database "
-    "pg_stat_database_conflicts pg_stat_gssapi pg_stat_progress_analyze "
-    "pg_stat_progress_basebackup pg_stat_progress_cluster pg_stat_progress_copy "
-    "pg_stat_progress_create_index pg_stat_progress_vacuum pg_stat_recovery_prefetch "
-    "pg_stat_replication pg_stat_replication_slots pg_stat_slru pg_stat_ssl pg_stat_subscription "
-    "pg_stat_subscription_stats pg_stat_sys_indexes pg_stat_sys_tables pg_stat_user_functions "
-    "pg_stat_user_indexes pg_stat_user_tables pg_stat_wal pg_stat_wal_receiver "
-    "pg_stat_xact_all_tables pg_stat_xact_sys_tables pg_stat_xact_user_functions "
-    "pg_stat_xact_user_tables pg_statio_all_indexes pg_statio_all_sequences pg_statio_all_tables "
-    "pg_statio_sys_indexes pg_statio_sys_sequences pg_statio_sys_tables pg_statio_user_indexes "
-    "pg_statio_user_sequences pg_statio_user_tables pg_statistic pg_statistic_ext_data pg_stats "
-    "pg_stats_ext pg_stats_ext_exprs pg_subscription pg_subscription_rel pg_timezone_abbrevs "
-    "pg_timezone_names pg_transform pg_ts_config pg_ts_config_map pg_ts_dict pg_ts_parser "
-    "pg_ts_template pg_user_mapping pg_user_mappings ";
+    "pg_replication_origin_status pg_replication_slots pg_rules pg_seclabel pg_shadow pg_shdepend "
+    "pg_shdescription pg_shmem_allocations pg_stat_all_indexes pg_stat_all_tables "
+    "pg_stat_archiver pg_stat_bgwriter pg_stat_database pg_stat_database_conflicts pg_stat_gssapi "
+    "pg_stat_progress_analyze pg_stat_progress_basebackup pg_stat_progress_cluster "
+    "pg_stat_progress_copy pg_stat_progress_create_index pg_stat_progress_vacuum "
+    "pg_stat_recovery_prefetch pg_stat_replication pg_stat_replication_slots pg_stat_slru "
+    "pg_stat_ssl pg_stat_subscription pg_stat_subscription_stats pg_stat_sys_indexes "
+    "pg_stat_sys_tables pg_stat_user_functions pg_stat_user_indexes pg_stat_user_tables "
+    "pg_stat_wal pg_stat_wal_receiver pg_stat_xact_all_tables pg_stat_xact_sys_tables "
+    "pg_stat_xact_user_functions pg_stat_xact_user_tables pg_statio_all_indexes "
+    "pg_statio_all_sequences pg_statio_sys_indexes pg_statio_sys_sequences "
+    "pg_statio_sys_tables pg_statio_user_indexes pg_statio_user_sequences pg_statio_user_tables "
+    "pg_statistic pg_statistic_ext_data pg_stats pg_stats_ext pg_stats_ext_exprs "
+    "pg_subscription_rel pg_timezone_abbrevs pg_timezone_names pg_ts_config_map pg_user_mapping "
+    "pg_user_mappings ";
 
 constexpr std::string_view kInformationSchemaNames =
     "administrable_role_authorizations applicable_roles attributes character_sets "

@@ -16,9 +16,15 @@ namespace {
 
 // Whether the text format of `type` depends on SessionSettings, as output or as input.
 bool IsOutputStable(Type type) {
-  return type.id == TypeId::kTimestampTz || type.id == TypeId::kRecord;
+  return type.id == TypeId::kTimestampTz || type.id == TypeId::kInterval ||
+         type.id == TypeId::kRecord;
 }
 bool IsInputStable(Type type) { return type.GetDefinition().category == TypeCategory::kDateTime; }
+
+template <ScalarFunction kFunction>
+Result<Value> CallWithDefaultSettings(const FunctionCall& call) {
+  return kFunction({call.arguments, call.argument_types, call.result_type, EvaluationContext()});
+}
 
 class Registry {
  public:
@@ -76,6 +82,11 @@ class Registry {
                 text_casts_[is_stable ? 1 : 0]};
   }
 
+  const FunctionDefinition* GetImmutableCast(const FunctionDefinition* function) const {
+    if (function == text_casts_[1]) return text_casts_[0];
+    return function == array_casts_[1] ? array_casts_[0] : function;
+  }
+
  private:
   using CastKey = std::pair<TypeId, TypeId>;
 
@@ -94,22 +105,22 @@ class Registry {
                              .implementation = cast.function,
                              .volatility = cast.volatility});
     }
-    text_casts_ = AddGenericCast("text", CastThroughText);
-    array_casts_ = AddGenericCast("array", CastArrayElements);
+    text_casts_ = AddGenericCast<CastThroughText>("text");
+    array_casts_ = AddGenericCast<CastArrayElements>("array");
   }
 
   // Returns an immutable, a stable and a coordinator-only definition.
-  std::array<const FunctionDefinition*, 3> AddGenericCast(std::string_view name,
-                                                          ScalarFunction function) {
+  template <ScalarFunction kFunction>
+  std::array<const FunctionDefinition*, 3> AddGenericCast(std::string_view name) {
     std::array<const FunctionDefinition*, 3> definitions{};
     for (size_t index = 0; index < definitions.size(); ++index) {
-      definitions[index] =
-          AddFunction({.name = fmt::format("{}{}{}", kCastPrefix, name, index),
-                       .argument_types = {TypeId::kAny},
-                       .result_type = TypeId::kAny,
-                       .implementation = function,
-                       .volatility = index == 0 ? Volatility::kImmutable : Volatility::kStable,
-                       .is_coordinator_only = index == 2});
+      definitions[index] = AddFunction(
+          {.name = fmt::format("{}{}{}", kCastPrefix, name, index),
+           .argument_types = {TypeId::kAny},
+           .result_type = TypeId::kAny,
+           .implementation = index == 0 ? CallWithDefaultSettings<kFunction> : kFunction,
+           .volatility = index == 0 ? Volatility::kImmutable : Volatility::kStable,
+           .is_coordinator_only = index == 2});
     }
     return definitions;
   }
@@ -161,6 +172,10 @@ std::optional<Cast> FindCast(Type source, Type target) {
   Registry& registry = Registry::GetInstance();
   const std::shared_lock lock(registry.GetMutex());
   return registry.FindCast(source, target);
+}
+
+const FunctionDefinition* GetImmutableCast(const FunctionDefinition* function) {
+  return Registry::GetInstance().GetImmutableCast(function);
 }
 
 }  // namespace snapshard::sql

@@ -22,6 +22,7 @@ void RegisterCast(CoercionContext context, FunctionDefinition definition);
 // Functions that implement syntax.
 inline constexpr std::string_view kIdentityFunctionName = "(identity)";
 inline constexpr std::string_view kSubscriptFunctionName = "(subscript)";
+inline constexpr std::string_view kNameSubscriptFunctionName = "(name subscript)";
 inline constexpr std::string_view kSliceFunctionName = "(slice)";
 // These convert a date for a comparison. One past the range of timestamps follows all finite ones.
 inline constexpr std::string_view kDateAsTimestampFunctionName = "(date as timestamp)";
@@ -37,5 +38,8 @@ struct Cast {
 
 // Finds the conversion between two types, ignoring their modifiers.
 std::optional<Cast> FindCast(Type source, Type target);
+// For a cast through text or of array elements, returns the immutable version, which uses the
+// default SessionSettings. Otherwise returns `function`.
+const FunctionDefinition* GetImmutableCast(const FunctionDefinition* function);
 
 }  // namespace snapshard::sql

@@ -9,6 +9,7 @@
 #include "common/query_memory.h"
 #include "sql/functions/casts.h"
 #include "sql/functions/function_set.h"
+#include "sql/functions/registry.h"
 
 namespace snapshard::sql {
 namespace {
@@ -80,8 +81,13 @@ std::string Concatenate(string_view left, string_view right) {
 }
 
 std::string ConcatenateAsText(const FunctionCall& call) {
-  return ConvertToText(call.argument_types[0], call[0], call.GetSettings()) +
-         ConvertToText(call.argument_types[1], call[1], call.GetSettings());
+  // Only an expression that was stored in format 1 has an interval operand. It can be an index key.
+  const auto convert_operand = [&](size_t index) {
+    const Type type = call.argument_types[index];
+    return ConvertToText(type, call[index],
+                         type.id == kInterval ? SessionSettings() : call.GetSettings());
+  };
+  return convert_operand(0) + convert_operand(1);
 }
 
 // Joins the non-null arguments from `first_index` on.
@@ -214,6 +220,12 @@ void AddSequenceFunctions(FunctionSet& set) {
   set.Add<Overlay<Unit>>("overlay", {kType, kType, kInt4, kInt4}, kType);
 }
 
+// A name is a zero-based array of bytes, padded with zeros.
+std::optional<std::string_view> GetNameByte(std::string_view name, int64_t index) {
+  if (static_cast<uint64_t>(index) > kMaxNameSize) return std::nullopt;
+  return name.substr(std::min<size_t>(index, name.size()), 1);
+}
+
 void AddConcatenations(FunctionSet& set) {
   set.Add<ConcatenateAsText>("||", {kText, kAnyNonArray}, kText).MarkConvertingToText();
   set.Add<ConcatenateAsText>("||", {kAnyNonArray, kText}, kText).MarkConvertingToText();
@@ -265,6 +277,7 @@ std::vector<string_view> SplitText(string_view text, string_view delimiter) {
 }
 
 void AddStringFunctions(FunctionSet& set) {
+  set.Add<GetNameByte>(kNameSubscriptFunctionName, {kName, kInt4}, kChar);
   AddSequenceFunctions<kText, Characters>(set);
   AddSequenceFunctions<kBytea, Bytes>(set);
   AddConcatenations(set);

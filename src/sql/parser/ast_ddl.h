@@ -186,6 +186,8 @@ struct AlterTableAction {
     kAlterConstraint,  // `constraints` has the name and the new timing.
     kValidateConstraint,
     kDropConstraint,
+    kDistributeByHash,
+    kDistributeByReplication,
     kSetOwner
   };
   Kind kind = Kind::kAddColumn;
@@ -291,11 +293,23 @@ struct SetTypeOwner {
   std::string owner;
 };
 
+struct SetSchemaOwner {
+  std::string name;
+  std::string owner;
+};
+
+struct Ddl;
+
+// DO 'BEGIN statement; EXCEPTION WHEN duplicate_object THEN NULL; END'.
+struct DoBlock {
+  std::shared_ptr<const Ddl> statement;
+};
+
 struct Ddl {
   std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSchema, CreateSequence,
                AlterSequence, Drop, Truncate, AlterTable, Rename, SetSchema, Comment, DefineRole,
                DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
-               AlterDomain, SetTypeOwner>
+               AlterDomain, SetTypeOwner, SetSchemaOwner, DoBlock>
       node;
   std::string command_tag;  // "CREATE TABLE".
 };

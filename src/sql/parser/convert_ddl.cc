@@ -1,8 +1,10 @@
 #include <absl/strings/ascii.h>
+#include <re2/re2.h>
 
 #include <charconv>
 #include <set>
 
+#include "sql/parser/parser.h"
 #include "sql/parser/tree_converter.h"
 
 namespace snapshard::sql {
@@ -92,6 +94,10 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
       return {};
     case T_AlterOwnerStmt: {
       const auto& raw = CastNode<AlterOwnerStmt>(node);
+      if (raw.objectType == OBJECT_SCHEMA) {
+        return {ast::SetSchemaOwner{ConvertScalar(raw.object), ConvertRole(*raw.newowner)},
+                "ALTER SCHEMA"};
+      }
       RefuseIf(raw.objectType != OBJECT_TYPE && raw.objectType != OBJECT_DOMAIN,
                GetStatementName(text_) + " OWNER TO");
       if (HasFailed()) return {};
@@ -105,6 +111,8 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
       return {ast::CreateEnum{ConvertQualifiedName(raw.typeName), ConvertNames(raw.vals)},
               "CREATE TYPE"};
     }
+    case T_DoStmt:
+      return ConvertDoBlock(CastNode<DoStmt>(node));
     case T_AlterEnumStmt:
       return ConvertAlterEnum(CastNode<AlterEnumStmt>(node));
     case T_CreateDomainStmt:
@@ -115,6 +123,29 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
       Refuse(GetStatementName(text_));
       return {};
   }
+}
+
+// There is no PL/pgSQL. This is the block that migration tools use where IF NOT EXISTS is missing.
+ast::Ddl TreeConverter::ConvertDoBlock(const DoStmt& node) {
+  static const LazyRE2 kBlockPattern = {
+      R"((?i)\s*BEGIN\s+((?:CREATE\s+(?:TYPE|DOMAIN|ROLE|USER)|ALTER\s+TABLE)\b[^;]*;)\s*)"
+      R"(EXCEPTION\s+WHEN\s+duplicate_object\s+THEN\s+NULL\s*;\s*END\s*;?\s*)"};
+  std::string inner_text;
+  for (const DefElem* option : GetElements<DefElem>(node.args)) {
+    const std::string value = ConvertScalar(option->arg);
+    RefuseIf(ToText(option->defname) == "language"
+                 ? value != "plpgsql"
+                 : !RE2::FullMatch(value, *kBlockPattern, &inner_text),
+             "DO");
+  }
+  RefuseIf(inner_text.empty(), "DO");
+  if (HasFailed()) return {};
+  const auto statements = ParseStatements(inner_text);
+  if (const auto* inner = statements.IsOk() ? statements->front()->GetIf<ast::Ddl>() : nullptr) {
+    return {ast::DoBlock{{statements->front(), inner}}, "DO"};
+  }
+  Refuse("the statement in this DO block");
+  return {};
 }
 
 ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {

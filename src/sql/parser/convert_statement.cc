@@ -1,4 +1,5 @@
 #include "sql/parser/tree_converter.h"
+#include "sql/types/datetime.h"
 
 namespace snapshard::sql {
 namespace {
@@ -34,6 +35,27 @@ std::vector<ast::Option> ConvertOptions(const List* nodes) {
 std::optional<std::string> ConvertOptionalName(const char* name) {
   if (name == nullptr) return std::nullopt;
   return name;
+}
+
+// Returns the name of the zone that SET TIME ZONE INTERVAL selects.
+Result<std::string> ConvertZoneInterval(const TypeCast& node) {
+  const std::string text = ConvertScalar(node.arg);
+  // With a colon, the meaning of the text does not depend on the field qualifier HOUR TO MINUTE.
+  constexpr std::string_view kHourToMinuteMask = "3072";
+  const auto modifiers = GetElements(node.typeName->typmods);
+  if (!modifiers.empty() &&
+      (ConvertScalar(modifiers[0]) != kHourToMinuteMask || std::ranges::count(text, ':') != 1)) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "SET TIME ZONE INTERVAL with a qualifier is not supported, except as 'hh:mm' "
+                     "HOUR TO MINUTE");
+  }
+  ASSIGN_OR_RETURN(const Interval offset, ParseInterval(text, Type::kNoModifier));
+  const int64_t seconds = offset.microseconds / kMicrosecondsPerSecond;
+  if (offset.months != 0 || offset.days != 0 || std::abs(seconds) > INT32_MAX) {
+    return MakeError(sql_state::kInvalidParameterValue,
+                     R"(invalid value for parameter "TimeZone": "INTERVAL '{}'")", text);
+  }
+  return TimeZone::FromOffset(static_cast<int32_t>(seconds)).GetName();
 }
 
 const IntoClause* FindIntoClause(const SelectStmt* node) {
@@ -159,8 +181,11 @@ TreeConverter::StatementNode TreeConverter::ConvertSet(const VariableSetStmt& no
   if (node.kind == VAR_RESET) set.kind = kReset;
   if (node.kind == VAR_RESET_ALL) set.kind = kResetAll;
   for (const Node* value : GetElements(node.args)) {
-    RefuseIf(value->type != T_A_Const, "SET TIME ZONE INTERVAL");
-    set.values.push_back(ConvertScalar(value));
+    const Result<std::string> text = value->type == T_TypeCast
+                                         ? ConvertZoneInterval(CastNode<TypeCast>(value))
+                                         : ConvertScalar(value);
+    if (!text.IsOk()) return ast::Rejected{text.GetStatus().GetError()};
+    set.values.push_back(*text);
   }
   return set;
 }

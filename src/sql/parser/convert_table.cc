@@ -1,3 +1,4 @@
+#include "sql/parser/parser.h"
 #include "sql/parser/tree_converter.h"
 
 namespace snapshard::sql {
@@ -179,6 +180,15 @@ ast::AlterTableAction TreeConverter::ConvertAlterAction(const AlterTableCmd& nod
     case AT_ChangeOwner:
       action.kind = kSetOwner;
       action.name = ConvertRole(*node.newowner);
+      break;
+    case AT_SetOptions:
+      for (const DefElem* option : GetElements<DefElem>(&CastNode<List>(node.def))) {
+        const std::string_view text = text_.substr(option->location - text_offset_);
+        const bool is_hashed = text.starts_with(kHashColumnOption);
+        RefuseIf(!is_hashed && !text.starts_with(kReplicationColumnOption),
+                 "ALTER TABLE ALTER COLUMN with options");
+        action.kind = is_hashed ? kDistributeByHash : kDistributeByReplication;
+      }
       break;
     default:
       Refuse(fmt::format("ALTER TABLE {}", GetUnsupportedActionName(node.subtype)));

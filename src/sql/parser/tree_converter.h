@@ -159,6 +159,7 @@ class TreeConverter {
 
   // convert_ddl.cc
   ast::Ddl ConvertDdl(const Node* node);
+  ast::Ddl ConvertDoBlock(const DoStmt& node);
   ast::Ddl ConvertCreateView(const ViewStmt& node);
   ast::Ddl ConvertAlterEnum(const AlterEnumStmt& node);
   ast::Ddl ConvertCreateDomain(const CreateDomainStmt& node);

@@ -1,1 +1,1 @@
-snapshard_add_library(sql_system_catalog sql_catalog)
+snapshard_add_library(sql_system_catalog sql_binder)

@@ -1,5 +1,6 @@
 // The system tables that do not describe relations.
 
+#include "sql/catalog/virtual_table.h"
 #include "sql/parser/parser.h"
 #include "sql/system_catalog/system_tables.h"
 
@@ -31,7 +32,7 @@ ObjectId GetRoleId(const Catalog& catalog, std::string_view name) {
 
 Value FormatAccessList(SystemCatalogHost& host, const OwnedObject& object,
                        PrivilegeMask owner_privileges) {
-  if (object.grants.empty()) return {};
+  if (object.grants.empty() && object.id >= kFirstUserObjectId) return {};
   const std::string owner =
       QuoteIdentifier(object.owner.empty() ? host.GetAdministratorName() : object.owner);
   Row items;
@@ -66,13 +67,27 @@ void WriteDatabases(RowWriter& writer) {
   writer.AddRow({{"oid", kDatabaseId}, {"datname", writer.GetHost().GetDatabaseName()}});
 }
 
+// pg_dump omits the grants that are listed here.
+void WriteInitialPrivileges(RowWriter& writer) {
+  const auto add_object = [&](ObjectId class_id, const OwnedObject& object,
+                              PrivilegeMask owner_privileges) {
+    writer.AddRow({{"objoid", object.id},
+                   {"classoid", class_id},
+                   {"initprivs", FormatAccessList(writer.GetHost(), object, owner_privileges)}});
+  };
+  add_object(kNamespaceTableId,
+             {.id = kSystemSchemaId, .grants = {{std::string(kPublicRole), kUsagePrivilege}}},
+             kAllSchemaPrivileges);
+  for (const VirtualTable* table : ListVirtualTables())
+    add_object(kClassTableId, *table, kAllTablePrivileges);
+}
+
 void WriteNamespaces(RowWriter& writer) {
   for (const auto* schema : writer.GetCatalog().List<SchemaDefinition>()) {
     writer.AddRow({{"oid", schema->id},
                    {"nspname", schema->name},
                    {"nspowner", GetRoleId(writer.GetCatalog(), schema->owner)},
-                   {"nspacl", FormatAccessList(writer.GetHost(), *schema,
-                                               kUsagePrivilege | kCreatePrivilege)}});
+                   {"nspacl", FormatAccessList(writer.GetHost(), *schema, kAllSchemaPrivileges)}});
   }
 }
 

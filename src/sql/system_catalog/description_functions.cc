@@ -1,10 +1,14 @@
 #include "sql/system_catalog/description_functions.h"
 
+#include <fmt/ranges.h>
+
+#include "sql/binder/binder.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/string_functions.h"
+#include "sql/parser/parser.h"
 #include "sql/system_catalog/definition_text.h"
 #include "sql/system_catalog/system_tables.h"
 
@@ -81,11 +85,29 @@ OptionalText DescribeConstraint(int64_t id, std::optional<bool> is_pretty,
       });
 }
 
+// False after a column list in CREATE VIEW, or RENAME COLUMN, has given a column another name.
+bool HasColumnNamesOfQuery(const Catalog& catalog, const ViewDefinition& view) {
+  const AccessContext access{.search_path = {}, .is_administrator = true};
+  const auto statements = ParseStatements(FormatViewQuery(catalog, access, view));
+  const auto* query = statements.IsOk() ? statements->front()->GetIf<ast::Query>() : nullptr;
+  if (query == nullptr) return false;
+  const Result<BindResult> bound = BindQuery(*query, {.catalog = catalog, .access = access});
+  return bound.IsOk() && std::ranges::equal(bound->columns, view.columns, {}, &ResultColumn::name,
+                                            &NamedColumn::name);
+}
+
 OptionalText DescribeView(int64_t id, std::optional<bool> /*is_pretty*/, const FunctionCall& call) {
-  const Relation relation = FindRelation(call, id);
-  if (relation.view == nullptr) return std::nullopt;
-  return fmt::format(" {};", FormatViewQuery(GetHost(call).GetCatalog(),
-                                             GetHost(call).GetAccessContext(), *relation.view));
+  const ViewDefinition* view = FindRelation(call, id).view;
+  if (view == nullptr) return std::nullopt;
+  const Catalog& catalog = GetHost(call).GetCatalog();
+  std::string query = FormatViewQuery(catalog, GetHost(call).GetAccessContext(), *view);
+  if (query.find("--", query.rfind('\n') + 1) != std::string::npos)
+    query += '\n';  // Ends a comment.
+  if (HasColumnNamesOfQuery(catalog, *view)) return fmt::format(" {};", query);
+  std::vector<std::string> names;
+  names.reserve(view->columns.size());
+  for (const NamedColumn& column : view->columns) names.push_back(QuoteIdentifier(column.name));
+  return fmt::format(" SELECT * FROM ({}) query ({});", query, fmt::join(names, ", "));
 }
 
 std::string GetRoleName(int64_t id, const FunctionCall& call) {
@@ -207,10 +229,64 @@ std::string FormatByteCount(int64_t count) {
   return fmt::format("{} {}", (halves + (halves < 0 ? -1 : 1)) / 2, kUnits[unit]);
 }
 
-Result<Value> ConvertNameToFunction(std::string_view name) {
-  if (name == "array_in" || name == "pg_catalog.array_in")
-    return Value::FromNamedOid(kArrayInputFunctionId, "array_in");
-  return MakeError(sql_state::kFeatureNotSupported, "regproc value \"{}\" is not supported", name);
+// array_in is the only function that has an OID.
+Value ConvertOidToFunction(int64_t id, const FunctionCall& call) {
+  if (id != kArrayInputFunctionId)
+    return Value::FromNamedOid(id, id == 0 ? "-" : std::to_string(id));
+  return Value::FromNamedOid(
+      id, call.result_type.Is(kRegproc) ? "array_in" : "array_in(cstring,oid,integer)");
+}
+
+Result<Value> ConvertNameToFunction(std::string_view name, const FunctionCall& call) {
+  for (const ObjectId id : {ObjectId{0}, kArrayInputFunctionId}) {
+    Value function = ConvertOidToFunction(id, call);
+    const std::string text = FormatValue(call.result_type, function);
+    if (name == text || name == "pg_catalog." + text) return function;
+  }
+  return MakeError(sql_state::kFeatureNotSupported, "{} value \"{}\" is not supported",
+                   call.result_type.ToString(), name);
+}
+
+Result<Value> GetDefaultAccessList(std::string_view object_kind, int64_t owner_id,
+                                   const FunctionCall& call) {
+  static constexpr struct {
+    std::string_view kinds, owner_letters, public_letters;
+  } kDefaults[] = {{"c", "", ""},        {"d", "CTc", "Tc"}, {"f", "X", "X"}, {"FS", "U", ""},
+                   {"lT", "U", "U"},     {"L", "rw", ""},    {"n", "UC", ""}, {"p", "sA", ""},
+                   {"r", "arwdDxt", ""}, {"s", "rwU", ""},   {"t", "C", ""}};
+  const std::string owner = QuoteIdentifier(GetRoleName(owner_id, call));
+  for (const auto& [kinds, owner_letters, public_letters] : kDefaults) {
+    if (kinds.find_first_of(object_kind) == std::string_view::npos) continue;
+    Row items;
+    if (!public_letters.empty())
+      items.push_back(Value::FromString(fmt::format("={}/{}", public_letters, owner)));
+    if (!owner_letters.empty())
+      items.push_back(Value::FromString(fmt::format("{0}={1}/{0}", owner, owner_letters)));
+    return Value::FromArray(std::move(items));
+  }
+  return MakeError(sql_state::kInvalidParameterValue,
+                   "unrecognized object type abbreviation: \"{}\"", object_kind);
+}
+
+Result<std::unique_ptr<RowGenerator>> ListOptions(const Array& options) {
+  Row values;
+  for (const Value& option : options.elements) {
+    if (option.IsNull())
+      return MakeError(sql_state::kNullValueNotAllowed,
+                       "null array element not allowed in this context");
+    const std::string_view text = option.AsString();
+    const size_t separator = text.find('=');
+    values.push_back(Value::FromString(text.substr(0, separator)));
+    values.push_back(separator == std::string_view::npos
+                         ? Value()
+                         : Value::FromString(text.substr(separator + 1)));
+  }
+  return MakeListGenerator(std::move(values));
+}
+
+std::optional<bool> IsCollationVisible(int64_t id) {
+  if (id == GetCollationId(kText) || id == GetCollationId(kName)) return true;
+  return std::nullopt;
 }
 
 void AddCatalogReaders(FunctionSet& set) {
@@ -221,6 +297,8 @@ void AddCatalogReaders(FunctionSet& set) {
   set.Add<FormatTypeName>("format_type", {kOid, kInt4}, kText).AcceptNulls();
   set.Add<IsTypeVisible>("pg_type_is_visible", {kOid}, kBool);
   set.Add<GetRoleName>("pg_get_userbyid", {kOid}, kName);
+  set.Add<GetDefaultAccessList>("acldefault", {kChar, kOid}, Type::ArrayOf(kAclItem));
+  set.Add<IsCollationVisible>("pg_collation_is_visible", {kOid}, kBool);
   set.Add<TestRole>("pg_has_role", {kOid, kText}, kBool);
   set.Add<IsRelationVisible>("pg_table_is_visible", {kOid}, kBool);
   set.Add<GetComment>("obj_description", {kOid, kName}, kText);
@@ -243,6 +321,8 @@ void AddFormatters(FunctionSet& set) {
           });
   set.Add("pg_encoding_to_char", {kInt4}, kName,
           [](int64_t id) { return std::string_view(id == kUtf8EncodingId ? "UTF8" : ""); });
+  set.AddSetReturning<ListOptions>("pg_options_to_table", {Type::ArrayOf(kText)}, kRecord)
+      .SetColumns({{"option_name", kText}, {"option_value", kText}});
   set.Add<FormatByteCount>("pg_size_pretty", {kInt8}, kText);
 }
 
@@ -261,7 +341,9 @@ void AddFunctionsOfAbsentObjects(FunctionSet& set) {
     set.Add<ReturnNull>(name, {kRegclass}, kInt8);
   }
   set.Add<ReturnNull>("shobj_description", {kOid, kName}, kText);
-  set.Add<ReturnNull>("pg_function_is_visible", {kOid}, kBool);
+  for (const char* kind : {"function", "opclass", "operator", "opfamily"}) {
+    set.Add<ReturnNull>(fmt::format("pg_{}_is_visible", kind), {kOid}, kBool);
+  }
   set.Add("pg_relation_is_publishable", {kRegclass}, kBool, [] { return false; });
   set.AddSetReturning<ListNothing>("pg_partition_ancestors", {kRegclass}, kRegclass)
       .SetColumns({{"relid", kRegclass}});
@@ -283,9 +365,14 @@ void RegisterDescriptionFunctions() {
   AddFunctionsOfAbsentObjects(others);
   definitions.insert(definitions.end(), others.GetFunctions().begin(), others.GetFunctions().end());
   RegisterFunctions(std::move(definitions));
-  RegisterCast(CoercionContext::kExplicit, {.argument_types = {kText},
-                                            .result_type = kRegproc,
-                                            .implementation = CallScalar<ConvertNameToFunction>});
+  for (const TypeId type : {kRegproc, kRegprocedure}) {
+    RegisterCast(CoercionContext::kExplicit, {.argument_types = {kText},
+                                              .result_type = type,
+                                              .implementation = CallScalar<ConvertNameToFunction>});
+    RegisterCast(CoercionContext::kImplicit, {.argument_types = {kOid},
+                                              .result_type = type,
+                                              .implementation = CallScalar<ConvertOidToFunction>});
+  }
 }
 
 }  // namespace snapshard::sql

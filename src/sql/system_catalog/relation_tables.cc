@@ -10,9 +10,6 @@
 namespace snapshard::sql {
 namespace {
 
-constexpr PrivilegeMask kTablePrivileges = kUsagePrivilege - 1;
-constexpr PrivilegeMask kSequencePrivileges = kSelectPrivilege | kUpdatePrivilege | kUsagePrivilege;
-
 std::vector<Relation> ListRelations(const Catalog& catalog) {
   std::vector<Relation> relations;
   for (const VirtualTable* table : ListVirtualTables())
@@ -66,7 +63,7 @@ std::vector<ColumnDefinition> ListColumns(const Relation& relation) {
   std::vector<ColumnDefinition> columns;
   for (const auto& [name, type] :
        relation.view != nullptr ? relation.view->columns : relation.virtual_table->columns) {
-    columns.push_back({name, type});
+    if (relation.view != nullptr || name != kTableOidColumn) columns.push_back({name, type});
   }
   return columns;
 }
@@ -76,14 +73,15 @@ bool HasDefault(const ColumnDefinition& column) {
          column.identity == IdentityKind::kNone && !column.is_dropped;
 }
 
-// psql's \d+ shows the options of a table.
-Value FormatOptions(const TableDefinition& table) {
-  const std::string distribution =
-      table.IsReplicated()
-          ? "replication"
-          : fmt::format("hash({})",
-                        QuoteIdentifier(table.columns[*table.distribution_column].name));
-  return Value::FromArray({Value::FromString("distribute_by=" + distribution)});
+// pg_dump copies the options of a column into an ALTER TABLE statement verbatim.
+Value FormatColumnOptions(const Relation& relation, ColumnPosition position) {
+  if (!relation.IsTable() || !relation.table->is_distribution_explicit) return {};
+  const TableDefinition& table = *relation.table;
+  const auto first_column = std::ranges::find(table.columns, false, &ColumnDefinition::is_dropped);
+  if (position != table.distribution_column.value_or(first_column - table.columns.begin()))
+    return {};
+  return Value::FromArray(
+      {Value::FromString(table.IsReplicated() ? kReplicationColumnOption : kHashColumnOption)});
 }
 
 // Stands in for a pg_node_tree: pg_get_expr() only has to return it.
@@ -210,6 +208,7 @@ void WriteClasses(RowWriter& writer) {
                                            : 0},
                    {"relhasindex", table != nullptr && !table->indexes.empty()},
                    {"relkind", kind},
+                   {"relhasrules", relation.view != nullptr},
                    {"relnatts", ListColumns(relation).size()},
                    {"relchecks", table != nullptr ? table->checks.size() : 0},
                    // psql looks for foreign keys only if a table has triggers.
@@ -217,9 +216,8 @@ void WriteClasses(RowWriter& writer) {
                                                             table->incoming_foreign_keys.empty())},
                    {"relacl", kind == "i" ? Value()
                                           : FormatAccessList(writer.GetHost(), object,
-                                                             kind == "S" ? kSequencePrivileges
-                                                                         : kTablePrivileges)},
-                   {"reloptions", table != nullptr ? FormatOptions(*table) : Value()}});
+                                                             kind == "S" ? kAllSequencePrivileges
+                                                                         : kAllTablePrivileges)}});
   }
 }
 
@@ -246,20 +244,42 @@ void WriteAttributes(RowWriter& writer) {
                                                                       : "d"},
            {"attgenerated", column.is_generated ? "s" : ""},
            {"attisdropped", column.is_dropped},
-           {"attcollation", GetCollationId(column.type)}});
+           {"attcollation", GetCollationId(column.type)},
+           {"attoptions", FormatColumnOptions(relation, number - 1)}});
     }
   }
 }
 
-void WriteDefaults(RowWriter& writer) {
-  for (const auto* table : writer.GetCatalog().List<TableDefinition>()) {
+std::vector<ColumnDefault> ListColumnDefaults(const Catalog& catalog) {
+  std::vector<ColumnDefault> defaults;
+  ObjectId next_id = kFirstUserObjectId;
+  for (const auto* table : catalog.List<TableDefinition>()) {
     for (ColumnPosition position = 0; position < table->columns.size(); ++position) {
-      const ColumnDefinition& column = table->columns[position];
-      if (!HasDefault(column)) continue;
-      writer.AddRow({{"adrelid", table->id},
-                     {"adnum", position + 1},
-                     {"adbin", FormatTree(writer, *table, column.GetWrittenDefault())}});
+      if (HasDefault(table->columns[position])) defaults.push_back({next_id++, table, position});
     }
+  }
+  return defaults;
+}
+
+void WriteDefaults(RowWriter& writer) {
+  for (const auto& [id, table, position] : ListColumnDefaults(writer.GetCatalog())) {
+    writer.AddRow(
+        {{"oid", id},
+         {"adrelid", table->id},
+         {"adnum", position + 1},
+         {"adbin", FormatTree(writer, *table, table->columns[position].GetWrittenDefault())}});
+  }
+}
+
+void WriteDistribution(RowWriter& writer) {
+  for (const auto* table : writer.GetCatalog().List<TableDefinition>()) {
+    const std::optional<ColumnPosition> position = table->distribution_column;
+    writer.AddRow(
+        {{"schema_name", writer.GetCatalog().Find<SchemaDefinition>(table->schema_id)->name},
+         {"table_name", table->name},
+         {"method", position ? "hash" : "replication"},
+         {"column_name", position ? Value::FromString(table->columns[*position].name) : Value()},
+         {"is_explicit", table->is_distribution_explicit}});
   }
 }
 
@@ -294,22 +314,6 @@ void WriteSequences(RowWriter& writer) {
   }
 }
 
-// Only the dependency of a sequence on the column that owns it.
-void WriteDependencies(RowWriter& writer) {
-  for (const auto* sequence : writer.GetCatalog().List<SequenceDefinition>()) {
-    const auto* table = writer.GetCatalog().Find<TableDefinition>(sequence->owning_table_id);
-    if (table == nullptr) continue;
-    const bool is_identity =
-        table->columns[sequence->owning_column].identity != IdentityKind::kNone;
-    writer.AddRow({{"classid", kClassTableId},
-                   {"objid", sequence->id},
-                   {"refclassid", kClassTableId},
-                   {"refobjid", table->id},
-                   {"refobjsubid", sequence->owning_column + 1},
-                   {"deptype", is_identity ? "i" : "a"}});
-  }
-}
-
 void WriteDescriptions(RowWriter& writer) {
   const auto add_comment = [&](ObjectId class_id, ObjectId id, size_t column_number,
                                const std::string& comment) {
@@ -321,8 +325,11 @@ void WriteDescriptions(RowWriter& writer) {
   };
   for (const auto* schema : writer.GetCatalog().List<SchemaDefinition>())
     add_comment(kNamespaceTableId, schema->id, 0, schema->comment);
-  for (const auto* type : writer.GetCatalog().List<UserTypeDefinition>())
+  for (const auto* type : writer.GetCatalog().List<UserTypeDefinition>()) {
     add_comment(kTypeTableId, type->id, 0, type->comment);
+    for (const CheckDefinition& check : type->checks)
+      add_comment(kConstraintTableId, check.id, 0, check.comment);
+  }
   for (const Relation& relation : ListRelations(writer.GetCatalog())) {
     add_comment(
         kClassTableId, relation.GetId(), 0,

@@ -43,6 +43,8 @@ const std::vector<TableLayout>& GetLayouts() {
                                       ? GetImplicitDefault(type)
                                       : *ParseText(type, declaration_and_default[1], {}));
       }
+      layout.columns.push_back({std::string(kTableOidColumn), TypeId::kOid});
+      layout.defaults.push_back(Value::FromInteger(table.id));
     }
     return parsed;
   }();

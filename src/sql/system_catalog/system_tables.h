@@ -12,11 +12,18 @@ namespace snapshard::sql {
 inline constexpr ObjectId kAdministratorId = 10;
 inline constexpr ObjectId kTypeTableId = 1247;
 inline constexpr ObjectId kClassTableId = 1259;
+inline constexpr ObjectId kDefaultTableId = 2604;
 inline constexpr ObjectId kConstraintTableId = 2606;
 inline constexpr ObjectId kNamespaceTableId = 2615;
+inline constexpr ObjectId kRuleTableId = 2618;
 inline constexpr ObjectId kHeapMethodId = 2;
 inline constexpr ObjectId kBtreeMethodId = 403;
 inline constexpr ObjectId kArrayInputFunctionId = 750;
+
+inline constexpr PrivilegeMask kAllTablePrivileges = kUsagePrivilege - 1;
+inline constexpr PrivilegeMask kAllSequencePrivileges =
+    kSelectPrivilege | kUpdatePrivilege | kUsagePrivilege;
+inline constexpr PrivilegeMask kAllSchemaPrivileges = kUsagePrivilege | kCreatePrivilege;
 
 // The value of one column, by name.
 struct Cell {
@@ -65,25 +72,38 @@ std::span<const SystemTable> GetSystemTables();
 
 // A name that is not in the catalog is the administrator's.
 ObjectId GetRoleId(const Catalog& catalog, std::string_view name);
-// An aclitem[], which is NULL while there are no grants.
+// An aclitem[], which is NULL while an object that a user created has no grants.
 Value FormatAccessList(SystemCatalogHost& host, const OwnedObject& object,
                        PrivilegeMask owner_privileges);
 ObjectId GetCollationId(Type type);
 
+// A row of pg_attrdef. `id` is unique among those of one Catalog.
+struct ColumnDefault {
+  ObjectId id;
+  const TableDefinition* table;
+  ColumnPosition position;
+};
+
 // In relation_tables.cc.
+std::vector<ColumnDefault> ListColumnDefaults(const Catalog& catalog);
 void WriteAttributes(RowWriter& writer);
 void WriteClasses(RowWriter& writer);
 void WriteConstraints(RowWriter& writer);
 void WriteDefaults(RowWriter& writer);
-void WriteDependencies(RowWriter& writer);
 void WriteDescriptions(RowWriter& writer);
+void WriteDistribution(RowWriter& writer);
 void WriteIndexes(RowWriter& writer);
 void WriteSequences(RowWriter& writer);
+
+// In dependency_tables.cc.
+void WriteDependencies(RowWriter& writer);
+void WriteRules(RowWriter& writer);
 
 // In cluster_tables.cc.
 void WriteAccessMethods(RowWriter& writer);
 void WriteCollations(RowWriter& writer);
 void WriteDatabases(RowWriter& writer);
+void WriteInitialPrivileges(RowWriter& writer);
 void WriteNamespaces(RowWriter& writer);
 void WriteRoleMembers(RowWriter& writer);
 void WriteRoles(RowWriter& writer);

@@ -36,6 +36,14 @@ constexpr SystemViewDefinition kViews[] = {
                    THEN pg_sequence_last_value(c.oid) END AS last_value
        FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid
        JOIN pg_namespace n ON n.oid = c.relnamespace)"},
+    // Sequelize finds a table's OID here. Block accesses are not counted.
+    {kSystemSchemaId, "pg_statio_all_tables", R"(
+       SELECT c.oid AS relid, n.nspname AS schemaname, c.relname,
+              NULL::int8 AS heap_blks_read, NULL::int8 AS heap_blks_hit,
+              NULL::int8 AS idx_blks_read, NULL::int8 AS idx_blks_hit,
+              NULL::int8 AS toast_blks_read, NULL::int8 AS toast_blks_hit,
+              NULL::int8 AS tidx_blks_read, NULL::int8 AS tidx_blks_hit
+       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'r')"},
     {kSystemSchemaId, "pg_user", R"(
        SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
               rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd,

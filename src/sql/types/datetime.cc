@@ -189,4 +189,27 @@ void AppendInterval(Interval interval, std::string& output) {
   AppendClockTime(interval.microseconds, output);
 }
 
+void AppendIso8601Interval(Interval interval, std::string& output) {
+  const auto append_field = [&](int64_t value, char unit) {
+    if (value != 0) fmt::format_to(std::back_inserter(output), "{}{}", value, unit);
+  };
+  output.push_back('P');
+  append_field(interval.months / 12, 'Y');
+  append_field(interval.months % 12, 'M');
+  append_field(interval.days, 'D');
+  if (interval.microseconds == 0) {
+    if (output.back() == 'P') output.append("T0S");
+    return;
+  }
+  const ClockTime time(interval.microseconds);
+  output.push_back('T');
+  append_field(time.hour, 'H');
+  append_field(time.minute, 'M');
+  if (time.microsecond == 0) return append_field(time.second, 'S');
+  fmt::format_to(std::back_inserter(output), "{}{}.{:06}", time.microsecond < 0 ? "-" : "",
+                 std::abs(time.second), std::abs(time.microsecond));
+  output.resize(output.find_last_not_of('0') + 1);
+  output.push_back('S');
+}
+
 }  // namespace snapshard::sql

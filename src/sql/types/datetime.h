@@ -103,6 +103,8 @@ enum class DateTimeStyle : uint8_t { kSql, kJson };
 void AppendDateTime(TypeId type, int64_t value, TimeZone zone, DateTimeStyle style,
                     std::string& output);
 void AppendInterval(Interval interval, std::string& output);
+// "P1Y2M3DT4H5M6.5S".
+void AppendIso8601Interval(Interval interval, std::string& output);
 // "+02", "-03:30".
 std::string FormatUtcOffset(int32_t seconds_east, bool always_show_minutes = false);
 

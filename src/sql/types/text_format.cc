@@ -243,6 +243,8 @@ void AppendText(Type type, const Value& value, const SessionSettings& settings,
     case ValueKind::kNumeric:
       return value.AsNumeric().AppendText(output);
     case ValueKind::kInterval:
+      if (settings.interval_style == IntervalStyle::kIso8601)
+        return AppendIso8601Interval(value.AsInterval(), output);
       return AppendInterval(value.AsInterval(), output);
     case ValueKind::kJsonb:
       return JsonbView(value.AsString()).AppendText(output);

@@ -1,7 +1,7 @@
 #pragma once
 
-// PostgreSQL's text and binary formats. DateStyle is ISO, IntervalStyle is postgres, bytea_output
-// is hex, and floats are printed in their shortest exact form.
+// PostgreSQL's text and binary formats. DateStyle is ISO, bytea_output is hex, and floats are
+// printed in their shortest exact form.
 
 #include <string>
 #include <string_view>
@@ -11,14 +11,17 @@
 
 namespace snapshard::sql {
 
+enum class IntervalStyle : uint8_t { kPostgres, kIso8601 };
+
 // The session state on which the result of a function or a conversion can depend.
 struct SessionSettings {
   TimeZone time_zone;
   // As timestamptz values.
   int64_t transaction_timestamp = 0;
   int64_t statement_timestamp = 0;
+  IntervalStyle interval_style = IntervalStyle::kPostgres;
 
-  SNAPSHARD_FIELDS(time_zone, transaction_timestamp, statement_timestamp)
+  SNAPSHARD_FIELDS(time_zone, transaction_timestamp, statement_timestamp, interval_style)
 };
 
 // Fails with 22021 unless `text` is UTF-8 without NUL bytes.

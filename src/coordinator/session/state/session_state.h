@@ -47,7 +47,8 @@ class SessionState final : public sql::FunctionHost,
 
   uint32_t GetLockClientId() const { return identity.process_id; }
   sql::SessionSettings GetSettings() const {
-    return {variables.GetValues().time_zone, block.GetStartTimestamp(), statement_timestamp_};
+    return {variables.GetValues().time_zone, block.GetStartTimestamp(), statement_timestamp_,
+            variables.GetValues().interval_style};
   }
   sql::EvaluationContext GetEvaluationContext(sql::RowView parameters = {}) {
     return {.parameters = parameters, .settings = GetSettings(), .host = this};

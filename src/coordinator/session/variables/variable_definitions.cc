@@ -174,6 +174,14 @@ Result<std::string> ParseDateStyle(const Definition& definition, std::string_vie
   return std::string(definition.default_text);
 }
 
+Result<std::string> ParseIntervalStyle(const Definition& definition, std::string_view text,
+                                       VariableValues& values) {
+  const bool is_iso = boost::iequals(text, "iso_8601");
+  values.interval_style = is_iso ? sql::IntervalStyle::kIso8601 : sql::IntervalStyle::kPostgres;
+  if (is_iso) return "iso_8601";
+  return AcceptOnlyDefault(definition, text, values);
+}
+
 // Every positive value selects the shortest exact output.
 Result<std::string> ParseExtraFloatDigits(const Definition& definition, std::string_view text,
                                           VariableValues& /*values*/) {
@@ -212,7 +220,7 @@ constexpr Definition kDefinitions[] = {
     {"default_transaction_read_only", "off", ParseDefaultReadOnly, kReported},
     {"in_hot_standby", "off", nullptr, kReported},
     {"integer_datetimes", "on", nullptr, kReported},
-    {"IntervalStyle", "postgres", AcceptOnlyDefault, kReported},
+    {"IntervalStyle", "postgres", ParseIntervalStyle, kReported},
     {"is_superuser", "off", nullptr, kReported},
     {"server_encoding", "UTF8", nullptr, kReported},
     {"server_version", "15.0 (Snapshard)", nullptr, kReported},

@@ -15,7 +15,7 @@
 
 #include "common/status.h"
 #include "pgwire/backend_messages.h"
-#include "sql/types/time_zone.h"
+#include "sql/types/value_io.h"
 
 namespace snapshard {
 
@@ -43,6 +43,7 @@ struct VariableValues {
   // By lower-case name; only those that were set.
   std::map<std::string, std::string, std::less<>> texts;
   sql::TimeZone time_zone;
+  sql::IntervalStyle interval_style = sql::IntervalStyle::kPostgres;
   std::vector<std::string> search_path;
   std::chrono::milliseconds statement_timeout{};
   std::chrono::milliseconds lock_timeout{};

@@ -1,0 +1,126 @@
+// pg_depend, by which pg_dump orders its statements, and pg_rewrite, through which a view has its
+// dependencies.
+
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "sql/catalog/format.h"
+#include "sql/catalog/user_types.h"
+#include "sql/system_catalog/system_tables.h"
+
+namespace snapshard::sql {
+namespace {
+
+struct ObjectAddress {
+  ObjectId class_id = 0;
+  ObjectId id = 0;
+  uint32_t column_number = 0;
+};
+
+// The values of pg_depend.deptype.
+constexpr std::string_view kNormal = "n";
+constexpr std::string_view kAutomatic = "a";
+constexpr std::string_view kInternal = "i";
+
+void AddDependency(RowWriter& writer, ObjectAddress dependent, ObjectAddress referenced,
+                   std::string_view type = kNormal) {
+  writer.AddRow({{"classid", dependent.class_id},
+                 {"objid", dependent.id},
+                 {"refclassid", referenced.class_id},
+                 {"refobjid", referenced.id},
+                 {"refobjsubid", referenced.column_number},
+                 {"deptype", type}});
+}
+
+void AddSchemaAndTypes(RowWriter& writer, ObjectId class_id, const auto& object) {
+  AddDependency(writer, {class_id, object.id}, {kNamespaceTableId, object.schema_id});
+  for (const ObjectId type_id : ListUsedTypeIds(object)) {
+    if (type_id != object.id) AddDependency(writer, {class_id, object.id}, {kTypeTableId, type_id});
+  }
+}
+
+void AddNamedRelations(RowWriter& writer, ObjectAddress dependent,
+                       const ExpressionPtr& expression) {
+  for (const ObjectId id : ListNamedRelations(expression))
+    AddDependency(writer, dependent, {kClassTableId, id});
+}
+
+void AddTableMembers(RowWriter& writer, const TableDefinition& table) {
+  const ObjectAddress address{kClassTableId, table.id};
+  for (const IndexDefinition& index : table.indexes) {
+    if (index.constraint == IndexConstraint::kNone) {
+      AddDependency(writer, {kClassTableId, index.id}, address, kAutomatic);
+      continue;
+    }
+    const ObjectAddress constraint{kConstraintTableId, index.constraint_id};
+    AddDependency(writer, {kClassTableId, index.id}, constraint, kInternal);
+    AddDependency(writer, constraint, address, kAutomatic);
+  }
+  for (const CheckDefinition& check : table.checks)
+    AddDependency(writer, {kConstraintTableId, check.id}, address, kAutomatic);
+  for (const ForeignKeyDefinition& key : table.foreign_keys) {
+    AddDependency(writer, {kConstraintTableId, key.id}, address, kAutomatic);
+    for (const ObjectId id : {key.referenced_table_id, key.referenced_index_id})
+      AddDependency(writer, {kConstraintTableId, key.id}, {kClassTableId, id});
+  }
+}
+
+void AddViewReferences(RowWriter& writer, const ViewDefinition& view) {
+  const ObjectAddress rule{kRuleTableId, view.id};
+  AddDependency(writer, rule, {kClassTableId, view.id}, kInternal);
+  // GROUP BY can rely on a primary key, which the definition does not record. A superfluous
+  // dependency only makes pg_dump define the view later.
+  const bool may_group = boost::icontains(view.query_text, "group");
+  for (const ViewReference& reference : view.references) {
+    const Relation relation = writer.GetCatalog().FindRelation(reference.relation_id);
+    AddDependency(writer, rule,
+                  {relation.Exists() ? kClassTableId : kTypeTableId, reference.relation_id});
+    if (!may_group || !relation.IsTable()) continue;
+    if (const IndexDefinition* key = relation.table->FindPrimaryKey())
+      AddDependency(writer, rule, {kConstraintTableId, key->constraint_id});
+  }
+}
+
+void AddOwningColumn(RowWriter& writer, const SequenceDefinition& sequence) {
+  const auto* table = writer.GetCatalog().Find<TableDefinition>(sequence.owning_table_id);
+  if (table == nullptr) return;
+  const bool is_identity = table->columns[sequence.owning_column].identity != IdentityKind::kNone;
+  AddDependency(writer, {kClassTableId, sequence.id},
+                {kClassTableId, table->id, sequence.owning_column + 1},
+                is_identity ? kInternal : kAutomatic);
+}
+
+}  // namespace
+
+void WriteDependencies(RowWriter& writer) {
+  const Catalog& catalog = writer.GetCatalog();
+  for (const auto* table : catalog.List<TableDefinition>()) {
+    AddSchemaAndTypes(writer, kClassTableId, *table);
+    AddTableMembers(writer, *table);
+  }
+  for (const auto& [id, table, position] : ListColumnDefaults(catalog)) {
+    const ColumnDefinition& column = table->columns[position];
+    AddDependency(writer, {kDefaultTableId, id}, {kClassTableId, table->id, position + 1},
+                  column.is_generated ? kInternal : kAutomatic);
+    AddNamedRelations(writer, {kDefaultTableId, id}, column.default_value);
+  }
+  for (const auto* view : catalog.List<ViewDefinition>()) {
+    AddSchemaAndTypes(writer, kClassTableId, *view);
+    AddViewReferences(writer, *view);
+  }
+  for (const auto* sequence : catalog.List<SequenceDefinition>()) {
+    AddSchemaAndTypes(writer, kClassTableId, *sequence);
+    AddOwningColumn(writer, *sequence);
+  }
+  for (const auto* type : catalog.List<UserTypeDefinition>()) {
+    AddSchemaAndTypes(writer, kTypeTableId, *type);
+    AddNamedRelations(writer, {kTypeTableId, type->id}, type->default_value);
+  }
+}
+
+// The rule of a view has the view's OID.
+void WriteRules(RowWriter& writer) {
+  for (const auto* view : writer.GetCatalog().List<ViewDefinition>())
+    writer.AddRow({{"oid", view->id}, {"ev_class", view->id}});
+}
+
+}  // namespace snapshard::sql
