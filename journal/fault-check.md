@@ -35,6 +35,12 @@ and the user docs, before the first binary existed. It read server code only to 
 | Writes that were rolled back to a savepoint stay invisible, also if they had been prepared | sql.md (as in PostgreSQL) | `check_list_contents` |
 | A first statement's result belongs to the transaction's snapshot | P1, P2 | `check_snapshot_isolation`, `check_reads_match_snapshots`, `delay_first_snapshot` |
 | Unique and foreign keys hold across groups | sql.md | `test_constraints_under_faults.py` |
+| Under a partial partition every coordinator writes, and its open transactions continue | guarantees.md | `partial_partition_faults.py`, with `check_outages`, `check_errors` and `check_reports` |
+| The failure of a host's relays neither stalls nor aborts other groups | guarantees.md | The `*_host_relay` faults, with `check_outages` (2 s) and `check_errors` |
+| No result or error on a hot row comes from a transaction that did not commit | P2 | `check_merchant_versions`, `abort_commit_chains` |
+| Whole transactions on a hot row lose no update, and are declined only on a current balance | P1, P3 | `check_merchant_balances`, `check_merchant_visibility`, `check_merchant_responses` |
+| A primary that no coordinator reaches hands over | P5 | `cut_routes_to_coordinators` |
+| A primary leaves a degraded host, and returns to member 0 | operations.md | `placement_faults.py` |
 
 Other suites check these promises, without a recorded history:
 
@@ -45,10 +51,11 @@ Other suites check these promises, without a recorded history:
 | An online index build is complete or absent | sql.md | `tests/cluster/test_schema_changes.py` |
 | One member restores a group, and three empty disks form none | operations.md | `tests/cluster/test_commands.py` |
 | A client's retry keeps its age, and its reservations expire | clients.md | `ClientRetryTest`, simulated only |
+| A transaction that locks a row sees its earlier holders' writes, or fails | guarantees.md | `tests/simulation/sql`, simulated only under faults |
 | A primary whose store hangs hands over | guarantees.md | `OutageTest`, simulated only: freezing a file system also stops the log |
 
 Not checked here: that old row versions are really removed once `xmin` advances (clients cannot see it),
-a flush that fails once and then succeeds, pipelines of the extended protocol under faults, and the throughput targets.
+a flush that fails once and then succeeds, the third copy of a commit, and the throughput targets.
 
 ## Decisions
 
@@ -182,3 +189,50 @@ The separate machines cost 16.6 core-hours. Their tunnels used twice the CPU of 
 without any fault, so the time until p99 is under 50 ms could not be measured there. At 10,000 tps (half of the peak), p99 was back at its
 healthy 130 ms 2 to 3 s after a power loss, and 5 to 10 s after a partition or pause: the backlog of a 1.7 s outage drains at only
 the spare capacity.
+
+## After the link layer and chained commits
+
+A second model-run check, by a model that had written none of the server. The code now had relays and forwarded links, two synchronous standbys,
+automatic placement, table locks, and whole transactions that lock first and chain their commits.
+
+### Forwarding had disarmed old faults
+
+They still passed, but tested something else. A route has at most one forwarder, so packet filters can still separate two nodes: one keeps only
+a few neighbors, and those are cut from the other. Filtering the relay protocol's first byte was rejected, since the test would then know the wire format.
+
+| Fault | What it had become | Change |
+|---|---|---|
+| `cut_from_managers`, `cut_from_coordinators` | A change of route: the outage fell from 1.6-2.9 s to 0.7 s | They stay as partial partitions, and excuse no coordinator. `cut_routes_to_*` restores the session's expiry and the handovers: 2.2-3.3 s |
+| `cut_from_data_primary`, `cut_from_manager_primary` | The checker excused the coordinator altogether | It must write within 10 s, and lose no open transaction |
+| `keep_coordinator_on_old_primary` | By reading: the coordinator reaches the successor, and the old primary the manager | Both are two forwarders away. It asserts that the coordinator gets a snapshot, and no row |
+| `delay_first_snapshot` | By reading: a forwarder delivers the snapshot after 0.5 s | The coordinator hears no possible forwarder |
+| `*_after_2_prepares` and the other commit steps | Nothing verified the step. An early prepare can precede the filter, and a forwarder bypass it | It waits for the withdrawal, cuts the forwarders, and asserts the prepared groups and the outcome |
+
+The first repair of the two steps after the commit point held the commit back with a filter. At a load average above 100, 3 of 4 injections then left no group
+prepared: the groups had time to fetch the decision through a forwarder. Pausing the manager needs no retransmission, and left exactly the expected groups prepared in 8 of
+the 9 injections that committed. That count is printed and not asserted. These four faults now affect the manager, so their limit on a stall is 10 s and not 2 s.
+
+### A hot account
+
+Each version of the row names its transfer and the one before, so the detail of a CHECK violation shows which version declined the payment. The clients of all
+coordinators send at the same instants, which chains commits even at 300 tps. Three mutated servers were the control, for 18 s of `abort_commit_chains` each:
+
+| Mutation | Violations of `check_merchant_versions` | Violations in the older workloads |
+|---|--:|---|
+| A result or error does not wait for its predecessors | 39 | None |
+| It waits, and ignores their abort | 60 | None |
+| A commit does not name its predecessors to the manager | 225 | In one of three runs |
+
+### Review of corrections to the SQL simulation
+
+The first three were made before that test's first commit, so their earlier forms were reconstructed from the journal.
+
+| Correction | Verdict |
+|---|---|
+| The write probe is one statement | As strict for P5: 40 rows on every coordinator, under one deadline of 10 s. The 40 round trips had measured the simulated delay |
+| The lock probe rolls back | **Looser.** A leaked lock still blocked it, but the client recovers from any error at its savepoint and commits. Reverted |
+| Clients stop 2 s into the final promotions | **Looser.** A standby that never catches up under load would pass. Reverted. With both reversals, no seed of 1,000 failed either step |
+| A table's replacement locks before `DROP IF EXISTS` | Right. In the forced interleaving, PostgreSQL 15 and Snapshard both give 42P07 for the old order and succeed with the new one, whole or interactive, at both levels |
+
+One correction here awaits a review. A writer now waits for a lock with its ID in flight, so the test's own wait for a vanished client held `xmin` for 60 s,
+and failed `check_xmin_advances`. It now waits in attempts of 10 s. The check and the limit of 75 s are unchanged.
