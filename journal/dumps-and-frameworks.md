@@ -40,6 +40,13 @@ option. Stored keys use an immutable version with the default style. The cost is
 Sequelize creates each enum in `DO 'BEGIN ...; EXCEPTION WHEN duplicate_object THEN null; END'`. That form, around one DDL statement,
 needs no interpreter: the statement is tried on a copy of the catalog. Every other block is refused.
 
+## Beyond the tests
+
+The tests use Debian's versions. In one run each, Django 6.0.3 (with `condition=` for `check=`) and SQLAlchemy 2.1.4 with Alembic 1.18.4 also
+printed the same as on PostgreSQL. `pg_dump --jobs=3` finished. `pg_restore --jobs=4` reported six errors, because any two concurrent transactions
+with DDL conflict. After `setval(s, n, false)` with `n` less than one increment from the minimum, a sequence read as its start value, so a
+dump moved it; it now reads as `n`.
+
 ## A wrong guess
 
 Three-part `regclass` names seemed to lose their schema in the code that reads the parsed name. They never reached it: the parser refused them first.

@@ -33,9 +33,9 @@ std::string GetQueryText(const Relation& relation) {
   if (relation.view != nullptr) return relation.view->query_text;
   if (relation.virtual_table != nullptr) return relation.virtual_table->query_text;
   return fmt::format(
-      "SELECT coalesce(v, '{}') AS last_value, 0::int8 AS log_cnt, v IS NOT NULL AS is_called FROM "
-      "pg_sequence_last_value('{}') v",
-      relation.sequence->origin, relation.GetId());
+      "SELECT coalesce(v, \"sequence position\"('{0}')) AS last_value, 0::int8 AS log_cnt, "
+      "v IS NOT NULL AS is_called FROM pg_sequence_last_value('{0}') v",
+      relation.GetId());
 }
 
 const ViewReference* FindViewReference(const ViewDefinition* view, ast::Position position) {

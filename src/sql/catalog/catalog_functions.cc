@@ -184,6 +184,14 @@ Task<Result<Value>> ReadLastValue(const FunctionCall& call) {
   co_return value ? Value::FromInteger(*value) : Value();
 }
 
+Task<Result<Value>> ReadSequencePosition(const FunctionCall& call) {
+  CO_ASSIGN_OR_RETURN(const auto* sequence, OpenSequence(call, kSelectPrivilege, ""));
+  CO_ASSIGN_OR_RETURN(
+      const int64_t value,
+      co_await call.GetHost<CatalogHost>().GetSequenceState().ReadPosition(*sequence));
+  co_return Value::FromInteger(value);
+}
+
 Result<Value> GetCurrentValue(const FunctionCall& call) {
   ASSIGN_OR_RETURN(const auto* sequence,
                    OpenSequence(call, kUsagePrivilege | kSelectPrivilege, ""));
@@ -278,6 +286,7 @@ void RegisterDefinitions() {
       DefineFunction("setval", {kRegclass, kInt8}, kInt8, &SetSequenceValue, kVolatile),
       DefineFunction("setval", {kRegclass, kInt8, kBool}, kInt8, &SetSequenceValue, kVolatile),
       DefineFunction("pg_sequence_last_value", {kRegclass}, kInt8, &ReadLastValue, kVolatile),
+      DefineFunction("sequence position", {kRegclass}, kInt8, &ReadSequencePosition, kVolatile),
       DefineFunction("pg_get_serial_sequence", {kText, kText}, kText, &GetSerialSequence),
       DefineFunction(std::string(kRecordFieldFunction), {kRecord, kInt4}, kAnyElement,
                      &GetRecordField),

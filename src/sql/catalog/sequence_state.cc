@@ -57,6 +57,13 @@ Task<Result<std::optional<int64_t>>> SequenceState::ReadLastValue(
   co_return GetLastSequenceValue(sequence, counter);
 }
 
+Task<Result<int64_t>> SequenceState::ReadPosition(const SequenceDefinition& sequence) {
+  CO_ASSIGN_OR_RETURN(const uint64_t counter,
+                      co_await service_.AdvanceCounter(sequence.GetCounter(), 0));
+  if (const auto last_value = GetLastSequenceValue(sequence, counter)) co_return *last_value;
+  co_return ConvertCounterToValue(sequence, counter);
+}
+
 Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequence) {
   has_drawn_value_ = true;
   const uint64_t step = GetStep(sequence);

@@ -28,6 +28,8 @@ class SequenceState {
   Task<Status> SetValue(const SequenceDefinition& sequence, int64_t value, bool is_called);
   // GetLastSequenceValue(), over all sessions.
   Task<Result<std::optional<int64_t>>> ReadLastValue(const SequenceDefinition& sequence);
+  // The last value, or if there is none, the next one.
+  Task<Result<int64_t>> ReadPosition(const SequenceDefinition& sequence);
   std::optional<int64_t> GetCurrentValue(ObjectId sequence_id) const;
   // The sequence from which a value was drawn last, or 0.
   ObjectId GetLastSequenceId() const { return last_sequence_id_; }

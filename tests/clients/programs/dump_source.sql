@@ -4,6 +4,8 @@ ALTER TYPE audit.state ADD VALUE 'frozen' BEFORE 'open';
 CREATE DOMAIN amount AS numeric(12, 2) NOT NULL DEFAULT 1 CHECK (VALUE > 0.5);
 CREATE DOMAIN audit.active_state AS audit.state CHECK (VALUE <> 'frozen');
 CREATE SEQUENCE countdown INCREMENT -3 MINVALUE -100 MAXVALUE 50 CYCLE;
+CREATE SEQUENCE batches INCREMENT 10;
+SELECT setval('batches', 5, false);
 CREATE TABLE currencies (obsolete int, code text PRIMARY KEY, scale smallint)
   /* DISTRIBUTE BY REPLICATION */;
 ALTER TABLE currencies DROP COLUMN obsolete;

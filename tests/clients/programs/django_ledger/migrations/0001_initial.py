@@ -17,7 +17,7 @@ class Migration(migrations.Migration):
             "Entry",
             [
                 ("id", models.AutoField(primary_key=True)),
-                ("account", models.ForeignKey("Account", models.CASCADE)),
+                ("account", models.ForeignKey("django_ledger.account", models.CASCADE)),
                 ("amount", models.IntegerField(null=True)),
                 ("memo", models.TextField(db_index=True)),
             ],
