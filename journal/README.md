@@ -59,6 +59,7 @@ those of their day; [docs](../docs) has the current ones.
 - [Enums and domains](user-types.md)
 - [Statement cache, literals and large statements](statement-cache.md)
 - [The system catalog](system-catalog.md)
+- [pg_dump and frameworks](dumps-and-frameworks.md)
 - [A ledger application as a trial](ledger-trial.md)
 
 ## Runtime and operations
