@@ -14,11 +14,10 @@ namespace snapshard::sql {
 namespace {
 
 std::string EncodeBuiltInSchema(ObjectId id, std::string name) {
-  return Encode(CatalogObject(
-      SchemaDefinition{{.id = id,
-                        .name = std::move(name),
-                        .grants = {{std::string(kPublicRole), kUsagePrivilege}},
-                        .comment = id == kPublicSchemaId ? "standard public schema" : ""}}));
+  return Encode(
+      CatalogObject(SchemaDefinition{{.id = id,
+                                      .name = std::move(name),
+                                      .grants = {{std::string(kPublicRole), kUsagePrivilege}}}}));
 }
 
 // These exist unless the image has another definition for their ID.

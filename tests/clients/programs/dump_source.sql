@@ -47,6 +47,7 @@ UPDATE payments SET refund_of = id + 2, rate = 'NaN' WHERE id < 10;
 ALTER TABLE payments ADD CONSTRAINT recent CHECK (id > 10) NOT VALID;
 
 COMMENT ON SCHEMA audit IS 'schema';
+COMMENT ON SCHEMA public IS 'default schema';
 COMMENT ON TYPE audit.state IS 'enum';
 COMMENT ON DOMAIN amount IS 'domain';
 COMMENT ON VIEW totals IS 'view';
