@@ -162,6 +162,9 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
     }
     Result<ResultChunk> chunk = co_await execution->ProduceChunk();
     co_await ResumeOnLoop();
+    for (const TransactionId writer_id : request_access.TakeUndecidedWriterIds()) {
+      co_await context_.transactions.WaitForDecision(writer_id);
+    }
     CO_RETURN_IF_ERROR(fatal_error_);
     // A snapshot that is retained now was retained during every read so far.
     CO_RETURN_IF_ERROR(CheckSnapshotRetention());

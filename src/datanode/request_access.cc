@@ -296,6 +296,10 @@ Status RequestAccess::Write(std::string_view key, OptionalValue value) {
     write.predecessor = holder->predecessor;
     if (value && holder->mode != LockMode::kUpdate)
       write.key_writer_offset = holder->key_writer_offset;
+  } else if (!value) {
+    const auto lookup = context_.transactions.GetOverlay().FindNewest(key, request_.GetSnapshot());
+    if (lookup.undecided_id != kInvalidTransactionId)
+      undecided_writer_ids_.insert(lookup.undecided_id);
   }
   transaction.writes.Add(write, request_.GetMessage().command_id);
   return {};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 #include <string>
 #include <type_traits>
 
@@ -25,6 +26,13 @@ class RequestAccess final : public ShardAccess {
   Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode, LockWaitPolicy policy) override;
   Task<Result<bool>> Insert(std::string_view key, std::string_view value) override;
   Status Write(std::string_view key, std::optional<std::string_view> value) override;
+
+  // The finished but undecided writers of index entries that Write() has deleted. An index build
+  // locks no row, and commits are stored in the order of their decisions, so the request must await
+  // these.
+  std::set<TransactionId> TakeUndecidedWriterIds() {
+    return std::exchange(undecided_writer_ids_, {});
+  }
 
   // The rest is for cursors, on the loop's thread.
 
@@ -83,6 +91,7 @@ class RequestAccess final : public ShardAccess {
   PrimaryContext& context_;
   std::array<std::string, 2> result_buffers_;
   std::string marker_key_;
+  std::set<TransactionId> undecided_writer_ids_;
   size_t buffer_index_ = 0;
   size_t acquisition_count_ = 0;  // Of the transaction, before the last LockNewest().
 };
