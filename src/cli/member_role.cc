@@ -14,6 +14,8 @@
 namespace snapshard::cli {
 namespace {
 
+constexpr Duration kMaxBatchIntervalOnOneHost = std::chrono::milliseconds(3);
+
 constexpr Duration kHandoverPollInterval = std::chrono::milliseconds(10);
 // Without a standby that can take over, waiting longer would only delay the restart.
 constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
@@ -120,8 +122,11 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
     options.second_standby_wait = std::chrono::milliseconds(config.second_standby_wait_ms);
   }
   if (config.store_flush_mb != 0) options.flush_request_size = size_t{config.store_flush_mb} << 20;
+  options.max_batch_interval = kMaxBatchIntervalOnOneHost;
   for (const NodeId member : cluster::GetGroupMembers(node_id)) {
     options.member_generations[member.index] = config.nodes.at(member).generation;
+    if (config.nodes.at(member).host != config.nodes.at(node_id).host)
+      options.max_batch_interval = {};
   }
   auto role = std::make_unique<MemberRole>(node_loop.environment, ChooseCacheSize(config, node_id));
   RETURN_IF_ERROR(role->Open(options));

@@ -16,6 +16,7 @@ Raft::Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered,
       second_standby_wait_(options.second_standby_wait),
       get_cpu_time_(options.placement.get_cpu_time),
       placement_(member_index, options.placement),
+      batch_pacer_(options.max_batch_interval),
       state_(recovered.state),
       log_(std::move(recovered.log)),
       commit_index_(recovered.commit_index),
@@ -36,7 +37,7 @@ Duration Raft::GetDeadline() const {
     deadline = std::min(
         {deadline, peer.progress.heartbeat_deadline, peer.lag.GetDeadline().value_or(deadline)});
   }
-  return std::min(deadline, GetPipelinedFlushTime().value_or(deadline));
+  return std::min(deadline, GetNextBatchTime().value_or(deadline));
 }
 
 void Raft::ProduceBatch() {
@@ -217,9 +218,9 @@ void Raft::BecomeStandby() {
 // the same entries among more messages and flushes, for no gain (journal/replication-hot-path.md).
 bool Raft::CanStartFlush() const {
   if (is_flushing_) return false;
-  if (IsPrimary() && written_index_ >= first_index_of_term_ && written_index_ > commit_index_) {
+  if (IsPrimary() && written_index_ >= first_index_of_term_) {
     return unwritten_size_ >= max_batch_size_ ||
-           now_ >= GetPipelinedFlushTime().value_or(Duration::max());
+           now_ >= GetNextBatchTime().value_or(Duration::max());
   }
   return needs_reset_write_ || written_index_ < log_.GetLast().index;
 }

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/batch_pacer.h"
 #include "replication/messages.h"
 #include "replication/primary_placement.h"
 #include "replication/raft_log.h"
@@ -196,7 +197,7 @@ class Raft {
   // raft_primary.cc
   void BecomePrimary();
   void ProducePrimaryBatch();
-  std::optional<Duration> GetPipelinedFlushTime() const;
+  std::optional<Duration> GetNextBatchTime() const;
   void ResetProgress(Peer& peer);
   void Rewind(Progress& progress, LogIndex next_index);
   void SendEntries(Peer& peer);
@@ -227,6 +228,7 @@ class Raft {
   const Duration second_standby_wait_;
   Duration (*const get_cpu_time_)();
   PrimaryPlacement placement_;
+  BatchPacer batch_pacer_;
   std::array<Peer, kMemberCount - 1> peers_;
   Duration now_{};
 

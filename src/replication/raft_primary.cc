@@ -74,7 +74,13 @@ void Raft::BecomePrimary() {
 void Raft::ProducePrimaryBatch() {
   if (now_ >= contact_time_ + kElectionTimeout) return BecomeStandby();
   for (Peer& peer : peers_) peer.lag.HandleTime(now_);
-  if (CanStartFlush()) StartFlush();
+  if (written_index_ <= commit_index_) {
+    batch_pacer_.HandleCommit(/*has_waiting_entries=*/written_index_ < log_.GetLast().index);
+  }
+  if (CanStartFlush()) {
+    batch_pacer_.HandleBatchStart();
+    StartFlush();
+  }
   UpdatePlacement();
   if (total_flush_lag_ + GetFlushLag() >= kMaxTotalFlushLag) TransferPrimary(std::nullopt);
   for (Peer& peer : peers_) {
@@ -84,9 +90,10 @@ void Raft::ProducePrimaryBatch() {
   if (transfer_) AttemptTransfer();
 }
 
-// Batches are at least half a round trip apart, which bounds the packets when flushes are fast.
-std::optional<Duration> Raft::GetPipelinedFlushTime() const {
+std::optional<Duration> Raft::GetNextBatchTime() const {
   if (is_flushing_ || written_index_ == log_.GetLast().index) return std::nullopt;
+  if (written_index_ <= commit_index_) return flush_start_time_ + batch_pacer_.GetInterval();
+  // Pipelined batches are half a round trip apart, which bounds the packets when flushes are fast.
   std::optional<Duration> round_trip_time;
   for (const Peer& peer : peers_) {
     const std::optional<Duration> time = peer.progress.round_trip_time;
@@ -95,7 +102,7 @@ std::optional<Duration> Raft::GetPipelinedFlushTime() const {
     }
   }
   if (!round_trip_time || *round_trip_time < kMinPipeliningRoundTrip) return std::nullopt;
-  return flush_start_time_ + *round_trip_time / 2;
+  return flush_start_time_ + std::max(*round_trip_time / 2, batch_pacer_.GetInterval());
 }
 
 void Raft::ResetProgress(Peer& peer) {

@@ -77,6 +77,10 @@ struct ReplicationOptions {
   // How long GetSynchronousIndex() waits for the third copy of a committed entry. A standby that
   // takes longer is excluded until it has caught up and a backoff has passed.
   Duration second_standby_wait{};
+  // Under continuous load, batches start up to this far apart. That saves most
+  // flushes and shortens the tail of the latency where the members share a machine. Elsewhere it
+  // would only delay commits, so it is off (journal/one-machine-tail.md).
+  Duration max_batch_interval{};
   PlacementOptions placement;
 
   // Sizes in bytes. Each segment is twice as large as the previous one, up to the maximum.

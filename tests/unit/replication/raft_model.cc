@@ -29,8 +29,10 @@ void RaftModel::Machine::WriteLog(const LogWrite& write) {
   }
 }
 
-RaftModel::RaftModel(uint64_t seed, Duration second_standby_wait)
-    : options_{.second_standby_wait = second_standby_wait, .max_batch_size = kMaxBatchSize},
+RaftModel::RaftModel(uint64_t seed, Duration second_standby_wait, Duration max_batch_interval)
+    : options_{.second_standby_wait = second_standby_wait,
+               .max_batch_interval = max_batch_interval,
+               .max_batch_size = kMaxBatchSize},
       random_(seed) {
   for (MemberIndex index = 0; index < kMemberCount; ++index) {
     machines_.emplace_back(*this, index, index, 0);

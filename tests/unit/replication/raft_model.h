@@ -44,7 +44,8 @@ class RaftModel {
   };
 
   // Machines 0 to 2 run the members of the same index.
-  explicit RaftModel(uint64_t seed = 1, Duration second_standby_wait = kSecondStandbyWait);
+  explicit RaftModel(uint64_t seed = 1, Duration second_standby_wait = kSecondStandbyWait,
+                     Duration max_batch_interval = {});
 
   Raft& GetRaft(size_t machine) { return *machines_[machine].raft; }
   const Disk& GetDisk(size_t machine) const { return machines_[machine].disk; }

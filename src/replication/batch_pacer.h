@@ -1,0 +1,30 @@
+#pragma once
+
+#include "rpc/event_loop.h"
+
+namespace snapshard::replication {
+
+// Spaces the batches of a primary whose log is never idle. A batch costs three flushes and about 16
+// wake-ups whatever its size, so back-to-back batches saturate a shared disk at any load.
+//
+// The interval grows additively while each commit finds entries waiting, and shrinks
+// multiplicatively when one does not. Clients that wait for their commits thus shrink it before it
+// limits them.
+class BatchPacer {
+ public:
+  // A `max_interval` of zero disables pacing.
+  explicit BatchPacer(Duration max_interval) : max_interval_(max_interval) {}
+
+  void HandleBatchStart() { has_outstanding_batch_ = true; }
+  // All batches are committed. Further calls have no effect until the next batch has started.
+  void HandleCommit(bool has_waiting_entries);
+  // The minimum time between the starts of two batches.
+  Duration GetInterval() const { return interval_; }
+
+ private:
+  Duration max_interval_;
+  Duration interval_{};
+  bool has_outstanding_batch_ = false;
+};
+
+}  // namespace snapshard::replication
