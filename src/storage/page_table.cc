@@ -145,9 +145,11 @@ void PageTable::Put(std::string_view records) {
   // The cache misses of a group overlap: a page is prefetched while the next ones are looked up.
   constexpr size_t kGroupSize = 8;
   dirty_size_ += records.size();
+  // Splits are collected, because each exclusive lock on the index puts the event loop to sleep.
+  std::vector<std::string_view> overflowing_keys;
   while (!records.empty()) {
     absl::InlinedVector<Change, kGroupSize> changes;
-    absl::InlinedVector<std::string_view, kGroupSize> overflowing_keys;
+    size_t max_page_size = 0;
     std::shared_lock index_lock(index_mutex_);
     while (!records.empty() && changes.size() < kGroupSize) {
       std::string_view record = records;
@@ -164,10 +166,15 @@ void PageTable::Put(std::string_view records) {
       const std::lock_guard page_lock(page->mutex);
       PutRecord(*page, key, record);
       if (page->records.size() > page_size_) overflowing_keys.push_back(key);
+      max_page_size = std::max(max_page_size, page->records.size());
     }
     index_lock.unlock();
     const bool is_dense = changes.front().page == changes.back().page;
-    for (const std::string_view key : overflowing_keys) SplitLargePage(key);
+    if (is_dense || records.empty() || max_page_size > 2 * page_size_ ||
+        overflowing_keys.size() >= kPageCountPerLock) {
+      SplitLargePages(overflowing_keys);
+      overflowing_keys.clear();
+    }
     while (is_dense && !records.empty() && PutRun(records) >= kGroupSize) {
     }
   }
@@ -195,7 +202,7 @@ size_t PageTable::PutRun(std::string_view& records) {
   const bool overflows = page.records.size() > page_size_;
   page_lock.unlock();
   index_lock.unlock();
-  if (overflows) SplitLargePage(last_key);
+  if (overflows) SplitLargePages({&last_key, 1});
   records = rest;
   return record_count;
 }
@@ -219,8 +226,13 @@ void PageTable::PutRecord(Page& page, std::string_view key, std::string_view rec
   page.has_dirty_record = true;
 }
 
-void PageTable::SplitLargePage(std::string_view key) {
+void PageTable::SplitLargePages(std::span<const std::string_view> keys) {
+  if (keys.empty()) return;
   const std::lock_guard index_lock(index_mutex_);
+  for (const std::string_view key : keys) SplitLargePage(key);
+}
+
+void PageTable::SplitLargePage(std::string_view key) {
   const auto slot = FindSlot(key);
   const std::string_view records = slot->page->records;
   if (records.size() <= page_size_) return;

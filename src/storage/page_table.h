@@ -100,11 +100,12 @@ class PageTable {
                 bool is_complete);
   Index::iterator RemovePage(Index::const_iterator slot);
   void SplitAt(std::string_view key);
+  void SplitLargePage(std::string_view key);
 
   // Merges the first records, as long as their keys ascend within one page, under one lock. Removes
   // them from `records`, and returns their count. Requires: !records.empty().
   size_t PutRun(std::string_view& records);
-  void SplitLargePage(std::string_view key);
+  void SplitLargePages(std::span<const std::string_view> keys);
   void RemoveIfRedundant(std::string_view begin);
   // Calls `visitor` with each locked page from that of `key` on, until it returns false. Returns
   // the key at which to continue, which is empty after the last page.
