@@ -25,9 +25,13 @@ KeyValueStoreFactory CreateStoreFactory(NodeEnvironment& environment, size_t cac
     return CreateRocksDbFactory(environment.file_system, {.cache_size = cache_size});
   }
   const size_t block_cache_size = cache_size / 4;
+  // With equal limits, all nodes would write and compact their table files in the same second.
+  const size_t mean_dirty_size = RowCacheOptions().max_dirty_size;
+  const size_t max_dirty_size =
+      mean_dirty_size * 3 / 4 + environment.loop.GenerateRandom() % (mean_dirty_size / 2);
   return AddRowCache(
       CreateRocksDbFactory(environment.file_system, {.cache_size = block_cache_size}),
-      {.capacity = cache_size - block_cache_size});
+      {.capacity = cache_size - block_cache_size, .max_dirty_size = max_dirty_size});
 }
 
 Duration GetThreadCpuTime() {
