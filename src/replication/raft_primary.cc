@@ -118,11 +118,13 @@ void Raft::Rewind(Progress& progress, LogIndex next_index) {
   progress.unacknowledged_size = 0;
 }
 
-// Entries leave when the primary starts to flush them. Sending them earlier would not commit them
-// earlier, and would cost each standby more wake-ups and flushes.
+// Entries leave when the primary starts to flush them. Sending them earlier costs the standby more
+// wake-ups and flushes, and commits them earlier only over a long round trip.
 void Raft::SendEntries(Peer& peer) {
   Progress& progress = peer.progress;
-  const LogIndex last_index = transfer_ ? log_.GetLast().index : written_index_;
+  const bool sends_early = progress.round_trip_time >= kMinPipeliningRoundTrip &&
+                           batch_pacer_.GetInterval() == Duration::zero();
+  const LogIndex last_index = transfer_ || sends_early ? log_.GetLast().index : written_index_;
   while (peer.is_connected && progress.next_index <= last_index &&
          progress.next_index > log_.GetBase().index &&
          progress.unacknowledged_size < kWindowBatchCount * max_batch_size_) {
