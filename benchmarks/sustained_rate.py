@@ -2,8 +2,9 @@
 """Finds each system's highest open-loop wallet rate with a transfer p99 within a limit.
 
 Clients are interactive and use TLS, the report repeats, and a commit waits for both standbys. Each
-search starts a new server under $TMPDIR, first times one client, and checks the stored data after
-each rate. The exit status is 1 after a failed check or another error.
+search starts a new server under $TMPDIR, times one client, and lowers the rate from a closed loop's
+throughput until one is sustained. The stored data is checked after each rate.
+The exit status is 1 after a failed check or another error.
 """
 
 import argparse
@@ -11,7 +12,6 @@ import contextlib
 import json
 import sys
 from collections import defaultdict
-from collections.abc import Callable
 from pathlib import Path
 
 from commands import BenchmarkError, run_command
@@ -19,8 +19,6 @@ from local_cluster import Json
 from options import DEFAULT_BINARY, add_integer_options
 from servers import Server, start_postgres, start_snapshard
 from system_comparison import add_system_options, print_table
-
-RATE_GROWTH_FACTOR = 1.5
 
 
 def parse_options() -> argparse.Namespace:
@@ -33,12 +31,12 @@ def parse_options() -> argparse.Namespace:
         parser,
         ("--limit-ms", 50, "of the transfer p99"),
         ("--accounts", 4_000_000, "number of accounts"),
-        ("--first-rate", 20_000, "transactions/s at which a search starts"),
-        ("--resolution", 5, "percentage of the rate to which the search narrows"),
+        ("--first-percent", 100, "the first rate, in percent of a closed loop's throughput"),
+        ("--step", 5, "percentage points by which each further rate is lower"),
         ("--warmup", 2, "seconds before each measurement"),
         ("--duration", 10, "measured seconds of each rate"),
-        ("--threads", 6, "of the load generator"),
-        ("--snapshard-clients", 2000, "connections"),
+        ("--threads", 10, "of the load generator; each carries about 8,000 transactions/s"),
+        ("--snapshard-clients", 1000, "connections"),
         ("--postgres-clients", 200, "connections"),
     )
     return parser.parse_args()
@@ -57,24 +55,6 @@ def start_server(
         "synchronous_standby_names": "ANY 2 (*)",
     }
     return start_postgres(options.port, 2, settings)
-
-
-def find_highest_rate(is_sustained: Callable[[int], bool], rate: int, resolution: int) -> int:
-    """Raises `rate` until it is not sustained, then bisects to `resolution` percent.
-
-    Returns 0 if a tenth of the first rate is not sustained either.
-    """
-    min_rate = rate / 10
-    sustained_rate = 0
-    while is_sustained(rate):
-        sustained_rate, rate = rate, round(rate * RATE_GROWTH_FACTOR)
-    while rate > min_rate and rate - sustained_rate > max(1, rate * resolution / 100):
-        middle_rate = (sustained_rate + rate) // 2
-        if is_sustained(middle_rate):
-            sustained_rate = middle_rate
-        else:
-            rate = middle_rate
-    return sustained_rate
 
 
 def measure_system(system: str, server: Server, options: argparse.Namespace) -> dict[str, str]:
@@ -107,7 +87,10 @@ def measure_system(system: str, server: Server, options: argparse.Namespace) -> 
 
     run_wallet("--load", "--duration", 0)
     idle = run_wallet("--connections", 1, "--report", "none", "--warmup", 1, "--duration", 2)
-    rate = find_highest_rate(is_sustained, options.first_rate, options.resolution)
+    peak_rate = run_wallet("--connections", client_count, "--warmup", 1, "--duration", 3)["tps"]
+    percentages = range(options.first_percent, 0, -options.step)
+    rates = (round(peak_rate * percentage / 100) for percentage in percentages)
+    rate = next(filter(is_sustained, rates), 0)
     cells = {f"Highest rate within {options.limit_ms} ms": str(rate)}
     for name in ("transfer", "balance"):
         cells[f"One client, {name} p50, ms"] = f"{idle['types'][name]['latency_ms']['p50']:.2f}"
