@@ -125,8 +125,12 @@ TEST(RaftPipeliningTest, PipelinesOnlyOverALongRoundTrip) {
     model.Propose(kA, "x");
     model.FlushLog(kA);
     model.Propose(kA, "y");
-    EXPECT_EQ(model.GetPackets().size(), 2);
+    EXPECT_EQ(model.GetPackets().size(), 2 * expected_append_count);
+    model.FlushLog(kA);
+    EXPECT_EQ(model.GetDisk(kA).entries.back().payload, "x");
     model.AdvanceTime(kA, microseconds(1000));
+    model.FlushLog(kA);
+    EXPECT_EQ(model.GetDisk(kA).entries.back().payload, expected_append_count == 2 ? "y" : "x");
     EXPECT_EQ(model.TakePackets(kA, kB).size(), expected_append_count) << network_time.count();
   }
 }
