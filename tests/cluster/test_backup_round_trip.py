@@ -23,6 +23,7 @@ LITERALS = {name: f"{quote(value)}::{type_name}" for name, (type_name, value) in
 LONG_SUM = " + ".join(["$n"] * 400)
 TYPES_WITHOUT_ORDER = {"json", "pg_snapshot"}
 DEFINITION_QUERIES = [
+    "SELECT nspname, pg_get_userbyid(nspowner) FROM pg_namespace",
     "SELECT phase, sql FROM snapshard_backup_steps "
     "WHERE sql NOT LIKE 'SELECT setval%' AND sql !~ 'normalized_[0-9]'",
     # Unlike the steps, this does not depend on the code that prints the backup.

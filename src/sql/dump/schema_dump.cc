@@ -68,8 +68,8 @@ class SchemaDumper {
         const bool has_role = catalog_.FindRole(schema->owner) != nullptr;
         before_.push_back("CREATE SCHEMA " + QuoteIdentifier(schema->name) +
                           (has_role ? " AUTHORIZATION " + QuoteIdentifier(schema->owner) : ""));
+        object.owner.clear();
       }
-      object.owner.clear();
       AddAttributes("SCHEMA", QuoteIdentifier(schema->name), object);
     }
   }

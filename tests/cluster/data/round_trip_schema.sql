@@ -1,6 +1,7 @@
 -- Schema features for test_backup_round_trip.py, beyond those of backup_schema.sql.
 -- Each statement ends with a semicolon at the end of a line.
 CREATE ROLE "Odd Role";
+ALTER SCHEMA public OWNER TO "Odd Role";
 CREATE SCHEMA "Odd Schema";
 CREATE TABLE "odd ""name" ("select" int CHECK ("select" > 0), "A b" int, "int" int, "1" int,
     "é" int, "left" int, "user" int, "value" int, "a""b" int,
