@@ -238,7 +238,11 @@ void FragmentStream::HandleFragmentFinished() {
 void FragmentStream::HandleFailure(const Status& status) {
   const bool was_running = !std::exchange(is_fetch_due_, false);
   const bool is_link_lost = status.HasCode(sql_state::kSerializationFailure);
-  if (is_link_lost && was_running) context_.primary_losses.RecordLoss(route_);
+  // A request that waits for a contended row or for its vote has not caused the loss.
+  const Participant* waiter = attempt_.FindParticipant(GetClient());
+  const bool was_waiting =
+      waiter != nullptr && (waiter->contention_level > 0 || waiter->has_finished_fragments);
+  if (is_link_lost && was_running && !was_waiting) context_.primary_losses.RecordLoss(route_);
   const bool holds_state = attempt_.FindParticipant(GetClient()) != nullptr;
   if (!is_link_lost || holds_state || context_.primary_losses.IsRepeated()) {
     return Fail(status, /*is_fatal=*/holds_state);

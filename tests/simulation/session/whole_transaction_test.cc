@@ -163,6 +163,24 @@ TEST_F(WholeTransactionTest, LargeResultIsSentOnlyUnderAConfirmedSnapshot) {
   EXPECT_EQ(replies, std::string(100000, 'x') + ";UPDATE 1;8;UPDATE 1;Z;");
 }
 
+TEST_F(WholeTransactionTest, WaiterIsRetriedAfterTwoFailovers) {
+  const NodeId member_id = FindPrimaryOfAccount(1).GetId();
+  for (int round = 0; round < 2; ++round) {
+    // Coordinator 0 must not retry before the other transaction has the lock.
+    RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
+    round == 0 ? client_->SendQuery(FormatAddition(1, 10)) : coordinator_.Resume();
+    simulation_.RunFor(1s);
+    SimulatedNode& primary = *cluster_.deployment.FindPrimary(member_id);
+    coordinator_.Pause();
+    primary.Kill();
+    other_client_->RunQuery("ROLLBACK");
+    RunSuccessfully(*other_client_, "SELECT FROM accounts");
+    ASSERT_TRUE(primary.Start().IsOk());
+  }
+  coordinator_.Resume();
+  EXPECT_EQ(client_->AwaitReplies(), "110;UPDATE 1;Z;");
+}
+
 TEST_F(WholeTransactionTest, DeadlockIsRetried) {
   RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
   StartQuery(*client_, fmt::format("{}; {}", FormatAddition(1, 10), FormatAddition(2, 10)));
