@@ -17,7 +17,9 @@ void StartBuffer(SharedBuffer& buffer, const PhysicalNode& producer, ExecutionSt
 
 // Appends one batch of the producer to the buffer, and leaves it in `batch`.
 Task<Status> ExtendBuffer(SharedBuffer& buffer, RowBatch& batch, size_t row_count_hint) {
-  CO_RETURN_IF_ERROR(co_await buffer.producer->Produce(batch, row_count_hint));
+  CO_RETURN_IF_ERROR(buffer.producer_status);
+  buffer.producer_status = co_await buffer.producer->Produce(batch, row_count_hint);
+  CO_RETURN_IF_ERROR(buffer.producer_status);
   if (buffer.producer->IsFinished()) buffer.producer.reset();
   for (size_t index = 0; index < batch.GetRowCount(); ++index) {
     CO_RETURN_IF_ERROR(buffer.rows.AddRow(batch.GetRow(index)));

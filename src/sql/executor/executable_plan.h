@@ -18,6 +18,9 @@ struct InitialStep {
   std::optional<uint32_t> parameter;
   // Otherwise, receives the rows of a WITH query that modifies a table.
   uint32_t buffer = 0;
+  // Set if the statement may not evaluate the subquery. Receives NULL, or the encoded cardinality
+  // violation or data exception, which the expressions that read `parameter` then raise.
+  std::optional<uint32_t> error_parameter;
 };
 
 // Work that follows the root, for foreign keys. It runs as a command of its own whenever its queue

@@ -105,9 +105,15 @@ class StatementExecution final : public Execution {
   Task<Status> RunInitialSteps() {
     for (const InitialStep& step : plan_->initial_steps) {
       RowBuffer rows(step.node.columns.size(), state_.memory_budget_bytes);
-      CO_RETURN_IF_ERROR(
-          co_await RunToEnd(step.node, [&](RowView row) { return rows.AddRow(row); }));
-      if (step.parameter) {
+      const Status status =
+          co_await RunToEnd(step.node, [&](RowView row) { return rows.AddRow(row); });
+      if (!status.IsOk()) {
+        const Error& error = status.GetError();
+        const bool is_data_error = error.code == sql_state::kCardinalityViolation ||
+                                   error.code.GetText().starts_with("22");
+        if (!step.error_parameter || !is_data_error) co_return status;
+        state_.parameters[*step.error_parameter] = Value::FromString(Encode(error));
+      } else if (step.parameter) {
         CO_ASSIGN_OR_RETURN(const RowView row, rows.GetRow(0));
         if (plan_->fallback && row[0].IsNull()) co_return co_await SwitchToFallback();
         state_.parameters[*step.parameter] = row[0];

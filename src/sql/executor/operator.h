@@ -44,7 +44,8 @@ using OperatorPtr = std::unique_ptr<Operator>;
 struct SharedBuffer {
   RowBuffer rows;
   bool is_started = false;
-  OperatorPtr producer;  // Of the rows that are still missing.
+  OperatorPtr producer;    // Of the rows that are still missing.
+  Status producer_status;  // After a failure, each reader that needs further rows gets it.
 
   // For a Cache.
   Row parameter_values;

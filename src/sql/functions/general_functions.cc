@@ -1,9 +1,12 @@
 // Comparisons, conditional functions, window functions and the functions that belong to no type.
 
+#include "sql/functions/general_functions.h"
+
 #include <openssl/rand.h>
 
 #include <chrono>
 
+#include "common/codec.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
 #include "sql/types/comparison.h"
@@ -139,6 +142,12 @@ Result<std::unique_ptr<RowGenerator>> ListInFlightIds(std::string_view snapshot)
   return MakeListGenerator(std::move(ids));
 }
 
+Result<Value> UnwrapResult(const FunctionCall& call) {
+  if (call[1].IsNull()) return call[0];
+  ASSIGN_OR_RETURN(Error error, Decode<Error>(call[1].AsString()));
+  return error;
+}
+
 void AddSnapshotFunctions(FunctionSet& set) {
   set.Add("pg_snapshot_xmin", {kPgSnapshot}, kXid8,
           [](std::string_view snapshot) { return ParseSnapshotText(snapshot)->xmin; });
@@ -166,6 +175,8 @@ void AddGeneralFunctions(FunctionSet& set) {
   set.Add<CountArguments<false>>("num_nonnulls", {kAny}, kInt4).MarkVariadic().AcceptNulls();
   set.Add(kIdentityFunctionName, {kAnyElement}, kAnyElement,
           [](const Value& value) { return value; });
+  set.AddDefinition(kUnwrapResultFunctionName, {kAnyElement, kBytea}, kAnyElement, UnwrapResult)
+      .AcceptNulls();
   set.Add("pg_typeof", {kAny}, kRegtype,
           [](const FunctionCall& call) {
             const Type type = call.argument_types[0].WithoutModifier();

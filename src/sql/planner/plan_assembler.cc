@@ -1,5 +1,7 @@
 #include "sql/planner/plan_assembler.h"
 
+#include "sql/functions/general_functions.h"
+#include "sql/functions/registry.h"
 #include "sql/planner/fragment_builder.h"
 
 namespace snapshard::sql {
@@ -168,8 +170,15 @@ ExpressionPtr PlanAssembler::ResolveExpression(const ExpressionPtr& expression,
                                                std::span<const ColumnId> input) {
   return ReplaceColumns(expression, [&](const Expression& column) {
     const std::optional<uint32_t> position = FindPosition(input, column.index);
-    return position ? MakeColumn(*position, column.type)
-                    : MakeParameter(ResolveOuterColumn(column.index), column.type);
+    if (position) return MakeColumn(*position, column.type);
+    const uint32_t parameter = ResolveOuterColumn(column.index);
+    ExpressionPtr value = MakeParameter(parameter, column.type);
+    const auto step =
+        std::ranges::find(plan_.initial_steps, std::optional(parameter), &InitialStep::parameter);
+    if (step == plan_.initial_steps.end() || !step->error_parameter) return value;
+    return MakeCall(
+        {FindOverloads(kUnwrapResultFunctionName)[0], {column.type, TypeId::kBytea}, column.type},
+        {std::move(value), MakeParameter(*step->error_parameter, TypeId::kBytea)});
   });
 }
 
