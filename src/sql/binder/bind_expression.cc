@@ -99,7 +99,10 @@ ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::Literal& nod
   using enum ast::Literal::Kind;
   if (node.kind == kBoolean) return MakeBoolConstant(node.text == "true");
   if (node.kind == kInteger || node.kind == kNumber) return MakeNumberLiteral(node.text);
-  return MakeConstant(node.kind == kNull ? Value() : Value::FromString(node.text), Type());
+  ExpressionPtr literal =
+      MakeConstant(node.kind == kNull ? Value() : Value::FromString(node.text), Type());
+  if (recorded_references_ != nullptr) resolver_.TrackLiteral(literal, position_);
+  return literal;
 }
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ColumnReference& node) {

@@ -118,6 +118,10 @@ Result<BoundView> StatementBinder::BindViewDefinition(const ast::CreateView& vie
     }
     result.references.push_back(std::move(reference));
   }
+  for (const auto& [original, literal] : resolver_.GetTrackedLiterals()) {
+    if (literal.converted == nullptr || literal.converted->type.id != TypeId::kEnum) continue;
+    result.enum_literals[literal.position - view.query_position] = literal.converted;
+  }
   return result;
 }
 

@@ -51,6 +51,8 @@ void AddParent(PlanNode& left, PlanNode&& right, Operation operation) {
 struct BoundView {
   std::vector<NamedColumn> columns;
   std::vector<ViewReference> references;
+  // The constants of enums and of their arrays, by the offset of their literals in the query.
+  std::map<uint32_t, ExpressionPtr> enum_literals;
 };
 
 Result<BoundView> BindView(const ast::CreateView& view, const BindContext& context);

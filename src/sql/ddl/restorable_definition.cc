@@ -1,7 +1,13 @@
 #include "sql/ddl/restorable_definition.h"
 
+#include <ranges>
+
 #include "sql/catalog/format.h"
+#include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
+#include "sql/parser/tokens.h"
+#include "sql/types/enum_type.h"
+#include "sql/types/value_io.h"
 
 namespace snapshard::sql {
 namespace {
@@ -40,6 +46,21 @@ Status CheckPrintedText(ExpressionPtr expression, StoredExpressionKind kind,
                      BindStoredExpression(GetReparsedExpression(*statement), kind, table, context));
   }
   return {};
+}
+
+// Rebinds `view` in place, and returns BoundView::enum_literals.
+Result<std::map<uint32_t, ExpressionPtr>> RebindQuery(ViewDefinition& view,
+                                                      const BindContext& context) {
+  ASSIGN_OR_RETURN(
+      const auto statement,
+      ParsePrintedStatement("CREATE VIEW v AS " +
+                            FormatViewQuery(context.catalog, {.search_path = {}}, view)));
+  const auto& creation = std::get<ast::CreateView>(statement->GetIf<ast::Ddl>()->node);
+  Result<BoundView> bound = BindView(creation, context);
+  if (!bound.IsOk()) return RemovePosition(bound.GetStatus().GetError());
+  view.query_text = creation.query_text;
+  view.references = std::move(bound->references);
+  return std::move(bound->enum_literals);
 }
 
 }  // namespace
@@ -82,15 +103,33 @@ Status CheckExpressionIsRestorable(const ExpressionPtr& expression, StoredExpres
 }
 
 Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& context) {
-  ASSIGN_OR_RETURN(
-      const auto statement,
-      ParsePrintedStatement("CREATE VIEW v AS " +
-                            FormatViewQuery(context.catalog, {.search_path = {}}, view)));
-  const auto& creation = std::get<ast::CreateView>(statement->GetIf<ast::Ddl>()->node);
-  Result<BoundView> bound = BindView(creation, context);
-  if (!bound.IsOk()) return RemovePosition(bound.GetStatus().GetError());
-  view.query_text = creation.query_text;
-  view.references = std::move(bound->references);
+  RETURN_IF_ERROR(RebindQuery(view, context).GetStatus());
+  return view;
+}
+
+std::optional<ViewDefinition> UpdateEnumLiterals(ViewDefinition view, Type enum_type,
+                                                 const Catalog& catalog) {
+  // The type's owner may have no privilege on the schemas that the view names.
+  const AccessContext access{.search_path = {}, .is_administrator = true};
+  const auto literals = RebindQuery(view, {catalog, access});
+  if (!literals.IsOk()) return std::nullopt;
+  bool is_changed = false;
+  for (const auto& [offset, literal] : std::views::reverse(*literals)) {
+    Type type = literal->type;
+    if (type.enum_type->oid != enum_type.enum_type->oid) continue;
+    type.enum_type = enum_type.enum_type;
+    const std::string text = FormatValue(type, UpdateEnumLabels(type, literal->value));
+    if (text == FormatValue(literal->type, literal->value)) continue;
+    std::string replacement = QuoteLiteral(text);
+    if (replacement.starts_with('E')) replacement.insert(0, " ");  // A keyword can precede it.
+    const size_t old_size = GetLiteralSize(view.query_text, offset);
+    view.query_text.replace(offset, old_size, replacement);
+    for (ViewReference& reference : view.references) {
+      if (reference.text_offset > offset) reference.text_offset += replacement.size() - old_size;
+    }
+    is_changed = true;
+  }
+  if (!is_changed) return std::nullopt;
   return view;
 }
 

@@ -26,4 +26,9 @@ Status CheckExpressionIsRestorable(const ExpressionPtr& expression, StoredExpres
 // Returns `view` as a restore would create it: each relation name in its query has a schema.
 Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& context);
 
+// Returns `view`, which is in `catalog`, with the labels of `enum_type` in its literals of that
+// enum. Returns nothing if no literal changes, or if the view's query is invalid.
+std::optional<ViewDefinition> UpdateEnumLiterals(ViewDefinition view, Type enum_type,
+                                                 const Catalog& catalog);
+
 }  // namespace snapshard::sql

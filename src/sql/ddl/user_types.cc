@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "sql/ddl/ddl_editor.h"
+#include "sql/ddl/restorable_definition.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/user_type_functions.h"
 #include "sql/parser/parser.h"
@@ -126,6 +127,14 @@ Status DdlEditor::Apply(const ast::AlterEnum& statement) {
   }
   if (statement.old_label) {
     type.labels[index].text = statement.label;
+    // All views are bound under the old labels before any is stored, since they can read each
+    // other.
+    std::vector<ViewDefinition> updated_views;
+    for (const auto* view : catalog_->List<ViewDefinition>()) {
+      if (auto updated = UpdateEnumLiterals(*view, type.ToType(), *catalog_))
+        updated_views.push_back(*std::move(updated));
+    }
+    for (const ViewDefinition& view : updated_views) Store(view.id, view);
   } else {
     RETURN_IF_ERROR(InsertLabel(type, index, statement.label));
   }

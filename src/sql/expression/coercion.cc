@@ -119,7 +119,12 @@ Result<ExpressionPtr> ExpressionResolver::CoerceUnknown(ExpressionPtr operand, T
   if (operand->kind == ExpressionKind::kConstant) {
     if (operand->value.IsNull()) return MakeConstant({}, target);
     // The fields of an interval type determine how its literal is read.
-    return CoerceLiteral(operand->value, target.Is(kInterval) ? target : type);
+    ASSIGN_OR_RETURN(ExpressionPtr converted,
+                     CoerceLiteral(operand->value, target.Is(kInterval) ? target : type));
+    if (const auto tracked = tracked_literals_.find(operand); tracked != tracked_literals_.end()) {
+      tracked->second.converted = converted;
+    }
+    return converted;
   }
   if (operand->kind != ExpressionKind::kParameter) {
     return MakeCast(std::move(operand), kText, nullptr, kImplicit);

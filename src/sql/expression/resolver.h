@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -41,6 +42,16 @@ class ExpressionResolver {
   explicit ExpressionResolver(std::vector<Type>* parameter_types = nullptr,
                               const SessionSettings* settings = nullptr)
       : parameter_types_(parameter_types), settings_(settings) {}
+
+  struct TrackedLiteral {
+    uint32_t position = 0;
+    ExpressionPtr converted;  // Null while its type is unknown.
+  };
+  // Records the later conversion of `literal`, which is at `position` in the statement's text.
+  void TrackLiteral(const ExpressionPtr& literal, uint32_t position) {
+    tracked_literals_[literal].position = position;
+  }
+  const auto& GetTrackedLiterals() const { return tracked_literals_; }
 
   // Converts to `target` and applies its modifier. Fails with 42846 if CanCoerce() is false.
   Result<ExpressionPtr> Coerce(ExpressionPtr operand, Type target, CoercionContext context);
@@ -95,6 +106,7 @@ class ExpressionResolver {
 
   std::vector<Type>* parameter_types_;
   const SessionSettings* settings_;
+  std::map<ExpressionPtr, TrackedLiteral> tracked_literals_;
 };
 
 }  // namespace snapshard::sql

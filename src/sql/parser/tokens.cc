@@ -218,6 +218,14 @@ std::optional<uint32_t> FindViewQueryOffset(std::string_view statement_text) {
   return std::nullopt;
 }
 
+size_t GetLiteralSize(std::string_view query_text, uint32_t offset) {
+  std::string_view text = query_text.substr(offset);
+  const std::vector<Token> tokens = ScanTokens(text);
+  const size_t token_count = tokens.size() > 1 && tokens[1].Is("uescape") ? 3 : 1;
+  if (token_count < tokens.size()) text = text.substr(0, tokens[token_count].offset);
+  return text.find_last_not_of(" \t\r\n") + 1;
+}
+
 std::string ReplaceRelationNames(std::string_view query_text,
                                  const std::vector<RelationReplacement>& replacements) {
   QueryRewriter rewriter(query_text);

@@ -25,6 +25,9 @@ Result<std::vector<DistributionClause>> ExtractDistributionClauses(std::string& 
 // Returns the offset of the query in a CREATE VIEW statement, or nothing for a recursive view.
 std::optional<uint32_t> FindViewQueryOffset(std::string_view statement_text);
 
+// Returns the size of the string literal at `offset` in `query_text`, with any comment after it.
+size_t GetLiteralSize(std::string_view query_text, uint32_t offset);
+
 struct RelationReplacement {
   uint32_t offset = 0;  // Of the possibly qualified name in the query.
   std::string text;

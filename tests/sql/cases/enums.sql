@@ -78,3 +78,21 @@ drop type status cascade;
 select * from payments;
 select * from fees;
 select * from open_payments;
+
+-- The literals of a view keep their values when labels are renamed, also if two labels are swapped.
+create type stage as enum ('new', 'paid', 'void');
+create table orders (id int primary key, stage stage, note text);
+insert into orders values (1, 'new', 'new'), (2, 'paid', 'new'), (3, 'void', 'paid');
+create view new_orders as select id, stage from orders where stage = 'new' and note = 'new';
+create view spellings as select stage'new' as typed, E'n\x65w'::stage as escaped, U&'n!0065w' uescape '!'::stage as unicode,
+  stage = any('{new,void}') as in_array, stage in ($$paid$$ /* it's a comment */, 'new') as in_list,
+  case stage when'new'then id end as matched from new_orders where stage <> 'paid';
+alter table orders rename to renamed_orders;
+alter type stage rename value 'new' to 'it''s a \ "long" label';
+select * from spellings;
+alter type stage rename value 'paid' to 'new';
+alter type stage rename value 'it''s a \ "long" label' to 'paid';
+alter table renamed_orders rename to orders;
+alter view new_orders rename to first_orders;
+select * from first_orders;
+select * from spellings;
