@@ -286,6 +286,12 @@ TEST_F(TransactionTest, SurvivesBadMessages) {
   }
 }
 
+TEST_F(TransactionTest, IgnoresDeltasAfterAGap) {
+  TestTransaction transaction = Begin();
+  SendMessage(protocol::AddDeltas{{.first_version = 1000, .bytes = "\x01\x01"}});
+  EXPECT_EQ(Run(transaction, "read a"), "1");
+}
+
 TEST(SpillTest, DeadlockThroughASpilledRowIsDetected) {
   TestGroup group({}, {.spill_threshold = 0});
   TestTransaction older = group.GetManager().Begin();
