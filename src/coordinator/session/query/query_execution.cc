@@ -1,6 +1,11 @@
 #include "coordinator/session/query/query_execution.h"
 
+#include <algorithm>
+
 #include "rpc/computation_scheduler.h"
+#include "sql/catalog/user_types.h"
+#include "sql/types/enum_type.h"
+#include "txn/catalog_image.h"
 
 namespace snapshard {
 namespace {
@@ -22,6 +27,41 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> PlanInBackground(
   };
   co_return co_await session.interrupter.RunInterruptibly(
       session.host.GetBackgroundThread().Run(std::move(job)));
+}
+
+bool HasSameResult(const PlannedStatement& old_plan, const PlannedStatement& new_plan) {
+  return old_plan.result == nullptr || old_plan.result->HasSameNamesAndTypes(*new_plan.result);
+}
+
+// A query's parameters are parsed before it waits for DDL. Fails with 40001 if that DDL has changed
+// their inferred types or the result's, so that the transaction's retry parses the query again.
+Status CheckInferredTypes(SessionState& session, PreparedStatement& prepared) {
+  const auto inference = std::exchange(prepared.inference, std::nullopt);
+  if (!inference) return {};
+  const PlanningInputs inputs{session.block.GetCatalog(), session.GetAccessContext(),
+                              inference->declared_types};
+  if (inference->plan->IsValidFor(inputs.catalog, inputs.access) ||
+      inference->transaction_timestamp != session.GetSettings().transaction_timestamp) {
+    return {};
+  }
+  const auto plan = prepared.statement->GetPlan(inputs);
+  if (plan.IsOk() && HasSameResult(*inference->plan, **plan) &&
+      std::ranges::equal(prepared.parameter_types, (*plan)->parameter_types, {}, &sql::Type::GetOid,
+                         &sql::Type::GetOid)) {
+    return {};
+  }
+  return MakeConcurrentSchemaChangeError();
+}
+
+// A label may have been renamed since the parameters were parsed.
+void UpdateEnumParameters(SessionState& session, std::span<const sql::Type> types,
+                          std::span<sql::Value> parameters) {
+  for (size_t index = 0; index < std::min(types.size(), parameters.size()); ++index) {
+    if (types[index].id != sql::TypeId::kEnum) [[likely]]
+      continue;
+    parameters[index] = sql::UpdateEnumLabels(
+        sql::GetCurrentType(session.GetCatalog(), types[index]), parameters[index]);
+  }
 }
 
 }  // namespace
@@ -73,7 +113,8 @@ Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
   } else {
     CO_ASSIGN_OR_RETURN(prepared->plan, prepared->statement->GetPlan(inputs));
   }
-  prepared->parameter_types = prepared->plan->parameter_types;
+  prepared->inference = {std::exchange(prepared->parameter_types, prepared->plan->parameter_types),
+                         prepared->plan, session.GetSettings().transaction_timestamp};
   co_return prepared;
 }
 
@@ -84,8 +125,7 @@ Status RefreshPlan(SessionState& session, PreparedStatement& prepared) {
     return {};
   ASSIGN_OR_RETURN(auto plan,
                    prepared.statement->GetPlan({catalog, access, prepared.parameter_types}));
-  const ResultDescription* old_result = prepared.plan ? prepared.plan->result.get() : nullptr;
-  if (old_result != nullptr && !old_result->HasSameNamesAndTypes(*plan->result)) {
+  if (prepared.plan != nullptr && !HasSameResult(*prepared.plan, *plan)) {
     return MakeError(sql_state::kFeatureNotSupported, "{}", pgwire::kChangedResultTypeMessage);
   }
   prepared.plan = std::move(plan);
@@ -146,6 +186,8 @@ bool MustWaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared
 
 Status StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,
                   const ExecutionOptions& options) {
+  RETURN_IF_ERROR(CheckInferredTypes(session, prepared));
+  UpdateEnumParameters(session, prepared.parameter_types, portal.parameters);
   ASSIGN_OR_RETURN(auto execution, StartExecution(session, prepared, options));
   portal.rows = std::make_shared<PortalRows>(std::move(execution));
   const sql::CommandKind command = prepared.plan->command;

@@ -28,6 +28,7 @@ Status PreparedStatements::Add(std::string_view name,
     const ParsedStatement* parsed = statement->statement.get();
     const size_t size = name.size() + statement->parameter_types.size() * sizeof(sql::Type);
     ASSIGN_OR_RETURN(statement->charge, quota_.Acquire(size, parsed ? parsed->GetText() : nullptr));
+    statement->inference.reset();
   }
   Replace(name, std::move(statement));
   return {};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -18,6 +19,14 @@ struct PreparedStatement {
   std::vector<sql::Type> parameter_types;
   std::shared_ptr<const PlannedStatement> plan;  // The last one used, if the statement has a query.
   Quota::Charge charge;                          // If it has a name.
+
+  struct TypeInference {
+    std::vector<sql::Type> declared_types;
+    std::shared_ptr<const PlannedStatement> plan;
+    int64_t transaction_timestamp = 0;
+  };
+  // The origin of `parameter_types`, until the first execution of a query that has no name.
+  std::optional<TypeInference> inference;
 };
 
 // The prepared statements of a session. The unnamed one has the empty name.
