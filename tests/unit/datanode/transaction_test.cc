@@ -105,6 +105,18 @@ TEST_F(TransactionTest, ReportsTheLastSharedHolderWhateverTheOrderOfDecisions) {
   }
 }
 
+TEST_F(TransactionTest, DeletionOfAnIndexEntryWaitsForTheDecisionOfItsBuild) {
+  TestTransaction build = Begin();
+  Run(build, "insert entry 1", {.prepares = true});
+  const SnapshotVersion version = GetManager().Finish(build.id, true);
+  GetManager().is_committed_by_id.erase(build.id);  // No heartbeat brings the decision.
+  TestTransaction deleter = Begin();
+  const RequestId request_id = Send(deleter, "erase entry", {.prepares = true});
+  EXPECT_EQ(Await(request_id), "waiting");
+  SendMessage(protocol::Decide{build.id, true, version});
+  EXPECT_EQ(Await(request_id), "ok");
+}
+
 TEST_F(TransactionTest, SecondWriterWaitsForTheOutcome) {
   for (const bool is_committed : {false, true}) {
     TestTransaction older = Begin();
