@@ -145,6 +145,8 @@ class Transaction {
   // earlier, `on_loss` is called before a later transaction of this loop can begin.
   virtual Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(
       GlobalLockRequest request, Function<void()> on_loss) = 0;
+  // Those that it holds, except session locks, and those that it waits for.
+  virtual std::vector<GlobalLockDescription> ListGlobalLocks() const = 0;
 
   // 0 disables the timeout.
   virtual void SetLockTimeout(std::chrono::milliseconds timeout) = 0;

@@ -59,6 +59,9 @@ class DistributedTransaction final : public Transaction {
   Task<Status> AcquireTransactionLock(GlobalLockRequest request) override;
   Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest request,
                                                                 Function<void()> on_loss) override;
+  std::vector<GlobalLockDescription> ListGlobalLocks() const override {
+    return locks_.ListGlobalLocks();
+  }
   void SetCatalogChange(CatalogChange change) override;
 
   void SetLockTimeout(std::chrono::milliseconds timeout) override {

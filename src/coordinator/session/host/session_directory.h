@@ -15,6 +15,7 @@
 #include "common/task.h"
 #include "coordinator/session/host/session_options.h"
 #include "rpc/node_environment.h"
+#include "txn/global_lock.h"
 #include "txn/identifiers.h"
 
 namespace snapshard {
@@ -51,10 +52,11 @@ struct SessionActivity {
   std::optional<int64_t> state_change;
   std::optional<TransactionId> transaction_id;
   std::optional<TransactionId> xmin;
+  std::vector<GlobalLockDescription> locks;
 
   SNAPSHARD_FIELDS(process_id, database, user, application_name, client_address, state, query,
                    session_start, transaction_start, query_start, state_change, transaction_id,
-                   xmin)
+                   xmin, locks)
 };
 
 struct SessionRequest {

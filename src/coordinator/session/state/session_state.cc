@@ -220,6 +220,10 @@ SessionActivity SessionState::DescribeActivity(bool includes_details) {
   activity.state_change = is_in_statement_ ? statement_timestamp_ : statement_end_timestamp_;
   if (state != State::kIdle) activity.transaction_start = block.GetStartTimestamp();
   if (statement_text_ != nullptr) activity.query_start = statement_timestamp_;
+  if (const Transaction* transaction = block.FindTransaction())
+    activity.locks = transaction->ListGlobalLocks();
+  for (const auto& [name, lock] : advisory_locks)
+    activity.locks.push_back({name.first, name.second});
   return activity;
 }
 

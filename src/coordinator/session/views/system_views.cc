@@ -19,7 +19,7 @@ Value MakeNullableInteger(std::optional<Integer> value) {
   return value ? Value::FromInteger(static_cast<int64_t>(*value)) : Value();
 }
 
-Task<Result<Rows>> ReadActivity(SessionState& session) {
+Task<Result<SessionReply>> ListSessions(SessionState& session) {
   CO_ASSIGN_OR_RETURN(SessionReply reply,
                       co_await session.QuerySessions(SessionRequest::Kind::kList));
   for (const uint16_t index : reply.unreachable_coordinators) {
@@ -28,6 +28,11 @@ Task<Result<Rows>> ReadActivity(SessionState& session) {
                                  "coordinator-{} is unreachable: its sessions are missing", index));
   }
   std::ranges::sort(reply.sessions, {}, &SessionActivity::process_id);
+  co_return reply;
+}
+
+Task<Result<Rows>> ReadActivity(SessionState& session) {
+  CO_ASSIGN_OR_RETURN(const SessionReply reply, co_await ListSessions(session));
   Rows rows;
   for (const SessionActivity& activity : reply.sessions) {
     const NodeId coordinator{
@@ -46,6 +51,32 @@ Task<Result<Rows>> ReadActivity(SessionState& session) {
                     MakeNullableInteger(activity.xmin), Value::FromString(activity.query),
                     MakeNullableText(activity.state.empty() ? "" : "client backend"),
                     Value::FromString(coordinator.GetName())});
+  }
+  co_return rows;
+}
+
+Task<Result<Rows>> ReadLocks(SessionState& session) {
+  constexpr std::string_view kModeNames[] = {
+      "AccessShareLock", "RowShareLock",          "RowExclusiveLock", "ShareUpdateExclusiveLock",
+      "ShareLock",       "ShareRowExclusiveLock", "ExclusiveLock",    "AccessExclusiveLock"};
+  CO_ASSIGN_OR_RETURN(const SessionReply reply, co_await ListSessions(session));
+  Rows rows;
+  for (const SessionActivity& activity : reply.sessions) {
+    for (const auto& [key, mode, is_granted] : activity.locks) {
+      const bool is_table = key.kind == GlobalLockKey::Kind::kTable;
+      const auto make_key_part = [&](uint32_t part) {
+        return is_table ? Value() : Value::FromInteger(part);
+      };
+      std::string_view mode_name = kModeNames[static_cast<size_t>(mode) % std::size(kModeNames)];
+      if (!is_table)
+        mode_name = mode == GlobalLockMode::kAccessShare ? "ShareLock" : "ExclusiveLock";
+      rows.push_back({Value::FromString(is_table ? "relation" : "advisory"),
+                      is_table ? Value::FromInteger(static_cast<int64_t>(key.value)) : Value(),
+                      make_key_part(key.value >> 32), make_key_part(key.value),
+                      make_key_part(key.kind == GlobalLockKey::Kind::kAdvisoryPair ? 2 : 1),
+                      Value::FromInteger(activity.process_id), Value::FromString(mode_name),
+                      Value::FromBool(is_granted)});
+    }
   }
   co_return rows;
 }
@@ -79,6 +110,17 @@ std::vector<SystemView> DefineSystemViews() {
         {"backend_type", TypeId::kText},
         {"coordinator", TypeId::kText}},
        ReadActivity},
+      {12290,
+       "pg_locks",
+       {{"locktype", TypeId::kText},
+        {"relation", TypeId::kOid},
+        {"classid", TypeId::kOid},
+        {"objid", TypeId::kOid},
+        {"objsubid", TypeId::kInt2},
+        {"pid", TypeId::kInt4},
+        {"mode", TypeId::kText},
+        {"granted", TypeId::kBool}},
+       ReadLocks},
       {12201, "pg_settings", {{"name", TypeId::kText}, {"setting", TypeId::kText}}, ReadSettings},
   };
   std::ranges::move(DefineOperatorViews(), std::back_inserter(views));
