@@ -91,4 +91,7 @@ coordinator could hold, and move between groups.
 | **Keep key values, and plan a check of the current rows** | Chosen. One round trip when the parent exists, as for an immediate check. Only a missing parent causes a search for children |
 
 A savepoint records the length of the list and which part is checked, so a rollback also restores the checks whose locks it releases.
-Deferrable unique keys are refused: a unique entry is stored under its key alone, so two cannot exist even briefly.
+
+Deferrable unique constraints were first refused: a unique entry is stored under its key alone, so two cannot exist even briefly. They now have an ordinary
+index, and the protocol of a parent's removal: lock the key, and search under the latest snapshot. Unless the key includes the distribution column, each check asks every group.
+A deferrable primary key stays refused, because the rows are stored under it.

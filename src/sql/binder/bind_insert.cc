@@ -57,6 +57,15 @@ bool IsSubset(std::span<const ExpressionPtr> subset, std::span<const ExpressionP
       subset, [&](const ExpressionPtr& element) { return ContainsKey(superset, element); });
 }
 
+Result<std::vector<ObjectId>> CheckArbiters(const TableDefinition& table,
+                                            std::vector<ObjectId> index_ids) {
+  if (std::ranges::none_of(index_ids,
+                           [&](ObjectId id) { return table.FindIndex(id)->is_deferrable; }))
+    return index_ids;
+  return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                   "ON CONFLICT does not support deferrable unique constraints as arbiters");
+}
+
 }  // namespace
 
 Status StatementBinder::BindInsert(Scope& scope, const ast::Insert& node, BoundQuery& output) {
@@ -217,7 +226,7 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
     if (index != table.indexes.end() && index->constraint != IndexConstraint::kNone &&
         index->state == BuildState::kValid) {
       RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, table, kSelectPrivilege, "table"));
-      return std::vector{index->id};
+      return CheckArbiters(table, {index->id});
     }
     return MakeError(sql_state::kUndefinedObject,
                      "constraint \"{}\" for table \"{}\" does not exist", node.constraint_name,
@@ -230,9 +239,9 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
           "ON CONFLICT DO UPDATE requires inference specification or constraint name");
     }
     for (const IndexDefinition& index : table.indexes) {
-      if (index.is_unique) arbiters.push_back(index.id);
+      if (index.is_unique || index.is_deferrable) arbiters.push_back(index.id);
     }
-    return arbiters;
+    return CheckArbiters(table, std::move(arbiters));
   }
 
   const ScopedValue clause(scope.clause, {"index expressions", 0});
@@ -247,7 +256,7 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
                    BindCondition(scope, {"index predicates", 0}, node.target_predicate));
   const Expressions columns = statement_.MakeReferences(existing.columns);
   for (const IndexDefinition& index : table.indexes) {
-    if (!index.is_unique || index.state != BuildState::kValid) continue;
+    if (!(index.is_unique || index.is_deferrable) || index.state != BuildState::kValid) continue;
     Expressions index_keys;
     for (const IndexKey& key : index.keys) {
       index_keys.push_back(SubstituteColumns(key.expression, columns));
@@ -260,7 +269,7 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
       arbiters.push_back(index.id);
     }
   }
-  if (!arbiters.empty()) return arbiters;
+  if (!arbiters.empty()) return CheckArbiters(table, std::move(arbiters));
   return MakeError(sql_state::kInvalidColumnReference,
                    "there is no unique or exclusion constraint matching the ON CONFLICT "
                    "specification");

@@ -147,11 +147,15 @@ struct IndexDefinition {
     error.hint = "The coordinators rebuild it after an upgrade, and log the reason of a failure.";
     return error;
   }
+  // The index of a DEFERRABLE unique constraint is not `is_unique`: it must hold duplicates until
+  // they are checked.
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
 
   SNAPSHARD_FIELDS(id, name, storage_id, keys, included_columns, predicate, is_unique,
                    is_nulls_not_distinct, is_clustered, is_global, constraint, constraint_id, state,
                    builder_id, comment)
-  SNAPSHARD_ADDED_FIELDS(constraint_comment, function_version)
+  SNAPSHARD_ADDED_FIELDS(constraint_comment, function_version, is_deferrable, is_initially_deferred)
 };
 
 struct CheckDefinition {

@@ -65,6 +65,13 @@ Result<const IndexDefinition*> FindReferencedIndex(const TableDefinition& parent
     if (is_match && (match == nullptr || index.is_clustered)) match = &index;
   }
   if (match != nullptr) return match;
+  for (const IndexDefinition& index : parent.indexes) {
+    if (!index.is_deferrable || !std::ranges::is_permutation(GetKeyColumns(index), columns))
+      continue;
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     "cannot use a deferrable unique constraint for referenced table \"{}\"",
+                     parent.name);
+  }
   if (columns.empty()) {
     return MakeError(sql_state::kUndefinedObject,
                      "there is no primary key for referenced table \"{}\"", parent.name);
@@ -150,7 +157,8 @@ void DdlEditor::AddRowWork(RowWork work) {
 
 void DdlEditor::AddValidation(ObjectId table_id, ObjectId member_id) {
   if (table_id == new_table_id_ || IsOnline()) return;
-  AddRowWork(PlanValidation(CopyCatalog(), table_id, member_id));
+  for (RowWork& work : PlanValidation(CopyCatalog(), table_id, member_id))
+    AddRowWork(std::move(work));
 }
 
 Result<ExpressionPtr> DdlEditor::BindRowExpression(const TableDefinition& table,
@@ -300,9 +308,12 @@ Status DdlEditor::CheckConstraintNameIsFree(const TableDefinition& table, std::s
 }
 
 Status DdlEditor::AddKey(TableDefinition& table, const ast::Constraint& constraint) {
-  if (constraint.is_deferrable) {
-    return MakeErrorAt(constraint.position, sql_state::kFeatureNotSupported,
-                       "DEFERRABLE on a primary key or unique constraint is not supported");
+  if (constraint.is_deferrable &&
+      (constraint.kind == ast::Constraint::Kind::kPrimaryKey || constraint.is_nulls_not_distinct ||
+       !constraint.index_name.empty())) {
+    return MakeErrorAt(
+        constraint.position, sql_state::kFeatureNotSupported,
+        "DEFERRABLE with PRIMARY KEY, NULLS NOT DISTINCT or USING INDEX is not supported");
   }
   if (!constraint.index_name.empty()) return AddKeyUsingIndex(std::move(table), constraint);
   const bool is_primary = constraint.kind == ast::Constraint::Kind::kPrimaryKey;
@@ -313,9 +324,11 @@ Status DdlEditor::AddKey(TableDefinition& table, const ast::Constraint& constrai
   ASSIGN_OR_RETURN(const auto positions,
                    ResolveColumns(table, constraint.columns, "named in key "));
   IndexDefinition index{
-      .is_unique = true,
+      .is_unique = !constraint.is_deferrable,
       .is_nulls_not_distinct = constraint.is_nulls_not_distinct,
-      .constraint = is_primary ? IndexConstraint::kPrimaryKey : IndexConstraint::kUnique};
+      .constraint = is_primary ? IndexConstraint::kPrimaryKey : IndexConstraint::kUnique,
+      .is_deferrable = constraint.is_deferrable,
+      .is_initially_deferred = constraint.is_initially_deferred};
   for (const ColumnPosition position : positions) {
     ColumnDefinition& column = table.columns[position];
     if (std::ranges::count(positions, position) > 1) {
@@ -329,7 +342,8 @@ Status DdlEditor::AddKey(TableDefinition& table, const ast::Constraint& constrai
   RETURN_IF_ERROR(CheckIndexKeys(index.keys));
   // CREATE TABLE merges repeated keys.
   const auto is_same_key = [&](const IndexDefinition& other) {
-    return GetKeyColumns(other) == positions &&
+    return GetKeyColumns(other) == positions && other.is_deferrable == index.is_deferrable &&
+           other.is_initially_deferred == index.is_initially_deferred &&
            other.is_nulls_not_distinct == index.is_nulls_not_distinct;
   };
   if (table.id == new_table_id_ && constraint.name.empty() &&

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/planner/deferrable_keys.h"
 #include "sql/planner/planner.h"
 
 namespace snapshard::sql {
@@ -32,12 +33,10 @@ class PendingRowSource final : public RowSource, public VirtualTableSource {
   size_t row_index_ = 0;
 };
 
-// Returns null if the key has been dropped.
-const ForeignKeyDefinition* FindKey(const Catalog& catalog, const DeferrableCheck& check) {
+// Returns nothing if the key has been dropped.
+std::optional<ForeignKeyDefinition> FindKey(const Catalog& catalog, const DeferrableCheck& check) {
   const auto* table = catalog.Find<TableDefinition>(check.table_id);
-  if (table == nullptr) return nullptr;
-  const auto key = std::ranges::find(table->foreign_keys, check.key_id, &ForeignKeyDefinition::id);
-  return key == table->foreign_keys.end() ? nullptr : &*key;
+  return table == nullptr ? std::nullopt : FindCheckedKey(*table, check.key_id);
 }
 
 // Adds the deferrable constraints called `name` in the first schema that has any of that name.
@@ -56,11 +55,13 @@ Status CollectKeyIds(const ast::QualifiedName& name, bool must_be_deferrable,
     size_t match_count = 0;
     for (const TableDefinition* table : catalog.List<TableDefinition>()) {
       if (table->schema_id != schema->id) continue;
-      VisitConstraints(*table,
-                       [&](const auto& member) { match_count += member.name == name.name; });
-      for (const ForeignKeyDefinition& key : table->foreign_keys) {
-        if (key.name == name.name && key.is_deferrable) key_ids.push_back(key.id);
-      }
+      VisitConstraints(*table, [&](const auto& member) {
+        if (member.name != name.name) return;
+        ++match_count;
+        if constexpr (requires { member.is_deferrable; }) {
+          if (member.is_deferrable) key_ids.push_back(member.id);
+        }
+      });
     }
     if (must_be_deferrable && match_count > key_ids.size() - previous_id_count) {
       return MakeError(sql_state::kWrongObjectType, R"(constraint "{}" is not deferrable)",
@@ -89,8 +90,8 @@ Task<Status> RunPendingChecks(PendingChecks& checks, bool is_commit, Transaction
   const EvaluationContext context{.settings = settings};
   std::vector<ObjectId> checked_key_ids;
   for (const auto& [check, buffers] : checks.ListUncheckedRows()) {
-    const ForeignKeyDefinition* key = FindKey(catalog, check);
-    if (key == nullptr || (!is_commit && checks.IsDeferred(check))) continue;
+    const auto key = FindKey(catalog, check);
+    if (!key || (!is_commit && checks.IsDeferred(check))) continue;
     CO_ASSIGN_OR_RETURN(auto plan, PlanPendingCheck(*key, check.is_removal, catalog));
     PendingRowSource source(buffers);
     const auto execution =
@@ -106,8 +107,8 @@ Task<Status> RunPendingChecks(PendingChecks& checks, bool is_commit, Transaction
 Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before,
                                 const Catalog& after) {
   for (const auto& [check, buffers] : checks.ListUncheckedRows()) {
-    const ForeignKeyDefinition* key = FindKey(after, check);
-    if (key == nullptr) continue;
+    const auto key = FindKey(after, check);
+    if (!key) continue;
     for (const ObjectId id : {key->table_id, key->referenced_table_id}) {
       const auto& table = *before.Find<TableDefinition>(id);
       if (table.storage_id == after.Find<TableDefinition>(id)->storage_id) continue;

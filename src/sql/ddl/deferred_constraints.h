@@ -1,6 +1,6 @@
 #pragma once
 
-// SET CONSTRAINTS, and the checks of the foreign keys that a transaction has deferred.
+// SET CONSTRAINTS, and the checks of the constraints that a transaction has deferred.
 
 #include "sql/catalog/access.h"
 #include "sql/executor/execution.h"

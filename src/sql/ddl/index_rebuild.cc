@@ -38,9 +38,10 @@ Task<Status> RunRebuildPass(const DdlContext& context, Transaction& transaction,
   skipped_row_count = 0;
   if (!HasState(*catalog, index_id, BuildState::kRebuilding)) co_return Status();
   const ObjectId table_id = catalog->FindRelation(index_id).table->id;
-  CO_ASSIGN_OR_RETURN(
-      skipped_row_count,
-      co_await RunRowWork(PlanValidation(catalog, table_id, index_id), transaction, context));
+  for (RowWork& work : PlanValidation(catalog, table_id, index_id)) {
+    CO_ASSIGN_OR_RETURN(skipped_row_count,
+                        co_await RunRowWork(std::move(work), transaction, context));
+  }
   co_return Status();
 }
 

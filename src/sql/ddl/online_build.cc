@@ -70,9 +70,11 @@ Task<Status> RunBuildPass(const DdlContext& context, TransactionId builder_id,
   next_finished_id.reset();
   if (table_ids.empty()) co_return Status();
   const auto [member_id, table_id] = *table_ids.begin();
-  CO_ASSIGN_OR_RETURN(
-      const uint64_t skipped_row_count,
-      co_await RunRowWork(PlanValidation(catalog, table_id, member_id), transaction, context));
+  uint64_t skipped_row_count = 0;
+  for (RowWork& work : PlanValidation(catalog, table_id, member_id)) {
+    CO_ASSIGN_OR_RETURN(skipped_row_count,
+                        co_await RunRowWork(std::move(work), transaction, context));
+  }
   next_finished_id = skipped_row_count == 0 ? member_id : finished_id;
   co_return Status();
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/binder/definition_binder.h"
+#include "sql/planner/deferrable_keys.h"
 #include "sql/types/value_io.h"
 
 namespace snapshard::sql {
@@ -95,14 +96,36 @@ void PlanForeignKey(const TableReference& child, const ForeignKeyDefinition& key
   };
 }
 
+RowWork PlanDuplicateSearch(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
+                            const IndexDefinition& index) {
+  RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
+  BoundStatement& statement = work.statement;
+  const TableReference scan = StartWithScan(statement, work.catalog->GetTable(table_id));
+  std::vector<ColumnId> keys;
+  for (const IndexKey& key : index.keys) {
+    keys.push_back(scan.columns[*key.GetColumn()]);
+    AddParent(statement.root, Filter{MakeIsNotNull(statement.MakeReference(keys.back()))});
+  }
+  statement.root = MakeDuplicateSearch(statement, std::move(statement.root), keys);
+  AddParent(statement.root, MakeLimitOne());
+  Error error{.code = sql_state::kUniqueViolation,
+              .message = fmt::format("could not create unique index \"{}\"", index.name),
+              .table_name = scan.alias,
+              .constraint_name = index.name};
+  work.make_error = [error](RowView, const SessionSettings&) { return error; };
+  return work;
+}
+
 }  // namespace
 
-RowWork PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
-                       ObjectId member_id) {
+std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
+                                    ObjectId member_id) {
   RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
   const TableReference scan = StartWithScan(work.statement, work.catalog->GetTable(table_id));
   const TableDefinition& table = *scan.table;
-  if (table.FindIndex(member_id) != nullptr) {
+  std::vector<RowWork> steps;
+  if (const IndexDefinition* index = table.FindIndex(member_id)) {
+    if (index->is_deferrable) steps.push_back(PlanDuplicateSearch(work.catalog, table_id, *index));
     AddParent(work.statement.root, BuildIndex{scan, member_id});
   } else if (const auto check = std::ranges::find(table.checks, member_id, &CheckDefinition::id);
              check != table.checks.end()) {
@@ -112,7 +135,8 @@ RowWork PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id
     CHECK(key != table.foreign_keys.end());
     PlanForeignKey(scan, *key, work);
   }
-  return work;
+  steps.push_back(std::move(work));
+  return steps;
 }
 
 RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id) {

@@ -22,9 +22,9 @@ struct RowWork {
 };
 
 // Builds the index `member_id` of the table, or searches for a row that violates the check or the
-// foreign key with that ID.
-RowWork PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
-                       ObjectId member_id);
+// foreign key with that ID. A deferrable unique constraint needs both.
+std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
+                                    ObjectId member_id);
 
 // Fails on the first row that violates a constraint of a column's domain.
 RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id);

@@ -311,7 +311,7 @@ Status DdlEditor::ValidateConstraint(TableDefinition table, const std::string& n
   });
   if (member_id == 0) return {};
   StoreTable(table);
-  AddRowWork(PlanValidation(CopyCatalog(), table.id, member_id));
+  AddValidation(table.id, member_id);
   return {};
 }
 

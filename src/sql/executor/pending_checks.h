@@ -10,7 +10,7 @@
 
 namespace snapshard::sql {
 
-// A check of a DEFERRABLE foreign key. Its input rows start with the values of the key.
+// A check of a DEFERRABLE constraint. Its input rows start with the values of the key.
 struct DeferrableCheck {
   ObjectId table_id = 0;  // The referencing one.
   ObjectId key_id = 0;

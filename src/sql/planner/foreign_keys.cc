@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "sql/expression/resolver.h"
+#include "sql/planner/deferrable_keys.h"
 
 namespace snapshard::sql {
 namespace {
@@ -64,6 +65,11 @@ void ForeignKeyPlanner::AddEnqueueNodes(Subplan& plan, const RowChange& change) 
         key.referenced_columns.end();
     if (change.old_row && (!change.new_row || is_assigned)) AddIncomingKey(plan, change, key);
   }
+  for (const IndexDefinition& index : change.table->indexes) {
+    if (!index.is_deferrable || !change.new_row) continue;
+    const ForeignKeyDefinition key = *FindCheckedKey(*change.table, index.id);
+    if (AffectsColumns(change, key.columns)) AddOutgoingKey(plan, change, key);
+  }
 }
 
 std::shared_ptr<const TableDefinition> ForeignKeyPlanner::GetTable(ObjectId id,
@@ -81,6 +87,10 @@ std::vector<ExpressionPtr> ForeignKeyPlanner::MakeNullTests(std::span<const Colu
   return tests;
 }
 
+ForeignKeyPlanner::StepKind ForeignKeyPlanner::GetNewKeyStepKind(const ForeignKeyDefinition& key) {
+  return IsUniqueKey(key) ? StepKind::kUniqueKeyLock : StepKind::kReferenceCheck;
+}
+
 void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
                                        const ForeignKeyDefinition& key) {
   Step step{.key = key, .child = change.table, .parent = GetTable(key.referenced_table_id, change)};
@@ -95,7 +105,7 @@ void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
   if (step.parent->IsReplicated() && !step.child->IsReplicated()) {
     values.push_back(change.new_row->columns[*step.child->distribution_column]);
   }
-  step.kind = StepKind::kReferenceCheck;
+  step.kind = GetNewKeyStepKind(key);
   Enqueue(plan, std::move(step), values, {is_changed, MakeAnd(not_null_tests)});
 }
 
@@ -145,7 +155,7 @@ void ForeignKeyPlanner::Enqueue(Subplan& plan, Step step, const std::vector<Colu
 PhysicalNode ForeignKeyPlanner::BuildPendingCheckRoot(ForeignKeyDefinition key, bool is_removal) {
   checks_pending_references_ = !is_removal;
   key.on_delete = is_removal ? ReferentialAction::kNoAction : ReferentialAction::kRestrict;
-  const Step step{.kind = is_removal ? StepKind::kRemovalCheck : StepKind::kReferenceCheck,
+  const Step step{.kind = is_removal ? StepKind::kRemovalCheck : GetNewKeyStepKind(key),
                   .key = key,
                   .child = catalog_.GetTable(key.table_id),
                   .parent = catalog_.GetTable(key.referenced_table_id)};
@@ -168,11 +178,11 @@ void ForeignKeyPlanner::BuildSteps() {
     Step& step = steps_[index];
     builder_.RecordTableAccess(*step.parent, TableAccess::kLock);
     builder_.RecordTableAccess(*step.child, TableAccess::kLock);
-    step.result.reads_rows = step.kind == StepKind::kAction || step.kind == StepKind::kRemovalCheck;
-    step.result.uses_latest_snapshot = step.kind == StepKind::kRemovalCheck;
+    step.result.reads_rows = step.kind == StepKind::kAction || step.kind >= StepKind::kRemovalCheck;
+    step.result.uses_latest_snapshot = step.kind >= StepKind::kRemovalCheck;
     const bool is_removal = step.kind == StepKind::kRemovalCheck;
     if (step.key.is_deferrable && (is_removal ? step.GetAction() == ReferentialAction::kNoAction
-                                              : step.kind == StepKind::kReferenceCheck)) {
+                                              : step.kind == GetNewKeyStepKind(step.key))) {
       step.result.deferrable_check = {step.key.table_id, step.key.id, is_removal,
                                       step.key.is_initially_deferred};
     }
@@ -183,8 +193,12 @@ void ForeignKeyPlanner::BuildSteps() {
       case StepKind::kNullCheck:
         step.result.node = BuildNullCheck(step);
         break;
+      case StepKind::kDuplicateCheck:
+        step.result.node = BuildDuplicateCheck(step);
+        break;
       case StepKind::kReferenceCheck:
-        step.result.node = BuildReferenceCheck(step);
+      case StepKind::kUniqueKeyLock:
+        step.result.node = BuildKeyLock(step);
         break;
       case StepKind::kRemovalCheck:
         step.result.node = BuildRemovalCheck(step);
@@ -237,7 +251,7 @@ PhysicalNode ForeignKeyPlanner::BuildNullCheck(const Step& step) {
   return std::move(plan.node);
 }
 
-PhysicalNode ForeignKeyPlanner::BuildReferenceCheck(const Step& step) {
+PhysicalNode ForeignKeyPlanner::BuildKeyLock(const Step& step) {
   const TableDefinition& parent = *step.parent;
   const IndexDefinition& index = *parent.FindIndex(step.key.referenced_index_id);
   RowImage referenced_row{.columns = std::vector<ColumnId>(parent.columns.size())};
@@ -248,6 +262,10 @@ PhysicalNode ForeignKeyPlanner::BuildReferenceCheck(const Step& step) {
   for (const IndexKey& part : index.keys)
     key.parts.push_back({referenced_row.columns[*part.GetColumn()], part.order});
   Route route = GetRowRoute(builder_, parent, referenced_row, &index);
+  // No entry has exactly this key, so any group on which all its writers agree will do.
+  const bool is_unique_key = step.kind == StepKind::kUniqueKeyLock;
+  if (is_unique_key)
+    route = {RouteKind::kKey, builder_.GetAnalysis().MakeReference(step.columns[0])};
   // Writers of a replicated row lock every replica, so the one beside the new row suffices.
   if (parent.IsReplicated()) {
     route = step.child->IsReplicated()
@@ -257,25 +275,43 @@ PhysicalNode ForeignKeyPlanner::BuildReferenceCheck(const Step& step) {
 
   Subplan plan = builder_.Build(MakeQueueScan(step), {});
   builder_.AddNode(plan, physical::Distinct{MakePositions(step.columns)});
-  const auto kind =
-      checks_pending_references_ ? physical::ApplyKind::kSemi : physical::ApplyKind::kEffect;
+  const bool has_next_step = checks_pending_references_ || is_unique_key;
+  const auto kind = has_next_step ? physical::ApplyKind::kSemi : physical::ApplyKind::kEffect;
   RunOnGroups(builder_, plan, route, nullptr, kind, [&](Subplan& row) {
     const ColumnId key_column = builder_.AddColumn("referenced_key", TypeId::kBytea);
     builder_.AddNode(row, std::move(key), {key_column});
-    builder_.AddNode(row, physical::LockKey{.key = key_column,
-                                            .mode = LockMode::kKeyShare,
-                                            .table_name = parent.name,
-                                            .yields_missing_rows = true});
-    if (!checks_pending_references_) builder_.AddNode(row, MakeMissingKeyError(step));
+    builder_.AddNode(
+        row, physical::LockKey{.key = key_column,
+                               .mode = is_unique_key ? LockMode::kUpdate : LockMode::kKeyShare,
+                               .table_name = parent.name,
+                               .yields_missing_rows = true});
+    if (!has_next_step) builder_.AddNode(row, MakeMissingKeyError(step));
   });
-  if (checks_pending_references_) {
+  if (has_next_step) {
     Enqueue(plan,
-            {.kind = StepKind::kRemovalCheck,
+            {.kind = is_unique_key ? StepKind::kDuplicateCheck : StepKind::kRemovalCheck,
              .key = step.key,
              .child = step.child,
              .parent = step.parent},
             step.columns, {});
   }
+  return std::move(plan.node);
+}
+
+PhysicalNode ForeignKeyPlanner::BuildDuplicateCheck(const Step& step) {
+  // The previous step has removed the repeated keys of the queue.
+  PlanNode rows = MakeKeyJoin(step, JoinKind::kInner, MakeQueueScan(step),
+                              MakeTableReference(step.child), step.key.columns);
+  Subplan plan = builder_.Build(
+      MakeDuplicateSearch(builder_.GetAnalysis().GetStatement(), std::move(rows), step.columns),
+      {.columns = {step.columns.begin(), step.columns.end()}});
+  Error error = MakeViolation(
+      fmt::format(R"(duplicate key value violates unique constraint "{}")", step.key.name),
+      *step.child, step.key);
+  error.code = sql_state::kUniqueViolation;
+  builder_.AddNode(plan, MakeKeyError(std::move(error), *step.child, step.key.columns, step.columns,
+                                      "already exists."));
+  builder_.Gather(plan);
   return std::move(plan.node);
 }
 

@@ -7,12 +7,13 @@
 
 namespace snapshard::sql {
 
-// Plans the DeferredSteps that enforce foreign keys.
+// Plans the DeferredSteps that enforce foreign keys and DEFERRABLE unique constraints.
 //
 // A new reference locks the referenced key in kKeyShare mode, which excludes a concurrent removal
 // of that key, and fails if one was committed after the snapshot. A removal holds kUpdate on the
 // key, and then searches for references under the latest snapshot: a transaction that added one has
-// released its lock by then, so it has committed and is visible, or has aborted.
+// released its lock by then, so it has committed and is visible, or has aborted. A new unique key
+// is locked, and then searched for, in the same way.
 class ForeignKeyPlanner {
  public:
   ForeignKeyPlanner(PlanBuilder& builder, const Catalog& catalog)
@@ -27,7 +28,14 @@ class ForeignKeyPlanner {
 
  private:
   // In the order in which they run.
-  enum class StepKind : uint8_t { kAction, kNullCheck, kReferenceCheck, kRemovalCheck };
+  enum class StepKind : uint8_t {
+    kAction,
+    kNullCheck,
+    kReferenceCheck,
+    kUniqueKeyLock,
+    kRemovalCheck,
+    kDuplicateCheck
+  };
 
   // A queued row has the key's values, followed for an action on update by its new values, and for
   // a reference to a replicated table by the distribution value of the referencing row.
@@ -43,6 +51,7 @@ class ForeignKeyPlanner {
     ReferentialAction GetAction() const { return is_update ? key.on_update : key.on_delete; }
   };
 
+  static StepKind GetNewKeyStepKind(const ForeignKeyDefinition& key);
   void AddOutgoingKey(Subplan& plan, const RowChange& change, const ForeignKeyDefinition& key);
   void AddIncomingKey(Subplan& plan, const RowChange& change, const ForeignKeyDefinition& key);
   void Enqueue(Subplan& plan, Step step, const std::vector<ColumnId>& values, Conjuncts conditions);
@@ -51,7 +60,9 @@ class ForeignKeyPlanner {
 
   static physical::RaiseError MakeMissingKeyError(const Step& step);
   PhysicalNode BuildNullCheck(const Step& step);
-  PhysicalNode BuildReferenceCheck(const Step& step);
+  // For kReferenceCheck and kUniqueKeyLock.
+  PhysicalNode BuildKeyLock(const Step& step);
+  PhysicalNode BuildDuplicateCheck(const Step& step);
   PhysicalNode BuildAction(const Step& step);
   PhysicalNode BuildRemovalCheck(const Step& step);
   std::vector<Assignment> MakeAssignments(const Step& step, const TableReference& child);

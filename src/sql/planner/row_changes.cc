@@ -181,6 +181,7 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
   if (CanMoveRow(change)) positions = ListAllPositions(table);
   for (const IndexDefinition& index : table.indexes) {
     if (index.is_global) add_if_affected(ListEntryPositions(table, index));
+    if (index.is_deferrable && change.new_row) add_if_affected(ListKeyPositions(index));
   }
   for (const ForeignKeyDefinition& key : table.foreign_keys) {
     if (change.new_row) add_if_affected(key.columns);
@@ -213,7 +214,8 @@ void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change) {
     if (!change.new_row->key) AddRowKey(builder, plan, table, *change.new_row);
     AddEntryWrite(builder, plan, change, index, EntryAction::kInsert);
   }
-  if (!table.foreign_keys.empty() || !table.incoming_foreign_keys.empty()) {
+  if (!table.foreign_keys.empty() || !table.incoming_foreign_keys.empty() ||
+      std::ranges::any_of(table.indexes, &IndexDefinition::is_deferrable)) {
     builder.GetForeignKeyPlanner().AddEnqueueNodes(plan, change);
   }
 }

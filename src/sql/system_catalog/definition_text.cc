@@ -32,6 +32,12 @@ std::string_view FormatNullTreatment(const IndexDefinition& index) {
   return index.is_nulls_not_distinct ? " NULLS NOT DISTINCT" : "";
 }
 
+std::string_view FormatTiming(const auto& constraint) {
+  return constraint.is_initially_deferred ? " DEFERRABLE INITIALLY DEFERRED"
+         : constraint.is_deferrable       ? " DEFERRABLE"
+                                          : "";
+}
+
 }  // namespace
 
 std::string_view RemoveOuterParentheses(std::string_view text) {
@@ -88,8 +94,8 @@ std::string DefinitionFormatter::FormatIndexColumns(const IndexDefinition& index
 
 std::string DefinitionFormatter::FormatIndex(const IndexDefinition& index) const {
   return fmt::format(
-      "CREATE {}INDEX {} ON {} USING btree {}{}{}", index.is_unique ? "UNIQUE " : "",
-      QuoteIdentifier(index.name),
+      "CREATE {}INDEX {} ON {} USING btree {}{}{}",
+      index.is_unique || index.is_deferrable ? "UNIQUE " : "", QuoteIdentifier(index.name),
       FormatRelationName(catalog_, is_pretty_ ? access_ : AccessContext{.search_path = {}},
                          {.table = &table_}),
       FormatIndexColumns(index), FormatNullTreatment(index),
@@ -97,9 +103,9 @@ std::string DefinitionFormatter::FormatIndex(const IndexDefinition& index) const
 }
 
 std::string DefinitionFormatter::FormatConstraint(const IndexDefinition& index) const {
-  return fmt::format("{}{} {}",
+  return fmt::format("{}{} {}{}",
                      index.constraint == IndexConstraint::kPrimaryKey ? "PRIMARY KEY" : "UNIQUE",
-                     FormatNullTreatment(index), FormatIndexColumns(index));
+                     FormatNullTreatment(index), FormatIndexColumns(index), FormatTiming(index));
 }
 
 std::string DefinitionFormatter::FormatConstraint(const CheckDefinition& check) const {
@@ -109,12 +115,11 @@ std::string DefinitionFormatter::FormatConstraint(const CheckDefinition& check) 
 std::string DefinitionFormatter::FormatConstraint(const ForeignKeyDefinition& key) const {
   const Relation referenced = catalog_.FindRelation(key.referenced_table_id);
   return fmt::format(
-      "FOREIGN KEY {} REFERENCES {}{}{}{}{}{}{}{}", FormatColumnNames(table_, key.columns),
+      "FOREIGN KEY {} REFERENCES {}{}{}{}{}{}{}", FormatColumnNames(table_, key.columns),
       FormatRelationName(catalog_, access_, referenced),
       FormatColumnNames(*referenced.table, key.referenced_columns),
       key.is_match_full ? " MATCH FULL" : "", FormatAction("UPDATE", key.on_update),
-      FormatAction("DELETE", key.on_delete), key.is_deferrable ? " DEFERRABLE" : "",
-      key.is_initially_deferred ? " INITIALLY DEFERRED" : "", FormatState(key.state));
+      FormatAction("DELETE", key.on_delete), FormatTiming(key), FormatState(key.state));
 }
 
 }  // namespace snapshard::sql

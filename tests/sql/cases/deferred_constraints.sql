@@ -11,7 +11,7 @@ select constraint_name::text, is_deferrable::text, initially_deferred::text from
 -- let clause: not null deferrable ; check (a > 0) deferrable ; references parent not deferrable initially deferred ; references parent deferrable deferrable ; references parent initially deferred initially immediate
 create table bad (a int ${clause});
 -- expect: 0A000
-create table bad (a int unique deferrable);
+create table bad (a int primary key deferrable);
 -- expect: 0A000
 create table bad (a int, b int, primary key (a, b), foreign key (b, a) references bad match full deferrable);
 
@@ -103,3 +103,37 @@ insert into parent select n from generate_series(30, 5000) n;
 commit;
 select count(*), sum(parent_id) from child;
 table plain;
+
+create table slots (id int primary key, position int constraint by_position unique deferrable, a text, b numeric,
+  constraint by_pair unique (a, b) deferrable initially deferred);
+select conname, condeferrable, condeferred, pg_get_constraintdef(oid), indisunique, indimmediate, pg_get_indexdef(conindid, 0, true)
+  from pg_constraint join pg_index on indexrelid = conindid where conrelid = 'slots'::regclass;
+insert into slots select n, n, 'a', n from generate_series(1, 3000) n;
+insert into slots values (0, null, 'a', null), (-1, null, 'a', null);
+update slots set position = position + 1, b = 3001 - b;
+-- let row: (-2, 5, null, null) ; (-2, null, 'a', 1.0) ; (-2, 0, null, null), (-3, 0, null, null)
+insert into slots values ${row};
+-- let target: (position) ; on constraint by_pair ; (id)
+insert into slots values (-2, 5) on conflict ${target} do nothing;
+insert into slots values (-2, 5) on conflict do nothing;
+insert into slots values (1, 5) on conflict (id) do update set position = 5;
+create table bad (position int references slots (position));
+begin;
+update slots set b = 1 where id = 1;
+select id from slots where a = 'a' and b = 1;
+update slots set b = 3000 where id = 3000;
+commit;
+begin;
+set constraints by_position deferred;
+update slots set position = 7 where id in (1, 2);
+delete from slots where id = 2;
+commit;
+alter table slots alter b type int using b / 2;
+alter table slots alter b type int;
+alter table slots add unique (a) deferrable;
+alter table slots add unique (b) deferrable;
+begin;
+alter table slots add unique (a) deferrable;
+rollback;
+update slots set b = 2, a = 'b' where id = 1;
+select count(*), sum(position), sum(b) from slots;
