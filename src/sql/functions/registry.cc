@@ -14,12 +14,14 @@
 namespace snapshard::sql {
 namespace {
 
-// Whether the text format of `type` depends on SessionSettings, as output or as input.
+// Whether the text format of `type` depends on SessionSettings or on DDL, as output or as input.
 bool IsOutputStable(Type type) {
   return type.id == TypeId::kTimestampTz || type.id == TypeId::kInterval ||
-         type.id == TypeId::kRecord;
+         type.id == TypeId::kRecord || type.id == TypeId::kEnum;
 }
-bool IsInputStable(Type type) { return type.GetDefinition().category == TypeCategory::kDateTime; }
+bool IsInputStable(Type type) {
+  return type.GetDefinition().category == TypeCategory::kDateTime || type.id == TypeId::kEnum;
+}
 
 template <ScalarFunction kFunction>
 Result<Value> CallWithDefaultSettings(const FunctionCall& call) {

@@ -49,11 +49,16 @@ Result<Value> CheckDomain(const FunctionCall& call) {
 
 void AddUserTypeFunctions(FunctionSet& set) {
   using enum TypeId;
-  set.AddDefinition("enum_first", {kAnyEnum}, kAnyEnum, GetBoundaryLabel<true>).AcceptNulls();
-  set.AddDefinition("enum_last", {kAnyEnum}, kAnyEnum, GetBoundaryLabel<false>).AcceptNulls();
+  set.AddDefinition("enum_first", {kAnyEnum}, kAnyEnum, GetBoundaryLabel<true>)
+      .AcceptNulls()
+      .MarkStable();
+  set.AddDefinition("enum_last", {kAnyEnum}, kAnyEnum, GetBoundaryLabel<false>)
+      .AcceptNulls()
+      .MarkStable();
   set.AddDefinition("enum_range", {kAnyEnum, kAnyEnum}, Type::ArrayOf(kAnyElement), ListLabels,
                     /*optional_count=*/1)
-      .AcceptNulls();
+      .AcceptNulls()
+      .MarkStable();
   set.AddDefinition(kUpdateLabelsFunctionName, {kAnyElement}, kAnyElement, UpdateLabels);
   set.AddDefinition(kCheckDomainFunctionName, {kAnyElement, kBool, kText, kText}, kAnyElement,
                     CheckDomain)

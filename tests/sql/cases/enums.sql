@@ -8,6 +8,8 @@ create table payments (id int primary key, s state not null default 'pending', h
   is_final boolean generated always as (s > 'pending') stored, check (s <> '' or id < 0));
 create type payments as enum ('a');
 create index by_state on payments (s desc) where s in ('pending', 'failed');
+create index on payments ((s::text));
+alter table payments add last_state state generated always as (enum_last(s)) stored;
 create table fees (s state primary key, fee int);
 create table uses (s state references fees on update cascade);
 insert into fees select s, 1 from unnest(enum_range(null::state)) s;
