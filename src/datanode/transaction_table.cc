@@ -41,6 +41,12 @@ void AppendLockMarker(std::string_view row_key, LockMode mode, std::string& segm
   Encoder(segment).Write(RowWrite{.key = key});
 }
 
+// A prepare logs one slice per round trip. A release takes one in every turn, so it is smaller.
+size_t GetReleaseSliceCount(const DataNodeOptions& options) {
+  constexpr size_t kMaxCount = 512;
+  return std::min(options.lock_slice_count, kMaxCount);
+}
+
 }  // namespace
 
 TransactionTable::TransactionTable(EventLoop& loop, const DataNodeOptions& options,
@@ -187,10 +193,11 @@ bool TransactionTable::RollBackSlice(LocalTransaction& transaction) {
   const auto [command_id, write_count, acquisition_count, write_size] =
       *transaction.rollback_target;
   WriteBuffer& writes = transaction.writes;
-  writes.Truncate(ApproachCount(writes.GetWriteCount(), write_count, options_.lock_slice_count));
+  writes.Truncate(
+      ApproachCount(writes.GetWriteCount(), write_count, GetReleaseSliceCount(options_)));
   const size_t held_count = transaction.owner.acquisitions.GetSize();
   locks_.ReleaseAfter(transaction.owner,
-                      ApproachCount(held_count, acquisition_count, options_.lock_slice_count));
+                      ApproachCount(held_count, acquisition_count, GetReleaseSliceCount(options_)));
   if (writes.GetWriteCount() > write_count ||
       transaction.owner.acquisitions.GetSize() > acquisition_count) {
     return false;
@@ -382,7 +389,7 @@ void TransactionTable::ReleaseLocks(std::unique_ptr<LocalTransaction> transactio
   if (transaction->owner.IsChained()) return locks_.ReleaseAfter(transaction->owner, 0);
   // Many large transactions can end in one turn, which releases a slice of only the first.
   const bool must_wait = !releasing_transactions_.empty() &&
-                         transaction->owner.acquisitions.GetSize() > options_.lock_slice_count;
+                         transaction->owner.acquisitions.GetSize() > GetReleaseSliceCount(options_);
   if (!must_wait && ReleaseLockSlice(*transaction)) return;
   releasing_transactions_.push_back(std::move(transaction));
   cleanup_timer_->Start(0s);
@@ -459,9 +466,10 @@ void TransactionTable::HandleRemoval(std::unique_ptr<LoggedTransaction> logged) 
 
 bool TransactionTable::ReleaseLockSlice(LocalTransaction& transaction) {
   const size_t held_count = transaction.owner.acquisitions.GetSize();
-  locks_.ReleaseAfter(transaction.owner, ApproachCount(held_count, 0, options_.lock_slice_count));
-  return transaction.writes.DiscardKeys(options_.lock_slice_count) &&
-         held_count <= options_.lock_slice_count;
+  locks_.ReleaseAfter(transaction.owner,
+                      ApproachCount(held_count, 0, GetReleaseSliceCount(options_)));
+  return transaction.writes.DiscardKeys(GetReleaseSliceCount(options_)) &&
+         held_count <= GetReleaseSliceCount(options_);
 }
 
 void TransactionTable::RunCleanupSlice() {
@@ -473,8 +481,11 @@ void TransactionTable::RunCleanupSlice() {
     LocalTransaction* transaction = Find(rolling_back_ids_.front());
     if (transaction == nullptr || RollBackSlice(*transaction)) rolling_back_ids_.pop_front();
   }
-  if (!releasing_transactions_.empty() && ReleaseLockSlice(*releasing_transactions_.front())) {
+  if (!releasing_transactions_.empty()) {
+    // In round-robin order, so that a thousand locks do not wait for millions.
+    std::unique_ptr<LocalTransaction> transaction = std::move(releasing_transactions_.front());
     releasing_transactions_.pop_front();
+    if (!ReleaseLockSlice(*transaction)) releasing_transactions_.push_back(std::move(transaction));
   }
   for (size_t size = 0; size < options_.removal_slice_size && !removed_transactions_.empty();) {
     WriteSet& write_set = removed_transactions_.front()->write_set;

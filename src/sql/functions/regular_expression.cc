@@ -330,7 +330,7 @@ Result<std::shared_ptr<const RegularExpression>> RegularExpression::Compile(stri
     return result;
   };
   AddWork(size * kCompilationCostPerByte);
-  const auto expression =
+  auto expression =
       is_large ? RunOffLoop(OffLoopWork::kFunctionCall, std::move(compile)) : compile();
   for (const RE2* program : {&expression->program_, expression->padded_program_.get()}) {
     if (program != nullptr && !program->ok()) return MakeInvalidError(program->error());
