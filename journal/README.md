@@ -18,6 +18,7 @@ those of their day; [docs](../docs) has the current ones.
 - [What a role may learn](disclosure.md)
 - [Admission control](admission-control.md)
 - [Preempting statements, and bounding their memory](statement-preemption.md)
+- [An independent stress trial under a memory cap](stress-trial.md)
 - [Hot rows](hot-rows.md)
 - [Lock, check, write](locked-reads.md)
 - [Deadlock detection in place of wait-die](deadlocks.md)

@@ -87,10 +87,9 @@ string functions, so calls with only inline values now skip it.
 
 ## What remains
 
-- With 300 readers at a load average of 100, a data node had a turn of 0.5 to 1.1 s of wall time. The suspected cause, not
-  confirmed, is a scan thread at nice 19 that is descheduled while it holds a lock that the loop needs.
+The [stress trial](stress-trial.md) continues this work.
+
 - A row is one log record, so each copy of a 32 MiB row is one step.
 - Destructors cannot be preempted: freeing an array of 10 million values took 64 ms.
 - A regular expression match that has been abandoned keeps one of its loop's four threads until it ends.
-- Buffered writes and locks have a limit for each transaction, but none on their sum.
 - A request is still repeated on one successor. One lost primary says nothing about the request, and reports must survive a failover.
