@@ -101,7 +101,8 @@ ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::Literal& nod
   if (node.kind == kInteger || node.kind == kNumber) return MakeNumberLiteral(node.text);
   ExpressionPtr literal =
       MakeConstant(node.kind == kNull ? Value() : Value::FromString(node.text), Type());
-  if (recorded_references_ != nullptr) resolver_.TrackLiteral(literal, position_);
+  if (tracked_view_ != nullptr && current_view_ == tracked_view_)
+    resolver_.TrackLiteral(literal, position_);
   return literal;
 }
 

@@ -118,10 +118,6 @@ Result<BoundView> StatementBinder::BindViewDefinition(const ast::CreateView& vie
     }
     result.references.push_back(std::move(reference));
   }
-  for (const auto& [original, literal] : resolver_.GetTrackedLiterals()) {
-    if (literal.converted == nullptr || literal.converted->type.id != TypeId::kEnum) continue;
-    result.enum_literals[literal.position - view.query_position] = literal.converted;
-  }
   return result;
 }
 
@@ -238,6 +234,19 @@ Result<BindResult> BindCopy(const ast::Copy& copy, const BindContext& context) {
 
 Result<BoundView> BindView(const ast::CreateView& view, const BindContext& context) {
   return StatementBinder(context).BindViewDefinition(view);
+}
+
+Result<std::map<uint32_t, ExpressionPtr>> ListEnumLiterals(const Relation& view,
+                                                           const BindContext& context) {
+  StatementBinder binder(context);
+  binder.TrackLiterals(*view.view);
+  RETURN_IF_ERROR(binder.CheckStoredView(view));
+  std::map<uint32_t, ExpressionPtr> literals;
+  for (const auto& [original, literal] : binder.GetResolver().GetTrackedLiterals()) {
+    if (literal.converted == nullptr || literal.converted->type.id != TypeId::kEnum) continue;
+    literals[literal.position - 1] = literal.converted;
+  }
+  return literals;
 }
 
 bool HasUngroupedColumn(const Relation& view, const BindContext& context) {

@@ -2,6 +2,7 @@
 
 // Binds the expressions and queries that DDL stores in the catalog or runs.
 
+#include <map>
 #include <vector>
 
 #include "sql/binder/binder.h"
@@ -51,13 +52,15 @@ void AddParent(PlanNode& left, PlanNode&& right, Operation operation) {
 struct BoundView {
   std::vector<NamedColumn> columns;
   std::vector<ViewReference> references;
-  // The constants of enums and of their arrays, by the offset of their literals in the query.
-  std::map<uint32_t, ExpressionPtr> enum_literals;
 };
 
 Result<BoundView> BindView(const ast::CreateView& view, const BindContext& context);
 // Whether the query of `view` reads a column that its GROUP BY does not determine, as it does after
 // the removal of a primary key on which it relied.
 bool HasUngroupedColumn(const Relation& view, const BindContext& context);
+// Returns the constants of enums and of their arrays, by the offset of their literals in the query
+// of `view`.
+Result<std::map<uint32_t, ExpressionPtr>> ListEnumLiterals(const Relation& view,
+                                                           const BindContext& context);
 
 }  // namespace snapshard::sql

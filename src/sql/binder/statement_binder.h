@@ -26,6 +26,8 @@ class StatementBinder {
   Result<ExpressionPtr> BindStandalone(const ast::Expression& expression, Clause clause,
                                        const TableDefinition* table);
   ExpressionResolver& GetResolver() { return resolver_; }
+  // Makes the resolver track the untyped literals in the query of `view`.
+  void TrackLiterals(const ViewDefinition& view) { tracked_view_ = &view; }
 
  private:
   enum class ColumnKind : uint8_t { kPlain, kAggregate, kWindow, kSetCall, kSubquery };
@@ -332,6 +334,7 @@ class StatementBinder {
   std::string_view recursion_restriction_;  // "an outer join", if a self-reference is in one.
 
   const ViewDefinition* current_view_ = nullptr;
+  const ViewDefinition* tracked_view_ = nullptr;
   int view_expansion_count_ = 0;
   bool checks_view_owners_ = true;
   // For CREATE VIEW: its references, each with the IDs of the relation's columns.

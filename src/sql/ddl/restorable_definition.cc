@@ -48,21 +48,6 @@ Status CheckPrintedText(ExpressionPtr expression, StoredExpressionKind kind,
   return {};
 }
 
-// Rebinds `view` in place, and returns BoundView::enum_literals.
-Result<std::map<uint32_t, ExpressionPtr>> RebindQuery(ViewDefinition& view,
-                                                      const BindContext& context) {
-  ASSIGN_OR_RETURN(
-      const auto statement,
-      ParsePrintedStatement("CREATE VIEW v AS " +
-                            FormatViewQuery(context.catalog, {.search_path = {}}, view)));
-  const auto& creation = std::get<ast::CreateView>(statement->GetIf<ast::Ddl>()->node);
-  Result<BoundView> bound = BindView(creation, context);
-  if (!bound.IsOk()) return RemovePosition(bound.GetStatus().GetError());
-  view.query_text = creation.query_text;
-  view.references = std::move(bound->references);
-  return std::move(bound->enum_literals);
-}
-
 }  // namespace
 
 Result<ast::StatementPointer> ParsePrintedStatement(std::string_view text) {
@@ -103,15 +88,22 @@ Status CheckExpressionIsRestorable(const ExpressionPtr& expression, StoredExpres
 }
 
 Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& context) {
-  RETURN_IF_ERROR(RebindQuery(view, context).GetStatus());
+  ASSIGN_OR_RETURN(
+      const auto statement,
+      ParsePrintedStatement("CREATE VIEW v AS " +
+                            FormatViewQuery(context.catalog, {.search_path = {}}, view)));
+  const auto& creation = std::get<ast::CreateView>(statement->GetIf<ast::Ddl>()->node);
+  Result<BoundView> bound = BindView(creation, context);
+  if (!bound.IsOk()) return RemovePosition(bound.GetStatus().GetError());
+  view.query_text = creation.query_text;
+  view.references = std::move(bound->references);
   return view;
 }
 
 std::optional<ViewDefinition> UpdateEnumLiterals(ViewDefinition view, Type enum_type,
                                                  const Catalog& catalog) {
-  // The type's owner may have no privilege on the schemas that the view names.
-  const AccessContext access{.search_path = {}, .is_administrator = true};
-  const auto literals = RebindQuery(view, {catalog, access});
+  const auto literals =
+      ListEnumLiterals(catalog.FindRelation(view.id), {catalog, {.search_path = {}}});
   if (!literals.IsOk()) return std::nullopt;
   bool is_changed = false;
   for (const auto& [offset, literal] : std::views::reverse(*literals)) {

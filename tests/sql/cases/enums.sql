@@ -98,3 +98,7 @@ alter table renamed_orders rename to orders;
 alter view new_orders rename to first_orders;
 select * from first_orders;
 select * from spellings;
+create view void_documents as select to_jsonb(orders) from orders where stage = 'void';
+alter table orders add fee int default 3;
+alter type stage rename value 'void' to 'canceled';
+select * from void_documents;
