@@ -27,7 +27,7 @@ Each kind has a test. The batches are tested on a simulated group and on RocksDB
 | After a transaction's first query, `LOCK TABLE accounts` did not protect a read of `entries` | 3 of about 50 scripted interleavings | Fixed in 498fa84. All three now give 40001 |
 | A deadlock of `FOR UPDATE` and `FOR KEY SHARE` never ended | Twice in over 60,000 transactions on three rows | Fixed in 4f44883. A third holder of the row was the victim again and again. A script of three sessions hung before, and now gives PostgreSQL's 40P01 |
 | A bound of a `RANGE` frame had another type than declared, and a corrupted `ANY` aborted a node | Two seeded fuzz tests, once an added function and an added field had shifted their inputs | Fixed |
-| An uncorrelated subquery in a `CASE` branch that no row takes can fail the statement | 1 of 241 statements on keys, indexes, joins, windows, time zones, enums and domains | Open. It runs before the scan so that the expression can go to the data nodes |
+| An uncorrelated subquery in a `CASE` branch that no row takes can fail the statement | 1 of 241 statements on keys, indexes, joins, windows, time zones, enums and domains | Fixed in the second search |
 
 Nothing wrong came from 14,000 completed transfers and locked checks (interactive, in one string and pipelined) beside timeouts, 65 schema changes and 39 kills. Nor
 did it from 568 whole transactions that followed a change on another coordinator, or from the 60,000 transactions above, which each checked
@@ -72,3 +72,38 @@ next block without a report. If that block starts with a whole record, later edi
 
 Reading [the argument for forgetting outcomes](outcome-retention.md) against the code found no counterexample. A committed ID below a reported `xmin` has voted, so it is in the
 applied log until its decision is.
+
+## A second search
+
+Another model-run trial, by a model that had written none of the code. It used libpq, psycopg and psql on clusters of 2 and 3 groups, from 998fdc0 to 8113f9a,
+with PostgreSQL 15 as the reference and a load average above 100.
+
+| Method | Result |
+|---|---|
+| 14 clients on 30 accounts, three of them hot. Each update stores its transfer's key and returns the previous one, so every returned row and every `CHECK` error's detail names a predecessor, which must have committed with that balance and version. Transactions were pipelined, one string or interactive. They mixed in idempotency keys, deferred foreign keys, sequences, savepoints, and reads of a fee table that changes together with the hot row | No violation in 82,707 commits, 28,217 `CHECK` failures, 7,072 duplicate keys, 7,898 cancellations and 7,635 locked checks, beside 594 schema changes and table locks, and 110 kills |
+| The same checker on PostgreSQL's `REPEATABLE READ` | It reports the known anomaly of lock, check, write, and nothing else. Its other checks were not shown to fail |
+| 74 scripts for one or two sessions, compared step by step | Four of the faults below. The other differences were errors, a whole transaction's later snapshot, and DDL that PostgreSQL refuses |
+| 79 system relations as a role without grants, during a lock wait; 27 statements as that role and as one with only write grants | No value disclosed |
+| The nodes' open files during sorts that spill; `PGPASSFILE` with other entries, and with mode 644 | Mode 600, in the data directories; the right entry, and a refusal |
+| 0.1.0 was backed up and killed under load, then upgraded and restored | All 1,246 acknowledged commits after the upgrade, and consistent balances in both |
+| A backup and restore of everything that the scripts left, with a checksum of each table and view | One view differed |
+
+`cluster verify` passed on every cluster. The random load found nothing, and the scripts that combined two new features found nearly everything.
+
+| Fault | State |
+|---|---|
+| A first statement that waited for `ALTER COLUMN TYPE` kept literals and parameters of the old type. `'1234567.89'` was stored as 1234570 after a change from `real` to `numeric`, and `'007'` as `'7'`. `RETURNING *` gave 0A000 | Fixed: 40001, which a whole transaction retries. Waiting in `Parse`, as PostgreSQL does, would spare an interactive one the retry, but no lock is held from there to the execution. Not built |
+| One that waited for `RENAME VALUE` stored the old label, and a restore of that cluster failed on such a label. `cluster verify` did not notice | Fixed: enum parameters get the current labels when the query starts |
+| After `RENAME VALUE`, a view with that label failed and blocked backups, or selected the wrong rows if another value had taken the label | Fixed: the literals in its text are replaced. The first version printed and bound the view again, which caused the last fault of this table without a restore |
+| `nextval('q')` in a view draws from whichever sequence now has that name | Open, and a documented difference |
+| After a restore, `to_jsonb(t)` in a view lacks the columns that were added after the view | Open. The printed query hides them in a subquery, which `*` and unqualified names need |
+
+The subquery in a `CASE` branch still runs first, so that the expression can go to the data nodes. Its error now travels as a second parameter, which the expression
+raises. Evaluating such branches on the coordinator would move every row there, and a second plan could not follow a `WITH` query that has written. Neither was built. Outside `CASE` and `COALESCE`,
+the error is still raised even if no row needs the value: the wrapper would cost every `column = (SELECT ...)` a call per row.
+
+| Changed test | Verdict |
+|---|---|
+| `\y` in `value_limits.sql` | Stricter. One expected 0A000 became 66 statements that are compared with PostgreSQL, including that pattern |
+| `REPEATABLE READ` in `test_protocol.py` | As strict. `SHOW` now differs on purpose under `READ COMMITTED`, which `test_sessions.py` asserts |
+| `SurvivesBadMessages` | As strict: the truncated delta must close the link. No unit test covered the now legal gap, so `IgnoresDeltasAfterAGap` sends the old message |
