@@ -66,11 +66,11 @@ DAMAGES = [
 
 
 def move_rows_to_table_files(cluster):
-    """Writes more than a row cache keeps dirty. `verify` waits until every member has stored it."""
+    """Exceeds a row cache's largest dirty limit, 20 MiB. `verify` waits for every member."""
     cluster.run("verify")
     cluster.connect().execute(
         "CREATE TABLE filler (id int PRIMARY KEY, body text) DISTRIBUTE BY REPLICATION;"
-        "INSERT INTO filler SELECT g, repeat('x', 100000) FROM generate_series(1, 180) g")
+        "INSERT INTO filler SELECT g, repeat('x', 100000) FROM generate_series(1, 220) g")
     cluster.run("verify")
 
 
