@@ -37,4 +37,5 @@ Forcing X25519 for clients would make a handshake cheaper, but it would override
 ## The limit on connections
 
 A full coordinator wrote 53300 as soon as it accepted a socket. libpq does not show an error that precedes the TLS handshake, and a cancel request
-could not get in. Each loop now keeps up to 64 of its connections for clients that only get as far as their start-up packet. Only beyond those is a socket refused at once.
+could not get in. Each loop now accepts up to 64 connections beyond its sessions, which only get as far as their start-up packet. Only beyond those is a socket refused at once.
+The first version subtracted them from the sessions, and the test with 200 descriptors saw 88 sessions instead of 100. They now belong to the reserved descriptors.

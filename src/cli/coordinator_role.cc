@@ -75,7 +75,8 @@ class CoordinatorRole final : public Role {
     for (const auto& node_loop : loops) {
       ASSIGN_OR_RETURN(SessionServerOptions options, BuildSessionOptions(config, *node_loop->loop));
       options.loop_index = loops_.size();
-      options.max_session_count = ChooseMaxSessionCount(*config.Get(), loops.size());
+      options.max_session_count = ChooseMaxSessionCount(
+          *config.Get(), loops.size(), SessionServerOptions::kMaxExcessConnectionCount);
       loops_.push_back(std::make_unique<CoordinatorLoop>(*node_loop, process_incarnation,
                                                          session_group_, std::move(options)));
     }

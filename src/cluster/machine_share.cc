@@ -50,11 +50,13 @@ uint16_t ChooseEventLoopCount(const Config& config, NodeId coordinator) {
   return std::clamp<size_t>(share, 1, kMaxDefaultLoopCount);
 }
 
-size_t ChooseMaxSessionCount(const Config& config, uint16_t loop_count) {
+size_t ChooseMaxSessionCount(const Config& config, uint16_t loop_count,
+                             size_t excess_connection_count) {
   constexpr size_t kOtherDescriptorCount = 256;  // HTTP clients, spill files, the loops themselves.
   const size_t coordinator_count = config.GetNodes(NodeRole::kCoordinator).size();
   const size_t link_count = loop_count * (config.GetGroupCount() + 1 + 2 * coordinator_count);
-  const size_t reserved_count = link_count + config.nodes.size() + kOtherDescriptorCount;
+  const size_t reserved_count = link_count + loop_count * excess_connection_count +
+                                config.nodes.size() + kOtherDescriptorCount;
   const size_t limit = sysconf(_SC_OPEN_MAX);
   return (limit - std::min(reserved_count, limit / 2)) / loop_count;
 }

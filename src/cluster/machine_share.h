@@ -11,7 +11,9 @@ namespace snapshard::cluster {
 
 uint16_t ChooseEventLoopCount(const Config& config, NodeId coordinator);
 // For each loop. Clients must not take the descriptors that links and status requests need.
-size_t ChooseMaxSessionCount(const Config& config, uint16_t loop_count);
+// Each loop also accepts up to `excess_connection_count` connections that are not sessions.
+size_t ChooseMaxSessionCount(const Config& config, uint16_t loop_count,
+                             size_t excess_connection_count);
 // Lowers the priority of this thread, and of those that it starts later, if it is a data node on a
 // host with a coordinator and far more data nodes than cores. With equal shares of the CPU the data
 // nodes would run for each message, and starve the coordinators.

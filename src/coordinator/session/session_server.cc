@@ -12,10 +12,7 @@
 namespace snapshard {
 namespace {
 
-constexpr size_t kMaxConnectionCount = 65000;
-// Connections beyond the session limit, which get as far as their start-up packet. libpq shows no
-// error that precedes the TLS handshake, and a cancel request must work on a full coordinator.
-constexpr size_t kMaxReservedConnectionCount = 64;
+constexpr size_t kMaxSessionCount = 65000;
 
 Gauge connection_gauge("coordinator_connections", "Open client connections.");
 
@@ -28,7 +25,7 @@ Error MakeTooManyClientsError() {
 SessionServer::SessionServer(NodeEnvironment& environment, TransactionService& transaction_service,
                              SessionServerGroup& group, SessionServerOptions options)
     : coordinator_index_(environment.node_id.index),
-      max_connection_count_(std::min(kMaxConnectionCount, options.max_session_count)),
+      max_session_count_(std::min(kMaxSessionCount, options.max_session_count)),
       host_(environment, transaction_service, group, std::move(options),
             [this](const SessionRequest& request) { return HandleRequest(request); }),
       removal_call_(environment.loop, TurnPhase::kResume, [this] { RemoveSessions(); }) {
@@ -46,7 +43,9 @@ SessionServer::SessionServer(NodeEnvironment& environment, TransactionService& t
 SessionServer::~SessionServer() { connection_gauge.Add(-static_cast<double>(sessions_.size())); }
 
 void SessionServer::AddConnection(std::unique_ptr<ByteStream> stream) {
-  if (sessions_.size() >= max_connection_count_) {
+  const size_t max_excess_count =
+      std::min(SessionServerOptions::kMaxExcessConnectionCount, max_session_count_ / 8);
+  if (sessions_.size() >= max_session_count_ + max_excess_count) {
     std::string output;
     pgwire::WriteDiagnostic(output, pgwire::Severity::kFatal, MakeTooManyClientsError());
     return stream->Write(output);
@@ -66,10 +65,7 @@ void SessionServer::AddConnection(std::unique_ptr<ByteStream> stream) {
 }
 
 Status SessionServer::AdmitSession(int32_t process_id) {
-  const size_t reserved_count = std::min(kMaxReservedConnectionCount, max_connection_count_ / 8);
-  if (admitted_process_ids_.size() + reserved_count >= max_connection_count_) {
-    return MakeTooManyClientsError();
-  }
+  if (admitted_process_ids_.size() >= max_session_count_) return MakeTooManyClientsError();
   admitted_process_ids_.insert(process_id);
   return {};
 }

@@ -45,7 +45,7 @@ class SessionServer {
   Task<std::shared_ptr<const sql::Catalog>> PollCatalog();
 
   const uint16_t coordinator_index_;
-  const size_t max_connection_count_;
+  const size_t max_session_count_;
   SessionHost host_;
   HashMap<int32_t, std::unique_ptr<Session>> sessions_;
   std::set<int32_t> admitted_process_ids_;

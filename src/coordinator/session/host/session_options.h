@@ -25,13 +25,17 @@ struct SessionServerOptions {
   // A session's process ID holds the coordinator index, the loop index and a 16-bit counter.
   static constexpr uint16_t kMaxCoordinatorCount = 256;
   static constexpr uint16_t kMaxLoopCount = 128;
+  // A loop's connections beyond `max_session_count`, which get as far as their start-up packet.
+  // libpq shows no error that precedes the TLS handshake, and a cancel request must work on a full
+  // coordinator.
+  static constexpr size_t kMaxExcessConnectionCount = 64;
 
   // Returns the indexes of the cluster's current coordinators, including this one.
   Function<std::vector<uint16_t>() const> get_coordinator_indexes;
   // Asks every node for its state, within a few seconds. Without it, the view is empty.
   Function<Task<std::vector<NodeDescription>>() const> describe_nodes;
   uint16_t loop_index = 0;
-  // Of this loop. It includes a few connections that serve only to report 53300 or to cancel.
+  // Further logins on this loop get 53300.
   size_t max_session_count = SIZE_MAX;
   // The role that exists in a new cluster, and its password. An empty password turns
   // authentication off for every role.
