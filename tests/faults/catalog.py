@@ -79,8 +79,9 @@ RELAY_ACTIONS = [(action, RELAYS) for action in (
     process_faults.kill, process_faults.pause, process_faults.restart, process_faults.terminate)]
 
 # These need a network namespace for each host, and run with each of FILTER_ACTIONS.
-PARTIAL_PARTITIONS = [
-    (partial_partition_faults.cut_between_zones, PRIMARIES),
+ZONE_PARTITIONS = [(partial_partition_faults.cut_between_zones, PRIMARIES)]
+# On three hosts, these would isolate a whole host, or cut no link.
+ROLE_PARTITIONS = [
     (partial_partition_faults.cut_from_half_of_coordinators, PRIMARIES),
     (partial_partition_faults.cut_group_from_manager_and_kill, ["data_primary"]),
 ]
@@ -136,15 +137,16 @@ class FaultKind(typing.NamedTuple):
     select_nodes: typing.Callable
 
 
-def list_faults(is_isolated, shares_hosts):
+def list_faults(is_isolated, shared_host_count):
     actions = [(action.__name__, action, targets) for action, targets in ACTIONS + (
-        RELAY_ACTIONS if shares_hosts else ISOLATED_ACTIONS if is_isolated else [])]
+        RELAY_ACTIONS if shared_host_count else ISOLATED_ACTIONS if is_isolated else [])]
     if is_isolated:
+        partitions = ZONE_PARTITIONS + (ROLE_PARTITIONS if shared_host_count != 3 else [])
         actions += [(f"{action.__name__}_with_{name}",
                      functools.partial(action, filter_action=filter_action), targets)
                     for name, filter_action in FILTER_ACTIONS.items()
-                    for action, targets in PARTIAL_PARTITIONS]
-    if is_isolated and not shares_hosts:
+                    for action, targets in partitions]
+    if is_isolated and not shared_host_count:
         actions += [(f"{verb}_after_{step}",
                      functools.partial(transaction_faults.interrupt_commit,
                                        signal_number=signal_number, **counts), ["coordinator"])
