@@ -75,7 +75,7 @@ applied log until its decision is.
 
 ## A second search
 
-Another model-run trial, by a model that had written none of the code. It used libpq, psycopg and psql on clusters of 2 and 3 groups, from 998fdc0 to 8113f9a,
+Another model-run trial, by a model that had written none of the code. It used libpq, psycopg and psql on clusters of 2 and 3 groups, from 998fdc0 to 7cafbf7,
 with PostgreSQL 15 as the reference and a load average above 100.
 
 | Method | Result |
@@ -83,7 +83,8 @@ with PostgreSQL 15 as the reference and a load average above 100.
 | 14 clients on 30 accounts, three of them hot. Each update stores its transfer's key and returns the previous one, so every returned row and every `CHECK` error's detail names a predecessor, which must have committed with that balance and version. Transactions were pipelined, one string or interactive. They mixed in idempotency keys, deferred foreign keys, sequences, savepoints, and reads of a fee table that changes together with the hot row | No violation in 82,707 commits, 28,217 `CHECK` failures, 7,072 duplicate keys, 7,898 cancellations and 7,635 locked checks, beside 594 schema changes and table locks, and 110 kills |
 | The same checker on PostgreSQL's `REPEATABLE READ` | It reports the known anomaly of lock, check, write, and nothing else. Its other checks were not shown to fail |
 | 74 scripts for one or two sessions, compared step by step | Four of the faults below. The other differences were errors, a whole transaction's later snapshot, and DDL that PostgreSQL refuses |
-| 79 system relations as a role without grants, during a lock wait; 27 statements as that role and as one with only write grants | No value disclosed |
+| 80 system relations, `pg_locks` included, as a role without grants, during a lock wait; 27 statements as that role and as one with only write grants | No value disclosed |
+| 8 clients changing 6 rows under a deferred unique key | No duplicate in 8,995 reads. Of two writers, the first to commit succeeds; in PostgreSQL the first to write did |
 | The nodes' open files during sorts that spill; `PGPASSFILE` with other entries, and with mode 644 | Mode 600, in the data directories; the right entry, and a refusal |
 | 0.1.0 was backed up and killed under load, then upgraded and restored | All 1,246 acknowledged commits after the upgrade, and consistent balances in both |
 | A backup and restore of everything that the scripts left, with a checksum of each table and view | One view differed |
