@@ -236,3 +236,22 @@ The first three were made before that test's first commit, so their earlier form
 
 One correction here awaits a review. A writer now waits for a lock with its ID in flight, so the test's own wait for a vanished client held `xmin` for 60 s,
 and failed `check_xmin_advances`. It now waits in attempts of 10 s. The check and the limit of 75 s are unchanged.
+
+Two of the new faults were themselves wrong. On three shared hosts, `cut_group_from_manager_and_kill` isolated one host and killed a member on another, so
+writes rightly stayed out, and `cut_from_half_of_coordinators` could cut nothing. That layout now has only the partition between zones.
+
+After the reversals, one seed at one commit (361, near `d42cfc4`) failed a promotion: its standby lagged for 60 s and twice needed a checkpoint. It has the smallest
+batches, 512 bytes, which fits the author's reason but does not prove it. Three other commits passed 1,000 seeds each of that step, so it stays strict.
+
+### Review of the tests that wait-die's removal replaced
+
+Model-labelled, by reading.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `23b09c8` | Scripted tests expect a wait or 40P01 where a transaction died | As strict: each has one exact result and victim. The deleted cases tested deleted messages. Replicated tables now run every constraint scenario |
+| `23b09c8`, `7bb6ece`, `2905a1b` | Random tests accept 40P01 | As strict as they were for 40001. None verifies that a cycle existed, so only the scripted tests would notice a false deadlock |
+| `ab96f19` | `FirstStatementTest` runs whole and interactive | Stricter: the same results in both forms. The whole form counts only provisional begins, which does not show that the mirror was stale |
+| `ab96f19` | `AutomaticRetryTest` reaches its retry through a deadlock | The same assertions. As before, none says that a retry took place |
+| `9dbde0c` | `KeepsOneOldVersionPerRowForAPinnedSnapshot` deletes its row once | The same counts. It no longer covers the deletion of an absent row, which now leaves a lock marker |
+| `815fdc6` | The distribution is read from a view, and not from `\d+` | As strict; the changelog has the upgrade step |
