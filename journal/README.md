@@ -31,6 +31,7 @@ those of their day; [docs](../docs) has the current ones.
 - [Replication between machines, and 195 logs on one disk](replication-latency.md)
 - [Waiting for both standbys, or for the first](standby-quorum.md)
 - [Moving primaries without an operator](primary-placement.md)
+- [A backlogged standby that never caught up](standby-backlog-polling.md)
 - [Reports on primaries, or on standbys](standby-reports.md)
 - [Which RocksDB, and what a failed read may do](rocksdb-version.md)
 - [How long the manager keeps outcomes](outcome-retention.md)

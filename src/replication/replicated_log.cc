@@ -22,6 +22,9 @@ using std::chrono::seconds;
 constexpr Duration kMaxTimerDelay = milliseconds(400);
 constexpr Duration kMaxClockStep = milliseconds(500);
 constexpr Duration kMaintenanceInterval = milliseconds(200);
+// A lagging standby that withholds its acknowledgement receives only heartbeats, so it cannot rely
+// on messages to notice the end of its backlog.
+constexpr Duration kBacklogPollInterval = milliseconds(1);
 // A flush of the state machine may not advance its durable index. The request is then repeated when
 // the log has grown as much again, or after this long.
 constexpr Duration kFlushRequestInterval = seconds(20);
@@ -346,8 +349,9 @@ void GroupMember::ProduceBatch() {
 
 // Deadlines mostly move later. A timer that fires early is cheaper than restarting it per message.
 void GroupMember::StartTimer() {
+  const Duration max_delay = has_unreported_flush_ ? kBacklogPollInterval : kMaxTimerDelay;
   const Duration deadline =
-      HasApplicableEntries() ? now_ : std::clamp(raft_.GetDeadline(), now_, now_ + kMaxTimerDelay);
+      HasApplicableEntries() ? now_ : std::clamp(raft_.GetDeadline(), now_, now_ + max_delay);
   if (timer_deadline_ && *timer_deadline_ <= deadline) return;
   timer_deadline_ = deadline;
   timer_->Start(deadline - now_);

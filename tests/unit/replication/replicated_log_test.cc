@@ -246,6 +246,21 @@ TEST_F(ReplicatedLogTest, SendsNoMessageOfATermThatIsNotDurable) {
   EXPECT_GT(highest_term, 1);
 }
 
+TEST_F(ReplicatedLogTest, StandbyAcknowledgesWhenItsBacklogEndsWithoutAwaitingAHeartbeat) {
+  group_.GetNode(2).Kill();
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    group_.simulation.RunFor(milliseconds(100));
+    const LogIndex commit_index = group_.GetCommitIndex();
+    group_.GetMember(1)->SetBacklogged(true);
+    group_.Propose();
+    group_.simulation.RunFor(milliseconds(30));
+    EXPECT_EQ(group_.GetCommitIndex(), commit_index);
+    group_.GetMember(1)->SetBacklogged(false);
+    group_.simulation.RunFor(milliseconds(10));
+    EXPECT_EQ(group_.GetCommitIndex(), commit_index + 1);
+  }
+}
+
 TEST_F(ReplicatedLogTest, StopsWhenTheDiskIsFull) {
   group_.GetNode(1).GetDisk().SetFull(true);
   ASSERT_TRUE(group_.Commit(200));

@@ -28,6 +28,7 @@ class HashingMember final : public simulation::Application, private ReplicatedSt
 
   ReplicatedLog* GetLog() override { return log_.get(); }
   LogIndex GetAppliedIndex() const { return state_.index; }
+  void SetBacklogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
 
  private:
   struct State {
@@ -40,6 +41,7 @@ class HashingMember final : public simulation::Application, private ReplicatedSt
   void Apply(LogIndex index, std::string_view payload) override;
   void HandlePromotion(Term term) override;
   void HandleDemotion() override;
+  bool IsBacklogged() const override { return is_backlogged_; }
   LogIndex GetDurableIndex() const override { return durable_index_; }
   void RequestFlush() override;
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override;
@@ -54,6 +56,7 @@ class HashingMember final : public simulation::Application, private ReplicatedSt
   LogIndex durable_index_ = 0;
   bool is_primary_ = false;
   bool is_installing_ = false;
+  bool is_backlogged_ = false;
   std::unique_ptr<Worker> worker_;
   std::unique_ptr<ReplicatedLog> log_;
 };
