@@ -1,1 +1,1 @@
-snapshard_add_test(simulation_test base_cluster)
+snapshard_add_test(simulation_test base_cluster SHARD_BY_SEED RandomFaultTest.KeepsThePromises)

@@ -7,6 +7,8 @@
 #include <cstdlib>
 #include <string>
 
+#include "common/check.h"
+
 namespace snapshard::simulation {
 namespace {
 
@@ -19,6 +21,16 @@ void PrintReplayHint(int signal_number) {
   write(STDERR_FILENO, GetReplayHint().data(), GetReplayHint().size());
   std::signal(signal_number, SIG_DFL);
   std::raise(signal_number);
+}
+
+bool IsInSelectedShard(uint64_t seed) {
+  const char* shard = std::getenv("SNAPSHARD_SEED_SHARD");
+  if (shard == nullptr) return true;
+  char* end = nullptr;
+  const uint64_t shard_index = std::strtoull(shard, &end, 10);
+  const uint64_t shard_count = *end == '/' ? std::strtoull(end + 1, nullptr, 10) : 0;
+  CHECK_LT(shard_index, shard_count);
+  return seed % shard_count == shard_index;
 }
 
 }  // namespace
@@ -34,6 +46,7 @@ void ForEachSeed(uint64_t default_count, Function<void(uint64_t seed)> run) {
   const auto abort_handler = std::signal(SIGABRT, PrintReplayHint);
   const auto fault_handler = std::signal(SIGSEGV, PrintReplayHint);
   for (uint64_t seed = first_seed; seed <= last_seed; ++seed) {
+    if (!IsInSelectedShard(seed)) continue;
     GetReplayHint() = fmt::format("replay with SNAPSHARD_SEEDS={}\n", seed);
     run(seed);
   }

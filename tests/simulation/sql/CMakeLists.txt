@@ -1,1 +1,2 @@
-snapshard_add_test(sql_simulation_test session_harness pgclient)
+snapshard_add_test(sql_simulation_test session_harness pgclient
+  SHARD_BY_SEED RandomSqlTest.KeepsThePromises)
