@@ -15,6 +15,7 @@ std::string FormatTypeCreation(const Catalog& catalog, const UserTypeDefinition&
   const std::string name = FormatUserTypeName(catalog, access, type);
   if (!type.is_domain) {
     std::vector<std::string> labels;
+    labels.reserve(type.type.enum_type->labels.size());
     for (const EnumLabel& label : type.type.enum_type->labels)
       labels.push_back(QuoteLiteral(label.text));
     return fmt::format("CREATE TYPE {} AS ENUM ({})", name, fmt::join(labels, ", "));

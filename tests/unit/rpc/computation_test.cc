@@ -1,6 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <future>
 #include <list>
 #include <thread>
