@@ -46,3 +46,28 @@ the role and escape that test, the handover carries a count, and the successors 
 
 The real runs were `tests/faults/run.py --faults 'degrade|restart_first' --rate 1000`, on manager and data primaries, on a shared machine with a load average of 50 to 90.
 In about 10 minutes they had no handover without a fault. The thresholds have not met a real network at peak load.
+
+## Handovers without a fault
+
+Longer runs had some: 16 in 2,501 seeds of `HealthyClusterHasNoDeadlockFailoverOrExpiry`, and one in 12 minutes of `tests/faults` on an oversubscribed machine.
+A log of every probe showed two ways in which the role itself raises a primary's mean round trip:
+
+- A late packet delays all behind it. Where one packet in 50 is up to 60 ms late on every link, the primary's busy links had means of 2 to 10 ms, and the standbys' idle one mostly 0.1 ms.
+- With the whole cluster on 4 contended cores, primaries had means of 3 to 7 ms and standbys 1 to 2 ms, just under the threshold. A faulty primary had 11 to 50 ms.
+
+Candidate rules were replayed on these logs. Each is a further condition for a link's window to count as slow. The real handover did not recur in three runs
+on 2 to 4 cores, so the healthy primaries' round trips (1,589 windows) were multiplied instead. The last two columns are for 12 real faults.
+
+| Condition | False, simulated | False, real x 1.5 | False, real x 2 | Detection is later by up to | The same if a standby pauses once for 300 ms |
+|---|---|---|---|---|---|
+| None | 16 | 4 | 11 | | 0 s |
+| A mean above the standbys' highest sample | 0 | 0 | 9 | 1 s | 8 s |
+| A mean above their second highest window maximum | 4 | 3 | 11 | 0 s | 1 s |
+| A maximum of twice that, plus 5 ms | 8 | 4 | 11 | 0 s | 0 s |
+| A mean of 10 ms | 5 | 0 | 7 | 1 s | 1 s |
+| **The last two together** | 0 | 0 | 7 | 1 s | 1 s |
+
+Counting the wait for a CPU as busy time was not built: a primary that another process starves waits in the same way, and would then never move.
+
+With the new rule, seeds 1 to 3,000 pass, and 20 real faults of the four kinds moved the primary after 3.4 to 6.5 s at a load average of about 90, with no other handover.
+The cost is that a primary whose round trips stay under 10 ms no longer moves. Contention twice as heavy as that measured can still look like a starved primary.

@@ -11,8 +11,10 @@ using namespace std::chrono_literals;
 constexpr Duration kWindowDuration = 1s;
 constexpr Duration kProbeInterval = 400ms;
 constexpr Duration kFrequentProbeInterval = 50ms;
-// A mean latency is much slower than another if it exceeds twice that one by this much.
+// A latency is much slower than another if it exceeds twice that one by this much.
 constexpr Duration kMinExcessLatency = 5ms;
+// On a host with contended CPUs, the primary's role alone raises a mean round trip to near this.
+constexpr Duration kMinSlowRoundTrip = 10ms;
 // A single round trip is a stall if it is this many times as long as a much slower mean.
 constexpr int kStallFactor = 3;
 // Of the windows in a WindowHistory.
@@ -33,6 +35,10 @@ Duration ComputeBackoff(Duration initial_delay, int doubling_count) {
   return initial_delay * (1 << std::min(doubling_count, kMaxDoublingCount));
 }
 
+bool IsMuchSlower(Duration latency, Duration baseline) {
+  return latency >= 2 * baseline + kMinExcessLatency;
+}
+
 // Returns the number of windows in which the condition held.
 size_t RecordWindow(auto& history, bool condition) {
   return (history <<= 1).set(0, condition).count();
@@ -43,11 +49,11 @@ size_t RecordWindow(auto& history, bool condition) {
 void PrimaryPlacement::Samples::Add(Duration sum, int64_t sample_count) {
   total += sum;
   count += sample_count;
+  if (sample_count > 0) max = std::max(max, sum / sample_count);
 }
 
 bool PrimaryPlacement::Samples::IsMuchSlowerThan(const Samples& other) const {
-  return count > 0 && other.count > 0 &&
-         total / count >= 2 * other.total / other.count + kMinExcessLatency;
+  return count > 0 && other.count > 0 && IsMuchSlower(total / count, other.total / other.count);
 }
 
 void PrimaryPlacement::RecordPrimary(Duration now, MemberIndex primary_index) {
@@ -97,8 +103,8 @@ Duration PrimaryPlacement::GetProbeInterval() const {
   return needs_frequent_probes_ ? kFrequentProbeInterval : kProbeInterval;
 }
 
-// Returns the second slowest window of the link between the standbys, or no samples if that link
-// is unsteady. It is nearly idle, so a loss on all links stalls it less often than the primary's.
+// Returns the second highest mean and the second highest maximum among the windows of the link
+// between the standbys, or no samples if that link is unsteady.
 PrimaryPlacement::Samples PrimaryPlacement::UpdateRoundTripBaseline() {
   if (window_.standby_round_trips.count == 0) return {};
   if (standby_round_trips_.size() == WindowHistory().size()) standby_round_trips_.pop_front();
@@ -106,8 +112,12 @@ PrimaryPlacement::Samples PrimaryPlacement::UpdateRoundTripBaseline() {
   std::deque<Samples> windows = standby_round_trips_;
   std::ranges::sort(windows, std::greater(),
                     [](const Samples& samples) { return samples.total / samples.count; });
-  const Samples baseline = windows[std::min<size_t>(1, windows.size() - 1)];
-  return baseline.IsMuchSlowerThan(windows.back()) ? Samples() : baseline;
+  const size_t rank = std::min<size_t>(1, windows.size() - 1);
+  Samples baseline = windows[rank];
+  if (baseline.IsMuchSlowerThan(windows.back())) return {};
+  std::ranges::sort(windows, std::greater(), &Samples::max);
+  baseline.max = windows[rank].max;
+  return baseline;
 }
 
 // Under loss, a link has short stalls in every window, but in only about half of them the
@@ -118,7 +128,12 @@ bool PrimaryPlacement::UpdateSlowLinks() {
   bool are_all_affected = true;
   for (size_t standby = 0; standby < slow_links_.size(); ++standby) {
     const StandbySamples& samples = window_.standbys[standby];
-    const bool is_slow = samples.round_trips.IsMuchSlowerThan(baseline);
+    // A late packet delays those behind it, so the same jitter on all links raises the mean of the
+    // primary's busy ones far above that of the standbys' idle one. Their maximums stay alike.
+    const bool is_slow =
+        samples.round_trips.IsMuchSlowerThan(baseline) &&
+        samples.round_trips.total >= samples.round_trips.count * kMinSlowRoundTrip &&
+        IsMuchSlower(samples.max_round_trip, baseline.max);
     RecordWindow(slow_links_[standby], is_slow);
     is_any_slow |= is_slow;
     are_all_affected &=

@@ -67,6 +67,7 @@ class PrimaryPlacement {
 
     Duration total{};
     int64_t count = 0;
+    Duration max{};
   };
 
   struct StandbySamples {

@@ -167,6 +167,35 @@ TEST(PrimaryPlacementTest, TimeoutsMustAffectBothLinksButNeedNotCoincide) {
   }
 }
 
+TEST(PrimaryPlacementTest, JitterThatTheStandbysShareIsNotDegradation) {
+  const struct {
+    std::string_view name;
+    Duration primary_stall;  // Of every second probe.
+    Duration standby_stall;  // Of one probe in each of the first windows.
+    int standby_stall_count;
+    bool expects_handover;
+  } kTestCases[] = {{"only the primary stalls", 40ms, 0ms, 0, true},
+                    {"the standbys stall rarely, but as long", 40ms, 30ms, 7, false},
+                    {"a standby pauses once", 40ms, 300ms, 1, true},
+                    {"short scheduling delays", 15ms, 0ms, 0, false}};
+  for (const auto& test_case : kTestCases) {
+    PrimaryPlacement placement(0, kPlacementOptions);
+    placement.StartTerm({}, {}, {}, 0);
+    bool has_handover = false;
+    for (int second = 1; second <= 7; ++second) {
+      for (int index = 0; index < 40; ++index) {
+        const bool has_stall = index == 0 && second <= test_case.standby_stall_count;
+        placement.RecordProbeReply(
+            index % 2, index < 20 ? test_case.primary_stall : 500us,
+            {.standby_round_trip_sum_us = has_stall ? test_case.standby_stall / 1us : 500,
+             .standby_round_trip_count = 1});
+      }
+      has_handover |= placement.EndWindow(second * 1s, {}).has_value();
+    }
+    EXPECT_EQ(has_handover, test_case.expects_handover) << test_case.name;
+  }
+}
+
 TEST(PrimaryPlacementTest, BusyPrimaryIsNotDegraded) {
   const struct {
     Duration cpu_time;
