@@ -2,7 +2,7 @@
 
 ## Problem
 
-With 4 groups on one machine, the transfer p99 was 5 to 8 times its median, and passed 50 ms far below the peak throughput. On tmpfs it was a third
+With 4 groups on one machine, the transfer p99 was 5 to 8 times its median, and passed 50 ms far below the peak throughput. On tmpfs it was about a third
 as long, and so was that of point reads, which write nothing.
 
 All figures are from otherwise idle virtual machines with 32 EPYC cores and one virtual disk: 4 million accounts, interactive TLS clients, the report repeating,
@@ -74,12 +74,23 @@ Their ten loops were 97% busy while 8 cores were idle. Closed loop, three altern
 
 After about 40 s of load, the nodes' background threads took 6 to 9 cores for a second or two, and the p99 reached 300 to 480 ms. All 12 data nodes fill their 16 MiB of dirty
 rows at the same rate, so they write their table files, and compact them, together. Each node now draws its limit from 12 to 20 MiB.
+In one run of 52 s at 70,000/s, the background threads then peaked at 2.3 cores and the worst second at 61 ms. That run also had 6 loops and the new profile.
 
 ## CPU time since f82de28
 
 In the rounds above a coordinator took 111, 114 and 120 us per transaction, against 107, 100 and 112, and the data primaries 37 to 40 against 32 to 36. The compiler profile was
 then still that of f82de28, and has been retrained. The machines have no instruction counters. In a coordinator's time profile, the decoded message queue has 1.5%, fibers 0.8%,
 clock readings and histograms 0.7%, table locks 0.3% and the wait for the third copy 0.02%. None was worth removing.
+The CPU time with the new profile was not compared again.
+
+## Result
+
+[The manual](../docs/performance.md#the-highest-rate-within-50-ms) has the figures: at least 72,000 and 77,000/s within 50 ms, against 43,000 and 37,000 at f82de28, and 2.6 times
+PostgreSQL's peak. Four times would be about 115,000/s. At 70,000/s the servers take 18 cores and the clients 7, so the cores bound it near 90,000, which is the closed loop's throughput.
+There is little slack: in the three runs in which the host withheld 1.6 cores or more, with 5 loops and the watchdog, 70,000/s was not sustained.
+
+Both searches for PostgreSQL's rate were cut off after 120 s. Its p99 stayed between 88 and 140 ms from 27,000/s down to 11,000/s, although it had been 29 ms at 26,000/s on another machine,
+with 6 client threads and no closed loop before it. The cause was not found, and those runs are not counted against it.
 
 ## What gained nothing
 
@@ -94,4 +105,4 @@ clock readings and histograms 0.7%, table locks 0.3% and the wait for the third 
 | `SCHED_IDLE` for scans | 41 against 46, and 6% more tps | The report got 14% less CPU, and would [starve sooner](scan-priority.md) |
 | Huge pages | 45 against 46 | No gain |
 
-One series of open-loop runs was lost to the load generator: with 6 threads at 60,000/s, reads had a p99 of 450 ms while the server's commits had one of 8 to 39. With 10 threads that backlog was gone.
+One series of open-loop runs was lost to the load generator: with 6 threads at 60,000/s, reads had a p99 of 450 ms while the server's commits had one of 8 to 39. Ten threads carried 70,000/s on 7 cores.
