@@ -41,4 +41,4 @@ test: configure
 	scripts/install-packages test $(if $(filter asan tsan,$(PRESET)),llvm)
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure
-	SNAPSHARD_BINARY=$(BINARY) /usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --dist loadfile
+	SNAPSHARD_BINARY=$(BINARY) /usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --dist loadgroup

@@ -15,6 +15,20 @@ clang-tidy takes 5,500 s of CPU for 374 files, which is at least 3 minutes on 32
 | Lint at `nice 19` during the build and the tests | 8 min 29 s: build 4.5 minutes, ctest 35 s, pytest 187 s, and lint ended 13 s later. Chosen |
 | Disable `performance-unnecessary-value-param` | Rejected, as it removes a check. Eleven planner files take 55 to 101 s each, and in the one that was profiled this check took 62% |
 
+## The long tests run in parallel
+
+With `--dist loadfile`, pytest takes as long as its longest module. The guess was that this is still the fault runs. It was
+`test_differential.py`, with 300 s. Each row is one run on 8 workers, at a load average between 56 and 117:
+
+| Option | Wall time | Sum of the tests |
+|---|---|---|
+| A module for each fault run, and the long directories first | 308 s | 1,336 s |
+| `--dist loadgroup`: a group for each fault run and each cluster of the differential test, started first. Chosen | 161 s | 1,112 s |
+
+GoogleTest shards by test, but one test took 51 of the 82 s of `simulation_test`, and 26 of the 32 s of `sql_simulation_test`. Their seeds are
+divided among 8 ctest entries each, which took 7 to 13 s. The shards of `simulation_test` execute 65,052,650 events, as the undivided test does.
+`storage_test` is not divided: it took 39 s beside pytest, less than the 66 s of the rest of `simulation_test`.
+
 ## What the whole run found
 
 - `libbenchmark-dev` was in no package list. A machine that has it cannot show this, so the headers

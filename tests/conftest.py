@@ -8,6 +8,18 @@ from support.postgresql import run_postgresql
 from support.sanitizers import collect_sanitizer_reports
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Under --dist loadgroup, one worker runs all tests of an xdist_group.
+
+    Long tests name their group and start first. Any other test's group is its module.
+    """
+    items.sort(key=lambda item: item.get_closest_marker("xdist_group") is None)
+    for item in items:
+        if item.get_closest_marker("xdist_group") is None:
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+
+
 @pytest.fixture(scope="session")
 def sanitizer_reports():
     with collect_sanitizer_reports() as reports:

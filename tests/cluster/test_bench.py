@@ -18,6 +18,8 @@ from support.cluster import BINARY, REPOSITORY, run_snapshard
 from support.intercepting_proxy import InterceptingProxy
 from support.ports import reserve_ports
 
+pytestmark = pytest.mark.xdist_group("bench")
+
 BENCHMARK_DIRECTORY = REPOSITORY / "benchmarks"
 sys.path.insert(0, str(BENCHMARK_DIRECTORY))
 from commands import run_sql  # noqa: E402

@@ -39,9 +39,12 @@ def can_isolate_nodes():
 
 
 @pytest.mark.parametrize("layout_options, faults", [
-    pytest.param(["--no-isolate", "--shared-hosts", 6], PROCESS_FAULTS, id="processes"),
-    pytest.param(["--isolate"], ISOLATED_FAULTS, id="networks-and-disks", marks=pytest.mark.skipif(
-        not can_isolate_nodes(), reason="namespaces or loop devices are not permitted")),
+    pytest.param(["--no-isolate", "--shared-hosts", 6], PROCESS_FAULTS, id="processes",
+                 marks=pytest.mark.xdist_group("process_faults")),
+    pytest.param(["--isolate"], ISOLATED_FAULTS, id="networks-and-disks", marks=[
+        pytest.mark.xdist_group("isolated_faults"),
+        pytest.mark.skipif(not can_isolate_nodes(),
+                           reason="namespaces or loop devices are not permitted")]),
 ])
 def test_the_promises_hold_under_faults(tmp_path, layout_options, faults):
     with reserve_ports(10) as port:

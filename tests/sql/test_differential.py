@@ -24,11 +24,17 @@ SEED_COUNT = int(os.environ.get("SNAPSHARD_QUERY_SEEDS", 2))
 QUERIES_PER_SEED = 300
 
 
+def create_group_marker(group_count):
+    """One worker runs the tests that share a cluster."""
+    return pytest.mark.xdist_group(f"differential_{group_count}")
+
+
 def list_file_parameters():
     for path in CASE_FILES:
         has_tables = "create table" in path.read_text().lower()
         for group_count, layout in TOPOLOGIES if has_tables else TOPOLOGIES[:1]:
-            yield pytest.param(path, group_count, layout, id=f"{path.stem}-{group_count}-{layout}")
+            yield pytest.param(path, group_count, layout, id=f"{path.stem}-{group_count}-{layout}",
+                               marks=create_group_marker(group_count))
 
 
 @pytest.fixture(scope="module")
@@ -62,7 +68,10 @@ def test_case_file(path, group_count, layout, get_cluster_url, reference_url):
             comparison.run_case(case)
 
 
-@pytest.mark.parametrize("group_count, layout", TOPOLOGIES)
+@pytest.mark.parametrize("group_count, layout", [
+    pytest.param(group_count, layout, marks=create_group_marker(group_count))
+    for group_count, layout in TOPOLOGIES
+])
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_random_queries(seed, group_count, layout, get_cluster_url, reference_url):
     generator = QueryGenerator(seed)
