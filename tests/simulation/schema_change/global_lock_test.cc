@@ -151,7 +151,9 @@ TEST(GlobalLockTest, CopyWaitsForAMigrationAndThenUsesItsColumns) {
   loader->SendQuery("COPY t FROM STDIN");
   std::string input;
   pgwire::MessageWriter(input, pgwire::frontend::kCopyData).WriteBytes("1\t2\n");
-  pgwire::MessageWriter(input, pgwire::frontend::kCopyDone);
+  {
+    const pgwire::MessageWriter copy_done(input, pgwire::frontend::kCopyDone);
+  }
   loader->Send(input);
   cluster.simulation.RunFor(1s);
   migration->RunQuery("COMMIT");

@@ -41,8 +41,8 @@ constexpr std::string_view kSchemaChanges[] = {
     "INSERT INTO events SELECT amount FROM holds; DROP TABLE holds",
     "ALTER TABLE holds RENAME TO old; CREATE TABLE holds AS TABLE old",
     "ALTER TABLE holds RENAME TO old; CREATE TABLE holds AS TABLE old; DROP TABLE old",
-    "ALTER TABLE holds ADD cents int; UPDATE holds SET cents = amount; ALTER TABLE holds DROP "
-    "amount",
+    ("ALTER TABLE holds ADD cents int; UPDATE holds SET cents = amount; "
+     "ALTER TABLE holds DROP amount"),
     "DROP INDEX by_account",
     "CREATE INDEX ON holds (amount)",
     "CREATE UNIQUE INDEX ON holds (amount)",
@@ -100,7 +100,8 @@ class Script {
 
   // Returns whether all queries are answered.
   bool Advance() {
-    if (is_waiting_ && (reply_ += client_.TakeReplies()).ends_with("Z;")) {
+    if (is_waiting_) reply_ += client_.TakeReplies();
+    if (is_waiting_ && reply_.ends_with("Z;")) {
       replies_.push_back(std::exchange(reply_, {}));
       is_waiting_ = false;
     }
