@@ -96,8 +96,8 @@ with PostgreSQL 15 as the reference and a load average above 100.
 | A first statement that waited for `ALTER COLUMN TYPE` kept literals and parameters of the old type. `'1234567.89'` was stored as 1234570 after a change from `real` to `numeric`, and `'007'` as `'7'`. `RETURNING *` gave 0A000 | Fixed: 40001, which a whole transaction retries. Waiting in `Parse`, as PostgreSQL does, would spare an interactive one the retry, but no lock is held from there to the execution. Not built |
 | One that waited for `RENAME VALUE` stored the old label, and a restore of that cluster failed on such a label. `cluster verify` did not notice | Fixed: enum parameters get the current labels when the query starts |
 | After `RENAME VALUE`, a view with that label failed and blocked backups, or selected the wrong rows if another value had taken the label | Fixed: the literals in its text are replaced. The first version printed and bound the view again, which caused the last fault of this table without a restore |
-| `nextval('q')` in a view draws from whichever sequence now has that name | Open, and a documented difference |
-| After a restore, `to_jsonb(t)` in a view lacks the columns that were added after the view | Open. The printed query hides them in a subquery, which `*` and unqualified names need |
+| `nextval('q')` in a view draws from whichever sequence now has that name | Fixed: `CREATE VIEW` qualifies the literal, and a rename replaces it, as for enum labels. Storing the OID would also block `DROP`, but would not repair the views of 0.1.0. Not built |
+| After a restore, `to_jsonb(t)` in a view lacks the columns that were added after the view | Fixed. The printed query hides them in a subquery, which `*` and unqualified names need. The alias `"whole row"` inside it now makes the binder keep the relation's row. PostgreSQL loads that text, with the old columns only |
 
 The subquery in a `CASE` branch still runs first, so that the expression can go to the data nodes. Its error now travels as a second parameter, which the expression
 raises. Evaluating such branches on the coordinator would move every row there, and a second plan could not follow a `WITH` query that has written. Neither was built. Outside `CASE` and `COALESCE`,

@@ -145,6 +145,26 @@ def test_the_deepest_accepted_expression_is_restored(start_cluster, tmp_path):
     assert target.execute("INSERT INTO t DEFAULT VALUES RETURNING *").fetchone() == (True, True)
 
 
+def test_whole_row_references_in_views_keep_later_columns(start_cluster, tmp_path):
+    clusters = [start_cluster(groups=1, coordinators=1) for _ in range(3)]
+    clusters[0].connect().execute("""
+        CREATE TABLE t (a int); CREATE TABLE u (b int);
+        INSERT INTO t VALUES (1); INSERT INTO u VALUES (1), (5);
+        CREATE VIEW v AS SELECT to_jsonb(t), * FROM u LEFT JOIN t ON a = b;
+        CREATE VIEW w AS SELECT to_jsonb(x.*), * FROM u LEFT JOIN t x (y) ON y = b;
+        ALTER TABLE t RENAME a TO renamed""")
+    expected_row = {"renamed": 1}
+    for source, target, column in zip(clusters, clusters[1:], "bc"):
+        source.connect().execute(f"ALTER TABLE t ADD {column} int DEFAULT 2")
+        expected_row[column] = 2
+        (tmp_path / column).mkdir()
+        copy_cluster(source, target, tmp_path / column)
+        for connection in source.connect(), target.connect():
+            for view in "vw":
+                rows = connection.execute(f"TABLE {view} ORDER BY b").fetchall()
+                assert rows == [(expected_row, 1, 1), (None, 5, None)]
+
+
 def test_object_names_that_do_not_resolve_are_restored(start_cluster, tmp_path):
     clusters = [start_cluster(groups=1, coordinators=1) for _ in range(2)]
     source, target = (cluster.connect() for cluster in clusters)

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/functions/missing_names.h"
@@ -43,6 +44,41 @@ const ViewReference* FindViewReference(const ViewDefinition* view, ast::Position
   const auto reference =
       std::ranges::find(view->references, position - 1, &ViewReference::text_offset);
   return reference == view->references.end() ? nullptr : &*reference;
+}
+
+// Returns null unless `query` has the form that kWholeRowAlias describes.
+const ast::Select* MatchWholeRowSelect(const ast::Query& query) {
+  const auto* select = std::get_if<ast::Select>(&query.body);
+  if (select == nullptr || select->from.size() != 1 ||
+      select->from[0]->alias.name != kWholeRowAlias ||
+      std::holds_alternative<ast::Join>(select->from[0]->node)) {
+    return nullptr;
+  }
+  const bool has_other_clause = !query.with.empty() || !query.order_by.empty() || query.limit ||
+                                query.offset || !query.locking.empty() || select->is_distinct ||
+                                select->where || select->has_group_by || select->having ||
+                                !select->windows.empty();
+  const auto is_column = [](const ast::SelectItem& item) {
+    const auto* column = item.expression->GetIf<ast::ColumnReference>();
+    return column != nullptr && !column->is_star && column->names.size() == 1;
+  };
+  return !has_other_clause && std::ranges::all_of(select->items, is_column) ? select : nullptr;
+}
+
+// Restricts the columns of `range` to those of `select`, a result of MatchWholeRowSelect().
+Status SelectRangeColumns(const ast::Select& select, Range& range) {
+  NamedExpressions columns;
+  for (const ast::SelectItem& item : select.items) {
+    const std::string& name = item.expression->GetIf<ast::ColumnReference>()->names[0];
+    ASSIGN_OR_RETURN(const NamedExpression* column, FindRangeColumn(range, name));
+    if (column == nullptr) {
+      return MakeError(sql_state::kUndefinedColumn, "column \"{}\" does not exist", name);
+    }
+    columns.push_back({item.alias.empty() ? name : item.alias, column->expression});
+  }
+  if (!range.row_fields) range.row_fields = range.columns;
+  range.columns = std::move(columns);
+  return {};
 }
 
 }  // namespace
@@ -261,6 +297,11 @@ Status StatementBinder::BindDerivedTable(Scope& scope, const ast::DerivedTable& 
                                          PlanNode& plan) {
   const ScopedValue visibility(scope.first_visible_range,
                                table.is_lateral ? 0 : scope.ranges.size());
+  const bool is_in_view = current_view_ != nullptr || is_view_definition_;
+  if (const ast::Select* select = is_in_view ? MatchWholeRowSelect(*table.query) : nullptr) {
+    RETURN_IF_ERROR(BindFromItem(scope, *select->from[0], plan));
+    return SelectRangeColumns(*select, scope.ranges.back());
+  }
   const auto query = std::make_unique<BoundQuery>();
   RETURN_IF_ERROR(BindQuery(&scope, *table.query, *query));
   RETURN_IF_ERROR(Materialize(scope, *query));

@@ -236,15 +236,14 @@ Result<BoundView> BindView(const ast::CreateView& view, const BindContext& conte
   return StatementBinder(context).BindViewDefinition(view);
 }
 
-Result<std::map<uint32_t, ExpressionPtr>> ListEnumLiterals(const Relation& view,
+Result<std::map<uint32_t, ExpressionPtr>> ListViewLiterals(const Relation& view,
                                                            const BindContext& context) {
   StatementBinder binder(context);
   binder.TrackLiterals(*view.view);
   RETURN_IF_ERROR(binder.CheckStoredView(view));
   std::map<uint32_t, ExpressionPtr> literals;
   for (const auto& [original, literal] : binder.GetResolver().GetTrackedLiterals()) {
-    if (literal.converted == nullptr || literal.converted->type.id != TypeId::kEnum) continue;
-    literals[literal.position - 1] = literal.converted;
+    if (literal.converted != nullptr) literals[literal.position - 1] = literal.converted;
   }
   return literals;
 }

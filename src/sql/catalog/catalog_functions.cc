@@ -335,6 +335,27 @@ Result<ExpressionPtr> FoldObjectName(const Catalog& catalog, const AccessContext
   return MakeConstant(std::move(value), expression->type);
 }
 
+std::optional<std::string> TranslateObjectName(TypeId type, std::string_view name,
+                                               const NameContext& source,
+                                               const NameContext& target) {
+  if (std::ranges::count(kObjectTypes, type) == 0) return std::nullopt;
+  const auto find_id = [&](const NameContext& context) -> uint32_t {
+    // The role's privileges filter the search path, but must not hide a qualified name.
+    AccessContext access = context.access;
+    for (const bool is_administrator : {access.is_administrator, true}) {
+      access.is_administrator = is_administrator;
+      LookupHost host(context.catalog, access);
+      if (const Result<uint32_t> id = FindObjectId(host, type, name); id.IsOk()) return *id;
+    }
+    return 0;
+  };
+  const uint32_t id = find_id(source);
+  if (id == 0 || id == find_id(target)) return std::nullopt;
+  const AccessContext access{.search_path = {}, .is_administrator = true};
+  LookupHost host(target.catalog, access);
+  return GetObjectName(host, type, id);
+}
+
 ExpressionPtr MakeRecordField(ExpressionPtr record, size_t index, Type type) {
   return MakeCall(
       {FindOverloads(kRecordFieldFunction).front(), {TypeId::kRecord, TypeId::kInt4}, type},

@@ -23,6 +23,19 @@ class CatalogHost {
 Result<ExpressionPtr> FoldObjectName(const Catalog& catalog, const AccessContext& access,
                                      ExpressionPtr expression);
 
+// Determines which object a name denotes.
+struct NameContext {
+  const Catalog& catalog;
+  const AccessContext& access;
+};
+
+// Returns the qualified name in `target` of the object that `name` denotes in `source`. `type` is
+// regclass or a similar type. Returns nothing if there is no such object, or `name` still denotes
+// it.
+std::optional<std::string> TranslateObjectName(TypeId type, std::string_view name,
+                                               const NameContext& source,
+                                               const NameContext& target);
+
 // Returns the field at `index` of `record`, which has type `type`.
 ExpressionPtr MakeRecordField(ExpressionPtr record, size_t index, Type type);
 

@@ -54,6 +54,12 @@ std::string FormatOriginalColumns(const Relation& relation, const ViewReference&
   return fmt::to_string(fmt::join(items, ", "));
 }
 
+// True for every relation to which the view has a whole-row reference.
+bool UsesAllColumns(const ViewReference& reference) {
+  return std::ssize(reference.used_columns) + std::ranges::count(reference.column_names, "") ==
+         std::ssize(reference.column_names);
+}
+
 }  // namespace
 
 std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& access,
@@ -85,6 +91,8 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
     const Relation relation = catalog.FindRelation(reference.relation_id);
     std::string text = FormatRelationName(catalog, access, relation);
     const std::string columns = FormatOriginalColumns(relation, reference);
+    if (!columns.empty() && UsesAllColumns(reference))
+      text += " " + QuoteIdentifier(kWholeRowAlias);
     if (!columns.empty()) text = fmt::format("(SELECT {} FROM {})", columns, text);
     const bool needs_alias = !reference.implicit_alias.empty() &&
                              (!columns.empty() || reference.implicit_alias != relation.GetName());

@@ -13,6 +13,10 @@ namespace snapshard::sql {
 std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& access,
                                    const TableDefinition& table, const ExpressionPtr& expression);
 
+// In a view, a whole-row reference to `(SELECT columns FROM relation "whole row")` denotes the row
+// of the relation, with the columns that the select list omits. FormatViewQuery() prints this form.
+inline constexpr std::string_view kWholeRowAlias = "whole row";
+
 // The view's query as it was written, except that a reference to a relation that has changed since
 // gets the relation's current name, and aliases that restore the original names.
 std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,

@@ -201,6 +201,10 @@ class DdlEditor {
   Status Apply(const ast::Comment& statement);
   Status CheckNewSchemaName(const std::string& name) const;
   Status RenameColumn(const Relation& relation, const ast::Rename& statement);
+  Status RenameObject(const ast::Rename& statement);
+  Status MoveObject(const ast::SetSchema& statement);
+  // Makes the literals of all views denote the objects that they denoted in `old_catalog`.
+  void UpdateObjectNamesInViews(const Catalog& old_catalog);
   Status RenameConstraint(TableDefinition table, const ast::Rename& statement);
 
   // sequences.cc

@@ -107,11 +107,40 @@ Status DdlEditor::Apply(const ast::CreateView& statement) {
                    RebindView({*header, std::move(bound.columns), statement.query_text,
                                std::move(bound.references)},
                               GetBindContext()));
-  Store(view.id, view);
+  // Qualified names in literals are independent of the search path of the view's readers.
+  Store(view.id,
+        UpdateObjectLiterals(view, {*catalog_, options_.access}, {*catalog_, {.search_path = {}}})
+            .value_or(view));
   return {};
 }
 
+void DdlEditor::UpdateObjectNamesInViews(const Catalog& old_catalog) {
+  for (const auto* view : old_catalog.List<ViewDefinition>()) {
+    const auto updated =
+        UpdateObjectLiterals(*view, {old_catalog, options_.access}, {*catalog_, options_.access});
+    if (!updated) continue;
+    ViewDefinition current = *catalog_->Find<ViewDefinition>(view->id);  // It may be renamed too.
+    current.query_text = updated->query_text;
+    current.references = updated->references;
+    Store(current.id, current);
+  }
+}
+
 Status DdlEditor::Apply(const ast::Rename& statement) {
+  const Catalog old_catalog = *catalog_;
+  RETURN_IF_ERROR(RenameObject(statement));
+  if (statement.object.kind != ObjectKind::kColumn) UpdateObjectNamesInViews(old_catalog);
+  return {};
+}
+
+Status DdlEditor::Apply(const ast::SetSchema& statement) {
+  const Catalog old_catalog = *catalog_;
+  RETURN_IF_ERROR(MoveObject(statement));
+  UpdateObjectNamesInViews(old_catalog);
+  return {};
+}
+
+Status DdlEditor::RenameObject(const ast::Rename& statement) {
   const ast::ObjectName& object = statement.object;
   if (ast::IsTypeKind(object.kind)) return RenameType(object, "", statement.new_name);
   if (object.kind == ObjectKind::kSchema) {
@@ -187,7 +216,7 @@ Status DdlEditor::RenameConstraint(TableDefinition table, const ast::Rename& sta
   return {};
 }
 
-Status DdlEditor::Apply(const ast::SetSchema& statement) {
+Status DdlEditor::MoveObject(const ast::SetSchema& statement) {
   if (ast::IsTypeKind(statement.object.kind))
     return RenameType(statement.object, statement.schema, "");
   const ast::QualifiedName& name = statement.object.relation;

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "sql/binder/definition_binder.h"
+#include "sql/catalog/catalog_functions.h"
 
 namespace snapshard::sql {
 
@@ -30,5 +31,10 @@ Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& contex
 // enum. Returns nothing if no literal changes, or if the view's query is invalid.
 std::optional<ViewDefinition> UpdateEnumLiterals(ViewDefinition view, Type enum_type,
                                                  const Catalog& catalog);
+
+// Returns `view` with literals of regclass and similar types that denote in `target` the objects
+// that they denote in `source`. Returns nothing if no literal changes, or if the query is invalid.
+std::optional<ViewDefinition> UpdateObjectLiterals(ViewDefinition view, const NameContext& source,
+                                                   const NameContext& target);
 
 }  // namespace snapshard::sql

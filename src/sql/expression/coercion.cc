@@ -122,7 +122,8 @@ Result<ExpressionPtr> ExpressionResolver::CoerceUnknown(ExpressionPtr operand, T
     ASSIGN_OR_RETURN(ExpressionPtr converted,
                      CoerceLiteral(operand->value, target.Is(kInterval) ? target : type));
     if (const auto tracked = tracked_literals_.find(operand); tracked != tracked_literals_.end()) {
-      tracked->second.converted = converted;
+      tracked->second.converted =
+          target.IsObjectReference() ? MakeConstant(converted->value, target) : converted;
     }
     return converted;
   }

@@ -205,8 +205,9 @@ TEST(DdlEditorTest, FormatsDefinitionsWithCurrentNames) {
             R"(nextval('"S"'::regclass))");
   const std::string query =
       FormatViewQuery(*database.catalog, database.access, *database.Find("v").view);
-  EXPECT_EQ(query,
-            R"(SELECT t.*, x.a AS c FROM (SELECT a, "B" AS b FROM t) t JOIN w x USING (a), w u)");
+  EXPECT_EQ(
+      query,
+      R"(SELECT t.*, x.a AS c FROM (SELECT a, "B" AS b FROM t "whole row") t JOIN w x USING (a), w u)");
   EXPECT_EQ(database.Run(query).ToString(), "OK");
 }
 
