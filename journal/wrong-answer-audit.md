@@ -100,8 +100,9 @@ with PostgreSQL 15 as the reference and a load average above 100.
 | After a restore, `to_jsonb(t)` in a view lacks the columns that were added after the view | Fixed. The printed query hides them in a subquery, which `*` and unqualified names need. The alias `"whole row"` inside it now makes the binder keep the relation's row. PostgreSQL loads that text, with the old columns only |
 
 The subquery in a `CASE` branch still runs first, so that the expression can go to the data nodes. Its error now travels as a second parameter, which the expression
-raises. Evaluating such branches on the coordinator would move every row there, and a second plan could not follow a `WITH` query that has written. Neither was built. Outside `CASE` and `COALESCE`,
-the error is still raised even if no row needs the value: the wrapper would cost every `column = (SELECT ...)` a call per row.
+raises. Evaluating such branches on the coordinator would move every row there, and a second plan could not follow a `WITH` query that has written. Neither was built. At first this covered only `CASE` and `COALESCE`,
+because the wrapper costs every `column = (SELECT ...)` a call per row. That cost was within the noise of a busy machine, so it now covers all expressions: with such a filter on 500,000 rows,
+the medians of three alternating runs were 25.0, 21.9 and 24.9 ms without it, and 24.5, 24.5 and 22.4 ms with it.
 
 | Changed test | Verdict |
 |---|---|

@@ -35,9 +35,6 @@ PlanBuilder::PlanBuilder(StatementAnalysis& analysis, const Catalog& catalog)
     VisitExpression(*expression, [&](const Expression& part) {
       if (part.kind == ExpressionKind::kColumn && analysis.FindSubquery(part.index)) {
         ++subquery_use_counts_[part.index];
-      } else if (part.kind == ExpressionKind::kCase || part.kind == ExpressionKind::kCoalesce) {
-        for (const ExpressionPtr& branch : std::span(part.arguments).subspan(1))
-          MarkConditionalSubqueries(branch);
       }
     });
   };
@@ -51,17 +48,6 @@ PlanBuilder::PlanBuilder(StatementAnalysis& analysis, const Catalog& catalog)
 }
 
 PlanBuilder::~PlanBuilder() = default;
-
-void PlanBuilder::MarkConditionalSubqueries(const ExpressionPtr& expression) {
-  VisitExpression(*expression, [&](const Expression& part) {
-    if (part.kind != ExpressionKind::kColumn) return;
-    const Subquery* subquery = GetAnalysis().FindSubquery(part.index);
-    if (subquery == nullptr || !conditional_subqueries_.insert(part.index).second) return;
-    const auto mark = [&](const ExpressionPtr& nested) { MarkConditionalSubqueries(nested); };
-    VisitNodes(subquery->plan, [&](const PlanNode& node) { VisitExpressions(node, mark); });
-    if (subquery->value) mark(subquery->value);
-  });
-}
 
 Result<ExecutablePlan> PlanBuilder::BuildStatement() {
   BoundStatement& statement = GetAnalysis().GetStatement();
@@ -251,7 +237,7 @@ uint32_t PlanBuilder::PlanInitialSubquery(const Subquery& subquery) {
   const uint32_t parameter =
       AddParameter(fmt::format("subquery_{}", subquery_parameters_.size() + 1));
   InitialStep step{.node = std::move(plan.node), .parameter = parameter};
-  if (conditional_subqueries_.contains(subquery.result) && !HasSideEffects(subquery.plan)) {
+  if (!HasSideEffects(subquery.plan)) {
     step.error_parameter =
         AddParameter(fmt::format("subquery_{}_error", subquery_parameters_.size() + 1));
   }

@@ -64,8 +64,6 @@ class PlanBuilder final : public PlanAssembler {
   // `guard` is true for the rows that evaluate `expression`, or is null.
   void AddGuardedSubqueries(Subplan& plan, const ExpressionPtr& expression,
                             const ExpressionPtr& guard);
-  // Adds the subqueries of `expression`, nested ones included, to `conditional_subqueries_`.
-  void MarkConditionalSubqueries(const ExpressionPtr& expression);
   Subplan BuildSubquery(const Subquery& subquery);
 
   uint32_t PlanSharedTable(uint32_t index);
@@ -83,7 +81,6 @@ class PlanBuilder final : public PlanAssembler {
   std::map<ColumnId, ColumnId> row_key_columns_;  // By the first column of the reference.
   std::map<ColumnId, uint32_t> subquery_parameters_;
   std::map<ColumnId, size_t> subquery_use_counts_;
-  ColumnSet conditional_subqueries_;  // Those in a branch of CASE or COALESCE.
   // By the index in a CommonTableScan.
   std::map<uint32_t, uint32_t> table_buffers_;
   std::map<uint32_t, uint32_t> working_buffers_;

@@ -1,0 +1,21 @@
+-- An uncorrelated subquery raises its error only if a row needs its value.
+CREATE TABLE t (id int PRIMARY KEY, n int);
+CREATE TABLE empty_table (id int PRIMARY KEY, n int);
+INSERT INTO t VALUES (1, 0), (2, 1);
+SELECT (SELECT n FROM t) FROM empty_table;
+SELECT (SELECT n FROM t) FROM t;
+SELECT (SELECT n FROM t) FROM t WHERE n < 0;
+SELECT id FROM empty_table WHERE n = (SELECT n FROM t);
+SELECT id FROM t WHERE n = (SELECT n FROM t);
+SELECT id FROM t WHERE id = (SELECT n FROM t);
+SELECT id FROM t WHERE n >= 0 OR n = (SELECT n FROM t) ORDER BY id;
+SELECT sum(n + (SELECT max(1 / n) FROM t)) FROM empty_table;
+SELECT sum(n + (SELECT max(1 / n) FROM t)) FROM t;
+SELECT id FROM t LIMIT (SELECT n FROM t);
+UPDATE t SET n = (SELECT n FROM t) WHERE id = 3;
+UPDATE t SET n = (SELECT n FROM t) WHERE id = 2;
+DELETE FROM t WHERE id = (SELECT n FROM t);
+INSERT INTO t VALUES (3, (SELECT n FROM t));
+INSERT INTO t VALUES (3, 3) ON CONFLICT (id) DO UPDATE SET n = (SELECT n FROM t);
+INSERT INTO t VALUES (3, 3) ON CONFLICT (id) DO UPDATE SET n = (SELECT n FROM t);
+SELECT * FROM t ORDER BY id;
