@@ -51,6 +51,7 @@ not measured by itself. The turn of a second was not reproduced.
 | 18.9 | 9.1 | 7.7 | 20.0 | 14.3 | 20.2 | 11.1 | **100.4** |
 
 The update had no turn above 17 ms, but hundreds of 5 to 9 ms in a row, each of which released 8,192 locks. b9cd83e releases 512.
+Three runs at cd8cdb1, which also has unrelated changes, then gave 28.9, 25.9 and 25.3 ms; the worst single second had 53 ms.
 
 ## What remains
 
