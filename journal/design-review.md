@@ -30,7 +30,7 @@ were not timed.
 |---|---|
 | Passing a worker's result to a callback was written five times | All use `RunBlockingCall`, which moved from `replication` to `rpc` |
 | Running a loop until a task ends was written twice, once in the PostgreSQL client's header | `RunUntilDone` in `rpc` |
-| Write, flush, rename and flush the directory stood in four files, and reading a whole file in two | `rpc/whole_file.h` |
+| Write, flush, rename and flush the directory stood in four files, and reading a whole file in two | `files/whole_file.h` |
 | SHA-256 was wrapped twice | `ComputeSha256` |
 | The client had its own copies of the server's protocol codes, and the version stood in three files | The constants of `pgwire` |
 | COPY's escapes, end marker and row size error were each written twice | `copy_format.h`, and one function |

@@ -8,9 +8,9 @@
 #include "cluster/config_file.h"
 #include "cluster/secrets.h"
 #include "coordinator/transaction/manager_proxy.h"
+#include "files/system_file_system.h"
+#include "net/system_event_loop.h"
 #include "rpc/stream_network.h"
-#include "rpc/system_event_loop.h"
-#include "rpc/system_file_system.h"
 
 namespace snapshard {
 namespace {

@@ -24,7 +24,7 @@
 
 #include "common/check.h"
 #include "common/hash_map.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard {
 namespace {

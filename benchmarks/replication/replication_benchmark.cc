@@ -10,10 +10,10 @@
 #include <thread>
 
 #include "common/logging.h"
+#include "files/system_file_system.h"
+#include "net/system_event_loop.h"
 #include "replication/replicated_log.h"
 #include "rpc/stream_network.h"
-#include "rpc/system_event_loop.h"
-#include "rpc/system_file_system.h"
 
 namespace snapshard {
 namespace {

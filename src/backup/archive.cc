@@ -8,8 +8,8 @@
 #include <algorithm>
 
 #include "cluster/files.h"
-#include "rpc/crypto.h"
-#include "rpc/system_file_system.h"
+#include "crypto/crypto.h"
+#include "files/system_file_system.h"
 
 namespace snapshard::backup {
 namespace {

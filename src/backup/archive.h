@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "common/status.h"
-#include "rpc/file_system.h"
+#include "files/file_system.h"
 
 namespace snapshard::backup {
 

@@ -6,7 +6,7 @@
 
 #include "common/codec.h"
 #include "common/status.h"
-#include "rpc/file_descriptor.h"
+#include "files/file_descriptor.h"
 
 namespace snapshard::bench {
 

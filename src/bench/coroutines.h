@@ -6,8 +6,8 @@
 #include "common/functional.h"
 #include "common/status.h"
 #include "common/task.h"
-#include "rpc/concurrent_tasks.h"
-#include "rpc/event_loop.h"
+#include "runtime/concurrent_tasks.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::bench {
 

@@ -10,7 +10,7 @@
 
 #include "bench/options.h"
 #include "bench/zipf_distribution.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::bench {
 

@@ -1,7 +1,7 @@
 #include "cli/administration_server.h"
 
 #include "cluster/administration_client.h"
-#include "rpc/lifetime.h"
+#include "runtime/lifetime.h"
 #include "verify/request_handler.h"
 
 namespace snapshard::cli {

@@ -9,7 +9,7 @@
 #include "cluster/launcher.h"
 #include "cluster/placement.h"
 #include "cluster/secrets.h"
-#include "rpc/crypto.h"
+#include "crypto/crypto.h"
 #include "verify/verify.h"
 
 namespace snapshard::cli {

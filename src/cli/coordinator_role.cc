@@ -4,8 +4,8 @@
 #include "cluster/secrets.h"
 #include "coordinator/session/session_server.h"
 #include "coordinator/transaction/distributed_transaction_service.h"
-#include "rpc/crypto.h"
-#include "rpc/tls_context.h"
+#include "crypto/crypto.h"
+#include "crypto/tls_context.h"
 
 namespace snapshard::cli {
 namespace {

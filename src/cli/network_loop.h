@@ -3,9 +3,9 @@
 #include <memory>
 
 #include "cli/shared_config.h"
+#include "net/system_event_loop.h"
 #include "routing/trunk_pool.h"
 #include "rpc/stream_network.h"
-#include "rpc/system_event_loop.h"
 
 namespace snapshard::cli {
 

@@ -17,9 +17,9 @@
 #include "common/logging.h"
 #include "common/metrics.h"
 #include "common/query_memory.h"
+#include "files/system_file_system.h"
 #include "routing/relay.h"
-#include "rpc/system_file_system.h"
-#include "rpc/thread_worker.h"
+#include "runtime/thread_worker.h"
 #include "sql/executor/spill_file.h"
 
 namespace snapshard::cli {

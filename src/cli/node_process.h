@@ -3,7 +3,7 @@
 #include <string>
 
 #include "common/status.h"
-#include "rpc/file_system.h"
+#include "files/file_system.h"
 
 namespace snapshard::cli {
 

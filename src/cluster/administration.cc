@@ -9,7 +9,7 @@
 #include "cluster/launcher.h"
 #include "cluster/placement.h"
 #include "cluster/secrets.h"
-#include "rpc/system_event_loop.h"
+#include "net/system_event_loop.h"
 
 namespace snapshard::cluster {
 namespace {

@@ -9,8 +9,8 @@
 
 #include "cluster/config.h"
 #include "common/fields.h"
+#include "net/system_event_loop.h"
 #include "rpc/stream_network.h"
-#include "rpc/system_event_loop.h"
 
 namespace snapshard::cluster {
 

@@ -6,8 +6,8 @@
 #include <memory>
 #include <vector>
 
-#include "rpc/address.h"
-#include "rpc/crypto.h"
+#include "crypto/crypto.h"
+#include "net/address.h"
 
 namespace snapshard::cluster {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "rpc/file_system.h"
+#include "files/file_system.h"
 
 namespace snapshard::cluster {
 

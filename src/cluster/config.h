@@ -8,8 +8,8 @@
 
 #include "common/node_id.h"
 #include "common/status.h"
-#include "rpc/address.h"
-#include "rpc/file_system.h"
+#include "files/file_system.h"
+#include "net/address.h"
 
 namespace snapshard::cluster {
 

@@ -4,7 +4,7 @@
 #include <fcntl.h>
 
 #include "cluster/files.h"
-#include "rpc/system_file_system.h"
+#include "files/system_file_system.h"
 
 namespace snapshard::cluster {
 namespace {

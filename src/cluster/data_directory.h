@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "cluster/config.h"
-#include "rpc/file_descriptor.h"
+#include "files/file_descriptor.h"
 
 namespace snapshard::cluster {
 

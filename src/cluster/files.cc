@@ -6,8 +6,8 @@
 
 #include <array>
 
-#include "rpc/system_file_system.h"
-#include "rpc/whole_file.h"
+#include "files/system_file_system.h"
+#include "files/whole_file.h"
 
 namespace snapshard::cluster {
 

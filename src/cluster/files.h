@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "common/status.h"
-#include "rpc/file_system.h"
+#include "files/file_system.h"
 
 namespace snapshard::cluster {
 

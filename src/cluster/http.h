@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "common/functional.h"
-#include "rpc/system_event_loop.h"
+#include "net/system_event_loop.h"
 
 namespace snapshard::cluster {
 

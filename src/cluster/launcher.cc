@@ -9,7 +9,7 @@
 #include "cluster/files.h"
 #include "cluster/node_status.h"
 #include "cluster/process.h"
-#include "rpc/system_event_loop.h"
+#include "net/system_event_loop.h"
 
 namespace snapshard::cluster {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "cluster/config.h"
 #include "common/functional.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::cluster {
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cluster/config.h"
-#include "rpc/system_event_loop.h"
+#include "net/system_event_loop.h"
 
 namespace snapshard::cluster {
 

@@ -9,7 +9,7 @@
 
 #include <algorithm>
 
-#include "rpc/system_file_system.h"
+#include "files/system_file_system.h"
 
 namespace snapshard::cluster {
 namespace {

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "common/status.h"
-#include "rpc/event_loop.h"
-#include "rpc/file_descriptor.h"
-#include "rpc/file_system.h"
+#include "files/file_descriptor.h"
+#include "files/file_system.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::cluster {
 

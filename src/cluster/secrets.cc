@@ -8,7 +8,7 @@
 
 #include "cluster/certificate.h"
 #include "cluster/files.h"
-#include "rpc/crypto.h"
+#include "crypto/crypto.h"
 
 namespace snapshard::cluster {
 namespace {

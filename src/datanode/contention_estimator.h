@@ -3,7 +3,7 @@
 #include <array>
 #include <string_view>
 
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 #include "txn/data_protocol.h"
 
 namespace snapshard::datanode {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "datanode/lock_table.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 #include "txn/data_protocol.h"
 #include "txn/group_activity.h"
 

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <ranges>
 
-#include "rpc/blocking_call.h"
+#include "runtime/blocking_call.h"
 #include "storage/key_range.h"
 
 namespace snapshard::datanode {

@@ -12,7 +12,7 @@
 #include "datanode/lock_table.h"
 #include "datanode/spill_queue.h"
 #include "datanode/write_buffer.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 #include "txn/data_protocol.h"
 
 namespace snapshard::datanode {

@@ -4,7 +4,7 @@
 
 #include "datanode/log_record.h"
 #include "replication/replicated_log.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::datanode {
 

@@ -4,7 +4,7 @@
 #include <deque>
 #include <memory>
 
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 #include "storage/io_progress.h"
 
 namespace snapshard::datanode {

@@ -1,6 +1,6 @@
 #include "datanode/replica_reader.h"
 
-#include "rpc/blocking_call.h"
+#include "runtime/blocking_call.h"
 #include "storage/key_range.h"
 
 namespace snapshard::datanode {

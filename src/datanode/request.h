@@ -8,7 +8,7 @@
 #include "common/task.h"
 #include "datanode/primary_context.h"
 #include "datanode/read_tracker.h"
-#include "rpc/loop_computation.h"
+#include "runtime/loop_computation.h"
 #include "txn/data_protocol.h"
 
 namespace snapshard::datanode {

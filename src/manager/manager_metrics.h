@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "manager/manager_state.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::manager {
 

@@ -4,7 +4,7 @@
 
 #include "common/codec.h"
 #include "manager/abort_set.h"
-#include "rpc/blocking_call.h"
+#include "runtime/blocking_call.h"
 
 namespace snapshard::manager {
 namespace {

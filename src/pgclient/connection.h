@@ -11,9 +11,9 @@
 #include "common/functional.h"
 #include "common/status.h"
 #include "common/task.h"
+#include "net/byte_stream.h"
 #include "pgwire/message_reader.h"
-#include "rpc/byte_stream.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::pgclient {
 

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "common/status.h"
-#include "rpc/address.h"
+#include "net/address.h"
 
 namespace snapshard::pgclient {
 

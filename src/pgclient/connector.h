@@ -3,12 +3,12 @@
 #include <memory>
 #include <optional>
 
+#include "crypto/tls_context.h"
+#include "net/system_event_loop.h"
 #include "pgclient/connection.h"
 #include "pgclient/connection_url.h"
 #include "pgwire/backend_messages.h"
 #include "pgwire/scram.h"
-#include "rpc/system_event_loop.h"
-#include "rpc/tls_context.h"
 
 namespace snapshard::pgclient {
 

@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "common/status.h"
-#include "rpc/crypto.h"
+#include "crypto/crypto.h"
 
 namespace snapshard::pgwire {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::replication {
 

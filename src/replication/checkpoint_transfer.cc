@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "replication/log_format.h"
-#include "rpc/blocking_call.h"
+#include "runtime/blocking_call.h"
 
 namespace snapshard::replication {
 namespace {

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "replication/messages.h"
-#include "rpc/lifetime.h"
 #include "rpc/node_environment.h"
+#include "runtime/lifetime.h"
 
 namespace snapshard::replication {
 

@@ -9,7 +9,7 @@
 #include <tuple>
 
 #include "common/codec.h"
-#include "rpc/whole_file.h"
+#include "files/whole_file.h"
 
 namespace snapshard::replication {
 namespace {

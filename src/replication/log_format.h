@@ -7,8 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "files/file_system.h"
 #include "replication/raft.h"
-#include "rpc/file_system.h"
 
 namespace snapshard::replication {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "rpc/blocking_call.h"
+#include "runtime/blocking_call.h"
 
 namespace snapshard::replication {
 namespace {

@@ -13,7 +13,7 @@
 #include "replication/primary_placement.h"
 #include "replication/raft_log.h"
 #include "replication/standby_lag.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::replication {
 

@@ -5,7 +5,7 @@
 
 #include "common/logging.h"
 #include "replication/peer_link.h"
-#include "rpc/blocking_call.h"
+#include "runtime/blocking_call.h"
 
 namespace snapshard::replication {
 

@@ -6,7 +6,7 @@
 
 #include "replication/checkpoint_transfer.h"
 #include "replication/raft.h"
-#include "rpc/lifetime.h"
+#include "runtime/lifetime.h"
 
 namespace snapshard::replication {
 

@@ -5,9 +5,9 @@
 #include <optional>
 #include <string>
 
+#include "net/byte_stream.h"
 #include "routing/sliding_window.h"
 #include "routing/trunk.h"
-#include "rpc/byte_stream.h"
 
 namespace snapshard::routing {
 

@@ -9,8 +9,8 @@
 
 #include "common/hash_map.h"
 #include "routing/write_pacer.h"
-#include "rpc/event_loop.h"
 #include "rpc/network.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::routing {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::routing {
 

@@ -1,1 +1,1 @@
-snapshard_add_library(rpc common external::boost_context external::openssl)
+snapshard_add_library(rpc net)

@@ -1,7 +1,7 @@
 #include "rpc/link_handshake.h"
 
 #include "common/codec.h"
-#include "rpc/crypto.h"
+#include "crypto/crypto.h"
 
 namespace snapshard {
 

@@ -5,9 +5,9 @@
 #include "common/functional.h"
 #include "common/node_id.h"
 #include "common/status.h"
-#include "rpc/event_loop.h"
-#include "rpc/file_system.h"
+#include "files/file_system.h"
 #include "rpc/network.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard {
 

@@ -5,8 +5,8 @@
 #include <string_view>
 
 #include "common/node_id.h"
-#include "rpc/event_loop.h"
 #include "rpc/network.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard {
 

@@ -4,11 +4,11 @@
 #include <string>
 #include <string_view>
 
-#include "rpc/byte_stream.h"
-#include "rpc/lifetime.h"
+#include "crypto/tls_context.h"
+#include "net/byte_stream.h"
 #include "rpc/link_handshake.h"
 #include "rpc/stream_network.h"
-#include "rpc/tls_context.h"
+#include "runtime/lifetime.h"
 
 namespace snapshard {
 

@@ -5,10 +5,10 @@
 #include <map>
 #include <memory>
 
-#include "rpc/byte_stream.h"
-#include "rpc/event_loop.h"
+#include "net/byte_stream.h"
 #include "rpc/link_handshake.h"
 #include "rpc/network.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard {
 

@@ -10,7 +10,7 @@
 
 #include "common/functional.h"
 #include "common/status.h"
-#include "rpc/file_system.h"
+#include "files/file_system.h"
 #include "txn/shard_access.h"
 
 namespace snapshard {

@@ -9,7 +9,7 @@
 #include <memory>
 #include <system_error>
 
-#include "rpc/file_descriptor.h"
+#include "files/file_descriptor.h"
 #include "storage/io_progress.h"
 
 namespace snapshard {

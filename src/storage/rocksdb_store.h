@@ -5,7 +5,7 @@
 #include <cstddef>
 #include <functional>
 
-#include "rpc/file_system.h"
+#include "files/file_system.h"
 #include "storage/key_value_store.h"
 
 namespace rocksdb {

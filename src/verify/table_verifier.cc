@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <span>
 
-#include "rpc/concurrent_tasks.h"
+#include "runtime/concurrent_tasks.h"
 
 namespace snapshard::verify {
 namespace {

@@ -5,7 +5,7 @@
 #include "cluster/launcher.h"
 #include "cluster/secrets.h"
 #include "pgclient/connector.h"
-#include "rpc/concurrent_tasks.h"
+#include "runtime/concurrent_tasks.h"
 #include "verify/table_verifier.h"
 
 namespace snapshard::verify {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/config.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::verify {
 

@@ -8,7 +8,7 @@
 
 #include "common/hash_map.h"
 #include "coordinator/session/host/session_host.h"
-#include "rpc/byte_stream.h"
+#include "net/byte_stream.h"
 
 namespace snapshard {
 

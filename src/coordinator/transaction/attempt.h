@@ -12,7 +12,7 @@
 #include "coordinator/transaction/last_request_predictor.h"
 #include "coordinator/transaction/manager_proxy.h"
 #include "coordinator/transaction/primary_losses.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::coordinator {
 

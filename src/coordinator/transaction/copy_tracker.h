@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::coordinator {
 

@@ -9,7 +9,7 @@
 #include "coordinator/transaction/probe_forwarder.h"
 #include "coordinator/transaction/row_reservations.h"
 #include "coordinator/transaction/transaction_locks.h"
-#include "rpc/loop_computation.h"
+#include "runtime/loop_computation.h"
 #include "txn/bucket_map.h"
 #include "txn/transaction.h"
 

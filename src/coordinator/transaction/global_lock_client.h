@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "coordinator/transaction/implicit_locks.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 #include "txn/transaction.h"
 
 namespace snapshard::coordinator {

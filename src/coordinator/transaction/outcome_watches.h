@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 #include "txn/identifiers.h"
 
 namespace snapshard::coordinator {

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::coordinator {
 

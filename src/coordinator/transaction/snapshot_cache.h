@@ -6,7 +6,7 @@
 #include <memory>
 #include <variant>
 
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 #include "txn/catalog_image.h"
 #include "txn/delta.h"
 #include "txn/retention.h"

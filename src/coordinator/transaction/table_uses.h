@@ -4,7 +4,7 @@
 #include <span>
 
 #include "common/hash_map.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 #include "txn/session_protocol.h"
 
 namespace snapshard::coordinator {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 #include "simulation/cluster/history.h"
 #include "txn/transaction.h"
 

@@ -4,7 +4,7 @@
 #include <iterator>
 #include <random>
 
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard::simulation {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "common/functional.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 #include "simulation/environment/random.h"
 
 namespace snapshard::simulation {

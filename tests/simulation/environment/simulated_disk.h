@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "rpc/file_system.h"
+#include "files/file_system.h"
 #include "simulation/environment/scheduler.h"
 
 namespace snapshard::simulation {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <utility>
 
-#include "rpc/lifetime.h"
+#include "runtime/lifetime.h"
 
 namespace snapshard::simulation {
 namespace {

@@ -7,8 +7,8 @@
 #include <string>
 #include <string_view>
 
-#include "rpc/computation_scheduler.h"
-#include "rpc/event_loop.h"
+#include "runtime/computation_scheduler.h"
+#include "runtime/event_loop.h"
 #include "simulation/environment/scheduler.h"
 #include "simulation/environment/simulated_disk.h"
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "common/codec.h"
-#include "rpc/whole_file.h"
+#include "files/whole_file.h"
 
 namespace snapshard {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rpc/file_system.h"
+#include "files/file_system.h"
 #include "storage/key_value_store.h"
 
 namespace snapshard {

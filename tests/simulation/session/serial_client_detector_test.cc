@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "rpc/computation_scheduler.h"
+#include "runtime/computation_scheduler.h"
 
 namespace snapshard {
 namespace {

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "rpc/byte_stream.h"
+#include "net/byte_stream.h"
 #include "simulation/environment/simulation.h"
 
 namespace snapshard::simulation {

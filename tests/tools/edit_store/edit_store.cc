@@ -9,7 +9,7 @@
 
 #include <span>
 
-#include "rpc/system_file_system.h"
+#include "files/system_file_system.h"
 #include "storage/key_range.h"
 #include "storage/rocksdb_store.h"
 

@@ -3,7 +3,7 @@
 #include <list>
 
 #include "datanode/replica_reader.h"
-#include "rpc/system_file_system.h"
+#include "files/system_file_system.h"
 #include "simulation/memory_store/memory_store.h"
 #include "storage/key_range.h"
 #include "storage/rocksdb_store.h"

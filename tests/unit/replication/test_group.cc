@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "files/whole_file.h"
 #include "replication/log_format.h"
-#include "rpc/blocking_call.h"
-#include "rpc/whole_file.h"
+#include "runtime/blocking_call.h"
 
 namespace snapshard::replication {
 namespace {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "rpc/tls_context.h"
+#include "crypto/tls_context.h"
 #include "unit/rpc/loop_test_fixture.h"
 
 namespace snapshard {

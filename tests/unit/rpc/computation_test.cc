@@ -7,9 +7,9 @@
 #include <thread>
 
 #include "common/query_memory.h"
-#include "rpc/computation_scheduler.h"
-#include "rpc/loop_computation.h"
-#include "rpc/system_event_loop.h"
+#include "net/system_event_loop.h"
+#include "runtime/computation_scheduler.h"
+#include "runtime/loop_computation.h"
 
 namespace snapshard {
 namespace {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-#include "rpc/system_file_system.h"
+#include "files/system_file_system.h"
 
 namespace snapshard {
 namespace {

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "rpc/system_event_loop.h"
+#include "net/system_event_loop.h"
 
 namespace snapshard {
 

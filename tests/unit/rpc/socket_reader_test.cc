@@ -1,9 +1,9 @@
-#include "rpc/socket_reader.h"
+#include "net/socket_reader.h"
 
 #include <gtest/gtest.h>
 #include <poll.h>
 
-#include "rpc/socket_address.h"
+#include "net/socket_address.h"
 
 namespace snapshard {
 namespace {

@@ -1,6 +1,6 @@
 // Runs a TlsSession as the server against a plain OpenSSL client.
 
-#include "rpc/tls_session.h"
+#include "crypto/tls_session.h"
 
 #include <gtest/gtest.h>
 #include <openssl/pem.h>

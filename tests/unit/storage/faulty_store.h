@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "common/logging.h"
-#include "rpc/system_file_system.h"
+#include "files/system_file_system.h"
 #include "storage/rocksdb_environment.h"
 #include "storage/rocksdb_settings.h"
 #include "unit/storage/temporary_directory.h"

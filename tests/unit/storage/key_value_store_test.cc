@@ -13,8 +13,8 @@
 #include <map>
 #include <thread>
 
-#include "rpc/file_descriptor.h"
-#include "rpc/system_file_system.h"
+#include "files/file_descriptor.h"
+#include "files/system_file_system.h"
 #include "simulation/memory_store/memory_store.h"
 #include "storage/io_progress.h"
 #include "storage/key_range.h"

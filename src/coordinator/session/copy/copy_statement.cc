@@ -10,7 +10,7 @@
 #include "coordinator/session/query/wide_rows.h"
 #include "pgwire/copy_reader.h"
 #include "pgwire/copy_writer.h"
-#include "rpc/computation_scheduler.h"
+#include "runtime/computation_scheduler.h"
 
 namespace snapshard {
 namespace {

@@ -5,7 +5,7 @@
 #include <cstddef>
 
 #include "coordinator/session/host/deadline.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard {
 

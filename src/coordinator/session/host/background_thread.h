@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "common/task.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard {
 

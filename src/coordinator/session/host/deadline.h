@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "common/functional.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard {
 

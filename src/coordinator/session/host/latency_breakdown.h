@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard {
 

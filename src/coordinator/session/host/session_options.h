@@ -8,8 +8,8 @@
 
 #include "common/functional.h"
 #include "common/node_id.h"
-#include "rpc/event_loop.h"
-#include "rpc/tls_context.h"
+#include "crypto/tls_context.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard {
 

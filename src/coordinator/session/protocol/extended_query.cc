@@ -2,7 +2,7 @@
 
 #include "coordinator/session/protocol/session.h"
 #include "coordinator/session/query/value_formats.h"
-#include "rpc/loop_computation.h"
+#include "runtime/loop_computation.h"
 #include "sql/catalog/user_types.h"
 
 namespace snapshard {

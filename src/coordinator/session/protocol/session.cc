@@ -3,7 +3,7 @@
 #include "coordinator/session/protocol/startup.h"
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/views/system_views.h"
-#include "rpc/computation_scheduler.h"
+#include "runtime/computation_scheduler.h"
 
 namespace snapshard {
 namespace {

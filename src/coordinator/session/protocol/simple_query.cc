@@ -2,7 +2,7 @@
 
 #include "common/scoped_value.h"
 #include "coordinator/session/protocol/session.h"
-#include "rpc/computation_scheduler.h"
+#include "runtime/computation_scheduler.h"
 #include "sql/types/datetime.h"
 
 namespace snapshard {

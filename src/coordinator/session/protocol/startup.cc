@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "coordinator/session/state/variable_access.h"
-#include "rpc/computation_scheduler.h"
-#include "rpc/crypto.h"
+#include "crypto/crypto.h"
+#include "runtime/computation_scheduler.h"
 
 namespace snapshard {
 namespace {

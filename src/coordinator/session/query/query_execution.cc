@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "rpc/computation_scheduler.h"
+#include "runtime/computation_scheduler.h"
 #include "sql/catalog/user_types.h"
 #include "sql/types/enum_type.h"
 #include "txn/catalog_image.h"

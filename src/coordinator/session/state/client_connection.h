@@ -9,8 +9,8 @@
 #include "common/functional.h"
 #include "common/query_memory.h"
 #include "common/task.h"
-#include "rpc/byte_stream.h"
-#include "rpc/event_loop.h"
+#include "net/byte_stream.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard {
 

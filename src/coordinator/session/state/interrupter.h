@@ -6,7 +6,7 @@
 
 #include "common/status.h"
 #include "common/task.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace snapshard {
 

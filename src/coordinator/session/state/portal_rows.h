@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <memory>
 
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/row_buffer.h"
 

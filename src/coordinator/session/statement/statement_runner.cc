@@ -5,7 +5,7 @@
 #include "coordinator/session/query/wide_rows.h"
 #include "coordinator/session/statement/utility_statements.h"
 #include "pgwire/message_writer.h"
-#include "rpc/computation_scheduler.h"
+#include "runtime/computation_scheduler.h"
 
 namespace snapshard {
 namespace {

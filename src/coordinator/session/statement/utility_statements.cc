@@ -4,7 +4,7 @@
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/statement/lock_statements.h"
-#include "rpc/loop_computation.h"
+#include "runtime/loop_computation.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/deferred_constraints.h"
 #include "sql/expression/evaluator.h"

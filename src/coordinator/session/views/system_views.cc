@@ -4,7 +4,7 @@
 
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/views/operator_views.h"
-#include "rpc/address.h"
+#include "net/address.h"
 #include "sql/catalog/virtual_table.h"
 
 namespace snapshard {

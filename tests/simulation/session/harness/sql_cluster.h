@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "rpc/byte_stream.h"
+#include "net/byte_stream.h"
 #include "simulation/base_cluster/base_cluster.h"
 
 namespace snapshard::simulation {

@@ -1,0 +1,1 @@
+snapshard_add_library(cryptography common external::openssl)

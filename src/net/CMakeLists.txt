@@ -1,0 +1,1 @@
+snapshard_add_library(net cryptography files runtime)

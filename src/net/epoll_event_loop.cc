@@ -1,0 +1,186 @@
+#include "net/epoll_event_loop.h"
+
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+
+#include "common/metrics.h"
+#include "crypto/crypto.h"
+#include "runtime/thread_worker.h"
+
+namespace snapshard {
+namespace {
+
+constexpr size_t kReadBufferSize = size_t{128} << 10;
+// Keeps the sum of the current time and a delay from overflowing.
+constexpr Duration kMaxTimerDelay = std::chrono::years(100);
+// One name that does not resolve should not delay the others.
+constexpr int kResolverThreadCount = 4;
+
+Histogram turn_histogram("node_turn_seconds", "Durations of the turns of the event loops.");
+Gauge longest_turn_gauge("node_longest_turn_seconds",
+                         "The longest turn of an event loop since the node started.");
+
+}  // namespace
+
+void WatchedSocket::SetSocket(FileDescriptor socket) {
+  WatchEvents(0);
+  socket_ = std::move(socket);
+}
+
+FileDescriptor WatchedSocket::ReleaseSocket() {
+  WatchEvents(0);
+  return std::move(socket_);
+}
+
+void WatchedSocket::WatchEvents(uint32_t events) {
+  if (events == watched_events_) return;
+  int operation = watched_events_ == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+  if (events == 0) {
+    operation = EPOLL_CTL_DEL;  // A registered socket would still report errors.
+    for (epoll_event& event : loop_.pending_events_) {
+      if (event.data.ptr == this) event.data.ptr = nullptr;
+    }
+  }
+  epoll_event event = {.events = events, .data = {.ptr = this}};
+  CHECK_EQ(epoll_ctl(loop_.epoll_.Get(), operation, socket_.Get(), &event), 0);
+  watched_events_ = events;
+}
+
+std::unique_ptr<SystemEventLoop> SystemEventLoop::Create(bool defers_acknowledgements) {
+  return std::make_unique<EpollEventLoop>(defers_acknowledgements);
+}
+
+EpollEventLoop::EpollEventLoop(bool defers_acknowledgements)
+    : defers_acknowledgements_(defers_acknowledgements),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      post_event_(eventfd(0, EFD_CLOEXEC)),
+      wake_up_timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)),
+      random_generator_(GenerateSecureInteger()),
+      read_buffer_(kReadBufferSize) {
+  // These only end a sleep. They are edge-triggered, so they never have to be read.
+  for (const int descriptor : {post_event_.Get(), wake_up_timer_.Get()}) {
+    epoll_event event = {.events = EPOLLIN | EPOLLET};
+    CHECK_EQ(epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, descriptor, &event), 0);
+  }
+}
+
+std::chrono::system_clock::time_point EpollEventLoop::GetWallTime() const {
+  return std::chrono::system_clock::now();
+}
+
+std::unique_ptr<Timer> EpollEventLoop::CreateTimer(Function<void()> callback) {
+  return std::make_unique<LoopTimer>(*this, std::move(callback));
+}
+
+std::unique_ptr<Worker> EpollEventLoop::CreateWorker(const WorkerOptions& options) {
+  return CreateThreadWorker(*this, options);
+}
+
+Worker& EpollEventLoop::GetResolver() {
+  if (!resolver_) resolver_ = CreateWorker({"resolver", kResolverThreadCount});
+  return *resolver_;
+}
+
+Worker& EpollEventLoop::GetHandshakeWorker() {
+  if (!handshake_worker_) handshake_worker_ = CreateWorker({"tls-handshake"});
+  return *handshake_worker_;
+}
+
+void EpollEventLoop::Post(Function<void()> callback) {
+  posted_callbacks_.Push(std::move(callback));
+  if (!is_sleeping_.exchange(false)) return;
+  CHECK_EQ(eventfd_write(post_event_.Get(), 1), 0);
+}
+
+void EpollEventLoop::Run() {
+  RunScheduledCalls();
+  while (!std::exchange(is_stopping_, false)) {
+    PollSockets();
+    const TimePoint start_time = GetTime();
+    HandleSocketEvents();
+    RunPostedCallbacks();
+    RunExpiredTimers();
+    RunScheduledCalls();
+    const Duration duration = GetTime() - start_time;
+    turn_histogram.Record(duration);
+    longest_turn_gauge.RaiseTo(duration);
+  }
+}
+
+void EpollEventLoop::Stop() {
+  Post([this] { is_stopping_ = true; });
+}
+
+bool EpollEventLoop::PrepareToSleep() {
+  if (!timers_.empty()) {
+    const TimePoint now = GetTime();
+    const TimePoint deadline = timers_.begin()->GetDeadline();
+    if (deadline <= now) return false;
+    // A wake-up that is too early costs less than moving it with each restart of a timeout.
+    if (deadline < wake_up_time_ || wake_up_time_ <= now) {
+      wake_up_time_ = deadline;
+      const auto [seconds, nanoseconds] =
+          std::div(deadline.time_since_epoch().count(), std::nano::den);
+      const itimerspec setting = {.it_value = {seconds, nanoseconds}};
+      CHECK_EQ(timerfd_settime(wake_up_timer_.Get(), TFD_TIMER_ABSTIME, &setting, nullptr), 0);
+    }
+  }
+  // In this order, a concurrent Post() either is seen here or sees the flag.
+  is_sleeping_ = true;
+  return posted_callbacks_.IsEmpty();
+}
+
+void EpollEventLoop::PollSockets() {
+  const bool may_sleep = PrepareToSleep();
+  const int count = epoll_wait(epoll_.Get(), events_.data(), events_.size(), may_sleep ? -1 : 0);
+  CHECK(count >= 0 || errno == EINTR);
+  is_sleeping_ = false;
+  pending_events_ = std::span(events_).first(std::max(count, 0));
+}
+
+void EpollEventLoop::HandleSocketEvents() {
+  while (!pending_events_.empty()) {
+    const epoll_event event = pending_events_.front();
+    pending_events_ = pending_events_.subspan(1);
+    auto* socket = static_cast<WatchedSocket*>(event.data.ptr);
+    if (socket == nullptr) continue;
+    const bool has_failed = (event.events & (EPOLLERR | EPOLLHUP)) != 0;
+    socket->HandleEvents(has_failed ? socket->watched_events_ : event.events);
+  }
+}
+
+void EpollEventLoop::RunPostedCallbacks() {
+  posted_callbacks_.PopAll(running_callbacks_);
+  for (Function<void()>& callback : running_callbacks_) std::exchange(callback, nullptr)();
+  running_callbacks_.clear();
+}
+
+void EpollEventLoop::RunExpiredTimers() {
+  // A timer that a callback starts has a deadline of at least `now`, so it waits for a later turn.
+  const TimePoint now = GetTime();
+  while (!timers_.empty() && timers_.begin()->GetDeadline() < now) timers_.begin()->Expire();
+}
+
+EpollEventLoop::LoopTimer::~LoopTimer() {
+  if (loop_.expiring_timer_ == this) loop_.expiring_timer_ = nullptr;
+}
+
+void EpollEventLoop::LoopTimer::Start(Duration delay) {
+  unlink();
+  deadline_ = loop_.GetTime() + std::clamp(delay, Duration::zero(), kMaxTimerDelay);
+  loop_.timers_.insert(*this);
+}
+
+void EpollEventLoop::LoopTimer::Expire() {
+  unlink();
+  // The callback may destroy this timer, so its captures are held here while it runs.
+  EpollEventLoop& loop = loop_;
+  Function<void()> callback = std::move(callback_);
+  loop.expiring_timer_ = this;
+  callback();
+  if (std::exchange(loop.expiring_timer_, nullptr) != nullptr) callback_ = std::move(callback);
+}
+
+}  // namespace snapshard

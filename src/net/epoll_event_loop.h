@@ -1,0 +1,143 @@
+#pragma once
+
+// Private to src/net.
+
+#include <boost/intrusive/set.hpp>
+#include <sys/epoll.h>
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <random>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/atomic_queue.h"
+#include "net/system_event_loop.h"
+#include "runtime/computation_scheduler.h"
+
+namespace snapshard {
+
+class EpollEventLoop;
+
+// A socket whose level-triggered events the loop reports. A subclass may destroy itself in
+// HandleEvents().
+class WatchedSocket {
+ public:
+  WatchedSocket(const WatchedSocket&) = delete;
+  WatchedSocket& operator=(const WatchedSocket&) = delete;
+
+ protected:
+  explicit WatchedSocket(EpollEventLoop& loop) : loop_(loop) {}
+  ~WatchedSocket() { WatchEvents(0); }
+
+  int GetSocket() const { return socket_.Get(); }
+  // Closes the previous socket.
+  void SetSocket(FileDescriptor socket);
+  FileDescriptor ReleaseSocket();
+  uint32_t GetWatchedEvents() const { return watched_events_; }
+  // Takes EPOLLIN, EPOLLOUT, both or 0. An error or a hang-up is reported as all watched events.
+  void WatchEvents(uint32_t events);
+
+ private:
+  friend class EpollEventLoop;
+  virtual void HandleEvents(uint32_t events) = 0;
+
+  EpollEventLoop& loop_;
+  FileDescriptor socket_;
+  uint32_t watched_events_ = 0;
+};
+
+// A turn is one epoll_wait(), then socket events, posted callbacks, timers and scheduled calls.
+class EpollEventLoop final : public SystemEventLoop {
+ public:
+  explicit EpollEventLoop(bool defers_acknowledgements);
+
+  TimePoint GetTime() const override { return std::chrono::steady_clock::now(); }
+  std::chrono::system_clock::time_point GetWallTime() const override;
+  uint64_t GenerateRandom() override { return random_generator_(); }
+  std::unique_ptr<Timer> CreateTimer(Function<void()> callback) override;
+  std::unique_ptr<Worker> CreateWorker(const WorkerOptions& options) override;
+  void Post(Function<void()> callback) override;
+  ComputationScheduler& GetComputationScheduler() override { return computation_scheduler_; }
+
+  void Run() override;
+  void Stop() override;
+  std::unique_ptr<ByteStream> Connect(const Address& address) override;
+  Result<std::unique_ptr<Listener>> Listen(const Address& address,
+                                           Function<void(AcceptedSocket)> accept) override;
+  Result<std::unique_ptr<Listener>> ListenLocally(const Address& address,
+                                                  Function<void(AcceptedSocket)> accept) override;
+  std::unique_ptr<ByteStream> ConnectLocally(const Address& address) override;
+  Function<void(AcceptedSocket)> PeekFirstByte(
+      Function<void(AcceptedSocket, uint8_t)> accept) override;
+  std::unique_ptr<ByteStream> Adopt(AcceptedSocket socket) override;
+
+  bool DefersAcknowledgements() const { return defers_acknowledgements_; }
+  // All streams share these, so that an idle connection holds no input memory.
+  std::span<char> GetReadBuffer() { return read_buffer_; }
+  std::string& GetDecryptionBuffer() { return decryption_buffer_; }
+  // For the resolution of host names.
+  Worker& GetResolver();
+  // For the TLS handshakes of clients.
+  Worker& GetHandshakeWorker();
+
+ private:
+  friend class WatchedSocket;
+
+  // Protocols restart their timeouts with every message, which only moves a node of this tree.
+  class LoopTimer final : public Timer,
+                          public boost::intrusive::set_base_hook<
+                              boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    LoopTimer(EpollEventLoop& loop, Function<void()> callback)
+        : loop_(loop), callback_(std::move(callback)) {}
+    ~LoopTimer() override;
+
+    void Start(Duration delay) override;
+    void Cancel() override { unlink(); }
+    void Expire();
+    TimePoint GetDeadline() const { return deadline_; }
+    bool operator<(const LoopTimer& other) const { return deadline_ < other.deadline_; }
+
+   private:
+    EpollEventLoop& loop_;
+    Function<void()> callback_;
+    TimePoint deadline_;
+  };
+
+  // Every turn ends with the scheduled calls.
+  void RequestEndOfTurn() override {}
+  // Returns false if there is work already.
+  bool PrepareToSleep();
+  void PollSockets();
+  void HandleSocketEvents();
+  void RunPostedCallbacks();
+  void RunExpiredTimers();
+
+  const bool defers_acknowledgements_;
+  FileDescriptor epoll_;
+  FileDescriptor post_event_;
+  FileDescriptor wake_up_timer_;
+  TimePoint wake_up_time_;  // The last deadline that was given to wake_up_timer_.
+  std::array<epoll_event, 256> events_{};
+  std::span<epoll_event> pending_events_;  // The part of events_ that has not been handled.
+  boost::intrusive::multiset<LoopTimer, boost::intrusive::constant_time_size<false>> timers_;
+  LoopTimer* expiring_timer_ = nullptr;  // Null once its callback has destroyed it.
+  std::deque<Function<void()>> running_callbacks_;
+  bool is_stopping_ = false;
+  std::mt19937_64 random_generator_;
+  std::vector<char> read_buffer_;
+  std::string decryption_buffer_;
+
+  AtomicQueue<Function<void()>> posted_callbacks_;
+  std::atomic<bool> is_sleeping_ = false;
+
+  // Last, because their threads call Post().
+  ComputationScheduler computation_scheduler_{*this};
+  std::unique_ptr<Worker> resolver_;
+  std::unique_ptr<Worker> handshake_worker_;
+};
+
+}  // namespace snapshard

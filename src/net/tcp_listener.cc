@@ -1,0 +1,88 @@
+#include "common/logging.h"
+#include "net/epoll_event_loop.h"
+#include "net/socket_address.h"
+
+namespace snapshard {
+namespace {
+
+// The kernel lowers it to net.core.somaxconn.
+constexpr int kBacklog = 65535;
+constexpr int kMaxAcceptsPerTurn = 64;
+// How long accepting pauses when the process is out of descriptors or memory.
+constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(200);
+
+class TcpListener final : public Listener, private WatchedSocket {
+ public:
+  TcpListener(EpollEventLoop& loop, FileDescriptor socket, std::string description,
+              Function<void(AcceptedSocket)> accept)
+      : WatchedSocket(loop),
+        description_(std::move(description)),
+        accept_(std::move(accept)),
+        retry_timer_(loop.CreateTimer([this] { WatchEvents(EPOLLIN); })) {
+    SetSocket(std::move(socket));
+    WatchEvents(EPOLLIN);
+  }
+
+  uint16_t GetPort() const override {
+    SocketAddress address;
+    getsockname(GetSocket(), address.GetPointer(), &address.size);
+    return address.ToAddress().port;
+  }
+
+ private:
+  void HandleEvents(uint32_t) override {
+    for (int count = 0; count < kMaxAcceptsPerTurn; ++count) {
+      const int descriptor = accept4(GetSocket(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+      if (descriptor >= 0) {
+        is_failure_logged_ = false;
+        accept_(AcceptedSocket(descriptor));
+      } else if (errno == EAGAIN) {
+        return;
+      } else if (errno != ECONNABORTED) {
+        return PauseAfterFailure(std::generic_category().message(errno));
+      }
+    }
+  }
+
+  void PauseAfterFailure(std::string_view reason) {
+    if (!std::exchange(is_failure_logged_, true)) {
+      LogWarning("could not accept a connection on {}: {}", description_, reason);
+    }
+    WatchEvents(0);
+    retry_timer_->Start(kAcceptRetryDelay);
+  }
+
+  std::string description_;
+  Function<void(AcceptedSocket)> accept_;
+  std::unique_ptr<Timer> retry_timer_;
+  bool is_failure_logged_ = false;
+};
+
+Result<std::unique_ptr<Listener>> CreateListener(EpollEventLoop& loop, SocketAddress local,
+                                                 std::string description,
+                                                 Function<void(AcceptedSocket)> accept) {
+  FileDescriptor socket = local.CreateSocket();
+  if (socket.Get() < 0 || bind(socket.Get(), local.GetPointer(), local.size) != 0 ||
+      listen(socket.Get(), kBacklog) != 0) {
+    const std::string reason = std::generic_category().message(errno);
+    return MakeError(sql_state::kIoError, "could not listen on {}: {}", description, reason);
+  }
+  return std::make_unique<TcpListener>(loop, std::move(socket), std::move(description),
+                                       std::move(accept));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> EpollEventLoop::Listen(const Address& address,
+                                                         Function<void(AcceptedSocket)> accept) {
+  ASSIGN_OR_RETURN(const std::vector<SocketAddress> candidates, SocketAddress::Resolve(address));
+  return CreateListener(*this, candidates.front(), address.ToString(), std::move(accept));
+}
+
+Result<std::unique_ptr<Listener>> EpollEventLoop::ListenLocally(
+    const Address& address, Function<void(AcceptedSocket)> accept) {
+  return CreateListener(*this, SocketAddress::CreateLocal(address),
+                        "the Unix-domain socket of " + address.ToString(), std::move(accept));
+}
+
+}  // namespace snapshard

@@ -1,0 +1,396 @@
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+
+#include <list>
+#include <memory>
+
+#include "crypto/tls_session.h"
+#include "net/epoll_event_loop.h"
+#include "net/socket_address.h"
+#include "net/socket_reader.h"
+#include "runtime/blocking_call.h"
+#include "runtime/lifetime.h"
+
+namespace snapshard {
+namespace {
+
+// A larger buffer is freed once it is empty, so that idle connections hold little memory.
+constexpr size_t kMaxRetainedCapacity = size_t{512} << 10;
+// Output beyond this size waits in separate parts. So a turn encrypts or moves only about this
+// much, however long the queue is.
+constexpr size_t kMaxOutputPartSize = size_t{1} << 20;
+
+constexpr Duration kDeliveryCheckInterval = std::chrono::seconds(15);
+
+void ClearBuffer(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > kMaxRetainedCapacity) buffer.shrink_to_fit();
+}
+
+void ConfigureSocket(int socket) {
+  SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // A client whose machine has become unreachable releases its locks after 30 + 3 * 10 seconds.
+  SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
+}
+
+// Keepalive does not run while output is unacknowledged, and the kernel retransmits for 15 minutes.
+// TCP_USER_TIMEOUT would bound that, but it also closes a live client that reads a result slowly.
+// Such a client answers window probes, so this asks for repeated attempts without an answer.
+bool IsPeerUnresponsive(int socket) {
+  constexpr uint32_t kSilenceLimitMs = 45'000;
+  tcp_info info = {};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_last_ack_recv > kSilenceLimitMs &&
+         std::max(info.tcpi_retransmits, info.tcpi_probes) >= 3;
+}
+
+class TcpStream final : public ByteStream, private ScheduledCall, private WatchedSocket {
+ public:
+  explicit TcpStream(EpollEventLoop& loop)
+      : WatchedSocket(loop),
+        loop_(loop),
+        delivery_timer_(loop.CreateTimer([this] { CheckDelivery(); })) {}
+
+  ~TcpStream() override {
+    if (state_ != State::kOpen) return;
+    TakeWaitingPart();
+    reader_.PrepareToClose(GetSocket());
+    EncryptOutput();
+    if (tls_ && !is_handshake_on_worker_ && waiting_size_ == 0) tls_->Close();
+    SendOutput();
+  }
+
+  void Connect(const Address& address) {
+    peer_address_ = address.ToString();
+    if (address.host.empty()) return Close("the peer has no address");
+    if (IsIpAddress(address.host)) return ConnectToAny(SocketAddress::Resolve(address));
+    RunBlockingCall(
+        loop_.GetResolver(), [address] { return SocketAddress::Resolve(address); },
+        lifetime_.Guard([this](const auto& addresses) { ConnectToAny(addresses); }));
+  }
+
+  void ConnectLocally(const Address& address) {
+    SocketAddress local = SocketAddress::CreateLocal(address);
+    FileDescriptor socket = local.CreateSocket();
+    // A Unix-domain connection is established or refused at once.
+    if (connect(socket.Get(), local.GetPointer(), local.size) != 0) return Connect(address);
+    peer_address_ = address.ToString();
+    Adopt(std::move(socket));
+  }
+
+  void Adopt(AcceptedSocket socket) {
+    SetSocket(std::move(socket));
+    Open();
+  }
+
+  void SetHandler(ByteStreamHandler& handler) override {
+    handler_ = &handler;
+    if (state_ == State::kClosed) Post([this] { ReportClose(); });
+    WatchInput();
+  }
+
+  void Write(std::string_view bytes) override {
+    if (state_ == State::kClosed || has_write_failed_) return;
+    if (waiting_parts_.empty() && GetQueuedSize() + bytes.size() <= kMaxOutputPartSize) [[likely]] {
+      AppendOutput(bytes);
+    } else {
+      AppendWaitingParts(bytes);
+    }
+    if (GetQueuedSize() >= kDrainThreshold) is_drain_expected_ = true;
+    ScheduleOutput();
+  }
+
+  size_t GetQueuedSize() const override {
+    return output_.size() - sent_size_ + unencrypted_output_.size() + waiting_size_;
+  }
+
+  void SetInputPaused(bool is_paused) override {
+    is_input_paused_ = is_paused;
+    WatchInput();
+  }
+
+  std::string GetPeerAddress() const override { return peer_address_; }
+  bool IsPeerLoopback() const override { return is_peer_loopback_; }
+
+  void StartTls(const TlsContext& context) override {
+    CHECK(!tls_);
+    tls_ = std::make_shared<TlsSession>(context, output_);
+    ScheduleOutput();
+  }
+
+ private:
+  enum class State : uint8_t { kConnecting, kOpen, kClosed };
+
+  void Post(auto callback) { loop_.Post(lifetime_.Guard(callback)); }
+
+  void ConnectToAny(const Result<std::vector<SocketAddress>>& addresses) {
+    if (!addresses.IsOk()) return Close(addresses.GetStatus().GetError().message);
+    untried_addresses_.assign(addresses->rbegin(), addresses->rend());
+    ConnectToNext(0);
+  }
+
+  void ConnectToNext(int last_error) {
+    while (!untried_addresses_.empty()) {
+      SocketAddress address = untried_addresses_.back();
+      untried_addresses_.pop_back();
+      FileDescriptor socket = address.CreateSocket();
+      if (socket.Get() >= 0 && (connect(socket.Get(), address.GetPointer(), address.size) == 0 ||
+                                errno == EINPROGRESS)) {
+        SetSocket(std::move(socket));
+        return WatchEvents(EPOLLOUT);
+      }
+      last_error = errno;
+    }
+    Close(last_error);
+  }
+
+  void FinishConnecting() {
+    int error = 0;
+    socklen_t size = sizeof(error);
+    getsockopt(GetSocket(), SOL_SOCKET, SO_ERROR, &error, &size);
+    error != 0 ? ConnectToNext(error) : Open();
+  }
+
+  void Open() {
+    SocketAddress peer;
+    if (getpeername(GetSocket(), peer.GetPointer(), &peer.size) != 0) return Close(errno);
+    if (peer.IsLocal()) {
+      if (peer_address_.empty()) peer_address_ = "a local process";
+      is_peer_loopback_ = true;
+    } else {
+      const Address address = peer.ToAddress();
+      if (peer_address_.empty()) peer_address_ = address.ToString();
+      is_peer_loopback_ = IsLoopbackHost(address.host);
+      ConfigureSocket(GetSocket());
+      if (loop_.DefersAcknowledgements() && !is_peer_loopback_) reader_.DeferAcknowledgements();
+    }
+    state_ = State::kOpen;
+    WatchEvents(IsReading() ? uint32_t{EPOLLIN} : 0);
+    ScheduleOutput();
+  }
+
+  void HandleEvents(uint32_t events) override {
+    if (state_ == State::kConnecting) return FinishConnecting();
+    if ((events & EPOLLOUT) != 0) loop_.Schedule(TurnPhase::kOutput, *this);
+    if ((events & EPOLLIN) == 0) return;
+    // Only input that arrives during a pause makes the pause cost system calls.
+    IsReading() ? ReadInput() : WatchEvents(GetWatchedEvents() & ~EPOLLIN);
+  }
+
+  bool IsReading() const {
+    return state_ == State::kOpen && handler_ != nullptr && !is_input_paused_ &&
+           !is_handshake_on_worker_;
+  }
+
+  void WatchInput() {
+    if (IsReading()) WatchEvents(GetWatchedEvents() | EPOLLIN);
+  }
+
+  // Reads once per turn, so that a fast sender cannot starve the other streams.
+  void ReadInput() {
+    const std::optional<std::string_view> bytes = reader_.Read(GetSocket(), loop_.GetReadBuffer());
+    if (!bytes) return errno == EAGAIN ? void() : Close(errno);
+    const std::string_view input = *bytes;
+    if (input.empty()) return Close("closed by the peer");
+    if (!tls_) return DeliverInput(input, {});
+    if (tls_->IsInCertificateHandshake()) return DecryptOnWorker(input);
+    std::string& plaintext = loop_.GetDecryptionBuffer();
+    plaintext.clear();
+    const Status status = tls_->Decrypt(input, plaintext);
+    ScheduleOutput();
+    DeliverInput(plaintext, status);
+  }
+
+  void DecryptOnWorker(std::string_view input) {
+    struct Outcome {
+      Status status;
+      std::string plaintext;
+      std::string output;
+    };
+    is_handshake_on_worker_ = true;
+    auto job = [weak_tls = std::weak_ptr(tls_), ciphertext = std::string(input)] {
+      Outcome outcome;
+      if (const std::shared_ptr<TlsSession> tls = weak_tls.lock()) {
+        tls->SetOutput(outcome.output);
+        outcome.status = tls->Decrypt(ciphertext, outcome.plaintext);
+      }
+      return outcome;
+    };
+    RunBlockingCall(loop_.GetHandshakeWorker(), std::move(job),
+                    lifetime_.Guard([this](const Outcome& outcome) {
+                      is_handshake_on_worker_ = false;
+                      tls_->SetOutput(output_);
+                      if (state_ != State::kOpen) return;
+                      output_ += outcome.output;
+                      ScheduleOutput();
+                      WatchInput();
+                      DeliverInput(outcome.plaintext, outcome.status);
+                    }));
+  }
+
+  // Closes the stream afterwards unless `status` is OK.
+  void DeliverInput(std::string_view input, const Status& status) {
+    const Lifetime::Token token = lifetime_.GetToken();
+    if (!input.empty()) handler_->HandleInput(input);
+    if (!token.IsAlive() || status.IsOk()) return;
+    SendOutput();  // The TLS alert.
+    Close(status.GetError().message);
+  }
+
+  void AppendOutput(std::string_view bytes) {
+    (tls_ ? unencrypted_output_ : output_).append(bytes);
+  }
+
+  void AppendWaitingParts(std::string_view bytes) {
+    waiting_size_ += bytes.size();
+    while (!bytes.empty()) {
+      if (waiting_parts_.empty() || waiting_parts_.back().size() == kMaxOutputPartSize) {
+        waiting_parts_.emplace_back().reserve(kMaxOutputPartSize);
+      }
+      const std::string_view prefix =
+          bytes.substr(0, kMaxOutputPartSize - waiting_parts_.back().size());
+      waiting_parts_.back().append(prefix);
+      bytes.remove_prefix(prefix.size());
+    }
+  }
+
+  void TakeWaitingPart() {
+    if (waiting_parts_.empty() || GetQueuedSize() - waiting_size_ >= kMaxOutputPartSize) return;
+    AppendOutput(waiting_parts_.front());
+    waiting_size_ -= waiting_parts_.front().size();
+    waiting_parts_.pop_front();
+  }
+
+  void ScheduleOutput() {
+    if (state_ == State::kOpen && (GetWatchedEvents() & EPOLLOUT) == 0 && GetQueuedSize() > 0) {
+      loop_.Schedule(TurnPhase::kOutput, *this);
+    }
+  }
+
+  void EncryptOutput() {
+    if (!unencrypted_output_.empty() && !is_handshake_on_worker_ &&
+        tls_->Encrypt(unencrypted_output_)) {
+      ClearBuffer(unencrypted_output_);
+    }
+  }
+
+  // Returns an error number, or 0 also if the socket is full.
+  int SendOutput() {
+    if (output_.empty()) return 0;
+    const ssize_t size =
+        send(GetSocket(), &output_[sent_size_], output_.size() - sent_size_, MSG_NOSIGNAL);
+    const int error = size < 0 ? errno : 0;
+    if (error == EAGAIN) return 0;
+    sent_size_ += size;
+    if (error != 0 || sent_size_ == output_.size()) {
+      ClearBuffer(output_);
+      sent_size_ = 0;
+    } else if (sent_size_ > output_.size() / 2) {
+      output_.erase(0, std::exchange(sent_size_, 0));
+    }
+    return error;
+  }
+
+  // Writes the output of the turn.
+  void Run() override {
+    if (state_ != State::kOpen) return;
+    if (!std::exchange(is_delivery_check_pending_, true))
+      delivery_timer_->Start(kDeliveryCheckInterval);
+    TakeWaitingPart();
+    EncryptOutput();
+    if (const int error = SendOutput()) {
+      // The peer's last bytes may explain the failure, so a reader sees them before the close.
+      has_write_failed_ = true;
+      waiting_parts_.clear();
+      waiting_size_ = 0;
+      if (!IsReading()) return Close(error);
+    }
+    // Unencrypted output waits for the handshake, and not for the socket.
+    const bool has_output = !output_.empty() || (waiting_size_ > 0 && unencrypted_output_.empty());
+    WatchEvents(has_output ? GetWatchedEvents() | EPOLLOUT : GetWatchedEvents() & ~EPOLLOUT);
+    if (has_output) {
+      is_drain_expected_ = true;
+    } else if (unencrypted_output_.empty() && std::exchange(is_drain_expected_, false)) {
+      // In a later turn, or a producer with a fast peer would never let this turn end.
+      Post([this] {
+        if (state_ == State::kOpen && handler_ != nullptr) handler_->HandleDrain();
+      });
+    }
+  }
+
+  void CheckDelivery() {
+    int undelivered_size = 0;
+    if (state_ == State::kOpen) ioctl(GetSocket(), SIOCOUTQ, &undelivered_size);
+    is_delivery_check_pending_ = undelivered_size > 0;
+    if (!is_delivery_check_pending_) return;
+    IsPeerUnresponsive(GetSocket()) ? Close(ETIMEDOUT)
+                                    : delivery_timer_->Start(kDeliveryCheckInterval);
+  }
+
+  void Close(int error) { Close(std::generic_category().message(error)); }
+
+  // May destroy this stream.
+  void Close(std::string_view reason) {
+    state_ = State::kClosed;
+    reader_.PrepareToClose(GetSocket());
+    SetSocket(FileDescriptor());
+    close_reason_ =
+        MakeError(sql_state::kConnectionFailure, "connection with {}: {}", peer_address_, reason);
+    if (handler_ != nullptr) ReportClose();
+  }
+
+  void ReportClose() {
+    const Status reason = std::exchange(close_reason_, {});
+    if (!reason.IsOk()) handler_->HandleClose(reason);
+  }
+
+  EpollEventLoop& loop_;
+  Lifetime lifetime_;
+  std::unique_ptr<Timer> delivery_timer_;
+  std::vector<SocketAddress> untried_addresses_;
+  ByteStreamHandler* handler_ = nullptr;
+  std::string peer_address_;
+  Status close_reason_;  // Set from the close until the handler has been told.
+  SocketReader reader_;
+  std::string output_;
+  size_t sent_size_ = 0;  // The prefix of output_ that the socket has accepted.
+  std::string unencrypted_output_;
+  std::list<std::string> waiting_parts_;  // They follow all other output.
+  size_t waiting_size_ = 0;
+  std::shared_ptr<TlsSession> tls_;
+  State state_ = State::kConnecting;
+  bool is_peer_loopback_ = false;
+  bool is_input_paused_ = false;
+  bool is_handshake_on_worker_ = false;  // The loop must not use `tls_` meanwhile.
+  bool is_drain_expected_ = false;
+  bool is_delivery_check_pending_ = false;
+  bool has_write_failed_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<ByteStream> EpollEventLoop::Connect(const Address& address) {
+  auto stream = std::make_unique<TcpStream>(*this);
+  stream->Connect(address);
+  return stream;
+}
+
+std::unique_ptr<ByteStream> EpollEventLoop::ConnectLocally(const Address& address) {
+  auto stream = std::make_unique<TcpStream>(*this);
+  stream->ConnectLocally(address);
+  return stream;
+}
+
+std::unique_ptr<ByteStream> EpollEventLoop::Adopt(AcceptedSocket socket) {
+  auto stream = std::make_unique<TcpStream>(*this);
+  stream->Adopt(std::move(socket));
+  return stream;
+}
+
+}  // namespace snapshard

@@ -1,0 +1,1 @@
+snapshard_add_library(runtime common external::boost_context)

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "common/computation.h"
+#include "runtime/event_loop.h"
+#include "runtime/fiber.h"
+
+namespace snapshard {
+
+// Gives the computations of one loop a fixed share of each turn, however many they are. A turn
+// first serves its input and writes its output. Then each class of preempted computations runs in
+// round-robin order until it has used its budget.
+class ComputationScheduler {
+ public:
+  // By the time that a computation has used so far. Separate queues keep a statement of a
+  // millisecond from waiting behind hundreds of reports, and the reverse.
+  enum class Class : uint8_t { kShort, kLong };
+
+  explicit ComputationScheduler(EventLoop& loop);
+
+  // Runs `call` in the next slice of its class, which may be at the end of this turn.
+  void Enqueue(Class queue_class, ScheduledCall& call);
+  // Accounts for `duration` of a computation that has run for `total_duration`, and returns whether
+  // it may go on without Enqueue().
+  bool ChargeTime(Duration duration, Duration total_duration);
+  // Lets the work of a coroutine that is no computation continue in a slice of the long ones.
+  Task<> Yield();
+
+  // May return null, as Fiber::Create() does.
+  std::unique_ptr<Fiber> AcquireFiber();
+  void ReleaseFiber(std::unique_ptr<Fiber> fiber);
+  Worker& GetWorker(OffLoopWork kind);
+
+ private:
+  void RunSlices();
+
+  EventLoop& loop_;
+  std::array<ScheduledCall::Queue, 2> queues_;  // By Class.
+  DeferredCall slice_call_;
+  std::unique_ptr<Timer> next_turn_timer_;
+  bool has_run_slices_ = false;  // In this turn.
+  bool is_in_slice_ = false;
+  Duration used_budget_{};  // Of the current slice, or else of the part of the turn before them.
+  std::vector<std::unique_ptr<Fiber>> idle_fibers_;
+  std::array<std::unique_ptr<Worker>, 2> workers_;  // By OffLoopWork. Created on demand.
+};
+
+}  // namespace snapshard
