@@ -69,6 +69,7 @@ those of their day; [docs](../docs) has the current ones.
 - [The event loop: Asio, then epoll](event-loop.md)
 - [Shared, movable links between hosts](link-layer.md)
 - [The transfer p99 on the reference layout](main-job.md)
+- [Failures, the hour and scale-out of 0.1.0](cluster-figures-0.1.0.md)
 - [The tail of the latency on one machine](one-machine-tail.md)
 - [Server CPU on one machine](coordinator-cpu.md)
 - [Who protects TLS records](tls-records.md)

@@ -1,6 +1,6 @@
 # A report that holds its snapshot for an hour
 
-`benchmarks/long_report.py` runs the test; [the performance page](../docs/performance-cluster.md) has the result of a full hour, which ran on separate machines without this script.
+`benchmarks/long_report.py` runs the test; [another entry](cluster-figures-0.1.0.md) has the result of a full hour, which ran on separate machines without this script.
 
 ## How it judges
 

@@ -61,3 +61,29 @@ each delay. A statement takes 1.5 to 3 ms more than the trunk's round trip. Abou
 
 Not built yet: shared memory to the relay; decisions read from the deltas; votes sent straight to the manager, which would save one hop of ten; and a
 decision replicated beside the prepares, which would save two hops and a flush.
+
+## The series against 0.1.0 and the model
+
+Release build of 8113f9a, three alternating rounds of 15 s; [the performance page](../docs/performance-cluster.md) has the product's figures. The model's
+latencies were merged in the same way (`relay=1 loops=3 pace=1 lazy=3 wait_die=0 copies=4`).
+
+| Clients | Model | Product | Ratio of the p99 |
+|---|---|---|---|
+| Pipelined, remote | 23/47, 24/52, 26/53 | 26/46, 27/62, 30/59 | 1.0, 1.2, 1.1 |
+| Interactive, local | 37/83, 32/71, 38/81 | 45/122, 46/139, 52/150 | 1.5, 2.0, 1.9 |
+
+Three runs that were meant as load B lacked `--profile B`. They show only that 33,600 connections cost load A little: 47/137, 48/131 and 54/168.
+
+An idle cluster is not fast: 16 interactive transfers and other transactions a second had a transfer p50 of 35 ms. 0.1.0 was not run beside it, but had 21 ms
+at 2,000/s on other machines. If the relays' wake-ups are the cause, an idle channel should prefer the direct route, as a bulk one does.
+
+## An unexplained stall, and a suspected amplifier
+
+In the 5-minute run, the clients of one coordinator began to fall behind at second 157, committed almost nothing from 169 to 176, and had caught up by 183. Its manager
+sessions expired. Over the life of the machines, its host's interface had dropped 19,371 outgoing packets, against 1 to 3 on the other seven, and it had retransmitted 3,072 SYNs,
+against about 15. No primary handed over, and `cluster verify` passed.
+
+What slowed that host first is unknown. But the SYNs are probably the link layer's own: when a host's whole network is congested, all its channels stall together, and
+each probes a direct route and several forwarders. That is over 500 TLS handshakes through a saturated tunnel, and any channel that moves sends more packets afterwards.
+**So the route search may turn a slow host into a stopped one.** It needs a limit on a loop's concurrent probes, and should not leave a relay whose trunk still delivers.
+A test needs a simulated packet rate limit, which the simulator lacks.

@@ -1,6 +1,6 @@
 # 64 groups on separate machines
 
-Two series of runs; [the performance page](../docs/performance-cluster.md) has the figures of the second.
+Two series of runs; [another entry](cluster-figures-0.1.0.md) has the figures of the second.
 
 The first series had two layouts, with clients on their own machines: 24 data machines of 8 cores with 8 coordinators, and 64 of 4 cores with
 32 coordinators. The hosts were shared, and each configuration ran
