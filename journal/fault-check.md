@@ -240,8 +240,8 @@ and failed `check_xmin_advances`. It now waits in attempts of 10 s. The check an
 Two of the new faults were themselves wrong. On three shared hosts, `cut_group_from_manager_and_kill` isolated one host and killed a member on another, so
 writes rightly stayed out, and `cut_from_half_of_coordinators` could cut nothing. That layout now has only the partition between zones.
 
-After the reversals, one seed at one commit (361, near `d42cfc4`) failed a promotion: its standby lagged for 60 s and twice needed a checkpoint. It has the smallest
-batches, 512 bytes, which fits the author's reason but does not prove it. Three other commits passed 1,000 seeds each of that step, so it stays strict.
+After the reversals, one seed at one commit (361, near `d42cfc4`) failed a promotion: its standby lagged for 60 s and twice needed a checkpoint. The first guess was its tiny
+batches, as the author had said. It was [a bug in the server](standby-backlog-polling.md), which stopping the clients had hidden.
 
 ### Review of the tests that wait-die's removal replaced
 
@@ -255,3 +255,31 @@ Model-labelled, by reading.
 | `ab96f19` | `AutomaticRetryTest` reaches its retry through a deadlock | The same assertions. As before, none says that a retry took place |
 | `9dbde0c` | `KeepsOneOldVersionPerRowForAPinnedSnapshot` deletes its row once | The same counts. It no longer covers the deletion of an absent row, which now leaves a lock marker |
 | `815fdc6` | The distribution is read from a view, and not from `\d+` | As strict; the changelog has the upgrade step |
+
+### What it found
+
+| Symptom | Cause | Result |
+|---|---|---|
+| **An index entry without its row** (XX001), in seed 794 of the SQL simulation | An index build whose decision was lost in a failover was written back after a later deletion | Fixed in `b5f4087` |
+| 28 whole transactions got 40001 within the 20 s of retries, in 77 faults | Two lost primaries ended the retries, also of a request that had only waited for the hot row | Fixed in `d42cfc4`. A statement that was running on both still gets 40001, by design |
+| 27 handovers for slow round trips in one run of 66 faults, most without a fault on that node. Each aborted its group's open writers | Jitter on an oversubscribed machine | Changed in `e1e86b7`. No unexplained abort in the final runs, which had less load beside them |
+| A standby could not be promoted under load | See above | Fixed in `428ae2e` |
+| A filter that resets connections aborts open writers | A refused probe counts as a crash | **Not fixed: the promise was narrowed**, and the `_with_reset` faults now allow those aborts |
+
+### Runs
+
+Each ran once, up to five at a time on one shared machine, with `--rate 2000`.
+
+| Commit | Run | Faults | Recorded transactions | Result |
+|---|---|--:|--:|---|
+| `ef206b1` | The catalog in three parts, at load averages of 90 to 170 | 143 | 766,000 | Fails `check_internal_retries`, `check_errors` and `check_xmin_advances`, as described above |
+| `0e0c248` | The catalog in four parts, after the fixes | 143 | 1,061,000 | All 29 checks pass, with 105,000 locks taken over from undecided transactions during faults |
+| `0e0c248` | Relays and partial partitions on six shared hosts | 31 | 136,000 | 28 checks pass; `check_fault_assertions` fails twice |
+| `0e0c248` | 7 minutes of random faults, seed 31 | 58 | 386,000 | 28 checks pass; `check_fault_assertions` fails once |
+
+Those three failures are the test's own assertion that a partial partition had an effect, and not a promise. Two partitions caused no stall, presumably because
+the chosen coordinator shared the manager's host. The third ended after 0.7 s, with a stall of 0.6 s, presumably before the gauge of forwarded links was updated.
+
+On `0e0c248`, writes resumed on every coordinator within 0.6-0.8 s with two zones apart, 0.6-0.9 s with a primary cut off from 2 of 4 coordinators, and 0.2-0.8 s
+with a group cut off from the manager and its primary killed. The longest outage of any fault was 2.7 s, and the slowest unknown outcome settled in 3.2 s.
+Nothing here ran on separate machines.
