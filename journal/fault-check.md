@@ -279,6 +279,7 @@ Each ran once, up to five at a time on one shared machine, with `--rate 2000`.
 
 Those three failures are the test's own assertion that a partial partition had an effect, and not a promise. Two partitions caused no stall, presumably because
 the chosen coordinator shared the manager's host. The third ended after 0.7 s, with a stall of 0.6 s, presumably before the gauge of forwarded links was updated.
+The fault now chooses coordinators on other hosts, and waits up to 2 s for the gauge. 27 injections of those kinds then passed. This correction also awaits a review.
 
 On `0e0c248`, writes resumed on every coordinator within 0.6-0.8 s with two zones apart, 0.6-0.9 s with a primary cut off from 2 of 4 coordinators, and 0.2-0.8 s
 with a group cut off from the manager and its primary killed. The longest outage of any fault was 2.7 s, and the slowest unknown outcome settled in 3.2 s.

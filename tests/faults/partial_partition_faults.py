@@ -3,9 +3,12 @@
 import contextlib
 from collections.abc import Iterator
 
+from history import get_time
 from hosts import DROP, FILTER_ACTIONS
 from injection import Injection
 from testbed import MANAGER, Node
+
+GAUGE_UPDATE_TIMEOUT = 2
 
 
 @contextlib.contextmanager
@@ -23,9 +26,12 @@ def partition_partially(injection: Injection, side: list[Node], other_side: list
     yield
     injection.wait_for_failover()
     running_nodes = [node for node in side + other_side if node.process]
-    forwarded_count = sum(testbed.read_metrics(running_nodes, ["node_forwarded_peers"]).values())
-    injection.expect(forwarded_count > 0 or testbed.get_states() != earlier_states,
-                     "no link is forwarded and no primary has moved")
+    deadline = get_time() + GAUGE_UPDATE_TIMEOUT
+    while (not any(testbed.read_metrics(running_nodes, ["node_forwarded_peers"]).values())
+           and testbed.get_states() == earlier_states):
+        if get_time() > deadline:
+            injection.expect(False, "no link is forwarded and no primary has moved")
+            break
     testbed.heal_network()
 
 
@@ -58,8 +64,9 @@ def cut_from_data_nodes(injection: Injection) -> None:
 
 def cut_from_half_of_coordinators(injection: Injection, filter_action: str) -> None:
     coordinators = injection.testbed.coordinators
+    candidates = [node for node in coordinators if node.host is not injection.node.host]
     hold_partial_partition(
-        injection, injection.generator.sample(coordinators, len(coordinators) // 2), filter_action)
+        injection, injection.generator.sample(candidates, len(coordinators) // 2), filter_action)
 
 
 def cut_between_zones(injection: Injection, filter_action: str) -> None:
