@@ -210,7 +210,7 @@ a few neighbors, and those are cut from the other. Filtering the relay protocol'
 
 The first repair of the two steps after the commit point held the commit back with a filter. At a load average above 100, 3 of 4 injections then left no group
 prepared: the groups had time to fetch the decision through a forwarder. Pausing the manager needs no retransmission, and left exactly the expected groups prepared in 8 of
-the 9 injections that committed. That count is printed and not asserted. These four faults now affect the manager, so their limit on a stall is 10 s and not 2 s.
+the 9 injections that committed. That count is printed and not asserted. These four faults were first marked as affecting the manager, which raised their limit on a stall from 2 s to 10 s. A model-run review found that looser, and the limit is 2 s again.
 
 ### A hot account
 

@@ -136,6 +136,9 @@ def test_a_change_waits_for_a_writer_under_the_old_definition(
         result = pool.submit(get_sqlstate, connection, change)
         writer.execute("COMMIT")
         assert result.result() == sqlstate
+    connection.execute("DELETE FROM t WHERE id < 0 OR code < 0")
+    connection.execute(change)
+    assert get_sqlstate(writer, f"INSERT INTO t VALUES {row}") == sqlstate
 
 
 @pytest.mark.parametrize("change, row, sqlstate", CONSTRAINTS)

@@ -81,7 +81,6 @@ def interrupt_commit(injection, signal_number, prepare_count, decision_count=Non
             if decision_count is None:
                 testbed.cut_input(blocked_nodes, coordinator + forwarders)
             else:
-                injection.fault.affects_manager = True
                 testbed.send_signal([manager_primary], signal.SIGSTOP)
             send_query(connection, "COMMIT")
             expect_rows(injection, observer, prepared_groups, testbed.groups[:prepare_count])
