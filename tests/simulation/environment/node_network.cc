@@ -12,6 +12,7 @@ class NodeNetwork::ObservedLink final : public Link {
     link_->SendBytes(message);
     owner_.network_.ObserveMessage({owner_.environment_.node_id, GetPeer(), service_, message});
   }
+  size_t GetQueuedSize() const override { return link_->GetQueuedSize(); }
   NodeId GetPeer() const override { return link_->GetPeer(); }
   void SetHandler(LinkHandler& handler) override { link_->SetHandler(handler); }
 
