@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 BENCHMARK_DIRECTORY = Path(__file__).resolve().parent
@@ -35,6 +35,8 @@ WALLET = Scenario(
     final_checks=["SELECT sum(amount) FROM ledger_entries"],
 )
 
+MERCHANT = replace(WALLET, script_weights={"merchant": 1})
+
 PAYMENTS = Scenario(
     directory=BENCHMARK_DIRECTORY / "payments",
     script_weights={"pay": 30, "split": 10, "profile": 30, "history": 15, "spending": 15},
@@ -52,4 +54,4 @@ PAYMENTS = Scenario(
     ],
 )
 
-SCENARIOS = {"wallet": WALLET, "payments": PAYMENTS}
+SCENARIOS = {"wallet": WALLET, "merchant": MERCHANT, "payments": PAYMENTS}

@@ -42,7 +42,9 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   }
 
   ReplicatedLog& GetLog() override { return *log_; }
-  LogIndex GetAppliedIndex() const override { return state_->GetAppliedIndex(); }
+  LogIndex GetPreparedIndex() const override {
+    return primary_ ? primary_->GetLastVoteIndex() : state_->GetAppliedIndex();
+  }
   ReplicaReader& GetReplicaReader() override { return replica_reader_; }
 
  private:
@@ -68,7 +70,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
     primary_.emplace(environment_, term, *state_, *log_, fragment_decoder_, options_);
   }
   void HandleDemotion() override { primary_.reset(); }
-  void HandleSynchronousIndex(LogIndex index) override { primary_->HandleSynchronousIndex(index); }
+  void HandleReplicationProgress() override { primary_->HandleReplicationProgress(); }
   // Above the primary's limit, so that a standby that keeps up with it is not excluded.
   bool IsBacklogged() const override {
     return state_->GetBacklogSize() / 2 > options_.max_backlog_size;

@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kHeaderSize = 4;
 constexpr uint32_t kHeartbeatSize = 0xffffffff;
+constexpr uint32_t kPingSize = 0xfffffffe;
+// A ping may be queued behind much output, so this much input is answered by a heartbeat too.
+constexpr size_t kMaxUnansweredInputSize = 4096;
 // All that an unauthenticated peer can make a link buffer.
 constexpr size_t kMaxHandshakeFrameSize = 512;
 // Senders control their own flow. This only protects the process from one that fails to.
@@ -41,6 +44,7 @@ StreamLink::StreamLink(StreamNetwork& network, std::unique_ptr<LinkStream> strea
 
 void StreamLink::SendHello(NodeId peer, Service service, bool is_encrypted) {
   peer_ = peer;
+  liveness_ = LivenessMonitor(/*is_connector=*/true);
   hello_ = {.cluster_id = network_.credentials_.cluster_id,
             .sender = network_.credentials_.node_id,
             .receiver = peer,
@@ -49,7 +53,7 @@ void StreamLink::SendHello(NodeId peer, Service service, bool is_encrypted) {
             .nonce = GenerateNonce()};
   if (service == Service::kRelay || service == Service::kPeerRelay) {
     static_assert(kHeartbeatSize % 256 == kRelayLinkFirstByte);  // A Hello is shorter than that.
-    stream_->Write(FrameHeader(kHeartbeatSize).GetBytes());
+    WriteHeader(kHeartbeatSize);
   }
   WriteFrame(Encode(hello_));
   state_ = State::kAwaitingChallenge;
@@ -57,6 +61,7 @@ void StreamLink::SendHello(NodeId peer, Service service, bool is_encrypted) {
 
 void StreamLink::SendBytes(std::string_view message) {
   CHECK_LE(message.size(), kMaxLinkMessageSize);
+  liveness_.RecordMessageOutput();
   if (state_ == State::kOpen) [[likely]] {
     WriteFrame(message);
   } else if (state_ != State::kClosed) {
@@ -65,13 +70,26 @@ void StreamLink::SendBytes(std::string_view message) {
 }
 
 void StreamLink::WriteFrame(std::string_view frame) {
-  stream_->Write(FrameHeader(frame.size()).GetBytes());
+  WriteHeader(frame.size());
   stream_->Write(frame);
-  has_sent_in_interval_ = true;
 }
 
-void StreamLink::HandleInterval() {
-  if (++silent_interval_count_ > StreamNetwork::kSilentIntervalLimit) {
+void StreamLink::WriteHeader(size_t size) {
+  stream_->Write(FrameHeader(size).GetBytes());
+  received_size_since_output_ = 0;
+}
+
+bool StreamLink::IsWaitingForPeer() const {
+  return state_ != State::kOpen || liveness_.IsPingOutstanding() ||
+         handler_->IsWaitingForPeer(/*has_unanswered_output=*/false);
+}
+
+void StreamLink::HandleInterval(size_t link_count) {
+  using enum LivenessMonitor::Action;
+  const bool is_open = state_ == State::kOpen;
+  const LivenessMonitor::Action action = liveness_.EndInterval(
+      !is_open || handler_->IsWaitingForPeer(liveness_.HasUnansweredOutput()), link_count);
+  if (action == kClose) {
     return HandleClose(MakeError(sql_state::kConnectionFailure, "connection with {}: timeout",
                                  stream_->GetPeerAddress()));
   }
@@ -81,13 +99,14 @@ void StreamLink::HandleInterval() {
                                  "connection with {}: {} bytes of output are queued",
                                  stream_->GetPeerAddress(), queued_size));
   }
-  if (!std::exchange(has_sent_in_interval_, false) && state_ == State::kOpen) {
-    stream_->Write(FrameHeader(kHeartbeatSize).GetBytes());
-  }
+  if (is_open && action == kPing) WriteHeader(kPingSize);
+  if (is_open && received_size_since_output_ >= kMaxUnansweredInputSize)
+    WriteHeader(kHeartbeatSize);
 }
 
 void StreamLink::HandleInput(std::string_view bytes) {
-  if (state_ == State::kOpen) silent_interval_count_ = 0;
+  if (state_ == State::kOpen) liveness_.RecordInput();
+  received_size_since_output_ += bytes.size();
   const Lifetime::Token token = lifetime_.GetToken();
   while (!bytes.empty()) {
     const State previous_state = state_;
@@ -105,7 +124,8 @@ void StreamLink::ConsumeFrame(std::string_view& bytes) {
   const bool is_header_in_place = partial_frame_.empty() && bytes.size() >= kHeaderSize;
   if (!is_header_in_place && !FillPartialFrame(bytes, kHeaderSize)) return;
   const uint32_t size_field = ReadFrameSize(is_header_in_place ? bytes : partial_frame_);
-  const bool is_heartbeat = size_field == kHeartbeatSize;
+  const bool is_heartbeat = size_field >= kPingSize;
+  if (size_field == kPingSize && state_ == State::kOpen) WriteHeader(kHeartbeatSize);
   const size_t size = is_heartbeat ? 0 : size_field;
   if (size > (state_ == State::kOpen ? kMaxLinkMessageSize : kMaxHandshakeFrameSize)) {
     return Refuse(MakeError(sql_state::kProtocolViolation, "invalid frame size {}", size));
@@ -139,7 +159,7 @@ void StreamLink::HandleFrame(std::string_view frame) {
     status = HandleChallenge(frame);
   } else if (status = CheckProof(frame, expected_proof_); status.IsOk()) {
     state_ = State::kOpen;
-    silent_interval_count_ = 0;
+    liveness_.RecordInput();
     return network_.Accept(*this, hello_.service);
   }
   if (!status.IsOk()) Refuse(status);
@@ -172,9 +192,10 @@ Status StreamLink::HandleChallenge(std::string_view frame) {
   RETURN_IF_ERROR(CheckProof(challenge.proof, secrets.acceptor_proof));
   RETURN_IF_ERROR(StartTlsIfRequested(TlsRole::kClient, secrets));
   WriteFrame(secrets.connector_proof);
+  liveness_.RecordInput();
+  if (!early_output_.empty()) liveness_.RecordMessageOutput();
   stream_->Write(std::exchange(early_output_, {}));
   state_ = State::kOpen;
-  silent_interval_count_ = 0;
   return {};
 }
 

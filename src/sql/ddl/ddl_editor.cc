@@ -27,6 +27,7 @@ std::string JoinName(std::string_view table, std::string_view detail, std::strin
 }  // namespace
 
 Status DdlEditor::Apply(const ast::Ddl& statement) {
+  ResolveLiteralsOfOldViews();
   return std::visit([&](const auto& node) { return Apply(node); }, statement.node);
 }
 
@@ -45,7 +46,7 @@ BindContext DdlEditor::GetBindContext() const {
 
 void DdlEditor::ApplyChange(const CatalogChange& change) {
   for (const auto& [id, bytes] : change.definitions) {
-    replaced_definitions_.push_back(catalog_->Retain(id));
+    replaced_definitions_.Add(catalog_->Retain(id));
     AddAffectedTable(id);
     AddWork(kObjectCost);
   }
@@ -150,14 +151,15 @@ Status DdlEditor::CheckRelationNameIsFree(ObjectId schema_id, const std::string&
 }
 
 Result<std::optional<OwnedObject>> DdlEditor::PrepareRelation(const ast::QualifiedName& name,
-                                                              bool has_if_not_exists) {
+                                                              bool has_if_not_exists,
+                                                              DefaultPrivileges::Kind kind) {
   ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveCreationSchema(name));
   if (const Status status = CheckRelationNameIsFree(schema->id, name.name); !status.IsOk()) {
     RETURN_IF_ERROR(SkipOrFail(has_if_not_exists && status.HasCode(sql_state::kDuplicateTable),
                                status.GetError()));
     return std::nullopt;
   }
-  return OwnedObject{AllocateId(), schema->id, name.name, options_.access.role};
+  return AddDefaultGrants({AllocateId(), schema->id, name.name, options_.access.role}, kind);
 }
 
 Result<Relation> DdlEditor::OpenRelation(const ast::QualifiedName& name,

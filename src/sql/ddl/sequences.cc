@@ -118,7 +118,8 @@ Status DdlEditor::SetSequenceOwner(SequenceDefinition& sequence, const ast::Name
 }
 
 Status DdlEditor::Apply(const ast::CreateSequence& statement) {
-  ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.name, statement.has_if_not_exists));
+  ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.name, statement.has_if_not_exists,
+                                                      DefaultPrivileges::Kind::kSequences));
   if (!header) return {};
   SequenceDefinition sequence{*header};
   RETURN_IF_ERROR(ApplySequenceOptions(sequence, statement.options, true));
@@ -177,8 +178,10 @@ Status DdlEditor::AddColumnSequence(TableDefinition& table, ColumnPosition posit
   const ast::SequenceOptions options =
       identity != nullptr ? identity->options : ast::SequenceOptions();
   SequenceDefinition sequence{
-      {AllocateId(), table.schema_id,
-       options.name ? options.name->name : ChooseName(table, column.name, "seq"), table.owner},
+      AddDefaultGrants(
+          {AllocateId(), table.schema_id,
+           options.name ? options.name->name : ChooseName(table, column.name, "seq"), table.owner},
+          DefaultPrivileges::Kind::kSequences),
       column.type};
   RETURN_IF_ERROR(CheckRelationNameIsFree(sequence.schema_id, sequence.name));
   RETURN_IF_ERROR(ApplySequenceOptions(sequence, options, true));

@@ -90,6 +90,8 @@ class NodeValidator {
            });
   }
 
+  bool operator()(const physical::BroadcastScan&) const { return node_.children.empty(); }
+
   bool operator()(const physical::SubqueryResult&) const {
     return node_.children.size() == 1 && column_count_ == 1;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/computation.h"
 #include "sql/functions/registry.h"
 #include "sql/types/comparison.h"
 
@@ -48,11 +49,15 @@ Value SortMembershipArray(const Expression& node) {
     return {};
   }
   Row elements = array.value.AsArray().elements;
-  std::ranges::sort(elements, ValueLess());
+  std::ranges::sort(elements, [](const Value& left, const Value& right) {
+    AddWork(kNodeVisitCost);
+    return ValueLess()(left, right);
+  });
   return Value::FromArray(std::move(elements));
 }
 
 void ComputeDerivedMembers(Expression& node) {
+  AddWork(kNodeCreationCost + node.arguments.size());
   unsigned properties = GetOwnProperties(node);
   node.depth = 1;
   node.node_count = 1;
@@ -156,6 +161,7 @@ std::optional<Comparison> FindComparison(std::string_view operator_name) {
 }
 
 bool Expression::operator==(const Expression& other) const {
+  AddWork(kNodeVisitCost);
   const auto are_equal = [](const ExpressionPtr& left, const ExpressionPtr& right) {
     return left == right || *left == *right;
   };
@@ -262,12 +268,14 @@ const ExpressionPtr& SkipRelabeling(const ExpressionPtr& expression) {
 }
 
 void VisitExpression(const Expression& root, absl::FunctionRef<void(const Expression&)> visit) {
+  AddWork(kNodeVisitCost);
   visit(root);
   for (const ExpressionPtr& argument : root.arguments) VisitExpression(*argument, visit);
 }
 
 ExpressionPtr RewriteExpression(const ExpressionPtr& root,
                                 absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> replace) {
+  AddWork(kNodeVisitCost);
   if (ExpressionPtr replacement = replace(root)) return replacement;
   std::vector<ExpressionPtr> arguments = root->arguments;
   for (ExpressionPtr& argument : arguments) argument = RewriteExpression(argument, replace);

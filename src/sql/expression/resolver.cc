@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/computation.h"
 #include "sql/expression/overload_resolution.h"
 #include "sql/functions/registry.h"
 #include "sql/types/container_text.h"
@@ -80,7 +81,11 @@ bool IsNullLiteral(const ExpressionPtr& expression) {
 
 std::vector<Type> GetTypes(std::span<const ExpressionPtr> expressions) {
   std::vector<Type> types;
-  for (const ExpressionPtr& expression : expressions) types.push_back(expression->type);
+  types.reserve(expressions.size());
+  for (const ExpressionPtr& expression : expressions) {
+    AddWork(kNodeVisitCost);
+    types.push_back(expression->type);
+  }
   return types;
 }
 

@@ -9,7 +9,6 @@
 namespace snapshard::sql {
 
 // PostgreSQL's OIDs.
-inline constexpr ObjectId kAdministratorId = 10;
 inline constexpr ObjectId kTypeTableId = 1247;
 inline constexpr ObjectId kClassTableId = 1259;
 inline constexpr ObjectId kDefaultTableId = 2604;
@@ -19,11 +18,6 @@ inline constexpr ObjectId kRuleTableId = 2618;
 inline constexpr ObjectId kHeapMethodId = 2;
 inline constexpr ObjectId kBtreeMethodId = 403;
 inline constexpr ObjectId kArrayInputFunctionId = 750;
-
-inline constexpr PrivilegeMask kAllTablePrivileges = kUsagePrivilege - 1;
-inline constexpr PrivilegeMask kAllSequencePrivileges =
-    kSelectPrivilege | kUpdatePrivilege | kUsagePrivilege;
-inline constexpr PrivilegeMask kAllSchemaPrivileges = kUsagePrivilege | kCreatePrivilege;
 
 // The value of one column, by name.
 struct Cell {
@@ -70,8 +64,9 @@ struct SystemTable {
 
 std::span<const SystemTable> GetSystemTables();
 
-// A name that is not in the catalog is the administrator's.
-ObjectId GetRoleId(const Catalog& catalog, std::string_view name);
+inline ObjectId GetRoleId(const Catalog& catalog, std::string_view name) {
+  return catalog.GetRoleId(name);
+}
 // An aclitem[], which is NULL while an object that a user created has no grants.
 Value FormatAccessList(SystemCatalogHost& host, const OwnedObject& object,
                        PrivilegeMask owner_privileges);
@@ -103,9 +98,11 @@ void WriteRules(RowWriter& writer);
 void WriteAccessMethods(RowWriter& writer);
 void WriteCollations(RowWriter& writer);
 void WriteDatabases(RowWriter& writer);
+void WriteDefaultPrivileges(RowWriter& writer);
 void WriteInitialPrivileges(RowWriter& writer);
 void WriteNamespaces(RowWriter& writer);
 void WriteRoleMembers(RowWriter& writer);
+void WriteRoleSettings(RowWriter& writer);
 void WriteRoles(RowWriter& writer);
 void WriteTablespaces(RowWriter& writer);
 

@@ -3,6 +3,7 @@
 #include <thread>
 #include <vector>
 
+#include "rpc/liveness_monitor.h"
 #include "rpc/primary_link.h"
 #include "rpc/stream_network.h"
 #include "unit/rpc/loop_test_fixture.h"
@@ -15,7 +16,7 @@ using testing::HasSubstr;
 constexpr NodeId kServerId = {.role = NodeRole::kManager, .index = 2};
 constexpr NodeId kClientId = {.role = NodeRole::kCoordinator};
 constexpr Duration kBeyondSilenceTimeout =
-    StreamNetwork::kHeartbeatInterval * (StreamNetwork::kSilentIntervalLimit + 2);
+    LivenessMonitor::kInterval * (LivenessMonitor::kSilentIntervalLimit + 2);
 
 class RecordingLinkHandler final : public PrimaryLinkHandler {
  public:
@@ -44,7 +45,7 @@ class LinkTest : public LoopTest {
     client.reset();
     server.reset();
     server_handler = client_handler = {};
-    client_network.emplace(*loop, std::move(credentials), [this, is_encrypted](NodeId) {
+    client_network.emplace(*loop, std::move(credentials), [this, is_encrypted](NodeId, Service) {
       return PeerStream{loop->Connect(address), is_encrypted};
     });
   }
@@ -145,7 +146,7 @@ TEST_F(LinkTest, SurvivesIdlenessAndAPauseOfTheOwnProcess) {
 
 TEST_F(LinkTest, ClosesWhenThePeerIsSilent) {
   ByteStream* client_stream = nullptr;
-  client_network.emplace(*loop, LinkCredentials{1, kClientId, "key"}, [&](NodeId) {
+  client_network.emplace(*loop, LinkCredentials{1, kClientId, "key"}, [&](NodeId, Service) {
     auto stream = loop->Connect(address);
     client_stream = stream.get();
     return PeerStream{std::move(stream)};

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "coordinator/session/state/statement_pipeline.h"
 #include "runtime/event_loop.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/row_buffer.h"
@@ -27,7 +28,9 @@ class PortalRows {
   // Requires: !HasBufferedRow() && CanRefill(). After an error, every later call fails.
   Task<Status> Refill();
   // Starts the first Refill() now; the next call of Refill() awaits it. Requires: nothing was read.
-  void StartRefill(EventLoop& loop);
+  // With a `pipeline`, it joins that as `member`, and may first wait for the earlier members.
+  void StartRefill(EventLoop& loop, StatementPipeline* pipeline = nullptr,
+                   StatementPipeline::Member member = {});
   Task<Status> SkipRows(uint64_t row_count);
   // Reads all remaining rows, so that the cursor can outlive its transaction.
   Task<Status> Materialize(size_t column_count, size_t memory_budget_bytes);
@@ -40,6 +43,8 @@ class PortalRows {
   struct StartedRefill {
     explicit StartedRefill(EventLoop& loop) : is_done(loop) {}
 
+    StatementPipeline* pipeline = nullptr;
+    StatementPipeline::Member member;
     sql::RowBatch batch;
     Condition is_done;
     Task<Status> task;

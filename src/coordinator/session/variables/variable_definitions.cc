@@ -261,8 +261,10 @@ constexpr Definition kDefinitions[] = {
     {"max_prepared_transactions", "0"},
     {"server_version_num", "150000"},
 
-    // Applications and dumps set these. They cannot change a result, and have no effect.
+    // Dumps turn it off. CREATE VIEW then accepts the invalid views that format 1 has stored.
     {"check_function_bodies", "on", ParseBoolean},
+
+    // Applications and dumps set these. They cannot change a result, and have no effect.
     {"deadlock_timeout", "1s", AcceptAnyText},
     {"default_transaction_deferrable", "off", ParseBoolean},
     {"effective_cache_size", "4GB", AcceptAnyText},

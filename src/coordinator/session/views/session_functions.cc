@@ -6,6 +6,8 @@
 
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
+#include "coordinator/session/views/size_functions.h"
+#include "coordinator/session/views/statement_views.h"
 #include "sql/dump/verification_plan.h"
 #include "sql/functions/registry.h"
 
@@ -33,7 +35,8 @@ Result<Value> GetCurrentSnapshot(const FunctionCall& call) {
 }
 
 Result<Value> ExportCurrentSnapshot(const FunctionCall& call) {
-  return Value::FromString(ExportSnapshot(GetSession(call)));
+  ASSIGN_OR_RETURN(const std::string identifier, ExportSnapshot(GetSession(call)));
+  return Value::FromString(identifier);
 }
 
 Result<Value> PlanVerification(const FunctionCall& call) {
@@ -162,6 +165,7 @@ void RegisterSessionFunctions() {
        TypeId::kText,
        SetSetting,
        kVolatile},
+      {"pg_stat_statements_reset", {}, TypeId::kVoid, ResetStatementStatistics, kVolatile},
       {"pg_sleep", {TypeId::kFloat8}, TypeId::kVoid, SleepForSeconds, kVolatile},
       {"pg_cancel_backend",
        {TypeId::kInt4},
@@ -174,6 +178,7 @@ void RegisterSessionFunctions() {
        SignalSession<SessionRequest::Kind::kTerminate>,
        kVolatile},
   };
+  std::ranges::move(DefineSizeFunctions(), std::back_inserter(definitions));
   for (sql::FunctionDefinition& definition : definitions) {
     definition.is_coordinator_only = true;
     definition.is_strict = definition.name != "set_config";

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+
+#include "common/hash_map.h"
+#include "runtime/event_loop.h"
+#include "txn/session_protocol.h"
+
+namespace snapshard::coordinator {
+
+// When a commit has last written rows of each table, as of the latest snapshot.
+class TableWrites {
+ public:
+  explicit TableWrites(EventLoop& loop) : loop_(loop) {}
+
+  void Update(std::span<const session_protocol::TableWrite> writes) {
+    const TimePoint now = loop_.GetTime();
+    if (now >= next_removal_time_) {
+      next_removal_time_ = now + kRetentionTime;
+      erase_if(writes_, [&](const auto& entry) {
+        if (now - entry.second.time < kRetentionTime) return false;
+        forgotten_version_ = std::max(forgotten_version_, entry.second.version);
+        return true;
+      });
+    }
+    for (const auto& [version, table_id] : writes) writes_[table_id] = {version, now};
+  }
+
+  bool IsUnchangedSince(ObjectId table_id, SnapshotVersion version) const {
+    const auto entry = writes_.find(table_id);
+    return (entry == writes_.end() ? forgotten_version_ : entry->second.version) <= version;
+  }
+  // Whether it is also unlikely to be written before a running transaction commits.
+  bool IsStable(ObjectId table_id, SnapshotVersion version) const {
+    const auto entry = writes_.find(table_id);
+    return IsUnchangedSince(table_id, version) &&
+           (entry == writes_.end() || loop_.GetTime() - entry->second.time >= kMinIdleTime);
+  }
+
+ private:
+  static constexpr Duration kMinIdleTime = std::chrono::milliseconds(250);
+  static constexpr Duration kRetentionTime = std::chrono::minutes(1);
+
+  struct Write {
+    SnapshotVersion version = 0;
+    TimePoint time;
+  };
+
+  EventLoop& loop_;
+  HashMap<ObjectId, Write> writes_;
+  SnapshotVersion forgotten_version_ = 0;  // The highest of the removed entries.
+  TimePoint next_removal_time_;
+};
+
+}  // namespace snapshard::coordinator
