@@ -48,8 +48,6 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--accounts must be at least 1000")
     if arguments.workload == "payments" and arguments.protocol == "simple":
         parser.error("--protocol simple does not quote the text variables of --workload payments")
-    if arguments.workload == "merchant" and arguments.protocol == "simple":
-        parser.error("--protocol simple cannot send the pipelines of --workload merchant")
     return arguments
 
 

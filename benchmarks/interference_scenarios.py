@@ -85,17 +85,6 @@ async def log_in(client: Client) -> None:
     await client.connect()
 
 
-async def plan_large_join(client: Client) -> None:
-    joins = " ".join(f"JOIN accounts a{index} USING (id)" for index in range(200))
-    await client.execute(f"SELECT 1 c{random.getrandbits(32)} FROM accounts {joins} LIMIT 0")
-
-
-async def leave_result_unread(client: Client) -> None:
-    connection = await client.connect()
-    connection.pgconn.send_query(b"SELECT * FROM accounts")
-    await asyncio.sleep(client.deadline - time.time())
-
-
 async def create_wide_table(client: Client) -> None:
     columns = ", ".join(f"c{index} int DEFAULT {index}" for index in range(1599))
     await client.execute("DROP TABLE IF EXISTS defaults")
@@ -162,13 +151,6 @@ SCENARIOS = [
         FROM generate_series(1, 60000) g) t""",
     ),
     Scenario("many-readers", "SELECT * FROM accounts LIMIT 50000", client_count=300),
-    Scenario("unread-results", leave_result_unread, client_count=1800),
-    Scenario("slow-literals", "SELECT " + ", ".join([f"'[{'1e131071,' * 1500}1]'::jsonb"] * 12)),
-    Scenario(
-        "long-in-list",
-        f"SELECT count(*) FROM accounts WHERE id IN ({str(list(range(500_000)))[1:-1]})",
-    ),
-    Scenario("large-joins", plan_large_join, client_count=200),
     Scenario("logins", log_in, client_count=5000, is_repeated=False, connects_in_advance=False),
     Scenario("wide-create-table", create_wide_table),
     Scenario("many-checks", create_checked_table),

@@ -3,21 +3,13 @@
 
   latency against load       series,offered_tps,committed_tps,transfer_p50_ms,transfer_p99_ms
   throughput against groups  series,groups,committed_tps
-  latency across failures    series,seconds_after_fault,transfer_p99_ms
 
 Each value of `series` is one line. Further columns are ignored. Rows that repeat a series and an
 x value are repeated runs: each is drawn as a point, and the line passes through their median.
-Across failures, each series has its own panel.
-
---failure first writes such a CSV file from the results of `bench wallet --json` or `bench merge`:
-
-  plot_figures.py failures.csv --failure "Manager killed" run1.json 20 --failure ...
 """
 
 import argparse
 import csv
-import json
-import math
 import statistics
 from collections import defaultdict
 from pathlib import Path
@@ -30,8 +22,6 @@ from matplotlib.ticker import LogLocator, NullFormatter, StrMethodFormatter
 FIGURE_DIRECTORY = Path(__file__).resolve().parent.parent / "docs" / "figures"
 LATENCY_TARGET_MS = 50
 NUMBER_FORMAT = "{x:,.0f}"
-SECONDS_AROUND_FAULT = range(-5, 16)
-PANELS_PER_ROW = 3
 
 Row = dict[str, str]
 
@@ -52,19 +42,15 @@ def draw_series(axes: Any, rows: list[Row], x_column: str, y_column: str) -> Non
     axes.grid(alpha=0.3)
 
 
-def set_latency_axis(axes: Any, percentile: str) -> None:
-    axes.set(yscale="log", ylabel=f"Transfer {percentile}, ms")
-    axes.yaxis.set_major_locator(LogLocator(subs=(1, 2, 5), numticks=30))
-    axes.yaxis.set_minor_formatter(NullFormatter())
-    axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,g}"))
-
-
 def draw_latency_against_load(figure: Figure, rows: list[Row]) -> None:
     p50_axes, p99_axes, throughput_axes = figure.subplots(1, 3, sharex=True)
     p99_axes.sharey(p50_axes)
     for axes, percentile in ((p50_axes, "p50"), (p99_axes, "p99")):
         draw_series(axes, rows, "offered_tps", f"transfer_{percentile}_ms")
-        set_latency_axis(axes, percentile)
+        axes.set(yscale="log", ylabel=f"Transfer {percentile}, ms")
+        axes.yaxis.set_major_locator(LogLocator(subs=(1, 2, 5), numticks=30))
+        axes.yaxis.set_minor_formatter(NullFormatter())
+        axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,g}"))
     p99_axes.axhline(LATENCY_TARGET_MS, color="gray", linestyle="--", linewidth=1)
     draw_series(throughput_axes, rows, "offered_tps", "committed_tps")
     throughput_axes.set(ylabel="Committed transactions/s", xlim=(0, None), ylim=(0, None))
@@ -87,51 +73,12 @@ def draw_throughput_against_groups(figure: Figure, rows: list[Row]) -> None:
     figure.set_size_inches(7, 3.8)
 
 
-def draw_latency_across_failures(figure: Figure, rows: list[Row]) -> None:
-    names = list(dict.fromkeys(row["series"] for row in rows))
-    column_count = min(len(names), PANELS_PER_ROW)
-    row_count = math.ceil(len(names) / column_count)
-    first_axes = None
-    for index, name in enumerate(names):
-        axes = figure.add_subplot(row_count, column_count, index + 1, sharey=first_axes)
-        first_axes = first_axes or axes
-        series_rows = [row for row in rows if row["series"] == name]
-        draw_series(axes, series_rows, "seconds_after_fault", "transfer_p99_ms")
-        set_latency_axis(axes, "p99")
-        axes.axvline(0, color="gray", linestyle="--", linewidth=1)
-        axes.set(title=name, xlabel="Seconds after the fault")
-    figure.set_size_inches(4 * column_count, 3 * row_count)
-
-
-def write_failure_rows(path: Path, failures: list[list[str]]) -> None:
-    """Each failure is a name, a JSON file, and the fault's Unix time or second of the run."""
-    rows = [["series", "seconds_after_fault", "transfer_p99_ms", "write_tps", "over_2_s"]]
-    for name, result_path, fault_time in failures:
-        result = json.loads(Path(result_path).read_text())
-        start_time = result["settings"]["start_time_ms"] / 1000
-        fault_second = float(fault_time)
-        if fault_second >= start_time:
-            fault_second -= start_time
-        if not 0 <= fault_second < len(result["series"]):
-            raise SystemExit(f"error: the fault time {fault_time} is outside {result_path}")
-        for sample in result["series"]:
-            offset = sample["second"] - int(fault_second)
-            if offset in SECONDS_AROUND_FAULT and sample["phase"] == "measured":
-                rows.append([name, offset, *(sample[column] for column in rows[0][2:])])
-    with path.open("w", newline="") as file:
-        csv.writer(file, lineterminator="\n").writerows(rows)
-
-
 def plot_file(path: Path) -> None:
     with path.open(newline="") as file:
         rows = list(csv.DictReader(file))
     if not rows:
         raise SystemExit(f"error: {path} has no rows")
-    draw = draw_throughput_against_groups
-    if "offered_tps" in rows[0]:
-        draw = draw_latency_against_load
-    elif "seconds_after_fault" in rows[0]:
-        draw = draw_latency_across_failures
+    draw = draw_latency_against_load if "offered_tps" in rows[0] else draw_throughput_against_groups
     figure = Figure(layout="constrained")
     try:
         draw(figure, rows)
@@ -145,21 +92,9 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("files", nargs="*", type=Path, help="default: docs/figures/*.csv")
-    parser.add_argument(
-        "--failure",
-        nargs=3,
-        action="append",
-        metavar=("NAME", "JSON_FILE", "FAULT_TIME"),
-        help="FAULT_TIME is a Unix time, or seconds from the start of the warm-up",
-    )
-    arguments = parser.parse_args()
-    if arguments.failure:
-        if len(arguments.files) != 1:
-            parser.error("--failure needs exactly one CSV file to write")
-        write_failure_rows(arguments.files[0], arguments.failure)
     # Text stays text, and equal data gives an equal file.
     matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "snapshard"})
-    for path in arguments.files or sorted(FIGURE_DIRECTORY.glob("*.csv")):
+    for path in parser.parse_args().files or sorted(FIGURE_DIRECTORY.glob("*.csv")):
         plot_file(path)
 
 

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 BENCHMARK_DIRECTORY = Path(__file__).resolve().parent
@@ -35,8 +35,6 @@ WALLET = Scenario(
     final_checks=["SELECT sum(amount) FROM ledger_entries"],
 )
 
-MERCHANT = replace(WALLET, script_weights={"merchant": 1})
-
 PAYMENTS = Scenario(
     directory=BENCHMARK_DIRECTORY / "payments",
     script_weights={"pay": 30, "split": 10, "profile": 30, "history": 15, "spending": 15},
@@ -54,4 +52,4 @@ PAYMENTS = Scenario(
     ],
 )
 
-SCENARIOS = {"wallet": WALLET, "merchant": MERCHANT, "payments": PAYMENTS}
+SCENARIOS = {"wallet": WALLET, "payments": PAYMENTS}

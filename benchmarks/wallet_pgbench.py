@@ -3,7 +3,6 @@
 import contextlib
 import math
 import re
-import signal
 import subprocess
 import tempfile
 import threading
@@ -26,8 +25,6 @@ from servers import Server
 
 # pgbench's log names a script by its index in Scenario.script_weights.
 TRANSFER_SCRIPT_INDEX = 0
-# A thousand logins with TLS take seconds, which pgbench counts toward its --time.
-CONNECTION_TIMEOUT_S = 60
 
 
 @dataclass(frozen=True)
@@ -39,7 +36,6 @@ class Workload:
     warmup_s: int
     duration_s: int
     scenario: Scenario = WALLET
-    rate: int | None = None  # Of an open loop, whose latencies count from the scheduled start.
 
     def is_total_correct(self, row: str) -> bool:
         expected_values = [self.account_count * INITIAL_BALANCE, self.account_count]
@@ -82,17 +78,16 @@ def load_accounts(url: str, account_count: int, scenario: Scenario = WALLET) -> 
 
 
 def build_pgbench_command(url: str, workload: Workload, share: int, log_prefix: Path) -> list[str]:
-    """Returns the command for 1 / `share` of the clients. SIGALRM ends it normally."""
+    """Returns the command for 1 / `share` of the clients. It outlasts the measurement by 1 s."""
     return [
         str(POSTGRES_BINARY_DIRECTORY / "pgbench"),
         "--no-vacuum",
         f"--protocol={workload.protocol}",
         f"--client={math.ceil(workload.client_count / share)}",
         f"--jobs={math.ceil(workload.thread_count / share)}",
-        f"--time={CONNECTION_TIMEOUT_S + workload.warmup_s + workload.duration_s}",
+        f"--time={workload.warmup_s + workload.duration_s + 1}",
         f"--define=account_count={workload.account_count}",
         "--define=step=0",
-        *([] if workload.rate is None else [f"--rate={workload.rate / share}"]),
         "--max-tries=10",
         "--failures-detailed",
         "--random-seed=rand",
@@ -171,12 +166,6 @@ class Measurement:
     pgbench_outputs: list[str]
 
 
-def wait_for_progress(process: subprocess.Popen[bytes], output_file: Path) -> None:
-    """Returns once pgbench has connected all its clients and reported progress, or has exited."""
-    while process.poll() is None and "progress: " not in output_file.read_text():
-        time.sleep(0.05)
-
-
 def run_pgbench(server: Server, workload: Workload, directory: Path) -> Measurement:
     """Runs one pgbench process per URL, with their output and latency logs in `directory`."""
     output_files = [directory / f"output{index}" for index in range(len(server.urls))]
@@ -189,15 +178,10 @@ def run_pgbench(server: Server, workload: Workload, directory: Path) -> Measurem
             cleanup.callback(process.kill)
             processes.append(process)
         roles = {**server.process_ids_by_role, "pgbench": [process.pid for process in processes]}
-        for process, output_file in zip(processes, output_files):
-            wait_for_progress(process, output_file)
         time.sleep(workload.warmup_s)
         start_time, start_cpu = time.time(), measure_cpu_seconds(roles)
         time.sleep(workload.duration_s)
         end_time, end_cpu = time.time(), measure_cpu_seconds(roles)
-        time.sleep(1.5)  # For the progress line that covers the end.
-        for process in processes:
-            process.send_signal(signal.SIGALRM)
         for process, output_file in zip(processes, output_files):
             if process.wait() != 0:
                 errors = re.findall(r"^pgbench: error: .*", output_file.read_text(), re.M)

@@ -6,32 +6,23 @@ those of their day; [docs](../docs) has the current ones.
 ## Transactions
 
 - [How a snapshot is stored and moved](snapshot-representation.md)
-- [Data primaries without deltas](restricted-snapshots.md)
 - [The manager's protocol](manager-protocol.md)
 - [What bounds the manager alone](manager-throughput.md)
 - [Begins without the log, and pipelined batches](begin-path.md)
 - [Fewer round trips per transaction](round-trips.md)
-- [Conditional commits](conditional-commits.md)
-- [The round trips of ordinary payments](payment-round-trips.md)
 - [One proxy and one set of links per event loop](coordinator-loops.md)
 - [Retrying and overlapping the statements of a whole transaction](session-retries.md)
 - [The layers of a session](session-layers.md)
 - [Thousands of logins at once](login-bursts.md)
 - [A transaction's latency by stage](latency-stages.md)
-- [Finding a slow statement](statement-statistics.md)
 - [What a role may learn](disclosure.md)
 - [Admission control](admission-control.md)
 - [Preempting statements, and bounding their memory](statement-preemption.md)
 - [An independent stress trial under a memory cap](stress-trial.md)
-- [A second stress trial, and the interference misses](second-stress-trial.md)
-- [Bounding parsing and planning, and evicting unread results](front-end-work.md)
 - [Hot rows](hot-rows.md)
 - [Lock, check, write](locked-reads.md)
 - [Deadlock detection in place of wait-die](deadlocks.md)
 - [Locking first, and chained commits](whole-transactions.md)
-- [Several contended rows in one transaction](ordered-locks.md)
-- [READ COMMITTED](read-committed.md)
-- [Stored settings and connection limits](role-defaults.md)
 
 ## Replication and storage
 
@@ -40,7 +31,6 @@ those of their day; [docs](../docs) has the current ones.
 - [Replication between machines, and 195 logs on one disk](replication-latency.md)
 - [Waiting for both standbys, or for the first](standby-quorum.md)
 - [Moving primaries without an operator](primary-placement.md)
-- [Failures at peak](failures-at-peak.md)
 - [A backlogged standby that never caught up](standby-backlog-polling.md)
 - [Reports on primaries, or on standbys](standby-reports.md)
 - [Which RocksDB, and what a failed read may do](rocksdb-version.md)
@@ -58,10 +48,7 @@ those of their day; [docs](../docs) has the current ones.
 ## SQL
 
 - [Finding the SQL results that differ from PostgreSQL's](sql-differences.md)
-- [Views of 0.1.0, and the objects that literals name](old-views.md)
-- [Subqueries that no row needs](lazy-subqueries.md)
 - [Correlated subqueries that join tables](correlated-joins.md)
-- [Row counts and broadcast joins](row-counts.md)
 - [Parser and binder](parser-and-binder.md)
 - [Values, numerics and the evaluator](value-representation.md)
 - [Distributed execution](distributed-execution.md)
@@ -76,7 +63,6 @@ those of their day; [docs](../docs) has the current ones.
 - [The system catalog](system-catalog.md)
 - [pg_dump and frameworks](dumps-and-frameworks.md)
 - [A ledger application as a trial](ledger-trial.md)
-- [Moving a Django ledger in and out](django-trial.md)
 
 ## Runtime and operations
 
@@ -85,7 +71,6 @@ those of their day; [docs](../docs) has the current ones.
 - [The transfer p99 on the reference layout](main-job.md)
 - [Failures, the hour and scale-out of 0.1.0](cluster-figures-0.1.0.md)
 - [The tail of the latency on one machine](one-machine-tail.md)
-- [The older fast paths measured again, and shared memory for all local links](fast-paths.md)
 - [Server CPU on one machine](coordinator-cpu.md)
 - [Who protects TLS records](tls-records.md)
 - [Creating, finding and stopping nodes](cluster-lifecycle.md)
@@ -100,7 +85,6 @@ those of their day; [docs](../docs) has the current ones.
 - [The load generator](load-generator.md)
 - [The baseline](baseline.md)
 - [What bounds the wallet on one machine](roofline.md)
-- [What else grows with the cluster](thousand-machines.md)
 - [64 groups on separate machines](scale-out.md)
 - [The full topology on one machine](full-topology-on-one-machine.md)
 - [Continuous integration within 15 minutes](continuous-integration.md)

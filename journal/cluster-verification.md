@@ -28,9 +28,3 @@ Foreign keys are inclusions, which sums cannot test. They run as anti-joins in t
 
 On 4 groups of one overloaded machine, 40 million rows took 37 s. A further table of 4 million rows with a global unique index and a foreign key to them brought that
 to 93 s, with 20 MB in the command and 99 MB in the coordinator. `ALTER TABLE` had taken 57 s to validate the same key, so the join's look-ups are probably most of the increase.
-
-## Row constraints
-
-The data nodes decode every row anyway, but a check can need the session's functions and a deferrable key spans groups. So these are queries too: one per table with all
-conditions, and one per constraint only if that finds a row or fails. A check that reads the clock or a setting is skipped, since intact rows may fail it later.
-Its first run reported a row of the 0.1.0 archive, whose apostrophe has become punctuation.

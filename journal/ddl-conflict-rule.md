@@ -44,16 +44,3 @@ transaction would then insert ID 1 into the old storage and get 23505, which a c
 
 For the online build, the session no longer destroys the statement's task. It passes in a function that runs a step interruptibly,
 and the commits are not such steps.
-
-## Independent changes
-
-`pg_restore --jobs` loads each table in `BEGIN; TRUNCATE; COPY; COMMIT`, and any two catalog changes conflicted.
-
-| Option | Verdict |
-|---|---|
-| Record what the editor reads, absent names and dependents included | General, but every look-up becomes part of the rule. Not built |
-| One lock for all DDL | An open transaction would block every migration, and the loads would run in turn. Not built |
-| **Compare the old and new definitions, and exempt changes that stay within existing tables** | Chosen. The manager only adds a bounded map of new names |
-
-Two things failed first. The manager kept one list of dropped storage per version, so of two such commits in one step, one leaked its storage: 11 of about 2,000 simulated seeds. And a lone
-`ADD PRIMARY KEY` spent its three attempts to rewrite the table on conflicts with views, and then kept the wrong distribution column. Such attempts no longer count.

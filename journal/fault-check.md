@@ -39,8 +39,6 @@ and the user docs, before the first binary existed. It read server code only to 
 | The failure of a host's relays neither stalls nor aborts other groups | guarantees.md | The `*_host_relay` faults, with `check_outages` (2 s) and `check_errors` |
 | No result or error on a hot row comes from a transaction that did not commit | P2 | `check_merchant_versions`, `abort_commit_chains` |
 | Whole transactions on a hot row lose no update, and are declined only on a current balance | P1, P3 | `check_merchant_balances`, `check_merchant_visibility`, `check_merchant_responses` |
-| A commit that has left the list settles without its coordinator, aborts if a prepare is lost, and is read only after that | P1, P2, P5 | `interrupt_conditional_commit` |
-| READ COMMITTED loses no update, and each statement sees earlier commits, all or none of each | guarantees.md | `check_read_committed`, `check_balances` |
 | A primary that no coordinator reaches hands over | P5 | `cut_routes_to_coordinators` |
 | A primary leaves a degraded host, and returns to member 0 | operations.md | `placement_faults.py` |
 
@@ -286,72 +284,3 @@ The fault now chooses coordinators on other hosts, and waits up to 2 s for the g
 On `0e0c248`, writes resumed on every coordinator within 0.6-0.8 s with two zones apart, 0.6-0.9 s with a primary cut off from 2 of 4 coordinators, and 0.2-0.8 s
 with a group cut off from the manager and its primary killed. The longest outage of any fault was 2.7 s, and the slowest unknown outcome settled in 3.2 s.
 Nothing here ran on separate machines.
-
-## After conditional commits, restricted snapshots and ordered locks
-
-A third model-run check, by a model that had written none of the server. It read those three changes, and found no interleaving that breaks a promise.
-Nor did it for two smaller ones: a read leaves an early prepare in place, and `ON CONFLICT` chooses its lock mode by a read that does not count as unlocked.
-A cluster of `f82de28` that was killed under load, after a data and a manager switchover, opened with its total unchanged, and passed the load generator's checks and `cluster verify`.
-
-### The faults missed conditional commits
-
-The `*_after_*` faults wait for the withdrawal of an early prepare, and a vote after a withdrawal is not conditional. Other faults met the new window only by chance.
-`lose_conditional_prepare` and `delay_conditional_prepare` cut a primary's standbys off, wait until the ID has left the list, start a read on another group, and kill the coordinator.
-The first also kills the primary, and must abort. Three more counters must be above 0: conditional commits, and both kinds of query for a snapshot's list.
-
-The second fault first cut only the acknowledgements and killed the primary, so that a successor would inherit the prepare. All 7 such commits aborted, presumably because a primary
-with an unacknowledged batch sends no further one. An inherited conditional prepare is therefore forced only in `ConditionalCommitTest`.
-
-### Starvation behind deadlocks in trials
-
-Six clients sent whole transactions that update one counter row, and either insert one key `ON CONFLICT DO NOTHING` or delete it. Every result was right, but some took 20 s and got 40001.
-The deleter held the counter, and waited for the inserters' shared locks, while they waited for the counter in their trials. The end of a trial cleared the victim's conflict key.
-So its retry reserved nothing, and had its shared lock again before the next victim was chosen.
-
-| Six clients for 2 s, one run each | Commits | Longest transaction |
-|---|--:|--:|
-| `f82de28` | 2,148 | 0.01 s |
-| Before the fix | 31 | The `statement_timeout` of 4 s |
-| The victim keeps its key | 385 | 0.12 s |
-
-The remaining gap is presumably the 10 ms that each deadlock waits for its probe. A shared request still overtakes an older exclusive waiter; queueing it was not tried.
-After the fix, 42 random mixes of eight statements on one to three keys, with 6 or 16 clients, equalled their replay in the counter's order. None had an error, and the longest transaction took 0.8 s.
-
-### Review of changed tests
-
-Model-labelled. The earlier forms of the first three were run again on the new code.
-
-| Test | Change | Verdict |
-|---|---|---|
-| `AbortsInMidChainDieOut` | Two faults also create a table, or hold commits back | As strict. The earlier form fails only its own requirement that the index build aborts something |
-| `WaiterFollowsTheKeyToItsNewRow` | A statement on a second group | As strict; the earlier form still passes |
-| `test_ordered_locks.py` | The case of three transactions in a ring was dropped | **Less coverage.** It passes, with 721,548 states in 53 s |
-| `OneNoticeCoversTheVotesOfABatch` | It forces one log entry, and expects 2 notices | As strict: an exact count for three votes. The second notice is the cost of conditional votes |
-| `TransactionThatCannotCommitDoesNotHoldTheChainUp` | A dry run replaces the transaction that has failed elsewhere | Follows the protocol. `PredictedFailureAbortsNoOtherTransaction` has the replaced case |
-| `OtherWriterWaitsForTheChainAndIsServedBeforeYoungerOnes` | Its writer has a `lock_timeout` | The rule was narrowed. A new test has exact results for the writer without one |
-| `RecordingClient`, `FeeSubquery` | An exact state after 08007; fewer round trips | Stricter |
-| The tests of deltas on data nodes | Deleted | They tested deleted messages |
-| `primary_placement_test.cc` | `LosePackets` sets the loss counter, and a table replaces two tests | **Looser** in one respect: loss that shows only as stalls, and not in TCP's counters, need no longer move a primary. The limits are the same, and `degrade_by_loss` has real loss |
-
-### Runs
-
-On commit `419e835`, with `--rate 1000` and 30 checks. Each ran once, three at a time, at load averages of 50 to 170 from compilers. Together they cover all 145 kinds of fault
-on separate hosts, and all 82 on six shared ones. **No check of results failed.**
-
-| Run | Faults | Recorded transactions | Result |
-|---|--:|--:|---|
-| Processes, disks and power, 14 minutes, seed 90501 | 76 | 425,000 | All checks and `cluster verify` pass |
-| Networks, partitions and commit steps, seed 90502 | 49 | 215,000 | Two starved primaries did not move. It ended after 6 minutes, without `cluster verify`, because the binary had been copied without `libslow_flush.so` |
-| Its remaining kinds, 6.5 minutes, seed 90504 | 61 | 277,000 | All checks and `cluster verify` pass |
-| Six shared hosts, 14 minutes, seed 90503 | 125 | 437,000 | `check_reports` fails once; `cluster verify` passes |
-
-The longest outage was 3.2 s, and the slowest unknown outcome settled in 2.9 s.
-
-**A healthy coordinator lost its report, and the server caused that.** `pause:one_per_group` paused a manager standby that had the relay of the coordinator's host. One event loop
-reached the manager again after 1.28 s, which matches [the slow replacement of a route](thousand-machines.md). Requests waited for its locks, so its session had expired after 0.7 s.
-The earlier limit of 2 s would have held. Even a normal change of route takes 0.6 s, so the margin stays thin with that route fixed.
-`pause:coordinator_host_relay` then ran 69 times without the fix and 69 times with it. No session expired in either, and the median outages were 0.65 and 0.64 s, so that neither reproduces the fault nor confirms the fix.
-The run without it fails `check_path_coverage`: no group asked for a whole snapshot, presumably because no data primary changed and no report restarted. A selection needs such a fault.
-
-**Starved primaries stayed, presumably because of the machine.** The threshold for a slow round trip grows by ten times the peers' wait for a CPU, on purpose. Both failures were at load averages of about 160.
-At 65 to 73, 12 of 13 injections moved the primary, after 3.1 to 9.5 s, and one did not within 10 s. No idle machine was available, so the cause is not proven. Writes paused for at most 0.4 s.

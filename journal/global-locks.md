@@ -49,11 +49,3 @@ for over ten seconds. An explicit request is checked after a second, and its ret
 
 A request names all its tables and is granted whole. With a request per table, dropping 4,000 tables would need 8,000 acknowledgements from each loop, and a
 grant could close a cycle.
-
-## Session-level locks, and DDL after a query
-
-The manager did not know that a writer waits for a table unless its transaction held an explicit lock. A session-level advisory lock now counts too.
-The error stays 40P01 and is not retried, since a retry keeps that lock and meets the same cycle.
-
-A transaction that wrote a table and then altered it could fail for its whole retry time. Its write deadlocked with an online build, whose removal
-outdated its catalog, and the next build did the same. A retry now takes the table locks of its DDL before its snapshot, as it does with contended rows.

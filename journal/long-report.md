@@ -36,19 +36,3 @@ which is within 20%, but it was 122 to 168 ms while that machine was starved aga
 The data nodes' memory, by 10 minutes: 7,600, 8,281, 9,197, 9,836, 10,122 and 10,346 MiB. This fails the script's rule of 10% over the second half. The
 growth was slowing, and fits caches of 64 MiB that 39 million new rows were still filling; the 8-core machine, with six times the writes
 per group, was level from minute 12. No run has shown a whole level hour.
-
-## What does not level off
-
-One group of the reference layout handles 3.4 million transactions in an hour. A local group with its 62,500 accounts and a held snapshot ran 13 million in 12 minutes, with `cache_size_mb = 128`.
-Mean anonymous memory in MiB:
-
-| Million transactions, about | 1 | 2 | 4 | 8 | 10 | 13 |
-|---|--:|--:|--:|--:|--:|--:|
-| Primary | 54 | 77 | 173 | 211 | 205 | 189 |
-| A standby | 25 | 26 | 30 | 63 | 59 | 55 |
-
-The managers stayed at 4 to 7, and the coordinator at 25. A compaction adds about 40 for a moment. So the primary's growth is its cache filling with new ledger rows, which takes more than an hour's load even at 128 MiB. **With the
-reference layout's default of 512 MiB, the primaries will grow for the whole hour**, within their budget.
-
-One thing grew outside it: RocksDB's indexes and filters, about 2 bytes per row, measured on the standbys. Since 9a103c5, which the run above includes, they displace cached blocks. That keeps a node within its
-budget until they exceed a quarter of it, or 60 million rows per group at 512 MiB. Beyond that they still grow, because [evicting them](larger-than-memory.md) would cost a second disk read.

@@ -57,48 +57,10 @@ The median is within 10 to 20% of the model's. The p99 follows the worst host: i
 the model had 83.
 
 An interactive transfer is further from the model: 46/118 against 34/67. Its p99 is a transfer that conflicted, as 3% do, so it pays about 2.5 times
-each delay. A statement takes 1.5 to 3 ms more than the trunk's round trip.
+each delay. A statement takes 1.5 to 3 ms more than the trunk's round trip. About 1 ms of that is pacing, and the run queues explain only 0.3 to 0.4 ms. The rest is not traced yet.
 
-## Where an interactive transfer's time goes
-
-Temporary timestamps in the trunks gave the parts of one statement's 6.6 ms (means, 60,000/s):
-
-| Part | ms |
-|---|--:|
-| Between the two relays, there and back | 4.25 |
-| Four local hops | 1.1 |
-| Pacing, both ways | 0.5 |
-| Lock waits | 0.2 |
-| The rest, mostly the two loops' turns | 0.6 |
-
-No part is large but the first, and that is 2.3 ms on idle hosts. The hosts' kernel packs threads onto few cores, so with 3 of 8 cores idle, our loops still waited for a core as long as they ran. These
-attempts on the scheduler all failed (p50 in ms, alternating within one run; the control had 47 to 50):
-
-| Attempt | p50 |
-|---|--:|
-| A spinner of the lowest priority on every core, so that none halts | 47.0 |
-| The relay spins for 0.3 ms before it sleeps | 44.9 and 47.8, against 47.3 and 50.3. It costs most of a core, and shared memory removed its gain |
-| `SCHED_FIFO` for the relay; for the loops too | 58; 69. They then delay the tunnel's threads |
-| `SCHED_BATCH` for both; `SCHED_IDLE` | 47.6 and 49.2; 56.5 |
-| Keeping them off two cores; one core for each | 59; 446 |
-| The loop flushes its log itself | 61 |
-| A log batch at most every 3 ms | 48.9 |
-| No report | 47.4. Two separate runs had suggested a gain of 13%, which was noise |
-
-3 and 4 loops per coordinator gave 54 and 56 in separate runs, between two of 48 with the default of 8. A profile of a coordinator is flat.
-
-So tuning has ended, and only fewer sequential hops help. Two ideas for the INSERT statements were rejected. Answering one before its unique check changes the error that a client
-sees. Predicting the last one from the earlier parameters would take locks that nobody asked for, and helps little else than this benchmark.
-
-**A coordinator's host that is twice as slow as the others sets the merged p99**, and most sets of machines had one. In one run the eight had 27/74 to 77/180.
-
-**The number of client connections matters for remote interactive clients.** The generator uses its connections in turn. A connection that then idles for 40 ms sends a bare acknowledgement, which
-added 11,000 packets a second to a coordinator's 27,000. With 600 connections per client it added 4,000.
-
-## A wasted run
-
-The first run with 256 groups offered far more than the cluster could take, in an open loop. The generator counts a transaction in the second for which it was *scheduled*, so under a growing backlog its
-rate is not the throughput. Use a closed loop for a peak.
+Not built yet: shared memory to the relay; decisions read from the deltas; votes sent straight to the manager, which would save one hop of ten; and a
+decision replicated beside the prepares, which would save two hops and a flush.
 
 ## The series against 0.1.0 and the model
 
@@ -112,8 +74,8 @@ latencies were merged in the same way (`relay=1 loops=3 pace=1 lazy=3 wait_die=0
 
 Three runs that were meant as load B lacked `--profile B`. They show only that 33,600 connections cost load A little: 47/137, 48/131 and 54/168.
 
-An idle cluster is not fast: 16 transactions a second had a transfer p50 of 35 ms, and I suspected the relays. Side by side it was 32.8 ms against 30.7 for 0.1.0, from about 40 transfers each, whose
-coordinators ranged from 24 to 49. Idle virtual machines wake slowly with either version.
+An idle cluster is not fast: 16 interactive transfers and other transactions a second had a transfer p50 of 35 ms. 0.1.0 was not run beside it, but had 21 ms
+at 2,000/s on other machines. If the relays' wake-ups are the cause, an idle channel should prefer the direct route, as a bulk one does.
 
 ## An unexplained stall, and a suspected amplifier
 
@@ -123,20 +85,5 @@ against about 15. No primary handed over, and `cluster verify` passed.
 
 What slowed that host first is unknown. But the SYNs are probably the link layer's own: when a host's whole network is congested, all its channels stall together, and
 each probes a direct route and several forwarders. That is over 500 TLS handshakes through a saturated tunnel, and any channel that moves sends more packets afterwards.
-**So the route search may turn a slow host into a stopped one.** It [has a limit now](link-layer.md#limiting-the-route-search).
-
-## The second series
-
-Release build of 3c92bb3, three alternating rounds of 20 s. Since the first series came [smoothed pacing and shared memory](link-layer.md), [restricted snapshots](restricted-snapshots.md),
-[conditional commits](conditional-commits.md) and [the removal of `RequestPacer`](fast-paths.md). Each entry has its gain by itself. The model has no conditional commits.
-
-| Clients | Model | Product | Ratio of the p99 |
-|---|---|---|---|
-| Pipelined, remote | 21/39, 22/41, 19/35 | 22/57, 23/53, 19/37 | 1.5, 1.3, 1.1 |
-| Interactive, local | 34/69, 36/75, 30/62 | 40/113, 36/89, 38/119 | 1.6, 1.2, 1.9 |
-| Interactive, remote (the model ran once) | 57/159 | 75/266, 72/203, 65/211 | 1.7, 1.3, 1.3 |
-
-The medians are now close to the model's. The interactive p99 is not: in the third round five coordinators had 76 to 80 ms, and one had 195. Two things are left to try. A conflicting
-transfer's retry could overlap its wait, its first statement and its snapshot. And the product suffers more than the model on a slow host, because it needs twice the CPU there.
-
-The five-minute run had 21/49.7 and no stall.
+**So the route search may turn a slow host into a stopped one.** It needs a limit on a loop's concurrent probes, and should not leave a relay whose trunk still delivers.
+A test needs a simulated packet rate limit, which the simulator lacks.

@@ -71,44 +71,3 @@ Counting the wait for a CPU as busy time was not built: a primary that another p
 
 With the new rule, seeds 1 to 3,000 pass, and 20 real faults of the four kinds moved the primary after 3.4 to 6.5 s at a load average of about 90, with no other handover.
 The cost is that a primary whose round trips stay under 10 ms no longer moves. Contention twice as heavy as that measured can still look like a starved primary.
-
-## Second design: four signals, one rule
-
-The rules above had only met quiet networks. With real TCP at a noisy round trip of 4 ms ([the rehearsal](failures-at-peak.md)), 5% loss moved neither a data nor a manager primary
-in 12 s, while the p99 reached 630 ms. Fast retransmission hides most losses in about one round trip, which is within the jitter.
-
-| Way to see loss | Assessment |
-|---|---|
-| The tail of the round trips | The first design. Its maximums are also what jitter and stalls raise |
-| The host's counters in `/proc/net/snmp` | With loss in both directions on three hosts, the peers retransmit half as much as the faulty host. On a host per node, nearly as much |
-| A direct connection for probes | About 2,000 more packets per second and machine, by estimate, where packets set the latency |
-| **`TCP_INFO` of the trunk that carries the link** | Per pair of hosts, and free. The relay passes it to the link's end |
-
-Raw retransmissions were useless at first: a quiet trunk retransmitted 1.5 to 4.5% of its segments in vain, presumably tail loss probes against delayed acknowledgements.
-Subtracting the duplicates that the peer reports left 0 in nearly every window.
-
-The CPU got a direct signal too, the loop's wait per time slice. It was 20 to 140 us on healthy hosts, and 80 to 400 us with the whole cluster on four contended cores. The peers' wait
-also widens the limits of the other signals, which addresses the false handover under oversubscription.
-Wrong guess: that a few spinning processes would raise it to milliseconds. With 4 spinners on the host's only core it was 100 to 300 us, since wake-ups preempt them, and the p99 did not change. That host keeps its primaries.
-So did a separate 8-core machine with 32 spinners at 60,000/s, where the p99 stayed under 90 ms. A margin of 0.2 ms, chosen to catch such hosts, thus caught neither. It did move a
-healthy primary in `tests/faults` at a load average of about 90, whose wait was 0.7 ms against 0.1 ms. The margin is now 2 ms, so only a wait that hurts moves a primary.
-
-Medians against the peers' 90th percentile replace the means, maximums and steadiness test. Two versions failed in the simulator with loss on all links:
-
-| Version | False handovers in 30 s |
-|---|---|
-| A standby reports only its slowest probe per reply | 7 in 20 seeds |
-| It reports all | 6 in 400 |
-| **And round trips are not compared while the standbys' link loses packets** | 0 in 400 |
-
-| Fault | First design, rehearsed | Second, rehearsed | Second, `tests/faults` |
-|---|---|---|---|
-| 30 ms of delay | 4.5 to 5.3 s | 2.9 to 3.3 s | 3.1 to 3.2 s |
-| 5% loss | Not in 12 s | 3.0 to 4.6 s | 3.1 to 4.3 s |
-| Flushes 15 ms slower | 4.5 s | 2.8 to 3.1 s | |
-| Runs 10 ms of every 50 | | | 4.1 to 7.2 s |
-| Loss or spinners on all hosts; stalls of 50 to 300 ms | | No handover | |
-
-What bounds the aim of 3 s is that a fault of 2 s must move nothing. A group with a member down has nothing to compare with, and keeps its primary.
-
-A series of handovers used to end only after 5 minutes, so a third separate fault within that time would have waited for 60 s. It now ends after 25 healthy seconds.

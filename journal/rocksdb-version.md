@@ -56,12 +56,6 @@ Two more gaps were seen while writing them:
   now reads the whole store, and discards it only if a read fails again.
 - **A `CURRENT` file that names no manifest** gave an I/O error at each start. It now counts as damage.
 
-## An atomic flush that returned early
-
-`RocksDbMatchesModel` failed once on a busy machine. Replaying that case failed in about 9% of 2,700 runs: a checkpoint lacked the last batch while the space reclaimer was flushing. Calling `Flush()` before the
-checkpoint hid it, but `Flush()` alone still failed in 10 of 2,800. `AtomicFlushMemTables()` lists the memtable IDs to wait for in the order of a hash table, and the column families in another, so it could
-wait only for the earlier flush. The build patches that loop, and over 4,800 replays then passed. No test forces the interleaving yet.
-
 ## One thread for deleted ranges
 
 Each dropped table started a thread that waited for its predecessor, so a drop of 2,000 tables with history took a node to 1,752

@@ -236,19 +236,6 @@ Three of the known faults did not appear at first. Each showed something that th
 Three failures were faults of the test. A probe of 40 interactive inserts, and one that prepared thousands of locks in one-byte parts,
 took more than the 10 s of P5. And with batches of a few hundred bytes a standby never caught up under load, so it could not be promoted.
 
-### Thousands of seeds
-
-6 of the seeds 1 to 6,000 failed on 45c4b11. Further kinds appeared once READ COMMITTED was in the workload.
-
-| Seeds | Cause | Fix |
-|---|---|---|
-| 255, 3187 | Transactions with DDL after a write kept aborting each other and the online builds, and writers waited behind them | [A retry takes its table locks first](global-locks.md) |
-| 1836, 3964 | The checker ended a transaction's snapshot at its client's disconnect, but the server runs a whole one to its end | The bound is the first proof of its commit |
-| 5818 | A whole transaction reports 08007 at its first query, and the client did not record the later statements | It records them as lost |
-| 4474 | The probe for leftover locks took 12.6 s to commit, in a run with thousands of rows. No row was locked | It rolls its locks back, within the same 10 s |
-| About 1 in 1,000 later | A waiter met a spilled row whose rollback was not applied yet, and gave its lock back to the writer for good. A READ COMMITTED statement then lost the same deadlock forever | That lock belongs to the pending rollback |
-| 4 of 5,700 after that, which all pass with the fix. One was traced | The same endless repetition, through a row that an earlier attempt had reserved | The statement releases the reservations too |
-
 ### What remains of the small language
 
 A seed with SQL takes about 0.4 s, several times as long, and its checker cannot see IDs, snapshots or recorded outcomes. So the first

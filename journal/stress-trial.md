@@ -55,8 +55,6 @@ Three runs at cd8cdb1, which also has unrelated changes, then gave 28.9, 25.9 an
 
 ## What remains
 
-[Later work](front-end-work.md) addresses most of these.
-
 - **A 160 kB statement with jsonb literals of 18,000 numbers like `1e131071` still holds a loop for over 17 s.** The binder converts
   literals outside any computation.
 - Parsing and planning are paced, but not preempted. Logins wait in the same queue: behind the 200 joins, for over 10 s.

@@ -34,7 +34,7 @@ f82de28 fell behind at 442 merchant transfers a second, and 998fdc0 kept up, wit
 |---|---|
 | A declined transaction polls the manager for its predecessor's outcome | 45 / 70 ms for the merchant, against 39 / 48 when the manager answers as soon as it knows (both with that mistake) |
 | Lock contended rows in the order of the statements | 156/s with fee accounts. The most contended row now comes last |
-| Order transactions by timestamps that the groups agree on, so that several hot rows pass on at once | [Built later](ordered-locks.md). Until then all but the last were held for about two round trips |
+| Order transactions by timestamps that the groups agree on, so that several hot rows pass on at once | Not built. So all but the last are held for about two round trips, and the run with fee accounts is close to saturation |
 
 ## What the checks found
 

@@ -109,45 +109,3 @@ the medians of three alternating runs were 25.0, 21.9 and 24.9 ms without it, an
 | `\y` in `value_limits.sql` | Stricter. One expected 0A000 became 66 statements that are compared with PostgreSQL, including that pattern |
 | `REPEATABLE READ` in `test_protocol.py` | As strict. `SHOW` now differs on purpose under `READ COMMITTED`, which `test_sessions.py` asserts |
 | `SurvivesBadMessages` | As strict: the truncated delta must close the link. No unit test covered the now legal gap, so `IgnoresDeltasAfterAGap` sends the old message |
-
-## A third search
-
-A model-run trial again, by a model that had written none of the code. It used libpq on clusters of 2 and 3 groups, from 2028a9b to f8547af, with PostgreSQL 15
-as the reference and a load average of 30 to 170.
-
-| Method | Result |
-|---|---|
-| Random transactions from about 80 statement shapes, at both levels: pipelined, one string or interactive. Each writes two of three hot rows, so the history must be serial. PostgreSQL replays it and must give every result, also those before an error | 23,981 commits and 11,477 constraint errors in 123 runs, some of them beside 50 kills, 50 pauses and 24 switchovers. One mismatch, below. Mutations were not tried, but a wrong replay order is reported |
-| Clients of both levels without a common lock, beside rewrites and those faults, checking balances, queues, upserts and deferred keys | No violation in over 6,000 commits |
-| 3,396 pairs of concurrent DDL or writes in four interleavings, against both serial orders | No difference |
-| 8,701 random joins and subqueries on tables of 0 to 12,000 rows. The last 3,208 had lazy subqueries, and ran after their fix | No difference |
-| 188 reads of a rarely written table right after a write, mostly on a coordinator that was paused during it | None was stale |
-| 13 large cursors through switchovers, at both levels and with spills; the batches of 18,000 rows with kills | All rows; 0 wrong reads of 5,111 |
-| 78 scripts for up to four sessions | The three faults below |
-| 3,000 new seeds of the SQL simulation and about 3,900 of the protocol's, at 2028a9b | Two of the latter failed, below |
-
-`cluster verify` passed on both clusters. The eviction of unread results was only read, not run.
-
-| Fault | State |
-|---|---|
-| A subquery with effects read as `NULL` if no row of the first batch needed it, because the operator had folded its parameter. A write would store that | Fixed: such an expression is not folded. Its tests had 8 rows |
-| After an automatic retry or a repeated READ COMMITTED statement, `currval()` and `lastval()` gave the discarded run's draw, and a row stored it. The repeated statement also kept its first `set_config()` | Fixed: both are restored |
-| `snapshard_lock_waits` showed a key to a role with `SELECT` on the table but no `USAGE` on its schema | Fixed |
-| Once, the results before a pipeline's 23505 matched no state of the replay. Neither about 1,000 further failures of that workload nor a script repeated it | Not proven. A failed transaction could release one group's contended rows before it had locked another's. 7b62c45 has since fixed that independently |
-
-Both failing seeds stop a data primary. In 912406, a deadlock probe meets a queued request for which `FindBlocker()` returns null.
-A unit test reaches that state with a reservation that is granted while its own transaction queues behind another. It no longer crashes, and the next probe grants the lock. With that change, the seed passes at 2028a9b.
-In 913988, a request waits for a lock again and again within one instant, probably in the loop that restores a spilled row's lock; the simulator grew to 119 GB. Of about 3,050 seeds at f2025aa, 910426 does the same.
-The first count of these runs missed both, because it searched the logs for failures, which a crashed process does not print.
-
-A real deadlock at READ COMMITTED took 3.3 s to give `40P01` when the victim's statement scanned: it runs 32 more times, and its partner probes every 100 ms. On six
-contended rows, such cycles queued other statements for over 8 s. That is not fixed.
-
-| Changed test | Verdict |
-|---|---|
-| The snapshot of an unknown outcome is bounded by the first proof of its commit | Right: a coordinator can run a whole transaction after its client has gone. A completed read still bounds it |
-| The lock probe rolls back | Weaker: its savepoint let the client recover from a failed lock, and commit. An error fails the attempt again |
-| 08007 at a first query | Weaker: it allowed either transaction status. The status is now exact, and 08007 without a requested commit fails the run |
-| `OtherWriterWaitsForTheChainAndIsServedBeforeYoungerOnes` | Narrower on purpose: only a writer with a lock timeout still queues behind a chain |
-| The write pacer | It asserts the new rule, now within one write of 11 to 1,000 |
-| Outage bounds, deltas, primary placement, restored views, the reported isolation level | Stricter, or as exact for the new behavior |

@@ -35,7 +35,7 @@ class Member final : private ReplicatedStateMachine {
   Member(const BenchmarkOptions& options, NodeId node_id, Ports& ports)
       : options_(options),
         network_(*loop_, {.cluster_id = 1, .node_id = node_id, .cluster_key = "benchmark"},
-                 [this, &ports](NodeId peer, Service) {
+                 [this, &ports](NodeId peer) {
                    return PeerStream{loop_->Connect({"127.0.0.1", ports[peer.index]})};
                  }),
         listener_(*loop_->Listen({"127.0.0.1", 0},

@@ -70,8 +70,3 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "More than one login per second fails."}
-      - alert: SnapshardLowDiskSpace
-        expr: snapshard_node_disk_available_bytes / snapshard_node_disk_size_bytes < 0.15
-        for: 5m
-        labels: {severity: warning}
-        annotations: {summary: "The volume of {{ $labels.node }} is over 85% full."}

@@ -15,15 +15,10 @@ Result<Client> Client::Connect(const Options& options, size_t index, Duration ti
   ASSIGN_OR_RETURN(client.connection_,
                    RunUntilDone(*client.loop_, connector.Connect(kConnectTimeout)));
   client.connection_->SetTimeout(timeout);
-  RETURN_IF_ERROR(
-      client
-          .Query("SET timezone = 'UTC'; SET statement_timeout = 0;"
-                 "SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0;"
-                 "SET lock_timeout = 0; SET IntervalStyle = postgres; SET search_path = '$user', "
-                 "public;"
-                 "SET default_transaction_isolation = 'repeatable read';"
-                 "SET default_transaction_read_only = off")
-          .GetStatus());
+  RETURN_IF_ERROR(client
+                      .Query("SET timezone = 'UTC'; SET statement_timeout = 0;"
+                             "SET idle_in_transaction_session_timeout = 0")
+                      .GetStatus());
   return client;
 }
 

@@ -19,10 +19,6 @@ constexpr std::string_view kIndexQuery = R"(
 constexpr std::string_view kTableQuery = R"(
     SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
     WHERE starts_with({}, format('%I.%I ', nspname, relname)))";
-constexpr std::string_view kViewQuery = R"(
-    SELECT format('%I.%I', nspname, relname)
-    FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-    WHERE relkind = 'v' AND nspname NOT IN ('pg_catalog', 'information_schema') ORDER BY 1)";
 
 std::string QuoteLiteral(const std::string& text) {
   return "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'";
@@ -69,17 +65,6 @@ Status RejectedDefinitions::GetStatus() const {
 void RejectedDefinitions::RecordOmission(const std::string& statement, const Error& error) {
   fmt::print(stderr, "restore: omitted {}: {}\n", statement, error.message);
   ++omitted_count_;
-}
-
-Status ReportInvalidViews(Client& client) {
-  ASSIGN_OR_RETURN(const auto rows, client.ReadRows(kViewQuery, 1));
-  for (const std::vector<std::string>& row : rows) {
-    const Status status = client.Query("EXPLAIN TABLE " + row[0]).GetStatus();
-    if (status.IsOk()) continue;
-    fmt::print(stderr, "restore: warning: {} cannot be read: {}\n", row[0],
-               status.GetError().message);
-  }
-  return {};
 }
 
 }  // namespace snapshard::backup

@@ -30,7 +30,4 @@ class RejectedDefinitions {
   size_t omitted_count_ = 0;
 };
 
-// Prints the error of each restored view that cannot be read.
-Status ReportInvalidViews(Client& client);
-
 }  // namespace snapshard::backup

@@ -14,10 +14,6 @@ constexpr Duration kTimeout = std::chrono::hours(24);
 constexpr size_t kCopyMessageSize = size_t{64} << 10;
 constexpr int kMaxAttemptCount = 10;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
-// A view may be invalid, or name a later object. Its literals may have names without a schema,
-// which must not depend on this session.
-constexpr const char* kViewSettings =
-    "SET LOCAL check_function_bodies = off; SET LOCAL search_path = ''; ";
 
 // Repeats `run` after the errors of a failover that prove that it has not committed.
 Status RunWithRetries(Function<Result<uint64_t>()> run) {
@@ -40,9 +36,7 @@ Status AddContext(const Status& status, std::string_view context) {
 Status RunStatements(Client& client, const std::vector<std::string>& statements,
                      RejectedDefinitions& rejected) {
   for (const std::string& statement : statements) {
-    const std::string query =
-        (statement.starts_with("CREATE VIEW ") ? kViewSettings : "") + statement;
-    const Status status = RunWithRetries([&] { return client.Query(query); });
+    const Status status = RunWithRetries([&] { return client.Query(statement); });
     if (status.IsOk() || rejected.OmitStatement(statement, status.GetError())) continue;
     return AddContext(status, statement.substr(0, statement.find(" PASSWORD ")));
   }
@@ -131,7 +125,6 @@ Status Restore(const Options& options) {
   RejectedDefinitions rejected;
   RETURN_IF_ERROR(AddContext(LoadBackup(clients, reader, rejected),
                              "the restore is incomplete; repeat it on a new cluster"));
-  RETURN_IF_ERROR(ReportInvalidViews(clients.front()));
   RETURN_IF_ERROR(rejected.GetStatus());
   fmt::print("Restored the backup as of {}\n", reader.GetManifest().start_time);
   return {};

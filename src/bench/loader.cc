@@ -34,25 +34,18 @@ class Loader {
   }
 
   Task<Result<uint64_t>> Count() {
-    size_t server_index = 0;
+    CO_ASSIGN_OR_RETURN(const auto connection, co_await Connect(0));
     uint64_t account_count = 0;
-    CO_RETURN_IF_ERROR(co_await servers_.RetryOnOtherServers(
-        server_index, ConvertSeconds(options_.response_timeout_s),
-        [&] { return ReadCount(server_index, account_count); }));
-    co_return account_count;
-  }
-
- private:
-  Task<Status> ReadCount(size_t server_index, uint64_t& account_count) {
-    CO_ASSIGN_OR_RETURN(const auto connection, co_await Connect(server_index));
     const auto read_count = [&account_count](pgclient::Row row) {
       if (!row.empty()) account_count = ParseInteger(row[0].value_or("")).value_or(0);
     };
     const auto result =
         co_await connection->Query("SELECT count(*) FROM accounts", {.handle_row = read_count});
-    co_return result.GetStatus();
+    CO_RETURN_IF_ERROR(result.GetStatus());
+    co_return account_count;
   }
 
+ private:
   Task<Result<std::unique_ptr<pgclient::Connection>>> Connect(size_t index) {
     CO_ASSIGN_OR_RETURN(auto connection, co_await servers_.Connect(
                                              index, ConvertSeconds(options_.response_timeout_s)));

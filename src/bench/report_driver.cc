@@ -21,9 +21,11 @@ class ObservingDriver : public Driver {
   ObservingDriver(DriverContext& context, Duration timeout) : context(context), timeout_(timeout) {}
 
   Task<Status> Connect() override {
-    return context.servers.RetryOnOtherServers(server_index_,
-                                               ConvertSeconds(context.options.response_timeout_s),
-                                               [this] { return OpenConnection(); });
+    CO_ASSIGN_OR_RETURN(connection_,
+                        co_await context.servers.Connect(
+                            server_index_, ConvertSeconds(context.options.response_timeout_s)));
+    connection_->SetTimeout(timeout_);
+    co_return Status();
   }
 
  protected:
@@ -32,7 +34,7 @@ class ObservingDriver : public Driver {
     if (connection_ == nullptr) {
       co_await context.servers.BackOff(failure_count_++);
       server_index_ = context.servers.ChooseOtherServer(server_index_);
-      CO_RETURN_IF_ERROR(co_await OpenConnection());
+      CO_RETURN_IF_ERROR(co_await Connect());
     }
     ReportRows rows;
     const auto append_row = [&rows](pgclient::Row row) {
@@ -50,14 +52,6 @@ class ObservingDriver : public Driver {
   DriverContext& context;
 
  private:
-  Task<Status> OpenConnection() {
-    CO_ASSIGN_OR_RETURN(connection_,
-                        co_await context.servers.Connect(
-                            server_index_, ConvertSeconds(context.options.response_timeout_s)));
-    connection_->SetTimeout(timeout_);
-    co_return Status();
-  }
-
   Duration timeout_;
   std::unique_ptr<pgclient::Connection> connection_;
   size_t server_index_ = 0;

@@ -14,7 +14,7 @@ namespace snapshard::bench {
 namespace {
 
 // A result file is this header, then the checksum and the encoding of a RunResult.
-constexpr std::string_view kFileHeader = "snapshard bench result 3\n";
+constexpr std::string_view kFileHeader = "snapshard bench result 2\n";
 
 Error MakeFileError(std::string_view action, const std::string& path) {
   return MakeError(sql_state::kIoError, "cannot {} result file {}: {}", action, path,
@@ -27,11 +27,6 @@ std::string FormatFilePrefix(std::string_view payload) {
 
 }  // namespace
 
-void TransactionMeasurements::RecordLatency(uint64_t duration_us) {
-  latency_us.Record(duration_us);
-  deadline_miss_count += duration_us > kDeadlineUs;
-}
-
 void TransactionMeasurements::Merge(const TransactionMeasurements& other) {
   latency_us.Merge(other.latency_us);
   commit_count += other.commit_count;
@@ -40,8 +35,6 @@ void TransactionMeasurements::Merge(const TransactionMeasurements& other) {
   declined_count += other.declined_count;
   failed_count += other.failed_count;
   unsent_count += other.unsent_count;
-  deadline_miss_count += other.deadline_miss_count;
-  max_service_time_us = std::max(max_service_time_us, other.max_service_time_us);
 }
 
 TransactionMeasurements Measurements::SumMix() const {
@@ -59,7 +52,6 @@ void Measurements::Merge(const Measurements& other) {
   for (size_t index = 0; index < types.size(); ++index) types[index].Merge(other.types[index]);
   report_latency_us.Merge(other.report_latency_us);
   in_flight_count.Merge(other.in_flight_count);
-  write_timeline.Merge(other.write_timeline);
 }
 
 void RowDigest::AddRow(std::string_view account_key, uint64_t id, int64_t amount) {

@@ -10,13 +10,9 @@
 #include "bench/histogram.h"
 #include "bench/options.h"
 #include "bench/workload.h"
-#include "bench/write_timeline.h"
 #include "common/status.h"
 
 namespace snapshard::bench {
-
-// The deadline of a card authorization.
-inline constexpr uint64_t kDeadlineUs = 2'000'000;
 
 struct TransactionMeasurements {
   // From the scheduled send time. Failed and unsent transactions are included, up to the time at
@@ -28,15 +24,10 @@ struct TransactionMeasurements {
   uint64_t declined_count = 0;  // For an insufficient balance.
   uint64_t failed_count = 0;
   uint64_t unsent_count = 0;
-  uint64_t deadline_miss_count = 0;  // The latencies above kDeadlineUs.
-  // From the first send until the end. A write that is sent when its group fails takes this long at
-  // least, so it bounds the outage of every group.
-  uint64_t max_service_time_us = 0;
 
-  void RecordLatency(uint64_t duration_us);
   void Merge(const TransactionMeasurements& other);
   SNAPSHARD_FIELDS(latency_us, commit_count, retry_count, conflict_count, declined_count,
-                   failed_count, unsent_count, deadline_miss_count, max_service_time_us)
+                   failed_count, unsent_count)
 };
 
 // The performance of an interval. Those of the warm-up are not part of the result.
@@ -44,7 +35,6 @@ struct Measurements {
   std::array<TransactionMeasurements, kTransactionTypeNames.size()> types;
   Histogram report_latency_us;
   Histogram in_flight_count;
-  WriteTimeline write_timeline;
 
   TransactionMeasurements& Get(TransactionType type) { return types[static_cast<size_t>(type)]; }
   const TransactionMeasurements& Get(TransactionType type) const {
@@ -55,7 +45,7 @@ struct Measurements {
   uint64_t CountWriteCommits() const;
 
   void Merge(const Measurements& other);
-  SNAPSHARD_FIELDS(types, report_latency_us, in_flight_count, write_timeline)
+  SNAPSHARD_FIELDS(types, report_latency_us, in_flight_count)
 };
 
 // A count and an order-independent checksum of ledger entries or holds.

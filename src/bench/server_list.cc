@@ -24,19 +24,6 @@ Task<> ServerList::BackOff(uint32_t failure_count) {
   return Sleep(loop_, std::chrono::milliseconds(loop_.GenerateRandom() % (max_delay_ms + 1)));
 }
 
-Task<Status> ServerList::RetryOnOtherServers(size_t& index, Duration timeout,
-                                             Function<Task<Status>()> attempt) {
-  const TimePoint deadline = Clock::now() + timeout;
-  for (uint32_t failure_count = 0;; ++failure_count) {
-    const Status status = co_await attempt();
-    if (!IsUnavailable(status) && !IsConflict(status)) co_return status;
-    // One silent server can take the whole timeout.
-    if (Clock::now() >= deadline && failure_count + 1 >= connectors_.size()) co_return status;
-    co_await BackOff(failure_count);
-    index = ChooseOtherServer(index);
-  }
-}
-
 bool IsConflict(const Status& status) {
   return status.HasCode(sql_state::kSerializationFailure) ||
          status.HasCode(sql_state::kDeadlockDetected);

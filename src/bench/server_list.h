@@ -5,7 +5,6 @@
 #include <span>
 
 #include "bench/options.h"
-#include "common/functional.h"
 #include "pgclient/connector.h"
 
 namespace snapshard::bench {
@@ -27,11 +26,6 @@ class ServerList {
   size_t ChooseOtherServer(size_t index);
   // Waits before retry `failure_count` + 1: not at all at first, and at most 200 ms.
   Task<> BackOff(uint32_t failure_count);
-  // For the start of a run: calls `attempt`, which uses the server `index`. While it fails as a
-  // node failure would make it, calls it again with another `index`, until `timeout` has passed and
-  // there were as many calls as servers.
-  Task<Status> RetryOnOtherServers(size_t& index, Duration timeout,
-                                   Function<Task<Status>()> attempt);
 
  private:
   SystemEventLoop& loop_;

@@ -2,7 +2,6 @@
 
 #include <boost/json.hpp>
 
-#include <algorithm>
 #include <iterator>
 #include <ranges>
 
@@ -13,10 +12,6 @@ namespace json = boost::json;
 
 constexpr std::array<std::pair<std::string_view, double>, 4> kQuantiles = {
     {{"p50", 0.5}, {"p99", 0.99}, {"p99.9", 0.999}, {"max", 1}}};
-
-constexpr double kMinListedGapS = 0.1;
-// A second is slow if its transfer p99 exceeds the median of the measured seconds by this factor.
-constexpr double kSlowSecondFactor = 1.5;
 
 template <typename... Arguments>
 void Append(std::string& text, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -54,39 +49,6 @@ uint64_t CountUnsettled(const VerificationData& verification) {
   uint64_t count = 0;
   for (const WriteDigest& digest : verification.write_digests) count += digest.unsettled_ids.size();
   return count;
-}
-
-std::vector<WriteTimeline::Gap> ListWriteGaps(const RunResult& result) {
-  const Scenario& scenario = result.scenario;
-  return result.measurements.write_timeline.ListGaps(scenario.warmup_s,
-                                                     scenario.warmup_s + scenario.duration_s);
-}
-
-WriteTimeline::Gap FindLongestWriteGap(const RunResult& result) {
-  const auto gaps = ListWriteGaps(result);
-  if (gaps.empty()) return {};
-  return std::ranges::max(gaps, {}, &WriteTimeline::Gap::duration_s);
-}
-
-// Returns the first and the last second of each series of slow seconds. A second in which no
-// transfer ended is slow.
-std::vector<std::pair<size_t, size_t>> ListSlowPeriods(const RunResult& result) {
-  std::vector<uint64_t> p99s_us;
-  for (const SecondSample& sample : result.series | std::views::drop(result.scenario.warmup_s) |
-                                        std::views::take(result.scenario.duration_s)) {
-    const Histogram& latency_us = sample.transfer_latency_us;
-    p99s_us.push_back(latency_us.GetCount() == 0 ? UINT64_MAX : latency_us.GetQuantile(0.99));
-  }
-  std::vector<uint64_t> sorted_p99s_us = p99s_us;
-  std::ranges::sort(sorted_p99s_us);
-  std::vector<std::pair<size_t, size_t>> periods;
-  for (size_t index = 0; index < p99s_us.size(); ++index) {
-    if (p99s_us[index] <= kSlowSecondFactor * sorted_p99s_us[p99s_us.size() / 2]) continue;
-    const size_t second = result.scenario.warmup_s + index;
-    if (periods.empty() || periods.back().second + 1 < second) periods.emplace_back(second, second);
-    periods.back().second = second;
-  }
-  return periods;
 }
 
 bool IsEmpty(const TransactionMeasurements& measurements) {
@@ -148,21 +110,6 @@ void AppendNotes(std::string& text, const RunResult& result) {
          measurements.report_latency_us.GetCount(),
          FormatMilliseconds(measurements.report_latency_us, 0.5),
          verification.report_interruption_count);
-  const TransactionMeasurements mix = measurements.SumMix();
-  const WriteTimeline::Gap gap = FindLongestWriteGap(result);
-  Append(text,
-         "over 2 s: {} transactions; longest service time: {:.0f} ms; longest time without a "
-         "write: {:.0f} ms, from {:.2f} s\n",
-         mix.deadline_miss_count, mix.max_service_time_us / 1000.0, gap.duration_s * 1000,
-         gap.start_s);
-  if (const auto periods = ListSlowPeriods(result); !periods.empty()) {
-    Append(text, "seconds with over {} times the median transfer p99:", kSlowSecondFactor);
-    for (const auto& [first, last] : periods) {
-      Append(text, " {}", first);
-      if (last > first) Append(text, "-{}", last);
-    }
-    text += '\n';
-  }
   Append(text, "reconnects: {}; unknown outcomes: {}, of which {} are unsettled\n\n",
          verification.reconnect_count, verification.unknown_outcome_count,
          CountUnsettled(verification));
@@ -236,9 +183,7 @@ json::object ConvertTransactions(const RunResult& result, const TransactionMeasu
           {"conflict_rate", GetConflictRate(row)},
           {"declined", row.declined_count},
           {"failed", row.failed_count},
-          {"unsent", row.unsent_count},
-          {"over_2_s", row.deadline_miss_count},
-          {"max_service_time_ms", row.max_service_time_us / 1000.0}};
+          {"unsent", row.unsent_count}};
 }
 
 json::object ConvertSettings(const RunResult& result) {
@@ -265,15 +210,6 @@ json::object ConvertChecks(const VerificationData& verification) {
   return checks;
 }
 
-json::array ConvertWriteGaps(const RunResult& result) {
-  json::array gaps;
-  for (const auto& [start_s, duration_s] : ListWriteGaps(result)) {
-    if (duration_s < kMinListedGapS) continue;
-    gaps.push_back({{"start_s", start_s}, {"duration_ms", duration_s * 1000}});
-  }
-  return gaps;
-}
-
 json::array ConvertSeries(const RunResult& result) {
   json::array series;
   for (const SecondSample& sample : result.series) {
@@ -283,9 +219,6 @@ json::array ConvertSeries(const RunResult& result) {
                       {"write_tps", sample.write_commit_count},
                       {"p99_ms", ConvertMilliseconds(sample.mix.latency_us, 0.99)},
                       {"transfer_p99_ms", ConvertMilliseconds(sample.transfer_latency_us, 0.99)},
-                      {"max_ms", ConvertMilliseconds(sample.mix.latency_us, 1)},
-                      {"max_service_time_ms", sample.mix.max_service_time_us / 1000.0},
-                      {"over_2_s", sample.mix.deadline_miss_count},
                       {"retries", sample.mix.retry_count},
                       {"failed", sample.mix.failed_count}});
   }
@@ -353,9 +286,6 @@ std::string FormatJson(const RunResult& result) {
   object["reconnects"] = verification.reconnect_count;
   object["unknown_outcomes"] = verification.unknown_outcome_count;
   object["unsettled_outcomes"] = CountUnsettled(verification);
-  object["longest_write_gap_ms"] = FindLongestWriteGap(result).duration_s * 1000;
-  object["write_gaps"] = ConvertWriteGaps(result);
-  object["slow_periods"] = json::value_from(ListSlowPeriods(result));
   object["checks"] = ConvertChecks(verification);
   object["series"] = ConvertSeries(result);
   return json::serialize(object);

@@ -1,5 +1,3 @@
-#include <algorithm>
-
 #include "bench/coroutines.h"
 #include "bench/driver.h"
 
@@ -65,11 +63,8 @@ class TransactionDriver final : public Driver {
 
   Task<Status> ConnectClients(size_t first_index) {
     for (size_t index = first_index; index < clients_.size(); index += kMaxConcurrentConnectCount) {
-      Client& client = clients_[index];
-      client.server_index = share_.first_connection_index + index;
-      CO_RETURN_IF_ERROR(co_await context_.servers.RetryOnOtherServers(
-          client.server_index, ConvertSeconds(options_.response_timeout_s),
-          [&] { return ConnectClient(client); }));
+      clients_[index].server_index = share_.first_connection_index + index;
+      CO_RETURN_IF_ERROR(co_await ConnectClient(clients_[index]));
     }
     co_return Status();
   }
@@ -102,9 +97,8 @@ class TransactionDriver final : public Driver {
       if (scheduled_time > now) co_await SleepUntil(context_.loop, scheduled_time);
       generator_.Generate(scheduled_time - period_.start, client.transaction);
       AttemptHistory history;
-      const TimePoint send_time = Clock::now();
       const Status status = co_await RunWithRetries(client, history);
-      RecordMeasurements(client.transaction, status, history, scheduled_time, send_time);
+      RecordMeasurements(client.transaction, status, history, Clock::now() - scheduled_time);
       RecordVerificationData(client.transaction, status, history);
     }
     co_return Status();
@@ -176,9 +170,7 @@ class TransactionDriver final : public Driver {
   }
 
   void RecordMeasurements(const Transaction& transaction, const Status& status,
-                          const AttemptHistory& history, TimePoint scheduled_time,
-                          TimePoint send_time) {
-    const TimePoint now = Clock::now();
+                          const AttemptHistory& history, Duration latency) {
     TransactionMeasurements& measurements = context_.measurements.Get(transaction.type);
     if (IsDeclined(transaction, status)) {
       ++measurements.declined_count;
@@ -191,14 +183,7 @@ class TransactionDriver final : public Driver {
     const bool is_excluded = history.has_conflict && status.IsOk() && !share_.is_merchant &&
                              options_.scenario.profile == Profile::kB;
     if (!is_excluded) {
-      measurements.RecordLatency(CountMicroseconds(now - scheduled_time - history.total_pause));
-      measurements.max_service_time_us =
-          std::max<uint64_t>(measurements.max_service_time_us,
-                             CountMicroseconds(now - send_time - history.total_pause));
-    }
-    if (status.IsOk() && IsWrite(transaction.type)) {
-      context_.measurements.write_timeline.Record(
-          std::chrono::duration<double>(now - period_.start).count());
+      measurements.latency_us.Record(CountMicroseconds(latency - history.total_pause));
     }
   }
 
@@ -225,7 +210,7 @@ class TransactionDriver final : public Driver {
     while (next_arrival_ < period_.end) {
       TransactionMeasurements& measurements = context_.measurements.Get(generator_.ChooseType());
       ++measurements.unsent_count;
-      measurements.RecordLatency(CountMicroseconds(now - TakeArrival()));
+      measurements.latency_us.Record(CountMicroseconds(now - TakeArrival()));
     }
   }
 

@@ -98,12 +98,12 @@ class CoordinatorRole final : public Role {
 
   std::vector<std::string_view> GetMetricSubsystems() const override { return {"coordinator"}; }
 
-  void Drain(Duration timeout, Function<void()> done) override {
+  void Drain(Function<void()> done) override {
     listener_.reset();  // A client with several hosts then moves to the next.
     on_drained_ = std::move(done);
     for (const auto& target : loops_) {
-      target->loop.Post([this, timeout, &target = *target] {
-        target.sessions.Drain(timeout / 2, [this, &target] { ReportDrainedLoop(target.loop); });
+      target->loop.Post([this, &target = *target] {
+        target.sessions.Drain([this, &target] { ReportDrainedLoop(target.loop); });
       });
     }
   }

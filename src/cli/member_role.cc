@@ -1,6 +1,4 @@
-#include <algorithm>
 #include <ctime>
-#include <fstream>
 #include <optional>
 
 #include "cli/administration_server.h"
@@ -21,9 +19,6 @@ constexpr Duration kMaxBatchIntervalOnOneHost = std::chrono::milliseconds(3);
 constexpr Duration kHandoverPollInterval = std::chrono::milliseconds(10);
 // Without a standby that can take over, waiting longer would only delay the restart.
 constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
-// The members of a host that is stopped hand over at random times within this, so that few
-// transactions wait at once. All stay until its end, since two of them run the host's relays.
-constexpr Duration kMaxHandoverSpread = std::chrono::seconds(3);
 
 KeyValueStoreFactory CreateStoreFactory(NodeEnvironment& environment, size_t cache_size) {
   if (environment.node_id.role == NodeRole::kManager) {
@@ -39,26 +34,10 @@ KeyValueStoreFactory CreateStoreFactory(NodeEnvironment& environment, size_t cac
       {.capacity = cache_size - block_cache_size, .max_dirty_size = max_dirty_size});
 }
 
-// A kernel without scheduler statistics reports no time slices, and so no waits.
-ThreadTimes GetThreadTimes() {
+Duration GetThreadCpuTime() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  int64_t run_time_ns = 0;
-  int64_t wait_time_ns = 0;
-  uint64_t time_slice_count = 0;
-  std::ifstream("/proc/thread-self/schedstat") >> run_time_ns >> wait_time_ns >> time_slice_count;
-  return {std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec), Duration(wait_time_ns),
-          time_slice_count};
-}
-
-// Counts the data groups before that of `node_id` whose member 0 is on the same host as its own.
-size_t CountEarlierGroupsOfHost(const cluster::Config& config, NodeId node_id) {
-  const std::string& host = config.nodes.at({node_id.role, node_id.group, 0}).host;
-  size_t count = 0;
-  for (GroupId group = 0; group < node_id.group; ++group) {
-    count += config.nodes.at({NodeRole::kData, group, 0}).host == host;
-  }
-  return count;
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 PlacementOptions ChoosePlacementOptions(const cluster::Config& config, NodeId node_id) {
@@ -66,25 +45,13 @@ PlacementOptions ChoosePlacementOptions(const cluster::Config& config, NodeId no
   // There is only one manager primary, so its host does not affect the balance.
   return {.leaves_degraded_member = true,
           .returns_to_first_member = node_id.role == NodeRole::kData,
-          .prefers_last_member = CountEarlierGroupsOfHost(config, node_id) % 2 == 1,
-          .get_thread_times = GetThreadTimes};
-}
-
-// Whether the host can have several primaries whose standbys stay up while it restarts.
-bool HasManyMembersOnHost(const cluster::Config& config, NodeId node_id) {
-  const std::string& host = config.nodes.at(node_id).host;
-  return !IsLoopbackHost(host) && std::ranges::count_if(config.nodes, [&](const auto& entry) {
-                                    return entry.first.role != NodeRole::kCoordinator &&
-                                           entry.second.host == host;
-                                  }) > kMemberCount;
+          .get_cpu_time = GetThreadCpuTime};
 }
 
 class MemberRole final : public Role {
  public:
-  MemberRole(NodeEnvironment& environment, size_t cache_size, bool spreads_handovers)
-      : environment_(environment),
-        spreads_handovers_(spreads_handovers),
-        store_factory_(CreateStoreFactory(environment, cache_size)) {}
+  MemberRole(NodeEnvironment& environment, size_t cache_size)
+      : environment_(environment), store_factory_(CreateStoreFactory(environment, cache_size)) {}
 
   Status Open(const ReplicationOptions& options) {
     if (environment_.node_id.role == NodeRole::kManager) {
@@ -109,10 +76,8 @@ class MemberRole final : public Role {
     return {GetRoleName(), "replication"};
   }
 
-  void Drain(Duration timeout, Function<void()> done) override {
-    handover_ =
-        HandOver(spreads_handovers_ ? std::min(kMaxHandoverSpread, timeout / 3) : Duration::zero(),
-                 std::move(done));
+  void Drain(Function<void()> done) override {
+    handover_ = HandOver(std::move(done));
     handover_.Start();
   }
 
@@ -120,23 +85,12 @@ class MemberRole final : public Role {
   ReplicatedLog& GetLog() const { return manager_ ? manager_->GetLog() : data_node_->GetLog(); }
   std::string_view GetRoleName() const { return cluster::GetRoleName(environment_.node_id.role); }
 
-  Task<> HandOver(Duration spread, Function<void()> done) {
-    if (spread > Duration::zero()) {
-      // The last tenth is left for the last handover to finish.
-      const Duration delay =
-          spread * static_cast<int64_t>(environment_.loop.GenerateRandom() % 900) / 1000;
-      co_await Sleep(environment_.loop, delay);
-      co_await LeavePrimaryRole();
-      co_await Sleep(environment_.loop, spread - delay);
+  Task<> HandOver(Function<void()> done) {
+    if (GetLog().GetState() == MemberState::kPrimary) {
+      GetLog().TransferPrimary(std::nullopt);
+      co_await WaitForSuccessor();  // It may need this member's vote.
     }
-    co_await LeavePrimaryRole();
     done();
-  }
-
-  Task<> LeavePrimaryRole() {
-    if (GetLog().GetState() != MemberState::kPrimary) co_return;
-    GetLog().TransferPrimary(std::nullopt);
-    co_await WaitForSuccessor();  // It may need this member's vote.
   }
 
   Task<> WaitForSuccessor() {
@@ -152,7 +106,6 @@ class MemberRole final : public Role {
   }
 
   NodeEnvironment& environment_;
-  const bool spreads_handovers_;
   KeyValueStoreFactory store_factory_;
   // Exactly one of the two is set.
   std::unique_ptr<Manager> manager_;
@@ -172,7 +125,6 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
   if (node_id.role == NodeRole::kData) {
     options.second_standby_wait = std::chrono::milliseconds(config.second_standby_wait_ms);
   }
-  options.catch_up_bytes_per_second = size_t{config.catch_up_rate_mb} << 20;
   if (config.store_flush_mb != 0) options.flush_request_size = size_t{config.store_flush_mb} << 20;
   options.max_batch_interval = kMaxBatchIntervalOnOneHost;
   for (const NodeId member : cluster::GetGroupMembers(node_id)) {
@@ -180,8 +132,7 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
     if (config.nodes.at(member).host != config.nodes.at(node_id).host)
       options.max_batch_interval = {};
   }
-  auto role = std::make_unique<MemberRole>(node_loop.environment, ChooseCacheSize(config, node_id),
-                                           HasManyMembersOnHost(config, node_id));
+  auto role = std::make_unique<MemberRole>(node_loop.environment, ChooseCacheSize(config, node_id));
   RETURN_IF_ERROR(role->Open(options));
   return role;
 }

@@ -5,16 +5,11 @@ namespace {
 
 // A coordinator that the configuration lacks gets a stream that fails.
 PeerStream ConnectToNode(SystemEventLoop& loop, const cluster::Config& config,
-                         std::string_view own_host, NodeId peer, Service service) {
+                         std::string_view own_host, NodeId peer) {
   const auto entry = config.nodes.find(peer);
   const Address address = entry != config.nodes.end() ? entry->second.GetLinkAddress() : Address();
-  if (address.host != own_host)
-    return {.stream = loop.Connect(address), .is_encrypted = config.encrypt_node_links};
-  const bool is_for_relay = service == Service::kRelay || service == Service::kPeerRelay;
-  const uint8_t first_byte = is_for_relay ? kSharedRelayFirstByte : kSharedLoopFirstByte;
-  if (auto stream = loop.ConnectSharedMemory(address, first_byte)) return {std::move(stream)};
-  // Containers can share a host's address without sharing its Unix-domain sockets.
-  return {.stream = loop.Connect(address)};
+  if (address.host == own_host) return {.stream = loop.ConnectLocally(address)};
+  return {.stream = loop.Connect(address), .is_encrypted = config.encrypt_node_links};
 }
 
 }  // namespace
@@ -22,9 +17,7 @@ PeerStream ConnectToNode(SystemEventLoop& loop, const cluster::Config& config,
 NetworkLoop::NetworkLoop(const SharedConfig& config, const LinkCredentials& credentials)
     : direct_network(*loop, credentials,
                      [this, &config, host = config.Get()->nodes.at(credentials.node_id).host](
-                         NodeId peer, Service service) {
-                       return ConnectToNode(*loop, *config.Get(), host, peer, service);
-                     }),
+                         NodeId peer) { return ConnectToNode(*loop, *config.Get(), host, peer); }),
       routing_environment{.loop = *loop,
                           .direct_network = direct_network,
                           .node_id = credentials.node_id,

@@ -9,10 +9,6 @@
 
 namespace snapshard::cli {
 
-// The first bytes of connections through shared memory, to a node's relay and to its first loop.
-inline constexpr uint8_t kSharedRelayFirstByte = 0xfe;
-inline constexpr uint8_t kSharedLoopFirstByte = 0xfd;
-
 // An event loop of a node, with links over sockets to the addresses of `config`.
 struct NetworkLoop {
   NetworkLoop(const SharedConfig& config, const LinkCredentials& credentials);

@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "cli/node_role.h"
-#include "cli/process_metrics.h"
 #include "cluster/config_file.h"
 #include "cluster/data_directory.h"
 #include "cluster/http.h"
@@ -132,16 +131,9 @@ class NodeProcess {
   }
 
   void AcceptLink(AcceptedSocket socket, uint8_t first_byte) {
-    const bool is_for_relay =
-        first_byte == kRelayLinkFirstByte || first_byte == kSharedRelayFirstByte;
-    const bool is_shared =
-        first_byte == kSharedRelayFirstByte || first_byte == kSharedLoopFirstByte;
-    NetworkLoop& target = is_for_relay ? *relay_loop_ : *loops_.front();
-    target.loop->Post([&target, is_shared, socket = std::move(socket)]() mutable {
-      std::unique_ptr<LinkStream> stream = is_shared
-                                               ? target.loop->AdoptSharedMemory(std::move(socket))
-                                               : target.loop->Adopt(std::move(socket));
-      if (stream != nullptr) target.direct_network.AddStream(std::move(stream));
+    NetworkLoop& target = first_byte == kRelayLinkFirstByte ? *relay_loop_ : *loops_.front();
+    target.loop->Post([&target, socket = std::move(socket)]() mutable {
+      target.direct_network.AddStream(target.loop->Adopt(std::move(socket)));
     });
   }
 
@@ -159,7 +151,6 @@ class NodeProcess {
     }
     if (path != "/metrics")
       return {.status_code = 404, .body = "use /metrics, /ready or /status\n"};
-    SampleProcessMetrics(loops_.front()->environment.data_directory);
     primary_gauge.Set(status.state == NodeState::kPrimary ? 1 : 0);
     ready_gauge.Set(status.is_ready ? 1 : 0);
     std::vector<std::string_view> subsystems = role_->GetMetricSubsystems();
@@ -173,9 +164,8 @@ class NodeProcess {
       LogWarning("drain_timeout_ms has expired");
       GetLoop().Stop();
     });
-    const Duration timeout = std::chrono::milliseconds(config_.Get()->drain_timeout_ms);
-    drain_timer_->Start(timeout);
-    role_->Drain(timeout, [this] { GetLoop().Stop(); });
+    drain_timer_->Start(std::chrono::milliseconds(config_.Get()->drain_timeout_ms));
+    role_->Drain([this] { GetLoop().Stop(); });
   }
 
   void ReloadConfig() {

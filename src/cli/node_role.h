@@ -28,8 +28,8 @@ class Role {
   virtual cluster::NodeStatus GetStatus() const = 0;
   virtual std::vector<std::string_view> GetMetricSubsystems() const = 0;
   // Passes the node's work to other nodes, and calls `done` when an exit disturbs no client. Called
-  // once; the caller waits for `timeout` at most.
-  virtual void Drain(Duration timeout, Function<void()> done) = 0;
+  // once; the caller bounds the wait.
+  virtual void Drain(Function<void()> done) = 0;
 };
 
 Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop& node_loop,

@@ -8,7 +8,7 @@ AdministrationClient::AdministrationClient(SystemEventLoop& loop, const Config& 
       member_(member),
       // A command has no NodeId, so it names the receiver as the sender too.
       network_(loop, {config.cluster_id, member, cluster_key},
-               [&loop, address = config.nodes.at(member).GetLinkAddress()](NodeId, Service) {
+               [&loop, address = config.nodes.at(member).GetLinkAddress()](NodeId) {
                  return PeerStream{loop.Connect(address), true};
                }),
       replied_(loop) {}

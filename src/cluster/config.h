@@ -51,7 +51,6 @@ struct Config {
   uint32_t event_loop_count = 0;         // 0 selects it from the machine.
   uint32_t cache_size_mb = 0;            // 0 selects it from the machine.
   uint32_t store_flush_mb = 0;           // 0 selects the replicated log's default.
-  uint32_t catch_up_rate_mb = 8;         // 0 means no limit.
   uint32_t query_memory_mb = 0;          // 0 selects it from the machine.
   uint32_t spill_limit_mb = 0;           // 0 leaves only the limit of the volume.
   uint32_t second_standby_wait_ms = 20;  // See ReplicationOptions.

@@ -31,7 +31,6 @@ void VisitSettings(auto& config, auto visit) {
   visit("event_loop_count", config.event_loop_count, 0, kMaxEventLoopCount);
   visit("cache_size_mb", config.cache_size_mb, 0, 1 << 24);
   visit("store_flush_mb", config.store_flush_mb, 0, 4096);
-  visit("catch_up_rate_mb", config.catch_up_rate_mb, 0, 1 << 20);
   visit("query_memory_mb", config.query_memory_mb, 0, 1 << 24);
   visit("spill_limit_mb", config.spill_limit_mb, 0, 1 << 30);
   visit("second_standby_wait_ms", config.second_standby_wait_ms, 0, 1000);

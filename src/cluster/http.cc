@@ -5,11 +5,7 @@
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
 
-#include <algorithm>
 #include <sstream>
-#include <tuple>
-
-#include "runtime/concurrent_tasks.h"
 
 namespace snapshard::cluster {
 namespace {
@@ -17,8 +13,6 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr size_t kMaxConnectionCount = 128;
-// More would queue in the resolver and the network for a large part of their timeout.
-constexpr size_t kMaxConcurrentFetchCount = 384;
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 
 // Feeds Beast's parser, which limits a header to 8 KiB and a response's body to 8 MiB.
@@ -80,38 +74,6 @@ class ClientConnection final : private ByteStreamHandler {
   Function<void(std::optional<std::string>)> done_;
   MessageReader<http::response_parser<http::string_body>> reader_;
 };
-
-Task<std::optional<std::string>> Fetch(SystemEventLoop& loop, Address address, std::string path,
-                                       Duration timeout) {
-  std::optional<std::string> body;
-  Condition finished(loop);
-  const auto timer = loop.CreateTimer([&] { finished.NotifyAll(); });
-  timer->Start(timeout);
-  ClientConnection connection(loop, address, path, [&](std::optional<std::string> received) {
-    body = std::move(received);
-    finished.NotifyAll();
-  });
-  co_await finished.Wait();
-  co_return body;
-}
-
-struct FetchQueue {
-  SystemEventLoop& loop;
-  const std::vector<Address>& addresses;
-  const std::string& path;
-  Duration timeout;
-  std::vector<std::optional<std::string>> bodies;
-  size_t next_index = 0;
-};
-
-Task<Status> FetchRemaining(FetchQueue& queue) {
-  while (queue.next_index < queue.addresses.size()) {
-    const size_t index = queue.next_index++;
-    queue.bodies[index] =
-        co_await Fetch(queue.loop, queue.addresses[index], queue.path, queue.timeout);
-  }
-  co_return Status();
-}
 
 }  // namespace
 
@@ -177,11 +139,20 @@ void HttpServer::AddConnection(std::unique_ptr<ByteStream> stream) {
 Task<std::vector<std::optional<std::string>>> FetchAll(SystemEventLoop& loop,
                                                        std::vector<Address> addresses,
                                                        std::string path, Duration timeout) {
-  FetchQueue queue{loop, addresses, path, timeout};
-  queue.bodies.resize(addresses.size());
-  std::ignore = co_await RunConcurrently(loop, std::min(addresses.size(), kMaxConcurrentFetchCount),
-                                         [&](size_t /*index*/) { return FetchRemaining(queue); });
-  co_return std::move(queue.bodies);
+  std::vector<std::optional<std::string>> bodies(addresses.size());
+  size_t pending_count = addresses.size();
+  Condition finished(loop);
+  const auto timer = loop.CreateTimer([&] { finished.NotifyAll(); });
+  timer->Start(timeout);
+  std::list<ClientConnection> connections;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    connections.emplace_back(loop, addresses[index], path, [&, index](auto body) {
+      bodies[index] = std::move(body);
+      if (--pending_count == 0) finished.NotifyAll();
+    });
+  }
+  if (pending_count > 0) co_await finished.Wait();
+  co_return bodies;
 }
 
 }  // namespace snapshard::cluster

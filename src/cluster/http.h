@@ -38,8 +38,8 @@ class HttpServer {
   std::list<Connection> connections_;
 };
 
-// Requests `path` from all `addresses` several hundred at a time, and returns the body of each
-// response with status 200 that arrives within `timeout` of its request.
+// Requests `path` from all `addresses` in parallel, and returns the body of each response with
+// status 200 that arrives within `timeout`.
 Task<std::vector<std::optional<std::string>>> FetchAll(SystemEventLoop& loop,
                                                        std::vector<Address> addresses,
                                                        std::string path, Duration timeout);

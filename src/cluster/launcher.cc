@@ -1,6 +1,5 @@
 #include "cluster/launcher.h"
 
-#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <map>
@@ -171,12 +170,7 @@ Status StopNodes(const Config& config, const std::vector<NodeId>& node_ids, int 
 
 Status StopAllNodes(const Config& config) {
   RETURN_IF_ERROR(StopNodes(config, config.GetNodes(NodeRole::kCoordinator), SIGTERM));
-  // A handover helps only if a standby is on another host, which stays up.
-  const bool has_one_host = std::ranges::all_of(config.nodes, [&](const auto& entry) {
-    return IsLoopbackHost(entry.second.host) ||
-           entry.second.host == config.nodes.begin()->second.host;
-  });
-  return StopNodes(config, config.GetNodes(), has_one_host ? SIGINT : SIGTERM);
+  return StopNodes(config, config.GetNodes(), SIGINT);
 }
 
 Result<size_t> SignalNodes(const Config& config, const std::vector<NodeId>& node_ids,

@@ -4,8 +4,6 @@
 // a statement or a plan fragment. Its code reports work with AddWork(), which may suspend it in the
 // middle of a call while its event loop serves others. Outside a computation nothing is suspended.
 
-#include <absl/functional/function_ref.h>
-
 #include <chrono>
 #include <coroutine>
 #include <cstddef>
@@ -19,7 +17,7 @@
 namespace snapshard {
 
 // Each kind has its own threads, so that one cannot delay the other.
-enum class OffLoopWork : uint8_t { kFunctionCall, kFileAccess, kPlanning };
+enum class OffLoopWork : uint8_t { kFunctionCall, kFileAccess };
 
 // Thrown by a checkpoint to unwind the synchronous calls of a computation that was cancelled or has
 // failed. The innermost Task absorbs it, or else the computation itself.
@@ -65,10 +63,6 @@ inline void AddWork(size_t cost) {
   if (remaining_cost < 0) [[unlikely]]
     RunCheckpoint();
 }
-
-// Runs `job` without suspending it. Returns false if it has been unwound, because it has reported
-// more than `max_cost` to AddWork().
-bool TryWithBoundedCost(int64_t max_cost, absl::FunctionRef<void()> job);
 
 // A worker thread is not preempted, so code that runs there returns it voluntarily.
 inline bool HasOccupiedWorkerFor(std::chrono::nanoseconds duration) {

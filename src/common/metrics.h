@@ -66,12 +66,10 @@ class Counter final : public Metric {
   std::array<Shard, kShardCount> shards_;
 };
 
-// A node with one event loop uses Set(), and the loops of a coordinator use Add(). A name that ends
-// with "_total" is for a count that the operating system keeps, and is exported as a counter.
+// A node with one event loop uses Set(), and the loops of a coordinator use Add().
 class Gauge final : public Metric {
  public:
-  Gauge(std::string_view name, std::string_view help)
-      : Metric(name, name.ends_with("_total") ? "counter" : "gauge", help) {}
+  Gauge(std::string_view name, std::string_view help) : Metric(name, "gauge", help) {}
 
   void Set(double value) { value_.store(value, std::memory_order_relaxed); }
   // For a name that ends with "_seconds".

@@ -31,10 +31,10 @@ class PersistentMap {
     return value == nullptr ? Value() : *value;
   }
 
-  void Set(Key key, Value value = {}) { Insert(root_, Node{std::move(key), std::move(value)}); }
-  void Erase(Key key) {
-    if (Find(key) != nullptr) Remove(root_, key);
+  void Set(Key key, Value value = {}) {
+    root_ = Insert(root_, Node{std::move(key), std::move(value)});
   }
+  void Erase(const Key& key) { root_ = Remove(root_, key); }
 
   // Calls visit(key, value) in key order.
   template <typename Visitor>
@@ -121,7 +121,7 @@ class PersistentMap {
   // Takes only the key and the value of `entry`.
   static Tree MakeTree(Tree left, const Node& entry, Tree right) {
     const int height = 1 + std::max(GetHeight(left), GetHeight(right));
-    return std::make_shared<Node>(
+    return std::make_shared<const Node>(
         Node{entry.key, entry.value, std::move(left), std::move(right), height});
   }
 
@@ -146,54 +146,23 @@ class PersistentMap {
     return MakeTree(left, entry, right);
   }
 
-  // Returns the root of `tree` for a change, after copying it if another tree has it too. So a
-  // series of changes copies each node once.
-  static Node& UnshareRoot(Tree& tree) {
-    // Unlike use_count() alone, dropping a copy synchronizes with the threads that have dropped
-    // theirs.
-    if (Tree(tree).use_count() > 2) tree = std::make_shared<Node>(*tree);
-    return const_cast<Node&>(*tree);
+  static Tree Insert(const Tree& tree, const Node& entry) {
+    if (tree == nullptr) return MakeTree(nullptr, entry, nullptr);
+    const auto order = entry.key <=> tree->key;
+    if (order < 0) return MakeBalancedTree(Insert(tree->left, entry), *tree, tree->right);
+    if (order > 0) return MakeBalancedTree(tree->left, *tree, Insert(tree->right, entry));
+    return MakeTree(tree->left, entry, tree->right);
   }
 
-  static void Insert(Tree& tree, const Node& entry) {
-    if (tree == nullptr) {
-      tree = MakeTree(nullptr, entry, nullptr);
-      return;
-    }
-    Node& node = UnshareRoot(tree);
-    const auto order = entry.key <=> node.key;
-    if (order == 0) {
-      node.key = entry.key;
-      node.value = entry.value;
-      return;
-    }
-    Insert(order < 0 ? node.left : node.right, entry);
-    Rebalance(tree, node);
-  }
-
-  // Requires: `tree` contains `key`.
-  static void Remove(Tree& tree, const Key& key) {
+  static Tree Remove(const Tree& tree, const Key& key) {
+    if (tree == nullptr) return nullptr;
     const auto order = key <=> tree->key;
-    if (order == 0 && tree->right == nullptr) {
-      tree = Tree(tree->left);
-      return;
-    }
-    Node& node = UnshareRoot(tree);
-    if (order == 0) {
-      const Node* successor = node.right.get();
-      while (successor->left != nullptr) successor = successor->left.get();
-      node.key = successor->key;
-      node.value = successor->value;
-    }
-    Remove(order < 0 ? node.left : node.right, order == 0 ? node.key : key);
-    Rebalance(tree, node);
-  }
-
-  // `node` is the unshared root of `tree`, and one of its subtrees has changed by one key.
-  static void Rebalance(Tree& tree, Node& node) {
-    const auto [low, high] = std::minmax({GetHeight(node.left), GetHeight(node.right)});
-    node.height = 1 + high;
-    if (high - low > 1) tree = MakeBalancedTree(node.left, node, node.right);
+    if (order < 0) return MakeBalancedTree(Remove(tree->left, key), *tree, tree->right);
+    if (order > 0) return MakeBalancedTree(tree->left, *tree, Remove(tree->right, key));
+    if (tree->right == nullptr) return tree->left;
+    const Node* successor = tree->right.get();
+    while (successor->left != nullptr) successor = successor->left.get();
+    return MakeBalancedTree(tree->left, *successor, Remove(tree->right, successor->key));
   }
 
   // A null bound is unlimited.

@@ -6,10 +6,6 @@
 #include "common/computation.h"
 #include "common/metrics.h"
 
-// NOLINTNEXTLINE(readability-identifier-naming): jemalloc's, which only the server is linked with.
-extern "C" [[gnu::weak]] int mallctl(const char* name, void* value, size_t* value_size,
-                                     void* new_value, size_t new_value_size);
-
 namespace snapshard {
 namespace {
 
@@ -21,45 +17,9 @@ std::atomic<int64_t> limit = INT64_MAX;
 
 Gauge memory_gauge("node_query_memory_bytes", "Memory that statements and open cursors hold.");
 
-constinit thread_local int64_t thread_published_size = 0;
-
-const uint64_t* FindAllocatorCounter(const char* name) {
-  static constexpr uint64_t kZero = 0;
-  const uint64_t* counter = &kZero;
-  size_t size = sizeof(counter);
-  if (mallctl != nullptr) mallctl(name, static_cast<void*>(&counter), &size, nullptr, 0);
-  return counter;
-}
-
-int64_t GetThreadAllocatedSize() {
-  thread_local const uint64_t* const allocated = FindAllocatorCounter("thread.allocatedp");
-  thread_local const uint64_t* const freed = FindAllocatorCounter("thread.deallocatedp");
-  return static_cast<int64_t>(*allocated - *freed);
-}
-
-int64_t GetThreadChargedSize() {
-  return thread_published_size + query_memory_internal::unpublished_size;
-}
-
 }  // namespace
 
-AllocationMeter::AllocationMeter()
-    : initial_allocated_size_(GetThreadAllocatedSize()),
-      initial_charged_size_(GetThreadChargedSize()) {}
-
-int64_t AllocationMeter::GetSize() const {
-  return GetThreadAllocatedSize() - initial_allocated_size_;
-}
-
-int64_t AllocationMeter::GetUnchargedSize() const {
-  return GetSize() - (GetThreadChargedSize() - initial_charged_size_);
-}
-
 void SetQueryMemoryLimit(int64_t limit_bytes) { limit = limit_bytes; }
-
-int64_t GetQueryMemoryLimit() { return limit; }
-
-int64_t GetTotalQueryMemorySize() { return total_size; }
 
 bool ExceedsQueryMemoryShare(int64_t size_bytes) {
   return size_bytes > kExemptSize && total_size + size_bytes > limit;
@@ -78,7 +38,6 @@ Error MakeQueryMemoryError() {
 void query_memory_internal::PublishCharges() {
   const int64_t size = std::exchange(unpublished_size, 0);
   total_size += size;
-  thread_published_size += size;
   memory_gauge.Add(static_cast<double>(size));
   Computation* computation = Computation::GetCurrent();
   if (computation == nullptr) return;

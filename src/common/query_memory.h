@@ -16,26 +16,9 @@ namespace snapshard {
 
 // There is no limit by default, so the nodes of a simulation do not affect each other.
 void SetQueryMemoryLimit(int64_t limit_bytes);
-int64_t GetQueryMemoryLimit();
-int64_t GetTotalQueryMemorySize();
 // Whether a consumer that holds `size_bytes`, which are charged, must fail.
 bool ExceedsQueryMemoryShare(int64_t size_bytes);
 Error MakeQueryMemoryError();
-
-// Measures what the current thread allocates and does not free, for code that has too many small
-// objects to charge them. The thread must run nothing else meanwhile. Needs jemalloc.
-class AllocationMeter {
- public:
-  AllocationMeter();
-
-  int64_t GetSize() const;
-  // The part of GetSize() that has not been charged.
-  int64_t GetUnchargedSize() const;
-
- private:
-  int64_t initial_allocated_size_;
-  int64_t initial_charged_size_;
-};
 
 namespace query_memory_internal {
 

@@ -106,11 +106,4 @@ T RunSynchronously(Task<T> task) {
   return task.TakeResult();
 }
 
-// Returns the result of `task`, or cancels it if it suspends.
-template <typename T>
-std::optional<T> TryRunSynchronously(Task<T> task) {
-  task.Start();
-  return task.IsDone() ? std::optional(task.TakeResult()) : std::nullopt;
-}
-
 }  // namespace snapshard

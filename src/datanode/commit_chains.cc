@@ -1,7 +1,6 @@
 #include "datanode/commit_chains.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "common/metrics.h"
 
@@ -11,14 +10,6 @@ namespace {
 // Behind a transaction that stays undecided for longer, others wait for the lock, where they can be
 // cancelled, and not for their commits.
 constexpr Duration kStallTimeout = std::chrono::milliseconds(500);
-constexpr Duration kMaxProposalDelay = std::chrono::milliseconds(100);
-
-// A timestamp is a tick count and the proposing group, so no two are equal. Ticks follow the wall
-// clock, because a claim waits less if the groups' proposals are close to each other.
-constexpr Duration kTickDuration = std::chrono::microseconds(8);
-constexpr int kGroupBitCount = std::bit_width(kBucketCount - 1U);
-constexpr uint64_t kMaxClockTickCount = LockOwner::kFirstClaimPosition >> kGroupBitCount;
-constexpr size_t kMaxProposalCount = 4096;
 
 Counter dependency_counter("data_commit_dependencies_total",
                            "Locks that were taken over from an undecided transaction.");
@@ -30,48 +21,6 @@ CommitChains::CommitChains(EventLoop& loop, LockTable& locks, const LocalTransac
       locks_(locks),
       transactions_(transactions),
       stall_timer_(loop.CreateTimer([this] { CloseStalledChains(); })) {}
-
-void CommitChains::ProposeTimestamp(LocalTransaction& transaction, GroupId group, Duration delay) {
-  const auto clock_tick_count =
-      static_cast<uint64_t>((loop_.GetWallTime().time_since_epoch() + delay) / kTickDuration);
-  uint64_t tick_count = std::max({clock_tick_count % kMaxClockTickCount, agreed_tick_count_ + 1,
-                                  (transaction.timestamp >> kGroupBitCount) + 1});
-  // Consecutive values are common if another group's clock is far ahead.
-  auto proposed = proposed_tick_counts_.lower_bound(tick_count);
-  for (; proposed != proposed_tick_counts_.end() && *proposed == tick_count; ++proposed)
-    ++tick_count;
-  proposed_tick_counts_.insert(proposed, tick_count);
-  // Those of aborted transactions would otherwise stay until the next agreement.
-  if (proposed_tick_counts_.size() > kMaxProposalCount)
-    RecordAgreement(*proposed_tick_counts_.begin());
-  transaction.timestamp = tick_count << kGroupBitCount | group;
-  locks_.OrderClaims(transaction.claims, transaction.timestamp);
-}
-
-void CommitChains::RaiseTimestamp(LocalTransaction& transaction,
-                                  data_protocol::OrderTimestamp timestamp) {
-  transaction.timestamp = std::max(transaction.timestamp, timestamp);
-  RecordAgreement(transaction.timestamp >> kGroupBitCount);
-  if (transaction.HasProposal()) locks_.OrderClaims(transaction.claims, transaction.timestamp);
-}
-
-void CommitChains::RecordAgreement(uint64_t tick_count) {
-  agreed_tick_count_ = std::max(agreed_tick_count_, tick_count);
-  proposed_tick_counts_.erase(proposed_tick_counts_.begin(),
-                              proposed_tick_counts_.upper_bound(tick_count));
-}
-
-bool CommitChains::IsInOrder(const LocalTransaction& transaction, std::string_view key) const {
-  const LockOwner* member = locks_.FindPrecedingChainMember(key, transaction.owner);
-  return member == nullptr ||
-         transactions_.at(member->transaction_id)->timestamp < transaction.timestamp;
-}
-
-void CommitChains::RecordChainAbort(const LocalTransaction& first_aborted) {
-  // Its lifetime is a few round trips.
-  const Duration delay = std::min(loop_.GetTime() - first_aborted.start_time, kMaxProposalDelay);
-  proposal_resume_time_ = std::max(proposal_resume_time_, loop_.GetTime() + delay);
-}
 
 void CommitChains::PassLocksOn(LocalTransaction& transaction) {
   if (transaction.lock_release != data_protocol::LockRelease::kAtPrepare ||
@@ -87,7 +36,6 @@ void CommitChains::PassLocksOn(LocalTransaction& transaction) {
                    LockMode::kNoKeyUpdate);
   }
   locks_.AppendToChains(transaction.owner);
-  ReleaseClaims(transaction);
   if (decision_deadlines_.empty()) stall_timer_->Start(kStallTimeout);
   decision_deadlines_.emplace_back(loop_.GetTime() + kStallTimeout, transaction.GetId());
 }
@@ -98,18 +46,10 @@ std::optional<RowVersion> CommitChains::JoinChain(LocalTransaction& transaction,
   if (member != nullptr &&
       std::ranges::count(transaction.predecessor_ids, member->transaction_id) == 0) {
     transaction.predecessor_ids.push_back(member->transaction_id);
-    LocalTransaction& predecessor = *transactions_.at(member->transaction_id);
-    predecessor.dependent_ids.push_back(transaction.GetId());
-    if (!transaction.IsOrdered()) RaiseTimestamp(transaction, predecessor.timestamp);
+    transactions_.at(member->transaction_id)->dependent_ids.push_back(transaction.GetId());
     dependency_counter.Increment();
   }
-  return FindChainVersion(transaction, key);
-}
-
-std::optional<RowVersion> CommitChains::FindChainVersion(const LocalTransaction& transaction,
-                                                         std::string_view key) const {
-  for (const LockOwner* member = locks_.FindPrecedingChainMember(key, transaction.owner);
-       member != nullptr; member = locks_.FindPrecedingChainMember(key, *member)) {
+  for (; member != nullptr; member = locks_.FindPrecedingChainMember(key, *member)) {
     const WriteBuffer::Write* write = transactions_.at(member->transaction_id)->writes.Find(key);
     if (write != nullptr) return write->row.GetVersion(member->transaction_id);
   }

@@ -1,8 +1,6 @@
 #include "datanode/coordinator_link.h"
 
-#include "common/background_destruction.h"
 #include "common/logging.h"
-#include "runtime/blocking_call.h"
 
 namespace snapshard::datanode {
 namespace {
@@ -24,13 +22,6 @@ class InvalidFragment final : public Fragment {
   Status status_;
 };
 
-// Returns whether it has removed any.
-bool RemoveThrough(absl::btree_set<LogIndex>& indexes, LogIndex last_index) {
-  if (indexes.empty() || *indexes.begin() > last_index) return false;
-  indexes.erase(indexes.begin(), indexes.upper_bound(last_index));
-  return true;
-}
-
 }  // namespace
 
 CoordinatorLink::CoordinatorLink(PrimaryContext& context, uint64_t link_id,
@@ -45,7 +36,6 @@ CoordinatorLink::CoordinatorLink(PrimaryContext& context, uint64_t link_id,
 }
 
 void CoordinatorLink::HandleMessage(std::string_view bytes) {
-  has_unanswered_probe_ = false;
   const Result<protocol::Request> message = Decode<protocol::Request>(bytes);
   Status status = message.GetStatus();
   if (status.IsOk() && is_open_ == std::holds_alternative<protocol::Open>(*message)) {
@@ -73,7 +63,6 @@ void CoordinatorLink::HandleClose(const Status&) {
 }
 
 void CoordinatorLink::SendReply(const protocol::Reply& reply) {
-  has_unanswered_probe_ |= std::holds_alternative<protocol::Probe>(reply);
   const auto* response = std::get_if<protocol::Response>(&reply);
   if (response == nullptr || !response->IsLarge()) [[likely]]
     return link_->Send(reply);
@@ -102,33 +91,20 @@ Status CoordinatorLink::Handle(const protocol::Open& message) {
                      message.term, context_.term);
   }
   is_open_ = true;
-  context_.snapshots.GetWriters().RecordStartVersion(message.version);
   SendReply(protocol::Opened{
       static_cast<uint32_t>(context_.log.GetSecondStandbyWait() / std::chrono::milliseconds(1))});
   return {};
 }
 
-Status CoordinatorLink::Handle(const protocol::AddStatuses& message) {
-  RecentWriters& writers = context_.snapshots.GetWriters();
-  for (const TransactionId id : message.in_flight_ids) {
-    writers.RecordStatus(id, message.version, /*is_in_flight=*/true);
-  }
-  for (const TransactionId id : message.finished_ids) {
-    writers.RecordStatus(id, message.version, /*is_in_flight=*/false);
-    if (LocalTransaction* transaction = context_.transactions.Find(id)) {
-      context_.transactions.MarkAwaited(*transaction);
-    }
-  }
-  if (const auto entry = requests_.find(message.request_id); entry != requests_.end()) {
-    entry->second->HandleStatuses();
-  }
-  return {};
+Status CoordinatorLink::Handle(const protocol::AddDeltas& message) {
+  // After a gap, the request that follows reports a miss.
+  if (message.deltas.first_version > context_.mirror.GetLatest().GetVersion() + 1) return {};
+  return context_.mirror.ApplyDeltas(message.deltas);
 }
 
 Status CoordinatorLink::Handle(const protocol::AddSnapshot& message) {
-  ASSIGN_OR_RETURN(const auto snapshot, Decode<Snapshot>(message.encoded_snapshot));
-  context_.snapshots.AddWholeSnapshot(snapshot);
-  for (const auto& [request_id, request] : requests_) request->HandleWholeSnapshot(snapshot);
+  context_.mirror.Insert(message.snapshot);
+  for (const auto& [request_id, request] : requests_) request->OfferSnapshot(message.snapshot);
   return {};
 }
 
@@ -141,7 +117,6 @@ Status CoordinatorLink::Handle(const protocol::DefineFragment& message) {
 }
 
 Status CoordinatorLink::Handle(const protocol::ClearFragments&) {
-  ClearInBackgroundIfLarge(fragments_, /*min_count=*/256);
   fragments_.clear();
   return {};
 }
@@ -173,29 +148,24 @@ Status CoordinatorLink::Handle(const protocol::Prepare& message) {
 }
 
 Status CoordinatorLink::Handle(const protocol::WithdrawPrepare& message) {
-  if (LocalTransaction* transaction = FindOwnTransaction(message.transaction_id)) {
+  LocalTransaction* transaction = context_.transactions.Find(message.transaction_id);
+  if (transaction != nullptr && transaction->owner.link_id == link_id_) {
     context_.transactions.WithdrawPrepare(*transaction);
   }
   return {};
 }
 
-void CoordinatorLink::RegisterVote(LogIndex index, protocol::Response& response) {
-  response.is_vote_conditional = index > context_.state.GetAppliedIndex();
-  if (response.is_vote_conditional) {
-    conditional_vote_indexes_.insert(index);
-  } else if (index <= context_.log.GetSynchronousIndex()) {
-    return;
-  }
-  vote_indexes_.insert(index);
-  response.vote_index = index;
+LogIndex CoordinatorLink::RegisterVote() {
+  const LogIndex index = context_.state.GetAppliedIndex();
+  if (index <= context_.log.GetSynchronousIndex()) return 0;
+  if (vote_indexes_.empty() || vote_indexes_.back() < index) vote_indexes_.push_back(index);
+  return index;
 }
 
-void CoordinatorLink::HandleReplicationProgress(const protocol::CopyNotice& notice,
-                                                LogIndex late_index) {
-  const bool has_late_vote = RemoveThrough(conditional_vote_indexes_, late_index);
-  if (!RemoveThrough(vote_indexes_, notice.synchronous_index) && !has_late_vote) return;
-  RemoveThrough(conditional_vote_indexes_, notice.commit_index);
-  SendReply(notice);
+void CoordinatorLink::HandleSynchronousIndex(LogIndex index) {
+  if (vote_indexes_.empty() || vote_indexes_.front() > index) return;
+  vote_indexes_.erase(vote_indexes_.begin(), std::ranges::upper_bound(vote_indexes_, index));
+  SendReply(protocol::CopyNotice{index});
 }
 
 void CoordinatorLink::RetireRequest(protocol::RequestId request_id) {
@@ -213,34 +183,11 @@ Status CoordinatorLink::Handle(const protocol::Fetch& message) {
   return {};
 }
 
-LocalTransaction* CoordinatorLink::FindOwnTransaction(TransactionId transaction_id) {
-  LocalTransaction* transaction = context_.transactions.Find(transaction_id);
-  return transaction == nullptr || transaction->owner.link_id != link_id_ ? nullptr : transaction;
-}
-
-Status CoordinatorLink::Handle(const protocol::RequestTimestamp& message) {
-  LocalTransaction* transaction = FindOwnTransaction(message.transaction_id);
-  if (transaction == nullptr || !transaction->trial) return {};
-  context_.transactions.GetChains().RaiseTimestamp(*transaction, message.min_timestamp);
-  transaction->trial->is_timestamp_requested = true;
-  transaction->changed.NotifyAll();
-  return {};
-}
-
-Status CoordinatorLink::Handle(const protocol::WithdrawTimestamp& message) {
-  if (LocalTransaction* transaction = FindOwnTransaction(message.transaction_id)) {
-    context_.transactions.GetChains().WithdrawProposal(*transaction);
-  }
-  return {};
-}
-
 Status CoordinatorLink::Handle(const protocol::Proceed& message) {
-  LocalTransaction* transaction = FindOwnTransaction(message.transaction_id);
-  if (transaction == nullptr) return {};
-  // An ordered transaction keeps the timestamp with which it runs.
-  if (!transaction->IsOrdered())
-    context_.transactions.GetChains().RaiseTimestamp(*transaction, message.timestamp);
-  transaction->policy = message.policy;
+  LocalTransaction* transaction = context_.transactions.Find(message.transaction_id);
+  if (transaction == nullptr || transaction->owner.link_id != link_id_) return {};
+  transaction->max_level = message.max_level;
+  transaction->may_chain |= message.may_chain;
   transaction->lock_release = message.lock_release;
   transaction->changed.NotifyAll();
   context_.transactions.GetChains().PassLocksOn(*transaction);
@@ -257,18 +204,12 @@ Status CoordinatorLink::Handle(const protocol::Cancel& message) {
 
 Status CoordinatorLink::Handle(const protocol::RollBackToCommand& message) {
   if (LocalTransaction* transaction = context_.transactions.Find(message.transaction_id)) {
-    context_.transactions.RollBackToCommand(*transaction, message.command_id, message.keeps_locks);
+    context_.transactions.RollBackToCommand(*transaction, message.command_id);
   }
   return {};
 }
 
 Status CoordinatorLink::Handle(const protocol::Decide& message) {
-  if (message.is_version_exact) {
-    // The decision of a later member of its chain may have preceded this one.
-    RecentWriters& writers = context_.snapshots.GetWriters();
-    writers.RecordStatus(message.transaction_id, message.version - 1, /*is_in_flight=*/true);
-    writers.RecordStatus(message.transaction_id, message.version, /*is_in_flight=*/false);
-  }
   if (!message.reserves_rows) {
     context_.transactions.Decide({message.transaction_id, message.is_committed, message.version});
   } else if (auto holder = context_.transactions.AbortAndReserve(message.transaction_id)) {
@@ -317,22 +258,6 @@ Status CoordinatorLink::Handle(const protocol::GetActivity& message) {
   activity.lock_waits = context_.deadlock_detector.ListWaits();
   SendReply(
       protocol::Response{.request_id = message.request_id, .chunk = {.bytes = Encode(activity)}});
-  return {};
-}
-
-Status CoordinatorLink::Handle(const protocol::MeasureStorage& message) {
-  const KeyRange range = GetStorageRange(message.storage_id);
-  RunBlockingCall(
-      context_.scan_worker,
-      [&store = context_.state.GetRowStore(), range,
-       changes = context_.transactions.GetOverlay().SampleVersions(range)] {
-        return store.EstimateSize(range, changes);
-      },
-      lifetime_.Guard([this, request_id = message.request_id](const Result<StorageSize>& size) {
-        protocol::Response response{.request_id = request_id, .status = size.GetStatus()};
-        if (size.IsOk()) response.chunk.bytes = Encode(*size);
-        SendReply(std::move(response));
-      }));
   return {};
 }
 

@@ -42,9 +42,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   }
 
   ReplicatedLog& GetLog() override { return *log_; }
-  LogIndex GetPreparedIndex() const override {
-    return primary_ ? primary_->GetLastVoteIndex() : state_->GetAppliedIndex();
-  }
+  LogIndex GetAppliedIndex() const override { return state_->GetAppliedIndex(); }
   ReplicaReader& GetReplicaReader() override { return replica_reader_; }
 
  private:
@@ -70,7 +68,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
     primary_.emplace(environment_, term, *state_, *log_, fragment_decoder_, options_);
   }
   void HandleDemotion() override { primary_.reset(); }
-  void HandleReplicationProgress() override { primary_->HandleReplicationProgress(); }
+  void HandleSynchronousIndex(LogIndex index) override { primary_->HandleSynchronousIndex(index); }
   // Above the primary's limit, so that a standby that keeps up with it is not excluded.
   bool IsBacklogged() const override {
     return state_->GetBacklogSize() / 2 > options_.max_backlog_size;

@@ -27,8 +27,7 @@ class DataNode {
   virtual ~DataNode() = default;
 
   virtual ReplicatedLog& GetLog() = 0;
-  // The applied index, or on a primary the later one that a conditional vote has named.
-  virtual LogIndex GetPreparedIndex() const = 0;
+  virtual LogIndex GetAppliedIndex() const = 0;
   virtual datanode::ReplicaReader& GetReplicaReader() = 0;
 };
 

@@ -1,9 +1,10 @@
 #include "datanode/deadlock_detector.h"
 
+#include <boost/endian/conversion.hpp>
+
 #include <algorithm>
 
 #include "common/metrics.h"
-#include "storage/key_range.h"
 
 namespace snapshard::datanode {
 namespace {
@@ -42,17 +43,10 @@ Probe::Wait DeadlockDetector::Watch::DescribeWait() const {
 }
 
 void DeadlockDetector::Watch::StartProbe() {
-  if (request_.is_linked()) LockTable::GrantIfUnblocked(request_);
   if (!request_.is_linked()) return;
   const Duration wait_time = detector_.loop_.GetTime() - start_time_;
   timer_->Start(std::clamp(wait_time / 4, kMinProbeInterval, kMaxProbeInterval));
   const Probe::Wait wait = DescribeWait();
-  for (const LockOwner* claim : LockTable::ListRevocableClaims(request_)) {
-    detector_.send_probe_(claim->link_id, {.initiator = wait,
-                                           .target_age = claim->age,
-                                           .target_id = claim->transaction_id,
-                                           .revokes_claim = true});
-  }
   ForwardProbe({.initiator = wait, .probe_id = ++detector_.last_probe_id_, .victim = wait});
 }
 
@@ -94,23 +88,12 @@ std::vector<GroupActivity::LockWait> DeadlockDetector::ListWaits() const {
   for (const auto& [age, watch] : watches_) {
     const LockRequest& request = watch->request_;
     if (!request.is_linked()) continue;
-    const StorageId storage_id = GetStorageId(request.lock->key);
+    const StorageId storage_id = boost::endian::load_big_u32(
+        reinterpret_cast<const unsigned char*>(request.lock->key.data()));
     waits.push_back({GetDisplayedId(*request.owner),
-                     GetDisplayedId(*LockTable::FindBlocker(request)), storage_id,
-                     std::string(std::string_view(request.lock->key)
-                                     .substr(sizeof(StorageId), GroupActivity::kMaxKeySize))});
+                     GetDisplayedId(*LockTable::FindBlocker(request)), storage_id});
   }
   return waits;
-}
-
-std::vector<const LockOwner*> DeadlockDetector::ListBlockers(Duration min_wait_time) const {
-  std::vector<const LockOwner*> blockers;
-  for (const auto& [age, watch] : watches_) {
-    if (watch->request_.is_linked() && loop_.GetTime() - watch->start_time_ >= min_wait_time) {
-      blockers.push_back(LockTable::FindBlocker(watch->request_));
-    }
-  }
-  return blockers;
 }
 
 }  // namespace snapshard::datanode

@@ -18,9 +18,6 @@ namespace snapshard::datanode {
 // coordinator, which forwards it to the groups on which it waits, and so on. A probe never goes to
 // a transaction that is older than its initiator. So the oldest member of a cycle finds it, and a
 // queue in order of age sends nothing. The request of the youngest member fails.
-//
-// Claims would form many cycles at once while the chains of two rows drain. So a waiter also ends
-// the younger transactions that hold a claim on its row and wait for another lock.
 class DeadlockDetector {
  public:
   // Sends the probes of a waiting request. The request outlives it.
@@ -54,8 +51,6 @@ class DeadlockDetector {
 
   void HandleProbe(const data_protocol::Probe& probe);
   std::vector<GroupActivity::LockWait> ListWaits() const;
-  // Returns a holder for each request that has waited for `min_wait_time`.
-  std::vector<const LockOwner*> ListBlockers(Duration min_wait_time) const;
 
  private:
   EventLoop& loop_;

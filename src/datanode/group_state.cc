@@ -25,21 +25,6 @@ bool ReleasesPinnedSnapshot(const Retention& current, const Retention& next) {
 
 }  // namespace
 
-LoggedTransaction::LoggedTransaction(const PrepareRecord& record, LogIndex index,
-                                     uint64_t prepare_number)
-    : write_set{.transaction_id = record.transaction_id,
-                .prepare_index = index,
-                .prepare_number = prepare_number},
-      age(record.transaction_id - record.age_offset),
-      predecessor_ids(record.predecessor_ids) {}
-
-std::string_view LoggedTransaction::AddPart(const PrepareRecord& record) {
-  size += record.writes.size() + record.locks.size();
-  locks.append(record.locks);
-  if (record.writes.empty()) return {};
-  return write_set.segments.emplace_front(record.writes);
-}
-
 struct GroupState::WriteBackJob {
   std::vector<const WriteSet*> write_sets;  // Consecutive elements of committed_.
   std::vector<Spill> spills;
@@ -77,7 +62,7 @@ Result<GroupState::Progress> GroupState::LoadProgress() const {
 void GroupState::ResetTo(Progress progress) {
   progress_ = std::move(progress);
   shared_horizon_ = progress_.retention.horizon;
-  applied_index_ = last_record_index_ = durable_index_ = progress_.replay_index;
+  applied_index_ = durable_index_ = progress_.replay_index;
   bulk_loads_.ImportLoads(progress_.bulk_loads);
   prepared_.clear();
   committed_.clear();
@@ -90,7 +75,6 @@ void GroupState::ResetTo(Progress progress) {
 void GroupState::Apply(LogIndex index, std::string_view payload) {
   CHECK_GT(index, applied_index_);
   applied_index_ = index;
-  if (!payload.empty()) last_record_index_ = index;
   VisitRecords<LogRecord>(payload, [&](const LogRecord& record) {
     std::visit([&](const auto& alternative) { ApplyRecord(alternative); }, record);
   });
@@ -98,17 +82,20 @@ void GroupState::Apply(LogIndex index, std::string_view payload) {
 }
 
 void GroupState::ApplyRecord(const PrepareRecord& record) {
-  ++prepare_count_;
   std::unique_ptr<LoggedTransaction>& transaction = prepared_[record.transaction_id];
-  if (auto queued = listener_ == nullptr ? nullptr : listener_->TakeQueuedPrepare(prepare_count_)) {
-    CHECK(transaction == nullptr && queued->write_set.transaction_id == record.transaction_id);
-    transaction = std::move(queued);
-    return;
-  }
   if (transaction == nullptr) {
-    transaction = std::make_unique<LoggedTransaction>(record, applied_index_, prepare_count_);
+    transaction = std::make_unique<LoggedTransaction>();
+    transaction->write_set.transaction_id = record.transaction_id;
+    transaction->write_set.prepare_index = applied_index_;
+    transaction->write_set.prepare_number = ++prepare_count_;
+    transaction->predecessor_ids = record.predecessor_ids;
+    transaction->age = record.transaction_id - record.age_offset;
   }
-  const std::string_view segment = transaction->AddPart(record);
+  transaction->size += record.writes.size() + record.locks.size();
+  transaction->locks.append(record.locks);
+  std::string_view segment;
+  if (!record.writes.empty())
+    segment = transaction->write_set.segments.emplace_front(record.writes);
   if (listener_ != nullptr) listener_->HandlePreparePart(*transaction, segment);
 }
 
@@ -274,7 +261,7 @@ void GroupState::TakeWritableCommits(WriteBackJob& job) {
     job.write_sets.push_back(&transaction.write_set);
     progress_.written_index = transaction.decision_index;
   }
-  LogIndex first_needed_index = last_record_index_ + 1;  // So a replay restores that index.
+  LogIndex first_needed_index = applied_index_ + 1;
   for (const auto& transaction : committed_ | std::views::drop(submitted_commit_count_)) {
     first_needed_index = std::min(first_needed_index, transaction->write_set.prepare_index);
   }

@@ -19,11 +19,6 @@ namespace snapshard::datanode {
 
 // A transaction from its first PrepareRecord until it is aborted or written back.
 struct LoggedTransaction {
-  // `record` is its first one, and the log's PrepareRecord number `prepare_number`.
-  LoggedTransaction(const PrepareRecord& record, LogIndex index, uint64_t prepare_number);
-  // Returns the new segment of the write set, which is empty for a part that has only locks.
-  std::string_view AddPart(const PrepareRecord& record);
-
   WriteSet write_set;
   TransactionId age = kInvalidTransactionId;
   std::vector<TransactionId> predecessor_ids;
@@ -35,9 +30,6 @@ struct LoggedTransaction {
 // Lets a primary index what the log adds and removes.
 class GroupStateListener {
  public:
-  // Returns the transaction of that PrepareRecord if the listener has built and indexed it ahead of
-  // the log. HandlePreparePart() is then not called.
-  virtual std::unique_ptr<LoggedTransaction> TakeQueuedPrepare(uint64_t prepare_number) = 0;
   // `segment` has been added to the write set. It is empty for a part that has only locks.
   virtual void HandlePreparePart(LoggedTransaction& transaction, std::string_view segment) = 0;
   // The transaction was aborted, or is now in the row store. Commits arrive in commit order.
@@ -71,10 +63,6 @@ class GroupState {
   void SetListener(GroupStateListener* listener) { listener_ = listener; }
 
   LogIndex GetAppliedIndex() const { return applied_index_; }
-  // Ignores the empty entries with which terms begin. All members get the same value from a log.
-  LogIndex GetLastRecordIndex() const { return last_record_index_; }
-  // Counts the PrepareRecords that this process has applied.
-  uint64_t GetPrepareCount() const { return prepare_count_; }
   const RowStore& GetRowStore() const { return row_store_; }
   // The bytes of commits and spills that queue behind the running job, or 0 if the worker is idle.
   size_t GetBacklogSize() const;
@@ -151,7 +139,6 @@ class GroupState {
   GroupStateListener* listener_ = nullptr;
 
   LogIndex applied_index_ = 0;
-  LogIndex last_record_index_ = 0;
   LogIndex durable_index_ = 0;
   uint64_t prepare_count_ = 0;
   Progress progress_;  // The indexes and loads are those of the last job that was started.

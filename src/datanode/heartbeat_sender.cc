@@ -1,12 +1,6 @@
 #include "datanode/heartbeat_sender.h"
 
 namespace snapshard::datanode {
-namespace {
-
-// While requests wait for a lock, whose holder's coordinator may have failed.
-constexpr Duration kBlockedHeartbeatInterval = std::chrono::milliseconds(100);
-
-}  // namespace
 
 HeartbeatSender::HeartbeatSender(NodeEnvironment& environment,
                                  Function<group_protocol::Heartbeat()> build_heartbeat,
@@ -20,9 +14,7 @@ HeartbeatSender::HeartbeatSender(NodeEnvironment& environment,
 void HeartbeatSender::RequestHeartbeat() {
   is_heartbeat_requested_ = is_reply_pending_;
   if (is_reply_pending_ || !link_.IsOpen()) return;
-  const group_protocol::Heartbeat heartbeat = build_heartbeat_();
-  interval_ = heartbeat.blocking_ids.empty() ? kHeartbeatInterval : kBlockedHeartbeatInterval;
-  link_.SendRequest(heartbeat);
+  link_.SendRequest(build_heartbeat_());
   is_reply_pending_ = true;
   timer_->Cancel();
 }
@@ -36,7 +28,7 @@ void HeartbeatSender::HandleMessage(std::string_view message) {
   Result<group_protocol::HeartbeatReply> reply = Decode<group_protocol::HeartbeatReply>(message);
   if (!reply.IsOk()) return link_.Reconnect();
   is_reply_pending_ = false;
-  timer_->Start(interval_);
+  timer_->Start(kHeartbeatInterval);
   handle_reply_(*std::move(reply));
   if (is_heartbeat_requested_) RequestHeartbeat();
 }

@@ -30,7 +30,6 @@ class HeartbeatSender final : private PrimaryLinkHandler {
   Function<void(group_protocol::HeartbeatReply)> handle_reply_;
   PrimaryLink link_;
   std::unique_ptr<Timer> timer_;
-  Duration interval_ = kHeartbeatInterval;
   bool is_reply_pending_ = false;
   bool is_heartbeat_requested_ = false;
 };

@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 #include <boost/intrusive/list.hpp>
 
-#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -29,32 +28,7 @@ class TransactionUser : public boost::intrusive::list_base_hook<
   ~TransactionUser() = default;
 };
 
-struct LoggedTransaction;
-
-// A kPrepared transaction may have voted, so only its outcome or a withdrawal ends that phase.
 enum class TransactionPhase : uint8_t { kActive, kPreparing, kPrepared };
-
-// A run of a transaction's requests that only claims its exclusive locks, and whose writes and
-// results are discarded. It finds the rows that they need, and predicts whether they succeed.
-struct Trial {
-  void RecordResult(data_protocol::TrialResult new_result) {
-    result = std::max(result, new_result);
-  }
-  // Whether its remaining requests are skipped.
-  bool IsStopped() const { return result == data_protocol::TrialResult::kUnknownLocks; }
-
-  // As of the start of its first request.
-  size_t write_count = 0;
-  size_t acquisition_count = 0;
-
-  uint32_t next_request_index = 0;
-  data_protocol::ContentionLevel level = 0;
-  data_protocol::TrialResult result = data_protocol::TrialResult::kSuccess;
-  bool has_failed = false;
-  bool expects_request = false;        // One that was sent together with its latest.
-  bool may_propose_timestamp = false;  // With its report.
-  bool is_timestamp_requested = false;
-};
 
 // What a primary holds for a transaction, from its first locking request until its outcome.
 struct LocalTransaction {
@@ -69,10 +43,6 @@ struct LocalTransaction {
   LocalTransaction(EventLoop& loop, TransactionId transaction_id, TransactionId age,
                    uint64_t link_id)
       : owner{.transaction_id = transaction_id, .age = age, .link_id = link_id},
-        claims{.transaction_id = transaction_id,
-               .age = age,
-               .link_id = link_id,
-               .chain_position = LockOwner::kUnorderedClaimPosition},
         start_time(loop.GetTime()),
         changed(loop) {
     lock_request.owner = &owner;
@@ -80,22 +50,11 @@ struct LocalTransaction {
   }
 
   TransactionId GetId() const { return owner.transaction_id; }
-  bool IsOrdered() const { return policy == data_protocol::ContentionPolicy::kOrdered; }
-  void RecordFailure(const Status& status, CommandId command_id) {
-    if (status.IsOk() || !failure.IsOk()) return;
-    failure = status;
-    failed_command_id = command_id;
-  }
-  bool HasProposal() const { return claims.chain_position != LockOwner::kUnorderedClaimPosition; }
-  bool ExcludesWriters(const LockTable& locks, std::string_view key) const {
-    return locks.ExcludesWriters(key, owner) || (trial && locks.ExcludesWriters(key, claims));
-  }
   bool HasMoreToPrepare() const {
     return next_write_key || next_acquisition_index < owner.acquisitions.GetSize();
   }
 
   LockOwner owner;
-  LockOwner claims;
   LockRequest lock_request;  // Locking requests run one at a time, so they share this.
   WriteBuffer writes;
   MemoryCharge memory_charge;                           // For its writes and locks.
@@ -110,14 +69,12 @@ struct LocalTransaction {
   // Its latest request had a provisional snapshot. The coordinator may be relying on its locks, and
   // cannot know in time that a link has closed, so only the outcome releases them.
   bool is_provisional = false;
-  bool is_dry_run = false;  // Its writes have no locks, and are never prepared.
   bool is_awaited = false;  // A request waits for its decision.
 
-  std::optional<Trial> trial;  // Until its first request starts again.
-  bool is_predicted_to_succeed = false;
-  data_protocol::OrderTimestamp timestamp = 0;
+  data_protocol::ContentionLevel held_level = 0;  // The highest among its rows.
   // As of the coordinator's latest Proceed.
-  data_protocol::ContentionPolicy policy = data_protocol::ContentionPolicy::kUndecided;
+  data_protocol::ContentionLevel max_level = 0;
+  bool may_chain = false;
   data_protocol::LockRelease lock_release = data_protocol::LockRelease::kAtDecision;
   // Those whose locks it has taken over, and those that have taken over its own.
   std::vector<TransactionId> predecessor_ids;
@@ -131,20 +88,15 @@ struct LocalTransaction {
   Status failure;
   CommandId failed_command_id = 0;
 
-  // Of the requests with Execute::defers_response, in order.
-  std::vector<data_protocol::Reply> deferred_replies;
-
   // What the next part of the prepare starts with.
   std::optional<std::string_view> next_write_key = "";
   size_t next_acquisition_index = 0;
-  // Of a conditional vote, until the withdrawal or the decision. The log may not have applied it.
-  LoggedTransaction* conditional_prepare = nullptr;
   bool has_withdrawn_prepare = false;
   uint32_t withdrawn_part_count = 0;  // Proposed, and not applied yet.
 
   boost::intrusive::list<TransactionUser, boost::intrusive::constant_time_size<false>> users;
-  // Notified when next_request_index, the phase, lock_request, spills, trial, policy or
-  // rollback_target changes, when its claims are next in order, and at the end.
+  // Notified when next_request_index, the phase, lock_request, spills or rollback_target changes,
+  // and at the end.
   Condition changed;
 };
 

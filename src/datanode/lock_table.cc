@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 #include <limits>
-#include <ranges>
 
 #include "common/metrics.h"
 
@@ -19,13 +18,9 @@ constexpr size_t kMaxIdleBucketCount = size_t{1} << 10;
 // versions.
 constexpr uint32_t kMaxChainLength = 1024;
 constexpr size_t kMaxBlockerCandidateCount = 32;
-constexpr size_t kMaxRevokedClaimCount = 256;
-// The locks of an owner with up to this many are found without the table.
-constexpr size_t kMaxScannedAcquisitionCount = 8;
-constexpr uint8_t kQueueCountPerBypass = 8;
-constexpr std::array kLockModes = {LockMode::kNoKeyUpdate, LockMode::kUpdate, LockMode::kKeyShare,
-                                   LockMode::kShare};  // The most common first.
-constexpr std::array kExclusiveModes = {LockMode::kNoKeyUpdate, LockMode::kUpdate};
+constexpr uint8_t kFirstChainingQueueIndex = 8;
+constexpr std::array kLockModes = {LockMode::kKeyShare, LockMode::kShare, LockMode::kNoKeyUpdate,
+                                   LockMode::kUpdate};
 
 Counter examined_waiter_counter("data_lock_waiter_checks_total",
                                 "Waiting lock requests that were examined after a release.");
@@ -51,10 +46,8 @@ uint8_t ComputeQueueIndex(const LockRequest& request) {
     return holder != request.lock->holders.end() && holder->owner->age == request.owner->age &&
            AreConflicting(holder->mode, request.mode);
   });
-  const bool is_claim_upgrade =
-      request.owner->IsClaim() && LockTable::FindHolder(*request.lock, *request.owner) != nullptr;
-  return kQueueCountPerBypass * static_cast<int>(request.bypass) +
-         2 * static_cast<int>(request.mode) + (is_upgrade || is_claim_upgrade ? 1 : 0);
+  return (request.may_chain ? kFirstChainingQueueIndex : 0) + 2 * static_cast<int>(request.mode) +
+         (is_upgrade ? 1 : 0);
 }
 
 void EnqueueRequest(LockRequest& request) {
@@ -80,22 +73,11 @@ void ChangeMode(RowLock& lock, LockHolder holder, LockMode mode) {
   lock.holders.insert(holder);
 }
 
-// As LockTable::FindHolder(), but spares most owners the search among a long chain's holders.
-const LockHolder* FindOwnHolder(const RowLock& lock, const LockOwner& owner) {
-  const size_t count = owner.acquisitions.GetSize();
-  bool may_hold = count > kMaxScannedAcquisitionCount;
-  for (size_t index = 0; index < count && !may_hold; ++index) {
-    may_hold = owner.acquisitions[index].lock == &lock;
-  }
-  return may_hold ? LockTable::FindHolder(lock, owner) : nullptr;
-}
-
 void GrantLock(RowLock& lock, LockOwner& owner, LockMode mode) {
-  const LockHolder* holder = FindOwnHolder(lock, owner);
+  const LockHolder* holder = LockTable::FindHolder(lock, owner);
   if (holder == nullptr) {
     owner.acquisitions.Append({&lock, std::nullopt});
     lock.holders.insert({&owner, mode});
-    lock.claim_count += owner.IsClaim() ? 1 : 0;
   } else if (holder->mode < mode) {
     owner.acquisitions.Append({&lock, holder->mode});
     ChangeMode(lock, *holder, mode);
@@ -109,58 +91,19 @@ auto FindNextQueue(const LockRequest& request) {
                                            });
 }
 
-// Returns the exclusive holder with the highest position below `end_position`, or null.
-const LockOwner* FindPrecedingOwner(const RowLock& lock, uint64_t end_position) {
-  const LockOwner preceding_position{.chain_position = end_position - 1};
-  const LockOwner* owner = nullptr;
-  for (const LockMode mode : kExclusiveModes) {
-    const auto holder = lock.holders.lower_bound({&preceding_position, mode});
-    if (holder == lock.holders.end() || holder->mode != mode) continue;
-    if (owner == nullptr || holder->owner->chain_position > owner->chain_position)
-      owner = holder->owner;
-  }
-  return owner;
-}
-
-// Returns the ordered claim with the lowest position, or null.
-const LockOwner* FindFirstClaim(const RowLock& lock) {
-  const LockOwner chain_end{.chain_position = LockOwner::kFirstClaimPosition - 1};
-  const LockOwner* first = nullptr;
-  uint64_t first_position = LockOwner::kUnorderedClaimPosition;
-  for (const LockMode mode : kExclusiveModes) {
-    auto holder = lock.holders.lower_bound({&chain_end, mode});
-    if (holder == lock.holders.begin()) continue;
-    --holder;
-    if (holder->mode != mode || holder->owner->chain_position >= first_position) continue;
-    first = holder->owner;
-    first_position = first->chain_position;
-  }
-  return first;
-}
-
-bool IsBypassed(const LockHolder& holder, LockBypass bypass) {
-  return holder.owner->IsClaim() ? bypass >= LockBypass::kChainAndClaims
-                                 : bypass != LockBypass::kNone && IsChainMember(holder);
-}
-
-bool IsOwnLock(const LockOwner& holder, const LockOwner& requester) {
-  if (holder.is_reservation && holder.age == requester.age) return true;
-  return &holder == &requester || (holder.transaction_id == requester.transaction_id &&
-                                   (holder.IsClaim() || requester.IsClaim()));
-}
-
 // Returns the earliest arrival among the first `candidate_count` conflicting holders, or null.
-const LockOwner* FindConflictingOwner(const LockRequest& request, LockBypass bypass,
+const LockOwner* FindConflictingOwner(const LockRequest& request, bool skips_chain,
                                       size_t candidate_count = 1) {
   const LockOwner* earliest = nullptr;
   const auto& holders = request.lock->holders;
   for (auto holder = holders.begin();
        holder != holders.end() && AreConflicting(holder->mode, request.mode);) {
     const LockOwner* owner = holder->owner;
-    if (IsBypassed(*holder, bypass)) {
+    if (skips_chain && IsChainMember(*holder)) {
       const LockOwner before_chain{.chain_position = 0};
       holder = holders.lower_bound({&before_chain, holder->mode});
-    } else if (IsOwnLock(*owner, *request.owner)) {
+    } else if (owner == request.owner ||
+               (owner->is_reservation && owner->age == request.owner->age)) {
       ++holder;
     } else {
       if (earliest == nullptr || owner->arrival_index < earliest->arrival_index) earliest = owner;
@@ -173,22 +116,17 @@ const LockOwner* FindConflictingOwner(const LockRequest& request, LockBypass byp
 
 bool CanJoinChain(const LockRequest& request) {
   RowLock& lock = *request.lock;
-  if (request.bypass == LockBypass::kChainAndClaimsAlways) return true;
-  // A claim waits for a full chain later, when that wait cannot be part of a cycle.
-  if (lock.stalled_owner != nullptr ||
-      (request.bypass == LockBypass::kChain && lock.chain_length >= kMaxChainLength)) {
+  if (!request.may_chain || lock.chain_length >= kMaxChainLength || lock.stalled_owner != nullptr)
     return false;
-  }
-  for (auto head = lock.waiters.begin();
-       head != lock.waiters.end() && head->bypass < request.bypass; head = FindNextQueue(*head)) {
+  for (auto head = lock.waiters.begin(); head != lock.waiters.end() && !head->may_chain;
+       head = FindNextQueue(*head)) {
     if (head->owner->age < request.owner->age) return false;
   }
   return true;
 }
 
 bool IsGrantable(const LockRequest& request) {
-  return FindConflictingOwner(
-             request, CanJoinChain(request) ? request.bypass : LockBypass::kNone) == nullptr;
+  return FindConflictingOwner(request, CanJoinChain(request)) == nullptr;
 }
 
 // Returns the oldest waiter that conflicts with no holder, or null.
@@ -211,22 +149,20 @@ LockRequest* FindGrantableWaiter(RowLock& lock) {
   return oldest;
 }
 
-}  // namespace
-
-void LockTable::ServeWaiters(RowLock& lock) {
+void ServeWaiters(RowLock& lock) {
   while (LockRequest* request = FindGrantableWaiter(lock)) {
     GrantLock(lock, *request->owner, request->mode);
     request->Complete(LockResult::kGranted);
   }
-  if (lock.claim_count == 0) return;
-  if (const LockOwner* first = FindFirstClaim(lock)) handle_first_claim_(*first);
 }
+
+}  // namespace
 
 LockResult LockTable::Acquire(std::string_view key, LockRequest& request) {
   RowLock& lock = GetOrCreateLock(key);
   request.lock = &lock;
   if (request.owner->arrival_index == 0) request.owner->arrival_index = ++last_arrival_index_;
-  const LockHolder* holder = FindOwnHolder(lock, *request.owner);
+  const LockHolder* holder = FindHolder(lock, *request.owner);
   if (holder != nullptr && holder->mode >= request.mode)
     return request.result = LockResult::kGranted;
   if (IsGrantable(request)) {
@@ -253,24 +189,9 @@ void LockTable::ReleaseAfter(LockOwner& owner, size_t acquisition_count) {
       ChangeMode(*lock, holder, *previous_mode);
     } else {
       RemoveHolder(*lock, holder);
-      lock->claim_count -= owner.IsClaim() ? 1 : 0;
     }
     ServeWaiters(*lock);
     if (lock->holders.empty()) RemoveLock(*lock);
-  }
-}
-
-void LockTable::ReleaseRequestedLock(const LockRequest& request, size_t acquisition_count) {
-  auto& acquisitions = request.owner->acquisitions;
-  for (size_t index = acquisition_count; index < acquisitions.GetSize(); ++index) {
-    if (acquisitions[index].lock != request.lock) continue;
-    std::vector<LockOwner::Acquisition> later_acquisitions;
-    for (; acquisitions.GetSize() > index + 1; acquisitions.RemoveLast()) {
-      later_acquisitions.push_back(acquisitions.GetLast());
-    }
-    ReleaseAfter(*request.owner, index);
-    for (const auto& later : later_acquisitions | std::views::reverse) acquisitions.Append(later);
-    return;
   }
 }
 
@@ -282,24 +203,7 @@ void LockTable::TransferLastLock(LockOwner& source, LockOwner& target) {
   FindHolder(*acquisition.lock, source)->owner = &target;
 }
 
-void LockTable::AppendToChains(LockOwner& owner) { MoveHolders(owner, ++last_chain_position_); }
-
-void LockTable::OrderClaims(LockOwner& owner, std::optional<uint64_t> timestamp) {
-  const uint64_t position =
-      timestamp ? LockOwner::kFirstClaimPosition + *timestamp : LockOwner::kUnorderedClaimPosition;
-  if (position != owner.chain_position) MoveHolders(owner, position);
-}
-
-bool LockTable::AreClaimsNext(const LockOwner& owner) {
-  for (size_t index = 0; index < owner.acquisitions.GetSize(); ++index) {
-    const RowLock& lock = *owner.acquisitions[index].lock;
-    if (lock.chain_length >= kMaxChainLength) return false;
-    if (lock.claim_count > 1 && FindFirstClaim(lock) != &owner) return false;
-  }
-  return true;
-}
-
-void LockTable::MoveHolders(LockOwner& owner, uint64_t chain_position) {
+void LockTable::AppendToChains(LockOwner& owner) {
   // The position is part of the holders' order.
   absl::InlinedVector<std::pair<RowLock*, LockHolder>, 4> holders;
   for (size_t index = 0; index < owner.acquisitions.GetSize(); ++index) {
@@ -307,12 +211,12 @@ void LockTable::MoveHolders(LockOwner& owner, uint64_t chain_position) {
     if (!previous_mode)
       RemoveHolder(*lock, holders.emplace_back(lock, *FindHolder(*lock, owner)).second);
   }
-  owner.chain_position = chain_position;
+  owner.chain_position = ++last_chain_position_;
   for (const auto& [lock, holder] : holders) {
     lock->holders.insert(holder);
     lock->chain_length += IsChainMember(holder) ? 1 : 0;
+    ServeWaiters(*lock);
   }
-  for (const auto& [lock, holder] : holders) ServeWaiters(*lock);
 }
 
 void LockTable::CloseChains(const LockOwner& owner) {
@@ -325,49 +229,26 @@ void LockTable::CloseChains(const LockOwner& owner) {
 
 const LockOwner* LockTable::FindPrecedingChainMember(std::string_view key,
                                                      const LockOwner& owner) const {
-  const RowLock* lock = FindLock({HashKey(key), key});
-  if (lock == nullptr || lock->chain_length == 0) return nullptr;
-  return FindPrecedingOwner(*lock, std::min(owner.chain_position, LockOwner::kFirstClaimPosition));
+  const auto& holders = FindLock({HashKey(key), key})->holders;
+  const LockOwner preceding_position{.chain_position = owner.chain_position - 1};
+  const LockOwner* member = nullptr;
+  for (const LockMode mode : {LockMode::kNoKeyUpdate, LockMode::kUpdate}) {
+    const auto holder = holders.lower_bound({&preceding_position, mode});
+    if (holder == holders.end() || holder->mode != mode) continue;
+    if (member == nullptr || holder->owner->chain_position > member->chain_position)
+      member = holder->owner;
+  }
+  return member;
 }
 
 const LockOwner* LockTable::FindBlocker(const LockRequest& request) {
-  for (const LockBypass bypass :
-       {std::max(request.bypass, LockBypass::kChain), LockBypass::kChain}) {
-    if (const auto* owner = FindConflictingOwner(request, bypass, kMaxBlockerCandidateCount))
-      return owner;
-  }
-  const LockOwner* owner = FindConflictingOwner(request, LockBypass::kNone);
-  return owner != nullptr ? owner : request.lock->holders.begin()->owner;
-}
-
-void LockTable::GrantIfUnblocked(LockRequest& request) {
-  if (!IsGrantable(request)) return;
-  GrantLock(*request.lock, *request.owner, request.mode);
-  request.Complete(LockResult::kGranted);
-}
-
-std::vector<const LockOwner*> LockTable::ListRevocableClaims(const LockRequest& request) {
-  std::vector<const LockOwner*> claims;
-  const RowLock& lock = *request.lock;
-  if (lock.claim_count == 0 || request.bypass >= LockBypass::kChainAndClaims) return claims;
-  const LockOwner next_age{.transaction_id = std::numeric_limits<TransactionId>::max(),
-                           .age = request.owner->age + 1,
-                           .chain_position = LockOwner::kUnorderedClaimPosition};
-  for (const LockMode mode : kExclusiveModes) {
-    if (!AreConflicting(mode, request.mode)) continue;
-    for (auto holder = lock.holders.lower_bound({&next_age, mode});
-         holder != lock.holders.end() && holder->mode == mode &&
-         holder->owner->chain_position == next_age.chain_position &&
-         claims.size() < kMaxRevokedClaimCount;
-         ++holder) {
-      claims.push_back(holder->owner);
-    }
-  }
-  return claims;
+  const LockOwner* owner =
+      FindConflictingOwner(request, /*skips_chain=*/true, kMaxBlockerCandidateCount);
+  return owner != nullptr ? owner : FindConflictingOwner(request, /*skips_chain=*/false);
 }
 
 bool LockTable::ExcludesWriters(std::string_view key, const LockOwner& owner) const {
-  const LockHolder* holder = FindHolder(key, owner);
+  const LockHolder* holder = owner.acquisitions.GetSize() == 0 ? nullptr : FindHolder(key, owner);
   return holder != nullptr && holder->mode != LockMode::kKeyShare;
 }
 
@@ -377,13 +258,6 @@ const LockOwner* LockTable::FindFirstOwner(std::string_view key) const {
 }
 
 const LockHolder* LockTable::FindHolder(std::string_view key, const LockOwner& owner) const {
-  if (owner.acquisitions.GetSize() <= kMaxScannedAcquisitionCount) {
-    for (size_t index = 0; index < owner.acquisitions.GetSize(); ++index) {
-      const RowLock& lock = *owner.acquisitions[index].lock;
-      if (lock.key == key) return FindHolder(lock, owner);
-    }
-    return nullptr;
-  }
   const RowLock* lock = FindLock({HashKey(key), key});
   return lock == nullptr ? nullptr : FindHolder(*lock, owner);
 }

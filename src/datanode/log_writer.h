@@ -11,11 +11,7 @@ namespace snapshard::datanode {
 // Collects a primary's records, in order, into one log entry per turn.
 class LogWriter {
  public:
-  // `last_index` is that of the entry with which the term has begun.
-  LogWriter(EventLoop& loop, ReplicatedLog& log, LogIndex last_index);
-
-  // The index of the entry that takes the next record.
-  LogIndex GetNextIndex() const { return next_index_; }
+  LogWriter(EventLoop& loop, ReplicatedLog& log);
 
   // The record is proposed in this turn.
   void Append(const LogRecord& record);
@@ -27,7 +23,6 @@ class LogWriter {
 
  private:
   ReplicatedLog& log_;
-  LogIndex next_index_;
   std::string entry_;
   DeferredCall propose_call_;
 };

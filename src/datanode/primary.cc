@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <set>
 
 #include "common/logging.h"
 #include "storage/key_range.h"
@@ -19,11 +18,8 @@ constexpr Duration kProbeDelay = 750ms;
 constexpr Duration kHandoverInterval = 2s;
 // A handover aborts the open transactions, and one sync of a busy disk can take seconds.
 constexpr Duration kStoreStallTimeout = 4s;
-// The notice of a commit waits this long for the third copy, so that one message tells of both. The
-// manager's reply, which the coordinator also needs, takes longer.
-constexpr Duration kThirdCopyDelay = 2ms;
-// A longer wait for a lock is reported to the manager.
-constexpr Duration kBlockedWaitTime = 50ms;
+// Bounds the mirror while the horizon does not advance.
+constexpr SnapshotVersion kMaxMirroredVersionCount = 100'000;
 
 // Reads the applied log, because a decision that has only taken effect is lost in a failover.
 TransactionId FindMinUndecidedId(const GroupState& state) {
@@ -43,8 +39,8 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
     : environment_(environment),
       state_(state),
       log_(log),
-      log_writer_(environment.loop, log, state.GetAppliedIndex()),
-      transactions_(environment.loop, options, state, log_writer_, snapshots_.GetWriters(),
+      log_writer_(environment.loop, log),
+      transactions_(environment.loop, options, state, log_writer_,
                     [this] { heartbeat_sender_.RequestHeartbeat(); }),
       deadlock_detector_(environment.loop, environment.node_id.group,
                          [this](uint64_t link_id, const data_protocol::Probe& probe) {
@@ -57,7 +53,7 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
       context_{environment,   term,
                log,           state,
                transactions_, deadlock_detector_,
-               snapshots_,    fragment_decoder,
+               mirror_,       fragment_decoder,
                *read_worker_, *scan_worker_},
       heartbeat_sender_(
           environment, [this] { return BuildHeartbeat(); },
@@ -81,36 +77,15 @@ void Primary::AcceptLink(std::unique_ptr<Link> link) {
                                                       [this, link_id] { links_.erase(link_id); });
 }
 
-void Primary::SendCopyNotices(LogIndex late_index) {
-  const LogIndex applied_index = state_.GetAppliedIndex();
-  const data_protocol::CopyNotice notice{applied_index,
-                                         std::min(applied_index, log_.GetSynchronousIndex())};
-  for (const auto& [link_id, link] : links_) link->HandleReplicationProgress(notice, late_index);
-  if (awaited_copy_index_ > std::max(late_index, notice.synchronous_index)) return;
-  if (notice.synchronous_index < applied_index && late_index < applied_index) {
-    awaited_copy_index_ = applied_index;
-    copy_timer_->Start(kThirdCopyDelay);
-  } else {
-    awaited_copy_index_ = 0;
-    copy_timer_->Cancel();
-  }
+void Primary::HandleSynchronousIndex(LogIndex index) {
+  for (const auto& [link_id, link] : links_) link->HandleSynchronousIndex(index);
 }
 
 group_protocol::Heartbeat Primary::BuildHeartbeat() const {
-  std::set<TransactionId> blocking_ids;
-  for (const LockOwner* blocker : deadlock_detector_.ListBlockers(kBlockedWaitTime)) {
-    blocking_ids.insert(blocker->is_reservation ? kInvalidTransactionId : blocker->transaction_id);
-  }
-  std::vector<TransactionId> unresolved_ids = transactions_.ListUnresolvedIds();
-  std::erase_if(unresolved_ids, [&](TransactionId id) { return blocking_ids.contains(id); });
-  unresolved_ids.insert(unresolved_ids.end(), blocking_ids.upper_bound(kInvalidTransactionId),
-                        blocking_ids.end());
   return {.term = context_.term,
-          .unresolved_ids = std::move(unresolved_ids),
+          .unresolved_ids = transactions_.ListUnresolvedIds(),
           .dropped_through_version = state_.GetDroppedThroughVersion(),
-          .decided_before_id = std::min(manager_xmin_, FindMinUndecidedId(state_)),
-          .blocking_ids = {blocking_ids.begin(), blocking_ids.end()},
-          .last_record_index = state_.GetLastRecordIndex()};
+          .decided_before_id = std::min(manager_xmin_, FindMinUndecidedId(state_))};
 }
 
 void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
@@ -120,28 +95,11 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   for (const auto& [transaction_id, is_committed] : reply.finished_transactions) {
     transactions_.Decide({transaction_id, is_committed, reply.version});
   }
-  snapshots_.AdvanceHorizon(reply.retention.horizon);
+  mirror_.DropBefore(reply.retention.horizon);
   if (reply.is_unreachable && reply.registered_term == context_.term) {
     StartHandover(std::nullopt, "most coordinators cannot reach it");
   }
-  ReleaseReservationsOf(reply.silent_coordinator_indexes);
   ProposeCleanup(std::move(reply));
-}
-
-// A reservation has no ID that the manager could abort. It ends with its link.
-void Primary::ReleaseReservationsOf(const std::vector<uint16_t>& coordinator_indexes) {
-  if (coordinator_indexes.empty()) return;
-  std::set<uint64_t> link_ids;
-  for (const LockOwner* blocker : deadlock_detector_.ListBlockers(kBlockedWaitTime)) {
-    if (blocker->is_reservation) link_ids.insert(blocker->link_id);
-  }
-  for (const uint64_t link_id : link_ids) {
-    const auto link = links_.find(link_id);
-    if (link != links_.end() &&
-        std::ranges::count(coordinator_indexes, link->second->GetPeer().index) > 0) {
-      link->second->Close();
-    }
-  }
 }
 
 void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {
@@ -165,6 +123,8 @@ void Primary::RunPeriodicWork() {
     next_handover_time_ = environment_.loop.GetTime() + kHandoverInterval;
   log_writer_.Flush();
 
+  const SnapshotVersion latest_version = mirror_.GetLatest().GetVersion();
+  mirror_.DropBefore(latest_version - std::min(latest_version, kMaxMirroredVersionCount));
   if (environment_.loop.GetTime() - last_reply_time_ >= kProbeDelay) ProbeStandbys();
   if (IsBlockedByStore()) StartHandover(std::nullopt, "requests wait for its stalled store");
 }

@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "datanode/coordinator_link.h"
 #include "datanode/heartbeat_sender.h"
@@ -22,17 +21,12 @@ class Primary {
   ~Primary();
 
   void AcceptLink(std::unique_ptr<Link> link);
-  // The applied or the synchronous index of the log has increased.
-  void HandleReplicationProgress() { SendCopyNotices(/*late_index=*/0); }
-  LogIndex GetLastVoteIndex() const { return transactions_.GetLastVoteIndex(); }
+  void HandleSynchronousIndex(LogIndex index);
   TransactionStatistics CollectStatistics() const { return transactions_.CollectStatistics(); }
 
  private:
-  // The log is committed up to `late_index`, and its third copy is not awaited any longer.
-  void SendCopyNotices(LogIndex late_index);
   group_protocol::Heartbeat BuildHeartbeat() const;
   void HandleHeartbeatReply(group_protocol::HeartbeatReply reply);
-  void ReleaseReservationsOf(const std::vector<uint16_t>& coordinator_indexes);
   void ProposeCleanup(group_protocol::HeartbeatReply reply);
   void RunPeriodicWork();
   bool IsBlockedByStore() const;
@@ -44,17 +38,14 @@ class Primary {
   GroupState& state_;
   ReplicatedLog& log_;
   LogWriter log_writer_;
-  SnapshotSource snapshots_;
   TransactionTable transactions_;
   DeadlockDetector deadlock_detector_;
+  SnapshotMirror mirror_;
   std::unique_ptr<MonitoredWorker> read_worker_;
   std::unique_ptr<Worker> scan_worker_;
   PrimaryContext context_;
   std::map<uint64_t, std::unique_ptr<CoordinatorLink>> links_;
   uint64_t last_link_id_ = 0;
-  LogIndex awaited_copy_index_ = 0;  // While the timer runs, the commit index at its start.
-  std::unique_ptr<Timer> copy_timer_ =
-      environment_.loop.CreateTimer([this] { SendCopyNotices(awaited_copy_index_); });
 
   HeartbeatSender heartbeat_sender_;
   TransactionId manager_xmin_ = kInvalidTransactionId;

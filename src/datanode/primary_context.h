@@ -3,11 +3,10 @@
 #include "datanode/deadlock_detector.h"
 #include "datanode/group_state.h"
 #include "datanode/open_cursors.h"
-#include "datanode/request_snapshot.h"
 #include "datanode/transaction_table.h"
 #include "rpc/node_environment.h"
-#include "runtime/idle_memory.h"
 #include "txn/shard_access.h"
+#include "txn/snapshot_mirror.h"
 
 namespace snapshard::datanode {
 
@@ -20,12 +19,11 @@ struct PrimaryContext {
   const GroupState& state;
   TransactionTable& transactions;
   DeadlockDetector& deadlock_detector;
-  SnapshotSource& snapshots;
+  SnapshotMirror& mirror;
   FragmentDecoder& fragment_decoder;
   Worker& read_worker;  // Repeats the reads that would have blocked.
   Worker& scan_worker;  // Runs large scans at a low priority.
   OpenCursors open_cursors;
-  IdleMemory idle_memory{environment.loop};
 };
 
 }  // namespace snapshard::datanode

@@ -45,12 +45,6 @@ Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
     co_await CopyRecentVersions(
         uses_worker ? SliceLimit{std::min(key_count_hint, kMaxCopiedKeyCount)} : limit);
   }
-  if (!IsScanSnapshotValid()) {
-    co_await request_.ResumeOnLoop();
-    RequestSnapshot& snapshot = request_.GetRequestSnapshot();
-    if (access_.IsBelowHorizon()) co_await snapshot.FetchWhole();
-    scan_snapshot_ = snapshot.BuildScanSnapshot();
-  }
 
   KeyRange slice = copied_range_;
   Result<TransactionId> undecided_id = kInvalidTransactionId;
@@ -60,10 +54,6 @@ Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
   } else {
     undecided_id =
         co_await access_.ReadStore([&](ReadMode mode) { return ScanStore(slice, limit, mode); });
-  }
-  if (undecided_id.IsOk() && !IsScanSnapshotValid()) {
-    next_row_index_ = stored_slice_.rows.size();
-    co_return Status();
   }
   if (!undecided_id.IsOk() || *undecided_id != kInvalidTransactionId) {
     next_row_index_ = stored_slice_.rows.size();
@@ -88,29 +78,10 @@ Task<> RangeCursor::CopyRecentVersions(SliceLimit limit) {
   if (const LocalTransaction* transaction = request_.GetTransaction()) {
     transaction->writes.Scan(copied_range_, request_.GetMessage().command_id, limit, buffered_run_);
   }
-  RequestSnapshot& snapshot = request_.GetRequestSnapshot();
-  const size_t assumption_count = snapshot.GetAssumptionCount();
-  while (true) {
-    const TransactionId undecided_id =
-        transactions.GetOverlay().ScanVisible(copied_range_, snapshot.Get(), limit, overlay_run_);
-    if (snapshot.GetAssumptionCount() > assumption_count) {
-      // To ask now costs less than to repeat a long scan.
-      snapshot.DiscardAssumptions(assumption_count);
-      co_await snapshot.ResolveUnknownStatuses();
-    } else if (undecided_id != kInvalidTransactionId) {
-      co_await transactions.WaitForDecision(undecided_id);
-    } else {
-      co_return;
-    }
+  while (const TransactionId undecided_id = transactions.GetOverlay().ScanVisible(
+             copied_range_, request_.GetSnapshot(), limit, overlay_run_)) {
+    co_await transactions.WaitForDecision(undecided_id);
   }
-}
-
-bool RangeCursor::IsScanSnapshotValid() const {
-  if (!scan_snapshot_) return false;
-  const std::optional<uint64_t>& spiller_count = scan_snapshot_->spiller_count;
-  return !spiller_count ||
-         (*spiller_count == request_.GetContext().snapshots.GetWriters().GetSpillerCount() &&
-          !access_.IsBelowHorizon());
 }
 
 size_t RangeCursor::MergeRuns(const KeyRange& slice) {
@@ -135,13 +106,12 @@ size_t RangeCursor::MergeRuns(const KeyRange& slice) {
 Result<TransactionId> RangeCursor::ScanStore(KeyRange& slice, SliceLimit limit, ReadMode mode) {
   const RowStore& store = request_.GetContext().state.GetRowStore();
   ASSIGN_OR_RETURN(const TransactionId undecided_id,
-                   store.ScanNewest(slice, request_.GetReader(scan_snapshot_->snapshot), limit,
-                                    mode, stored_slice_));
+                   store.ScanNewest(slice, request_.GetReader(), limit, mode, stored_slice_));
   superseded_run_.Clear();
   if (access_.IsBelowHorizon()) {
     limit.key_count = std::max(limit.key_count, stored_slice_.key_count + 1);
     RETURN_IF_ERROR(
-        store.ScanSuperseded(slice, scan_snapshot_->snapshot, limit, mode, superseded_run_));
+        store.ScanSuperseded(slice, request_.GetSnapshot(), limit, mode, superseded_run_));
   }
   return undecided_id;
 }

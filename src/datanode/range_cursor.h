@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "common/query_memory.h"
@@ -27,8 +26,6 @@ class RangeCursor final : public RowCursor {
   Task<Status> ReadSlice(size_t min_row_count);
   // Fills the runs of the writes and the overlay for a prefix of remaining_range_.
   Task<> CopyRecentVersions(SliceLimit limit);
-  // Whether scan_snapshot_ has been right for all reads of the store so far. Thread-safe.
-  bool IsScanSnapshotValid() const;
   // Returns the writer whose decision must be awaited before the slice is repeated, if any.
   Result<TransactionId> ScanStore(KeyRange& slice, SliceLimit limit, ReadMode mode);
   // Returns the number of keys that the slice has examined.
@@ -40,7 +37,6 @@ class RangeCursor final : public RowCursor {
   KeyRange copied_range_;  // The prefix of remaining_range_ that CopyRecentVersions() has covered.
   size_t examined_key_count_ = 0;
 
-  std::optional<RequestSnapshot::ScanSnapshot> scan_snapshot_;
   RowRun buffered_run_;
   RowRun overlay_run_;
   RowRun superseded_run_;

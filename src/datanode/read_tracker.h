@@ -14,18 +14,15 @@ namespace snapshard::datanode {
 // writers. A plan reads a row before it locks it, so the keys are checked before each response.
 class ReadTracker {
  public:
-  // The request may lock `key` later. A trial reads a hot row's newest version without the lock.
-  void RecordKey(std::string_view key, bool is_newest_version = false) {
-    has_snapshot_read_ |= !is_newest_version;
+  // The request may lock `key` later.
+  void RecordKey(std::string_view key) {
     has_unlocked_read_ |= keys_.size() == kMaxKeyCount;
     if (!has_unlocked_read_) keys_.emplace_back(key);
   }
   void RecordUnlockedRead() { has_unlocked_read_ = true; }
   bool HasRecordedUnlockedRead() const { return has_unlocked_read_; }
   // The request has locked a row whose newest version the snapshot does not see.
-  void RecordNewerVersion() { has_outdated_key_ |= has_snapshot_read_ && !keys_.empty(); }
-
-  void RequireRestart() { has_outdated_key_ = true; }
+  void RecordNewerVersion() { has_outdated_key_ |= !keys_.empty(); }
 
   // Whether the reads are outdated, but would not be if the request ran again with its locks.
   bool NeedsRestart() const { return has_outdated_key_ && !has_unlocked_read_; }
@@ -33,7 +30,7 @@ class ReadTracker {
   bool HasUnlockedRead(const LockTable& locks, const LocalTransaction* transaction) {
     has_unlocked_read_ |=
         has_outdated_key_ || std::ranges::any_of(keys_, [&](const std::string& key) {
-          return !transaction->ExcludesWriters(locks, key);
+          return !locks.ExcludesWriters(key, transaction->owner);
         });
     keys_.clear();
     return has_unlocked_read_;
@@ -45,7 +42,6 @@ class ReadTracker {
 
   absl::InlinedVector<std::string, 2> keys_;
   bool has_unlocked_read_ = false;
-  bool has_snapshot_read_ = false;
   bool has_outdated_key_ = false;
 };
 

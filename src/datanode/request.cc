@@ -3,7 +3,6 @@
 #include "common/query_memory.h"
 #include "datanode/provisional_access.h"
 #include "datanode/request_access.h"
-#include "datanode/trial.h"
 
 namespace snapshard::datanode {
 
@@ -11,15 +10,12 @@ namespace {
 
 constexpr Duration kBacklogPollInterval = std::chrono::milliseconds(10);
 constexpr size_t kMaxChunkPartSize = size_t{512} << 10;
-constexpr size_t kMaxDeferredChunkSize = 1024;
 constexpr int kMaxRestartCount = 8;
 
 }  // namespace
 
-using data_protocol::ContentionPolicy;
 using data_protocol::LockRelease;
 using data_protocol::Response;
-using data_protocol::TrialResult;
 
 void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_id,
                            std::shared_ptr<const Fragment> fragment) {
@@ -27,10 +23,15 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
   fragment_ = std::move(fragment);
   fatal_error_ = JoinTransaction(link_id);
   if (!fatal_error_.IsOk()) return Finish(fatal_error_);
-  message_.arguments = argument_copy_.assign(message.arguments);
-  snapshot_.emplace(GetLoop(), context_.snapshots, message, [this](std::vector<TransactionId> ids) {
-    owner_.SendReply(data_protocol::SnapshotMiss{request_id_, std::move(ids)});
-  });
+  if (const Snapshot* snapshot = context_.mirror.Find(message.snapshot_version)) {
+    snapshot_ = *snapshot;
+  } else {
+    owner_.SendReply(
+        data_protocol::SnapshotMiss{request_id_, context_.mirror.GetLatest().GetVersion()});
+  }
+  if (!snapshot_ || !HasTurn() || MustDrainSpills() || (message.locks_first && is_locking_)) {
+    message_.arguments = argument_copy_.assign(message.arguments);
+  }
   task_ = Run();
   task_.Start();
 }
@@ -53,7 +54,7 @@ Status Request::JoinTransaction(uint64_t link_id) {
 
   LocalTransaction* transaction = context_.transactions.Find(transaction_id);
   if (transaction == nullptr && expected_count == 0) {
-    if (context_.snapshots.IsBelowXmin(transaction_id)) {
+    if (context_.mirror.GetLatest().IsVisible(transaction_id)) {
       return MakeError(sql_state::kSerializationFailure, "transaction {} has already ended",
                        transaction_id);
     }
@@ -70,7 +71,6 @@ Status Request::JoinTransaction(uint64_t link_id) {
   transaction->users.push_back(*this);
   if (fragment_ != nullptr) transaction->is_provisional = message_.is_snapshot_provisional;
   if (message_.acquires_locks) {
-    transaction->is_dry_run |= message_.is_dry_run;
     is_locking_ = true;
     ++transaction->request_count;
   }
@@ -78,12 +78,9 @@ Status Request::JoinTransaction(uint64_t link_id) {
 }
 
 bool Request::HasTurn() const {
-  if (transaction_ == nullptr) return true;
-  if (MustJoinTrial()) {
-    return is_locking_ && transaction_->trial->next_request_index == message_.locking_request_count;
-  }
-  return transaction_->next_request_index >= message_.locking_request_count &&
-         !transaction_->rollback_target;
+  return transaction_ == nullptr ||
+         (transaction_->next_request_index >= message_.locking_request_count &&
+          !transaction_->rollback_target);
 }
 
 bool Request::MustDrainSpills() const {
@@ -98,62 +95,31 @@ Task<> Request::DrainSpills() {
   }
 }
 
-Status Request::CheckTransaction() const {
-  RETURN_IF_ERROR(transaction_->failure);
-  if (!is_early_prepare_ || TransactionTable::CanWithdrawPrepare(*transaction_)) return {};
-  return MakeError(sql_state::kProgramLimitExceeded,
-                   "the transaction is too large for an early prepare");
-}
-
-void Request::StartTrial() {
-  is_in_trial_ = true;
-  transaction_->trial = {.write_count = initial_write_count_,
-                         .acquisition_count = initial_acquisition_count_,
-                         .next_request_index = message_.locking_request_count};
-}
-
-void Request::EndTrialRun(const Result<ResultChunk>& result) {
-  Trial& trial = *transaction_->trial;
-  if (!result.IsOk()) trial.RecordResult(TrialResult::kPossibleFailure);
-  trial.has_failed |= !result.IsOk();
-  if (HasUnlockedRead() || (result.IsOk() && !result->is_last))
-    trial.RecordResult(TrialResult::kUnknownLocks);
-  read_tracker_ = {};
-  // The retry of a deadlock's victim reserves the row, or it would close the same cycle again.
-  if (transaction_->failure.IsOk()) conflict_key_.clear();
-  TransactionTable::AdvanceTrial(*transaction_);
-  trial.may_propose_timestamp = message_.proposes_timestamp;
-  trial.expects_request = message_.defers_response;
+Task<> Request::PauseForContention(data_protocol::ContentionLevel level) {
+  owner_.SendReply(data_protocol::RowContended{request_id_, level});
+  const TimePoint start_time = GetLoop().GetTime();
+  while (transaction_->max_level < level) co_await transaction_->changed.Wait();
+  RecordLockWait(GetLoop().GetTime() - start_time);
 }
 
 Task<> Request::Run() {
-  if (snapshot_ && !snapshot_->IsAvailable()) co_await snapshot_->FetchWhole();
+  while (fragment_ != nullptr && !snapshot_) co_await signal_.Wait();
   Result<ResultChunk> result = ResultChunk();
-  while (true) {
-    if (transaction_ != nullptr) {
-      while (!HasTurn()) co_await transaction_->changed.Wait();
-      if (Status status = CheckTransaction(); !status.IsOk()) co_return Finish(std::move(status));
-      if (MustDrainSpills()) co_await DrainSpills();
-      is_in_trial_ = MustJoinTrial();
-      if (is_locking_ && !is_in_trial_) {
-        TransactionTable::StartRequest(*transaction_, message_.command_id);
-      }
-      // Only an ordered transaction keeps the locks of its trial.
-      if (!transaction_->IsOrdered()) required_version_ = 0;
+  if (transaction_ != nullptr) {
+    while (!HasTurn()) co_await transaction_->changed.Wait();
+    if (!transaction_->failure.IsOk()) co_return Finish(transaction_->failure);
+    if (is_early_prepare_ && !TransactionTable::CanWithdrawPrepare(*transaction_)) {
+      co_return Finish(MakeError(sql_state::kProgramLimitExceeded,
+                                 "the transaction is too large for an early prepare"));
     }
-    if (fragment_ != nullptr && !(is_in_trial_ && transaction_->trial->IsStopped())) {
-      // If a checkpoint fails it on a worker, its frames must still be destroyed on the loop.
-      Task<Result<ResultChunk>> computation = computations_.Run(RunFragment(message_.arguments));
-      result = co_await computation;
-      co_await ResumeOnLoop();
-    }
-    if (!is_in_trial_) break;
-    EndTrialRun(result);
-    if (transaction_->next_request_index != message_.locking_request_count) continue;
-    const TimePoint start_time = GetLoop().GetTime();
-    SendDeferredReplies();
-    co_await ConcludeTrial(context_, *transaction_, owner_, request_id_);
-    RecordLockWait(GetLoop().GetTime() - start_time);
+    if (MustDrainSpills()) co_await DrainSpills();
+    if (is_locking_) TransactionTable::StartRequest(*transaction_, message_.command_id);
+  }
+  if (fragment_ != nullptr) {
+    // If a checkpoint fails it on a worker, its frames must still be destroyed on the loop.
+    Task<Result<ResultChunk>> computation = computations_.Run(RunFragment(message_.arguments));
+    result = co_await computation;
+    co_await ResumeOnLoop();
   }
   // The coordinator never commits such a request, so its prepare would be wasted.
   const bool has_outdated_read = message_.locks_first && required_version_ > 0 && HasUnlockedRead();
@@ -164,16 +130,14 @@ Task<> Request::Run() {
       co_await Sleep(GetLoop(), kBacklogPollInterval);
     }
     EndLocking(Status());
-    const bool is_awaited =
-        message_.reports_finish || transaction_->policy != ContentionPolicy::kUndecided;
-    if (fragment_ != nullptr && is_awaited && !HasUnlockedRead()) {
-      SendReply(data_protocol::FragmentFinished{request_id_, transaction_->timestamp});
+    if (transaction_->lock_release == LockRelease::kWithoutPrepare) {
+      context_.transactions.RollBackToCommand(*transaction_, 0);
+      co_return Finish(std::move(result));
     }
-    while (transaction_->IsOrdered() && transaction_->lock_release == LockRelease::kAtDecision) {
-      co_await transaction_->changed.Wait();
-    }
-    if (transaction_->is_dry_run) co_return Finish(std::move(result));
     context_.transactions.StartPrepare(*transaction_);
+    if (fragment_ != nullptr && transaction_->max_level > 0 && !HasUnlockedRead()) {
+      owner_.SendReply(data_protocol::FragmentFinished{request_id_});
+    }
     while (transaction_->phase != TransactionPhase::kPrepared) {
       co_await transaction_->changed.Wait();
     }
@@ -188,10 +152,7 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
   ShardAccess& access = message_.is_snapshot_provisional && !message_.locks_first
                             ? static_cast<ShardAccess&>(provisional_access)
                             : request_access;
-  if (is_locking_) {
-    initial_write_count_ = transaction_->writes.GetWriteCount();
-    initial_acquisition_count_ = transaction_->owner.acquisitions.GetSize();
-  }
+  const size_t initial_write_count = is_locking_ ? transaction_->writes.GetWriteCount() : 0;
   int remaining_restart_count = kMaxRestartCount;
   std::unique_ptr<FragmentExecution> execution;
   while (true) {
@@ -204,44 +165,26 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
     for (const TransactionId writer_id : request_access.TakeUndecidedWriterIds()) {
       co_await context_.transactions.WaitForDecision(writer_id);
     }
-    bool must_restart =
-        read_tracker_.NeedsRestart() && CanRunAgain() && remaining_restart_count-- > 0;
-    if (!must_restart && snapshot_->GetAssumptionCount() > 0 &&
-        !IsIndependentOfSnapshot(chunk.GetStatus())) {
-      must_restart = !co_await snapshot_->ValidateAssumptions();
-    }
-    snapshot_->DiscardAssumptions(/*kept_count=*/0);
     CO_RETURN_IF_ERROR(fatal_error_);
     // A snapshot that is retained now was retained during every read so far.
     CO_RETURN_IF_ERROR(CheckSnapshotRetention());
     CO_RETURN_IF_ERROR(provisional_access.CheckResult());
-    if (must_restart) {
-      if (is_locking_) transaction_->writes.Truncate(initial_write_count_);
+    if (read_tracker_.NeedsRestart() && transaction_->spills == nullptr &&
+        remaining_restart_count-- > 0) {
+      transaction_->writes.Truncate(initial_write_count);
       read_tracker_ = {};
       execution.reset();
       continue;
     }
-    if (is_in_trial_) co_return std::move(chunk);
-    has_produced_chunk_ = true;
+    remaining_restart_count = 0;  // A chunk that has been sent cannot be undone.
     if (chunk.IsOk() && chunk->bytes.size() > kMaxChunkPartSize) {
       CO_RETURN_IF_ERROR(co_await SendLeadingParts(chunk->bytes));
     }
     if (!chunk.IsOk() || chunk->is_last) co_return std::move(chunk);
-    // No later assumption could be undone. The answer precedes the Fetch, so it costs no time.
-    snapshot_->RequestUnknownStatuses();
     CO_RETURN_IF_ERROR(co_await SendAndAwaitFetch({.chunk = *std::move(chunk)}));
-    co_await snapshot_->ResolveUnknownStatuses();
     // A slice that the worker has read fills several chunks, which would be encoded on the loop.
     if (has_used_scan_worker_) co_await ResumeOnWorker(context_.scan_worker);
   }
-}
-
-bool Request::IsIndependentOfSnapshot(const Status& status) const {
-  // The coordinator repeats a whole transaction or a provisional statement after a conflict.
-  const bool is_repeated = message_.locks_first || message_.is_snapshot_provisional;
-  return status.HasCode(sql_state::kLockNotAvailable) ||
-         status.HasCode(sql_state::kDeadlockDetected) ||
-         (is_repeated && status.HasCode(sql_state::kSerializationFailure));
 }
 
 Task<Status> Request::SendLeadingParts(std::string& bytes) {
@@ -264,16 +207,8 @@ Task<Status> Request::SendAndAwaitFetch(Response response) {
                                   Computation::GetCurrent()->memory_size);
   CO_RETURN_IF_ERROR(cursor.CheckLimits());
   SendResponse(std::move(response));
-  Status status;
-  const auto evict = [&](const Status& reason) {
-    status = reason;
-    signal_.NotifyAll();
-  };
-  // The coordinator fetches the chunks of a locking request whether or not its client reads.
-  const IdleMemory::Entry idle_entry(
-      context_.idle_memory, is_locking_ ? 0 : Computation::GetCurrent()->memory_size, evict);
-  while (status.IsOk() && !std::exchange(is_fetch_pending_, false)) co_await signal_.Wait();
-  co_return status;
+  while (!std::exchange(is_fetch_pending_, false)) co_await signal_.Wait();
+  co_return {};
 }
 
 bool Request::HasUnlockedRead() {
@@ -284,63 +219,33 @@ void Request::SendResponse(Response response) {
   response.request_id = request_id_;
   response.snapshot_use = {HasUnlockedRead(), required_version_};
   response.lock_wait_us = std::exchange(lock_wait_time_, {}) / std::chrono::microseconds(1);
-  if (transaction_ != nullptr) {
-    response.predecessor_ids = transaction_->predecessor_ids;
-    response.timestamp = transaction_->timestamp;
-  }
+  if (transaction_ != nullptr) response.predecessor_ids = transaction_->predecessor_ids;
   response.conflict_key = conflict_key_;
-  if (message_.defers_response && transaction_ != nullptr && response.status.IsOk() &&
-      response.chunk.is_last && response.chunk.bytes.size() <= kMaxDeferredChunkSize) {
-    transaction_->deferred_replies.emplace_back(std::move(response));
-  } else {
-    SendReply(std::move(response));
-  }
-}
-
-void Request::SendReply(const data_protocol::Reply& reply) {
-  SendDeferredReplies();
-  owner_.SendReply(reply);
-}
-
-void Request::SendDeferredReplies() {
-  if (transaction_ == nullptr) return;
-  for (const data_protocol::Reply& reply : transaction_->deferred_replies) owner_.SendReply(reply);
-  transaction_->deferred_replies.clear();
+  owner_.SendReply(std::move(response));
 }
 
 void Request::Finish(Result<ResultChunk> result) {
   const Status status = result.GetStatus();
   Response response{.status = status, .is_fatal = !fatal_error_.IsOk()};
-  if (status.IsOk() && message_.prepares) {
-    owner_.RegisterVote(context_.transactions.GetVoteIndex(transaction_), response);
-  }
+  if (status.IsOk() && message_.prepares) response.vote_index = owner_.RegisterVote();
   if (result.IsOk()) response.chunk = *std::move(result);
-  response.has_several_locks =
-      !status.IsOk() && transaction_ != nullptr && transaction_->owner.acquisitions.GetSize() > 1;
   SendResponse(std::move(response));
   // No savepoint can revive such a transaction, so a contended row need not wait for its abort.
-  if (is_locking_ && !status.IsOk() &&
-      (transaction_->IsOrdered() || transaction_->lock_release != LockRelease::kAtDecision)) {
-    RecordMisprediction(context_.transactions.GetContentionEstimator(), *transaction_);
+  if (is_locking_ && !status.IsOk() && transaction_->lock_release != LockRelease::kAtDecision) {
     transaction_->lock_request.unlink();
     context_.transactions.RollBackToCommand(*transaction_, 0);
   }
   const bool aborts = transaction_ != nullptr && !fatal_error_.IsOk();
   LeaveTransaction(status);
   if (aborts) context_.transactions.Abort(message_.transaction_id, status);
-  MarkDone();
-  owner_.RetireRequest(request_id_);
-}
-
-void Request::MarkDone() {
   is_done_ = true;
-  if (snapshot_) snapshot_->Close();
+  owner_.RetireRequest(request_id_);
 }
 
 void Request::EndLocking(const Status& status) {
   if (!std::exchange(is_locking_, false)) return;
-  context_.transactions.EndRequest(*transaction_, message_.locking_request_count,
-                                   message_.command_id, status);
+  TransactionTable::EndRequest(*transaction_, message_.locking_request_count, message_.command_id,
+                               status);
 }
 
 void Request::LeaveTransaction(const Status& status) {
@@ -354,27 +259,35 @@ void Request::HandleFetch() {
   signal_.NotifyAll();
 }
 
+void Request::OfferSnapshot(const Snapshot& snapshot) {
+  if (fragment_ == nullptr || snapshot_ || snapshot.GetVersion() != message_.snapshot_version) {
+    return;
+  }
+  snapshot_ = snapshot;
+  signal_.NotifyAll();
+}
+
 void Request::Cancel() {
   static const Status kCancelled = MakeError(sql_state::kQueryCanceled, "request was cancelled");
   LeaveTransaction(kCancelled);
   computations_.Abandon();
-  MarkDone();
+  is_done_ = true;
 }
 
 void Request::HandleTransactionEnd(const Status& reason) {
   transaction_ = nullptr;
   is_locking_ = false;
   computations_.Abandon();
-  MarkDone();
+  is_done_ = true;
   owner_.SendReply(Response{.request_id = request_id_, .status = reason, .is_fatal = true});
   owner_.DropRequest(request_id_);
 }
 
 Status Request::CheckSnapshotRetention() const {
-  if (context_.state.IsRetained(message_.snapshot.version)) return {};
+  if (context_.state.IsRetained(message_.snapshot_version)) return {};
   Error error = MakeError(sql_state::kSnapshotTooOld, "snapshot too old");
   error.detail = fmt::format("Snapshot version {} is below the cleanup horizon {} of group {}.",
-                             message_.snapshot.version, context_.state.GetRetention().horizon,
+                             message_.snapshot_version, context_.state.GetRetention().horizon,
                              context_.environment.node_id.group);
   return error;
 }
@@ -395,7 +308,7 @@ Status Request::ReportConflict(std::string_view key) {
 }
 
 void Request::RequireVersion(std::string_view key, SnapshotVersion version) {
-  if (version <= std::max(required_version_, message_.snapshot.version)) return;
+  if (version <= std::max(required_version_, message_.snapshot_version)) return;
   required_version_ = version;
   conflict_key_ = key;
 }

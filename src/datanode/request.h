@@ -16,23 +16,16 @@ namespace snapshard::datanode {
 // The link on which a request arrived.
 class RequestOwner {
  public:
-  // Makes `response`, which is sent now, a vote that depends on the log up to `index`.
-  virtual void RegisterVote(LogIndex index, data_protocol::Response& response) = 0;
+  // Returns Response::vote_index for a vote that is sent now.
+  virtual LogIndex RegisterVote() = 0;
   virtual void SendReply(const data_protocol::Reply& reply) = 0;
   // The request's coroutine is about to return, and must be destroyed after it has.
   virtual void RetireRequest(data_protocol::RequestId request_id) = 0;
   // The request is suspended, and must be released before it can resume.
   virtual void DropRequest(data_protocol::RequestId request_id) = 0;
 
-  // The average time from a timestamp proposal to its Proceed.
-  Duration GetAgreementTime() const { return agreement_time_; }
-  void RecordAgreementTime(Duration sample) { agreement_time_ += (sample - agreement_time_) / 8; }
-
  protected:
   ~RequestOwner() = default;
-
- private:
-  Duration agreement_time_{};
 };
 
 // An Execute or a Prepare, as a coroutine that can move between the loop's thread and workers. The
@@ -49,12 +42,8 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
 
   bool IsDone() const { return is_done_; }
   void HandleFetch();
-  void HandleStatuses() {
-    if (snapshot_) snapshot_->HandleStatuses();
-  }
-  void HandleWholeSnapshot(const Snapshot& snapshot) {
-    if (snapshot_) snapshot_->HandleWholeSnapshot(snapshot);
-  }
+  // Has no effect unless the request waits for `snapshot`.
+  void OfferSnapshot(const Snapshot& snapshot);
   void Cancel();
 
   // The rest is for the request's ShardAccess.
@@ -62,29 +51,17 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   PrimaryContext& GetContext() const { return context_; }
   EventLoop& GetLoop() const { return context_.environment.loop; }
   const data_protocol::Execute& GetMessage() const { return message_; }
-  // These are only for the loop's thread.
-  const Snapshot& GetSnapshot() const { return snapshot_->Get(); }
-  RequestSnapshot& GetRequestSnapshot() { return *snapshot_; }
+  const Snapshot& GetSnapshot() const { return *snapshot_; }
   // Null for a read of a transaction without state here. Only for the loop's thread.
   LocalTransaction* GetTransaction() const { return transaction_; }
   bool IsLargeScan() const { return fragment_->IsLargeScan(); }
 
-  RowReader GetReader(const Snapshot& snapshot) const {
-    return {snapshot, message_.transaction_id, message_.command_id};
-  }
+  RowReader GetReader() const { return {*snapshot_, message_.transaction_id, message_.command_id}; }
 
   // Returns once the transaction's spilled rows are in the row store. Requires: it has spilled.
   Task<> DrainSpills();
-  // Precedes a wait that another client can prolong: the coordinator may need these replies to
-  // report the error of a statement in between.
-  void SendDeferredReplies();
-  // Whether this run of the fragment belongs to the transaction's trial.
-  bool IsInTrial() const { return is_in_trial_; }
-  // Whether the effects of the run so far can be undone.
-  bool CanRunAgain() const { return !has_produced_chunk_ && transaction_->spills == nullptr; }
-  // Requires: CanRunAgain().
-  void StartTrial();
-  void ReportWaitInTrial() { SendReply(data_protocol::RowContended{request_id_}); }
+  // Reports a contended row to the coordinator, and returns once that has answered with Proceed.
+  Task<> PauseForContention(data_protocol::ContentionLevel level);
   // Returns 72000 if versions that the snapshot sees may have been removed.
   Status CheckSnapshotRetention() const;
   // Returns the error for a deadlock or a write conflict on `key`, and records it for the response.
@@ -124,44 +101,31 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   Status JoinTransaction(uint64_t link_id);
   // Whether the earlier locking requests and rollbacks of the transaction have ended.
   bool HasTurn() const;
-  bool MustJoinTrial() const { return transaction_->trial && transaction_->failure.IsOk(); }
   bool MustDrainSpills() const;
   void EndLocking(const Status& status);
   void LeaveTransaction(const Status& status);
-  void MarkDone();
 
   Task<> Run();
-  // Fails a request that may not run although its turn has come.
-  Status CheckTransaction() const;
-  void EndTrialRun(const Result<ResultChunk>& result);
   // Sends every chunk but the last, which it returns.
   Task<Result<ResultChunk>> RunFragment(std::string_view arguments);
-  // Whether `status` stands even if an assumption about a writer was wrong.
-  bool IsIndependentOfSnapshot(const Status& status) const;
   // Sends all but the last part of `bytes`, and removes them from it.
   Task<Status> SendLeadingParts(std::string& bytes);
   Task<Status> SendAndAwaitFetch(data_protocol::Response response);
   bool HasUnlockedRead();
   void SendResponse(data_protocol::Response response);
-  void SendReply(const data_protocol::Reply& reply);
   void Finish(Result<ResultChunk> result);
 
   PrimaryContext& context_;
   RequestOwner& owner_;
   const data_protocol::RequestId request_id_;
   data_protocol::Execute message_;
-  std::string argument_copy_;                 // The fragment may start later, or again.
+  std::string argument_copy_;                 // Only if the fragment may start later or again.
   std::shared_ptr<const Fragment> fragment_;  // Null for a Prepare.
-  std::optional<RequestSnapshot> snapshot_;   // Nothing for a Prepare.
+  std::optional<Snapshot> snapshot_;
   LocalTransaction* transaction_ = nullptr;
 
   bool is_early_prepare_ = false;
   bool is_locking_ = false;  // Its turn among the transaction's locking requests has not ended.
-  bool is_in_trial_ = false;
-  bool has_produced_chunk_ = false;  // Outside a trial.
-  // Of the transaction, at the start of the fragment's latest run.
-  size_t initial_write_count_ = 0;
-  size_t initial_acquisition_count_ = 0;
   bool is_fetch_pending_ = false;
   bool has_used_scan_worker_ = false;
   bool is_done_ = false;

@@ -2,7 +2,6 @@
 
 #include "common/scoped_value.h"
 #include "datanode/range_cursor.h"
-#include "storage/key_range.h"
 #include "storage/lock_marker.h"
 
 namespace snapshard::datanode {
@@ -13,9 +12,19 @@ constexpr size_t kEntryMemorySize = 192;  // Of a lock, or of a write besides it
 constexpr size_t kWriteCopyCount = 3;     // During a prepare: the buffer, the log and the overlay.
 constexpr std::string_view kSplitHint = "Split the change into several transactions.";
 
-using data_protocol::ContentionPolicy;
-using data_protocol::TrialResult;
 using OptionalValue = std::optional<std::string_view>;
+
+OptionalValue CopyValue(OptionalValue value, std::string& buffer) {
+  return value ? OptionalValue(buffer.assign(*value)) : std::nullopt;
+}
+
+// A wait for a less contended row would stall the queue of a hot row that `transaction` holds. A
+// first attempt fails instead, and its retry reserves that row first.
+bool MayWaitAtLevel(const LocalTransaction& transaction, ContentionEstimator::Level level) {
+  const bool holds_hotter_row = transaction.held_level >= ContentionEstimator::kMinHotLevel &&
+                                transaction.held_level > level + 1;
+  return level > 0 && (!holds_hotter_row || transaction.owner.age != transaction.GetId());
+}
 
 Status CheckRowSize(std::string_view key, std::string_view value) {
   if (key.size() + value.size() <= kMaxRowSize) return {};
@@ -25,13 +34,6 @@ Status CheckRowSize(std::string_view key, std::string_view value) {
 
 }  // namespace
 
-OptionalValue RequestAccess::CopyValue(OptionalValue value, std::string& buffer) {
-  if (!value) return std::nullopt;
-  buffer.assign(*value);
-  ChargeResultBuffers();
-  return buffer;
-}
-
 Task<Result<OptionalValue>> RequestAccess::Read(std::string_view key) {
   co_await request_.ResumeOnLoop();
   AddWork(kRowAccessCost);
@@ -40,30 +42,10 @@ Task<Result<OptionalValue>> RequestAccess::Read(std::string_view key) {
     if (const auto* write = transaction->writes.Find(key, request_.GetMessage().command_id)) {
       co_return CopyValue(write->row.value, buffer);
     }
-    // The claim shows that the plan will lock the row, so it need not read an outdated version.
-    const LockHolder* claim =
-        transaction->IsOrdered()
-            ? context_.transactions.GetLocks().FindHolder(key, transaction->claims)
-            : nullptr;
-    if (claim != nullptr && request_.GetMessage().acquires_locks) {
-      CO_RETURN_IF_ERROR(LockInOrder(key, claim->mode));
-      request_.RequireVersion(key, request_.GetSnapshot().GetVersion() + 1);
-    }
   }
   if (!IsLockedAgainstWriters(key)) {
-    if (IsStable(key)) co_return co_await ReadVisible(key, buffer);
     ReadTracker& tracker = request_.GetReadTracker();
-    if (!request_.GetMessage().acquires_locks) {
-      tracker.RecordUnlockedRead();
-    } else if (expects_claims_ && NeedsClaim(key)) {
-      if (!request_.IsInTrial()) request_.StartTrial();
-      tracker.RecordKey(key, /*is_newest_version=*/true);
-      unclaimed_key_ = key;
-      CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
-      co_return newest.value;
-    } else {
-      tracker.RecordKey(key);
-    }
+    request_.GetMessage().acquires_locks ? tracker.RecordKey(key) : tracker.RecordUnlockedRead();
   } else if (request_.GetMessage().locks_first) {
     CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
     if (IsNewerThanSnapshot(newest, LockMode::kShare)) {
@@ -74,14 +56,8 @@ Task<Result<OptionalValue>> RequestAccess::Read(std::string_view key) {
   co_return co_await ReadVisible(key, buffer);
 }
 
-Task<Result<OptionalValue>> RequestAccess::Peek(std::string_view key) {
-  co_await request_.ResumeOnLoop();
-  AddWork(kRowAccessCost);
-  co_return co_await ReadVisible(key, SwitchResultBuffer());
-}
-
 std::unique_ptr<RowCursor> RequestAccess::OpenCursor(KeyRange range) {
-  if (!IsStable(range.begin)) request_.GetReadTracker().RecordUnlockedRead();
+  request_.GetReadTracker().RecordUnlockedRead();
   return std::make_unique<RangeCursor>(request_, *this, std::move(range));
 }
 
@@ -96,7 +72,7 @@ Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std
       CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadStore([&](ReadMode mode) {
                             return store.ReadNewest(key, mode, buffer);
                           }));
-      const RowReader::Visibility visibility = request_.GetReader(snapshot).GetVisibility(newest);
+      const RowReader::Visibility visibility = request_.GetReader().GetVisibility(newest);
       if (!newest.value || visibility == RowReader::Visibility::kInvisible) break;
       if (visibility == RowReader::Visibility::kVisible) co_return newest.value;
       undecided_id = newest.writer_id;
@@ -104,18 +80,14 @@ Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std
     co_await context_.transactions.WaitForDecision(undecided_id);
   }
   if (!IsBelowHorizon()) co_return std::nullopt;
-  co_await request_.GetRequestSnapshot().FetchWhole();  // A worker may use it.
   co_return co_await ReadStore(
       [&](ReadMode mode) { return store.ReadSuperseded(key, snapshot, mode, buffer); });
 }
 
 Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::string& buffer) {
   LocalTransaction& transaction = *request_.GetTransaction();
-  if (request_.IsInTrial() ||
-      (transaction.policy >= ContentionPolicy::kChaining && IsLockedAgainstWriters(key))) {
-    CommitChains& chains = context_.transactions.GetChains();
-    if (auto version = request_.IsInTrial() ? chains.FindChainVersion(transaction, key)
-                                            : chains.JoinChain(transaction, key)) {
+  if (transaction.may_chain && IsLockedAgainstWriters(key)) {
+    if (auto version = context_.transactions.GetChains().JoinChain(transaction, key)) {
       version->value = CopyValue(version->value, buffer);
       co_return *version;
     }
@@ -143,153 +115,50 @@ Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::st
 Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_view key,
                                                                   LockMode mode,
                                                                   LockWaitPolicy policy,
-                                                                  std::string& buffer,
-                                                                  bool is_insert) {
+                                                                  std::string& buffer) {
   AddWork(kRowAccessCost);
   LocalTransaction& transaction = *request_.GetTransaction();
-  const LockRequest& lock_request = transaction.lock_request;
+  LockRequest& lock_request = transaction.lock_request;
+  lock_request.mode = mode;
+  const bool is_eligible = policy == LockWaitPolicy::kWait && IsEligibleForChains();
+  const bool is_exclusive = mode >= LockMode::kNoKeyUpdate;
+  ContentionEstimator& estimator = context_.transactions.GetContentionEstimator();
+  ContentionEstimator::Level level = 0;
+  if (is_eligible && is_exclusive && estimator.IsHot(key) && !IsLockedAgainstWriters(key)) {
+    level = estimator.RecordRequest(key);
+  }
   while (true) {
-    CO_RETURN_IF_ERROR(RequestLock(key, mode, policy));
-    if (lock_request.result == LockResult::kUnavailable) {
+    if (level > transaction.max_level) co_await request_.PauseForContention(level);
+    lock_request.may_wait =
+        is_eligible ? MayWaitAtLevel(transaction, level) : policy == LockWaitPolicy::kWait;
+    lock_request.may_chain = level > 0 && transaction.may_chain && is_exclusive;
+    acquisition_count_ = transaction.owner.acquisitions.GetSize();
+    if (context_.transactions.AcquireLock(key, lock_request) == LockResult::kWaiting) {
+      CO_RETURN_IF_ERROR(co_await WaitForLock());
+    }
+    if (lock_request.result == LockResult::kUnavailable && level == 0) {
       if (policy == LockWaitPolicy::kSkip) co_return std::nullopt;
-      co_return MakeError(sql_state::kLockNotAvailable, "could not obtain lock on row");
+      if (!is_eligible)
+        co_return MakeError(sql_state::kLockNotAvailable, "could not obtain lock on row");
+      level = estimator.RecordRequest(key);
+      continue;
     }
-    if (lock_request.result == LockResult::kWaiting) {
-      // An insert that meets a newer row reports a duplicate key instead.
-      if (!request_.GetMessage().locks_first && !is_insert) {
-        CO_ASSIGN_OR_RETURN(const bool has_waited, co_await CheckEarlierWriters(key, mode));
-        if (has_waited) continue;
-      }
-      if (request_.IsInTrial()) request_.ReportWaitInTrial();
-      Status status = co_await WaitForLock();
-      if (status.IsOk() && lock_request.result != LockResult::kGranted)
-        status = request_.ReportConflict(key);
-      // Such an error does not depend on the data that a trial has seen.
-      if (request_.IsInTrial()) transaction.RecordFailure(status, request_.GetMessage().command_id);
-      CO_RETURN_IF_ERROR(status);
-    }
+    if (lock_request.result != LockResult::kGranted) co_return request_.ReportConflict(key);
+    transaction.held_level = std::max(transaction.held_level, level);
     if (const WriteBuffer::Write* write = transaction.writes.Find(key)) {
       co_return RowVersion{transaction.GetId(), transaction.GetId(),
                            CopyValue(write->row.value, buffer), write->command_id};
     }
     CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
     if (!newest.undecided_command_id || newest.writer_id == transaction.GetId()) co_return newest;
-    context_.transactions.GetLocks().ReleaseRequestedLock(lock_request, acquisition_count_);
+    ReleaseNewLock();
     co_await RestoreSpilledLock(key, newest.writer_id);
   }
 }
 
-Task<Result<LockedRow>> RequestAccess::ReadWithoutLock(std::string_view key, std::string& buffer) {
-  AddWork(kRowAccessCost);
-  if (const WriteBuffer::Write* write = request_.GetTransaction()->writes.Find(key)) {
-    co_return LockedRow{
-        .value = CopyValue(write->row.value, buffer),
-        .is_written_by_current_command = write->command_id == request_.GetMessage().command_id};
-  }
-  CO_ASSIGN_OR_RETURN(const OptionalValue value, co_await ReadVisible(key, buffer));
-  co_return LockedRow{.value = value};
-}
-
-Status RequestAccess::RequestLock(std::string_view key, LockMode mode, LockWaitPolicy policy) {
-  LocalTransaction& transaction = *request_.GetTransaction();
-  if (transaction.IsOrdered()) return LockInOrder(key, mode);
-  transaction.lock_request.mode = mode;
-  const bool may_wait = policy == LockWaitPolicy::kWait;
-  const bool is_eligible = may_wait && IsEligibleForChains();
-  const bool may_chain = is_eligible && mode >= LockMode::kNoKeyUpdate;
-  const LockTable& locks = context_.transactions.GetLocks();
-  const auto is_held_by = [&](const LockOwner& owner) {
-    const LockHolder* holder = locks.FindHolder(key, owner);
-    return holder != nullptr && holder->mode >= mode;
-  };
-
-  if (request_.IsInTrial()) {
-    if (!is_eligible) {
-      transaction.trial->RecordResult(TrialResult::kUnknownLocks);
-      return MakeError(sql_state::kInternalError, "a trial cannot take this lock");
-    }
-    if (is_held_by(transaction.claims) || (may_chain && !is_held_by(transaction.owner))) {
-      RequestClaim(key);
-      return {};
-    }
-    if (!may_chain && expects_claims_ && key == unclaimed_key_) {
-      expects_claims_ = false;
-      request_.GetReadTracker().RequireRestart();
-      return MakeError(sql_state::kInternalError, "a shared lock needs the snapshot's version");
-    }
-  } else if (may_chain && transaction.policy == ContentionPolicy::kUndecided &&
-             request_.CanRunAgain()) {
-    const bool is_hot = NeedsClaim(key) && !is_held_by(transaction.owner);
-    if (is_hot || Acquire(key, transaction.owner, LockBypass::kNone, /*may_wait=*/false) ==
-                      LockResult::kUnavailable) {
-      request_.StartTrial();
-      RequestClaim(key);
-    }
-    return {};
-  }
-  const bool chains =
-      may_chain && transaction.policy == ContentionPolicy::kChaining && !request_.IsInTrial();
-  Acquire(key, transaction.owner, chains ? LockBypass::kChain : LockBypass::kNone, may_wait);
-  return {};
-}
-
-bool RequestAccess::NeedsClaim(std::string_view key) const {
-  return IsEligibleForChains() && request_.CanRunAgain() &&
-         (request_.IsInTrial() ||
-          request_.GetTransaction()->policy == ContentionPolicy::kUndecided) &&
-         context_.transactions.GetContentionEstimator().IsHot(key);
-}
-
-void RequestAccess::RequestClaim(std::string_view key) {
-  LocalTransaction& transaction = *request_.GetTransaction();
-  const LockResult result =
-      Acquire(key, transaction.claims, LockBypass::kChainAndClaims, /*may_wait=*/true);
-  const bool is_repeated = result == LockResult::kGranted && !HasNewLock();
-  if (is_repeated) return;
-  ContentionEstimator& estimator = context_.transactions.GetContentionEstimator();
-  // The rows that a trial inserts would displace the contended ones.
-  if (!estimator.IsHot(key) && !transaction.lock_request.lock->IsContended()) return;
-  Trial& trial = *transaction.trial;
-  trial.level = std::max(trial.level, estimator.RecordRequest(key));
-  if (estimator.HasRecentMisprediction(key)) trial.RecordResult(TrialResult::kPossibleFailure);
-}
-
-Status RequestAccess::LockInOrder(std::string_view key, LockMode mode) {
-  LocalTransaction& transaction = *request_.GetTransaction();
-  transaction.lock_request.mode = mode;
-  const LockBypass bypass =
-      mode >= LockMode::kNoKeyUpdate ? LockBypass::kChainAndClaimsAlways : LockBypass::kNone;
-  if (Acquire(key, transaction.owner, bypass, /*may_wait=*/false) == LockResult::kGranted &&
-      (!HasNewLock() || context_.transactions.GetChains().IsInOrder(transaction, key))) {
-    return {};
-  }
-  request_.GetReadTracker() = {};  // The key is not an unlocked read, as no result is used.
-  // A reservation would make the row's chain drain, so the first retry only runs a new trial.
-  return request_.ReportConflict(transaction.owner.age == transaction.GetId() ? "" : key);
-}
-
-LockResult RequestAccess::Acquire(std::string_view key, LockOwner& owner, LockBypass bypass,
-                                  bool may_wait) {
-  LockRequest& lock_request = request_.GetTransaction()->lock_request;
-  lock_request.owner = &owner;
-  lock_request.bypass = bypass;
-  lock_request.may_wait = may_wait;
-  acquisition_count_ = owner.acquisitions.GetSize();
-  return context_.transactions.AcquireLock(key, lock_request);
-}
-
-bool RequestAccess::HasNewLock() const {
-  return request_.GetTransaction()->lock_request.owner->acquisitions.GetSize() > acquisition_count_;
-}
-
 Task<> RequestAccess::RestoreSpilledLock(std::string_view key, TransactionId writer_id) {
-  LocalTransaction* writer = context_.transactions.Find(writer_id);
-  if (writer != nullptr && writer->rollback_target) {
-    // Each slice of the rollback would release the restored lock, and could make no other progress.
-    co_await writer->changed.Wait();
-  } else if (writer != nullptr) {
-    LockOwner& owner = writer->spills ? writer->spills->GetStoredRowOwner() : writer->owner;
-    context_.transactions.GetLocks().Restore(key, owner, LockMode::kUpdate);
+  if (LocalTransaction* writer = context_.transactions.Find(writer_id)) {
+    context_.transactions.GetLocks().Restore(key, writer->owner, LockMode::kUpdate);
   } else {
     co_await context_.transactions.WaitForDecision(writer_id);
   }
@@ -304,7 +173,6 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
     co_await request_.DrainSpills();
   }
   std::string& buffer = SwitchResultBuffer();
-  if (transaction.is_dry_run) co_return co_await ReadWithoutLock(key, buffer);
   CO_ASSIGN_OR_RETURN(const auto newest, co_await LockNewest(key, mode, policy, buffer));
   if (!newest) co_return LockedRow{.is_skipped = true};
   if (newest->undecided_command_id) {
@@ -313,18 +181,14 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
                             newest->undecided_command_id == request_.GetMessage().command_id};
   }
   const bool is_newer = IsNewerThanSnapshot(*newest, mode);
-  if (is_newer && policy == LockWaitPolicy::kSkip && request_.GetMessage().is_read_committed) {
-    ReleaseNewLock();
-    co_return LockedRow{.is_skipped = true};
-  }
   if (is_newer) CO_RETURN_IF_ERROR(AcceptNewerVersion(key));
-  if (transaction.lock_request.owner->IsClaim()) co_return LockedRow{.value = newest->value};
   if (is_newer || request_.GetSnapshot().IsVisible(newest->writer_id)) {
     const LockHolder& holder = *context_.transactions.GetLocks().FindHolder(key, transaction.owner);
     holder.key_writer_offset =
         newest->value ? static_cast<int64_t>(transaction.GetId() - newest->key_writer_id) : 0;
     holder.predecessor = RowWrite::EncodePredecessor(transaction.GetId(), *newest);
-    if (mode != LockMode::kKeyShare && HasNewLock()) {
+    if (mode != LockMode::kKeyShare &&
+        transaction.owner.acquisitions.GetSize() > acquisition_count_) {
       CO_RETURN_IF_ERROR(co_await CheckLockMarkers(key, mode));
     }
     co_return LockedRow{.value = newest->value};
@@ -334,33 +198,22 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
 }
 
 bool RequestAccess::IsEligibleForChains() const {
-  const LocalTransaction& transaction = *request_.GetTransaction();
-  return request_.GetMessage().locks_first && !request_.GetMessage().is_read_committed &&
-         !transaction.is_dry_run && !request_.GetReadTracker().HasRecordedUnlockedRead() &&
-         transaction.owner.acquisitions.GetSize() + transaction.claims.acquisitions.GetSize() <
-             CommitChains::kMaxLockCount;
-}
-
-bool RequestAccess::IsStable(std::string_view key) const {
-  const std::vector<StorageId>& storage_ids = request_.GetMessage().stable_storage_ids;
-  return !storage_ids.empty() && std::ranges::count(storage_ids, GetStorageId(key)) > 0;
+  return request_.GetMessage().locks_first &&
+         !request_.GetReadTracker().HasRecordedUnlockedRead() &&
+         request_.GetTransaction()->owner.acquisitions.GetSize() < CommitChains::kMaxLockCount;
 }
 
 bool RequestAccess::IsLockedAgainstWriters(std::string_view key) const {
   const LocalTransaction* transaction = request_.GetTransaction();
   return transaction != nullptr &&
-         transaction->ExcludesWriters(context_.transactions.GetLocks(), key);
+         context_.transactions.GetLocks().ExcludesWriters(key, transaction->owner);
 }
 
 bool RequestAccess::IsNewerThanSnapshot(const RowVersion& newest, LockMode mode) const {
   const bool needs_only_key = mode == LockMode::kKeyShare && newest.value;
-  if (newest.undecided_command_id) return false;
-  const TransactionId writer_id = needs_only_key ? newest.key_writer_id : newest.writer_id;
-  // A whole transaction works on the newest version in either case, so a chain need not ask.
-  if (request_.GetMessage().locks_first && !request_.GetMessage().is_read_committed) {
-    return request_.GetRequestSnapshot().GetStatus(writer_id) != WriterStatus::kFinished;
-  }
-  return !request_.GetSnapshot().IsVisible(writer_id);
+  return !newest.undecided_command_id &&
+         !request_.GetSnapshot().IsVisible(needs_only_key ? newest.key_writer_id
+                                                          : newest.writer_id);
 }
 
 Status RequestAccess::AcceptNewerVersion(std::string_view key) {
@@ -369,7 +222,9 @@ Status RequestAccess::AcceptNewerVersion(std::string_view key) {
     return request_.ReportConflict(key);
   }
   request_.RequireVersion(key, request_.GetSnapshot().GetVersion() + 1);
-  if (HasNewLock()) request_.GetReadTracker().RecordNewerVersion();
+  if (request_.GetTransaction()->owner.acquisitions.GetSize() > acquisition_count_) {
+    request_.GetReadTracker().RecordNewerVersion();
+  }
   return {};
 }
 
@@ -379,11 +234,7 @@ Task<Status> RequestAccess::CheckLockMarkers(std::string_view key, LockMode mode
   for (const LockMarkerKind kind : {LockMarkerKind::kExclusive, LockMarkerKind::kShared}) {
     if (kind == LockMarkerKind::kShared && mode == LockMode::kShare) break;
     EncodeLockMarkerKey(key, kind, marker_key_);
-    // A wrong assumption only requires a newer snapshot than necessary, as a stored marker can.
-    RequestSnapshot& snapshot = request_.GetRequestSnapshot();
-    const size_t assumption_count = snapshot.GetAssumptionCount();
-    request_.RequireVersion(key, overlay.FindLockMarker(marker_key_, snapshot.Get()));
-    snapshot.DiscardAssumptions(assumption_count);
+    request_.RequireVersion(key, overlay.FindLockMarker(marker_key_, request_.GetSnapshot()));
     if (!IsBelowHorizon()) continue;
     CO_ASSIGN_OR_RETURN(const SnapshotVersion version, co_await ReadStore([&](ReadMode read_mode) {
                           return store.ReadLockMarker(marker_key_, read_mode);
@@ -402,14 +253,8 @@ Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view 
     while (transaction.spills->IsFull()) co_await transaction.changed.Wait();
   }
   std::string buffer;
-  if (transaction.is_dry_run) {
-    CO_ASSIGN_OR_RETURN(const LockedRow row, co_await ReadWithoutLock(key, buffer));
-    if (!row.value) transaction.writes.Add({key, value}, request_.GetMessage().command_id);
-    co_return !row.value;
-  }
   CO_ASSIGN_OR_RETURN(const auto newest,
-                      co_await LockNewest(key, LockMode::kUpdate, LockWaitPolicy::kWait, buffer,
-                                          /*is_insert=*/true));
+                      co_await LockNewest(key, LockMode::kUpdate, LockWaitPolicy::kWait, buffer));
   if (IsNewerThanSnapshot(*newest, LockMode::kUpdate) &&
       (!newest->value || request_.GetMessage().locks_first)) {
     CO_RETURN_IF_ERROR(AcceptNewerVersion(key));
@@ -419,13 +264,7 @@ Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view 
     co_return false;
   }
   const CommandId command_id = request_.GetMessage().command_id;
-  bool spills = CanSpill(key, *newest);
-  if (spills) {
-    // A restart cannot undo a spill.
-    co_await request_.GetRequestSnapshot().ResolveUnknownStatuses();
-    spills = co_await request_.GetRequestSnapshot().ValidateAssumptions();
-  }
-  if (spills) {
+  if (CanSpill(key, *newest)) {
     context_.transactions.GetSpillQueue(transaction).Add(command_id, key, value);
   } else {
     transaction.writes.Add(
@@ -443,7 +282,6 @@ bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) con
           transaction.writes.GetSize() > start.write_size + options.spill_threshold_size) &&
          start.command_id == request_.GetMessage().command_id &&
          newest.writer_id == kInvalidTransactionId && transaction.predecessor_ids.empty() &&
-         !request_.IsInTrial() && !transaction.IsOrdered() &&
          acquisitions.GetSize() > acquisition_count_ && acquisitions.GetLast().lock->key == key &&
          !acquisitions.GetLast().previous_mode;
 }
@@ -495,39 +333,14 @@ Status RequestAccess::ReserveCapacity(size_t size) {
   return error;
 }
 
-Task<Result<bool>> RequestAccess::CheckEarlierWriters(std::string_view key, LockMode mode) {
-  TransactionTable& transactions = context_.transactions;
-  LocalTransaction& transaction = *request_.GetTransaction();
-  const auto committed = transactions.GetOverlay().FindNewest(key, request_.GetSnapshot()).version;
-  if (committed && IsNewerThanSnapshot(*committed, mode)) {
-    transaction.lock_request.unlink();
-    co_return request_.ReportConflict(key);
-  }
-  const auto undecided = transactions.GetChains().FindChainVersion(transaction, key);
-  if (!undecided || mode == LockMode::kKeyShare || request_.GetMessage().lock_timeout_ms > 0)
-    co_return false;
-  transaction.lock_request.unlink();
-  request_.SendDeferredReplies();
-  const TimePoint start_time = request_.GetLoop().GetTime();
-  while (LocalTransaction* writer = transactions.Find(undecided->writer_id)) {
-    co_await writer->changed.Wait();
-  }
-  request_.RecordLockWait(request_.GetLoop().GetTime() - start_time);
-  co_return true;
-}
-
 Task<Status> RequestAccess::WaitForLock() {
   LocalTransaction& transaction = *request_.GetTransaction();
   LockRequest& lock_request = transaction.lock_request;
   LocalTransaction* blocker =
       context_.transactions.Find(LockTable::FindBlocker(lock_request)->transaction_id);
-  if (blocker != nullptr && blocker->phase == TransactionPhase::kPrepared) {
-    RequestSnapshot& snapshot = request_.GetRequestSnapshot();
-    const WriterStatus status = snapshot.GetStatus(blocker->GetId());
-    if (status == WriterStatus::kFinished) context_.transactions.MarkAwaited(*blocker);
-    if (status == WriterStatus::kUnknown) snapshot.RequestUnknownStatuses();
+  if (blocker != nullptr && request_.GetSnapshot().IsVisible(blocker->GetId())) {
+    context_.transactions.MarkAwaited(*blocker);
   }
-  request_.SendDeferredReplies();
   DeadlockDetector::Watch watch(context_.deadlock_detector, lock_request);
   std::unique_ptr<Timer> timer;
   if (const uint32_t timeout_ms = request_.GetMessage().lock_timeout_ms; timeout_ms > 0) {
@@ -546,12 +359,12 @@ Task<Status> RequestAccess::WaitForLock() {
 
 // After a conflict, the next waiter need not wait for this transaction's abort to arrive.
 void RequestAccess::ReleaseNewLock() {
-  context_.transactions.GetLocks().ReleaseAfter(*request_.GetTransaction()->lock_request.owner,
+  context_.transactions.GetLocks().ReleaseAfter(request_.GetTransaction()->owner,
                                                 acquisition_count_);
 }
 
 bool RequestAccess::IsBelowHorizon() const {
-  return context_.state.IsBelowHorizon(request_.GetMessage().snapshot.version);
+  return context_.state.IsBelowHorizon(request_.GetSnapshot().GetVersion());
 }
 
 Status RequestAccess::CheckStoreStatus(const Status& status) {

@@ -5,7 +5,6 @@
 #include <string>
 #include <type_traits>
 
-#include "common/query_memory.h"
 #include "datanode/request.h"
 #include "txn/shard_access.h"
 
@@ -23,7 +22,6 @@ class RequestAccess final : public ShardAccess {
   explicit RequestAccess(Request& request) : request_(request), context_(request.GetContext()) {}
 
   Task<Result<std::optional<std::string_view>>> Read(std::string_view key) override;
-  Task<Result<std::optional<std::string_view>>> Peek(std::string_view key) override;
   std::unique_ptr<RowCursor> OpenCursor(KeyRange range) override;
   Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode, LockWaitPolicy policy) override;
   Task<Result<bool>> Insert(std::string_view key, std::string_view value) override;
@@ -51,10 +49,8 @@ class RequestAccess final : public ShardAccess {
     if (IsWouldBlock(result.GetStatus())) {
       co_await request_.ResumeOnWorker(context_.read_worker);
       result = read(ReadMode::kBlocking);
-      ChargeResultBuffers();
       co_await request_.ResumeOnLoop();
     }
-    ChargeResultBuffers();
     CO_RETURN_IF_ERROR(CheckStoreStatus(result.GetStatus()));
     co_return std::move(result);
   }
@@ -62,12 +58,6 @@ class RequestAccess final : public ShardAccess {
  private:
   // The previous result stays valid during the call, because the key may point into it.
   std::string& SwitchResultBuffer() { return result_buffers_[buffer_index_ ^= 1]; }
-  void ChargeResultBuffers() {
-    result_buffer_charge_.SetSize(
-        static_cast<int64_t>(result_buffers_[0].capacity() + result_buffers_[1].capacity()));
-  }
-  std::optional<std::string_view> CopyValue(std::optional<std::string_view> value,
-                                            std::string& buffer);
 
   Task<Result<std::optional<std::string_view>>> ReadVisible(std::string_view key,
                                                             std::string& buffer);
@@ -77,9 +67,7 @@ class RequestAccess final : public ShardAccess {
   // Locks `key`, and returns the transaction's own version or else the newest committed one.
   // Returns nothing if `policy` skips the row.
   Task<Result<std::optional<RowVersion>>> LockNewest(std::string_view key, LockMode mode,
-                                                     LockWaitPolicy policy, std::string& buffer,
-                                                     bool is_insert = false);
-  bool IsStable(std::string_view key) const;
+                                                     LockWaitPolicy policy, std::string& buffer);
   bool IsLockedAgainstWriters(std::string_view key) const;
   // Whether a lock in `mode` depends on a change in `newest` that the snapshot does not see.
   bool IsNewerThanSnapshot(const RowVersion& newest, LockMode mode) const;
@@ -94,21 +82,6 @@ class RequestAccess final : public ShardAccess {
   Status ReserveCapacity(size_t size);
   // Whether the request leaves the order of its contended locks to the coordinator, and may chain.
   bool IsEligibleForChains() const;
-  // Stands for Lock() in a dry run.
-  Task<Result<LockedRow>> ReadWithoutLock(std::string_view key, std::string& buffer);
-  // Makes the transaction's lock request, as a claim if `key` is contended. It may have to wait.
-  Status RequestLock(std::string_view key, LockMode mode, LockWaitPolicy policy);
-  // Whether an exclusive lock on `key` would be a claim, because the row is hot.
-  bool NeedsClaim(std::string_view key) const;
-  void RequestClaim(std::string_view key);
-  // Requires: the transaction is ordered. It fails instead of waiting, which could close a cycle.
-  Status LockInOrder(std::string_view key, LockMode mode);
-  LockResult Acquire(std::string_view key, LockOwner& owner, LockBypass bypass, bool may_wait);
-  bool HasNewLock() const;
-  // For a request that cannot use a newer version: fails if one has committed, and waits for one
-  // that is in the row's chain. It thus joins no queue in vain, and does not stop the chain.
-  // Returns whether it has waited.
-  Task<Result<bool>> CheckEarlierWriters(std::string_view key, LockMode mode);
   Task<Status> WaitForLock();
   // Gives up the lock that the last LockNewest() has acquired.
   void ReleaseNewLock();
@@ -117,14 +90,10 @@ class RequestAccess final : public ShardAccess {
   Request& request_;
   PrimaryContext& context_;
   std::array<std::string, 2> result_buffers_;
-  MemoryCharge result_buffer_charge_;
   std::string marker_key_;
-  // The hot row that a trial has last read in its newest version, in expectation of a claim.
-  std::string unclaimed_key_;
-  bool expects_claims_ = true;
   std::set<TransactionId> undecided_writer_ids_;
   size_t buffer_index_ = 0;
-  size_t acquisition_count_ = 0;  // Of the lock request's owner, before the last Acquire().
+  size_t acquisition_count_ = 0;  // Of the transaction, before the last LockNewest().
 };
 
 }  // namespace snapshard::datanode

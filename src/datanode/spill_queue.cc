@@ -12,13 +12,11 @@ constexpr size_t kMaxSealedSize = size_t{2} << 20;  // A batch can be one wide r
 
 }  // namespace
 
-std::unique_ptr<LockOwner> SpillQueue::CreateBatchOwner() const {
-  return std::make_unique<LockOwner>(LockOwner{
-      .transaction_id = owner_.transaction_id, .age = owner_.age, .link_id = owner_.link_id});
-}
-
 void SpillQueue::Add(CommandId command_id, std::string_view key, std::string_view value) {
-  if (open_batch_ == nullptr) open_batch_ = CreateBatchOwner();
+  if (open_batch_ == nullptr) {
+    open_batch_ = std::make_unique<LockOwner>(LockOwner{
+        .transaction_id = owner_.transaction_id, .age = owner_.age, .link_id = owner_.link_id});
+  }
   command_id_ = command_id;
   last_command_id_ = std::max(last_command_id_, command_id);
   LockTable::TransferLastLock(owner_, *open_batch_);
@@ -42,13 +40,8 @@ void SpillQueue::RollBackToCommand(CommandId command_id) {
   if (command_id > last_command_id_) return;
   Seal();
   log_writer_.Append(SpillRollbackRecord{owner_.transaction_id, command_id, last_command_id_});
-  sealed_batches_.push_back({.owner = CreateBatchOwner(), .is_rollback = true});
+  sealed_batches_.push_back({std::make_unique<LockOwner>()});
   command_id_.reset();
-}
-
-LockOwner& SpillQueue::GetStoredRowOwner() {
-  const auto rollback = std::ranges::find(sealed_batches_, true, &SealedBatch::is_rollback);
-  return rollback == sealed_batches_.end() ? owner_ : *rollback->owner;
 }
 
 void SpillQueue::HandleRecordStored() {

@@ -28,9 +28,6 @@ class SpillQueue {
   void Seal();
   // Discards the rows of `command_id` and later commands, including those that are stored.
   void RollBackToCommand(CommandId command_id);
-  // The owner that takes the lock of a stored row when another transaction meets it. While a
-  // rollback may discard the row, that lock lasts only until the rollback has taken effect.
-  LockOwner& GetStoredRowOwner();
   // The oldest record that this queue has logged has taken effect in the row store.
   void HandleRecordStored();
   void ReleaseLocks();
@@ -47,10 +44,7 @@ class SpillQueue {
   struct SealedBatch {
     std::unique_ptr<LockOwner> owner;
     size_t size = 0;  // In bytes.
-    bool is_rollback = false;
   };
-
-  std::unique_ptr<LockOwner> CreateBatchOwner() const;
 
   LockOwner& owner_;
   LockTable& locks_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/metrics.h"
 #include "storage/lock_marker.h"
 
 namespace snapshard::datanode {
@@ -16,9 +15,6 @@ constexpr Duration kUnresolvedAge = 400ms;
 
 constexpr size_t kMaxWithdrawnWriteSize = size_t{64} << 10;
 constexpr size_t kMaxWithdrawnLockCount = 256;
-
-Counter dependent_abort_counter("data_dependent_aborts_total",
-                                "Transactions that were aborted with a predecessor in a chain.");
 
 // Returns `count` lowered by at most `step`, but not below `target`.
 size_t ApproachCount(size_t count, size_t target, size_t step) {
@@ -34,14 +30,6 @@ const Status& GetEndedError() {
 // The manager records a commit only after this group's vote, if the group has any part in it.
 bool IsCommit(const DecisionRecord& decision, const LocalTransaction& transaction) {
   return decision.is_committed && transaction.phase == TransactionPhase::kPrepared;
-}
-
-// Requires: its prepare is one record. A chain would gain nothing, because its commits await the
-// replication.
-bool CanVoteConditionally(const LocalTransaction& transaction) {
-  return !transaction.has_withdrawn_prepare && transaction.spills == nullptr &&
-         transaction.policy == data_protocol::ContentionPolicy::kUndecided &&
-         transaction.predecessor_ids.empty();
 }
 
 void AppendLockMarker(std::string_view row_key, LockMode mode, std::string& segment) {
@@ -62,13 +50,12 @@ size_t GetReleaseSliceCount(const DataNodeOptions& options) {
 }  // namespace
 
 TransactionTable::TransactionTable(EventLoop& loop, const DataNodeOptions& options,
-                                   GroupState& state, LogWriter& log_writer, RecentWriters& writers,
+                                   GroupState& state, LogWriter& log_writer,
                                    Function<void()> handle_late_decision)
     : loop_(loop),
       options_(options),
       state_(state),
       log_writer_(log_writer),
-      writers_(writers),
       handle_late_decision_(std::move(handle_late_decision)),
       inherited_spill_count_(state.GetPendingSpillCount()),
       bulk_load_decided_(loop),
@@ -85,9 +72,9 @@ TransactionTable::TransactionTable(EventLoop& loop, const DataNodeOptions& optio
       inherited_parts_.push_back({nullptr, transaction_id, logged->locks});
   }
   for (const auto& [transaction_id, load] : state.GetBulkLoads().ExportLoads()) {
-    if (load.outcome != TransactionOutcome::kInProgress) continue;
-    if (Find(transaction_id) == nullptr) InheritTransaction(transaction_id, load.age);
-    writers_.AddSpiller(transaction_id);
+    if (load.outcome == TransactionOutcome::kInProgress && Find(transaction_id) == nullptr) {
+      InheritTransaction(transaction_id, load.age);
+    }
   }
   state.SetListener(this);
   RunCleanupSlice();
@@ -101,7 +88,6 @@ void TransactionTable::InheritTransaction(TransactionId transaction_id, Transact
   transaction.phase = TransactionPhase::kPrepared;
   transaction.is_awaited = true;
   ++inherited_transaction_count_;
-  writers_.AddInheritedWriter(transaction_id);
 }
 
 void TransactionTable::InheritParts(const LoggedTransaction& logged) {
@@ -145,12 +131,6 @@ void TransactionTable::RestoreWriteLocks(std::string_view key) {
   }
 }
 
-void TransactionTable::HandleFirstClaim(const LockOwner& claims) {
-  LocalTransaction* transaction = Find(claims.transaction_id);
-  if (transaction != nullptr && transaction->IsOrdered() && transaction->trial)
-    transaction->changed.NotifyAll();
-}
-
 LocalTransaction* TransactionTable::Find(TransactionId transaction_id) {
   const auto entry = transactions_.find(transaction_id);
   return entry == transactions_.end() ? nullptr : entry->second.get();
@@ -176,19 +156,15 @@ void TransactionTable::StartRequest(LocalTransaction& transaction, CommandId com
 void TransactionTable::EndRequest(LocalTransaction& transaction, uint32_t request_index,
                                   CommandId command_id, const Status& status) {
   auto& cancelled_indexes = transaction.cancelled_request_indexes;
-  if (transaction.trial && request_index == transaction.trial->next_request_index) {
-    transaction.lock_request.unlink();
-    transaction.trial->RecordResult(data_protocol::TrialResult::kUnknownLocks);
-    AdvanceTrial(transaction);
-  }
   if (request_index != transaction.next_request_index) {
     cancelled_indexes.push_back(request_index);  // It has had no effect.
     return;
   }
   transaction.lock_request.unlink();
-  transaction.RecordFailure(status, command_id);
-  // The next claim must not get its turn while an ordered transaction holds the lock.
-  if (!status.IsOk() && !transaction.IsOrdered()) chains_.ReleaseClaims(transaction);
+  if (!status.IsOk() && transaction.failure.IsOk()) {
+    transaction.failure = status;
+    transaction.failed_command_id = command_id;
+  }
   while (true) {
     auto* cancelled = std::ranges::find(cancelled_indexes, ++transaction.next_request_index);
     if (cancelled == cancelled_indexes.end()) break;
@@ -197,16 +173,7 @@ void TransactionTable::EndRequest(LocalTransaction& transaction, uint32_t reques
   transaction.changed.NotifyAll();
 }
 
-void TransactionTable::AdvanceTrial(LocalTransaction& transaction) {
-  transaction.trial->expects_request = false;
-  uint32_t& index = transaction.trial->next_request_index;
-  ++index;
-  while (std::ranges::count(transaction.cancelled_request_indexes, index) > 0) ++index;
-  transaction.changed.NotifyAll();
-}
-
-void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandId command_id,
-                                         bool keeps_locks) {
+void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandId command_id) {
   if (transaction.phase != TransactionPhase::kActive) return;
   if (transaction.failed_command_id >= command_id) transaction.failure = {};
   if (transaction.spills != nullptr) transaction.spills->RollBackToCommand(command_id);
@@ -214,19 +181,7 @@ void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandI
   auto* start =
       std::ranges::lower_bound(starts, command_id, {}, &LocalTransaction::CommandStart::command_id);
   if (start == starts.end()) return;
-  transaction.trial.reset();
-  if (transaction.policy == data_protocol::ContentionPolicy::kSuspended)
-    transaction.policy = data_protocol::ContentionPolicy::kUndecided;
-  chains_.ReleaseClaims(transaction);
-  LocalTransaction::CommandStart target = *start;
-  if (keeps_locks) {
-    // An earlier rollback may still be releasing the locks of these commands.
-    target.acquisition_count = transaction.rollback_target
-                                   ? transaction.rollback_target->acquisition_count
-                                   : transaction.owner.acquisitions.GetSize();
-    ++start;
-  }
-  transaction.rollback_target = target;
+  transaction.rollback_target = *start;
   starts.erase(start, starts.end());
   if (RollBackSlice(transaction)) return;
   rolling_back_ids_.push_back(transaction.GetId());
@@ -254,7 +209,6 @@ bool TransactionTable::RollBackSlice(LocalTransaction& transaction) {
 
 SpillQueue& TransactionTable::GetSpillQueue(LocalTransaction& transaction) {
   if (transaction.spills == nullptr) {
-    writers_.AddSpiller(transaction.GetId());
     transaction.spills = std::make_unique<SpillQueue>(transaction.owner, locks_, log_writer_,
                                                       options_.spill_batch_size);
   }
@@ -277,16 +231,11 @@ void TransactionTable::StartPrepare(LocalTransaction& transaction) {
   // A vote must follow the replication of a withdrawal, or a successor would commit the old writes.
   if (transaction.owner.acquisitions.GetSize() == 0 && transaction.writes.GetWriteCount() == 0 &&
       !transaction.has_withdrawn_prepare) {
-    return MarkPrepared(transaction);
+    transaction.phase = TransactionPhase::kPrepared;
+    return;
   }
   transaction.phase = TransactionPhase::kPreparing;
-  writers_.AddWriter(transaction.GetId());
   ProposePreparePart(transaction);
-}
-
-void TransactionTable::MarkPrepared(LocalTransaction& transaction) {
-  transaction.phase = TransactionPhase::kPrepared;
-  writers_.RecordVote(transaction.GetId());
 }
 
 bool TransactionTable::CanWithdrawPrepare(const LocalTransaction& transaction) {
@@ -297,10 +246,10 @@ bool TransactionTable::CanWithdrawPrepare(const LocalTransaction& transaction) {
 void TransactionTable::WithdrawPrepare(LocalTransaction& transaction) {
   if (transaction.phase == TransactionPhase::kActive) return;
   if (transaction.owner.IsChained()) return Decide({.transaction_id = transaction.GetId()});
-  if (LoggedTransaction* logged = FindLoggedTransaction(transaction)) {
-    logged->write_set.outcome = TransactionOutcome::kAborted;
+  const auto& prepared = state_.GetPreparedTransactions();
+  if (const auto logged = prepared.find(transaction.GetId()); logged != prepared.end()) {
+    logged->second->write_set.outcome = TransactionOutcome::kAborted;
   }
-  transaction.conditional_prepare = nullptr;
   if (transaction.phase == TransactionPhase::kPreparing) ++transaction.withdrawn_part_count;
   log_writer_.AppendLazily(DecisionRecord{.transaction_id = transaction.GetId()});
   transaction.phase = TransactionPhase::kActive;
@@ -310,8 +259,6 @@ void TransactionTable::WithdrawPrepare(LocalTransaction& transaction) {
 }
 
 void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
-  const bool is_first_part =
-      transaction.next_write_key == "" && transaction.next_acquisition_index == 0;
   write_bytes_.clear();
   if (transaction.next_write_key) {
     transaction.next_write_key = transaction.writes.EncodeSegment(
@@ -335,57 +282,12 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
       AppendLockMarker(lock.key, mode, write_bytes_);
     }
   }
-  const PrepareRecord record{.transaction_id = owner.transaction_id,
-                             .age_offset = owner.transaction_id - owner.age,
-                             .writes = write_bytes_,
-                             .locks = lock_bytes_,
-                             .predecessor_ids = transaction.predecessor_ids};
-  ++prepare_count_;
-  if (is_first_part && !transaction.HasMoreToPrepare() && CanVoteConditionally(transaction)) {
-    VoteConditionally(transaction, record);
-  }
-  log_writer_.Append(record);
+  log_writer_.Append(PrepareRecord{.transaction_id = owner.transaction_id,
+                                   .age_offset = owner.transaction_id - owner.age,
+                                   .writes = write_bytes_,
+                                   .locks = lock_bytes_,
+                                   .predecessor_ids = transaction.predecessor_ids});
   chains_.PassLocksOn(transaction);
-}
-
-// The transaction can leave the in-flight list before the log applies its record. A reader whose
-// snapshot shows that must find its versions, and wait for the decision.
-void TransactionTable::VoteConditionally(LocalTransaction& transaction,
-                                         const PrepareRecord& record) {
-  LoggedTransaction& logged = *queued_prepares_.emplace_back(
-      std::make_unique<LoggedTransaction>(record, log_writer_.GetNextIndex(), prepare_count_));
-  overlay_.AddSegment(logged.write_set, logged.AddPart(record));
-  transaction.conditional_prepare = &logged;
-  MarkPrepared(transaction);
-}
-
-std::unique_ptr<LoggedTransaction> TransactionTable::TakeQueuedPrepare(uint64_t prepare_number) {
-  if (queued_prepares_.empty() ||
-      queued_prepares_.front()->write_set.prepare_number != prepare_number) {
-    return nullptr;
-  }
-  std::unique_ptr<LoggedTransaction> logged = std::move(queued_prepares_.front());
-  queued_prepares_.pop_front();
-  return logged;
-}
-
-LoggedTransaction* TransactionTable::FindLoggedTransaction(
-    const LocalTransaction& transaction) const {
-  if (transaction.conditional_prepare != nullptr) return transaction.conditional_prepare;
-  const auto& prepared = state_.GetPreparedTransactions();
-  const auto entry = prepared.find(transaction.GetId());
-  return entry == prepared.end() ? nullptr : entry->second.get();
-}
-
-LogIndex TransactionTable::GetVoteIndex(const LocalTransaction* transaction) const {
-  if (transaction == nullptr || transaction->conditional_prepare == nullptr)
-    return state_.GetAppliedIndex();
-  return transaction->conditional_prepare->write_set.prepare_index;
-}
-
-LogIndex TransactionTable::GetLastVoteIndex() const {
-  if (queued_prepares_.empty()) return state_.GetAppliedIndex();
-  return queued_prepares_.back()->write_set.prepare_index;
 }
 
 void TransactionTable::HandlePreparePart(LoggedTransaction& logged, std::string_view segment) {
@@ -400,7 +302,7 @@ void TransactionTable::HandlePreparePart(LoggedTransaction& logged, std::string_
   } else if (transaction->HasMoreToPrepare()) {
     ProposePreparePart(*transaction);
   } else {
-    MarkPrepared(*transaction);
+    transaction->phase = TransactionPhase::kPrepared;
     transaction->changed.NotifyAll();
   }
 }
@@ -410,9 +312,8 @@ void TransactionTable::Decide(const DecisionRecord& decision) {
 }
 
 std::unique_ptr<LocalTransaction> TransactionTable::AbortAndReserve(TransactionId transaction_id) {
-  // The claims behind an ordered transaction must not wait for its next attempt.
   if (const LocalTransaction* found = Find(transaction_id);
-      found != nullptr && (found->owner.IsChained() || found->IsOrdered())) {
+      found != nullptr && found->owner.IsChained()) {
     Decide({.transaction_id = transaction_id});
   }
   auto transaction = RemoveTransaction({.transaction_id = transaction_id}, GetEndedError());
@@ -442,10 +343,8 @@ void TransactionTable::EndTransaction(const DecisionRecord& decision, const Stat
   const LocalTransaction* transaction = Find(decision.transaction_id);
   if (transaction == nullptr) return;
   const bool is_committed = IsCommit(decision, *transaction);
-  if (!is_committed && transaction->owner.IsChained()) chains_.RecordChainAbort(*transaction);
   for (const TransactionId other_id :
        is_committed ? chains_.ListAncestors(*transaction) : chains_.ListDescendants(*transaction)) {
-    if (!is_committed) dependent_abort_counter.Increment();
     ReleaseLocks(RemoveTransaction({other_id, is_committed, decision.version}, GetEndedError()));
   }
   ReleaseLocks(RemoveTransaction(decision, reason));
@@ -460,30 +359,24 @@ std::unique_ptr<LocalTransaction> TransactionTable::RemoveTransaction(
   if (transaction->owner.link_id == 0) --inherited_transaction_count_;
 
   const bool is_committed = IsCommit(decision, *transaction);
-  if (is_committed) {
-    writers_.RecordCommit(decision.transaction_id, decision.version);
-  } else {
-    writers_.RemoveWriter(decision.transaction_id);
-  }
 
-  LoggedTransaction* logged = FindLoggedTransaction(*transaction);
-  transaction->conditional_prepare = nullptr;
-  if (logged != nullptr) {
-    logged->write_set.outcome =
+  const auto& prepared = state_.GetPreparedTransactions();
+  const auto logged = prepared.find(decision.transaction_id);
+  if (logged != prepared.end()) {
+    logged->second->write_set.outcome =
         is_committed ? TransactionOutcome::kCommitted : TransactionOutcome::kAborted;
-    logged->write_set.commit_version = decision.version;
+    logged->second->write_set.commit_version = decision.version;
   }
   const DecisionRecord record{decision.transaction_id, is_committed, decision.version};
   if (transaction->spills != nullptr ||
       (transaction->owner.link_id == 0 &&
        state_.GetBulkLoads().IsUndecided(record.transaction_id))) {
     log_writer_.Append(record);  // Spilled rows show only a logged outcome.
-  } else if (logged != nullptr || transaction->phase == TransactionPhase::kPreparing) {
+  } else if (logged != prepared.end() || transaction->phase == TransactionPhase::kPreparing) {
     log_writer_.AppendLazily(record);
   }
 
   transaction->lock_request.unlink();
-  chains_.ReleaseClaims(*transaction);
   if (transaction->spills != nullptr) transaction->spills->ReleaseLocks();
   transaction->users.clear_and_dispose(
       [&](TransactionUser* user) { user->HandleTransactionEnd(reason); });

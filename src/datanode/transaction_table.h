@@ -13,7 +13,6 @@
 #include "datanode/local_transaction.h"
 #include "datanode/lock_table.h"
 #include "datanode/log_writer.h"
-#include "datanode/recent_writers.h"
 #include "storage/version_overlay.h"
 #include "txn/group_activity.h"
 
@@ -33,8 +32,7 @@ class TransactionTable final : private GroupStateListener {
   // Takes over the prepared transactions of `state`. `handle_late_decision` is called when a
   // request has awaited a decision for longer than its delivery should take.
   TransactionTable(EventLoop& loop, const DataNodeOptions& options, GroupState& state,
-                   LogWriter& log_writer, RecentWriters& writers,
-                   Function<void()> handle_late_decision);
+                   LogWriter& log_writer, Function<void()> handle_late_decision);
   ~TransactionTable();
 
   const DataNodeOptions& GetOptions() const { return options_; }
@@ -55,24 +53,17 @@ class TransactionTable final : private GroupStateListener {
   // Marks the start and the end of a locking request. A request that is cancelled before it starts
   // ends too. `status` other than OK fails the later requests until the command is rolled back.
   static void StartRequest(LocalTransaction& transaction, CommandId command_id);
-  void EndRequest(LocalTransaction& transaction, uint32_t request_index, CommandId command_id,
-                  const Status& status);
-  // Lets the next locking request take part in the trial.
-  static void AdvanceTrial(LocalTransaction& transaction);
+  static void EndRequest(LocalTransaction& transaction, uint32_t request_index,
+                         CommandId command_id, const Status& status);
   // Has no effect once the prepare has started.
-  void RollBackToCommand(LocalTransaction& transaction, CommandId command_id,
-                         bool keeps_locks = false);
+  void RollBackToCommand(LocalTransaction& transaction, CommandId command_id);
 
   SpillQueue& GetSpillQueue(LocalTransaction& transaction);
 
   // Starts logging the writes and locks, unless that has been done. The phase then becomes
-  // kPrepared, at once for a conditional vote, or the transaction ends. Requires: no locking
-  // request is running, and the spill queue is empty.
+  // kPrepared, or the transaction ends. Requires: no locking request is running, and the spill
+  // queue is empty.
   void StartPrepare(LocalTransaction& transaction);
-  // The log index that a vote of `transaction` depends on. It may be null.
-  LogIndex GetVoteIndex(const LocalTransaction* transaction) const;
-  // No vote so far depends on a later log index.
-  LogIndex GetLastVoteIndex() const;
 
   // False after a spill, whose rows the withdrawal would discard, and for a prepare that would be
   // costly to repeat.
@@ -117,23 +108,18 @@ class TransactionTable final : private GroupStateListener {
     std::string_view records;
   };
 
-  std::unique_ptr<LoggedTransaction> TakeQueuedPrepare(uint64_t prepare_number) override;
   void HandlePreparePart(LoggedTransaction& logged, std::string_view segment) override;
   void HandleRemoval(std::unique_ptr<LoggedTransaction> logged) override;
   void HandleSpillStored(TransactionId transaction_id) override;
   void HandleBulkLoadDecision() override { bulk_load_decided_.NotifyAll(); }
 
-  void HandleFirstClaim(const LockOwner& claims);
   void InheritTransaction(TransactionId transaction_id, TransactionId age);
   void InheritParts(const LoggedTransaction& logged);
   void RestoreSlice();
   void RestoreWriteLocks(std::string_view key);
   // Returns whether the rollback is complete.
   bool RollBackSlice(LocalTransaction& transaction);
-  void MarkPrepared(LocalTransaction& transaction);
   void ProposePreparePart(LocalTransaction& transaction);
-  void VoteConditionally(LocalTransaction& transaction, const PrepareRecord& record);
-  LoggedTransaction* FindLoggedTransaction(const LocalTransaction& transaction) const;
   void EndTransaction(const DecisionRecord& decision, const Status& reason);
   // As EndTransaction(), but keeps the locks. Returns null for an unknown ID.
   std::unique_ptr<LocalTransaction> RemoveTransaction(const DecisionRecord& decision,
@@ -147,19 +133,15 @@ class TransactionTable final : private GroupStateListener {
   const DataNodeOptions options_;
   GroupState& state_;
   LogWriter& log_writer_;
-  RecentWriters& writers_;
   Function<void()> handle_late_decision_;
 
-  LockTable locks_{[this](const LockOwner& claims) { HandleFirstClaim(claims); }};
+  LockTable locks_;
   VersionOverlay overlay_;
   LocalTransactions transactions_;
   ContentionEstimator contention_estimator_{loop_};
   CommitChains chains_{loop_, locks_, transactions_};
   size_t inherited_transaction_count_ = 0;  // Among transactions_.
   size_t inherited_spill_count_;
-  uint64_t prepare_count_ = state_.GetPrepareCount();  // With the records that are not applied yet.
-  // Of the conditional votes whose records are not applied yet, in log order.
-  std::deque<std::unique_ptr<LoggedTransaction>> queued_prepares_;
 
   Condition bulk_load_decided_;
   std::string write_bytes_;  // Reused by ProposePreparePart().

@@ -11,16 +11,13 @@ using session_protocol::RejectionReason;
 
 // An idle proxy asks ten times a second, which this covers at any rate of DDL.
 constexpr size_t kRecentImageCount = 256;
-constexpr size_t kMaxAddedNameCount = 1024;
 
 struct StoredObjectVersions {
   ObjectId id = 0;
   SnapshotVersion definition = 0;
   SnapshotVersion last_use = 0;
-  std::optional<SnapshotVersion> last_write;  // By default, `last_use`.
 
   SNAPSHARD_FIELDS(id, definition, last_use)
-  SNAPSHARD_ADDED_FIELDS(last_write)
 };
 
 // The stored form of a CatalogImage and its use versions.
@@ -29,11 +26,8 @@ struct StoredCatalog {
   SnapshotVersion version = 0;
   std::vector<std::pair<ObjectId, std::string_view>> definitions;
   std::vector<StoredObjectVersions> object_versions;
-  std::optional<SnapshotVersion> general_change_version;  // By default, `version`.
-  std::map<MemberName, SnapshotVersion> added_name_versions;
 
   SNAPSHARD_FIELDS(has_image, version, definitions, object_versions)
-  SNAPSHARD_ADDED_FIELDS(general_change_version, added_name_versions)
 };
 
 }  // namespace
@@ -53,19 +47,11 @@ std::optional<RejectionReason> CatalogState::ApplyCommit(const Commit& commit,
   if (commit.catalog_change) ApplyChange(*commit.catalog_change, version);
   for (const ObjectId table_id : commit.used_table_ids) {
     const auto table = last_use_versions_.find(table_id);
-    if (table == last_use_versions_.end()) continue;
-    table->second = version;
-    if (std::ranges::count(commit.unwritten_table_ids, table_id) == 0)
-      RecordWrite(table_id, version);
+    if (table == last_use_versions_.end() || table->second == version) continue;
+    uses_by_version_.erase({std::exchange(table->second, version), table_id});
+    uses_by_version_.emplace(version, table_id);
   }
   return std::nullopt;
-}
-
-void CatalogState::RecordWrite(ObjectId table_id, SnapshotVersion version) {
-  SnapshotVersion& last_version = last_write_versions_[table_id];
-  if (last_version == version) return;
-  writes_by_version_.erase({std::exchange(last_version, version), table_id});
-  writes_by_version_.emplace(version, table_id);
 }
 
 std::optional<RejectionReason> CatalogState::Validate(const Commit& commit) const {
@@ -73,8 +59,8 @@ std::optional<RejectionReason> CatalogState::Validate(const Commit& commit) cons
     return image_.HasChangedSince(table_id, commit.base_version);
   };
   if (image_.version > commit.base_version &&
-      ((commit.catalog_change && IsOutdated(*commit.catalog_change, commit.base_version)) ||
-       commit.is_provisional || std::ranges::any_of(commit.read_table_ids, is_redefined) ||
+      (commit.catalog_change || commit.is_provisional ||
+       std::ranges::any_of(commit.read_table_ids, is_redefined) ||
        std::ranges::any_of(commit.used_table_ids, is_redefined))) {
     return RejectionReason::kCatalogChanged;
   }
@@ -85,23 +71,8 @@ std::optional<RejectionReason> CatalogState::Validate(const Commit& commit) cons
       std::ranges::any_of(commit.catalog_change->consumed_table_ids, is_used)) {
     return RejectionReason::kTableWritten;
   }
-  const auto is_written = [&](ObjectId table_id) {
-    return GetLastWriteVersion(table_id) > commit.base_version;
-  };
-  if (std::ranges::any_of(commit.read_table_ids, is_written))
-    return RejectionReason::kReadTableWritten;
+  if (std::ranges::any_of(commit.read_table_ids, is_used)) return RejectionReason::kReadTableUsed;
   return std::nullopt;
-}
-
-bool CatalogState::IsOutdated(const CatalogChange& change, SnapshotVersion base_version) const {
-  if (!change.is_table_local) return true;
-  const auto may_be_taken = [&](const MemberName& name) {
-    const auto entry = added_name_versions_.find(name);
-    return general_change_version_ > base_version ||
-           (entry != added_name_versions_.end() && entry->second > base_version);
-  };
-  return image_.HasChangedTablesOf(change, base_version) ||
-         std::ranges::any_of(change.added_names, may_be_taken);
 }
 
 SnapshotVersion CatalogState::GetLastUseVersion(ObjectId table_id) const {
@@ -109,32 +80,20 @@ SnapshotVersion CatalogState::GetLastUseVersion(ObjectId table_id) const {
   return table == last_use_versions_.end() ? 0 : table->second;
 }
 
-SnapshotVersion CatalogState::GetLastWriteVersion(ObjectId table_id) const {
-  const auto table = last_write_versions_.find(table_id);
-  return table == last_write_versions_.end() ? 0 : table->second;
-}
-
 void CatalogState::ApplyChange(const CatalogChange& change, SnapshotVersion version) {
   if (recent_images_.size() == kRecentImageCount) recent_images_.pop_back();
   recent_images_.push_front(image_);
   image_.ApplyChange(change, version);
-  for (const MemberName& name : change.added_names) added_name_versions_[name] = version;
-  if (!change.is_table_local || added_name_versions_.size() > kMaxAddedNameCount) {
-    general_change_version_ = version;
-    added_name_versions_.clear();
-  }
   for (const auto& [object_id, definition] : change.definitions) {
     if (definition) {
       last_use_versions_.try_emplace(object_id);
     } else {
-      writes_by_version_.erase({GetLastWriteVersion(object_id), object_id});
-      last_write_versions_.erase(object_id);
+      uses_by_version_.erase({GetLastUseVersion(object_id), object_id});
       last_use_versions_.erase(object_id);
       counters_.erase(object_id);
     }
   }
-  // One step can commit several table-local changes.
-  for (const StorageId id : change.dropped_storage_ids) dropped_storage_[version].push_back(id);
+  if (!change.dropped_storage_ids.empty()) dropped_storage_[version] = change.dropped_storage_ids;
 }
 
 uint64_t CatalogState::ApplyCounterOperation(const session_protocol::CounterOperation& operation) {
@@ -149,13 +108,10 @@ void CatalogState::ForgetDroppedStorage(SnapshotVersion through_version) {
 }
 
 void CatalogState::EncodeTo(Encoder& encoder) const {
-  StoredCatalog stored{.version = image_.version,
-                       .general_change_version = general_change_version_,
-                       .added_name_versions = added_name_versions_};
+  StoredCatalog stored{.version = image_.version};
   image_.definitions.VisitAll([&](ObjectId id, const auto& definition) {
     stored.definitions.emplace_back(id, definition->bytes);
-    stored.object_versions.push_back(
-        {id, definition->version, GetLastUseVersion(id), GetLastWriteVersion(id)});
+    stored.object_versions.push_back({id, definition->version, GetLastUseVersion(id)});
   });
   encoder.Write(std::tie(stored, counters_, dropped_storage_));
 }
@@ -168,11 +124,9 @@ void CatalogState::DecodeFrom(Decoder& decoder) {
   for (const StoredObjectVersions& object : stored.object_versions) {
     definition_versions[object.id] = object.definition;
     last_use_versions_[object.id] = object.last_use;
-    RecordWrite(object.id, object.last_write.value_or(object.last_use));
+    if (object.last_use > 0) uses_by_version_.emplace(object.last_use, object.id);
   }
   image_.version = stored.version;
-  general_change_version_ = stored.general_change_version.value_or(stored.version);
-  added_name_versions_ = stored.added_name_versions;
   for (const auto& [id, bytes] : stored.definitions) {
     image_.definitions.Set(id, std::make_shared<StoredDefinition>(
                                    StoredDefinition{definition_versions[id], std::string(bytes)}));

@@ -23,17 +23,16 @@ namespace snapshard::manager {
 //   - A commit depends on the definition of each table whose rows it wrote, locked or checked.
 //   - A catalog change also depends on all definitions, and on the rows of each table that it
 //     consumed. The rows count as changed by any commit that depends on the table's definition.
-//   - A table-local change depends only on the definitions that it replaces or consumes. If it adds
-//     names, it also depends on those, and on every change that is not table-local.
 //   - A commit whose snapshot is the list just before it depends on the rows of the tables that it
-//     read without locks. Those count as changed only by a write.
+//   read
+//     without locks.
 //   - A counter operation depends on the definition of the counter's owner.
 class CatalogState {
  public:
   // Returns what a proxy lacks whose mirror is at `known_version`, or null if it lacks nothing.
   std::shared_ptr<const CatalogDelta> BuildDelta(SnapshotVersion known_version) const;
-  std::vector<session_protocol::TableWrite> ListWritesAfter(SnapshotVersion known_version) const {
-    return {writes_by_version_.lower_bound({known_version + 1, 0}), writes_by_version_.end()};
+  std::vector<session_protocol::TableUse> ListUsesAfter(SnapshotVersion known_version) const {
+    return {uses_by_version_.lower_bound({known_version + 1, 0}), uses_by_version_.end()};
   }
   // Of the last commit that wrote, locked or checked rows of the table.
   SnapshotVersion GetLastUseVersion(ObjectId table_id) const;
@@ -56,18 +55,11 @@ class CatalogState {
  private:
   std::optional<session_protocol::RejectionReason> Validate(
       const session_protocol::Commit& commit) const;
-  bool IsOutdated(const CatalogChange& change, SnapshotVersion base_version) const;
-  SnapshotVersion GetLastWriteVersion(ObjectId table_id) const;
-  void RecordWrite(ObjectId table_id, SnapshotVersion version);
   void ApplyChange(const CatalogChange& change, SnapshotVersion version);
 
   CatalogImage image_;
-  // Every later change is table-local, and has its names in `added_name_versions_`.
-  SnapshotVersion general_change_version_ = 0;
-  std::map<MemberName, SnapshotVersion> added_name_versions_;
-  HashMap<ObjectId, SnapshotVersion> last_use_versions_;             // Has each object of `image_`.
-  HashMap<ObjectId, SnapshotVersion> last_write_versions_;           // 0 or absent without a write.
-  absl::btree_set<session_protocol::TableWrite> writes_by_version_;  // An index of the above.
+  HashMap<ObjectId, SnapshotVersion> last_use_versions_;         // Has each object of `image_`.
+  absl::btree_set<session_protocol::TableUse> uses_by_version_;  // An index of the above.
   HashMap<ObjectId, uint64_t> counters_;
   DroppedStorage dropped_storage_;
   // The consecutive predecessors of `image_`, newest first. Not replicated: it only shortens

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <variant>
-#include <vector>
 
 #include "common/fields.h"
 #include "txn/identifiers.h"
@@ -30,9 +29,7 @@ struct ForgetSession {
 // Ignored unless the term is above the group's registered one.
 struct RegisterPrimary {
   Route route;
-  uint64_t last_record_index = 0;  // As in its Heartbeat.
   SNAPSHARD_FIELDS(route)
-  SNAPSHARD_ADDED_FIELDS(last_record_index)
 };
 
 // Every group has removed the storage that was dropped up to `version`.
@@ -47,15 +44,9 @@ struct ForgetOutcomes {
   SNAPSHARD_FIELDS(end_id)
 };
 
-// The groups' heartbeats have shown that the conditions of these commits hold.
-struct ConfirmCommits {
-  std::vector<TransactionId> transaction_ids;
-  SNAPSHARD_FIELDS(transaction_ids)
-};
-
 // An entry of the manager's log is a step: one or more encoded commands, one after the other.
 using Command = std::variant<OpenSession, Batch, ExpireSession, ForgetSession, RegisterPrimary,
-                             ForgetDroppedStorage, ForgetOutcomes, ConfirmCommits>;
+                             ForgetDroppedStorage, ForgetOutcomes>;
 
 // Keeps the begins of one step within kMaxDeltaBeginCount.
 inline constexpr size_t kMaxStepCommandCount =

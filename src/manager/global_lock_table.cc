@@ -219,9 +219,8 @@ void GlobalLockTable::UpdateIndexes(LockSerial serial, const Entry& entry, bool 
     }
   };
   const auto update = [&](auto& index, const auto& key) {
-    const auto element = index.try_emplace(key).first;
-    update_set(element->second);
-    if (element->second.empty()) index.erase(element);
+    update_set(index[key]);
+    if (index[key].empty()) index.erase(key);
   };
   const LockState state = entry.status.state;
   for (const GlobalLockKey& key : entry.lock.request.keys) {

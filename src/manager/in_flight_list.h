@@ -19,10 +19,6 @@ class InFlightList {
 
   size_t GetSize() const { return size_; }
   bool Contains(TransactionId transaction_id) const { return ids_.Contains(transaction_id); }
-  bool IsOwnedBy(TransactionId transaction_id, SessionId owner) const {
-    const auto owned = owned_ids_.find(owner);
-    return owned != owned_ids_.end() && owned->second.Contains(transaction_id);
-  }
   std::optional<TransactionId> FindMinId() const { return ids_.FindMinId(); }
   // These return increasing IDs.
   std::vector<TransactionId> ListIds() const { return ids_.ListIds(); }

@@ -68,10 +68,7 @@ void Manager::HandlePromotion(Term /*term*/) {
                                                        retained_outcome_count_);
 }
 
-void Manager::HandleDemotion() {
-  primary_.reset();
-  redirect_reporter_.SendReport(std::nullopt);  // Discards the redirects from before the term.
-}
+void Manager::HandleDemotion() { primary_.reset(); }
 
 void Manager::CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) {
   store_->CreateCheckpoint(directory, std::move(done));

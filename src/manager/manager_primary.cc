@@ -55,8 +55,7 @@ ManagerPrimary::ManagerPrimary(NodeEnvironment& environment, ReplicatedLog& log,
       outcome_retention_(environment.group_count, retained_outcome_count),
       propose_step_(environment.loop, TurnPhase::kBatch, [this] { ProposeStep(); }),
       announced_routes_version_(store.GetState().GetRoutesVersion()),
-      dropped_through_versions_(environment.group_count),
-      group_positions_(environment.group_count) {}
+      dropped_through_versions_(environment.group_count) {}
 
 ManagerPrimary::~ManagerPrimary() = default;
 
@@ -146,12 +145,8 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
                      environment_.group_count);
   }
   RecordContact(peer);
-  failure_detector_.RecordBlockingIds(heartbeat.blocking_ids);
   SnapshotVersion& dropped_through_version = dropped_through_versions_[peer.group];
   dropped_through_version = std::max(dropped_through_version, heartbeat.dropped_through_version);
-  if (heartbeat.term >= group_positions_[peer.group].term) {
-    group_positions_[peer.group] = {heartbeat.term, heartbeat.last_record_index};
-  }
   outcome_retention_.RecordHeartbeat(peer.group, heartbeat, store_.GetState());
 
   if (connection.pending_request_count == 0 &&
@@ -160,8 +155,7 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
     return {};
   }
   ++connection.pending_request_count;
-  const RegisterPrimary command{{peer.group, heartbeat.term, peer.index},
-                                heartbeat.last_record_index};
+  const RegisterPrimary command{{peer.group, heartbeat.term, peer.index}};
   AddCommand(command, {connection.id, std::move(heartbeat)});
   return {};
 }
@@ -244,10 +238,9 @@ void ManagerPrimary::SendReply(Connection& connection, const SubmitBatch& reques
 
 void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbeat) {
   const NodeId peer = connection.link->GetPeer();
-  auto reply = BuildHeartbeatReply(peer.group, heartbeat, retention_, store_);
+  auto reply = BuildHeartbeatReply(peer.group, heartbeat, store_);
   if (!reply.IsOk()) return environment_.stop_node(reply.GetStatus());
   reply->xmin = xmin_;
-  reply->silent_coordinator_indexes = failure_detector_.GetSilentCoordinators();
   reply->is_unreachable =
       failure_detector_.IsUnreachable({peer.group, heartbeat.term, peer.index}, store_.GetState());
   connection.link->Send(*reply);
@@ -270,26 +263,16 @@ void ManagerPrimary::Tick() {
     AddCommand(command, {});
   }
 
-  // The proxies confirm their commits sooner, unless they have failed.
-  if (auto ids = state.GetConditionalCommits().ListSatisfiedIds(group_positions_); !ids.empty()) {
-    AddCommand(ConfirmCommits{std::move(ids)}, {});
-  }
-
   const auto& dropped = state.GetCatalog().GetDroppedStorage();
   const SnapshotVersion removed_version = std::ranges::min(dropped_through_versions_);
   if (!dropped.empty() && dropped.begin()->first <= removed_version) {
     AddCommand(ForgetDroppedStorage{removed_version}, {});
   }
   xmin_ = state.ComputeXmin();
-  retention_ = state.ComputeRetention();
   if (const auto command = outcome_retention_.BuildCommand(state, store_.GetFirstRetainedId())) {
     AddCommand(*command, {});
   }
   if (const auto standby_index = failure_detector_.FindBetterConnectedStandby()) {
-    if (!std::exchange(has_logged_handover_, true)) {
-      LogWarning("{} hands over term {}: more nodes reach member {}",
-                 environment_.node_id.GetName(), log_.GetEpoch().term, *standby_index);
-    }
     log_.TransferPrimary(standby_index);
   }
 }

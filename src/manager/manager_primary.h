@@ -73,11 +73,8 @@ class ManagerPrimary {
   ReplicatedLog& log_;
   ManagerStore& store_;
   FailureDetector failure_detector_;
-  bool has_logged_handover_ = false;
   OutcomeRetention outcome_retention_;
-  // As of the last tick, so that a heartbeat costs nothing per session.
-  TransactionId xmin_ = kInvalidTransactionId;
-  Retention retention_ = store_.GetState().ComputeRetention();
+  TransactionId xmin_ = kInvalidTransactionId;  // As of the last tick.
   ConnectionId next_connection_id_ = 1;
   std::map<ConnectionId, std::unique_ptr<Connection>> connections_;
   std::string next_step_bytes_;
@@ -87,7 +84,6 @@ class ManagerPrimary {
   SnapshotVersion announced_routes_version_;
   uint64_t announced_lock_revision_ = 0;
   std::vector<SnapshotVersion> dropped_through_versions_;  // By group.
-  std::vector<GroupPosition> group_positions_;             // As of their latest heartbeats.
 };
 
 }  // namespace snapshard::manager

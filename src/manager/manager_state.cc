@@ -77,11 +77,8 @@ void ManagerState::Apply(const Batch& batch, Step& step) {
   }
   for (const TransactionId id : batch.read_only_commit_ids) Finish(id, batch.session_id, step);
   for (const TransactionId id : batch.abort_ids) {
-    // A conditional commit outlives its session, and its proxy can abort it from a later one.
-    if (Finish(id, batch.session_id, step) || conditional_commits_.Remove(id))
-      RecordAbort(id, step);
+    if (Finish(id, batch.session_id, step)) RecordAbort(id, step);
   }
-  for (const TransactionId id : batch.confirmed_ids) conditional_commits_.Remove(id);
   in_flight_.Add(xmax_, batch.begin_count, batch.session_id);
   xmax_ += batch.begin_count;
   for (const auto& operation : batch.counter_operations) {
@@ -115,11 +112,7 @@ void ManagerState::Apply(const ForgetSession& command, Step& /*step*/) {
 }
 
 void ManagerState::Apply(const RegisterPrimary& command, Step& step) {
-  const GroupPosition end{GetRegisteredTerm(command.route.group), command.last_record_index};
-  if (command.route.term <= end.term) return;
-  for (const TransactionId id : conditional_commits_.EndTerm(command.route.group, end)) {
-    RecordAbort(id, step);
-  }
+  if (command.route.term <= GetRegisteredTerm(command.route.group)) return;
   routes_[command.route.group] = {.route = command.route, .version = step.version};
   routes_version_ = step.version;
 }
@@ -130,10 +123,6 @@ void ManagerState::Apply(const ForgetDroppedStorage& command, Step& /*step*/) {
 
 void ManagerState::Apply(const ForgetOutcomes& command, Step& step) {
   step.result.first_retained_id = std::max(step.result.first_retained_id, command.end_id);
-}
-
-void ManagerState::Apply(const ConfirmCommits& command, Step& /*step*/) {
-  for (const TransactionId id : command.transaction_ids) conditional_commits_.Remove(id);
 }
 
 std::optional<RejectionReason> ManagerState::DecideCommit(const Commit& commit,
@@ -151,16 +140,9 @@ std::optional<RejectionReason> ManagerState::DecideCommit(const Commit& commit,
     }
   }
   if (!Finish(id, session_id, step)) return RejectionReason::kNotInFlight;
-  session_protocol::VoteConditions conditions = commit.conditions;
-  if (!conditional_commits_.RemoveEndedConditions(conditions))
-    reason = RejectionReason::kPrepareLost;
   if (!reason && locks_.IsExcluded(commit)) reason = RejectionReason::kTableLocked;
   if (!reason) reason = catalog_.ApplyCommit(commit, step.version);
-  if (reason) {
-    RecordAbort(id, step);
-  } else {
-    conditional_commits_.Add(id, std::move(conditions));
-  }
+  if (reason) RecordAbort(id, step);
   return reason;
 }
 

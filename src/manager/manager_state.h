@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <deque>
 #include <map>
 #include <optional>
@@ -11,7 +10,6 @@
 #include "manager/catalog_state.h"
 #include "manager/command.h"
 #include "manager/commit_dependencies.h"
-#include "manager/conditional_commits.h"
 #include "manager/global_lock_table.h"
 #include "manager/in_flight_list.h"
 #include "txn/delta.h"
@@ -40,7 +38,7 @@ struct StepResult {
   std::vector<SessionId> opened_session_ids;
   // Absent if the step changed nothing that a snapshot version stands for.
   std::optional<std::string> encoded_delta;
-  // The other finished transactions have committed, unless they are conditional.
+  // The other finished transactions have committed.
   std::vector<TransactionId> aborted_ids;
   // The outcomes of lower IDs can be removed.
   TransactionId first_retained_id = kInvalidTransactionId;
@@ -54,18 +52,11 @@ class ManagerState {
   StepResult ApplyStep(std::span<const Command> commands);
 
   SnapshotVersion GetVersion() const { return version_; }
-  // Every lower ID has an outcome.
-  TransactionId ComputeXmin() const {
-    return std::min(in_flight_.FindMinId().value_or(xmax_),
-                    conditional_commits_.FindMinId().value_or(xmax_));
-  }
+  TransactionId ComputeXmin() const { return in_flight_.FindMinId().value_or(xmax_); }
   TransactionId GetXmax() const { return xmax_; }
   size_t GetInFlightCount() const { return in_flight_.GetSize(); }
   bool IsInFlight(TransactionId transaction_id) const {
     return in_flight_.Contains(transaction_id);
-  }
-  bool IsOwnedBy(TransactionId transaction_id, SessionId session_id) const {
-    return in_flight_.IsOwnedBy(transaction_id, session_id);
   }
   Snapshot BuildSnapshot() const { return {version_, xmax_, in_flight_.ListIds()}; }
 
@@ -81,11 +72,10 @@ class ManagerState {
 
   const CatalogState& GetCatalog() const { return catalog_; }
   const GlobalLockTable& GetLocks() const { return locks_; }
-  const ConditionalCommits& GetConditionalCommits() const { return conditional_commits_; }
 
   SNAPSHARD_FIELDS(version_, xmax_, in_flight_, next_session_id_, sessions_, routes_,
                    routes_version_, catalog_)
-  SNAPSHARD_ADDED_FIELDS(locks_, dependencies_, conditional_commits_)
+  SNAPSHARD_ADDED_FIELDS(locks_, dependencies_)
 
  private:
   struct Step;
@@ -103,10 +93,8 @@ class ManagerState {
   void Apply(const RegisterPrimary& command, Step& step);
   void Apply(const ForgetDroppedStorage& command, Step& step);
   void Apply(const ForgetOutcomes& command, Step& step);
-  void Apply(const ConfirmCommits& command, Step& step);
 
-  // Commits, aborts or defers the transaction. Returns nothing if it has committed, or will if its
-  // conditions hold.
+  // Commits, aborts or defers the transaction. Returns nothing if it has committed.
   std::optional<session_protocol::RejectionReason> DecideCommit(
       const session_protocol::Commit& commit, SessionId session_id, Step& step);
   void DecideDeferredCommits(Step& step);
@@ -128,7 +116,6 @@ class ManagerState {
   CatalogState catalog_;
   GlobalLockTable locks_;
   CommitDependencies dependencies_;
-  ConditionalCommits conditional_commits_;
 };
 
 }  // namespace snapshard::manager

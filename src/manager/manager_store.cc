@@ -55,7 +55,6 @@ Result<std::optional<TransactionOutcome>> ManagerStore::FindOutcome(TransactionI
     return TransactionOutcome::kNotAssigned;
   }
   if (state_.IsInFlight(transaction_id)) return TransactionOutcome::kInProgress;
-  if (state_.GetConditionalCommits().Contains(transaction_id)) return std::nullopt;
   if (transaction_id < first_retained_id_) return TransactionOutcome::kForgotten;
   if (unsaved_aborted_ids_.contains(transaction_id)) return TransactionOutcome::kAborted;
   if (const auto entry = loaded_outcomes_.find(transaction_id); entry != loaded_outcomes_.end()) {

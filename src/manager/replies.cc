@@ -16,7 +16,7 @@ session_protocol::StateUpdate BuildStateUpdate(const ManagerStore& store,
     update.snapshot = state.BuildSnapshot();
   }
   update.catalog = state.GetCatalog().BuildDelta(known_version);
-  update.table_writes = state.GetCatalog().ListWritesAfter(known_version);
+  update.table_uses = state.GetCatalog().ListUsesAfter(known_version);
   return update;
 }
 
@@ -38,13 +38,12 @@ Result<session_protocol::Reply> BuildBatchReply(const session_protocol::SubmitBa
 }
 
 Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(
-    GroupId group, const group_protocol::Heartbeat& heartbeat, const Retention& retention,
-    ManagerStore& store) {
+    GroupId group, const group_protocol::Heartbeat& heartbeat, ManagerStore& store) {
   const ManagerState& state = store.GetState();
   group_protocol::HeartbeatReply reply{
       .registered_term = state.GetRegisteredTerm(group),
       .version = state.GetVersion(),
-      .retention = retention,
+      .retention = state.ComputeRetention(),
       .dropped_through_version = heartbeat.dropped_through_version};
 
   for (const TransactionId id : heartbeat.unresolved_ids) {

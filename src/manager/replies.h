@@ -19,9 +19,7 @@ Result<session_protocol::Reply> BuildBatchReply(const session_protocol::SubmitBa
                                                 ManagerStore& store, SnapshotVersion& sent_version);
 
 // Leaves xmin and is_unreachable unset.
-// `retention` is that of the current state or of an earlier one.
 Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(
-    GroupId group, const group_protocol::Heartbeat& heartbeat, const Retention& retention,
-    ManagerStore& store);
+    GroupId group, const group_protocol::Heartbeat& heartbeat, ManagerStore& store);
 
 }  // namespace snapshard::manager

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -21,8 +20,6 @@ class ByteStreamHandler {
   virtual void HandleDrain() = 0;
   // The last callback.
   virtual void HandleClose(const Status& reason) = 0;
-  // Otherwise the stream need not check that its output arrives.
-  virtual bool IsWaitingForPeer() const { return true; }
 
  protected:
   ~ByteStreamHandler() = default;
@@ -39,8 +36,6 @@ class LinkStream {
   virtual void Write(std::string_view bytes) = 0;
   // The number of written bytes that the stream still holds.
   virtual size_t GetQueuedSize() const = 0;
-  // How many of a million packets that this end has recently sent were lost.
-  virtual uint32_t MeasureLossPpm() { return 0; }
   virtual std::string GetPeerAddress() const = 0;
 };
 

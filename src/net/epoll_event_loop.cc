@@ -100,7 +100,6 @@ void EpollEventLoop::Run() {
     PollSockets();
     const TimePoint start_time = GetTime();
     HandleSocketEvents();
-    PollInputs();
     RunPostedCallbacks();
     RunExpiredTimers();
     RunScheduledCalls();
@@ -115,7 +114,6 @@ void EpollEventLoop::Stop() {
 }
 
 bool EpollEventLoop::PrepareToSleep() {
-  if (!std::ranges::all_of(polled_inputs_, &PolledInput::RequestWakeUp)) return false;
   if (!timers_.empty()) {
     const TimePoint now = GetTime();
     const TimePoint deadline = timers_.begin()->GetDeadline();
@@ -150,17 +148,6 @@ void EpollEventLoop::HandleSocketEvents() {
     if (socket == nullptr) continue;
     const bool has_failed = (event.events & (EPOLLERR | EPOLLHUP)) != 0;
     socket->HandleEvents(has_failed ? socket->watched_events_ : event.events);
-  }
-}
-
-void EpollEventLoop::PollInputs() {
-  PolledInputList remaining_inputs;
-  remaining_inputs.swap(polled_inputs_);
-  while (!remaining_inputs.empty()) {
-    PolledInput& input = remaining_inputs.front();
-    remaining_inputs.pop_front();
-    polled_inputs_.push_back(input);
-    input.Poll();
   }
 }
 

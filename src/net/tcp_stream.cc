@@ -6,10 +6,8 @@
 #include <list>
 #include <memory>
 
-#include "common/buffer.h"
 #include "crypto/tls_session.h"
 #include "net/epoll_event_loop.h"
-#include "net/loss_meter.h"
 #include "net/socket_address.h"
 #include "net/socket_reader.h"
 #include "runtime/blocking_call.h"
@@ -18,18 +16,21 @@
 namespace snapshard {
 namespace {
 
+// A larger buffer is freed once it is empty, so that idle connections hold little memory.
+constexpr size_t kMaxRetainedCapacity = size_t{512} << 10;
 // Output beyond this size waits in separate parts. So a turn encrypts or moves only about this
 // much, however long the queue is.
 constexpr size_t kMaxOutputPartSize = size_t{1} << 20;
 
 constexpr Duration kDeliveryCheckInterval = std::chrono::seconds(15);
 
+void ClearBuffer(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > kMaxRetainedCapacity) buffer.shrink_to_fit();
+}
+
 void ConfigureSocket(int socket) {
   SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  // Otherwise the kernel queues 4 MiB for each peer that does not read. 2,000 of them exceed
-  // tcp_mem, which slows every socket of the machine. Unacknowledged bytes do not count toward this
-  // limit.
-  SetSocketOption(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 << 10);
   // A client whose machine has become unreachable releases its locks after 30 + 3 * 10 seconds.
   SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
@@ -74,6 +75,15 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
         lifetime_.Guard([this](const auto& addresses) { ConnectToAny(addresses); }));
   }
 
+  void ConnectLocally(const Address& address) {
+    SocketAddress local = SocketAddress::CreateLocal(address);
+    FileDescriptor socket = local.CreateSocket();
+    // A Unix-domain connection is established or refused at once.
+    if (connect(socket.Get(), local.GetPointer(), local.size) != 0) return Connect(address);
+    peer_address_ = address.ToString();
+    Adopt(std::move(socket));
+  }
+
   void Adopt(AcceptedSocket socket) {
     SetSocket(std::move(socket));
     Open();
@@ -99,8 +109,6 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   size_t GetQueuedSize() const override {
     return output_.size() - sent_size_ + unencrypted_output_.size() + waiting_size_;
   }
-
-  uint32_t MeasureLossPpm() override { return loss_meter_.MeasureLossPpm(GetSocket()); }
 
   void SetInputPaused(bool is_paused) override {
     is_input_paused_ = is_paused;
@@ -279,8 +287,13 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
         send(GetSocket(), &output_[sent_size_], output_.size() - sent_size_, MSG_NOSIGNAL);
     const int error = size < 0 ? errno : 0;
     if (error == EAGAIN) return 0;
-    sent_size_ = error != 0 ? output_.size() : sent_size_ + size;
-    sent_size_ -= DiscardConsumedPrefix(output_, sent_size_);
+    sent_size_ += size;
+    if (error != 0 || sent_size_ == output_.size()) {
+      ClearBuffer(output_);
+      sent_size_ = 0;
+    } else if (sent_size_ > output_.size() / 2) {
+      output_.erase(0, std::exchange(sent_size_, 0));
+    }
     return error;
   }
 
@@ -345,7 +358,6 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   std::string peer_address_;
   Status close_reason_;  // Set from the close until the handler has been told.
   SocketReader reader_;
-  LossMeter loss_meter_;
   std::string output_;
   size_t sent_size_ = 0;  // The prefix of output_ that the socket has accepted.
   std::string unencrypted_output_;
@@ -366,6 +378,12 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
 std::unique_ptr<ByteStream> EpollEventLoop::Connect(const Address& address) {
   auto stream = std::make_unique<TcpStream>(*this);
   stream->Connect(address);
+  return stream;
+}
+
+std::unique_ptr<ByteStream> EpollEventLoop::ConnectLocally(const Address& address) {
+  auto stream = std::make_unique<TcpStream>(*this);
+  stream->ConnectLocally(address);
   return stream;
 }
 

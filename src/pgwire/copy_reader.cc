@@ -6,7 +6,6 @@
 #include <bit>
 #include <charconv>
 
-#include "common/preemptible_copy.h"
 #include "pgwire/message_reader.h"
 
 namespace snapshard::pgwire {
@@ -30,7 +29,6 @@ template <typename... Bytes>
 size_t FindAnyByte(std::string_view text, size_t index, Bytes... bytes) {
   constexpr uint64_t kLowBits = 0x0101010101010101;
   for (; index + sizeof(uint64_t) <= text.size(); index += sizeof(uint64_t)) {
-    AddWork(2);
     const uint64_t word =
         boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(&text[index]));
     // A borrow can set the high bit of a byte that is not zero, but only above one that is.
@@ -65,7 +63,6 @@ char ConsumeEscapeSequence(std::string_view& text) {
 
 Status AppendUnescapedText(std::string_view text, std::string& output) {
   while (!text.empty()) {
-    AddWork(2);
     const char byte = text.front();
     text.remove_prefix(1);
     if (byte != '\\') {
@@ -111,7 +108,7 @@ void CopyReader::AppendData(std::string_view bytes) {
   // PostgreSQL ignores what follows the end marker of the textual formats.
   if (has_seen_end_marker_ && format_.kind != CopyFormat::Kind::kBinary) return;
   buffer_.erase(0, std::exchange(row_offset_, 0));
-  CopyPreemptibly(bytes, [&](std::string_view part) { buffer_.append(part); });
+  buffer_.append(bytes);
 }
 
 void CopyReader::ConsumeData(size_t size) {

@@ -87,11 +87,9 @@ void CheckpointEndpoint::RunFileJob(Job job, Next next) {
       }));
 }
 
-CheckpointSender::CheckpointSender(NodeEnvironment& environment, Worker& worker,
-                                   CatchUpPacer& pacer, Path directory, std::unique_ptr<Link> link,
-                                   Done done)
-    : CheckpointEndpoint(environment, worker, std::move(directory), std::move(done)),
-      pacer_(pacer) {
+CheckpointSender::CheckpointSender(NodeEnvironment& environment, Worker& worker, Path directory,
+                                   std::unique_ptr<Link> link, Done done)
+    : CheckpointEndpoint(environment, worker, std::move(directory), std::move(done)) {
   link_ = std::move(link);
   link_->SetHandler(*this);
 }
@@ -107,14 +105,9 @@ void CheckpointSender::HandleMessage(std::string_view message) {
   const Result<ChunkRequest> request = Decode<ChunkRequest>(message);
   const Status status = request.IsOk() ? ValidateRequest(*request, manifest_) : request.GetStatus();
   if (!status.IsOk()) return Finish(status);
-  pacer_.ScheduleRead(lifetime_.Guard([this, request = *request] { SendChunk(request); }));
-}
-
-void CheckpointSender::SendChunk(const ChunkRequest& request) {
-  pacer_.RecordRead(request.size);
   RunFileJob(
-      [request, name = manifest_.files[request.file_index].name](FileSystem& file_system,
-                                                                 const Path& directory) {
+      [request = *request, name = manifest_.files[request->file_index].name](
+          FileSystem& file_system, const Path& directory) {
         return ReadChunk(file_system, directory / name, request);
       },
       [this](const Result<Chunk>& chunk) { link_->Send(*chunk); });

@@ -8,7 +8,6 @@
 #include <string>
 #include <vector>
 
-#include "replication/catch_up_pacer.h"
 #include "replication/messages.h"
 #include "rpc/node_environment.h"
 #include "runtime/lifetime.h"
@@ -58,29 +57,26 @@ class CheckpointEndpoint : protected LinkHandler {
 
   std::unique_ptr<Link> link_;
   CheckpointManifest manifest_;
-  Lifetime lifetime_;
 
  private:
   FileSystem& file_system_;
   Worker& worker_;
   Path directory_;
   Done done_;
+  Lifetime lifetime_;
 };
 
 // Serves the checkpoint in `directory` until the receiver closes the link.
 class CheckpointSender final : public CheckpointEndpoint {
  public:
-  CheckpointSender(NodeEnvironment& environment, Worker& worker, CatchUpPacer& pacer,
-                   Path directory, std::unique_ptr<Link> link, Done done);
+  CheckpointSender(NodeEnvironment& environment, Worker& worker, Path directory,
+                   std::unique_ptr<Link> link, Done done);
 
   // The checkpoint at `position` is now in the directory.
   void Start(LogPosition position);
 
  private:
   void HandleMessage(std::string_view message) override;
-  void SendChunk(const ChunkRequest& request);
-
-  CatchUpPacer& pacer_;
 };
 
 // Downloads a checkpoint into the new directory `directory`. On success it is durable.

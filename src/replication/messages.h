@@ -5,7 +5,6 @@
 #include <array>
 #include <compare>
 #include <cstdint>
-#include <optional>
 #include <string_view>
 #include <variant>
 #include <vector>
@@ -20,12 +19,6 @@ using MemberIndex = uint16_t;
 using Generations = std::array<uint32_t, kMemberCount>;
 // A random number that identifies one start of a member. 0 means unknown.
 using Incarnation = uint64_t;
-
-// Returns the member that is neither `first` nor `second`. Requires: they differ.
-inline MemberIndex GetThirdMember(MemberIndex first, MemberIndex second) {
-  static_assert(kMemberCount == 3);
-  return 0 + 1 + 2 - first - second;
-}
 
 // Of two logs, the one whose last position compares greater is the more current.
 struct LogPosition {
@@ -121,9 +114,6 @@ struct CampaignRequest {
   SNAPSHARD_FIELDS(state)
 };
 
-// The primary has stepped down because it hears no standby. They may still hear it.
-struct Resignation {};
-
 // Measures a round trip. A standby that gets one from the primary sends one to the other standby.
 struct Probe {
   int64_t send_time_us = 0;
@@ -131,26 +121,18 @@ struct Probe {
   SNAPSHARD_FIELDS(send_time_us)
 };
 
-struct LinkSample {
-  int64_t round_trip_us = 0;
-  uint32_t loss_ppm = 0;  // Of both directions together.
-
-  SNAPSHARD_FIELDS(round_trip_us, loss_ppm)
-};
-
 struct ProbeReply {
   int64_t send_time_us = 0;
-  uint32_t loss_ppm = 0;  // From the sender to the receiver.
   // To the primary: the sender's own samples since its previous reply.
-  std::optional<int64_t> cpu_wait_us;
-  std::vector<LinkSample> standby_link_samples;
+  int64_t standby_round_trip_sum_us = 0;
+  uint32_t standby_round_trip_count = 0;
 
-  SNAPSHARD_FIELDS(send_time_us, loss_ppm, cpu_wait_us, standby_link_samples)
+  SNAPSHARD_FIELDS(send_time_us, standby_round_trip_sum_us, standby_round_trip_count)
 };
 
 struct Message {
   using Body = std::variant<Hello, VoteRequest, VoteReply, AppendRequest, AppendReply,
-                            AppendRejection, CampaignRequest, Probe, ProbeReply, Resignation>;
+                            AppendRejection, CampaignRequest, Probe, ProbeReply>;
 
   Incarnation sender_incarnation = 0;
   Incarnation receiver_incarnation = 0;

@@ -28,7 +28,6 @@ class PeerLink final : private LinkHandler {
   void Accept(std::unique_ptr<Link> link);
   // Drops `message` if there is no link.
   void Send(std::string_view message);
-  uint32_t MeasureLossPpm() { return link_ == nullptr ? 0 : link_->MeasureLossPpm(); }
 
  private:
   void HandleMessage(std::string_view bytes) override;

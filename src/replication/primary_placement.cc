@@ -8,30 +8,53 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// An idle group is probed about once per window.
-constexpr Duration kProbeInterval = 250ms;
+constexpr Duration kWindowDuration = 1s;
+constexpr Duration kProbeInterval = 400ms;
 constexpr Duration kFrequentProbeInterval = 50ms;
-// Of MemberHealth::kWindowCount. Between the two, a member neither loses nor gets the role.
-constexpr size_t kDegradedWindowCount = 7;
-constexpr size_t kUnhealthyWindowCount = 3;
+// A latency is much slower than another if it exceeds twice that one by this much.
+constexpr Duration kMinExcessLatency = 5ms;
+// On a host with contended CPUs, the primary's role alone raises a mean round trip to near this.
+constexpr Duration kMinSlowRoundTrip = 10ms;
+// A single round trip is a stall if it is this many times as long as a much slower mean.
+constexpr int kStallFactor = 3;
+// Of the windows in a WindowHistory.
+constexpr size_t kDegradedWindowCount = 4;
+constexpr size_t kUnhealthyWindowCount = 2;
 // Beyond these, a primary's latency comes from its load, which a successor would inherit.
-constexpr double kBusyCpuShare = 0.7;
-constexpr double kBusyBytesPerSecond = 8 << 20;
+constexpr int kBusyCpuPercent = 70;
+constexpr size_t kBusyWrittenSize = size_t{8} << 20;
 
-// A return has failed if member 0 loses the role again within this time.
+// A member that has been the primary for this long ends a series of handovers.
 constexpr Duration kStableTermDuration = 5min;
 // The successor of a degraded primary keeps the role at least this long, and each further one in
 // a series four times as long.
 constexpr Duration kMinSuccessorTermDuration = 15s;
-// A primary that is not degraded for this long shows that the cause has not followed the role.
-constexpr Duration kSeriesEndDuration = 25s;
 constexpr int kMaxDoublingCount = 6;
 
 Duration ComputeBackoff(Duration initial_delay, int doubling_count) {
   return initial_delay * (1 << std::min(doubling_count, kMaxDoublingCount));
 }
 
+bool IsMuchSlower(Duration latency, Duration baseline) {
+  return latency >= 2 * baseline + kMinExcessLatency;
+}
+
+// Returns the number of windows in which the condition held.
+size_t RecordWindow(auto& history, bool condition) {
+  return (history <<= 1).set(0, condition).count();
+}
+
 }  // namespace
+
+void PrimaryPlacement::Samples::Add(Duration sum, int64_t sample_count) {
+  total += sum;
+  count += sample_count;
+  if (sample_count > 0) max = std::max(max, sum / sample_count);
+}
+
+bool PrimaryPlacement::Samples::IsMuchSlowerThan(const Samples& other) const {
+  return count > 0 && other.count > 0 && IsMuchSlower(total / count, other.total / other.count);
+}
 
 void PrimaryPlacement::RecordPrimary(Duration now, MemberIndex primary_index) {
   const std::optional<MemberIndex> previous_index = std::exchange(primary_index_, primary_index);
@@ -46,46 +69,104 @@ void PrimaryPlacement::StartTerm(Duration now, HandoverState state, Duration cpu
                                  uint64_t random_number) {
   RecordPrimary(now, member_index_);
   state_ = state;
-  term_start_time_ = degraded_time_ = first_member_healthy_time_ = now;
+  term_start_time_ = first_member_healthy_time_ = now;
   window_ = {.start_time = now, .start_cpu_time = cpu_time};
-  health_ = {};
   needs_frequent_probes_ = false;
-  first_member_lags_ = {};
+  slow_flushes_ = slow_network_ = slow_first_member_ = {};
+  slow_links_ = {};
+  standby_round_trips_.clear();
   return_jitter_ = Duration(random_number % kMaxReturnJitter.count());
 }
 
 void PrimaryPlacement::RecordOwnFlush(Duration duration, size_t size) {
-  health_.RecordMemberSample(Signal::kFlushTime, member_index_, duration / 1us);
+  window_.own_flushes.Add(duration);
   window_.written_size += size;
+}
+
+void PrimaryPlacement::RecordAppendReply(size_t standby, Duration round_trip_time,
+                                         Duration flush_time) {
+  StandbySamples& samples = window_.standbys[standby];
+  samples.max_round_trip = std::max(samples.max_round_trip, round_trip_time);
+  if (flush_time > Duration::zero()) samples.flushes.Add(flush_time);
+}
+
+void PrimaryPlacement::RecordProbeReply(size_t standby, Duration round_trip_time,
+                                        const ProbeReply& reply) {
+  StandbySamples& samples = window_.standbys[standby];
+  samples.round_trips.Add(round_trip_time);
+  samples.max_round_trip = std::max(samples.max_round_trip, round_trip_time);
+  window_.standby_round_trips.Add(reply.standby_round_trip_sum_us * 1us,
+                                  reply.standby_round_trip_count);
 }
 
 Duration PrimaryPlacement::GetProbeInterval() const {
   return needs_frequent_probes_ ? kFrequentProbeInterval : kProbeInterval;
 }
 
-bool PrimaryPlacement::IsDegraded(MemberIndex member_index) const {
-  return options_.leaves_degraded_member &&
-         health_.CountSlowWindows(member_index) >= kDegradedWindowCount;
+// Returns the second highest mean and the second highest maximum among the windows of the link
+// between the standbys, or no samples if that link is unsteady.
+PrimaryPlacement::Samples PrimaryPlacement::UpdateRoundTripBaseline() {
+  if (window_.standby_round_trips.count == 0) return {};
+  if (standby_round_trips_.size() == WindowHistory().size()) standby_round_trips_.pop_front();
+  standby_round_trips_.push_back(window_.standby_round_trips);
+  std::deque<Samples> windows = standby_round_trips_;
+  std::ranges::sort(windows, std::greater(),
+                    [](const Samples& samples) { return samples.total / samples.count; });
+  const size_t rank = std::min<size_t>(1, windows.size() - 1);
+  Samples baseline = windows[rank];
+  if (baseline.IsMuchSlowerThan(windows.back())) return {};
+  std::ranges::sort(windows, std::greater(), &Samples::max);
+  baseline.max = windows[rank].max;
+  return baseline;
 }
+
+// Under loss, a link has short stalls in every window, but in only about half of them the
+// retransmission timeout that raises its mean.
+bool PrimaryPlacement::UpdateSlowLinks() {
+  const Samples baseline = UpdateRoundTripBaseline();
+  bool is_any_slow = false;
+  bool are_all_affected = true;
+  for (size_t standby = 0; standby < slow_links_.size(); ++standby) {
+    const StandbySamples& samples = window_.standbys[standby];
+    // A late packet delays those behind it, so the same jitter on all links raises the mean of the
+    // primary's busy ones far above that of the standbys' idle one. Their maximums stay alike.
+    const bool is_slow =
+        samples.round_trips.IsMuchSlowerThan(baseline) &&
+        samples.round_trips.total >= samples.round_trips.count * kMinSlowRoundTrip &&
+        IsMuchSlower(samples.max_round_trip, baseline.max);
+    RecordWindow(slow_links_[standby], is_slow);
+    is_any_slow |= is_slow;
+    are_all_affected &=
+        is_slow || Samples{samples.max_round_trip / kStallFactor, 1}.IsMuchSlowerThan(baseline);
+  }
+  return is_any_slow && are_all_affected;
+}
+
+Duration PrimaryPlacement::GetWindowEnd() const { return window_.start_time + kWindowDuration; }
 
 bool PrimaryPlacement::IsReturnPending() const {
   return options_.returns_to_first_member && member_index_ != 0 && !state_.is_pinned;
 }
 
-bool PrimaryPlacement::IsBusy(Duration now, const Observation& observation) const {
-  const std::chrono::duration<double> duration = now - window_.start_time;
-  return window_.written_size >= kBusyBytesPerSecond * duration.count() ||
-         observation.cpu_time - window_.start_cpu_time >= kBusyCpuShare * duration;
-}
-
 std::optional<PrimaryPlacement::Handover> PrimaryPlacement::EndWindow(
     Duration now, const Observation& observation) {
-  health_.EndWindow(IsBusy(now, observation) ? std::optional(member_index_) : std::nullopt);
-  needs_frequent_probes_ = window_.written_size > 0 || health_.CountSlowWindows(member_index_) > 0;
+  std::optional<Handover> handover;
+  needs_frequent_probes_ = false;
+  if (options_.leaves_degraded_member) {
+    handover = CheckDegradation(now, observation);
+    // Appends are sent when a link works, so their mean would hide its stalls. They only raise a
+    // suspicion.
+    needs_frequent_probes_ =
+        (slow_links_[0].any() && slow_links_[1].any()) ||
+        std::ranges::all_of(window_.standbys, [](const StandbySamples& samples) {
+          return samples.max_round_trip >= kMinExcessLatency;
+        });
+  }
+  if (!handover && IsReturnPending()) {
+    handover = CheckReturn(now, observation);
+    needs_frequent_probes_ |= observation.is_first_member_recovered;
+  }
   window_ = {.start_time = now, .start_cpu_time = observation.cpu_time};
-
-  std::optional<Handover> handover = CheckDegradation(now);
-  if (!handover && IsReturnPending()) handover = CheckReturn(now, observation);
   const int count = state_.degraded_predecessor_count;
   const bool must_stay =
       count > 0 &&
@@ -93,27 +174,44 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::EndWindow(
   return must_stay ? std::nullopt : handover;
 }
 
-std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(Duration now) {
-  if (!IsDegraded(member_index_)) {
-    if (now - degraded_time_ >= kSeriesEndDuration) state_.degraded_predecessor_count = 0;
+std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
+    Duration now, const Observation& observation) {
+  const bool is_busy = window_.written_size >= kBusyWrittenSize ||
+                       (observation.cpu_time - window_.start_cpu_time) * 100 >=
+                           (now - window_.start_time) * kBusyCpuPercent;
+  const auto is_degraded = [&](WindowHistory& history, bool is_slow) {
+    return RecordWindow(history, is_slow && !is_busy) >= kDegradedWindowCount;
+  };
+  const bool has_slow_disk = is_degraded(
+      slow_flushes_, std::ranges::all_of(window_.standbys, [&](const StandbySamples& samples) {
+        return window_.own_flushes.IsMuchSlowerThan(samples.flushes);
+      }));
+  const bool has_slow_links =
+      is_degraded(slow_network_, UpdateSlowLinks()) && slow_links_[0].any() && slow_links_[1].any();
+  if (!has_slow_disk && !has_slow_links) {
+    if (now - term_start_time_ >= kStableTermDuration) state_.degraded_predecessor_count = 0;
     return std::nullopt;
   }
-  degraded_time_ = now;
-  const int count = std::min(state_.degraded_predecessor_count + 1, kMaxDoublingCount);
-  return Handover{.state = {.degraded_predecessor_count = static_cast<uint8_t>(count)},
-                  .reason = health_.GetReason(member_index_)};
+  const int count = state_.degraded_predecessor_count;
+  return Handover{
+      .state = {.degraded_predecessor_count =
+                    static_cast<uint8_t>(std::min(count + 1, kMaxDoublingCount))},
+      .reason = has_slow_disk ? "its disk is much slower than the standbys' disks"
+                              : "its round trips are much slower than those between the standbys"};
 }
 
 std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckReturn(
     Duration now, const Observation& observation) {
-  (first_member_lags_ <<= 1).set(0, !observation.is_first_member_current);
-  if (std::max(first_member_lags_.count(), health_.CountSlowWindows(0)) >= kUnhealthyWindowCount ||
+  const auto& [first, other] = window_.standbys;
+  const bool is_slow = !observation.is_first_member_current ||
+                       first.round_trips.IsMuchSlowerThan(other.round_trips) ||
+                       first.flushes.IsMuchSlowerThan(window_.own_flushes);
+  if (RecordWindow(slow_first_member_, is_slow) >= kUnhealthyWindowCount ||
       !observation.is_first_member_recovered) {
     first_member_healthy_time_ = now;
   }
   const Duration delay = ComputeBackoff(kMinReturnDelay, failed_return_count_) + return_jitter_;
-  if (!observation.is_first_member_current || now - first_member_healthy_time_ < delay)
-    return std::nullopt;
+  if (is_slow || now - first_member_healthy_time_ < delay) return std::nullopt;
   return Handover{.target = 0, .state = state_, .reason = "member 0 is healthy again"};
 }
 

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <array>
 #include <bitset>
+#include <deque>
 #include <optional>
-#include <string>
+#include <string_view>
 
-#include "replication/member_health.h"
 #include "replication/messages.h"
 
 namespace snapshard::replication {
@@ -13,16 +14,16 @@ namespace snapshard::replication {
 // kMaxReturnJitter spreads the handovers of a machine's groups.
 inline constexpr Duration kMinReturnDelay = std::chrono::seconds(30);
 inline constexpr Duration kMaxReturnJitter = std::chrono::seconds(10);
-inline constexpr Duration kHealthWindowDuration = std::chrono::milliseconds(400);
 
-// Decides when a working primary hands over: because its MemberHealth is poor, or to return the
-// role to member 0. A state machine without I/O, one on each member.
+// Decides when a working primary hands over: because its machine is much slower than both
+// standbys', or to return the role to member 0. A state machine without I/O, one on each member.
+// It compares latencies only with those of the peers, so a group that is slow as a whole stays put.
 class PrimaryPlacement {
  public:
   struct Handover {
     std::optional<MemberIndex> target;
     HandoverState state;
-    std::string reason;
+    std::string_view reason;
   };
 
   // What a primary knows at the end of a window.
@@ -38,34 +39,57 @@ class PrimaryPlacement {
   // Called on every member with the primary that it knows, as often as the caller likes.
   void RecordPrimary(Duration now, MemberIndex primary_index);
 
-  // The rest is for a primary.
+  // The rest is for a primary. A `standby` is 0 or 1, in the order of the members' indexes.
   void StartTerm(Duration now, HandoverState state, Duration cpu_time, uint64_t random_number);
   void PinPrimary() { state_.is_pinned = true; }
 
-  MemberHealth& GetHealth() { return health_; }
   void RecordOwnFlush(Duration duration, size_t size);
+  void RecordAppendReply(size_t standby, Duration round_trip_time, Duration flush_time);
+  void RecordProbeReply(size_t standby, Duration round_trip_time, const ProbeReply& reply);
   bool IsEnabled() const {
     return options_.leaves_degraded_member || options_.returns_to_first_member;
   }
   // The mean time between measurements of the round trips among all members.
   Duration GetProbeInterval() const;
-  // Whether the member has been slow in most of the last windows.
-  bool IsDegraded(MemberIndex member_index) const;
 
-  Duration GetWindowEnd() const { return window_.start_time + kHealthWindowDuration; }
+  Duration GetWindowEnd() const;
   // Requires: now >= GetWindowEnd().
   std::optional<Handover> EndWindow(Duration now, const Observation& observation);
 
  private:
+  // Whether a condition held in each of the last windows.
+  using WindowHistory = std::bitset<7>;
+
+  struct Samples {
+    void Add(Duration sum, int64_t sample_count = 1);
+    // False unless both have samples.
+    bool IsMuchSlowerThan(const Samples& other) const;
+
+    Duration total{};
+    int64_t count = 0;
+    Duration max{};
+  };
+
+  struct StandbySamples {
+    Samples round_trips;
+    Samples flushes;
+    Duration max_round_trip{};
+  };
+
   struct Window {
     Duration start_time{};
     Duration start_cpu_time{};
     size_t written_size = 0;
+    Samples own_flushes;
+    Samples standby_round_trips;  // Between the standbys.
+    std::array<StandbySamples, 2> standbys;
   };
 
   bool IsReturnPending() const;
-  bool IsBusy(Duration now, const Observation& observation) const;
-  std::optional<Handover> CheckDegradation(Duration now);
+  Samples UpdateRoundTripBaseline();
+  // Returns whether both links were affected in this window.
+  bool UpdateSlowLinks();
+  std::optional<Handover> CheckDegradation(Duration now, const Observation& observation);
   std::optional<Handover> CheckReturn(Duration now, const Observation& observation);
 
   const MemberIndex member_index_;
@@ -77,11 +101,13 @@ class PrimaryPlacement {
 
   HandoverState state_;
   Duration term_start_time_{};
-  Duration degraded_time_{};  // When this member was last degraded, or its term started.
   Window window_;
-  MemberHealth health_;
   bool needs_frequent_probes_ = false;
-  std::bitset<MemberHealth::kWindowCount> first_member_lags_;
+  std::deque<Samples> standby_round_trips_;  // Of the last windows that have any.
+  WindowHistory slow_flushes_;
+  WindowHistory slow_network_;
+  std::array<WindowHistory, 2> slow_links_;
+  WindowHistory slow_first_member_;
   Duration first_member_healthy_time_{};
   Duration return_jitter_{};
 };

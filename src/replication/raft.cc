@@ -13,9 +13,8 @@ Raft::Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered,
       member_index_(member_index),
       incarnation_(host.GenerateRandom() | 1),
       max_batch_size_(options.max_batch_size),
-      prefers_last_member_(options.placement.prefers_last_member),
       second_standby_wait_(options.second_standby_wait),
-      get_thread_times_(options.placement.get_thread_times),
+      get_cpu_time_(options.placement.get_cpu_time),
       placement_(member_index, options.placement),
       batch_pacer_(options.max_batch_interval),
       state_(recovered.state),
@@ -32,7 +31,7 @@ Raft::Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered,
 Duration Raft::GetDeadline() const {
   if (!IsPrimary())
     return std::min(election_deadline_, standby_probe_time_.value_or(Duration::max()));
-  Duration deadline = contact_time_ + silence_timeout_.Get();
+  Duration deadline = contact_time_ + kElectionTimeout;
   if (placement_.IsEnabled()) deadline = std::min(deadline, next_probe_time_);
   for (const Peer& peer : peers_) {
     deadline = std::min(
@@ -61,11 +60,6 @@ void Raft::HandleMessage(MemberIndex sender, const Message& message) {
   if (message.receiver_incarnation != incarnation_) return;
   if (message.sender_incarnation != peer.incarnation) return;
   if (!HasLearnedTerms()) return;
-  // Also from a deposed primary, which was then only late: a large entry can take that long.
-  if (std::holds_alternative<AppendRequest>(message.body)) {
-    if (peer.append_time) silence_timeout_.RecordSilence(now_, now_ - *peer.append_time);
-    peer.append_time = now_;
-  }
   if (message.term < state_.term) return SendHello(peer, /*needs_reply=*/false);
   AdoptTerm(message.term);
   std::visit(Overloaded{
@@ -76,7 +70,6 @@ void Raft::HandleMessage(MemberIndex sender, const Message& message) {
                  [&](const AppendReply& reply) { HandleAppendReply(peer, reply); },
                  [&](const AppendRejection& rejection) { HandleAppendRejection(peer, rejection); },
                  [&](const CampaignRequest& request) { HandleCampaignRequest(request); },
-                 [&](Resignation) { HandlePrimaryLost(); },
                  [&](const Probe& probe) { HandleProbe(peer, probe); },
                  [&](const ProbeReply& reply) { HandleProbeReply(peer, reply); },
              },

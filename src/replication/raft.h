@@ -12,13 +12,14 @@
 #include "replication/messages.h"
 #include "replication/primary_placement.h"
 #include "replication/raft_log.h"
-#include "replication/silence_timeout.h"
 #include "replication/standby_lag.h"
 #include "runtime/event_loop.h"
 
 namespace snapshard::replication {
 
-inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);
+inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
+// A standby campaigns, and a primary steps down, after hearing nothing for this long.
+inline constexpr Duration kElectionTimeout = std::chrono::milliseconds(1400);
 // From this round trip time on, a batch does not wait for the commit of the previous one.
 inline constexpr Duration kMinPipeliningRoundTrip = std::chrono::microseconds(500);
 // A primary's flush is slow if it ends this long after a standby's. If all disks are slow, a
@@ -72,8 +73,6 @@ class RaftHost {
   // The group has a later generation of this member, which must therefore stop.
   virtual void HandleReplacement(uint32_t generation) = 0;
   virtual void ReportHandover(std::string_view reason) = 0;
-  // As in Link, for the link to `peer_index`.
-  virtual uint32_t MeasureLossPpm(MemberIndex /*peer_index*/) { return 0; }
   virtual uint64_t GenerateRandom() = 0;
 
  protected:
@@ -162,7 +161,6 @@ class Raft {
     bool is_connected = false;
     bool has_reported_term = false;
     Vote vote = Vote::kNone;
-    std::optional<Duration> append_time;  // Of its last AppendRequest.
     Progress progress;
     StandbyLag lag;
   };
@@ -188,8 +186,6 @@ class Raft {
   void StartFlush();
 
   // raft_election.cc
-  // Members with a lower rank campaign first.
-  int GetRank(MemberIndex member_index) const;
   void ScheduleElection(Duration delay);
   void HandlePrimaryLost();
   void StartCampaign(Role role);
@@ -201,8 +197,6 @@ class Raft {
   // raft_primary.cc
   void BecomePrimary();
   void ProducePrimaryBatch();
-  void RecordContact();
-  void Resign();
   std::optional<Duration> GetNextBatchTime() const;
   void ResetProgress(Peer& peer);
   void Rewind(Progress& progress, LogIndex next_index);
@@ -216,8 +210,6 @@ class Raft {
 
   // raft_placement.cc
   void UpdatePlacement();
-  void ExcludeDegradedStandbys();
-  std::optional<int64_t> SampleCpuWait();
   void HandleProbe(Peer& peer, const Probe& probe);
   void SendStandbyProbe();
   void HandleProbeReply(const Peer& peer, const ProbeReply& reply);
@@ -233,14 +225,12 @@ class Raft {
   const MemberIndex member_index_;
   const Incarnation incarnation_;
   const size_t max_batch_size_;
-  const bool prefers_last_member_;
   const Duration second_standby_wait_;
-  ThreadTimes (*const get_thread_times_)();
+  Duration (*const get_cpu_time_)();
   PrimaryPlacement placement_;
   BatchPacer batch_pacer_;
   std::array<Peer, kMemberCount - 1> peers_;
   Duration now_{};
-  ThreadTimes thread_times_;  // At the last probe.
 
   DurableState state_;
   Role role_ = Role::kStandby;
@@ -250,7 +240,6 @@ class Raft {
   std::optional<MemberIndex> primary_index_;
   // When a standby last heard from its primary, or a primary from any standby.
   Duration contact_time_{};
-  SilenceTimeout silence_timeout_;
   Duration election_deadline_ = kElectionTimeout;
 
   RaftLog log_;
@@ -271,7 +260,6 @@ class Raft {
   std::optional<LogIndex> recovery_index_;
   // Of a standby: the last request's send_time, less the time of its arrival.
   Duration primary_clock_offset_{};
-  Duration acknowledgement_time_{};             // Of a standby.
   std::optional<Duration> standby_probe_time_;  // Of a standby, to the other standby.
   ProbeReply next_probe_reply_;                 // Of a standby, to the primary.
   // The term for which this member was asked to campaign, and what came with the request.

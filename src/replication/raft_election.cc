@@ -7,9 +7,12 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr Duration kDelayPerRank = milliseconds(25);
+// Members with a lower index campaign first.
+constexpr Duration kDelayPerMemberIndex = milliseconds(25);
 // A failed campaign is repeated after one to two times this delay.
 constexpr Duration kCampaignRetryDelay = milliseconds(80);
+// A standby that has heard from its primary this recently refuses pre-votes.
+constexpr Duration kPrimaryContactTimeout = kElectionTimeout - kHeartbeatInterval;
 
 Duration GenerateRetryDelay(RaftHost& host) {
   return kCampaignRetryDelay + Duration(host.GenerateRandom() % kCampaignRetryDelay.count());
@@ -17,12 +20,8 @@ Duration GenerateRetryDelay(RaftHost& host) {
 
 }  // namespace
 
-int Raft::GetRank(MemberIndex member_index) const {
-  return prefers_last_member_ && member_index > 0 ? GetThirdMember(0, member_index) : member_index;
-}
-
 void Raft::ScheduleElection(Duration delay) {
-  election_deadline_ = now_ + delay + GetRank(member_index_) * kDelayPerRank;
+  election_deadline_ = now_ + delay + member_index_ * kDelayPerMemberIndex;
 }
 
 // If only the link failed, the other standby still hears the primary and refuses the pre-vote.
@@ -55,14 +54,11 @@ bool Raft::IsElectable(LogPosition last) const {
 void Raft::HandleVoteRequest(Peer& peer, const VoteRequest& request) {
   bool is_granted = IsElectable(request.last);
   if (request.is_pre_vote) {
-    // The primary's last message to the sender can be one heartbeat older than that to this member.
     const bool has_primary =
-        IsPrimary() ||
-        (primary_index_ && now_ - contact_time_ < silence_timeout_.Get() - kHeartbeatInterval);
+        IsPrimary() || (primary_index_ && now_ - contact_time_ < kPrimaryContactTimeout);
     is_granted = is_granted && !has_primary;
     // Of two simultaneous pre-candidates one yields, so that the vote is not split.
-    if (is_granted && role_ == Role::kPreCandidate && GetRank(peer.index) < GetRank(member_index_))
-      BecomeStandby();
+    if (is_granted && role_ == Role::kPreCandidate && peer.index < member_index_) BecomeStandby();
   } else {
     is_granted = is_granted && voted_for_.value_or(peer.index) == peer.index;
     if (is_granted) {

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "common/check.h"
@@ -69,11 +68,11 @@ void Raft::BecomePrimary() {
   first_index_of_term_ = Propose({});
   const auto& [requested_term, handover_state] = requested_campaign_;
   placement_.StartTerm(now_, requested_term == state_.term ? handover_state : HandoverState(),
-                       get_thread_times_().cpu_time, host_.GenerateRandom());
+                       get_cpu_time_(), host_.GenerateRandom());
 }
 
 void Raft::ProducePrimaryBatch() {
-  if (now_ >= contact_time_ + silence_timeout_.Get()) return Resign();
+  if (now_ >= contact_time_ + kElectionTimeout) return BecomeStandby();
   for (Peer& peer : peers_) peer.lag.HandleTime(now_);
   if (written_index_ <= commit_index_) {
     batch_pacer_.HandleCommit(/*has_waiting_entries=*/written_index_ < log_.GetLast().index);
@@ -89,15 +88,6 @@ void Raft::ProducePrimaryBatch() {
     if (now_ >= peer.progress.heartbeat_deadline) SendAppend(peer, {});
   }
   if (transfer_) AttemptTransfer();
-}
-
-void Raft::RecordContact() {
-  silence_timeout_.RecordSilence(now_, now_ - std::exchange(contact_time_, now_));
-}
-
-void Raft::Resign() {
-  for (const Peer& peer : peers_) Send(peer, Resignation());
-  BecomeStandby();
 }
 
 std::optional<Duration> Raft::GetNextBatchTime() const {
@@ -174,15 +164,13 @@ void Raft::SendAppend(Peer& peer, std::vector<EntryView> entries) {
 void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
   if (!IsPrimary()) return;
   CHECK_LE(reply.flushed_index, log_.GetLast().index);
-  RecordContact();
+  contact_time_ = now_;
   Progress& progress = peer.progress;
   progress.reply_time = now_;
   progress.is_recovering = reply.is_recovering;
   const Duration round_trip_time = now_ - reply.send_time_us * 1us;
   progress.round_trip_time = UpdateRoundTripTime(progress.round_trip_time, round_trip_time);
-  if (reply.flush_time_us > 0) {
-    placement_.GetHealth().RecordMemberSample(Signal::kFlushTime, peer.index, reply.flush_time_us);
-  }
+  placement_.RecordAppendReply(&peer - peers_.data(), round_trip_time, reply.flush_time_us * 1us);
   progress.is_stalled = reply.is_stalled;
   progress.flushed_index = std::max(progress.flushed_index, reply.flushed_index);
   progress.next_index = std::max(progress.next_index, progress.flushed_index + 1);
@@ -202,7 +190,7 @@ void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
 
 void Raft::HandleAppendRejection(Peer& peer, const AppendRejection& rejection) {
   if (!IsPrimary()) return;
-  RecordContact();
+  contact_time_ = now_;
   Progress& progress = peer.progress;
   const bool needed_checkpoint = progress.next_index <= log_.GetBase().index;
   if (rejection.probe_number != progress.probe_number || needed_checkpoint) return;
@@ -232,11 +220,8 @@ void Raft::AttemptTransfer() {
     const bool is_eligible = is_candidate && peer.is_connected && peer.lag.IsCurrent(now_) &&
                              !peer.progress.is_recovering &&
                              peer.progress.next_index > log_.GetLast().index;
-    const auto get_order = [&](const Peer& other) {
-      return std::tuple(placement_.IsDegraded(other.index),
-                        log_.GetLast().index - other.progress.flushed_index, GetRank(other.index));
-    };
-    if (is_eligible && (successor == nullptr || get_order(peer) < get_order(*successor))) {
+    if (is_eligible &&
+        (successor == nullptr || peer.progress.flushed_index > successor->progress.flushed_index)) {
       successor = &peer;
     }
   }

@@ -12,7 +12,7 @@ void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   placement_.RecordPrimary(now_, peer.index);
   contact_time_ = now_;
   primary_clock_offset_ = std::chrono::microseconds(request.send_time_us) - now_;
-  ScheduleElection(silence_timeout_.Get());
+  ScheduleElection(kElectionTimeout);
   // An earlier incarnation can have acknowledged entries that are not committed yet, but none
   // beyond the primary's last index.
   if (!recovery_index_) recovery_index_ = request.last_index;
@@ -25,12 +25,8 @@ void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   matched_index_ = std::max(matched_index_, request.previous.index + request.entries.size());
   commit_index_ = std::max(commit_index_, std::min(request.commit_index, matched_index_));
   replicated_index_ = request.replicated_index;
-  // New entries are acknowledged when their flush completes, but a slow flush is no silence.
-  if (request.entries.empty() || flushed_index_ >= matched_index_ ||
-      (is_flushing_ &&
-       now_ - std::max(acknowledgement_time_, flush_start_time_) >= kHeartbeatInterval)) {
-    AcknowledgeEntries();
-  }
+  // New entries are acknowledged when their flush completes.
+  if (request.entries.empty() || flushed_index_ >= matched_index_) AcknowledgeEntries();
 }
 
 void Raft::RejectAppend(const Peer& peer, const AppendRequest& request) {
@@ -57,7 +53,6 @@ void Raft::AppendEntries(const AppendRequest& request) {
 void Raft::AcknowledgeEntries(Duration flush_time) {
   const LogIndex index = std::min(flushed_index_, matched_index_);
   if (index >= *recovery_index_) is_recovering_ = false;
-  acknowledgement_time_ = now_;
   Send(GetPeer(*primary_index_),
        AppendReply{index, is_recovering_, is_stalled_,
                    (now_ + primary_clock_offset_) / std::chrono::microseconds(1),

@@ -6,7 +6,6 @@
 
 #include "common/logging.h"
 #include "common/metrics.h"
-#include "replication/catch_up_pacer.h"
 #include "replication/log_store.h"
 #include "replication/peer_link.h"
 #include "replication/raft.h"
@@ -20,8 +19,8 @@ using std::chrono::seconds;
 
 // The timer fires at least this often, so a longer gap between two events means that the process
 // did not run. Such a gap counts as kMaxClockStep only: the peers' messages may be waiting.
-constexpr Duration kMaxTimerDelay = milliseconds(200);
-constexpr Duration kMaxClockStep = milliseconds(250);
+constexpr Duration kMaxTimerDelay = milliseconds(400);
+constexpr Duration kMaxClockStep = milliseconds(500);
 constexpr Duration kMaintenanceInterval = milliseconds(200);
 // A lagging standby that withholds its acknowledgement receives only heartbeats, so it cannot rely
 // on messages to notice the end of its backlog.
@@ -33,8 +32,6 @@ constexpr Duration kFlushRequestInterval = seconds(20);
 // of the retained log is multiplied by kCatchUpRetentionFactor.
 constexpr Duration kCatchUpTimeout = seconds(30);
 constexpr uint64_t kCatchUpRetentionFactor = 8;
-// A larger chunk of a checkpoint would occupy the network for milliseconds at a time.
-constexpr size_t kMaxChunkSize = size_t{256} << 10;
 constexpr size_t kMaxHeldMessageCount = 256;
 
 Histogram flush_histogram("replication_flush_seconds", "Duration of a write and flush of the log.");
@@ -78,9 +75,6 @@ class GroupMember final : public ReplicatedLog,
   void FetchCheckpoint(MemberIndex source) override { seeding_.Fetch(source); }
   void HandleReplacement(uint32_t generation) override;
   void ReportHandover(std::string_view reason) override;
-  uint32_t MeasureLossPpm(MemberIndex peer_index) override {
-    return links_[peer_index]->MeasureLossPpm();
-  }
   uint64_t GenerateRandom() override { return environment_.loop.GenerateRandom(); }
 
   void HandleLinkOpened(MemberIndex peer_index) override;
@@ -111,7 +105,6 @@ class GroupMember final : public ReplicatedLog,
   ReplicatedStateMachine& state_machine_;
   Raft raft_;
   LogStore store_;
-  CatchUpPacer catch_up_pacer_;
   Seeding seeding_;
   std::array<std::optional<PeerLink>, kMemberCount> links_;
   DeferredCall batch_call_;
@@ -135,7 +128,6 @@ class GroupMember final : public ReplicatedLog,
   size_t apply_budget_ = 0;
   std::optional<Term> promoted_term_;
   LogIndex synchronous_index_ = 0;  // As last reported to the state machine.
-  LogIndex reported_applied_index_ = 0;
 
   std::string encoding_buffer_;
   int pending_save_count_ = 0;
@@ -151,9 +143,7 @@ GroupMember::GroupMember(NodeEnvironment& environment, const ReplicationOptions&
       raft_(*this, environment.node_id.index, std::move(opened.recovered), options),
       store_(environment.loop, LogDirectory(environment), options, std::move(opened.tail),
              [this](const Status& status) { Stop(status); }),
-      catch_up_pacer_(environment.loop, options.catch_up_bytes_per_second),
-      seeding_(environment, raft_, state_machine, catch_up_pacer_,
-               std::min(options.max_batch_size, kMaxChunkSize), *this),
+      seeding_(environment, raft_, state_machine, options.max_batch_size, *this),
       // In the last phase, so that a batch includes what the state machine proposes in kBatch.
       batch_call_(environment.loop, TurnPhase::kOutput, [this] { ProduceBatch(); }),
       timer_(environment.loop.CreateTimer([this] {
@@ -245,17 +235,9 @@ void GroupMember::WriteLog(const LogWrite& write) {
 
 void GroupMember::ReadEntries(MemberIndex receiver, LogIndex first_index) {
   catch_up_deadline_ = now_ + kCatchUpTimeout;
-  auto handle_entries = [this, receiver, first_index,
-                         term = raft_.GetTerm()](std::vector<EntryView> entries) {
-    catch_up_pacer_.RecordRead(GetTotalSize(entries));
+  store_.ReadEntries(first_index, [this, receiver, first_index,
+                                   term = raft_.GetTerm()](std::vector<EntryView> entries) {
     Step([&] { raft_.HandleEntriesRead(receiver, term, first_index, std::move(entries)); });
-  };
-  catch_up_pacer_.ScheduleRead([this, first_index, term = raft_.GetTerm(), handle_entries] {
-    // The log may have lost the entry during the wait.
-    if (raft_.IsPrimary() && raft_.GetTerm() == term &&
-        first_index > raft_.GetLog().GetBase().index)
-      return store_.ReadEntries(first_index, handle_entries);
-    handle_entries({});
   });
 }
 
@@ -334,7 +316,6 @@ void GroupMember::ApplyEntries() {
   while (HasApplicableEntries() && apply_budget_ > 0) {
     const EntryView entry = raft_.GetLog().GetEntry(++applied_index_);
     apply_budget_ -= std::min(apply_budget_, GetEntrySize(entry));
-    catch_up_pacer_.RecordCommit(clock_reading_, entry.payload.size());
     state_machine_.Apply(applied_index_, entry.payload);
     if (!promoted_term_ && raft_.IsPrimary() && entry.term == raft_.GetTerm()) {
       promoted_term_ = entry.term;
@@ -355,11 +336,9 @@ void GroupMember::ProduceBatch() {
   AdvanceClock();
   raft_.ProduceBatch();
   if (!raft_.IsPrimary()) Demote();
-  if (promoted_term_ && (raft_.GetSynchronousIndex() > synchronous_index_ ||
-                         applied_index_ != reported_applied_index_)) {
-    synchronous_index_ = GetSynchronousIndex();
-    reported_applied_index_ = applied_index_;
-    state_machine_.HandleReplicationProgress();
+  if (promoted_term_ && raft_.GetSynchronousIndex() > synchronous_index_) {
+    synchronous_index_ = raft_.GetSynchronousIndex();
+    state_machine_.HandleSynchronousIndex(synchronous_index_);
   }
   if (now_ >= maintenance_deadline_ && !seeding_.IsInstalling()) {
     maintenance_deadline_ = now_ + kMaintenanceInterval;
@@ -390,8 +369,6 @@ void GroupMember::TruncateLog() {
     raft_.DiscardThrough(*end_index);
     store_.RemoveFirstSegment();
   }
-  // A paced standby must not fall behind the retained log.
-  catch_up_pacer_.SetSuspended(index.GetSizeAfter(0) > 2 * options_.max_retained_size);
   const bool may_repeat_request =
       now_ >= flush_request_deadline_ || size_since_flush_request_ >= options_.flush_request_size;
   if (may_repeat_request && applied_index_ > durable_index &&

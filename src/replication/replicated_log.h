@@ -33,9 +33,8 @@ class ReplicatedStateMachine {
   virtual void HandlePromotion(Term term) = 0;
   // Proposals that have not been applied yet may or may not be applied later.
   virtual void HandleDemotion() = 0;
-  // On a primary, entries have been applied or GetSynchronousIndex() has increased. Called at the
-  // end of a turn.
-  virtual void HandleReplicationProgress() {}
+  // On a primary, GetSynchronousIndex() has increased. Called at the end of a turn.
+  virtual void HandleSynchronousIndex(LogIndex /*index*/) {}
 
   // While this is true, a standby acknowledges no new entries, as if its flush hung. It is polled,
   // and must become false again without further entries.
@@ -59,24 +58,14 @@ class ReplicatedStateMachine {
   ~ReplicatedStateMachine() = default;
 };
 
-// The scheduler's totals for one thread.
-struct ThreadTimes {
-  Duration cpu_time{};
-  Duration wait_time{};  // While it was runnable.
-  uint64_t time_slice_count = 0;
-};
-
 // Handovers gain nothing between members that share a machine, so they are off unless the members
 // have separate ones (journal/primary-placement.md).
 struct PlacementOptions {
   bool leaves_degraded_member = false;
   // The configuration spreads the groups' first members evenly over the machines.
   bool returns_to_first_member = false;
-  // Member 2 campaigns before member 1. If half of the groups do that, the primaries of a failed
-  // machine go to two others.
-  bool prefers_last_member = false;
-  // Of the calling thread.
-  ThreadTimes (*get_thread_times)() = [] { return ThreadTimes(); };
+  // Returns the CPU time of the calling thread.
+  Duration (*get_cpu_time)() = [] { return Duration::zero(); };
 };
 
 struct ReplicationOptions {
@@ -93,8 +82,6 @@ struct ReplicationOptions {
   // would only delay commits, so it is off (journal/one-machine-tail.md).
   Duration max_batch_interval{};
   PlacementOptions placement;
-  // For CatchUpPacer.
-  size_t catch_up_bytes_per_second = size_t{8} << 20;
 
   // Sizes in bytes. Each segment is twice as large as the previous one, up to the maximum.
   size_t initial_segment_size = size_t{256} << 10;

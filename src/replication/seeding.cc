@@ -10,12 +10,10 @@
 namespace snapshard::replication {
 
 Seeding::Seeding(NodeEnvironment& environment, const Raft& raft,
-                 ReplicatedStateMachine& state_machine, CatchUpPacer& pacer, size_t chunk_size,
-                 SeedingHandler& handler)
+                 ReplicatedStateMachine& state_machine, size_t chunk_size, SeedingHandler& handler)
     : environment_(environment),
       raft_(raft),
       state_machine_(state_machine),
-      pacer_(pacer),
       chunk_size_(chunk_size),
       handler_(handler) {}
 
@@ -30,7 +28,7 @@ void Seeding::Serve(std::unique_ptr<Link> link) {
   LogInfo("sending a checkpoint to {}", link->GetPeer().GetName());
   transfer.directory = AllocateDirectory();
   transfer.sender = std::make_unique<CheckpointSender>(
-      environment_, *worker_, pacer_, transfer.directory, std::move(link),
+      environment_, *worker_, transfer.directory, std::move(link),
       [this, &transfer](const Status& /*reason*/) { EndTransfer(transfer); });
   transfer.is_creating = true;
   state_machine_.CreateCheckpoint(transfer.directory,

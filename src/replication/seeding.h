@@ -27,7 +27,7 @@ class SeedingHandler {
 class Seeding {
  public:
   Seeding(NodeEnvironment& environment, const Raft& raft, ReplicatedStateMachine& state_machine,
-          CatchUpPacer& pacer, size_t chunk_size, SeedingHandler& handler);
+          size_t chunk_size, SeedingHandler& handler);
 
   // The directory of all transfers, which must be empty and exist at the construction.
   static Path GetRootDirectory(const NodeEnvironment& environment);
@@ -62,7 +62,6 @@ class Seeding {
   NodeEnvironment& environment_;
   const Raft& raft_;
   ReplicatedStateMachine& state_machine_;
-  CatchUpPacer& pacer_;
   const size_t chunk_size_;
   SeedingHandler& handler_;
   // Created on first use, because most members never transfer a checkpoint.

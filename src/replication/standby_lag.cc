@@ -43,11 +43,6 @@ void StandbyLag::HandleTime(Duration now) {
   rejoin_time_ = now + rejoin_backoff_;
 }
 
-void StandbyLag::ExcludeUntil(Duration rejoin_time) {
-  is_synchronous_ = false;
-  rejoin_time_ = std::max(rejoin_time_, rejoin_time);
-}
-
 std::optional<Duration> StandbyLag::GetDeadline() const {
   if (!is_synchronous_ || unflushed_commits_.empty()) return std::nullopt;
   return unflushed_commits_.front().time + max_wait_;

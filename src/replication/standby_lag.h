@@ -28,7 +28,6 @@ class StandbyLag {
   void HandleFlush(Duration now, LogIndex flushed_index);
   // Excludes the standby if GetDeadline() has passed.
   void HandleTime(Duration now);
-  void ExcludeUntil(Duration rejoin_time);
   std::optional<Duration> GetDeadline() const;
 
   bool IsSynchronous() const { return is_synchronous_; }

@@ -1,7 +1,6 @@
 #include "routing/channel.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "common/metrics.h"
 #include "routing/routing_network.h"
@@ -13,18 +12,10 @@ using namespace std::chrono_literals;
 
 // How long a probe may stay unanswered before all other routes are probed too.
 constexpr Duration kProbeTimeout = 100ms;
-// Channels that connect together, as at a start, wait for each other's trunks.
-constexpr Duration kHandshakeTime = 500us;
 constexpr Duration kSearchInterval = 500ms;
 constexpr Duration kImprovementInterval = 1s;
-// A route without an acknowledgement for this long is replaced.
+// A route without an acknowledgement for this long is replaced well before an election timeout.
 constexpr int kStalledTickLimit = 500ms / Channel::kTickInterval;
-// The same for replication, whose route must be replaced before an election timeout.
-constexpr int kUnforwardedStalledTickLimit = 300ms / Channel::kTickInterval;
-
-// Up to this many, channels check their routes also after output that nobody waits for. Several
-// routes that fail together are then replaced together, and not one after another.
-constexpr size_t kMaxCheckedChannelCount = 100;
 
 // A channel that carries this much in one tick moves to a connection of its own for a while, so
 // that a scan or a COPY does not queue ahead of other channels' votes.
@@ -55,7 +46,7 @@ Channel::~Channel() {
 void Channel::Connect(bool allows_forwarding) {
   allows_forwarding_ = allows_forwarding;
   search_timer_ = network_.environment_.loop.CreateTimer([this] { Search(); });
-  search_timer_->Start(kProbeTimeout + kHandshakeTime * network_.new_channel_count_++);
+  search_timer_->Start(kProbeTimeout);
   StartProbe(network_.GetRoutes(peer_).front());
 }
 
@@ -68,6 +59,8 @@ void Channel::AcceptCircuit(const Select& select, std::unique_ptr<Circuit> circu
 }
 
 void Channel::Tick() {
+  window_.RequestAcknowledgement();
+  SendSegments();
   if (!search_timer_) return;
 
   const uint64_t acknowledged_size = window_.GetAcknowledgedSize() - acknowledged_size_at_tick_;
@@ -78,25 +71,16 @@ void Channel::Tick() {
   remaining_bulk_tick_count_ = acknowledged_size + received_size >= kBulkSizePerTick
                                    ? kBulkTickCount
                                    : std::max(remaining_bulk_tick_count_ - 1, 0);
-  const bool is_checked = network_.channels_.size() <= kMaxCheckedChannelCount;
-  const bool is_silent = !std::exchange(has_received_segment_, false);
-  // Without unacknowledged output, the route can still fail under a reply that is outstanding.
-  const bool is_stalled =
-      window_.GetUnacknowledgedSize() > 0
-          ? acknowledged_size == 0 && (is_checked || handler_->IsWaitingForPeer())
-          : is_silent && is_checked && handler_->IsWaitingForPeer();
+  const bool is_stalled = acknowledged_size == 0 && window_.GetUnacknowledgedSize() > 0;
   stalled_tick_count_ = is_stalled ? stalled_tick_count_ + 1 : 0;
-  // A reply usually brings the acknowledgement before this.
-  if (stalled_tick_count_ >= GetStalledTickLimit() / 2 && IsProgressing()) {
-    window_.RequestAcknowledgement();
-    SendSegments();
-  }
-  if (IsProgressing()) forwarded_search_count_ = 0;
-  if (stalled_tick_count_ == GetStalledTickLimit() ||
-      was_bulk != (remaining_bulk_tick_count_ > 0)) {
+  if (stalled_tick_count_ == kStalledTickLimit || was_bulk != (remaining_bulk_tick_count_ > 0)) {
     Search();
   }
-  ProbeUnsharedRoutes();
+}
+
+std::optional<NodeId> Channel::GetForwarder() const {
+  if (route_.kind != RouteKind::kForwarded || route_.relays.empty()) return std::nullopt;
+  return route_.relays.front();
 }
 
 void Channel::Write(std::string_view bytes) {
@@ -117,7 +101,6 @@ void Channel::HandlePayload(Circuit& circuit, std::string_view payload) {
 void Channel::HandleSegment(const Segment& segment) {
   const std::optional<std::string_view> bytes = window_.Receive(segment);
   if (!bytes) return ReportClose("segment outside the window");
-  has_received_segment_ = true;
   send_call_.Schedule();
   if (!bytes->empty()) handler_->HandleInput(*bytes);
 }
@@ -152,7 +135,7 @@ void Channel::HandleProbeFailure(RouteKind kind) {
     // The peer has most likely crashed, which the link's owner must learn at once. But a router or
     // a firewall can also refuse, so an occasional new channel asks the forwarders.
     if (!network_.TakeForwardingAttempt(peer_) || generation_ > 0) return ReportClose("refused");
-    ProbeSharedForwardedRoutes();
+    ProbeForwardedRoutes();
   }
   if (probes_.empty()) ReportClose("refused");
 }
@@ -164,20 +147,14 @@ void Channel::ReportClose(std::string_view reason) {
 
 void Channel::Search() {
   for (Route& route : network_.GetRoutes(peer_)) {
-    if (IsProgressing() && !IsPreferredToCurrentRoute(route.kind)) continue;
-    if (route.kind == RouteKind::kDirect && remaining_bulk_tick_count_ == 0) {
-      needs_unshared_probe_ = true;
-    } else {
-      StartProbe(std::move(route));
-    }
+    if (!IsProgressing() || IsPreferredToCurrentRoute(route.kind)) StartProbe(std::move(route));
   }
   if (!IsProgressing()) {
-    ProbeSharedForwardedRoutes();
+    ProbeForwardedRoutes();
     search_timer_->Start(kSearchInterval);
-  } else if (!probes_.empty() || needs_unshared_probe_) {
+  } else if (!probes_.empty()) {
     search_timer_->Start(kImprovementInterval);
   }
-  ProbeUnsharedRoutes();
 }
 
 void Channel::StartProbe(Route route) {
@@ -194,33 +171,13 @@ void Channel::ProbeRouteAfter(RouteKind kind) {
                            [&](const Route& route) { return route.kind > kind; }));
 }
 
-// Searches alternate between the first and the second relays.
-void Channel::ProbeSharedForwardedRoutes() {
+void Channel::ProbeForwardedRoutes() {
+  if (!allows_forwarding_) return;
   const RoutingEnvironment& environment = network_.environment_;
-  const RouteKind relay_kind =
-      forwarded_search_count_++ % 2 == 0 ? RouteKind::kFirstRelays : RouteKind::kSecondRelays;
-  for (const Route& route : GetForwardedRoutes()) {
-    StartProbe(
-        environment.get_topology()->GetSharedRoute(environment.node_id, peer_, route, relay_kind));
+  for (Route& route : environment.get_topology()->GetForwardedRoutes(
+           environment.node_id, peer_, environment.loop.GenerateRandom())) {
+    StartProbe(std::move(route));
   }
-}
-
-void Channel::ProbeUnsharedRoutes() {
-  needs_unshared_probe_ &= !IsProgressing() || IsPreferredToCurrentRoute(RouteKind::kDirect);
-  if (!needs_unshared_probe_ || !network_.TakeUnsharedProbeAllowance()) return;
-  needs_unshared_probe_ = false;
-  StartProbe({RouteKind::kDirect});
-  // The shared forwarded routes get one search interval in which to answer first.
-  if (forwarded_search_count_ < 2) return;
-  std::vector<Route> routes = GetForwardedRoutes();
-  if (!routes.empty()) StartProbe(std::move(routes[(forwarded_search_count_ - 2) % routes.size()]));
-}
-
-std::vector<Route> Channel::GetForwardedRoutes() const {
-  if (!allows_forwarding_) return {};
-  const RoutingEnvironment& environment = network_.environment_;
-  return environment.get_topology()->GetForwardedRoutes(environment.node_id, peer_,
-                                                        environment.loop.GenerateRandom());
 }
 
 std::optional<Channel::Probe> Channel::TakeProbe(const Circuit& circuit) {
@@ -232,13 +189,7 @@ std::optional<Channel::Probe> Channel::TakeProbe(const Circuit& circuit) {
   return probe;
 }
 
-int Channel::GetStalledTickLimit() const {
-  return allows_forwarding_ ? kStalledTickLimit : kUnforwardedStalledTickLimit;
-}
-
-bool Channel::IsProgressing() const {
-  return circuit_ && stalled_tick_count_ < GetStalledTickLimit();
-}
+bool Channel::IsProgressing() const { return circuit_ && stalled_tick_count_ < kStalledTickLimit; }
 
 bool Channel::IsPreferredToCurrentRoute(RouteKind kind) const {
   const auto get_rank = [&](RouteKind ranked) {

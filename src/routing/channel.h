@@ -30,12 +30,11 @@ class Channel final : public LinkStream, private CircuitHandler {
   void Tick();
 
   NodeId GetPeer() const { return peer_; }
-  std::optional<NodeId> GetForwarder() const { return route_.forwarder; }
+  std::optional<NodeId> GetForwarder() const;
 
   void SetHandler(ByteStreamHandler& handler) override { handler_ = &handler; }
   void Write(std::string_view bytes) override;
   size_t GetQueuedSize() const override { return window_.GetUnacknowledgedSize(); }
-  uint32_t MeasureLossPpm() override { return circuit_ ? circuit_->GetLossPpm() : 0; }
   std::string GetPeerAddress() const override { return peer_.GetName(); }
 
  private:
@@ -55,11 +54,8 @@ class Channel final : public LinkStream, private CircuitHandler {
   void Search();
   void StartProbe(Route route);
   void ProbeRouteAfter(RouteKind kind);
-  void ProbeSharedForwardedRoutes();
-  void ProbeUnsharedRoutes();
-  std::vector<Route> GetForwardedRoutes() const;
+  void ProbeForwardedRoutes();
   std::optional<Probe> TakeProbe(const Circuit& circuit);
-  int GetStalledTickLimit() const;
   bool IsProgressing() const;
   bool IsPreferredToCurrentRoute(RouteKind kind) const;
   void UseCircuit(Route route, std::unique_ptr<Circuit> circuit);
@@ -82,12 +78,9 @@ class Channel final : public LinkStream, private CircuitHandler {
 
   std::unique_ptr<Timer> search_timer_;  // Null at the acceptor.
   bool allows_forwarding_ = false;
-  bool needs_unshared_probe_ = false;
-  size_t forwarded_search_count_ = 0;  // Since the channel last progressed.
   uint64_t acknowledged_size_at_tick_ = 0;
   uint64_t received_size_at_tick_ = 0;
   int stalled_tick_count_ = 0;
-  bool has_received_segment_ = false;  // Since the last tick.
   int remaining_bulk_tick_count_ = 0;
 };
 

@@ -19,10 +19,8 @@ struct Segment {
   uint64_t offset = 0;         // Of `bytes` in the sender's stream.
   uint64_t received_size = 0;  // Acknowledges a prefix of the other direction.
   std::string_view bytes;
-  // Without it, an acknowledgement waits for other output, or for a full segment of input.
-  bool requests_acknowledgement = false;
 
-  SNAPSHARD_FIELDS(offset, received_size, bytes, requests_acknowledgement)
+  SNAPSHARD_FIELDS(offset, received_size, bytes)
 };
 
 struct Opened {};

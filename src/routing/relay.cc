@@ -8,9 +8,6 @@ struct Relay::CircuitPair final : CircuitHandler {
   void HandlePayload(Circuit& circuit, std::string_view payload) override {
     (&circuit == incoming.get() ? outgoing : incoming)->Send(payload);
   }
-  void HandleLossChange(Circuit& circuit) override {
-    (&circuit == incoming.get() ? outgoing : incoming)->SendLossPpm(circuit.GetLossPpm());
-  }
   void HandleReset(Circuit& /*circuit*/) override { relay.pairs_.erase(position); }
 
   Relay& relay;

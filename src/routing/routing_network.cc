@@ -56,8 +56,6 @@ void RoutingNetwork::Register(uint64_t channel_id, Channel& channel) {
 void RoutingNetwork::Tick() {
   const auto previous_count = static_cast<double>(forwarders_.size());
   forwarders_.clear();
-  allows_unshared_probe_ = true;
-  new_channel_count_ = 0;
   for (const auto& [id, channel] : channels_) {
     channel->Tick();
     if (const auto forwarder = channel->GetForwarder())

@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 #include <string>
-#include <utility>
 
 #include "routing/trunk_pool.h"
 #include "rpc/stream_network.h"
@@ -31,9 +30,6 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   std::vector<Route> GetRoutes(NodeId peer) const;
   // True at most once per interval for each peer.
   bool TakeForwardingAttempt(NodeId peer);
-  // True once per tick. A probe that may need new connections requires it, so that the channels of
-  // a congested host do not add hundreds of handshakes to its load.
-  bool TakeUnsharedProbeAllowance() { return std::exchange(allows_unshared_probe_, false); }
 
   // For incoming circuits that no channel has selected.
   void AcceptCircuit(std::unique_ptr<Circuit> circuit);
@@ -46,8 +42,6 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   std::map<uint64_t, Channel*> channels_;
   std::unique_ptr<Timer> tick_timer_;
   bool is_ticking_ = false;
-  bool allows_unshared_probe_ = true;
-  int new_channel_count_ = 0;            // Outgoing ones, since the last tick.
   std::map<NodeId, NodeId> forwarders_;  // By peer, as of the last tick.
   std::map<NodeId, TimePoint> next_forwarding_times_;
   std::string encoding_buffer_;

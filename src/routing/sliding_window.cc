@@ -3,9 +3,13 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/buffer.h"
-
 namespace snapshard::routing {
+namespace {
+
+// A larger buffer is freed once it is empty, so that idle channels hold little memory.
+constexpr size_t kMaxRetainedCapacity = size_t{512} << 10;
+
+}  // namespace
 
 std::optional<Segment> SlidingWindow::TakeSegment(size_t window_size) {
   const uint64_t limit = std::max(acknowledged_size_ + window_size, sent_size_);
@@ -13,8 +17,7 @@ std::optional<Segment> SlidingWindow::TakeSegment(size_t window_size) {
       sent_size_ - output_offset_, std::min(limit - sent_size_, kMaxSegmentSize));
   if (!std::exchange(must_acknowledge_, false) && bytes.empty()) return std::nullopt;
   reported_size_ = received_size_;
-  return Segment{std::exchange(sent_size_, sent_size_ + bytes.size()), received_size_, bytes,
-                 std::exchange(requests_acknowledgement_, false)};
+  return Segment{std::exchange(sent_size_, sent_size_ + bytes.size()), received_size_, bytes};
 }
 
 std::optional<std::string_view> SlidingWindow::Receive(const Segment& segment) {
@@ -23,12 +26,15 @@ std::optional<std::string_view> SlidingWindow::Receive(const Segment& segment) {
   }
   acknowledged_size_ = std::max(acknowledged_size_, segment.received_size);
   sent_size_ = std::max(sent_size_, acknowledged_size_);
-  output_offset_ += DiscardConsumedPrefix(output_, acknowledged_size_ - output_offset_);
+  if (acknowledged_size_ - output_offset_ > output_.size() / 2) {
+    output_.erase(0, acknowledged_size_ - output_offset_);
+    output_offset_ = acknowledged_size_;
+    if (output_.empty() && output_.capacity() > kMaxRetainedCapacity) output_.shrink_to_fit();
+  }
   const std::string_view bytes =
       segment.bytes.substr(std::min(received_size_ - segment.offset, segment.bytes.size()));
   received_size_ += bytes.size();
-  must_acknowledge_ |=
-      segment.requests_acknowledgement || received_size_ - reported_size_ >= kMaxSegmentSize;
+  must_acknowledge_ |= received_size_ - reported_size_ >= kMaxSegmentSize;
   return bytes;
 }
 

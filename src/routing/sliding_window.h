@@ -24,8 +24,8 @@ class SlidingWindow {
 
   // Makes TakeSegment() repeat all that is unacknowledged.
   void Rewind();
-  // Makes TakeSegment() ask the peer to acknowledge its input at once.
-  void RequestAcknowledgement() { must_acknowledge_ = requests_acknowledgement_ = true; }
+  // Makes TakeSegment() acknowledge all input, even if there is no output.
+  void RequestAcknowledgement() { must_acknowledge_ |= received_size_ > reported_size_; }
 
   uint64_t GetAcknowledgedSize() const { return acknowledged_size_; }
   uint64_t GetReceivedSize() const { return received_size_; }
@@ -41,7 +41,6 @@ class SlidingWindow {
   uint64_t received_size_ = 0;
   uint64_t reported_size_ = 0;  // The received_size of the last segment that was taken.
   bool must_acknowledge_ = false;
-  bool requests_acknowledgement_ = false;
 };
 
 }  // namespace snapshard::routing

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,10 +21,9 @@ enum class RouteKind : uint8_t {
 struct Route {
   RouteKind kind = RouteKind::kDirect;
   std::vector<NodeId> relays;
-  std::optional<NodeId> forwarder;  // The node for whose host a forwarded route was chosen.
 
   bool operator==(const Route&) const = default;
-  SNAPSHARD_FIELDS(kind, relays, forwarder)
+  SNAPSHARD_FIELDS(kind, relays)
 };
 
 // Which nodes share a host, and the routes that follow from that. Immutable.
@@ -41,21 +39,10 @@ class Topology {
   // Returns the routes through the other members of both nodes' groups, and through a few further
   // nodes that `random` selects.
   std::vector<Route> GetForwardedRoutes(NodeId source, NodeId destination, uint64_t random) const;
-  // Returns the route through the same three hosts as `forwarded_route` that uses only their
-  // first or second relays. It needs no connection besides those that other routes share.
-  Route GetSharedRoute(NodeId source, NodeId destination, const Route& forwarded_route,
-                       RouteKind relay_kind) const;
 
  private:
-  NodeId GetRelay(NodeId node, RouteKind relay_kind) const;
-  void AppendRelayOfEnd(NodeId end, NodeId other_end, RouteKind relay_kind, Route& route) const;
-
   std::map<NodeId, size_t> host_indexes_;
   std::vector<std::vector<NodeId>> nodes_by_host_;
-  size_t coordinator_count_ = 0;
-  std::vector<size_t> all_host_indexes_;
-  std::vector<size_t> coordinator_host_indexes_;
-  std::vector<size_t> other_host_indexes_;
 };
 
 }  // namespace snapshard::routing

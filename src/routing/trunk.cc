@@ -23,22 +23,12 @@ struct Reset {
   SNAPSHARD_FIELDS(circuit_id)
 };
 struct Ping {};
-struct Pong {
-  uint64_t delay_us = 0;  // Between the arrival of the ping and this answer.
-  SNAPSHARD_FIELDS(delay_us)
-};
-struct Loss {
-  uint64_t circuit_id = 0;
-  uint32_t loss_ppm = 0;
-  SNAPSHARD_FIELDS(circuit_id, loss_ppm)
-};
-using Frame = std::variant<Payload, Open, Reset, Ping, Pong, Loss>;
+struct Pong {};
+using Frame = std::variant<Payload, Open, Reset, Ping, Pong>;
 
 // This much output fills its packets, so it is written without pacing.
 constexpr size_t kMaxOutputSize = size_t{32} << 10;
-constexpr Duration kPingInterval = std::chrono::milliseconds(40);
-constexpr Duration kMaxPongDelay = std::chrono::milliseconds(100);
-constexpr Duration kLossMeasurementInterval = std::chrono::milliseconds(400);
+constexpr Duration kPingInterval = std::chrono::milliseconds(500);
 
 Counter remote_write_counter("node_remote_writes_total",
                              "Writes to the shared connections with other hosts.");
@@ -57,10 +47,6 @@ Circuit::~Circuit() {
 
 void Circuit::Send(std::string_view payload) {
   if (trunk_ != nullptr) trunk_->Send(Payload{id_, payload});
-}
-
-void Circuit::SendLossPpm(uint32_t loss_ppm) {
-  if (trunk_ != nullptr) trunk_->Send(Loss{id_, loss_ppm});
 }
 
 Trunk::Trunk(EventLoop& loop, TrunkHandler& handler, bool is_remote)
@@ -118,25 +104,19 @@ void Trunk::HandleMessage(std::string_view message) {
         handler_.HandleCircuit(std::make_unique<Circuit>(*this, open.circuit_id),
                                std::move(open.destination));
       },
-      [this](Loss& loss) {
-        const auto entry = circuits_.find(loss.circuit_id);
-        if (entry != circuits_.end() && !is_remote_) entry->second->loss_ppm_ = loss.loss_ppm;
-      },
       [this](Reset& reset) { ResetCircuit(reset.circuit_id); },
-      [this](Ping&) { peer_ping_time_ = loop_.GetTime(); },
-      [this](Pong& pong) { HandlePong(std::chrono::microseconds(pong.delay_us)); }};
+      [this](Ping&) {
+        Send(Pong());
+        Write();
+      },
+      [this](Pong&) {
+        if (ping_time_) pacer_.RecordRoundTrip(loop_.GetTime() - *std::exchange(ping_time_, {}));
+      }};
   for (Decoder decoder(message); !decoder.IsAtEnd();) {
     auto frame = decoder.Read<Frame>();
     if (decoder.HasFailed()) return handler_.HandleClose(*this);
     std::visit(handle_frame, frame);
   }
-}
-
-void Trunk::HandlePong(Duration peer_delay) {
-  if (!ping_time_) return;
-  const Duration elapsed_time = loop_.GetTime() - *std::exchange(ping_time_, {});
-  // Over a long delay, different clock rates would distort the sample.
-  if (peer_delay <= kMaxPongDelay) pacer_.RecordRoundTrip(std::max(elapsed_time - peer_delay, {}));
 }
 
 void Trunk::HandleClose(const Status& /*reason*/) { handler_.HandleClose(*this); }
@@ -154,33 +134,14 @@ void Trunk::WriteWhenAllowed() {
       return write_timer_->Start(delay);
     }
     pacer_.RecordWrite(now);
-    AppendPingAndPong(now);
-    MeasureLoss(now);
+    if (!ping_time_ && now >= next_ping_time_) {
+      ping_time_ = now;
+      next_ping_time_ = now + kPingInterval;
+      Send(Ping());
+    }
   }
   is_write_pending_ = false;
   Write();
-}
-
-// They only accompany other output, so the measurement costs no packets.
-void Trunk::AppendPingAndPong(TimePoint now) {
-  if (peer_ping_time_) {
-    const Duration delay = now - *std::exchange(peer_ping_time_, {});
-    Send(Pong{static_cast<uint64_t>(delay / std::chrono::microseconds(1))});
-  }
-  if (ping_time_ || now < next_ping_time_) return;
-  ping_time_ = now;
-  next_ping_time_ = now + kPingInterval;
-  Send(Ping());
-}
-
-void Trunk::MeasureLoss(TimePoint now) {
-  if (now < next_loss_measurement_time_) return;
-  next_loss_measurement_time_ = now + kLossMeasurementInterval;
-  const uint32_t loss_ppm = link_->MeasureLossPpm();
-  for (const auto& [id, circuit] : circuits_) {
-    if (std::exchange(circuit->loss_ppm_, loss_ppm) != loss_ppm)
-      circuit->handler_->HandleLossChange(*circuit);
-  }
 }
 
 void Trunk::Write() {

@@ -24,8 +24,6 @@ class CircuitHandler {
   virtual void HandlePayload(Circuit& circuit, std::string_view payload) = 0;
   // The last callback: the other end has destroyed the circuit, or the trunk has closed.
   virtual void HandleReset(Circuit& circuit) = 0;
-  // Circuit::GetLossPpm() has changed. This callback must not destroy a circuit.
-  virtual void HandleLossChange(Circuit& /*circuit*/) {}
 
  protected:
   ~CircuitHandler() = default;
@@ -50,10 +48,6 @@ class Circuit {
   void SetHandler(CircuitHandler& handler) { handler_ = &handler; }
   // Ignored after a reset.
   void Send(std::string_view payload);
-  // As in Link, for the route's first trunk to another host.
-  uint32_t GetLossPpm() const { return loss_ppm_; }
-  // Sets GetLossPpm() of the other end.
-  void SendLossPpm(uint32_t loss_ppm);
 
  private:
   friend class Trunk;
@@ -61,7 +55,6 @@ class Circuit {
   Trunk* trunk_;  // Null after a reset.
   uint64_t id_;
   CircuitHandler* handler_ = nullptr;
-  uint32_t loss_ppm_ = 0;
 };
 
 class TrunkHandler {
@@ -94,13 +87,9 @@ class Trunk final : private LinkHandler {
 
   void HandleMessage(std::string_view message) override;
   void HandleClose(const Status& reason) override;
-  bool IsWaitingForPeer(bool has_unanswered_output) const override { return has_unanswered_output; }
-  void HandlePong(Duration peer_delay);
   void ResetCircuit(uint64_t id);
   void Send(const auto& frame);
   void WriteWhenAllowed();
-  void AppendPingAndPong(TimePoint now);
-  void MeasureLoss(TimePoint now);
   void Write();
 
   EventLoop& loop_;
@@ -114,10 +103,8 @@ class Trunk final : private LinkHandler {
   std::unique_ptr<Timer> write_timer_;
   bool is_write_pending_ = false;
   WritePacer pacer_;
-  std::optional<TimePoint> ping_time_;       // Set while a ping is unanswered.
-  std::optional<TimePoint> peer_ping_time_;  // Set until the peer's ping has been answered.
+  std::optional<TimePoint> ping_time_;  // Set while a ping is unanswered.
   TimePoint next_ping_time_;
-  TimePoint next_loss_measurement_time_;
 };
 
 }  // namespace snapshard::routing

@@ -6,7 +6,6 @@
 #include <string>
 #include <string_view>
 
-#include "common/buffer.h"
 #include "common/codec.h"
 #include "common/functional.h"
 #include "common/node_id.h"
@@ -40,9 +39,6 @@ class LinkHandler {
   // The last callback: the connection failed, the peer closed it, or the peer was silent for the
   // heartbeat timeout. Messages that were sent earlier may or may not have arrived.
   virtual void HandleClose(const Status& reason) = 0;
-  // Whether this end must soon notice a silent peer. Otherwise the link sends almost nothing of its
-  // own. `has_unanswered_output` is true if a message has been sent since the last input.
-  virtual bool IsWaitingForPeer(bool /*has_unanswered_output*/) const { return true; }
 
  protected:
   ~LinkHandler() = default;
@@ -59,16 +55,15 @@ class Link {
   virtual void SendBytes(std::string_view message) = 0;
   // The bytes that a message sent now would wait behind on this node.
   virtual size_t GetQueuedSize() const { return 0; }
-  // How many of a million packets that this host has recently sent to the peer's were lost.
-  virtual uint32_t MeasureLossPpm() { return 0; }
   virtual NodeId GetPeer() const = 0;
   virtual void SetHandler(LinkHandler& handler) = 0;
 
   template <typename Message>
   void Send(const Message& message) {
+    encoding_buffer_.clear();
     Encoder(encoding_buffer_).Write(message);
     SendBytes(encoding_buffer_);
-    ClearBuffer(encoding_buffer_, kMaxRetainedCapacity);
+    if (encoding_buffer_.capacity() > kMaxRetainedCapacity) std::string().swap(encoding_buffer_);
   }
 
  private:

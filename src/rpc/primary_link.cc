@@ -10,9 +10,8 @@ namespace {
 constexpr Duration kRotationDelayStep = std::chrono::milliseconds(10);
 constexpr Duration kMaxRotationDelay = std::chrono::milliseconds(150);
 constexpr Duration kInitialReplyTimeout = std::chrono::milliseconds(250);
-// A member that has answered on this connection is more likely slow than lost. If it is lost, its
-// successor has usually been elected by then.
-constexpr Duration kEstablishedReplyTimeout = std::chrono::milliseconds(800);
+// A member that has answered on this connection is more likely slow than lost.
+constexpr Duration kEstablishedReplyTimeout = std::chrono::seconds(1);
 
 }  // namespace
 

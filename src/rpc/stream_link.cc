@@ -9,9 +9,6 @@ namespace {
 
 constexpr size_t kHeaderSize = 4;
 constexpr uint32_t kHeartbeatSize = 0xffffffff;
-constexpr uint32_t kPingSize = 0xfffffffe;
-// A ping may be queued behind much output, so this much input is answered by a heartbeat too.
-constexpr size_t kMaxUnansweredInputSize = 4096;
 // All that an unauthenticated peer can make a link buffer.
 constexpr size_t kMaxHandshakeFrameSize = 512;
 // Senders control their own flow. This only protects the process from one that fails to.
@@ -44,7 +41,6 @@ StreamLink::StreamLink(StreamNetwork& network, std::unique_ptr<LinkStream> strea
 
 void StreamLink::SendHello(NodeId peer, Service service, bool is_encrypted) {
   peer_ = peer;
-  liveness_ = LivenessMonitor(/*is_connector=*/true);
   hello_ = {.cluster_id = network_.credentials_.cluster_id,
             .sender = network_.credentials_.node_id,
             .receiver = peer,
@@ -53,7 +49,7 @@ void StreamLink::SendHello(NodeId peer, Service service, bool is_encrypted) {
             .nonce = GenerateNonce()};
   if (service == Service::kRelay || service == Service::kPeerRelay) {
     static_assert(kHeartbeatSize % 256 == kRelayLinkFirstByte);  // A Hello is shorter than that.
-    WriteHeader(kHeartbeatSize);
+    stream_->Write(FrameHeader(kHeartbeatSize).GetBytes());
   }
   WriteFrame(Encode(hello_));
   state_ = State::kAwaitingChallenge;
@@ -61,7 +57,6 @@ void StreamLink::SendHello(NodeId peer, Service service, bool is_encrypted) {
 
 void StreamLink::SendBytes(std::string_view message) {
   CHECK_LE(message.size(), kMaxLinkMessageSize);
-  liveness_.RecordMessageOutput();
   if (state_ == State::kOpen) [[likely]] {
     WriteFrame(message);
   } else if (state_ != State::kClosed) {
@@ -70,26 +65,13 @@ void StreamLink::SendBytes(std::string_view message) {
 }
 
 void StreamLink::WriteFrame(std::string_view frame) {
-  WriteHeader(frame.size());
+  stream_->Write(FrameHeader(frame.size()).GetBytes());
   stream_->Write(frame);
+  has_sent_in_interval_ = true;
 }
 
-void StreamLink::WriteHeader(size_t size) {
-  stream_->Write(FrameHeader(size).GetBytes());
-  received_size_since_output_ = 0;
-}
-
-bool StreamLink::IsWaitingForPeer() const {
-  return state_ != State::kOpen || liveness_.IsPingOutstanding() ||
-         handler_->IsWaitingForPeer(/*has_unanswered_output=*/false);
-}
-
-void StreamLink::HandleInterval(size_t link_count) {
-  using enum LivenessMonitor::Action;
-  const bool is_open = state_ == State::kOpen;
-  const LivenessMonitor::Action action = liveness_.EndInterval(
-      !is_open || handler_->IsWaitingForPeer(liveness_.HasUnansweredOutput()), link_count);
-  if (action == kClose) {
+void StreamLink::HandleInterval() {
+  if (++silent_interval_count_ > StreamNetwork::kSilentIntervalLimit) {
     return HandleClose(MakeError(sql_state::kConnectionFailure, "connection with {}: timeout",
                                  stream_->GetPeerAddress()));
   }
@@ -99,14 +81,13 @@ void StreamLink::HandleInterval(size_t link_count) {
                                  "connection with {}: {} bytes of output are queued",
                                  stream_->GetPeerAddress(), queued_size));
   }
-  if (is_open && action == kPing) WriteHeader(kPingSize);
-  if (is_open && received_size_since_output_ >= kMaxUnansweredInputSize)
-    WriteHeader(kHeartbeatSize);
+  if (!std::exchange(has_sent_in_interval_, false) && state_ == State::kOpen) {
+    stream_->Write(FrameHeader(kHeartbeatSize).GetBytes());
+  }
 }
 
 void StreamLink::HandleInput(std::string_view bytes) {
-  if (state_ == State::kOpen) liveness_.RecordInput();
-  received_size_since_output_ += bytes.size();
+  if (state_ == State::kOpen) silent_interval_count_ = 0;
   const Lifetime::Token token = lifetime_.GetToken();
   while (!bytes.empty()) {
     const State previous_state = state_;
@@ -124,8 +105,7 @@ void StreamLink::ConsumeFrame(std::string_view& bytes) {
   const bool is_header_in_place = partial_frame_.empty() && bytes.size() >= kHeaderSize;
   if (!is_header_in_place && !FillPartialFrame(bytes, kHeaderSize)) return;
   const uint32_t size_field = ReadFrameSize(is_header_in_place ? bytes : partial_frame_);
-  const bool is_heartbeat = size_field >= kPingSize;
-  if (size_field == kPingSize && state_ == State::kOpen) WriteHeader(kHeartbeatSize);
+  const bool is_heartbeat = size_field == kHeartbeatSize;
   const size_t size = is_heartbeat ? 0 : size_field;
   if (size > (state_ == State::kOpen ? kMaxLinkMessageSize : kMaxHandshakeFrameSize)) {
     return Refuse(MakeError(sql_state::kProtocolViolation, "invalid frame size {}", size));
@@ -159,7 +139,7 @@ void StreamLink::HandleFrame(std::string_view frame) {
     status = HandleChallenge(frame);
   } else if (status = CheckProof(frame, expected_proof_); status.IsOk()) {
     state_ = State::kOpen;
-    liveness_.RecordInput();
+    silent_interval_count_ = 0;
     return network_.Accept(*this, hello_.service);
   }
   if (!status.IsOk()) Refuse(status);
@@ -192,10 +172,9 @@ Status StreamLink::HandleChallenge(std::string_view frame) {
   RETURN_IF_ERROR(CheckProof(challenge.proof, secrets.acceptor_proof));
   RETURN_IF_ERROR(StartTlsIfRequested(TlsRole::kClient, secrets));
   WriteFrame(secrets.connector_proof);
-  liveness_.RecordInput();
-  if (!early_output_.empty()) liveness_.RecordMessageOutput();
   stream_->Write(std::exchange(early_output_, {}));
   state_ = State::kOpen;
+  silent_interval_count_ = 0;
   return {};
 }
 

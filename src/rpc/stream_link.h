@@ -7,14 +7,13 @@
 #include "crypto/tls_context.h"
 #include "net/byte_stream.h"
 #include "rpc/link_handshake.h"
-#include "rpc/liveness_monitor.h"
 #include "rpc/stream_network.h"
 #include "runtime/lifetime.h"
 
 namespace snapshard {
 
-// A link of a StreamNetwork. A frame is a 32-bit little-endian size and that many bytes. Without
-// bytes, the size 0xffffffff is a heartbeat, and 0xfffffffe a ping, which a heartbeat answers.
+// A link of a StreamNetwork. A frame is a 32-bit little-endian size and that many bytes. The size
+// 0xffffffff, without bytes, is a heartbeat.
 class StreamLink final : public Link, public StreamNetwork::LinkHook, private ByteStreamHandler {
  public:
   // Acts as the acceptor unless SendHello() is called at once.
@@ -22,13 +21,12 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
 
   void SendHello(NodeId peer, Service service, bool is_encrypted);
   // May destroy the link.
-  void HandleInterval(size_t link_count);
+  void HandleInterval();
 
   void SendBytes(std::string_view message) override;
   size_t GetQueuedSize() const override {
     return stream_ == nullptr ? 0 : stream_->GetQueuedSize() + early_output_.size();
   }
-  uint32_t MeasureLossPpm() override { return stream_ == nullptr ? 0 : stream_->MeasureLossPpm(); }
   NodeId GetPeer() const override { return peer_; }
   void SetHandler(LinkHandler& handler) override { handler_ = &handler; }
 
@@ -38,7 +36,6 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   void HandleInput(std::string_view bytes) override;
   void HandleDrain() override {}
   void HandleClose(const Status& reason) override;
-  bool IsWaitingForPeer() const override;
 
   // These may destroy the link.
   void ConsumeFrame(std::string_view& bytes);
@@ -51,7 +48,6 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   Status HandleChallenge(std::string_view frame);
   Status StartTlsIfRequested(TlsRole role, const LinkSecrets& secrets);
   void WriteFrame(std::string_view frame);
-  void WriteHeader(size_t size);
 
   StreamNetwork& network_;
   Lifetime lifetime_;
@@ -63,8 +59,8 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   std::string expected_proof_;
   std::string early_output_;  // The frames that were sent before the handshake ended.
   std::string partial_frame_;
-  LivenessMonitor liveness_;
-  size_t received_size_since_output_ = 0;
+  int silent_interval_count_ = 0;
+  bool has_sent_in_interval_ = false;
 };
 
 }  // namespace snapshard

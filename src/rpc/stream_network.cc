@@ -12,7 +12,7 @@ constexpr Duration kRefusalLogInterval = std::chrono::seconds(10);
 }  // namespace
 
 StreamNetwork::StreamNetwork(EventLoop& loop, LinkCredentials credentials,
-                             Function<PeerStream(NodeId, Service)> open_stream)
+                             Function<PeerStream(NodeId)> open_stream)
     : loop_(loop),
       credentials_(std::move(credentials)),
       open_stream_(std::move(open_stream)),
@@ -21,7 +21,7 @@ StreamNetwork::StreamNetwork(EventLoop& loop, LinkCredentials credentials,
 StreamNetwork::~StreamNetwork() = default;
 
 std::unique_ptr<Link> StreamNetwork::Connect(NodeId peer, Service service, LinkHandler& handler) {
-  return ConnectOver(open_stream_(peer, service), peer, service, handler);
+  return ConnectOver(open_stream_(peer), peer, service, handler);
 }
 
 std::unique_ptr<Link> StreamNetwork::ConnectOver(PeerStream peer_stream, NodeId peer,
@@ -45,8 +45,7 @@ void StreamNetwork::AddStream(std::unique_ptr<LinkStream> stream) {
 
 void StreamNetwork::Register(StreamLink& link) {
   open_links_.push_back(link);
-  if (!std::exchange(is_interval_timer_started_, true))
-    interval_timer_->Start(LivenessMonitor::kInterval);
+  if (!std::exchange(is_interval_timer_started_, true)) interval_timer_->Start(kHeartbeatInterval);
 }
 
 // Links count intervals and not time. However long this process was paused or busy, it counts one
@@ -54,15 +53,14 @@ void StreamNetwork::Register(StreamLink& link) {
 void StreamNetwork::HandleInterval() {
   LinkList remaining_links;  // A link's handler may create and destroy any link.
   remaining_links.swap(open_links_);
-  const size_t link_count = remaining_links.size();
   while (!remaining_links.empty()) {
     auto& link = static_cast<StreamLink&>(remaining_links.front());
     remaining_links.pop_front();
     open_links_.push_back(link);
-    link.HandleInterval(link_count);
+    link.HandleInterval();
   }
   is_interval_timer_started_ = !open_links_.empty();
-  if (is_interval_timer_started_) interval_timer_->Start(LivenessMonitor::kInterval);
+  if (is_interval_timer_started_) interval_timer_->Start(kHeartbeatInterval);
 }
 
 void StreamNetwork::Accept(StreamLink& link, Service service) {

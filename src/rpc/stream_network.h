@@ -26,9 +26,14 @@ struct PeerStream {
 // Authenticated, framed links with heartbeats over any LinkStream. It must outlive them.
 class StreamNetwork final : public Network {
  public:
+  // A link sends a heartbeat after a whole interval without output. It closes after
+  // kSilentIntervalLimit whole intervals without input, or without an end of the handshake.
+  static constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(500);
+  static constexpr int kSilentIntervalLimit = 4;
+
   // `open_stream` starts a connection to a node. Only Connect() calls it.
   StreamNetwork(EventLoop& loop, LinkCredentials credentials,
-                Function<PeerStream(NodeId, Service)> open_stream);
+                Function<PeerStream(NodeId)> open_stream);
   ~StreamNetwork() override;
 
   std::unique_ptr<Link> Connect(NodeId peer, Service service, LinkHandler& handler) override;
@@ -54,7 +59,7 @@ class StreamNetwork final : public Network {
 
   EventLoop& loop_;
   LinkCredentials credentials_;
-  Function<PeerStream(NodeId, Service)> open_stream_;
+  Function<PeerStream(NodeId)> open_stream_;
   std::map<Service, Function<void(std::unique_ptr<Link>)>> acceptors_;
   LinkList open_links_;
   std::unique_ptr<Timer> interval_timer_;

@@ -13,9 +13,6 @@ using namespace std::chrono_literals;
 constexpr Duration kInitialRunTime = 100us;
 // Of the initial runs of a turn together, and of each class's slice.
 constexpr Duration kBudget = 500us;
-// Enough to parse and plan a pipeline of new statements, whose requests then leave together.
-constexpr Duration kStepBudget = 2ms;
-constexpr Duration kOverdueThreshold = 4ms;
 // The clock of a simulation stands still within a turn, and a slice must end there too.
 constexpr Duration kMinCallDuration = 2us;
 constexpr size_t kMaxIdleFiberCount = 64;
@@ -37,30 +34,19 @@ bool ComputationScheduler::ChargeTime(Duration duration, Duration total_duration
   return used_budget_ < kBudget && (is_in_slice_ || total_duration < kInitialRunTime);
 }
 
-bool ComputationScheduler::HasTimeForStep() const { return used_budget_ < kStepBudget; }
-
-bool ComputationScheduler::IsTurnOverdue() const { return used_budget_ >= kOverdueThreshold; }
-
-void ComputationScheduler::ChargeStep(Duration duration) {
-  slice_call_.Schedule();
-  used_budget_ += duration;
-}
-
-Task<> ComputationScheduler::Yield(Class queue_class) {
+Task<> ComputationScheduler::Yield() {
   struct Awaiter final : ScheduledCall, std::suspend_always {
-    Awaiter(ComputationScheduler& scheduler, Class queue_class)
-        : scheduler(scheduler), queue_class(queue_class) {}
+    explicit Awaiter(ComputationScheduler& scheduler) : scheduler(scheduler) {}
     void await_suspend(std::coroutine_handle<> handle) {
       continuation = Continuation(handle);
-      scheduler.Enqueue(queue_class, *this);
+      scheduler.Enqueue(Class::kLong, *this);
     }
     void Run() override { continuation.Resume(); }
 
     ComputationScheduler& scheduler;
-    Class queue_class;
     Continuation continuation;
   };
-  co_await Awaiter(*this, queue_class);
+  co_await Awaiter(*this);
 }
 
 void ComputationScheduler::RunSlices() {
@@ -102,11 +88,8 @@ void ComputationScheduler::ReleaseFiber(std::unique_ptr<Fiber> fiber) {
 Worker& ComputationScheduler::GetWorker(OffLoopWork kind) {
   std::unique_ptr<Worker>& worker = workers_[static_cast<size_t>(kind)];
   if (worker == nullptr) {
-    constexpr std::array kNames = {"function", "spill", "planner"};
-    // The threads of all loops together could otherwise take every core from the loops.
-    worker = loop_.CreateWorker({.name = kNames[static_cast<size_t>(kind)],
-                                 .thread_count = kWorkerThreadCount,
-                                 .is_low_priority = kind != OffLoopWork::kFileAccess});
+    worker = loop_.CreateWorker(
+        {kind == OffLoopWork::kFunctionCall ? "function" : "spill", kWorkerThreadCount});
   }
   return *worker;
 }

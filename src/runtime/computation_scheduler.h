@@ -16,9 +16,8 @@ namespace snapshard {
 class ComputationScheduler {
  public:
   // By the time that a computation has used so far. Separate queues keep a statement of a
-  // millisecond from waiting behind hundreds of reports, and the reverse. kStep is for those that
-  // wait for HasTimeForStep().
-  enum class Class : uint8_t { kShort, kLong, kStep };
+  // millisecond from waiting behind hundreds of reports, and the reverse.
+  enum class Class : uint8_t { kShort, kLong };
 
   explicit ComputationScheduler(EventLoop& loop);
 
@@ -27,15 +26,8 @@ class ComputationScheduler {
   // Accounts for `duration` of a computation that has run for `total_duration`, and returns whether
   // it may go on without Enqueue().
   bool ChargeTime(Duration duration, Duration total_duration);
-  // Lets the work of a coroutine that is no computation continue in a slice.
-  Task<> Yield(Class queue_class = Class::kLong);
-  // Whether this turn or slice has time for a further step that cannot be preempted. The caller
-  // reports the step to ChargeStep(), or else calls Yield() first.
-  bool HasTimeForStep() const;
-  void ChargeStep(Duration duration);
-  // Whether steps have exceeded the budget by so much that no further computation may start before
-  // the slices, because each could add another such step.
-  bool IsTurnOverdue() const;
+  // Lets the work of a coroutine that is no computation continue in a slice of the long ones.
+  Task<> Yield();
 
   // May return null, as Fiber::Create() does.
   std::unique_ptr<Fiber> AcquireFiber();
@@ -46,14 +38,14 @@ class ComputationScheduler {
   void RunSlices();
 
   EventLoop& loop_;
-  std::array<ScheduledCall::Queue, 3> queues_;  // By Class.
+  std::array<ScheduledCall::Queue, 2> queues_;  // By Class.
   DeferredCall slice_call_;
   std::unique_ptr<Timer> next_turn_timer_;
   bool has_run_slices_ = false;  // In this turn.
   bool is_in_slice_ = false;
   Duration used_budget_{};  // Of the current slice, or else of the part of the turn before them.
   std::vector<std::unique_ptr<Fiber>> idle_fibers_;
-  std::array<std::unique_ptr<Worker>, 3> workers_;  // By OffLoopWork. Created on demand.
+  std::array<std::unique_ptr<Worker>, 2> workers_;  // By OffLoopWork. Created on demand.
 };
 
 }  // namespace snapshard

@@ -17,18 +17,14 @@ using namespace std::chrono_literals;
 constexpr Duration kMaxShortRunTime = 2ms;
 // The clock of a simulation stands still within a turn, so this alone ends a slice there.
 constexpr Duration kMinCheckpointDuration = 2us;
-// A longer run contains a step that no checkpoint has interrupted, such as the copy of a wide row.
-constexpr Duration kMaxPreemptibleRunTime = 1ms;
 
 }  // namespace
 
 // The part of a computation that runs on another thread, and may outlive it.
 class LoopComputation::OffLoopJob final : public Computation {
  public:
-  void Run(OffLoopWork kind, Function<void()>& job) {
+  void Run(Function<void()>& job) {
     const ScopedValue state(GetThreadState(), {this, kCostPerCheckpoint});
-    if (kind == OffLoopWork::kPlanning) meter_.emplace();
-    const absl::Cleanup release_charge = [&] { metered_charge_.SetSize(0); };
     try {
       RunCheckpoint();
       job();
@@ -42,17 +38,10 @@ class LoopComputation::OffLoopJob final : public Computation {
 
  private:
   void RunCheckpoint() override {
-    if (meter_) {
-      metered_charge_.SetSize(
-          std::max<int64_t>(metered_charge_.GetSize() + meter_->GetUnchargedSize(), 0));
-    }
     if (is_abandoned || is_out_of_memory) throw ComputationUnwind();
   }
   void RunOffLoop(OffLoopWork /*kind*/, Function<void()> job) override { job(); }
   void Sleep(Duration duration) override { std::this_thread::sleep_for(duration); }
-
-  std::optional<AllocationMeter> meter_;
-  MemoryCharge metered_charge_;
 };
 
 LoopComputation::LoopComputation(ComputationContext& context) : context_(context) {
@@ -66,9 +55,7 @@ LoopComputation::~LoopComputation() {
 }
 
 std::coroutine_handle<> LoopComputation::EnterFiber(std::coroutine_handle<> handle) {
-  EventLoop& loop = context_.loop_;
-  ComputationScheduler& scheduler = loop.GetComputationScheduler();
-  const TimePoint start_time = loop.GetTime();
+  ComputationScheduler& scheduler = context_.loop_.GetComputationScheduler();
   const ScopedValue state(GetThreadState(), {this, is_out_of_memory ? 0 : kCostPerCheckpoint});
   std::coroutine_handle<> next_handle = std::noop_coroutine();
   next_handle_ = &next_handle;
@@ -88,24 +75,15 @@ std::coroutine_handle<> LoopComputation::EnterFiber(std::coroutine_handle<> hand
   } else {
     scheduler.ReleaseFiber(std::move(fiber));
   }
-  if (const Duration duration = loop.GetTime() - start_time; duration > kMaxPreemptibleRunTime)
-    scheduler.ChargeStep(duration);
   return next_handle;
 }
 
-std::coroutine_handle<> LoopComputation::EnterOrDefer(std::coroutine_handle<> handle,
-                                                      bool may_enter) {
-  may_enter &= !context_.loop_.GetComputationScheduler().IsTurnOverdue();
-  if (may_enter || !context_.interrupt_.IsOk()) [[likely]]
-    return EnterFiber(handle);
+void LoopComputation::Resume(std::coroutine_handle<> handle) {
+  if (context_.run_time_ < kMaxShortRunTime || !context_.interrupt_.IsOk()) [[likely]]
+    return EnterFiber(handle).resume();
   pending_handle_ = handle;
   context_.preempted_computations_.push_back(*this);
   Enqueue();
-  return std::noop_coroutine();
-}
-
-void LoopComputation::Resume(std::coroutine_handle<> handle) {
-  EnterOrDefer(handle, /*may_enter=*/context_.run_time_ < kMaxShortRunTime).resume();
 }
 
 void LoopComputation::ResumeOnWorker(std::coroutine_handle<> handle) {
@@ -170,7 +148,7 @@ void LoopComputation::RunOffLoop(OffLoopWork kind, Function<void()> job) {
   off_loop_job->memory_size = memory_size;
   const absl::Cleanup abandon_job = [&] { off_loop_job->is_abandoned = true; };
   context_.loop_.GetComputationScheduler().GetWorker(kind).Submit(
-      [off_loop_job, kind, job = std::move(job)]() mutable { off_loop_job->Run(kind, job); },
+      [off_loop_job, job = std::move(job)]() mutable { off_loop_job->Run(job); },
       [off_loop_job, this] {
         if (!off_loop_job->is_abandoned && !ScheduledCall::is_linked()) Enqueue();
         off_loop_job->is_finished = true;

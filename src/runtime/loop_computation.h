@@ -43,15 +43,13 @@ class LoopComputation final : public Computation, public ScheduledCall, public P
 
   // Resumes `handle`, or the suspended fiber if there is one. Returns what to resume afterwards.
   std::coroutine_handle<> EnterFiber(std::coroutine_handle<> handle);
-  // The same, unless `may_enter` is false or the turn is overdue. Then `handle` waits for a slice.
-  std::coroutine_handle<> EnterOrDefer(std::coroutine_handle<> handle, bool may_enter);
   void SuspendFiber();
   void Enqueue();
   [[noreturn]] void Fail(Status reason);
 
   ComputationContext& context_;
   std::coroutine_handle<> root_;                    // The coroutine of ComputationContext::Run().
-  std::coroutine_handle<> pending_handle_;          // Of a run that waits for a slice.
+  std::coroutine_handle<> pending_handle_;          // Of a Resume() that waits for a slice.
   std::coroutine_handle<>* next_handle_ = nullptr;  // Resumed when the current run has returned.
   Fiber* running_fiber_ = nullptr;                  // Null during a run on a worker.
   std::unique_ptr<Fiber> suspended_fiber_;
@@ -76,8 +74,6 @@ class ComputationContext {
 
   // Whether a computation waits for its next slice or for work off the loop.
   bool IsPreempted() const { return !preempted_computations_.empty(); }
-  // The query memory that its finished computations have left allocated.
-  int64_t GetMemorySize() const { return memory_size_; }
   // Fails the current and later computations at their next checkpoints, until ClearInterrupt().
   void Interrupt(Status reason);
   void ClearInterrupt() { interrupt_ = {}; }
@@ -102,7 +98,7 @@ class ComputationContext {
     LoopComputation computation(*this);
     co_await Transfer([&](std::coroutine_handle<> root) {
       computation.root_ = root;
-      return computation.EnterOrDefer(task.await_suspend(root), /*may_enter=*/true);
+      return computation.EnterFiber(task.await_suspend(root));
     });
     if (!computation.failure_.IsOk()) co_return computation.failure_;
     if (Computation::GetCurrent() == &computation) {

@@ -1,7 +1,5 @@
 #include "storage/key_range.h"
 
-#include <boost/endian/conversion.hpp>
-
 #include <limits>
 
 namespace snapshard {
@@ -28,11 +26,6 @@ void RemovePrefix(KeyRange& range, const KeyRange& prefix) {
   } else {
     range.begin = prefix.end;
   }
-}
-
-StorageId GetStorageId(std::string_view key) {
-  CHECK_GE(key.size(), sizeof(StorageId));
-  return boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(key.data()));
 }
 
 KeyRange GetStorageRange(StorageId storage_id) {

@@ -53,8 +53,6 @@ void TruncateAfter(KeyRange& range, std::string_view key);
 // Removes `prefix`, which starts where `range` starts in scan order.
 void RemovePrefix(KeyRange& range, const KeyRange& prefix);
 
-// Requires: `key` starts with a StorageId.
-StorageId GetStorageId(std::string_view key);
 // Returns the keys of `storage_id`. Requires: it is not the highest StorageId.
 KeyRange GetStorageRange(StorageId storage_id);
 

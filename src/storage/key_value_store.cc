@@ -42,26 +42,6 @@ Status KeyValueStore::ReadChunk(Keyspace keyspace, KeyRange& range, ReadMode mod
   return {};
 }
 
-Result<StorageSize> KeyValueStore::EstimateSize(Keyspace keyspace, const KeyRange& range) {
-  KeyRange scanned_range = range;
-  return MeasurePrefix(keyspace, scanned_range, {UINT64_MAX, UINT64_MAX});
-}
-
-Result<StorageSize> KeyValueStore::MeasurePrefix(Keyspace keyspace, KeyRange& range,
-                                                 StorageSize limit) {
-  StorageSize size;
-  std::optional<std::string> last_key;
-  RETURN_IF_ERROR(Scan(
-      keyspace, range, ReadMode::kSequential, [&](std::string_view key, std::string_view value) {
-        size += {1, key.size() + value.size()};
-        if (size.entry_count < limit.entry_count && size.byte_count < limit.byte_count) return true;
-        last_key = key;
-        return false;
-      }));
-  if (last_key) TruncateAfter(range, *last_key);
-  return size;
-}
-
 Status KeyValueStore::WriteSorted(absl::FunctionRef<void(WriteBatch&)> fill) {
   const std::unique_ptr<WriteBatch> batch = CreateBatch();
   fill(*batch);

@@ -12,7 +12,6 @@
 #include "common/status.h"
 #include "files/file_system.h"
 #include "txn/shard_access.h"
-#include "txn/storage_size.h"
 
 namespace snapshard {
 
@@ -65,8 +64,6 @@ class KeyValueStore {
                            std::string& records);
   // Does not block. For monitoring only.
   virtual uint64_t EstimateKeyCount(Keyspace keyspace) = 0;
-  // Reads a bounded part of a large range. The default implementation reads all of it.
-  virtual Result<StorageSize> EstimateSize(Keyspace keyspace, const KeyRange& range);
   // Counts the completed file operations of flushes and compactions, for which a write can wait.
   // Does not block, and is thread-safe even during InstallCheckpoint().
   virtual uint64_t GetBackgroundIoCount() const { return 0; }
@@ -83,11 +80,6 @@ class KeyValueStore {
   // Atomically and durably replaces the contents by the checkpoint in `directory`, and consumes the
   // directory. Requires: no concurrent call.
   virtual Status InstallCheckpoint(const Path& directory) = 0;
-
- protected:
-  // Truncates `range` after the entry that reaches either field of `limit`, and returns its
-  // uncompressed size.
-  Result<StorageSize> MeasurePrefix(Keyspace keyspace, KeyRange& range, StorageSize limit);
 };
 
 // Opens or creates the store in a directory: RocksDB in the binary, a model in the simulator. A

@@ -13,7 +13,6 @@ namespace {
 constexpr size_t kPageOverhead = 176;  // A Page and its share of the index, in bytes.
 constexpr size_t kPageCountPerLock = 64;
 constexpr size_t kMaxRunPageCount = 32;  // Bounds the time for which PutRun() excludes readers.
-constexpr size_t kMinUnsharedPageCount = 16;  // The size of a record that gets a page of its own.
 constexpr size_t kCacheLineSize = 64;
 
 // The search within a page is linear, so all its cache misses can overlap.
@@ -150,17 +149,12 @@ void PageTable::Put(std::string_view records) {
   std::vector<std::string_view> overflowing_keys;
   while (!records.empty()) {
     absl::InlinedVector<Change, kGroupSize> changes;
-    std::string_view huge_record;
     size_t max_page_size = 0;
     std::shared_lock index_lock(index_mutex_);
     while (!records.empty() && changes.size() < kGroupSize) {
       std::string_view record = records;
       const std::string_view key = CacheRecord::TakeFrom(records).key;
       record.remove_suffix(records.size());
-      if (IsHuge(record.size())) {
-        huge_record = record;
-        break;
-      }
       changes.push_back({key, record, FindSlot(key)->page.get()});
       __builtin_prefetch(changes.back().page);
     }
@@ -175,8 +169,7 @@ void PageTable::Put(std::string_view records) {
       max_page_size = std::max(max_page_size, page->records.size());
     }
     index_lock.unlock();
-    if (!huge_record.empty()) PutHugeRecord(huge_record);
-    const bool is_dense = huge_record.empty() && changes.front().page == changes.back().page;
+    const bool is_dense = changes.front().page == changes.back().page;
     if (is_dense || records.empty() || max_page_size > 2 * page_size_ ||
         overflowing_keys.size() >= kPageCountPerLock) {
       SplitLargePages(overflowing_keys);
@@ -187,28 +180,10 @@ void PageTable::Put(std::string_view records) {
   }
 }
 
-bool PageTable::IsHuge(size_t record_size) const {
-  return record_size > kMinUnsharedPageCount * page_size_;
-}
-
-void PageTable::PutHugeRecord(std::string_view record) {
-  std::string records(record);  // Is copied, and frees the old version, without a lock.
-  const std::string_view key = CacheRecord::TakeFrom(record).key;
-  const std::string successor = std::string(key) + '\0';
-  const std::lock_guard index_lock(index_mutex_);
-  SplitAt(key);
-  SplitAt(successor);
-  Page& page = *FindSlot(key)->page;
-  size_ += records.capacity() - page.records.capacity();
-  page.records.swap(records);
-  page.has_dirty_record = true;
-}
-
 size_t PageTable::PutRun(std::string_view& records) {
+  std::shared_lock index_lock(index_mutex_);
   std::string_view rest = records;
   std::string_view last_key = CacheRecord::TakeFrom(rest).key;
-  if (IsHuge(records.size() - rest.size())) return 0;
-  std::shared_lock index_lock(index_mutex_);
   const auto slot = FindSlot(last_key);
   const auto next_slot = std::next(slot);
   size_t record_count = 1;
@@ -216,7 +191,7 @@ size_t PageTable::PutRun(std::string_view& records) {
        !rest.empty() && records.size() - rest.size() < kMaxRunPageCount * page_size_;
        rest = following, ++record_count) {
     const std::string_view key = CacheRecord::TakeFrom(following).key;
-    if (CompareKeys(key, last_key) <= 0 || IsHuge(rest.size() - following.size())) break;
+    if (CompareKeys(key, last_key) <= 0) break;
     if (next_slot != index_.end() && !SlotOrder()(SearchKey(key), *next_slot)) break;
     last_key = key;
   }
@@ -277,27 +252,6 @@ void PageTable::SplitLargePage(std::string_view key) {
   }
   // Splitting at the end keeps the pages of an ascending load full.
   if (middle_key) SplitAt(last_key == key ? key : *middle_key);
-}
-
-ChangeSample PageTable::SampleDirtyRecords(KeyRange range) const {
-  ChangeSample sample;
-  while (dirty_size_ > 0 && !IsEmpty(range)) {
-    const std::shared_lock index_lock(index_mutex_);
-    auto slot = FindSlot(range.begin);
-    for (size_t count = 0;
-         count < kPageCountPerLock && slot != index_.end() && slot->page->begin < range.end;
-         ++count, ++slot) {
-      const std::shared_lock page_lock(slot->page->mutex);
-      if (!slot->page->has_dirty_record) continue;
-      VisitCacheRecords(slot->page->records, [&](const CacheRecord& record) {
-        if (record.is_dirty && Contains(range, record.key) && sample.CountWrite())
-          sample.DescribeWrite(record.key, record.value);
-        return true;
-      });
-    }
-    range.begin = slot == index_.end() ? range.end : slot->page->begin;
-  }
-  return sample;
 }
 
 void PageTable::VisitDirtyRecords(absl::FunctionRef<void(const CacheRecord&)> visitor) {
@@ -401,21 +355,12 @@ void PageTable::AddPage(std::string_view begin, std::string_view records, bool i
 
 void PageTable::AddPages(std::string_view begin, std::string_view records, size_t min_size,
                          bool is_complete) {
-  // A change copies its page under a lock, so a huge record shares its page with no other key.
-  std::string successor;
   for (std::string_view rest = records; !rest.empty();) {
     const size_t size = records.size() - rest.size();
     const std::string_view key = CacheRecord::TakeFrom(rest).key;
-    const bool is_huge = IsHuge(records.size() - rest.size() - size);
-    if (is_huge ? key != begin : size > 0 && size >= min_size) {
-      AddPage(std::exchange(begin, key), records.substr(0, size), is_complete);
-      records.remove_prefix(size);
-    }
-    if (!is_huge) continue;
-    AddPage(key, records.substr(0, records.size() - rest.size()), is_complete);
-    records = rest;
-    begin = successor.assign(key).append(1, '\0');
-    if (FindSlot(begin)->page->begin == begin) return;  // The range ends there.
+    if (size == 0 || size < min_size) continue;
+    AddPage(std::exchange(begin, key), records.substr(0, size), is_complete);
+    records.remove_prefix(size);
   }
   AddPage(begin, records, is_complete);
 }
@@ -431,14 +376,13 @@ void PageTable::SplitAt(std::string_view key) {
   const std::string_view records = page.records;
   const size_t offset = FindOffset(records, key);
   AddPage(key, records.substr(offset), page.is_complete);
-  if (offset < records.size()) ReplaceRecords(page, records.substr(0, offset));
+  ReplaceRecords(page, records.substr(0, offset));
 }
 
 void PageTable::RemoveIfRedundant(std::string_view begin) {
   const std::lock_guard index_lock(index_mutex_);
   const auto slot = FindSlot(begin);
   if (slot != index_.begin() && slot->page->records.empty() &&
-      !IsHuge(std::prev(slot)->page->records.size()) &&
       slot->page->is_complete == std::prev(slot)->page->is_complete) {
     RemovePage(slot);
   }

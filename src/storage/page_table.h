@@ -12,7 +12,6 @@
 #include <string_view>
 
 #include "storage/cache_record.h"
-#include "storage/change_sample.h"
 #include "storage/key_range.h"
 
 namespace snapshard {
@@ -34,8 +33,6 @@ class PageTable {
   // Truncates `range` to at most `page_count` pages of one kind, replaces `records` by their
   // records within `range`, and returns whether the pages are complete. Requires: !IsEmpty(range).
   bool CopyRecords(KeyRange& range, size_t page_count, std::string& records) const;
-
-  ChangeSample SampleDirtyRecords(KeyRange range) const;
 
   // Makes `range` complete. `stored_records` is what the underlying store had for it at some time
   // after GetGeneration() returned `generation`. Has no effect if they may be outdated.
@@ -108,9 +105,6 @@ class PageTable {
   // Merges the first records, as long as their keys ascend within one page, under one lock. Removes
   // them from `records`, and returns their count. Requires: !records.empty().
   size_t PutRun(std::string_view& records);
-  // Whether a record gets a page of its own, because readers would wait too long for a copy of it.
-  bool IsHuge(size_t record_size) const;
-  void PutHugeRecord(std::string_view record);
   void SplitLargePages(std::span<const std::string_view> keys);
   void RemoveIfRedundant(std::string_view begin);
   // Calls `visitor` with each locked page from that of `key` on, until it returns false. Returns

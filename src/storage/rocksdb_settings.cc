@@ -79,9 +79,6 @@ rocksdb::ColumnFamilyOptions BuildFamilyOptions(const RocksDbOptions& store_opti
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(store_options.cache_size, /*num_shard_bits=*/4);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
-  // Indexes and filters grow with the rows. They stay in memory, and displace cached blocks.
-  table.cache_usage_options.options_overrides[rocksdb::CacheEntryRole::kBlockBasedTableReader] = {
-      .charged = rocksdb::CacheEntryRoleOptions::Decision::kEnabled};
   table.checksum = rocksdb::kXXH3;
   // The footer has a checksum, and a block's checksum covers its file and offset.
   table.format_version = 6;

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "common/logging.h"
-#include "storage/compaction_metrics.h"
 #include "storage/io_progress.h"
 #include "storage/rocksdb_environment.h"
 #include "storage/rocksdb_settings.h"
@@ -30,7 +29,6 @@ constexpr std::string_view kDamageMarkerName = "DAMAGED";
 constexpr std::string_view kReadFailureMarkerName = "READ_FAILED";
 
 constexpr uint64_t kMinReclaimedSize = uint64_t{1} << 20;
-constexpr StorageSize kMeasuredPrefixLimit{.entry_count = 16384, .byte_count = uint64_t{2} << 20};
 
 using Families = std::vector<rocksdb::ColumnFamilyHandle*>;
 
@@ -174,20 +172,6 @@ class RocksDbStore final : public KeyValueStore {
     return key_count;
   }
 
-  // The entries of a prefix are counted, and scaled by its share of the bytes in table files.
-  Result<StorageSize> EstimateSize(Keyspace keyspace, const KeyRange& range) override {
-    KeyRange prefix = range;
-    ASSIGN_OR_RETURN(const StorageSize size, MeasurePrefix(keyspace, prefix, kMeasuredPrefixLimit));
-    const uint64_t total_byte_count = GetApproximateSize(keyspace, range);
-    const uint64_t prefix_byte_count = GetApproximateSize(keyspace, prefix);
-    // A range within one block has no size.
-    if (prefix_byte_count == 0) return size;
-    const double scale =
-        static_cast<double>(total_byte_count) / static_cast<double>(prefix_byte_count);
-    return StorageSize{static_cast<uint64_t>(static_cast<double>(size.entry_count) * scale),
-                       total_byte_count};
-  }
-
   uint64_t GetBackgroundIoCount() const override { return background_io_count_; }
 
   std::unique_ptr<WriteBatch> CreateBatch() override {
@@ -251,7 +235,6 @@ class RocksDbStore final : public KeyValueStore {
     RETURN_IF_ERROR(file_system_.CreateDirectories(directory_ / kCurrentName));
     rocksdb::Options options = BuildDatabaseOptions(options_);
     options.env = environment_.get();
-    options.listeners.push_back(CreateCompactionListener());
     const std::vector<rocksdb::ColumnFamilyDescriptor> descriptors = {
         {rocksdb::kDefaultColumnFamilyName, options}, {"rows", options}, {"history", options}};
     rocksdb::DB* database = nullptr;
@@ -261,7 +244,6 @@ class RocksDbStore final : public KeyValueStore {
     RETURN_IF_ERROR(ConvertStatus(
         status.IsPathNotFound() ? rocksdb::Status::Corruption(status.ToString()) : status));
     database_.reset(database);
-    SampleCompactionGauges(*database_);
     reclaimer_.emplace(*database_);
     RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
     return file_system_.SyncDirectory(directory_.parent_path());
@@ -280,24 +262,16 @@ class RocksDbStore final : public KeyValueStore {
     return MakeError(sql_state::kDataCorrupted, "{}", status.GetError().message);
   }
 
-  uint64_t GetApproximateSize(Keyspace keyspace, const KeyRange& range) {
-    const rocksdb::Range bounds(range.begin, range.end);
-    const rocksdb::SizeApproximationOptions approximation{.include_memtables = true};
-    uint64_t size = 0;
-    return database_
-                   ->GetApproximateSizes(approximation, GetFamily(families_, keyspace), &bounds, 1,
-                                         &size)
-                   .ok()
-               ? size
-               : 0;
-  }
-
   // RocksDB counts deleted keys until their compaction, so the history is compacted whatever its
   // size.
   void StartReclamation(Keyspace keyspace, const KeyRange& range) {
-    if (GetApproximateSize(keyspace, range) >=
-        (keyspace == Keyspace::kHistory ? 1 : kMinReclaimedSize)) {
-      reclaimer_->AddRange(GetFamily(families_, keyspace), range);
+    rocksdb::ColumnFamilyHandle* family = GetFamily(families_, keyspace);
+    const rocksdb::Range bounds(range.begin, range.end);
+    const rocksdb::SizeApproximationOptions approximation{.include_memtables = true};
+    uint64_t size = 0;
+    if (database_->GetApproximateSizes(approximation, family, &bounds, 1, &size).ok() &&
+        size >= (keyspace == Keyspace::kHistory ? 1 : kMinReclaimedSize)) {
+      reclaimer_->AddRange(family, range);
     }
   }
 

@@ -22,8 +22,6 @@ constexpr size_t kSequentialRowCount = 4096;
 constexpr size_t kAdmittedRowCount = 1024;
 constexpr uint64_t kAdmissionPeriod = 2048;
 
-constexpr int kMaxEstimateAttemptCount = 3;
-
 // The order in which a batch becomes visible.
 constexpr std::array kKeyspaces = {Keyspace::kHistory, Keyspace::kRows, Keyspace::kMetadata};
 
@@ -118,21 +116,6 @@ class RowCache final : public KeyValueStore {
 
   uint64_t EstimateKeyCount(Keyspace keyspace) override {
     return store_->EstimateKeyCount(keyspace);
-  }
-
-  Result<StorageSize> EstimateSize(Keyspace keyspace, const KeyRange& range) override {
-    const PageTable& table = GetTable(keyspace);
-    for (int attempt = 1;; ++attempt) {
-      const uint64_t generation = table.GetGeneration();
-      ASSIGN_OR_RETURN(const StorageSize stored_size, store_->EstimateSize(keyspace, range));
-      std::string value;
-      Result<StorageSize> size =
-          table.SampleDirtyRecords(range).ApplyTo(stored_size, [&](std::string_view key) {
-            return store_->Read(keyspace, key, ReadMode::kSequential, value);
-          });
-      // Neither part has counted the records that were written back meanwhile.
-      if (table.GetGeneration() == generation || attempt == kMaxEstimateAttemptCount) return size;
-    }
   }
 
   uint64_t GetBackgroundIoCount() const override { return store_->GetBackgroundIoCount(); }

@@ -165,15 +165,6 @@ Result<std::optional<std::string_view>> RowStore::ReadSuperseded(std::string_vie
   return is_found ? FindVisibleValue(buffer, snapshot) : std::nullopt;
 }
 
-Result<StorageSize> RowStore::EstimateSize(const KeyRange& range,
-                                           const ChangeSample& changes) const {
-  std::string buffer;
-  ASSIGN_OR_RETURN(const StorageSize size, store_.EstimateSize(Keyspace::kRows, range));
-  return changes.ApplyTo(size, [&](std::string_view key) {
-    return store_.Read(Keyspace::kRows, key, ReadMode::kSequential, buffer);
-  });
-}
-
 Result<TransactionId> RowStore::ReadDeleter(std::string_view key, ReadMode mode) const {
   ASSIGN_OR_RETURN(const SupersededVersion deletion, ReadDeletion(store_, key, mode));
   return deletion.successor_id;

@@ -6,7 +6,6 @@
 #include <string_view>
 
 #include "storage/bulk_load_table.h"
-#include "storage/change_sample.h"
 #include "storage/key_value_store.h"
 #include "storage/row_run.h"
 #include "storage/write_set.h"
@@ -70,8 +69,6 @@ class RowStore {
   Status ScanSuperseded(KeyRange& range, const Snapshot& snapshot, SliceLimit limit, ReadMode mode,
                         RowRun& run) const;
 
-  // Returns the size of `range` after `changes`, which the store may lack. It may block.
-  Result<StorageSize> EstimateSize(const KeyRange& range, const ChangeSample& changes) const;
   uint64_t EstimateSupersededRowCount() const {
     return store_.EstimateKeyCount(Keyspace::kHistory);
   }

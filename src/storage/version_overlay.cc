@@ -66,13 +66,10 @@ VersionOverlay::Lookup VersionOverlay::FindVersion(Entries::const_iterator entry
   for (; entry != entries_.end() && CompareWithPrefix(entry->key, key) == 0; ++entry) {
     const WriteSet& write_set = *entry->write_set;
     if (write_set.outcome == TransactionOutcome::kAborted || write_set.is_stored) continue;
-    if (write_set.outcome == TransactionOutcome::kCommitted && !requires_visibility) {
-      return {.version = entry->GetVersion()};
-    }
     const bool is_visible = snapshot.IsVisible(write_set.transaction_id);
     if (write_set.outcome == TransactionOutcome::kInProgress) {
       if (is_visible) return {.undecided_id = write_set.transaction_id};
-    } else if (is_visible) {
+    } else if (is_visible || !requires_visibility) {
       return {.version = entry->GetVersion()};
     }
   }
@@ -143,23 +140,6 @@ TransactionId VersionOverlay::ScanVisible(KeyRange& range, const Snapshot& snaps
     }
   }
   return kInvalidTransactionId;
-}
-
-ChangeSample VersionOverlay::SampleVersions(const KeyRange& range) const {
-  // It runs on the event loop, where this many take about a millisecond.
-  constexpr size_t kMaxVersionCount = 500'000;
-  const auto is_live = [](const Entry& entry) {
-    return entry.write_set->outcome != TransactionOutcome::kAborted;
-  };
-  ChangeSample sample;
-  const auto end = entries_.lower_bound(Key(range.end));
-  auto entry = entries_.lower_bound(Key(range.begin));
-  for (size_t count = 0; count < kMaxVersionCount && entry != end; ++count, ++entry) {
-    if (!sample.CountWrite()) continue;
-    const auto newest = std::find_if(entries_.lower_bound(entry->key), std::next(entry), is_live);
-    if (newest == entry) sample.DescribeWrite(entry->key.GetBytes(), entry->GetVersion().value);
-  }
-  return sample;
 }
 
 bool VersionOverlay::HasVersionIn(const KeyRange& range) const {

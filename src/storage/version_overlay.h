@@ -7,7 +7,6 @@
 #include <string_view>
 #include <vector>
 
-#include "storage/change_sample.h"
 #include "storage/key_range.h"
 #include "storage/row_run.h"
 #include "storage/write_set.h"
@@ -47,9 +46,6 @@ class VersionOverlay {
   // Returns an ID as in Lookup::undecided_id, or kInvalidTransactionId if `run` is complete.
   TransactionId ScanVisible(KeyRange& range, const Snapshot& snapshot, SliceLimit limit,
                             RowRun& run) const;
-
-  // Samples the versions that are prepared or committed, among the first half million in `range`.
-  ChangeSample SampleVersions(const KeyRange& range) const;
 
   bool HasVersionIn(const KeyRange& range) const;
   size_t GetVersionCount() const { return entries_.size(); }

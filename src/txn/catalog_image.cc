@@ -1,8 +1,5 @@
 #include "txn/catalog_image.h"
 
-#include <algorithm>
-#include <ranges>
-
 #include "common/check.h"
 
 namespace snapshard {
@@ -16,13 +13,6 @@ bool CatalogImage::HasChangedSince(ObjectId id, SnapshotVersion catalog_version)
   if (version <= catalog_version) return false;
   const SnapshotVersion definition_version = GetDefinitionVersion(id);
   return definition_version == 0 || definition_version > catalog_version;
-}
-
-bool CatalogImage::HasChangedTablesOf(const CatalogChange& change,
-                                      SnapshotVersion catalog_version) const {
-  const auto has_changed = [&](ObjectId id) { return HasChangedSince(id, catalog_version); };
-  return std::ranges::any_of(std::views::keys(change.definitions), has_changed) ||
-         std::ranges::any_of(change.consumed_table_ids, has_changed);
 }
 
 void CatalogImage::ApplyChange(const CatalogChange& change, SnapshotVersion new_version) {

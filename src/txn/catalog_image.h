@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "common/fields.h"
@@ -13,9 +12,6 @@
 #include "txn/identifiers.h"
 
 namespace snapshard {
-
-// A schema's ID, and the name of an index or a constraint in it.
-using MemberName = std::pair<ObjectId, std::string>;
 
 // The DDL of one transaction, which takes effect in its commit step. CatalogState has the rule by
 // which the manager rejects it.
@@ -28,12 +24,8 @@ struct CatalogChange {
   std::vector<ObjectId> consumed_table_ids;
   // The version of the catalog that was edited. Not encoded. By default, that of the snapshot.
   std::optional<SnapshotVersion> base_version;
-  // It only replaces the storage of existing tables, or adds indexes and constraints to them.
-  bool is_table_local = false;
-  std::vector<MemberName> added_names;  // Set if `is_table_local`.
 
   SNAPSHARD_FIELDS(definitions, dropped_storage_ids, consumed_table_ids)
-  SNAPSHARD_ADDED_FIELDS(is_table_local, added_names)
 };
 
 struct StoredDefinition {
@@ -62,8 +54,6 @@ struct CatalogImage {
   SnapshotVersion GetDefinitionVersion(ObjectId id) const;
   // Whether the object is absent, or differs from the one in the catalog of `catalog_version`.
   bool HasChangedSince(ObjectId id, SnapshotVersion catalog_version) const;
-  // The same for any table that `change` replaces or consumes.
-  bool HasChangedTablesOf(const CatalogChange& change, SnapshotVersion catalog_version) const;
 
   void ApplyChange(const CatalogChange& change, SnapshotVersion new_version);
   CatalogDelta ComputeDelta(const CatalogImage& base) const;

@@ -12,6 +12,7 @@
 #include "common/fields.h"
 #include "common/node_id.h"
 #include "common/status.h"
+#include "txn/delta.h"
 #include "txn/identifiers.h"
 #include "txn/shard_access.h"
 #include "txn/snapshot.h"
@@ -27,23 +28,19 @@ using RequestId = uint64_t;
 // latest request had a provisional snapshot.
 struct Open {
   Term term = 0;
-  SnapshotVersion version = 0;  // At least the one at which the manager registered `term`.
-  SNAPSHARD_FIELDS(term, version)
+  SNAPSHARD_FIELDS(term)
 };
 
-// Answers a SnapshotMiss that names transactions: whether each is in the list of `version`.
-struct AddStatuses {
-  RequestId request_id = 0;
-  SnapshotVersion version = 0;
-  std::vector<TransactionId> in_flight_ids;
-  std::vector<TransactionId> finished_ids;
-  SNAPSHARD_FIELDS(request_id, version, in_flight_ids, finished_ids)
+// Deltas that follow the highest version that this link has carried.
+struct AddDeltas {
+  DeltaRange deltas;
+  SNAPSHARD_FIELDS(deltas)
 };
 
-// Answers a SnapshotMiss that names none.
+// A whole snapshot: in place of a long range of deltas, or in answer to SnapshotMiss.
 struct AddSnapshot {
-  std::string_view encoded_snapshot;
-  SNAPSHARD_FIELDS(encoded_snapshot)
+  Snapshot snapshot;
+  SNAPSHARD_FIELDS(snapshot)
 };
 
 struct DefineFragment {
@@ -61,7 +58,7 @@ struct Execute {
   TransactionId transaction_id = kInvalidTransactionId;
   // transaction_id minus the ID of the first attempt. That ID is the age: lower is older.
   uint64_t age_offset = 0;
-  SnapshotHeader snapshot;
+  SnapshotVersion snapshot_version = 0;
   CommandId command_id = 0;
   // The number of earlier requests of this transaction to this group with acquires_locks, failed
   // and cancelled ones included. A mismatch means that state was lost, and fails with 40001.
@@ -69,34 +66,20 @@ struct Execute {
   bool acquires_locks = false;
   // Prepare after the fragment has succeeded, and send the last chunk as the vote.
   bool prepares = false;
-  // A later request with `prepares` follows at once. So the Response may be withheld until the
-  // transaction's next reply or lock wait, and then shares that packet.
-  bool defers_response = false;
   // The snapshot may lack acknowledged commits. Without `locks_first`, the request fails unless its
   // result is the same under every later snapshot.
   bool is_snapshot_provisional = false;
   // A locked row is read in its newest version. If the snapshot does not see that, the request
   // reports it in SnapshotUse::required_version, and does not fail.
   bool locks_first = false;
-  // With `locks_first`: only the statement can be repeated, and its snapshot is confirmed. So it
-  // joins no chain, and a version that the snapshot misses was locked while the statement ran.
-  bool is_read_committed = false;
-  // The transaction never commits. It takes no locks, and works on the versions that it sees.
-  bool is_dry_run = false;
-  bool proposes_timestamp = false;  // With `prepares`: its RowContended may have a proposal.
-  bool reports_finish = false;      // With `prepares`: FragmentFinished precedes the vote.
-  // Reads of these do not count as unlocked. The commit depends on their tables instead.
-  std::vector<StorageId> stable_storage_ids;
   uint32_t lock_timeout_ms = 0;
   uint64_t skipped_row_count = 0;
   uint64_t fragment_id = 0;
   std::string_view arguments;
 
-  SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot, command_id,
-                   locking_request_count, acquires_locks, prepares, defers_response,
-                   is_snapshot_provisional, locks_first, is_read_committed, is_dry_run,
-                   proposes_timestamp, reports_finish, stable_storage_ids, lock_timeout_ms,
-                   skipped_row_count, fragment_id, arguments)
+  SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot_version, command_id,
+                   locking_request_count, acquires_locks, prepares, is_snapshot_provisional,
+                   locks_first, lock_timeout_ms, skipped_row_count, fragment_id, arguments)
 };
 
 // Follows lock waits in search of a cycle: from a primary to the coordinator of a blocker, and from
@@ -119,62 +102,30 @@ struct Probe {
   TransactionId target_id = kInvalidTransactionId;  // Invalid for a reservation.
   // A transaction on the path has not locked its rows in the order of its statements.
   bool has_reordered_locks = false;
-  // The initiator waits for the target's claim. It is not forwarded, and the target aborts if its
-  // trial waits for a lock.
-  bool revokes_claim = false;
   SNAPSHARD_FIELDS(initiator, probe_id, victim, has_found_cycle, target_age, target_id,
-                   has_reordered_locks, revokes_claim)
+                   has_reordered_locks)
 };
 
 // The bit width of the number of requests per second that compete for a row.
 using ContentionLevel = uint8_t;
-
-// Orders the transactions that pass locks on. It exceeds those of a transaction's predecessors, so
-// commits never wait for each other in a cycle. No result depends on it.
-using OrderTimestamp = uint64_t;
-
-// How a transaction takes contended locks on one group.
-enum class ContentionPolicy : uint8_t {
-  // Its requests run a trial, in which they only claim their rows, and report RowContended.
-  kUndecided,
-  kSuspended,  // It gives up its claims, and its requests stay paused.
-  kExclusive,  // It waits until all other holders have ended.
-  kChaining,   // It waits until all other holders have passed the lock on.
-  // It has all its locks and claims on all groups, and runs in the order of the timestamps.
-  kOrdered,
-};
+inline constexpr ContentionLevel kMaxContentionLevel = UINT8_MAX;
 
 enum class LockRelease : uint8_t {
-  // With ContentionPolicy::kOrdered, the prepare waits for kAtPrepare.
   kAtDecision,
-  // The transaction waits for no further lock on any group. It passes its locks on once its prepare
-  // is queued.
+  // The transaction has all its locks on other groups, and requests no more. It passes its locks on
+  // once its prepare is queued.
   kAtPrepare,
-};
-
-// Asks for a TimestampProposal after a RowContended. The later transactions on the claimed rows
-// then wait for the Proceed.
-struct RequestTimestamp {
-  TransactionId transaction_id = kInvalidTransactionId;
-  OrderTimestamp min_timestamp = 0;
-  SNAPSHARD_FIELDS(transaction_id, min_timestamp)
-};
-
-// Withdraws the proposal of a RowContended, because the transaction waits on another group.
-struct WithdrawTimestamp {
-  TransactionId transaction_id = kInvalidTransactionId;
-  SNAPSHARD_FIELDS(transaction_id)
+  // The transaction will not commit. Its requests run only for their results.
+  kWithoutPrepare,
 };
 
 // Answers a RowContended, or changes `lock_release` from kAtDecision. Not answered.
 struct Proceed {
   TransactionId transaction_id = kInvalidTransactionId;
-  ContentionPolicy policy = ContentionPolicy::kUndecided;
+  ContentionLevel max_level = kMaxContentionLevel;  // Its requests pause only for rows above it.
+  bool may_chain = false;  // They may take over the locks of undecided transactions.
   LockRelease lock_release = LockRelease::kAtDecision;
-  // The highest that any group has reported. A group that has made no proposal for kOrdered is the
-  // only one with claims, and chooses a higher one.
-  OrderTimestamp timestamp = 0;
-  SNAPSHARD_FIELDS(transaction_id, policy, lock_release, timestamp)
+  SNAPSHARD_FIELDS(transaction_id, max_level, may_chain, lock_release)
 };
 
 // Asks for the next chunk after a Response whose chunk was not the last.
@@ -194,11 +145,10 @@ struct Cancel {
 struct RollBackToCommand {
   TransactionId transaction_id = kInvalidTransactionId;
   CommandId command_id = 0;
-  bool keeps_locks = false;  // For the statement's next run. A later rollback can release them.
-  SNAPSHARD_FIELDS(transaction_id, command_id, keeps_locks)
+  SNAPSHARD_FIELDS(transaction_id, command_id)
 };
 
-// Answered by an OK Response, the vote, also if the transaction has voted before.
+// Answered by an OK Response once the writes and locks are replicated, also if they already were.
 struct Prepare {
   RequestId request_id = 0;
   TransactionId transaction_id = kInvalidTransactionId;
@@ -220,12 +170,11 @@ struct WithdrawPrepare {
 struct Decide {
   TransactionId transaction_id = kInvalidTransactionId;
   bool is_committed = false;
-  // For a commit, a version whose snapshot shows the transaction as finished.
+  // For a commit, a version whose snapshot shows the transaction as finished. Only for cleanup.
   SnapshotVersion version = 0;
   // For an abort: the locks become a reservation for the next attempt, until ReleaseRows.
   bool reserves_rows = false;
-  bool is_version_exact = false;  // The list of the version before it contains the transaction.
-  SNAPSHARD_FIELDS(transaction_id, is_committed, version, reserves_rows, is_version_exact)
+  SNAPSHARD_FIELDS(transaction_id, is_committed, version, reserves_rows)
 };
 
 // Queues on a contended row, and is answered once the row is locked against all writers but those
@@ -249,23 +198,16 @@ struct GetActivity {
   SNAPSHARD_FIELDS(request_id)
 };
 
-// Answered by a Response whose chunk holds an encoded StorageSize.
-struct MeasureStorage {
-  RequestId request_id = 0;
-  StorageId storage_id = 0;
-  SNAPSHARD_FIELDS(request_id, storage_id)
-};
-
 // Sent on the arrival of each Response that IsLarge(), also of a cancelled request. Not answered.
 struct AcknowledgeResponse {
   uint64_t chunk_size = 0;
   SNAPSHARD_FIELDS(chunk_size)
 };
 
-using Request = std::variant<Open, AddStatuses, AddSnapshot, DefineFragment, ClearFragments,
-                             Execute, Fetch, Cancel, RollBackToCommand, Prepare, Decide, ReserveRow,
-                             ReleaseRows, Probe, GetActivity, MeasureStorage, WithdrawPrepare,
-                             AcknowledgeResponse, Proceed, RequestTimestamp, WithdrawTimestamp>;
+using Request =
+    std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute, Fetch,
+                 Cancel, RollBackToCommand, Prepare, Decide, ReserveRow, ReleaseRows, Probe,
+                 GetActivity, WithdrawPrepare, AcknowledgeResponse, Proceed>;
 
 // How the result of a request, so far, depends on its snapshot.
 struct SnapshotUse {
@@ -291,75 +233,35 @@ struct Response {
   uint64_t remaining_chunk_size = 0;
   // Of a vote whose third copy is outstanding: the log index that a CopyNotice will reach.
   uint64_t vote_index = 0;
-  // The prepare is only queued, and the vote holds if the log commits `vote_index` in this term.
-  // Otherwise the writes and locks are replicated.
-  bool is_vote_conditional = false;
   // A large response is subject to flow control, so later replies can overtake it. A vote must
   // precede its CopyNotice.
   bool IsLarge() const { return chunk.bytes.size() >= (size_t{16} << 10) && vote_index == 0; }
   uint64_t lock_wait_us = 0;  // Since the previous response.
   // The transactions whose locks this one has taken over on the group. It commits only after them.
   std::vector<TransactionId> predecessor_ids;
-  // Of a failure: the transaction has several locks here, which it may give up before its abort.
-  bool has_several_locks = false;
-  OrderTimestamp timestamp = 0;  // Of the transaction, as far as this group knows it.
   SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, is_fatal,
-                   remaining_chunk_size, vote_index, is_vote_conditional, lock_wait_us,
-                   predecessor_ids, has_several_locks, timestamp)
+                   remaining_chunk_size, vote_index, lock_wait_us, predecessor_ids)
 };
 
-// A running Execute needs a part of its snapshot's list, or all of it if `transaction_ids` is
-// empty.
+// The mirror lacks the snapshot of an Execute, which waits for AddSnapshot or Cancel.
 struct SnapshotMiss {
   RequestId request_id = 0;
-  std::vector<TransactionId> transaction_ids;
-  SNAPSHARD_FIELDS(request_id, transaction_ids)
+  SnapshotVersion mirror_version = 0;  // The latest version that the primary has.
+  SNAPSHARD_FIELDS(request_id, mirror_version)
 };
 
-// `encoded_snapshot` is empty or the encoding of `snapshot`, which every group may ask for.
-inline Request AnswerSnapshotMiss(const SnapshotMiss& miss, const Snapshot& snapshot,
-                                  std::string& encoded_snapshot) {
-  if (miss.transaction_ids.empty()) {
-    if (encoded_snapshot.empty()) encoded_snapshot = Encode(snapshot);
-    return AddSnapshot{encoded_snapshot};
-  }
-  AddStatuses answer{.request_id = miss.request_id, .version = snapshot.GetVersion()};
-  for (const TransactionId id : miss.transaction_ids) {
-    (snapshot.IsVisible(id) ? answer.finished_ids : answer.in_flight_ids).push_back(id);
-  }
-  return answer;
-}
-
-// What a trial predicts for the real run of its requests.
-enum class TrialResult : uint8_t {
-  kSuccess,
-  kPossibleFailure,
-  kUnknownLocks,  // The transaction cannot be ordered by its claims.
-};
-
-// An Execute with `locks_first` has met a contended row. It and the transaction's later locking
-// requests have run a trial, and pause until Proceed or Cancel. Repeated after further requests.
+// An Execute with `locks_first` needs a contended row, and pauses until Proceed or Cancel.
 struct RowContended {
   RequestId request_id = 0;
-  // Of the transaction on this group so far, or 0 if the trial is still waiting for a lock.
-  uint32_t locking_request_count = 0;
-  ContentionLevel level = 0;  // The highest among its rows.
-  TrialResult result = TrialResult::kSuccess;
-  OrderTimestamp timestamp = 0;  // A proposal, or 0.
-  SNAPSHARD_FIELDS(request_id, locking_request_count, level, result, timestamp)
+  ContentionLevel level = 0;
+  SNAPSHARD_FIELDS(request_id, level)
 };
 
-struct TimestampProposal {
-  RequestId request_id = 0;  // Of the RowContended.
-  OrderTimestamp timestamp = 0;
-  SNAPSHARD_FIELDS(request_id, timestamp)
-};
-
-// The fragment of an Execute with `prepares` has succeeded, and only the vote is outstanding.
+// The fragment of an Execute with `prepares` has succeeded, and only the vote is outstanding. Sent
+// only for a transaction that has paused.
 struct FragmentFinished {
   RequestId request_id = 0;
-  OrderTimestamp timestamp = 0;  // As in Response.
-  SNAPSHARD_FIELDS(request_id, timestamp)
+  SNAPSHARD_FIELDS(request_id)
 };
 
 // The coordinator sends nothing between Open and this.
@@ -368,15 +270,13 @@ struct Opened {
   SNAPSHARD_FIELDS(second_standby_wait_ms)
 };
 
-// Sent when the synchronous index reaches a vote of the link. If that is late, another one tells of
-// a conditional vote's commit before.
+// The log up to this index is on every standby that is not excluded. Sent once per turn at most.
 struct CopyNotice {
-  uint64_t commit_index = 0;
-  uint64_t synchronous_index = 0;  // The log up to here is on every standby that is not excluded.
-  SNAPSHARD_FIELDS(commit_index, synchronous_index)
+  uint64_t synchronous_index = 0;
+  SNAPSHARD_FIELDS(synchronous_index)
 };
 
-using Reply = std::variant<Response, SnapshotMiss, Opened, CopyNotice, Probe, RowContended,
-                           FragmentFinished, TimestampProposal>;
+using Reply =
+    std::variant<Response, SnapshotMiss, Opened, CopyNotice, Probe, RowContended, FragmentFinished>;
 
 }  // namespace snapshard::data_protocol

@@ -64,6 +64,11 @@ void DeltaLog::Append(std::string_view encoded_delta) {
   bytes_.erase(0, end_positions_.front() - begin_position);
 }
 
+void DeltaLog::AppendRange(const DeltaRange& deltas) {
+  CHECK_EQ(deltas.first_version, base_version_ + end_positions_.size());
+  for (Decoder decoder(deltas.bytes); !decoder.IsAtEnd();) Append(decoder.Read<std::string_view>());
+}
+
 std::optional<DeltaRange> DeltaLog::GetRange(SnapshotVersion after_version,
                                              SnapshotVersion last_version) const {
   if (after_version < base_version_ || after_version > last_version) return std::nullopt;

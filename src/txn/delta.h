@@ -50,6 +50,8 @@ class DeltaLog {
   // Discards all deltas. The next one has version `version` + 1.
   void Reset(SnapshotVersion version);
   void Append(std::string_view encoded_delta);
+  // Requires: `deltas` is well-formed and starts at the next version.
+  void AppendRange(const DeltaRange& deltas);
 
   // Returns the deltas in (after_version, last_version], or nothing if some are not retained.
   // The next change invalidates the result. Requires: last_version has been appended.

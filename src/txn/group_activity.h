@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
 #include <vector>
 
 #include "common/fields.h"
@@ -11,15 +10,12 @@ namespace snapshard {
 
 // What a data primary reports for an operator's views.
 struct GroupActivity {
-  static constexpr size_t kMaxKeySize = 256;
-
   // A transaction that is between attempts appears under the ID of its first one.
   struct LockWait {
     TransactionId waiter_id = kInvalidTransactionId;
     TransactionId holder_id = kInvalidTransactionId;
     StorageId storage_id = 0;
-    std::string key;  // The bytes after `storage_id`, truncated to kMaxKeySize.
-    SNAPSHARD_FIELDS(waiter_id, holder_id, storage_id, key)
+    SNAPSHARD_FIELDS(waiter_id, holder_id, storage_id)
   };
 
   struct PreparedTransaction {

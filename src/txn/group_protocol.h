@@ -3,7 +3,6 @@
 // The messages of Service::kManagerGroup, between a data node and the manager primary. Any other
 // manager member closes the link, and the data node tries the next one.
 
-#include <cstdint>
 #include <vector>
 
 #include "common/fields.h"
@@ -24,15 +23,8 @@ struct Heartbeat {
   // The group's replicated log has the decision of each of its committed transactions below this
   // ID. At most the xmin of an earlier reply.
   TransactionId decided_before_id = kInvalidTransactionId;
-  // The holders of locks for which a request has waited a while. The manager expires the session of
-  // such a holder after a shorter silence. A reservation has kInvalidTransactionId.
-  std::vector<TransactionId> blocking_ids;
-  // The last applied log entry that has records. A primary logs none before its registration, so
-  // the heartbeat that registers it tells where the previous registered term has ended.
-  uint64_t last_record_index = 0;
 
-  SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id, blocking_ids,
-                   last_record_index)
+  SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id)
 };
 
 struct FinishedTransaction {
@@ -49,10 +41,10 @@ struct HeartbeatReply {
   // its own term, and is obsolete if this is higher.
   Term registered_term = 0;
   SnapshotVersion version = 0;
-  // Every lower ID has an outcome.
+  // Every lower ID has finished.
   TransactionId xmin = kInvalidTransactionId;
   // Those of unresolved_ids that have finished by `version`, except for any whose outcome the
-  // manager is still reading from its disk, or that depends on a condition.
+  // manager is still reading from its disk.
   std::vector<FinishedTransaction> finished_transactions;
   Retention retention;
   // Storage that was dropped after the heartbeat's dropped_through_version and up to this one. No
@@ -61,12 +53,9 @@ struct HeartbeatReply {
   std::vector<StorageId> dropped_storage_ids;
   // Most coordinators have reported for about two seconds that they cannot reach this primary.
   bool is_unreachable = false;
-  // The coordinators that have been silent for so long that nobody should wait for their locks.
-  std::vector<uint16_t> silent_coordinator_indexes;
 
   SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
-                   dropped_through_version, dropped_storage_ids, is_unreachable,
-                   silent_coordinator_indexes)
+                   dropped_through_version, dropped_storage_ids, is_unreachable)
 };
 
 }  // namespace snapshard::group_protocol

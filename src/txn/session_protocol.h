@@ -53,17 +53,6 @@ struct OpenSession {
 
 using TableIds = boost::container::small_vector<ObjectId, 4>;
 
-// The log entry with a prepare that is not known to be replicated.
-struct VoteCondition {
-  GroupId group = 0;
-  Term term = 0;
-  uint64_t index = 0;
-
-  SNAPSHARD_FIELDS(group, term, index)
-};
-
-using VoteConditions = boost::container::small_vector<VoteCondition, 2>;
-
 struct Commit {
   TransactionId transaction_id = kInvalidTransactionId;
   // The version as of which the transaction knows the definitions and rows that it depends on:
@@ -76,14 +65,9 @@ struct Commit {
   std::vector<TransactionId> predecessor_ids;  // It commits only with or after all of them.
   // It has read them without locks, and counts as having done so at its commit.
   TableIds read_table_ids;
-  TableIds unwritten_table_ids;  // Those of `used_table_ids` whose rows it only locked or checked.
-  // With any, the transaction leaves the list at once, but commits only if the groups commit all
-  // these entries. It then has no catalog change or predecessor, and is no predecessor itself.
-  VoteConditions conditions;
 
   SNAPSHARD_FIELDS(transaction_id, base_version, used_table_ids, catalog_change)
-  SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids, read_table_ids, unwritten_table_ids,
-                         conditions)
+  SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids, read_table_ids)
 };
 
 struct CounterOperation {
@@ -109,15 +93,14 @@ struct Batch {
   uint32_t begin_count = 0;
   std::vector<Commit> commits;
   std::vector<TransactionId> read_only_commit_ids;
-  std::vector<TransactionId> abort_ids;  // Also of conditional commits that have no outcome yet.
+  std::vector<TransactionId> abort_ids;
   std::vector<CounterOperation> counter_operations;
   std::optional<Retention> retention;          // Replaces the session's last report.
   std::vector<LockOperation> lock_operations;  // They take effect after the commits.
-  std::vector<TransactionId> confirmed_ids;    // Conditional commits whose conditions hold.
 
   SNAPSHARD_FIELDS(session_id, sequence, begin_count, commits, read_only_commit_ids, abort_ids,
                    counter_operations, retention)
-  SNAPSHARD_ADDED_FIELDS(lock_operations, confirmed_ids)
+  SNAPSHARD_ADDED_FIELDS(lock_operations)
 };
 
 struct Route {
@@ -163,8 +146,7 @@ enum class RejectionReason : uint8_t {
   kTableLocked,     // Aborted: another transaction holds an exclusive lock on a table that it used.
   kDeferred,        // Still in flight: it is decided when its predecessors have finished.
   kPredecessorAborted,
-  kReadTableWritten,  // Aborted: one of its read_table_ids was written after its base_version.
-  kPrepareLost,       // Aborted: the term of one of its conditions has ended without that entry.
+  kReadTableUsed,  // Aborted: one of its read_table_ids was used after its base_version.
 };
 
 struct Rejection {
@@ -190,23 +172,22 @@ struct SessionOpened {
 // This copy of the batch had no effect, but an earlier copy may have been applied.
 struct SessionExpired {};
 
-// The last version at which a commit has written rows of a table.
-using TableWrite = std::pair<SnapshotVersion, ObjectId>;
+// The last version at which a table was among the used_table_ids of a commit.
+using TableUse = std::pair<SnapshotVersion, ObjectId>;
 
 // All that changed after the request's known_version and after the link's earlier updates.
 struct StateUpdate {
   std::variant<DeltaRange, Snapshot> snapshot;
   std::vector<Route> routes;
   std::shared_ptr<const CatalogDelta> catalog;
-  std::vector<TableWrite> table_writes;
+  std::vector<TableUse> table_uses;
 
-  SNAPSHARD_FIELDS(snapshot, routes, catalog, table_writes)
+  SNAPSHARD_FIELDS(snapshot, routes, catalog, table_uses)
 };
 
 struct BatchApplied {
   BatchResult result;
-  // Absent for an outcome that the manager is reading from its disk, and for a conditional commit
-  // that has none yet. The proxy asks again.
+  // Absent for an outcome that the manager is reading from its disk. The proxy asks again.
   std::vector<std::optional<TransactionOutcome>> outcomes;
   StateUpdate update;
   std::unique_ptr<LockView> locks;  // Null if the link has carried this view for this session.

@@ -56,11 +56,6 @@ struct LockedRow {
 class ShardAccess {
  public:
   virtual Task<Result<std::optional<std::string_view>>> Read(std::string_view key) = 0;
-  // As Read(), for a caller that only chooses the mode in which it then locks `key`. It does not
-  // count as an unlocked read.
-  virtual Task<Result<std::optional<std::string_view>>> Peek(std::string_view key) {
-    return Read(key);
-  }
   // The cursor must not outlive this object.
   virtual std::unique_ptr<RowCursor> OpenCursor(KeyRange range) = 0;
 

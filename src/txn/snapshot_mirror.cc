@@ -29,18 +29,6 @@ const Snapshot* SnapshotMirror::Find(SnapshotVersion version) const {
   return position != snapshots_.end() && position->version_ == version ? &*position : nullptr;
 }
 
-std::optional<SnapshotVersion> SnapshotMirror::FindFinishVersion(
-    TransactionId transaction_id) const {
-  // The caller has just learned of the outcome, so the search is short.
-  for (const Snapshot* later = &GetLatest(); later->IsVisible(transaction_id);) {
-    const Snapshot* earlier = Find(later->version_ - 1);
-    if (earlier == nullptr) break;
-    if (!earlier->IsVisible(transaction_id)) return later->version_;
-    later = earlier;
-  }
-  return std::nullopt;
-}
-
 Status SnapshotMirror::ApplyDeltas(const DeltaRange& deltas) {
   Decoder decoder(deltas.bytes);
   for (SnapshotVersion version = deltas.first_version; !decoder.IsAtEnd(); ++version) {

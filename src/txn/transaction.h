@@ -19,31 +19,21 @@
 #include "txn/identifiers.h"
 #include "txn/shard_access.h"
 #include "txn/snapshot.h"
-#include "txn/storage_size.h"
 #include "txn/table_access.h"
 
 namespace snapshard {
 
 // An encoded Fragment. A link carries the bytes once, and afterwards only the ID.
 struct FragmentCode {
-  // A table that it scans and whose rows it does not lock, and a storage that the scan reads.
-  struct UnlockedScan {
-    ObjectId table_id = 0;
-    StorageId storage_id = 0;
-  };
-
   // Assigns an ID that is unique within the process. Thread-safe.
   static std::shared_ptr<const FragmentCode> Create(std::string bytes,
-                                                    std::vector<UnlockedScan> unlocked_scans);
+                                                    std::vector<ObjectId> scanned_table_ids);
 
   uint64_t id = 0;
   std::string bytes;
-  std::vector<UnlockedScan> unlocked_scans;
-  mutable bool has_succeeded = false;  // On any group. Only the loop that owns the plan uses it.
+  // The tables that it may read without a lock. Empty if they are not known.
+  std::vector<ObjectId> scanned_table_ids;
 };
-
-// Keeps the row versions that a snapshot sees from cleanup.
-struct RetainedSnapshot {};
 
 struct FragmentRequest {
   GroupId group = 0;
@@ -56,16 +46,8 @@ struct FragmentRequest {
   // A promise that the transaction sends no further request to `group` and then commits, which lets
   // the prepare ride on this request.
   bool is_final = false;
-  // If it acquires locks, it may be held until the end of the turn, so that FinishRequests() can
-  // still make it final.
-  bool may_be_held = false;
-  // A read on whose result the transaction does not rely, so it never makes the snapshot outdated.
-  // It may miss the transaction's own writes.
-  bool is_hint = false;
   // Runs under the snapshot of the last TakeLatestSnapshot().
   bool uses_latest_snapshot = false;
-  // Unless it is null, a read runs under this result of RetainSnapshot().
-  std::shared_ptr<const RetainedSnapshot> retained_snapshot;
 };
 
 // The result of a request. Destroying it early cancels a read. A request that acquires locks must
@@ -113,28 +95,17 @@ class Transaction {
   virtual GroupId GetGroupCount() const = 0;
   virtual GroupId GetGroupOfBucket(BucketId bucket) const = 0;
 
-  // Returns the group that should serve a read of a replicated table.
-  virtual GroupId ChooseReplicaGroup() const { return GetId() % GetGroupCount(); }
-
   // Returns a command ID above all earlier ones, for a statement or a step of one.
   virtual CommandId StartCommand() = 0;
   // Sends `request` at once, so that several streams run in parallel. A group runs the requests
   // that acquire locks in the order of these calls, each to its end.
   virtual std::unique_ptr<ResultStream> Execute(FragmentRequest request) = 0;
-  // A promise that the transaction sends no further request and then commits. Each group prepares,
-  // and may send all its outstanding results together with its vote.
-  virtual void FinishRequests() = 0;
   // The bytes of all transactions that wait to be sent on the link to `group`.
   virtual size_t GetQueuedRequestSize(GroupId /*group*/) const { return 0; }
   // While the transaction is whole, the caller holds back all results and can retry it. Its
   // requests then wait for their locks and read the newest versions, where others would fail with
   // 40001.
   virtual void SetWhole(bool is_whole) = 0;
-  // Whether the table is unlikely to be written between the snapshot and the commit. A whole
-  // transaction's reads of such a table hold under any snapshot, unless that happens.
-  virtual bool IsTableStable(ObjectId /*table_id*/) const { return false; }
-  // Increases with each result that reports an earlier holder of a lock whom the snapshot misses.
-  virtual uint64_t GetLockHandoverCount() const { return 0; }
   // False for the snapshot of TransactionService::BeginProvisionally(), and after a whole
   // transaction has read a version that its snapshot does not see. Results may then reach the
   // client only after ConfirmSnapshot() or Commit() has succeeded.
@@ -152,19 +123,6 @@ class Transaction {
   // Undoes the writes and locks of `command_id` and all later commands. Fails if the transaction
   // was aborted as a whole, for example because a participant was lost.
   virtual Status RollBackToCommand(CommandId command_id) = 0;
-
-  // READ COMMITTED. From the first StartStatement() of an attempt on, each statement locks first,
-  // like a whole transaction, and its reads are independent of the other statements'. The caller
-  // then takes the statement's snapshot with ConfirmSnapshot(). Requires: it is not whole.
-  virtual void StartStatement() = 0;
-  // Follows a run of a statement that acquires locks, once its streams are closed. Returns true if
-  // `outcome` counts, possibly after ConfirmSnapshot(). Otherwise it has undone the writes from
-  // `command_id` on, and the statement must run again under a new snapshot.
-  virtual bool ValidateStatement(CommandId command_id, const Status& outcome) = 0;
-  // Releases the snapshot for cleanup. No request may use it afterwards.
-  virtual void EndStatement() = 0;
-  // For a statement without locks, whose reads may outlast it.
-  virtual std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const = 0;
 
   // Whether WaitForTables() would return OK at once.
   virtual bool CanAccessTables(const TableAccessSet& accesses) = 0;
@@ -190,21 +148,16 @@ class Transaction {
   // Those that it holds, except session locks, and those that it waits for.
   virtual std::vector<GlobalLockDescription> ListGlobalLocks() const = 0;
 
-  // `handler` is called whenever a request starts to queue for a contended row.
-  virtual void SetContentionHandler(Function<void()> /*handler*/) {}
   // 0 disables the timeout.
   virtual void SetLockTimeout(std::chrono::milliseconds timeout) = 0;
-  // Tells it that its client, as in GlobalLockRequest, holds a SessionLock. An abort does not
-  // release that, so a deadlock of a wait for a table is then reported as 40P01.
-  virtual void SetSessionLockHolder(uint32_t /*client_id*/) {}
   // Makes pending and later reads of streams fail with `reason`, until ClearInterrupt(). It has no
   // effect on a commit that was sent to the manager.
   virtual void Interrupt(Status reason) = 0;
   virtual void ClearInterrupt() = 0;
   // Runs `task` as a computation (common/computation.h), which an Interrupt() ends.
   virtual Task<Status> RunComputation(Task<Status> task) = 0;
-  // Estimates the query memory of its executions on this node, while none is running.
-  virtual int64_t GetMemorySize() const { return 0; }
+  // Whether a computation has been suspended although it waits for no stream.
+  virtual bool IsPreempted() const = 0;
 
   // Returns OK once the commit is recorded, 08007 if the outcome is unknown, and any other error
   // only if the transaction can never commit.
@@ -246,8 +199,6 @@ class TransactionService {
   virtual Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) = 0;
   // Fails at once if the group has no reachable primary.
   virtual Task<Result<GroupActivity>> GetGroupActivity(GroupId group) = 0;
-  // The same. It uses no snapshot, and includes prepared writes.
-  virtual Task<Result<StorageSize>> MeasureStorage(GroupId group, StorageId storage_id) = 0;
 
   // Adds `amount` (modulo 2^64) to a durable counter, initially 0, and returns its previous value.
   // Counters are not transactional. A counter is removed with the catalog object of its ID.

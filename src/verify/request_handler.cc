@@ -138,7 +138,7 @@ void HandleRequest(const NodeEnvironment& environment, DataNode& node, std::stri
     return done(
         Encode(PositionReply{.term = node.GetLog().GetEpoch().term,
                              .is_primary = node.GetLog().GetState() == MemberState::kPrimary,
-                             .applied_index = node.GetPreparedIndex()}));
+                             .applied_index = node.GetAppliedIndex()}));
   }
   if (scan->filter.modulus == 0)
     return done(MakeError(sql_state::kProtocolViolation, "filter.modulus is 0"));

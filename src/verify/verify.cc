@@ -12,7 +12,7 @@ namespace snapshard::verify {
 namespace {
 
 constexpr Duration kConnectTimeout = std::chrono::seconds(10);
-// The query of a constraint returns nothing until it has read its tables.
+// The query of a foreign key returns nothing until it has read both tables.
 constexpr Duration kQueryTimeout = std::chrono::hours(24);
 
 // A transaction that keeps the plan's snapshot retained.
@@ -44,8 +44,7 @@ Task<Result<Session>> OpenSession(SystemEventLoop& loop, std::string url_text) {
       co_await ReadRow(
           *session.connection,
           "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET statement_timeout = 0; "
-          "SET idle_in_transaction_session_timeout = 0; SELECT snapshard_plan_verification(); "
-          "SAVEPOINT before_checks",
+          "SET idle_in_transaction_session_timeout = 0; SELECT snapshard_plan_verification()",
           1));
   session.connection->SetTimeout(kQueryTimeout);
   CO_ASSIGN_OR_RETURN(const sql::Value bytes, sql::ParseText(sql::TypeId::kBytea, values[0], {}));
@@ -78,33 +77,6 @@ Task<Status> AddGroup(VerificationState& state, GroupId group) {
   co_return Status();
 }
 
-// Runs a Constraint::query. After an error, the transaction remains usable.
-Task<Result<std::vector<std::string>>> ReadViolations(pgclient::Connection& connection,
-                                                      std::string query) {
-  auto values = co_await ReadRow(connection, std::move(query), 2);
-  if (!values.IsOk()) std::ignore = co_await connection.Query("ROLLBACK TO before_checks");
-  co_return values;
-}
-
-Task<Status> CheckConstraints(VerificationState& state, pgclient::Connection& connection,
-                              const std::vector<sql::VerificationPlan::Constraint>& constraints) {
-  for (const sql::VerificationPlan::Constraint& constraint : constraints) {
-    const auto values = co_await ReadViolations(connection, constraint.query);
-    if (!values.IsOk()) {
-      const Error& error = values.GetStatus().GetError();
-      state.ReportProblem(fmt::format("{} could not be checked: {}", constraint.description,
-                                      absl::Utf8SafeCHexEscape(error.message)));
-      // A data exception is caused by a row, and does not affect the other checks.
-      if (!error.code.GetText().starts_with("22")) co_return error;
-    } else if (values->front() != "0") {
-      state.ReportProblem(fmt::format(
-          "{}: {} {}\n  {} ({})", constraint.description, values->front(), constraint.violation,
-          constraint.example_label, absl::Utf8SafeCHexEscape(values->back())));
-    }
-  }
-  co_return Status();
-}
-
 Task<Status> RunChecks(VerificationState& state, Session& session, GroupId group_count) {
   CO_RETURN_IF_ERROR(co_await RunConcurrently(state.loop, group_count, [&](size_t group) {
     return AddGroup(state, static_cast<GroupId>(group));
@@ -115,14 +87,18 @@ Task<Status> RunChecks(VerificationState& state, Session& session, GroupId group
   }
   for (const std::string& description : session.plan.stale_indexes)
     state.ReportProblem(description + ": its rebuild after an upgrade has not finished");
-  for (const auto& [combined_query, constraints] : session.plan.row_constraints) {
-    const auto values = co_await ReadViolations(*session.connection, combined_query);
-    if (values.IsOk() && values->front() == "0") continue;
-    CO_RETURN_IF_ERROR(co_await CheckConstraints(state, *session.connection, constraints));
+  for (const auto& [description, query] : session.plan.foreign_keys) {
+    const auto values = co_await ReadRow(*session.connection, query, 2);
+    if (!values.IsOk()) {
+      state.ReportProblem(description + " could not be checked");
+      co_return values.GetStatus();
+    }
+    if (values->front() == "0") continue;
+    state.ReportProblem(fmt::format("{}: {} rows reference no row\n  missing: key ({})",
+                                    description, values->front(),
+                                    absl::Utf8SafeCHexEscape(values->back())));
   }
-  CO_RETURN_IF_ERROR(
-      co_await CheckConstraints(state, *session.connection, session.plan.deferrable_keys));
-  co_return co_await CheckConstraints(state, *session.connection, session.plan.foreign_keys);
+  co_return Status();
 }
 
 }  // namespace

@@ -1,13 +1,9 @@
-"""Each function uses one driver as an application would, and yields what it observes.
-
-`python_clients.py FUNCTION URL` prints that, for a driver version that needs its own process.
-"""
+"""Each function uses one driver as an application would, and yields what it observes."""
 
 import asyncio
 import datetime
 import decimal
 import io
-import sys
 import uuid
 import warnings
 
@@ -166,7 +162,3 @@ def use_sqlalchemy_reflection(url):
                 warnings.filterwarnings("ignore", "Skipped unsupported reflection of expression")
                 yield repr(getattr(inspector, f"get_{subject}")(table, schema))
     engine.dispose()
-
-
-if __name__ == "__main__":
-    print(*globals()[sys.argv[1]](sys.argv[2]), sep="\n")

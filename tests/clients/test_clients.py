@@ -14,7 +14,6 @@ from client_programs import (
     run_node,
     run_program,
     run_psql,
-    run_python_with_sqlalchemy_2,
 )
 
 JDBC_DRIVER = "/usr/share/java/postgresql.jar"
@@ -125,14 +124,6 @@ def test_information_schema_hides_inaccessible_tables(urls):
 )
 def test_python_driver(urls, name):
     assert_same_observations(urls, getattr(python_clients, f"use_{name}"))
-
-
-@pytest.mark.parametrize("name", ["use_sqlalchemy_orm", "use_sqlalchemy_reflection"])
-def test_sqlalchemy_2(urls, name):
-    assert_same_observations(
-        urls,
-        lambda url: run_python_with_sqlalchemy_2(python_clients.__file__, name, url).splitlines(),
-    )
 
 
 def test_jdbc(urls):

@@ -13,7 +13,6 @@ from client_programs import (
     run_node,
     run_program,
     run_psql,
-    run_python_with_sqlalchemy_2,
 )
 
 
@@ -36,17 +35,6 @@ def test_python_framework(urls, script):
     assert_same_observations(
         urls, lambda url: run_program(sys.executable, PROGRAMS / script, url).splitlines()
     )
-
-
-@pytest.mark.parametrize("driver", ["psycopg2", "psycopg"])
-def test_alembic_with_sqlalchemy_2(urls, driver):
-    def run_client(url):
-        driver_url = url.replace("postgresql:", f"postgresql+{driver}:")
-        return run_python_with_sqlalchemy_2(PROGRAMS / "alembic_client.py", driver_url).splitlines()
-
-    version = run_python_with_sqlalchemy_2("-c", "import sqlalchemy; print(sqlalchemy.__version__)")
-    assert version.startswith("2.")
-    assert_same_observations(urls, run_client)
 
 
 def test_active_record(urls):

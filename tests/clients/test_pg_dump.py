@@ -97,22 +97,3 @@ def test_distribution_option_moves_existing_rows(connection):
                     assert rows == [(key, -key)]
         with pytest.raises(psycopg.errors.FeatureNotSupported):
             set_option("id", "DISTRIBUTE BY ROUNDROBIN")
-
-
-def test_parallel_restore_keeps_the_layout(start_cluster, tmp_path):
-    source_url, target_url = (start_cluster(groups=2, coordinators=1).get_urls()[0] for _ in "ab")
-    run_psql(source_url, input="CREATE SCHEMA audit;" + "".join(f"""
-        CREATE TABLE t{index} (code text UNIQUE, id serial PRIMARY KEY,
-                               parent int REFERENCES t{index // 4});
-        CREATE INDEX ON t{index} (parent);
-        INSERT INTO t{index} (code, parent) SELECT n, n FROM generate_series(1, 2000) n;
-        CREATE VIEW v{index} AS SELECT id, code, count(*) FROM t{index} GROUP BY id;
-        """ for index in range(16)))
-    run_program("pg_dump", "--format=custom", "--file", tmp_path / "dump", source_url)
-    run_program("pg_restore", "--jobs=8", "--exit-on-error", "--dbname", target_url,
-                tmp_path / "dump")
-    assert dump_schema(target_url) == dump_schema(source_url)
-    assert read_contents(target_url) == read_contents(source_url)
-    for query in ("TABLE snapshard_distribution ORDER BY 1, 2",
-                  "EXPLAIN SELECT * FROM t9 WHERE id = 1"):
-        assert run_psql(target_url, "-Atc", query) == run_psql(source_url, "-Atc", query)

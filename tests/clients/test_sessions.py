@@ -159,29 +159,6 @@ def test_passwords_and_roles(cluster, connection):
             cluster.connect(1, user=user, password="first")
 
 
-@pytest.mark.parametrize("statements", [
-    "SET ROLE teller; BEGIN ISOLATION LEVEL READ COMMITTED",
-    "BEGIN; SET LOCAL ROLE teller; SET TRANSACTION ISOLATION LEVEL READ COMMITTED",
-    "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY; SET ROLE teller; SET TRANSACTION READ WRITE"])
-def test_set_role_does_not_fix_the_transaction_modes(connection, statements):
-    connection.execute("DROP ROLE IF EXISTS teller; CREATE ROLE teller")
-    connection.execute(statements)
-    row = connection.execute("SELECT current_user, current_setting('transaction_isolation'), "
-                             "current_setting('transaction_read_only')").fetchone()
-    assert row == ("teller", "read committed", "off")
-    with pytest.raises(psycopg.errors.ActiveSqlTransaction):
-        connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
-
-
-def test_set_role_does_not_take_the_snapshot(cluster, connection):
-    connection.execute("CREATE TABLE late_rows (id int); CREATE ROLE late_reader; "
-                       "GRANT SELECT ON late_rows TO late_reader")
-    connection.execute("BEGIN; SET LOCAL ROLE late_reader")
-    with cluster.connect(1) as writer:
-        writer.execute("INSERT INTO late_rows VALUES (1)")
-    assert connection.execute("TABLE late_rows").fetchall() == [(1,)]
-
-
 def test_cached_plan_is_checked_against_the_current_role(connection):
     connection.execute("CREATE ROLE visitor")
     connection.execute("SELECT count(*) FROM accounts", prepare=True)
@@ -341,9 +318,7 @@ def test_the_reported_isolation_level_is_the_one_in_effect(cluster):
             "SELECT current_setting('transaction_isolation')",
             "SELECT DISTINCT setting FROM pg_settings WHERE name LIKE '%transaction_isolation'",
         ):
-            assert connection.execute(query).fetchall() == [("read committed",)]
-    with cluster.connect() as connection:
-        assert connection.execute("SHOW transaction_isolation").fetchall() == [("repeatable read",)]
+            assert connection.execute(query).fetchall() == [("repeatable read",)]
 
 
 def test_transaction_functions(cluster):

@@ -169,15 +169,14 @@ def test_object_names_that_do_not_resolve_are_restored(start_cluster, tmp_path):
     clusters = [start_cluster(groups=1, coordinators=1) for _ in range(2)]
     source, target = (cluster.connect() for cluster in clusters)
     source.execute("""
-        CREATE SCHEMA other; SET search_path = other; CREATE SEQUENCE s;
-        SET check_function_bodies = off;
+        CREATE SCHEMA other; SET search_path = other; CREATE SEQUENCE s; CREATE TABLE dropped ();
         CREATE VIEW inner_view AS SELECT nextval('s') AS a;
         CREATE VIEW outer_view AS SELECT a FROM inner_view;
         CREATE VIEW broken_view AS SELECT 'dropped'::regclass::text AS a;
         CREATE ROLE dropped; CREATE SCHEMA old_name;
-        CREATE TABLE t (a boolean DEFAULT (num_nulls('1234567'::regclass, 'dropped'::regrole,
+        CREATE TABLE t (a boolean DEFAULT (num_nulls('dropped'::regclass, 'dropped'::regrole,
                                                      'old_name'::regnamespace) = 0));
-        DROP ROLE dropped; ALTER SCHEMA old_name RENAME TO new_name""")
+        DROP TABLE dropped; DROP ROLE dropped; ALTER SCHEMA old_name RENAME TO new_name""")
     copy_cluster(*clusters, tmp_path)
     for connection in source, target:
         connection.execute("SET search_path = other")

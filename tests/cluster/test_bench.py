@@ -270,20 +270,6 @@ def test_unsettled_outcomes_count_as_failed_and_not_as_wrong(postgresql_url):
     assert result["checks"]["acknowledged_writes"]["checked"] < count_written_rows(postgresql_url)
 
 
-@pytest.mark.parametrize("lost_request", [b"count(*) FROM accounts", b"snapshard", b"COMMIT"])
-def test_a_connection_that_is_lost_at_the_start_is_replaced(postgresql_url, lost_request):
-    """The requests count the accounts, log in, and prepare the statements."""
-    run_wallet([postgresql_url], "--load --duration 0")
-    actions = [InterceptingProxy.DROP_RESPONSE] * 2
-
-    def interrupt_start(data):
-        return actions.pop() if lost_request in data and actions else data
-
-    with InterceptingProxy(postgresql_url, interrupt_start) as proxy:
-        assert_passed(run_bench_json("wallet", "--url", proxy.url, *SHORT_RUN.split()[2:]))
-    assert not actions
-
-
 def test_clients_leave_a_silent_server(postgresql_url):
     run_wallet([postgresql_url], "--load --duration 0")
     with InterceptingProxy(postgresql_url, lambda data: b"" if data[:1] == b"B" else data) as proxy:
@@ -335,8 +321,7 @@ def test_bad_input_gets_a_clear_error(postgresql_url, tmp_path):
         unused.bind(("127.0.0.1", 0))
         refusing_url = f"postgresql://user@127.0.0.1:{unused.getsockname()[1]}"
         for arguments, expected_error in [
-            (["wallet", "--url", refusing_url, "--accounts", 100, "--response-timeout", 0.1],
-             "cannot connect to 127.0.0.1"),
+            (["wallet", "--url", refusing_url, "--accounts", 100], "cannot connect to 127.0.0.1"),
             (["wallet", "--url", postgresql_url.replace(parts.password, "x")], "authentication"),
             (["wallet", "--url", parts._replace(path="/template1").geturl()], "--load"),
             (["wallet", "--url", f"{postgresql_url}?sslmode=require"], "does not accept TLS"),

@@ -4,14 +4,15 @@
 SNAPSHARD_BINARY must then be 0.1.0.
 """
 
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from support.cluster import run_snapshard, wait_until
-from support.cluster_archive import archive_schema, extract_archive, run_archived_cluster
+from support.cluster import run_cluster, run_snapshard, wait_until
+from support.cluster_archive import create_archive, extract_archive, run_archived_cluster
 
 ARCHIVE = Path(__file__).parent / "data/definitions-0.1.0.tar.xz"
 PRINTABLE_NAME = "regexp_replace(name, '[^[:print:]]', '', 'g')"
@@ -41,6 +42,14 @@ QUERIES = [
     "SELECT id FROM payees WHERE amount = 3::real AND name ~ '^[[:print:]]*$'",
 ]
 INSERT_DUPLICATE = "INSERT INTO payees VALUES (0, 'Zoë Ltd 7')"
+
+
+def write_archive():
+    with tempfile.TemporaryDirectory() as name, run_cluster(Path(name), 2, 2, 1) as cluster:
+        cluster.connect().execute(SCHEMA)
+        run_snapshard("backup", "--url", cluster.get_urls()[0], Path(name, "backup"))
+        cluster.run("down")
+        create_archive(ARCHIVE, name)
 
 
 @pytest.fixture
@@ -90,9 +99,6 @@ def test_stale_indexes_are_rebuilt(archive_directory, tmp_path):
                 connection.execute(f'''INSERT INTO "O'Neil" VALUES ('ab') {clause}''')
         connection.execute('''DELETE FROM "O'Neil" WHERE name = 'a b' ''')
         wait_until(lambda: not list_invalid_indexes(connection))
-        # One row has a character that is now punctuation.
-        assert "constraint no_punctuation" in cluster.run("verify", check=False).stdout
-        connection.execute('''DELETE FROM "O'Neil" WHERE name LIKE 'O%' ''')
         cluster.run("verify")
 
 
@@ -101,9 +107,9 @@ def test_a_restore_loads_every_row(archive_directory, start_cluster):
     result = run_snapshard("restore", "--url", cluster.get_urls()[0], archive_directory / "backup",
                            check=False)
     assert result.returncode != 0
-    assert "all rows were restored, but the 1 statements" in result.stderr
-    assert "omitted CREATE UNIQUE INDEX by_compact" in result.stderr
-    assert "public.ungrouped cannot be read" in result.stderr
+    assert "all rows were restored, but the 3 statements" in result.stderr
+    for statement in ("CREATE VIEW public.ungrouped", "CREATE UNIQUE INDEX by_compact", "GRANT"):
+        assert f"omitted {statement}" in result.stderr
     connection = cluster.connect()
     check_queries(connection)
     with pytest.raises(psycopg.errors.CheckViolation):
@@ -114,4 +120,4 @@ def test_a_restore_loads_every_row(archive_directory, start_cluster):
 
 
 if __name__ == "__main__":
-    archive_schema(ARCHIVE, SCHEMA, groups=2, coordinators=2)
+    write_archive()

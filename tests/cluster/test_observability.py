@@ -3,11 +3,9 @@
 import json
 import os
 import re
-import shutil
 import signal
 import socket
 import urllib.error
-from pathlib import Path
 
 import psycopg
 import pytest
@@ -49,18 +47,6 @@ def test_metrics_follow_commits(cluster, connection):
     assert metrics["snapshard_node_is_primary"] == 1
     assert metrics["snapshard_replication_flush_seconds_count"] >= 25
     assert not any(name.startswith("snapshard_coordinator_") for name in metrics)
-
-
-def test_process_metrics_agree_with_the_operating_system(cluster):
-    node = cluster.get_node("data-0-0")
-    metrics = cluster.get_metrics(node["name"])
-    status = Path(f"/proc/{node['pid']}/status").read_text()
-    resident_size = int(re.search(r"VmRSS:\s+(\d+) kB", status)[1]) << 10
-    assert metrics["snapshard_node_resident_memory_bytes"] == pytest.approx(resident_size, rel=0.5)
-    assert metrics["snapshard_node_cpu_seconds_total"] > 0
-    volume_size = shutil.disk_usage(cluster.directory).total
-    assert metrics["snapshard_node_disk_size_bytes"] == volume_size
-    assert 0 < metrics["snapshard_node_disk_available_bytes"] < volume_size
 
 
 def test_prometheus_targets_list_every_node(cluster):

@@ -15,8 +15,6 @@ from support.stability import expect_stable_cluster
 ENDLESS_COUNT = "(SELECT count(*) FROM generate_series(1, 1e15::int8 + t.v))"
 # One function call that takes minutes. The argument decides on which node it runs.
 ENDLESS_MATCH = "repeat('a', 4000000 + {}) LIKE '%' || repeat('a', 200000) || 'b'"
-# Each number expands to its 131,072 digits, so the conversion takes seconds.
-SLOW_JSONB = f"[{'1e131071,' * 1500}1]"
 MEBIBYTE = 1 << 20
 MEMORY_METRIC = "snapshard_node_query_memory_bytes"
 
@@ -74,10 +72,6 @@ def table(connection):
         pytest.param(
             f"SELECT length('[{'1,' * 120_000}1]'{'::jsonb::text' * 240})", id="constant casts"
         ),
-        pytest.param(f"SELECT '{SLOW_JSONB}'::jsonb IS NULL", id="jsonb literal"),
-        pytest.param("SELECT " + ", ".join([f"'{SLOW_JSONB}'::jsonb"] * 12), id="jsonb literals"),
-        pytest.param(f"PREPARE p (jsonb) AS SELECT $1; EXECUTE p ('{SLOW_JSONB}')", id="argument"),
-        pytest.param(f"CREATE TABLE d (j jsonb DEFAULT '{SLOW_JSONB}')", id="jsonb default"),
     ],
 )
 def test_timeout_ends_the_work_on_every_node(connection, table, statement):
@@ -86,19 +80,6 @@ def test_timeout_ends_the_work_on_every_node(connection, table, statement):
         connection.execute(statement)
     connection.execute("SET statement_timeout = '30s'")
     assert connection.execute("UPDATE t SET v = v + 1").rowcount == 2
-
-
-def test_timeout_ends_the_conversion_of_a_short_parameter(connection):
-    connection.execute("SET statement_timeout = '200ms'")
-    with pytest.raises(psycopg.errors.QueryCanceled):
-        connection.execute("SELECT %s::jsonb IS NULL", [SLOW_JSONB])
-
-
-def test_a_large_prepared_statement_is_planned_again_after_ddl(connection, table):
-    values = ", ".join(map(str, range(2, 20_000)))
-    connection.execute(f"PREPARE large AS SELECT id FROM t WHERE v IN ({values})")
-    connection.execute("ALTER TABLE t ALTER v TYPE int USING v + 1")
-    assert sorted(connection.execute("EXECUTE large")) == [(1,), (2,)]
 
 
 def test_plan_size_is_limited(connection, table):
@@ -198,22 +179,6 @@ def test_large_requests_wait_for_their_link_and_keep_their_order(cluster, connec
     assert connection.execute("SELECT n, body FROM queued").fetchall() == [(2, None)] * 8
 
 
-def test_many_pipelined_reads_of_a_wide_row(cluster, connection):
-    connection.execute(
-        "CREATE TABLE document (id int PRIMARY KEY, body text);"
-        f"INSERT INTO document VALUES (1, repeat('x', {8 * MEBIBYTE}))"
-    )
-
-    def read_in_pipeline(_):
-        with cluster.connect() as client, client.pipeline():
-            statement = "SELECT octet_length(body) FROM document WHERE id = 1"
-            cursors = [client.execute(statement) for _ in range(10)]
-            return [cursor.fetchone()[0] for cursor in cursors]
-
-    with ThreadPoolExecutor(6) as executor:
-        assert list(executor.map(read_in_pipeline, range(6))) == [[8 * MEBIBYTE] * 10] * 6
-
-
 def test_large_schema_changes(connection):
     columns = ", ".join(f"c{index} int DEFAULT {index}" for index in range(1599))
     connection.execute(
@@ -269,33 +234,6 @@ def test_a_statement_is_not_repeated_after_two_primaries_were_lost(start_cluster
         kill_primary_during_statement()
         with pytest.raises(psycopg.errors.SerializationFailure):
             result.result()
-
-
-@pytest.mark.parametrize("loss_count", [2, 3])
-def test_a_routine_statement_is_repeated_after_two_losses_only(start_cluster, loss_count):
-    cluster = start_cluster(groups=1, coordinators=1)
-    connection = cluster.connect(options="-c statement_timeout=120s")
-    connection.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
-    connection.execute(
-        "PREPARE p (int) AS SELECT FROM t WHERE repeat('a', $1 + id)"
-        " LIKE '%' || repeat('a', $1 / 20) || 'b'; EXECUTE p (1)"
-    )
-
-    def wait_for_running_statement():
-        name = cluster.wait_for_primary(0)["name"]
-        wait_until(lambda: cluster.get_metrics(name)[MEMORY_METRIC] > MEBIBYTE)
-        return name
-
-    with ThreadPoolExecutor() as executor:
-        result = executor.submit(connection.execute, "EXECUTE p (4000000)")
-        for _ in range(loss_count):
-            name = wait_for_running_statement()
-            cluster.kill(name)
-            cluster.run("up")
-        if loss_count == 2:
-            wait_for_running_statement()
-            connection.cancel()
-        assert result.exception().sqlstate == ("57014" if loss_count == 2 else "40001")
 
 
 @pytest.fixture(scope="module")
@@ -362,22 +300,6 @@ def test_query_memory_is_limited(small_cluster, numbers, statement, source):
     wait_until_query_memory_is_released(small_cluster)
 
 
-def test_a_point_read_is_charged_for_its_copy_of_the_row(small_cluster):
-    connection = small_cluster.connect()
-    connection.execute(
-        "CREATE TABLE wide (id int PRIMARY KEY, v int8, body text);"
-        f"INSERT INTO wide VALUES (1, 1, repeat('x', {4 * MEBIBYTE}))"
-    )
-    wait_until_query_memory_is_released(small_cluster)
-    primary_name = small_cluster.wait_for_primary(0)["name"]
-    statement = f"SELECT FROM wide t WHERE id = 1 AND {ENDLESS_COUNT} > 0"  # Decodes only v.
-    with expect_stable_cluster(small_cluster), contextlib.closing(connection):
-        connection.pgconn.send_query(statement.encode())
-        wait_until(lambda: small_cluster.get_metrics(primary_name)[MEMORY_METRIC] > 4 * MEBIBYTE)
-        connection.cancel()
-    wait_until_query_memory_is_released(small_cluster)
-
-
 def test_open_cursors_leave_memory_for_other_transactions(small_cluster, numbers):
     # The data node keeps about 6 MB of sorted rows for each cursor.
     query = "SELECT repeat(md5(id::text), 32) FROM numbers ORDER BY 1"
@@ -389,27 +311,6 @@ def test_open_cursors_leave_memory_for_other_transactions(small_cluster, numbers
                     connection.execute(f"DECLARE c{index} CURSOR FOR {query}; FETCH c{index}")
         assert small_cluster.connect().execute(query).rowcount == 3000
         assert connection.execute("FETCH ALL c0").rowcount == 2999
-    wait_until_query_memory_is_released(small_cluster)
-
-
-@pytest.mark.parametrize("role", ["data", "coordinator"])
-def test_unread_results_are_evicted_for_other_statements(small_cluster, numbers, role):
-    source = "numbers" if role == "data" else "generate_series(1, 3000) id"
-    query = f"SELECT repeat(md5(id::text), 32) FROM {source} ORDER BY 1"  # Holds about 6 MB.
-    node = small_cluster.wait_for_primary(0)
-    if role == "coordinator":
-        node = small_cluster.get_nodes(role=role)[0]
-    with expect_stable_cluster(small_cluster), contextlib.ExitStack() as stack:
-        holders = []
-        for _ in range(20):
-            holders.append(stack.enter_context(contextlib.closing(small_cluster.connect())))
-            holders[-1].execute(f"BEGIN; DECLARE c CURSOR FOR {query}; FETCH c")
-            wait_until(
-                lambda: small_cluster.get_metrics(node["name"])[MEMORY_METRIC] < 40 * MEBIBYTE
-            )
-        with pytest.raises(psycopg.OperationalError, match="out of memory for unread results"):
-            holders[0].execute("FETCH ALL c")
-        assert holders[-1].execute("FETCH ALL c").rowcount == 2999
     wait_until_query_memory_is_released(small_cluster)
 
 
@@ -432,27 +333,11 @@ def test_the_memory_of_parsers_is_limited(small_cluster, statement):
     wait_until_query_memory_is_released(small_cluster)
 
 
-def test_the_memory_of_planning_a_short_text_is_limited(small_cluster):
-    process_id = small_cluster.get_nodes(role="coordinator")[0]["pid"]
-    thread_names = [path.read_text() for path in Path(f"/proc/{process_id}").glob("task/*/comm")]
-    if "jemalloc_bg_thd\n" not in thread_names:
-        pytest.skip("a sanitizer has replaced jemalloc, whose counters measure the planning")
-    connection = small_cluster.connect()
-    cases = " ".join(f"WHEN {index} THEN g + {index}" for index in range(2000))
-    connection.execute(f"CREATE VIEW cases AS SELECT CASE g {cases} END FROM abs(1) g")
-    with expect_stable_cluster(small_cluster), pytest.raises(psycopg.errors.OutOfMemory):
-        connection.execute(" UNION ALL ".join(["TABLE cases"] * 200))
-    assert connection.execute("TABLE cases").fetchone() == (2,)
-    wait_until_query_memory_is_released(small_cluster)
-
-
 def test_the_variables_that_savepoints_keep_are_limited(small_cluster):
     with contextlib.closing(small_cluster.connect()) as connection:
-        set_large_value = "SELECT set_config('a.b', repeat('x', 60000), false) IS NULL;"
-        # Savepoints share the values that do not change.
-        connection.execute(f"BEGIN; {set_large_value}" + "SAVEPOINT s; SET a.c = 1;" * 2000)
+        connection.execute("BEGIN; SELECT set_config('a.b', repeat('x', 60000), false)")
         with pytest.raises(psycopg.errors.OutOfMemory):
-            connection.execute(f"SAVEPOINT s; {set_large_value}" * 2000)
+            connection.execute("SAVEPOINT s; SET a.c = 1;" * 2000)
     wait_until_query_memory_is_released(small_cluster)
 
 

@@ -32,24 +32,8 @@ CREATE TABLE rates (id int PRIMARY KEY, rate text) DISTRIBUTE BY REPLICATION;
 INSERT INTO rates VALUES (9, 'rate-old');
 CREATE TABLE wrong_key (name text PRIMARY KEY);
 INSERT INTO wrong_key VALUES ('key-old');
-CREATE DOMAIN code AS text NOT NULL CONSTRAINT is_known CHECK (VALUE <> 'domain-new');
-CREATE TYPE color AS ENUM ('label-old', 'label-new', 'element-old');
-CREATE TABLE constrained (
-    id int PRIMARY KEY, note text CONSTRAINT is_old CHECK (note LIKE '%old'), code code,
-    color color, colors color[], number text CONSTRAINT is_number CHECK (number::int > 0));
-INSERT INTO constrained VALUES (11, 'check-old', '', NULL, NULL, NULL),
-    (1, NULL, 'domain-old', NULL, NULL, NULL), (2, NULL, '', 'label-old', NULL, NULL),
-    (3, NULL, '', NULL, '{element-old}', NULL), (4, NULL, '', NULL, NULL, '770077');
-CREATE TABLE seats (id int PRIMARY KEY, seat text CONSTRAINT seating UNIQUE DEFERRABLE);
-INSERT INTO seats VALUES (1, 'seat-one'), (2, 'seat-two'), (3, NULL), (4, NULL);
-CREATE TABLE lost_value (id int PRIMARY KEY, note text NOT NULL);
-INSERT INTO lost_value VALUES (12, 'nullnote');
-CREATE TABLE lost_code (id int PRIMARY KEY, code code);
-INSERT INTO lost_code VALUES (13, 'nullcode');
-CREATE TABLE intact (id int PRIMARY KEY, code code UNIQUE, color color, colors color[],
-    seat int UNIQUE DEFERRABLE, created timestamptz DEFAULT now() CHECK (created >= now()));
-INSERT INTO intact SELECT g, g, 'label-new', '{label-new,NULL}' FROM generate_series(1, 100) g;
-ALTER TABLE intact ADD CHECK (id > 50) NOT VALID;
+CREATE TABLE intact (id int PRIMARY KEY, code text UNIQUE);
+INSERT INTO intact SELECT g, g FROM generate_series(1, 100) g;
 """
 
 # An edit of edit_store, the members to which it is applied, and the expected report.
@@ -78,27 +62,6 @@ DAMAGES = [
     ("key-old=key-new", "data-*",
      r"table public.wrong_key: group \d has invalid rows \(1 found, 0 expected\)"
      r"\n  unexpected: row \(name=key-new\) \[it has the stored key .*key-old"),
-    ("check-old=check-new", "data-*",
-     r"check constraint is_old of table public.constrained: 1 rows violate it"
-     r"\n  example: row \(11\)"),
-    ("770077=77x077", "data-*",
-     r"check constraint is_number of table public.constrained could not be checked: .*77x077"),
-    ("domain-old=domain-new", "data-*",
-     r"domain constraint is_known on column code of table public.constrained: 1 rows violate it"),
-    ("label-old=label-new", "data-*",
-     r"the enum type of column color of table public.constrained: 1 rows violate it"),
-    ("element-old=element-new", "data-*",
-     r"the enum type of column colors of table public.constrained: 1 rows violate it"),
-    # A row that ends before a column has NULL there.
-    ("\x07\x08nullnote=", "data-*",
-     r"NOT NULL of column note of table public.lost_value: 1 rows violate it"
-     r"\n  example: row \(12\)"),
-    ("\x07\x08nullcode=", "data-*",
-     r"NOT NULL of column code of table public.lost_code: 1 rows violate it"),
-    ("seat-two=seat-one", "data-*",
-     r"(?s)index seating of table public.seats: the entries differ.*"
-     r"unique constraint seating of table public.seats: 1 keys are duplicated"
-     r"\n  example: key \(seat-one\)"),
 ]
 
 
@@ -136,8 +99,7 @@ def test_names_planted_damage(damage_report, expected):
 
 def test_fails_only_the_damaged_checks(damage_report):
     assert damage_report.returncode != 0
-    # The duplicate of a deferrable key also differs from its index entry.
-    assert f"{len(DAMAGES) + 1} checks failed" in damage_report.stderr, damage_report.stdout
+    assert f"{len(DAMAGES)} checks failed" in damage_report.stderr, damage_report.stdout
 
 
 def test_accepts_a_cluster_under_load(cluster, connection):

@@ -152,9 +152,5 @@ def list_faults(is_isolated, shared_host_count):
                                        signal_number=signal_number, **counts), ["coordinator"])
                     for verb, signal_number in [("kill", signal.SIGKILL), ("pause", signal.SIGSTOP)]
                     for step, counts in COMMIT_STEPS.items()]
-        actions += [(f"{verb}_conditional_prepare",
-                     functools.partial(transaction_faults.interrupt_conditional_commit,
-                                       loses_prepare=verb == "lose"), ["data_primary"])
-                    for verb in ("lose", "delay")]
     return [FaultKind(f"{name}:{target}", action, TARGETS[target])
             for name, action, targets in actions for target in targets]

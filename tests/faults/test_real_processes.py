@@ -21,7 +21,7 @@ ISOLATED_FAULTS = [
     "drop_inbound:data_primary", "cut_routes_to_managers:data_primary", "cut_power:all",
     "hang_disk:data_primary", "kill_after_2_prepares:coordinator",
     "pause_after_2_decisions:coordinator", "delay_first_snapshot:data_primary",
-    "lose_conditional_prepare:data_primary", "cut_between_zones_with_drop:data_primary",
+    "cut_between_zones_with_drop:data_primary",
     "cut_group_from_manager_and_kill_with_reset:data_primary",
 ]
 

@@ -10,7 +10,6 @@ import psycopg
 from availability_checks import OUTAGE_LIMIT
 from data_checks import SETTLE_LIMIT
 from history import get_time
-from injection import Injection
 from testbed import MANAGER
 from workloads import IDLE_DURATION
 
@@ -115,51 +114,6 @@ def interrupt_commit(injection, signal_number, prepare_count, decision_count=Non
         sqlstate = response.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
         injection.expect(is_acknowledged == (status == "committed") or sqlstate == b"08007",
                          f"{transaction_id} is {status}, but its client got {sqlstate or 'COMMIT'}")
-
-
-def interrupt_conditional_commit(injection: Injection, loses_prepare: bool) -> None:
-    """Kills a coordinator when its commit has left the list, and one prepare is not replicated.
-
-    With loses_prepare, that group's primary is killed too. Otherwise it can still replicate the
-    prepare. A read on another group that starts meanwhile must agree with the outcome.
-    """
-    testbed, primary = injection.testbed, injection.node
-    coordinator = injection.generator.choice(testbed.coordinators)
-    injection.add_affected([coordinator])
-    standbys = testbed.get_peers(primary)
-    killed_nodes = [primary, coordinator] if loses_prepare else [coordinator]
-    other_key = testbed.marker_keys[primary.group - 1]
-    read_query = f"SELECT value FROM fault_markers WHERE id = {other_key}"
-    with (contextlib.closing(testbed.connect(coordinator)) as connection,
-          contextlib.closing(testbed.connect(injection.get_healthy_coordinators()[0])) as observer):
-        (old_value,) = observer.execute(read_query).fetchone()
-        connection.execute("BEGIN")
-        (transaction_id,) = connection.execute("SELECT pg_current_xact_id()::text").fetchone()
-        forwarders = [node for node in testbed.nodes if node not in standbys]
-        testbed.cut_input(standbys, forwarders if loses_prepare else [primary])
-        # A vote after a withdrawn prepare is not conditional, so the two are sent together.
-        send_query(connection, "UPDATE fault_markers SET value = value + 1; COMMIT")
-        expect_rows(injection, observer,
-                    f"SELECT pg_visible_in_snapshot('{transaction_id}', pg_current_snapshot())",
-                    [True])
-        send_query(observer, read_query)
-        time.sleep(0.05)
-        observer.pgconn.consume_input()
-        was_read_waiting = observer.pgconn.is_busy()
-        testbed.stop(killed_nodes)
-        # Until its successor is elected, a killed primary's sockets could deliver the prepare.
-        testbed.get_primary(primary.group)
-        testbed.heal_network()
-        status = wait_for_outcome(injection, transaction_id, old_value + 1)
-        value = int(observer.pgconn.get_result().get_value(0, 0))
-    print(f"  the read {'waited' if was_read_waiting else 'did not wait'}, and the transaction is "
-          f"{status}", flush=True)
-    injection.expect(value == old_value + (status == "committed"),
-                     f"{transaction_id} is {status}, but a read got {value} after {old_value}")
-    injection.expect(status == "aborted" or not loses_prepare,
-                     f"{transaction_id} is {status}, although no standby had its prepare")
-    injection.wait_for_failover()
-    testbed.start(killed_nodes)
 
 
 def abort_commit_chains(injection):

@@ -5,7 +5,6 @@
 #include "sql/expression/evaluator.h"
 #include "sql/expression/resolver.h"
 #include "sql/functions/function_set.h"
-#include "sql/functions/general_functions.h"
 
 namespace snapshard::sql {
 namespace {
@@ -49,8 +48,6 @@ void RunFunction(FuzzedDataProvider& input, const EvaluationContext& context) {
   const FunctionDefinition& definition =
       builtins.GetFunctions()[input.ConsumeIntegralInRange<size_t>(
           0, builtins.GetFunctions().size() - 1)];
-  // Only the planner can call it, and only a running statement can evaluate it.
-  if (definition.name == kRunSubqueryFunctionName) return;
   std::vector<Type> types = definition.argument_types;
   if (definition.is_variadic)
     types.resize(types.size() + input.ConsumeIntegralInRange(0, 3), types.back());

@@ -17,12 +17,10 @@ INSERT INTO payments SELECT g, g % 500, g % 365 FROM generate_series(1, 2000) g
 """
 
 
-@pytest.fixture(scope="module", autouse=True, params=["", "ANALYZE"])
-def create_schema(cluster, request):
+@pytest.fixture(scope="module", autouse=True)
+def create_schema(cluster):
     with psycopg.connect(cluster.get_urls()[0], autocommit=True) as connection:
-        connection.execute("DROP TABLE IF EXISTS orders, lines, merchants, payments")
         connection.execute(SCHEMA)
-        connection.execute(request.param)
 
 
 def explain_query(connection, query):
@@ -54,21 +52,3 @@ def test_correlated_join_uses_the_longest_prefixes(connection, tables):
 def test_correlated_subquery_sends_no_request_per_row(connection, condition):
     plan = explain_query(connection, f"SELECT count(*) FROM merchants m WHERE {condition}")
     assert 0 < sum(map(int, re.findall(r"requests=(\d+)", plan))) < 100, plan
-
-
-def test_correlated_join_starts_with_its_correlated_table(connection):
-    plan = explain_query(
-        connection,
-        "SELECT (SELECT count(*) FROM merchants o JOIN payments p ON p.id = o.region"
-        " WHERE merchant_id = m.id) FROM merchants m",
-    )
-    assert max(map(int, re.findall(r"rows=(\d+)", plan))) < 10000, plan
-
-
-@pytest.mark.parametrize("test, expected_count", [("EXISTS", 364), ("NOT EXISTS", 136)])
-def test_a_test_of_the_outermost_row_runs_once_for_it(connection, test, expected_count):
-    query = ("SELECT count(*) FROM merchants m WHERE EXISTS (SELECT FROM merchants"
-             f" WHERE region = m.region AND {test} (SELECT FROM payments WHERE day = m.id))")
-    assert connection.execute(query).fetchone() == (expected_count,)
-    plan = explain_query(connection, query)
-    assert max(map(int, re.findall(r"loops=(\d+)", plan))) <= 500, plan

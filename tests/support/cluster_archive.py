@@ -5,25 +5,13 @@ import itertools
 import re
 import shutil
 import subprocess
-import tempfile
-from pathlib import Path
 
-from support.cluster import reserve_cluster, run_cluster, run_snapshard
+from support.cluster import reserve_cluster
 
 
 def create_archive(archive, directory, *other_names):
     subprocess.run(["tar", "-cJf", archive, "-C", directory, "--exclude=LOG*", "data", "backup",
                     "cluster.toml", *other_names], check=True)
-
-
-def archive_schema(archive, schema, groups, coordinators):
-    """Archives a new cluster and its backup, after the statements of `schema`."""
-    with (tempfile.TemporaryDirectory() as name,
-          run_cluster(Path(name), groups, coordinators, 1) as cluster):
-        cluster.connect().execute(schema)
-        run_snapshard("backup", "--url", cluster.get_urls()[0], Path(name, "backup"))
-        cluster.run("down")
-        create_archive(archive, name)
 
 
 @contextlib.contextmanager

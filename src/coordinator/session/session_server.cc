@@ -13,8 +13,6 @@ namespace snapshard {
 namespace {
 
 constexpr size_t kMaxSessionCount = 65000;
-// Between the ends of two sessions of a loop that drains.
-constexpr Duration kMaxDrainInterval = std::chrono::milliseconds(50);
 
 Gauge connection_gauge("coordinator_connections", "Open client connections.");
 
@@ -39,8 +37,6 @@ SessionServer::SessionServer(NodeEnvironment& environment, TransactionService& t
     build_cleanup_task_.Start();
     index_rebuild_task_ = RebuildStaleIndexes();
     index_rebuild_task_.Start();
-    measurement_task_ = MeasureTablesPeriodically();
-    measurement_task_.Start();
   }
 }
 
@@ -97,14 +93,6 @@ SessionReply SessionServer::HandleRequest(const SessionRequest& request) {
     return request.is_superuser || request.role_id == state.roles.GetLoginRoleId();
   };
   SessionReply reply;
-  if (request.kind == Kind::kCountLogins)
-    return {.login_counts = host_.GetDirectory().GetLoginCounts(request.role_id.value_or(0))};
-  if (request.kind == Kind::kListStatements)
-    return {.statements = host_.GetStatementStatistics().ListTotals()};
-  if (request.kind == Kind::kResetStatements) {
-    host_.GetStatementStatistics().Reset();
-    return reply;
-  }
   if (request.kind == Kind::kList) {
     for (const auto& [process_id, session] : sessions_) {
       SessionState& state = session->GetState();
@@ -137,29 +125,11 @@ SessionReply SessionServer::HandleRequest(const SessionRequest& request) {
   return reply;
 }
 
-void SessionServer::Drain(Duration max_spread, Function<void()> on_drained) {
+void SessionServer::Drain(Function<void()> on_drained) {
   host_.StartDraining();
   on_drained_ = std::move(on_drained);
-  drain_task_ = EndSessions(max_spread);
-  drain_task_.Start();
+  for (const auto& [process_id, session] : sessions_) session->EndIfIdle();
   removal_call_.Schedule();
-}
-
-Task<> SessionServer::EndSessions(Duration max_spread) {
-  std::vector<int32_t> process_ids;
-  process_ids.reserve(sessions_.size());
-  for (const auto& [process_id, session] : sessions_) process_ids.push_back(process_id);
-  const Duration interval = std::min<Duration>(
-      kMaxDrainInterval, max_spread / std::max<int64_t>(std::ssize(process_ids), 1));
-  TimePoint end_time = host_.GetLoop().GetTime();
-  for (const int32_t process_id : process_ids) {
-    const Duration delay = end_time - host_.GetLoop().GetTime();
-    if (delay > Duration::zero()) co_await Sleep(host_.GetLoop(), delay);
-    const auto entry = sessions_.find(process_id);
-    if (entry == sessions_.end()) continue;
-    entry->second->EndWhenIdle();
-    end_time += interval;
-  }
 }
 
 Task<std::shared_ptr<const sql::Catalog>> SessionServer::PollCatalog() {
@@ -178,24 +148,6 @@ Task<> SessionServer::RemoveAbandonedBuildsPeriodically() {
     const auto catalog = co_await PollCatalog();
     // A failure is a failover or a conflict with another coordinator; the next round tries again.
     std::ignore = co_await sql::RemoveAbandonedBuilds(host_.GetTransactionService(), catalog);
-  }
-}
-
-Task<> SessionServer::MeasureTablesPeriodically() {
-  // The rounds of all coordinators together take this share of the time, or less.
-  constexpr int kInverseDutyCycle = 500;
-  constexpr Duration kMinDelay = std::chrono::seconds(2);
-  constexpr Duration kMaxDelay = std::chrono::minutes(5);
-  while (true) {
-    const auto catalog = co_await PollCatalog();
-    const TimePoint start_time = host_.GetLoop().GetTime();
-    const Status status = co_await host_.UpdateTableStatistics(
-        catalog->List<sql::TableDefinition>(), TableStatistics::Source::kPoll);
-    const Duration delay = (host_.GetLoop().GetTime() - start_time) * kInverseDutyCycle *
-                           std::ssize(host_.GetOptions().get_coordinator_indexes());
-    // A failure is a failover, whose duration says nothing about the cost of a round.
-    co_await Sleep(host_.GetLoop(),
-                   status.IsOk() ? std::clamp(delay, kMinDelay, kMaxDelay) : 5 * kMinDelay);
   }
 }
 

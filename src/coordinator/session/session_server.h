@@ -28,9 +28,8 @@ class SessionServer {
   size_t GetConnectionCount() const { return sessions_.size(); }
 
   // Refuses new sessions, ends each existing one with 57P01 once it is outside a transaction, and
-  // calls `on_drained` when none is left. The caller bounds the wait. The sessions end one after
-  // the other within `max_spread`, so that their clients do not all log in elsewhere at once.
-  void Drain(Duration max_spread, Function<void()> on_drained);
+  // calls `on_drained` when none is left. The caller bounds the wait.
+  void Drain(Function<void()> on_drained);
 
  private:
   // Counts a connection as a session until it is destroyed, or fails with 53300.
@@ -40,10 +39,8 @@ class SessionServer {
   // Answers for the sessions of this loop.
   SessionReply HandleRequest(const SessionRequest& request);
   void RemoveSessions();
-  Task<> EndSessions(Duration max_spread);
   Task<> RemoveAbandonedBuildsPeriodically();
   Task<> RebuildStaleIndexes();
-  Task<> MeasureTablesPeriodically();
   // Waits for at least a second, and returns the latest catalog that this loop has received.
   Task<std::shared_ptr<const sql::Catalog>> PollCatalog();
 
@@ -56,10 +53,8 @@ class SessionServer {
   std::vector<int32_t> closed_process_ids_;
   DeferredCall removal_call_;
   Function<void()> on_drained_;
-  Task<> drain_task_;
   Task<> build_cleanup_task_;
   Task<> index_rebuild_task_;
-  Task<> measurement_task_;
 };
 
 }  // namespace snapshard

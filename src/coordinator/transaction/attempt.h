@@ -30,54 +30,28 @@ struct ClusterAccess {
   ProbeForwarders& probe_forwarders;
 };
 
-// As in data_protocol::Response.
-struct Vote {
-  uint64_t index = 0;
-  bool is_conditional = false;
-};
-
 // A group to which an attempt has sent a request that acquires locks.
 struct Participant {
   GroupClient* client = nullptr;
-  std::shared_ptr<CopyTracker> copy_tracker;  // Of the link that holds its unprepared state.
+  uint64_t link_epoch = 0;  // Of the link that holds its unprepared state.
   uint32_t locking_request_count = 0;
   uint32_t outstanding_request_count = 0;  // Of the locking requests.
   bool is_prepare_requested = false;
-  std::optional<Vote> vote;  // That of an early prepare is recorded only at the commit.
+  bool is_prepared = false;
+  uint64_t vote_index = 0;  // Of the client's CopyTracker, once all have voted.
   bool has_finished_fragments = false;
-  bool has_unsuccessful_request = false;  // A locking one has failed or was cancelled.
-  bool has_failed_with_one_lock = false;
-  std::optional<data_protocol::RowContended> contention;  // Its latest report.
-  bool is_timestamp_requested = false;
-  bool has_proposed_timestamp = false;
-  // As of the latest Proceed.
-  data_protocol::ContentionPolicy policy = data_protocol::ContentionPolicy::kUndecided;
+  data_protocol::ContentionLevel contention_level = 0;  // Of its last RowContended, or 0.
+  bool is_paused = false;                               // That has not been answered yet.
   data_protocol::LockRelease lock_release = data_protocol::LockRelease::kAtDecision;
 
-  bool ForbidsFurtherLocks() const {
-    return is_timestamp_requested || policy == data_protocol::ContentionPolicy::kOrdered ||
-           lock_release != data_protocol::LockRelease::kAtDecision;
+  bool ReleasesLocksEarly() const {
+    return lock_release != data_protocol::LockRelease::kAtDecision;
   }
-  // Whether its writes and locks are known to be replicated.
-  bool IsPrepared() const {
-    return vote && (!vote->is_conditional || copy_tracker->IsCommitted(vote->index));
-  }
-  bool HasLostState() const { return copy_tracker->IsClosed() && !IsPrepared(); }
+  bool HasLostState() const { return !is_prepared && link_epoch != client->GetLinkEpoch(); }
   Error MakeLostStateError() const {
     return MakeError(sql_state::kSerializationFailure, "lost the transaction's state on group {}",
                      client->GetRoute().group);
   }
-};
-
-// The current statement of a READ COMMITTED transaction.
-struct StatementState {
-  bool has_earlier_locks = false;  // Of previous statements.
-  std::optional<GroupId> first_group;
-  bool uses_several_groups = false;
-  // Its latest run has lost a deadlock that locking in the order of the rows may not have had.
-  bool has_reordering_deadlock = false;
-  // Its repetitions for other reasons than an outdated read.
-  uint32_t conflict_count = 0;
 };
 
 // The state of a transaction under one ID, shared with its requests.
@@ -88,32 +62,22 @@ struct Attempt {
   boost::container::small_vector<Participant, 2> participants;
   // Locking requests have been outstanding on several groups at once.
   bool has_overlapping_requests = false;
-  std::optional<GroupId> latest_group;  // Of the latest request.
-  bool has_finished_requests = false;   // By Transaction::FinishRequests().
-  uint32_t queued_request_count = 0;    // Locking ones that wait for a link to open.
   bool has_sent_final_request = false;
-  Status request_failure;  // Of a locking request whose command has not been rolled back.
-  // An earlier attempt had an outdated read, which a chain would cause again.
-  bool must_avoid_chains = false;
-  // It only finds out how the transaction fails under one snapshot, and cannot commit.
-  bool is_dry_run = false;
-  bool needs_dry_run = false;                   // As the next attempt.
-  data_protocol::OrderTimestamp timestamp = 0;  // The highest that a group has reported.
+  bool has_failed_request = false;  // A locking one, whose command has not been rolled back.
   // The transactions whose locks it has taken over. The first ones are known to have committed.
   std::vector<TransactionId> predecessor_ids;
   size_t committed_predecessor_count = 0;
   // The error that aborted the attempt as a whole.
   Status fatal_status;
   std::optional<ContendedRow> contended_row;
-  std::optional<StatementState> statement;  // From the first StartStatement() on.
   // A rollback to a savepoint resets none of the following, because the client may have seen
-  // results. The end of a READ COMMITTED statement resets all.
+  // results.
 
   // The oldest snapshot under which it has read without a lock.
   std::optional<SnapshotVersion> unlocked_read_version;
   bool has_read_catalog = false;
-  // Rarely written tables that it has read while it was whole. Those reads do not count as
-  // unlocked: they hold under a later snapshot if the tables stay unchanged.
+  // Rarely used tables that it has read while it was whole. Those reads do not count as unlocked:
+  // they hold under a later snapshot if the tables stay unused.
   session_protocol::TableIds stable_table_ids;
   // The oldest snapshot that is known to see the earlier holders of its locks, and the row that
   // needs it.
@@ -148,12 +112,6 @@ struct Attempt {
            (!IsSnapshotConfirmed() ||
             *unlocked_read_version < std::max(required_version, GetSnapshotVersion()));
   }
-  void ClearReads() {
-    unlocked_read_version.reset();
-    stable_table_ids.clear();
-    required_version = last_locking_command_id = 0;
-    has_read_catalog = needs_new_snapshot = has_released_read = false;
-  }
   static Error MakeOutdatedReadError() {
     Error error = MakeError(sql_state::kSerializationFailure,
                             "could not serialize access due to a concurrent row lock");
@@ -183,18 +141,12 @@ struct WaitContext {
 
   Condition progress;         // Notified on every response, failure and interrupt.
   DeferredCall advance_call;  // Scheduled when a locking request is final, has paused or has ended.
-  Function<void()> handle_contention;  // May be null.
   Status interrupt;
   std::chrono::milliseconds lock_timeout{0};
   bool is_whole = false;
-  uint64_t lock_handover_count = 0;
-  // The unanswered reads that have overtaken the held requests. Those stay held meanwhile, so that
-  // their rows are locked for less time, and they can still become final.
-  uint32_t overtaking_read_count = 0;
   WaitTimes wait_times;
   GroupClient* reserving_client = nullptr;  // The group on which it waits for a reservation.
   PrimaryLosses primary_losses;
-  int64_t buffered_chunk_size = 0;  // Of the complete chunks that its streams hold, in bytes.
 };
 
 }  // namespace snapshard::coordinator

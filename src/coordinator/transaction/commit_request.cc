@@ -12,8 +12,6 @@ session_protocol::Commit BuildCommitRequest(TransactionId id, const SharedSnapsh
   for (const TableAccess& access : accesses.GetAccesses()) {
     if (!access.DependsOnDefinition()) continue;
     commit.used_table_ids.push_back(access.table_id);
-    if ((access.kinds & TableAccess::kWrite) == 0)
-      commit.unwritten_table_ids.push_back(access.table_id);
     if (snapshot.catalog->HasChangedSince(access.table_id, access.catalog_version)) {
       commit.base_version = std::min(commit.base_version, access.catalog_version);
     }

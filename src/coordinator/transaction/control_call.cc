@@ -20,7 +20,6 @@ void ControlCall::HandleResponse(data_protocol::Response& response) {
   Finish();
   result_bytes_ = std::move(response.chunk.bytes);
   predecessor_ids_ = std::move(response.predecessor_ids);
-  vote_ = {response.vote_index, response.is_vote_conditional};
   Complete(response.status);
 }
 

@@ -11,8 +11,8 @@ namespace snapshard::coordinator {
 // A request that one Response answers, and that is never resent.
 class ControlCall final : private GroupCall {
  public:
-  using Message = std::variant<data_protocol::Prepare, data_protocol::ReserveRow,
-                               data_protocol::GetActivity, data_protocol::MeasureStorage>;
+  using Message =
+      std::variant<data_protocol::Prepare, data_protocol::ReserveRow, data_protocol::GetActivity>;
 
   // Sends `message`, and sets its request ID. `context` outlives the call.
   ControlCall(GroupClient& client, Message message, WaitContext& context)
@@ -26,7 +26,6 @@ class ControlCall final : private GroupCall {
   void Complete(const Status& status);
   const std::string& GetResultBytes() const { return result_bytes_; }
   std::span<const TransactionId> GetPredecessorIds() const { return predecessor_ids_; }
-  Vote GetVote() const { return vote_; }
 
  private:
   void SendRequest() override;
@@ -38,7 +37,6 @@ class ControlCall final : private GroupCall {
   std::optional<Status> status_;
   std::string result_bytes_;
   std::vector<TransactionId> predecessor_ids_;
-  Vote vote_;
 };
 
 }  // namespace snapshard::coordinator

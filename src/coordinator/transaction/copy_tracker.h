@@ -1,65 +1,36 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
-
 #include <algorithm>
 #include <cstdint>
 
 #include "runtime/event_loop.h"
-#include "txn/data_protocol.h"
 
 namespace snapshard::coordinator {
 
-// Tells how far the prepares for which a primary has voted on one link are replicated. Indexes are
-// those of the group's log in `term`.
+// Tells when the prepares for which one group has voted on a link have their third copy, or their
+// late standby has been excluded. Indexes are those of the group's log, so they increase across its
+// terms.
 class CopyTracker {
  public:
-  // While it exists, `condition` is notified of each change of the tracker.
-  class Subscription : public boost::intrusive::list_base_hook<
-                           boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-   public:
-    Subscription(CopyTracker& tracker, Condition& condition) : condition_(condition) {
-      tracker.subscriptions_.push_back(*this);
-    }
+  explicit CopyTracker(EventLoop& loop) : loop_(loop), changed_(loop) {}
 
-   private:
-    friend class CopyTracker;
-
-    Condition& condition_;
-  };
-
-  CopyTracker(EventLoop& loop, Term term, Duration standby_wait)
-      : loop_(loop), term_(term), standby_wait_(standby_wait) {}
-
+  void SetStandbyWait(Duration wait) { standby_wait_ = wait; }
   void RecordVote(uint64_t vote_index) { vote_index_ = std::max(vote_index_, vote_index); }
-  void RecordCopies(const data_protocol::CopyNotice& notice);
-  // The link has closed, so no notice can arrive any more.
-  void Close();
+  void RecordCopies(uint64_t synchronous_index);
+  // Covers every vote so far.
+  uint64_t GetVoteIndex() const { return vote_index_; }
 
-  Term GetTerm() const { return term_; }
-  bool IsClosed() const { return is_closed_; }
-  bool ExpectsNotice() const { return !HasCopies(vote_index_); }
-  bool IsCommitted(uint64_t vote_index) const { return vote_index <= commit_index_; }
-  // Whether the entry has its third copy, its late standby has been excluded, or neither can be
-  // learned.
-  bool HasCopies(uint64_t vote_index) const {
-    return is_closed_ || vote_index <= synchronous_index_;
-  }
+  bool HasCopies(uint64_t vote_index) const { return vote_index <= synchronous_index_; }
   // Returns when HasCopies(vote_index), or after a timeout. It cannot fail: the transaction has
   // committed, and an error would make its client repeat it.
   Task<> WaitForCopies(uint64_t vote_index);
 
  private:
-  void NotifySubscribers();
-
   EventLoop& loop_;
-  const Term term_;
-  const Duration standby_wait_;
+  Duration standby_wait_{};
   uint64_t vote_index_ = 0;
-  uint64_t commit_index_ = 0;
   uint64_t synchronous_index_ = 0;
-  bool is_closed_ = false;
-  boost::intrusive::list<Subscription, boost::intrusive::constant_time_size<false>> subscriptions_;
+  Condition changed_;
 };
 
 }  // namespace snapshard::coordinator

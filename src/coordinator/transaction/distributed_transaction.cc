@@ -2,16 +2,13 @@
 
 #include <algorithm>
 #include <list>
-#include <tuple>
-#include <utility>
 
 #include "common/metrics.h"
+#include "common/scoped_value.h"
 #include "coordinator/transaction/commit_request.h"
-#include "coordinator/transaction/conditional_votes.h"
 #include "coordinator/transaction/contended_requests.h"
 #include "coordinator/transaction/control_call.h"
 #include "coordinator/transaction/fragment_stream.h"
-#include "coordinator/transaction/statement_validation.h"
 
 namespace snapshard::coordinator {
 namespace {
@@ -20,8 +17,6 @@ using namespace std::chrono_literals;
 
 // A prepared transaction keeps its groups from truncating their logs, so an idle one withdraws.
 constexpr Duration kEarlyPrepareTimeout = 500ms;
-// Bounds the time for which a wait on one group, of any kind, stops a contended row on another.
-constexpr Duration kEarlyProposalTimeout = 20ms;
 // A retry without reserved rows waits for a random time of up to this much per earlier retry.
 constexpr Duration kRetryBackoffStep = 2ms;
 constexpr Duration kMaxRetryBackoff = 100ms;
@@ -35,8 +30,6 @@ Counter abort_counter("coordinator_aborts_total", "Transaction attempts that abo
 Counter retry_counter("coordinator_retries_total", "Attempts that the coordinator repeated.");
 Counter client_retry_counter("coordinator_client_retries_total",
                              "Transactions that a client repeated after a conflict.");
-Counter statement_retry_counter("coordinator_statement_retries_total",
-                                "Runs of READ COMMITTED statements that the coordinator repeated.");
 Counter unknown_outcome_counter("coordinator_unknown_outcomes_total",
                                 "Commits that were answered with 08007.");
 Histogram commit_histogram("coordinator_commit_seconds", "Time for the prepare and the decision.");
@@ -69,49 +62,19 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
   // A transaction that has only read carries on after its session has expired.
   if (request.acquires_locks) std::ignore = CheckAlive();
   if (request.acquires_locks && attempt_.fatal_status.IsOk() &&
-      std::ranges::any_of(attempt_.participants, &Participant::ForbidsFurtherLocks)) {
+      std::ranges::any_of(attempt_.participants, &Participant::ReleasesLocksEarly)) {
     // Waiting for a lock now could close a cycle of commits that wait for each other.
     attempt_.fatal_status = MakeError(sql_state::kSerializationFailure,
                                       "a lock was requested after the transaction's final request");
   }
   GroupClient& client = *cluster_.groups.at(request.group);
-  attempt_.latest_group = request.group;
-  const bool is_held = request.may_be_held && request.acquires_locks;
-  auto stream = std::make_unique<FragmentStream>(client, std::move(request), attempt_, context_);
-  if (stream->IsRefused()) return stream;
-  stream->RecordStableReads(cluster_.proxy.GetTableWrites(), locks_.GetTableAccesses());
-  if (stream->CanOvertake()) {
-    stream->Send(/*precedes_commit=*/false, /*is_last_of_group=*/false);
-    return stream;
-  }
-  if (held_requests_.IsFull()) SendHeldRequests();
-  held_requests_.Add(*stream);
-  if (is_held) {
-    context_.advance_call.Schedule();
-  } else {
-    SendHeldRequests();
-  }
+  early_prepares_.Withdraw(client);
+  const bool acquires_locks = request.acquires_locks;
+  const uint64_t fragment_id = request.code->id;
+  auto stream = std::make_unique<FragmentStream>(client, std::move(request), attempt_, context_,
+                                                 cluster_.proxy.GetTableUses());
+  if (acquires_locks) PrepareEarly(client, fragment_id);
   return stream;
-}
-
-// A group that is in use adds no dependency on another primary, and has the snapshot already.
-GroupId DistributedTransaction::ChooseReplicaGroup() const {
-  return attempt_.latest_group.value_or(Transaction::ChooseReplicaGroup());
-}
-
-void DistributedTransaction::FinishRequests() {
-  SendHeldRequests(/*precedes_commit=*/true);
-  attempt_.has_finished_requests = true;
-  context_.advance_call.Schedule();
-}
-
-void DistributedTransaction::SendHeldRequests(bool precedes_commit) {
-  held_requests_.TakeAll([&](FragmentStream& stream, bool is_last_of_group) {
-    if (stream.GetRequest().acquires_locks) early_prepares_.Withdraw(stream.GetClient());
-    stream.Send(precedes_commit, is_last_of_group);
-    if (stream.GetRequest().acquires_locks && is_last_of_group)
-      PrepareEarly(stream.GetClient(), stream.GetRequest().code->id);
-  });
 }
 
 void DistributedTransaction::PrepareEarly(const GroupClient& client, uint64_t fragment_id) {
@@ -132,26 +95,14 @@ void DistributedTransaction::HandleEarlyPrepareTimeout() {
 }
 
 void DistributedTransaction::AdvanceRequests() {
-  if (context_.overtaking_read_count == 0) SendHeldRequests();
   if (state_ != State::kActive || !attempt_.fatal_status.IsOk()) return;
   if (!attempt_.has_sent_final_request &&
-      (attempt_.has_finished_requests ||
-       std::ranges::any_of(attempt_.participants, &Participant::is_prepare_requested))) {
+      std::ranges::any_of(attempt_.participants, &Participant::is_prepare_requested)) {
     attempt_.has_sent_final_request = true;
     early_prepare_timer_.reset();
     early_prepares_.PrepareAll();
   }
   ResumePausedRequests(attempt_);
-  if (!attempt_.fatal_status.IsOk()) context_.progress.NotifyAll();
-  if (!HasEarlyProposal(attempt_)) {
-    proposal_timer_.reset();
-  } else if (proposal_timer_ == nullptr) {
-    proposal_timer_ = cluster_.loop.CreateTimer([this] {
-      WithdrawEarlyProposals(attempt_);
-      context_.advance_call.Schedule();
-    });
-    proposal_timer_->Start(kEarlyProposalTimeout);
-  }
 }
 
 Task<Status> DistributedTransaction::WaitForPredecessors() {
@@ -168,12 +119,10 @@ Task<Status> DistributedTransaction::WaitForPredecessors() {
 
 Task<Status> DistributedTransaction::ConfirmSnapshot() {
   // The new snapshot must follow all locks of a whole transaction.
-  SendHeldRequests();
   while ((context_.is_whole || attempt_.needs_new_snapshot) && attempt_.fatal_status.IsOk() &&
          std::ranges::any_of(attempt_.participants, &Participant::outstanding_request_count)) {
     co_await context_.progress.Wait();
   }
-  CheckReleasedLocks(attempt_);
   CO_RETURN_IF_ERROR(attempt_.fatal_status);
   CO_RETURN_IF_ERROR(CheckReads());
   CO_RETURN_IF_ERROR(co_await WaitForPredecessors());
@@ -195,13 +144,14 @@ Task<Status> DistributedTransaction::TakeLatestSnapshot() {
 
 void DistributedTransaction::ImportSnapshot(Snapshot snapshot) {
   ExposeId();
-  attempt_.start.shared_snapshot = MakeUnretainedSnapshot(std::move(snapshot), GetCatalog());
+  auto imported = std::make_shared<SharedSnapshot>();
+  imported->snapshot = std::move(snapshot);
+  imported->catalog = GetCatalog();
+  attempt_.start.shared_snapshot = std::move(imported);
 }
 
 void DistributedTransaction::SetWhole(bool is_whole) {
   context_.is_whole = is_whole;
-  // Only a whole attempt can be repeated after a dry run.
-  if (!is_whole && attempt_.participants.empty()) attempt_.is_dry_run = false;
   if (!attempt_.stable_table_ids.empty())
     attempt_.RecordUnlockedRead(attempt_.GetSnapshotVersion());
 }
@@ -209,23 +159,20 @@ void DistributedTransaction::SetWhole(bool is_whole) {
 Status DistributedTransaction::CheckReads() {
   const SnapshotVersion version = attempt_.GetSnapshotVersion();
   for (const ObjectId table_id : attempt_.stable_table_ids) {
-    if (!cluster_.proxy.GetTableWrites().IsUnchangedSince(table_id, version))
+    if (!cluster_.proxy.GetTableUses().IsUnusedSince(table_id, version))
       attempt_.RecordUnlockedRead(version);
   }
   if (!attempt_.HasOutdatedRead()) return {};
   return attempt_.fatal_status = Attempt::MakeOutdatedReadError();
 }
 
-Status DistributedTransaction::CheckAlive(bool is_committing) {
+Status DistributedTransaction::CheckAlive() {
   if (attempt_.fatal_status.IsOk() && cluster_.snapshots.GetLatest().IsVisible(GetId())) {
     attempt_.fatal_status = MakeError(
         sql_state::kSerializationFailure,
         "transaction {} was aborted when the coordinator's manager session expired", GetId());
   }
-  const auto lost =
-      std::ranges::find_if(attempt_.participants, [&](const Participant& participant) {
-        return participant.HasLostState() && !(is_committing && participant.vote);
-      });
+  const auto lost = std::ranges::find_if(attempt_.participants, &Participant::HasLostState);
   if (attempt_.fatal_status.IsOk() && lost != attempt_.participants.end()) {
     attempt_.fatal_status = lost->MakeLostStateError();
   }
@@ -234,14 +181,8 @@ Status DistributedTransaction::CheckAlive(bool is_committing) {
 
 Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
   RETURN_IF_ERROR(attempt_.fatal_status);
-  locks_.RollBackToCommand(command_id);
-  if (attempt_.statement) attempt_.ClearReads();
-  return RollBackOnGroups(command_id, /*keeps_locks=*/false);
-}
-
-Status DistributedTransaction::RollBackOnGroups(CommandId command_id, bool keeps_locks) {
-  RETURN_IF_ERROR(attempt_.fatal_status);
   early_prepares_.WithdrawAll();
+  locks_.RollBackToCommand(command_id);
   for (const Participant& participant : attempt_.participants) {
     if (participant.is_prepare_requested || participant.HasLostState()) {
       return attempt_.fatal_status =
@@ -249,49 +190,18 @@ Status DistributedTransaction::RollBackOnGroups(CommandId command_id, bool keeps
                            "the transaction's state on group {} cannot be rolled back in part",
                            participant.client->GetRoute().group);
     }
-    participant.client->Send(data_protocol::RollBackToCommand{GetId(), command_id, keeps_locks});
+    participant.client->Send(data_protocol::RollBackToCommand{GetId(), command_id});
   }
   attempt_.has_released_read |= attempt_.last_locking_command_id >= command_id;
-  attempt_.request_failure = {};
-  for (Participant& participant : attempt_.participants) {
-    participant.has_unsuccessful_request = participant.has_failed_with_one_lock = false;
-  }
+  attempt_.has_failed_request = false;
   attempt_.contended_row.reset();
   return {};
-}
-
-void DistributedTransaction::StartStatement() {
-  ClearStatementReads();
-  attempt_.statement = StatementState{.has_earlier_locks = !attempt_.participants.empty()};
-}
-
-bool DistributedTransaction::ValidateStatement(CommandId command_id, const Status& outcome) {
-  const StatementAction action = ChooseStatementAction(attempt_, context_, outcome);
-  if (action == StatementAction::kAccept) return true;
-  statement_retry_counter.Increment();
-  // The cycle that it has lost can pass through a row that an earlier attempt reserved.
-  if (action == StatementAction::kRepeatWithoutLocks) reservations_.Release();
-  // A failure is fatal, so the next snapshot reports it.
-  std::ignore = RollBackOnGroups(command_id, action == StatementAction::kRepeatWithLocks);
-  return false;
-}
-
-void DistributedTransaction::EndStatement() {
-  ClearStatementReads();
-  attempt_.latest_snapshot.reset();
-  attempt_.start.shared_snapshot = MakeUnretainedSnapshot(GetSnapshot(), GetCatalog());
-}
-
-void DistributedTransaction::ClearStatementReads() {
-  // The transaction must not commit an outdated statement that was neither repeated nor undone.
-  if (attempt_.statement && attempt_.fatal_status.IsOk()) std::ignore = CheckReads();
-  attempt_.ClearReads();
-  attempt_.has_overlapping_requests = false;
 }
 
 // The holder of a global lock may need a reserved row, so each of these waits gives them up.
 Task<Status> DistributedTransaction::WaitForTables(const TableAccessSet& accesses) {
   reservations_.Release();
+  const ScopedValue is_waiting(is_waiting_for_tables_, true);
   Status status = co_await locks_.WaitForTables(accesses);
   context_.progress
       .NotifyAll();  // An earlier statement may be waiting, and must notice a fatal error.
@@ -332,7 +242,6 @@ Task<Status> DistributedTransaction::Commit() {
     co_return attempt_.fatal_status;
   }
   CHECK(!attempt_.start.is_provisional || context_.is_whole);
-  if (attempt_.is_dry_run) co_return attempt_.fatal_status = Attempt::MakeOutdatedReadError();
   CO_RETURN_IF_ERROR(CheckReads());
   if (attempt_.start.is_provisional && attempt_.participants.empty()) {
     CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
@@ -352,6 +261,9 @@ Task<Status> DistributedTransaction::Commit() {
     co_return status;
   }
 
+  for (Participant& participant : attempt_.participants) {
+    participant.vote_index = participant.client->GetCopyTracker().GetVoteIndex();
+  }
   state_ = State::kDeciding;
   reservations_.Release();
   const TimePoint decision_start_time = cluster_.loop.GetTime();
@@ -361,16 +273,13 @@ Task<Status> DistributedTransaction::Commit() {
       attempt_.start.is_provisional || (attempt_.needs_new_snapshot && attempt_.has_read_catalog);
   request.predecessor_ids = attempt_.predecessor_ids;
   if (!IsSnapshotConfirmed()) request.read_table_ids = attempt_.stable_table_ids;
-  request.conditions = ListVoteConditions(attempt_);
-  Status status =
-      co_await cluster_.proxy.Commit(std::move(request), WaitForVoteConditions(attempt_, context_));
+  Status status = co_await cluster_.proxy.Commit(std::move(request));
   context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;
   commit_histogram.Record(cluster_.loop.GetTime() - start_time);
   if (status.HasCode(sql_state::kTransactionResolutionUnknown)) {
     unknown_outcome_counter.Increment();
     // The votes have shown that the locked rows are current.
-    if (std::ranges::all_of(attempt_.participants, &Participant::IsPrepared) &&
-        attempt_.committed_predecessor_count == attempt_.predecessor_ids.size() &&
+    if (attempt_.committed_predecessor_count == attempt_.predecessor_ids.size() &&
         attempt_.stable_table_ids.empty() && !attempt_.has_read_catalog) {
       attempt_.start.is_provisional = attempt_.needs_new_snapshot = false;
     }
@@ -379,52 +288,40 @@ Task<Status> DistributedTransaction::Commit() {
   }
   CO_RETURN_IF_ERROR(status);
   for (const Participant& participant : attempt_.participants) {
-    CopyTracker& tracker = *participant.copy_tracker;
-    if (!tracker.HasCopies(participant.vote->index))
-      co_await tracker.WaitForCopies(participant.vote->index);
+    CopyTracker& tracker = participant.client->GetCopyTracker();
+    if (!tracker.HasCopies(participant.vote_index))
+      co_await tracker.WaitForCopies(participant.vote_index);
   }
   co_return status;
 }
 
 Task<Status> DistributedTransaction::PrepareParticipants() {
-  CO_RETURN_IF_ERROR(CheckAlive(/*is_committing=*/true));
+  CO_RETURN_IF_ERROR(CheckAlive());
   early_prepare_timer_.reset();
   early_prepares_.RecordCommit();
   PassContendedLocksOn(attempt_);
-  std::list<std::pair<Participant&, ControlCall>> calls;
-  const auto send_prepare = [&](Participant& participant) -> Status {
+  std::list<ControlCall> calls;
+  const auto send_prepare = [&](const Participant& participant) -> Status {
     if (participant.HasLostState()) return participant.MakeLostStateError();
-    const data_protocol::Prepare prepare{
-        .transaction_id = GetId(), .locking_request_count = participant.locking_request_count};
-    calls.emplace_back(std::piecewise_construct, std::tie(participant),
-                       std::tie(*participant.client, prepare, context_));
+    calls.emplace_back(
+        *participant.client,
+        data_protocol::Prepare{.transaction_id = GetId(),
+                               .locking_request_count = participant.locking_request_count},
+        context_);
     return {};
   };
-  const auto record_vote = [&](Participant& participant, const ControlCall& call) {
-    participant.vote = call.GetVote();
-    attempt_.AddPredecessors(call.GetPredecessorIds());
-  };
-  for (Participant& participant : attempt_.participants) {
-    if (participant.vote || early_prepares_.FindPrepare(*participant.client)) continue;
+  for (const Participant& participant : attempt_.participants) {
+    if (participant.is_prepared || early_prepares_.FindPrepare(*participant.client)) continue;
     CO_RETURN_IF_ERROR(send_prepare(participant));
   }
-  for (Participant& participant : attempt_.participants) {
+  for (const Participant& participant : attempt_.participants) {
     ControlCall* early_prepare = early_prepares_.FindPrepare(*participant.client);
     if (early_prepare == nullptr) continue;
-    if ((co_await early_prepare->Wait()).IsOk()) {
-      record_vote(participant, *early_prepare);
-    } else {
-      CO_RETURN_IF_ERROR(send_prepare(participant));
-    }
+    if (!(co_await early_prepare->Wait()).IsOk()) CO_RETURN_IF_ERROR(send_prepare(participant));
+    attempt_.AddPredecessors(early_prepare->GetPredecessorIds());
   }
-  for (auto& [participant, call] : calls) {
-    CO_RETURN_IF_ERROR(co_await call.Wait());
-    record_vote(participant, call);
-  }
-  // The manager could undo neither a catalog change nor the commits of later members of a chain.
-  if (catalog_change_ != nullptr || IsInChain(attempt_)) {
-    CO_RETURN_IF_ERROR(co_await WaitForVoteConditions(attempt_, context_));
-  }
+  for (ControlCall& call : calls) CO_RETURN_IF_ERROR(co_await call.Wait());
+  for (const ControlCall& call : calls) attempt_.AddPredecessors(call.GetPredecessorIds());
   // Abort() may have been called while the votes were awaited.
   co_return attempt_.fatal_status;
 }
@@ -452,11 +349,7 @@ void DistributedTransaction::SendDecision(data_protocol::Decide decision) {
   locks_.ReleaseAll();
   (decision.is_committed ? commit_counter : abort_counter).Increment();
   decision.transaction_id = GetId();
-  if (decision.is_committed) {
-    const auto finish_version = cluster_.snapshots.FindFinishVersion(GetId());
-    decision.version = finish_version.value_or(cluster_.snapshots.GetLatest().GetVersion());
-    decision.is_version_exact = finish_version.has_value();
-  }
+  decision.version = cluster_.snapshots.GetLatest().GetVersion();
   for (const Participant& participant : attempt_.participants) {
     participant.client->SendDecision(decision);
     if (decision.reserves_rows) reservations_.AddGroup(attempt_.age, *participant.client);
@@ -470,37 +363,23 @@ bool DistributedTransaction::CanRetry(const Status& error) const {
 
 Task<Status> DistributedTransaction::Retry() {
   CHECK(!is_id_exposed_ && state_ != State::kDeciding);
-  if (locks_.HasLateTableLocks()) co_return co_await RetryWithTableLocks();
   // The victim of a deadlock must release its locks.
-  const bool reserves_rows = attempt_.HasOutdatedRead() && !attempt_.needs_dry_run &&
-                             !attempt_.contended_row && !locks_.WasAbortedByTableLock();
+  const bool reserves_rows =
+      attempt_.HasOutdatedRead() && !attempt_.contended_row && !locks_.WasAbortedByTableLock();
   if (!reserves_rows) reservations_.Release();
-  attempt_.must_avoid_chains |= attempt_.HasOutdatedRead();
   AbortAttempt(reserves_rows);
   if (locks_.WasAbortedByTableLock())
     CO_RETURN_IF_ERROR(co_await locks_.WaitForBlockingTableLocks());
   if (attempt_.contended_row) {
     reservations_.AddRow(*std::exchange(attempt_.contended_row, std::nullopt));
     CO_RETURN_IF_ERROR(co_await reservations_.Acquire(attempt_.age));
-  } else if (!reserves_rows && !attempt_.needs_dry_run && retry_count_ > 0) {
+  } else if (!reserves_rows && retry_count_ > 0) {
     const Duration limit = std::min<Duration>(kRetryBackoffStep * retry_count_, kMaxRetryBackoff);
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % limit.count()));
   }
   ++retry_count_;
   retry_counter.Increment();
   co_return co_await BeginNextAttempt();
-}
-
-// It reserves no rows, because a writer for which the table locks wait could need them.
-Task<Status> DistributedTransaction::RetryWithTableLocks() {
-  reservations_.Release();
-  AbortAttempt(/*reserves_rows=*/false);
-  if (locks_.WasAbortedByTableLock())
-    CO_RETURN_IF_ERROR(co_await locks_.WaitForBlockingTableLocks());
-  retry_counter.Increment();
-  CO_RETURN_IF_ERROR(co_await BeginNextAttempt());
-  CO_RETURN_IF_ERROR(co_await locks_.AcquireLateTableLocks());
-  co_return co_await ConfirmSnapshot();
 }
 
 ConflictHistory DistributedTransaction::GetConflictHistory() const {
@@ -527,12 +406,7 @@ Task<Status> DistributedTransaction::BeginNextAttempt() {
     co_return start.GetStatus();
   }
   early_prepares_.Clear();
-  const bool must_avoid_chains = attempt_.must_avoid_chains;
-  const bool is_dry_run = attempt_.needs_dry_run;
-  attempt_ = {.start = *std::move(start),
-              .age = attempt_.age,
-              .must_avoid_chains = must_avoid_chains,
-              .is_dry_run = is_dry_run};
+  attempt_ = {.start = *std::move(start), .age = attempt_.age};
   state_ = State::kActive;
   last_command_id_ = 0;
   locks_.ReleaseAll();

@@ -5,7 +5,6 @@
 #include "coordinator/transaction/attempt.h"
 #include "coordinator/transaction/early_prepares.h"
 #include "coordinator/transaction/group_client.h"
-#include "coordinator/transaction/held_requests.h"
 #include "coordinator/transaction/manager_proxy.h"
 #include "coordinator/transaction/probe_forwarder.h"
 #include "coordinator/transaction/row_reservations.h"
@@ -39,32 +38,18 @@ class DistributedTransaction final : public Transaction {
     return snapshard::GetGroupOfBucket(bucket, GetGroupCount());
   }
 
-  GroupId ChooseReplicaGroup() const override;
-
   CommandId StartCommand() override { return ++last_command_id_; }
   std::unique_ptr<ResultStream> Execute(FragmentRequest request) override;
-  void FinishRequests() override;
   size_t GetQueuedRequestSize(GroupId group) const override {
     return cluster_.groups.at(group)->GetQueuedSize();
   }
   void SetWhole(bool is_whole) override;
-  uint64_t GetLockHandoverCount() const override { return context_.lock_handover_count; }
-  bool IsTableStable(ObjectId table_id) const override {
-    return cluster_.proxy.GetTableWrites().IsStable(table_id, attempt_.GetSnapshotVersion());
-  }
   void RecordCatalogRead() override { attempt_.has_read_catalog = true; }
   bool IsSnapshotConfirmed() const override { return attempt_.IsSnapshotConfirmed(); }
   Task<Status> ConfirmSnapshot() override;
   Task<Status> TakeLatestSnapshot() override;
   void ImportSnapshot(Snapshot snapshot) override;
   Status RollBackToCommand(CommandId command_id) override;
-
-  void StartStatement() override;
-  bool ValidateStatement(CommandId command_id, const Status& outcome) override;
-  void EndStatement() override;
-  std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const override {
-    return attempt_.start.shared_snapshot;
-  }
 
   bool CanAccessTables(const TableAccessSet& accesses) override {
     return locks_.CanAccessTables(accesses);
@@ -79,10 +64,6 @@ class DistributedTransaction final : public Transaction {
   }
   void SetCatalogChange(CatalogChange change) override;
 
-  void SetSessionLockHolder(uint32_t client_id) override { locks_.SetSessionLockHolder(client_id); }
-  void SetContentionHandler(Function<void()> handler) override {
-    context_.handle_contention = std::move(handler);
-  }
   void SetLockTimeout(std::chrono::milliseconds timeout) override {
     context_.lock_timeout = timeout;
   }
@@ -91,8 +72,8 @@ class DistributedTransaction final : public Transaction {
   Task<Status> RunComputation(Task<Status> task) override {
     return computations_.Run(std::move(task));
   }
-  int64_t GetMemorySize() const override {
-    return computations_.GetMemorySize() + context_.buffered_chunk_size;
+  bool IsPreempted() const override {
+    return is_waiting_for_tables_ || computations_.IsPreempted();
   }
 
   Task<Status> Commit() override;
@@ -113,15 +94,10 @@ class DistributedTransaction final : public Transaction {
     kFinished,
   };
 
-  // Returns the error that has aborted the attempt as a whole, if there is one. With
-  // `is_committing`, a conditional vote outlives its link, because the manager learns whether it
-  // holds.
-  Status CheckAlive(bool is_committing = false);
+  // Returns the error that has aborted the attempt as a whole, if there is one.
+  Status CheckAlive();
   // Fails the attempt if a new snapshot is needed, and could change what it has read.
   Status CheckReads();
-  Status RollBackOnGroups(CommandId command_id, bool keeps_locks);
-  void ClearStatementReads();
-  void SendHeldRequests(bool precedes_commit = false);
   void PrepareEarly(const GroupClient& client, uint64_t fragment_id);
   void HandleEarlyPrepareTimeout();
   void AdvanceRequests();
@@ -130,23 +106,21 @@ class DistributedTransaction final : public Transaction {
   Task<Status> PrepareParticipants();
   void AbortAttempt(bool reserves_rows);
   void SendDecision(data_protocol::Decide decision);
-  Task<Status> RetryWithTableLocks();
   Task<Status> BeginNextAttempt();
 
   const ClusterAccess& cluster_;
   Attempt attempt_;
   WaitContext context_{cluster_.loop, [this] { AdvanceRequests(); }};
-  HeldRequests held_requests_;
   EarlyPrepares early_prepares_;
   ProbeForwarder probe_forwarder_;
   std::unique_ptr<Timer> early_prepare_timer_;  // From the first early prepare until the commit.
-  std::unique_ptr<Timer> proposal_timer_;       // While the attempt HasEarlyProposal().
   RowReservations reservations_{cluster_, context_};
   State state_ = State::kActive;
   bool is_id_exposed_ = false;
   uint32_t retry_count_ = 0;
   CommandId last_command_id_ = 0;
   TransactionLocks locks_{cluster_, attempt_, context_};
+  bool is_waiting_for_tables_ = false;
   std::shared_ptr<const CatalogChange> catalog_change_;
   ComputationContext computations_{cluster_.loop};
 };

@@ -72,25 +72,15 @@ Task<Status> DistributedTransactionService::SetCounter(CounterReference counter,
       .GetStatus();
 }
 
-template <typename Reply>
-Task<Result<Reply>> DistributedTransactionService::CallPrimary(GroupId group, auto message) {
+Task<Result<GroupActivity>> DistributedTransactionService::GetGroupActivity(GroupId group) {
   coordinator::GroupClient& client = *groups_.at(group);
   if (!client.IsOpen()) {
     co_return MakeError(sql_state::kCannotConnectNow, "group {} has no reachable primary", group);
   }
   coordinator::WaitContext context(cluster_.loop);
-  coordinator::ControlCall call(client, message, context);
+  coordinator::ControlCall call(client, data_protocol::GetActivity(), context);
   CO_RETURN_IF_ERROR(co_await call.Wait());
-  co_return Decode<Reply>(call.GetResultBytes());
-}
-
-Task<Result<GroupActivity>> DistributedTransactionService::GetGroupActivity(GroupId group) {
-  return CallPrimary<GroupActivity>(group, data_protocol::GetActivity());
-}
-
-Task<Result<StorageSize>> DistributedTransactionService::MeasureStorage(GroupId group,
-                                                                        StorageId storage_id) {
-  return CallPrimary<StorageSize>(group, data_protocol::MeasureStorage{.storage_id = storage_id});
+  co_return Decode<GroupActivity>(call.GetResultBytes());
 }
 
 void DistributedTransactionService::HandleRoute(const session_protocol::Route& route) {

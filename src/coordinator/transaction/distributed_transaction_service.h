@@ -36,15 +36,11 @@ class DistributedTransactionService final : public TransactionService,
   }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
   Task<Result<GroupActivity>> GetGroupActivity(GroupId group) override;
-  Task<Result<StorageSize>> MeasureStorage(GroupId group, StorageId storage_id) override;
   Task<Result<uint64_t>> AdvanceCounter(CounterReference counter, uint64_t amount) override;
   Task<Status> SetCounter(CounterReference counter, uint64_t value,
                           std::optional<uint64_t> expected_value) override;
 
  private:
-  // Sends a control message, and decodes the chunk of its response.
-  template <typename Reply>
-  Task<Result<Reply>> CallPrimary(GroupId group, auto message);
   void HandleRoute(const session_protocol::Route& route) override;
   std::vector<session_protocol::Route> ListUnreachableRoutes() const override;
   void HandleLockView(session_protocol::LockView view) override {

@@ -13,14 +13,14 @@ namespace snapshard::coordinator {
 // The prepares that an attempt sends before its commit, behind each request that is predicted to be
 // the last to its group. Their replication overlaps the client's remaining round trips.
 //
-// A vote covers only the requests before it, so the prepare is withdrawn before another
-// locking request or a rollback goes to its group.
+// A vote covers only the requests before it, so the prepare is withdrawn before anything else goes
+// to its group.
 class EarlyPrepares {
  public:
   EarlyPrepares(LastRequestPredictor& predictor, Attempt& attempt, WaitContext& context)
       : predictor_(predictor), attempt_(attempt), context_(context) {}
 
-  // Called before a locking request or a rollback goes to the group of `client`.
+  // Called before a request or a rollback goes to the group of `client`.
   void Withdraw(GroupClient& client);
   void WithdrawAll();
   // Called after a locking request was sent to `participant`. Returns whether a prepare has

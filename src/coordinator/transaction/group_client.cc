@@ -40,7 +40,7 @@ GroupClient::GroupClient(NodeEnvironment& environment, GroupId group,
                          const SnapshotCache& snapshots,
                          Function<void(const data_protocol::Probe&)> handle_probe)
     : environment_(environment),
-      snapshots_(snapshots),
+      delta_feed_(snapshots, environment.group_count),
       handle_probe_(std::move(handle_probe)),
       route_{.group = group},
       outage_start_time_(environment.loop.GetTime()),
@@ -76,7 +76,8 @@ void GroupClient::SendDecision(const data_protocol::Decide& decision) {
   queued_decisions_.emplace_back(decision).reserves_rows = false;
 }
 
-void GroupClient::DefineFragment(const FragmentCode& code) {
+void GroupClient::SendPrerequisites(const Snapshot& snapshot, const FragmentCode& code) {
+  if (const auto update = delta_feed_.Advance(snapshot)) Send(*update);
   if (sent_fragment_ids_.contains(code.id)) return;
   if (sent_fragment_ids_.size() >= kMaxCachedFragmentCount ||
       sent_fragment_size_ >= kMaxCachedFragmentSize) {
@@ -90,7 +91,6 @@ void GroupClient::DefineFragment(const FragmentCode& code) {
 }
 
 void GroupClient::Dispatch(GroupCall& call) {
-  contention_history_.RecordRequest();
   call.request_id_ = next_request_id_++;
   sent_calls_.emplace(call.request_id_, &call);
   call.SendRequest();
@@ -99,17 +99,18 @@ void GroupClient::Dispatch(GroupCall& call) {
 void GroupClient::Connect() {
   const NodeId primary{NodeRole::kData, route_.group, route_.member_index};
   link_ = environment_.network.Connect(primary, Service::kData, *this);
-  link_->Send(data_protocol::Request(
-      data_protocol::Open{route_.term, snapshots_.GetLatest().GetVersion()}));
+  link_->Send(data_protocol::Request(data_protocol::Open{route_.term}));
 }
 
 void GroupClient::Disconnect() {
   link_.reset();
   if (!std::exchange(is_open_, false)) return;
-  copy_tracker_->Close();
+  ++link_epoch_;
+  copy_tracker_.RecordCopies(copy_tracker_.GetVoteIndex());  // No notice can arrive any more.
   outage_start_time_ = environment_.loop.GetTime();
   unreachable_time_ = outage_start_time_ + kReconnectTimeout;
   timer_->Start(kMinReconnectDelay);
+  delta_feed_.Reset();
   sent_fragment_ids_.clear();
   sent_fragment_size_ = 0;
 
@@ -139,8 +140,7 @@ void GroupClient::HandleTimer() {
 }
 
 void GroupClient::HandleOpened(const data_protocol::Opened& opened) {
-  copy_tracker_ = std::make_shared<CopyTracker>(
-      environment_.loop, route_.term, std::chrono::milliseconds(opened.second_standby_wait_ms));
+  copy_tracker_.SetStandbyWait(std::chrono::milliseconds(opened.second_standby_wait_ms));
   is_open_ = true;
   timer_->Cancel();
   for (const auto& decision : std::exchange(queued_decisions_, {})) Send(decision);
@@ -157,11 +157,6 @@ void GroupClient::HandleMessage(std::string_view message) {
     LogWarning("bad reply from group {}: {}", route_.group, reply.GetStatus().ToString());
     return Disconnect();
   }
-  if (is_open_ == std::holds_alternative<data_protocol::Opened>(*reply) &&
-      !std::holds_alternative<data_protocol::Probe>(*reply)) {
-    LogWarning("bad reply from group {}: Opened must be the first one, and only it", route_.group);
-    return Disconnect();
-  }
   // An unknown request ID belongs to a cancelled call.
   const auto find_call = [&](data_protocol::RequestId request_id) {
     const auto entry = sent_calls_.find(request_id);
@@ -169,30 +164,28 @@ void GroupClient::HandleMessage(std::string_view message) {
   };
   std::visit(Overloaded{
                  [&](data_protocol::Response& response) {
-                   copy_tracker_->RecordVote(response.vote_index);
+                   copy_tracker_.RecordVote(response.vote_index);
                    if (response.IsLarge()) {
                      Send(data_protocol::AcknowledgeResponse{response.chunk.bytes.size()});
                    }
                    if (auto* call = find_call(response.request_id)) call->HandleResponse(response);
                  },
-                 [&](const data_protocol::SnapshotMiss& miss) {
-                   if (auto* call = find_call(miss.request_id)) call->HandleSnapshotMiss(miss);
+                 [&](data_protocol::SnapshotMiss miss) {
+                   if (const auto deltas = delta_feed_.FillGap(miss.mirror_version)) Send(*deltas);
+                   if (auto* call = find_call(miss.request_id)) call->HandleSnapshotMiss();
                  },
                  [&](const data_protocol::Probe& probe) { handle_probe_(probe); },
                  [&](data_protocol::RowContended notice) {
-                   if (notice.locking_request_count > 0) contention_history_.RecordTrial();
-                   if (auto* call = find_call(notice.request_id)) call->HandleContention(notice);
-                 },
-                 [&](data_protocol::TimestampProposal proposal) {
-                   if (auto* call = find_call(proposal.request_id))
-                     call->HandleTimestampProposal(proposal.timestamp);
+                   if (auto* call = find_call(notice.request_id))
+                     call->HandleContention(notice.level);
                  },
                  [&](data_protocol::FragmentFinished notice) {
-                   if (auto* call = find_call(notice.request_id))
-                     call->HandleFragmentFinished(notice.timestamp);
+                   if (auto* call = find_call(notice.request_id)) call->HandleFragmentFinished();
                  },
                  [&](data_protocol::Opened opened) { HandleOpened(opened); },
-                 [&](data_protocol::CopyNotice notice) { copy_tracker_->RecordCopies(notice); },
+                 [&](data_protocol::CopyNotice notice) {
+                   copy_tracker_.RecordCopies(notice.synchronous_index);
+                 },
              },
              *reply);
 }

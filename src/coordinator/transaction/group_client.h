@@ -6,9 +6,8 @@
 #include <vector>
 
 #include "common/hash_map.h"
-#include "coordinator/transaction/contention_history.h"
 #include "coordinator/transaction/copy_tracker.h"
-#include "coordinator/transaction/snapshot_cache.h"
+#include "coordinator/transaction/delta_feed.h"
 #include "rpc/node_environment.h"
 #include "txn/data_protocol.h"
 #include "txn/session_protocol.h"
@@ -40,10 +39,9 @@ class GroupCall : public boost::intrusive::list_base_hook<
 
   virtual void SendRequest() = 0;
   virtual void HandleResponse(data_protocol::Response& response) = 0;
-  virtual void HandleSnapshotMiss(const data_protocol::SnapshotMiss& /*miss*/) {}
-  virtual void HandleContention(const data_protocol::RowContended& /*report*/) {}
-  virtual void HandleTimestampProposal(data_protocol::OrderTimestamp /*timestamp*/) {}
-  virtual void HandleFragmentFinished(data_protocol::OrderTimestamp /*timestamp*/) {}
+  virtual void HandleSnapshotMiss() {}
+  virtual void HandleContention(data_protocol::ContentionLevel /*level*/) {}
+  virtual void HandleFragmentFinished() {}
   // The call has finished: with 40001 if the link broke after SendRequest(), and with 57P03 if the
   // group has had no reachable primary for GroupClient::kTimeout. It may be started again.
   virtual void HandleFailure(const Status& status) = 0;
@@ -71,17 +69,16 @@ class GroupClient final : private LinkHandler {
   size_t GetQueuedSize() const { return is_open_ ? link_->GetQueuedSize() : 0; }
   // Whether the route's primary has not answered for long enough that it should hand over.
   bool IsUnreachable() const;
-  ContentionHistory& GetContentionHistory() { return contention_history_; }
-  // Each link has its own. The primary drops a closed link's unprepared transactions. Requires:
-  // IsOpen().
-  const std::shared_ptr<CopyTracker>& GetCopyTracker() const { return copy_tracker_; }
+  // Counts the open links that have broken. The primary drops a link's unprepared transactions.
+  uint64_t GetLinkEpoch() const { return link_epoch_; }
+  CopyTracker& GetCopyTracker() { return copy_tracker_; }
 
   // Dropped unless the link is open.
   void Send(const data_protocol::Request& request);
   // Kept for the next link if none is open. If it is lost, the primary asks the manager.
   void SendDecision(const data_protocol::Decide& decision);
-  // Sends `code`, ahead of an Execute, unless the link has carried it.
-  void DefineFragment(const FragmentCode& code);
+  // Sends what the link lacks of `snapshot` and `code`, ahead of an Execute.
+  void SendPrerequisites(const Snapshot& snapshot, const FragmentCode& code);
 
  private:
   friend class GroupCall;
@@ -93,19 +90,15 @@ class GroupClient final : private LinkHandler {
   void HandleOpened(const data_protocol::Opened& opened);
   void HandleMessage(std::string_view message) override;
   void HandleClose(const Status& reason) override;
-  bool IsWaitingForPeer(bool has_unanswered_output) const override {
-    return has_unanswered_output || !is_open_ || !sent_calls_.empty() ||
-           copy_tracker_->ExpectsNotice();
-  }
 
   NodeEnvironment& environment_;
-  const SnapshotCache& snapshots_;
+  DeltaFeed delta_feed_;
   Function<void(const data_protocol::Probe&)> handle_probe_;
   session_protocol::Route route_;
   std::unique_ptr<Link> link_;
   bool is_open_ = false;
-  ContentionHistory contention_history_;
-  std::shared_ptr<CopyTracker> copy_tracker_;
+  uint64_t link_epoch_ = 0;
+  CopyTracker copy_tracker_{environment_.loop};
   TimePoint outage_start_time_;
   TimePoint unreachable_time_;
   std::unique_ptr<Timer> timer_;  // Runs while the link is not open.

@@ -18,8 +18,8 @@ class IdPool {
   static constexpr std::chrono::milliseconds kInterval{200};
 
   void RecordDemand() { ++demand_; }
-  // `latency` is the time from a batch to its reply.
-  void RecordRefillLatency(std::chrono::nanoseconds latency);
+  // Sets how long a refill takes.
+  void SetRefillLatency(std::chrono::nanoseconds latency) { refill_latency_ = latency; }
   // Whether IDs are being kept ahead of use.
   bool HasPrefetchedIds() const { return GetTargetCount() > 0 && !ids_.empty(); }
   // Whether a batch should be sent only for a refill.
@@ -39,7 +39,7 @@ class IdPool {
 
   std::deque<TransactionId> ids_;
   size_t refill_count_ = 0;
-  std::chrono::nanoseconds refill_latency_{};  // A moving average.
+  std::chrono::nanoseconds refill_latency_{};
   size_t demand_ = 0;
   size_t previous_demand_ = 0;
   TransactionId last_id_of_previous_interval_ = kInvalidTransactionId;

@@ -21,9 +21,7 @@ constexpr Duration kConnectedInterval = 2s;
 // A wait for a predecessor's commit cannot be cancelled, so a long one ends in a retry.
 constexpr Duration kPredecessorTimeout = 1s;
 constexpr Duration kOutcomeRetryDelay = 5ms;
-// Only queries for the outcome wait for a confirmation, so it usually joins the next transaction's
-// batch.
-constexpr Duration kConfirmationDelay = 5ms;
+constexpr int kBatchCountPerRoundTrip = session_protocol::kMaxOutstandingBatchCount;
 
 // An upper bound on the encoded size of an item without table IDs or DDL.
 constexpr size_t kItemSize = 32;
@@ -32,30 +30,12 @@ constexpr size_t kMaxCommitSize = session_protocol::kMaxRequestSize / 2;
 
 Counter provisional_begin_counter("coordinator_provisional_begins_total",
                                   "Transactions that began without waiting for a snapshot.");
-Counter conditional_commit_counter("coordinator_conditional_commits_total",
-                                   "Commits that were recorded while their prepares replicated.");
 Histogram begin_histogram("coordinator_begin_seconds", "Time to get an ID and a snapshot.");
 
 constexpr std::string_view kSessionExpiryCause = "the expiry of the coordinator's manager session";
 
 Error MakeConflictError(std::string_view cause) {
   return MakeError(sql_state::kSerializationFailure, "could not serialize access due to {}", cause);
-}
-
-Error MakeUnknownOutcomeError(TransactionId transaction_id) {
-  Error error = MakeError(sql_state::kTransactionResolutionUnknown,
-                          "the outcome of transaction {} is unknown", transaction_id);
-  error.hint = fmt::format("Run SELECT pg_xact_status('{}') on any coordinator.", transaction_id);
-  return error;
-}
-
-// Requires: the transaction has finished.
-Status ConvertOutcome(TransactionId transaction_id, TransactionOutcome outcome,
-                      Status abort_error) {
-  if (outcome == TransactionOutcome::kCommitted) return {};
-  if (outcome == TransactionOutcome::kForgotten) return MakeUnknownOutcomeError(transaction_id);
-  CHECK(outcome == TransactionOutcome::kAborted);
-  return abort_error;
 }
 
 }  // namespace
@@ -116,6 +96,8 @@ ManagerProxy::ManagerProxy(NodeEnvironment& environment, session_protocol::Proxy
             *this),
       reader_(environment, link_, snapshots_),
       send_next_batches_(loop_, TurnPhase::kBatch, [this] { SendNextBatches(); }),
+      pacer_(loop_, kBatchCountPerRoundTrip, /*min_interval=*/{},
+             [this] { send_next_batches_.Schedule(); }),
       tick_timer_(loop_.CreateTimer([this] { Tick(); })) {
   tick_timer_->Start(kTickInterval);
 }
@@ -172,11 +154,9 @@ Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::BeginThroughLo
   co_return batch->shared_snapshot;
 }
 
-Task<Status> ManagerProxy::Commit(session_protocol::Commit commit,
-                                  Task<Status> wait_for_conditions) {
+Task<Status> ManagerProxy::Commit(session_protocol::Commit commit) {
   const TransactionId id = commit.transaction_id;
   const size_t size = kItemSize + 2 * sizeof(ObjectId) * commit.used_table_ids.size() +
-                      sizeof(session_protocol::VoteCondition) * commit.conditions.size() +
                       (commit.catalog_change ? Encode(*commit.catalog_change).size() : 0);
   if (size > kMaxCommitSize) {
     Abort(id);
@@ -187,63 +167,45 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit,
   BatchAwaiter batch(loop_, AddItem(size));
   std::optional<OutcomeWatches::Watch> watch;
   if (!commit.predecessor_ids.empty()) watch.emplace(outcome_watches_, id);
-  const bool is_conditional = !commit.conditions.empty();
   batch->request.batch.commits.push_back(std::move(commit));
   RequestBatch();
-  if (!(co_await batch.Wait()).IsOk()) co_return MakeUnknownOutcomeError(id);
 
-  const auto& rejections = batch->result.rejections;
-  const auto rejection = std::ranges::find(rejections, id, &Rejection::transaction_id);
-  if (rejection == rejections.end()) {
-    if (!is_conditional) co_return Status();
-    if (Status status = co_await wait_for_conditions; !status.IsOk()) {
-      // After the loss of a link, the manager decides as soon as the next primary registers.
-      if (status.HasCode(sql_state::kSerializationFailure)) {
-        const TransactionOutcome outcome = co_await WaitForOutcome(id);
-        if (outcome != TransactionOutcome::kInProgress)
-          co_return ConvertOutcome(id, outcome, std::move(status));
-      }
-      co_return co_await AbortUnlessCommitted(id, std::move(status));
-    }
-    // No log can lose the prepares now, and nobody else aborts the commit, so it needs no reply.
-    auto& confirmed_ids = AddItem(kItemSize)->request.batch.confirmed_ids;
-    if (confirmed_ids.empty()) confirmation_timer_->Start(kConfirmationDelay);
-    confirmed_ids.push_back(id);
-    conditional_commit_counter.Increment();
-    co_return Status();
-  }
-  switch (rejection->reason) {
-    case RejectionReason::kCatalogChanged:
+  if ((co_await batch.Wait()).IsOk()) {
+    const auto& rejections = batch->result.rejections;
+    const auto rejection = std::ranges::find(rejections, id, &Rejection::transaction_id);
+    if (rejection == rejections.end()) co_return Status();
+    if (rejection->reason == RejectionReason::kCatalogChanged) {
       co_return MakeConcurrentSchemaChangeError();
-    case RejectionReason::kTableWritten:
-      co_return MakeConflictError("a concurrent write to a table whose schema is being changed");
-    case RejectionReason::kTableLocked:
-      co_return MakeConflictError("a concurrent table lock");
-    case RejectionReason::kReadTableWritten:
-      co_return MakeConflictError("a concurrent change of a table that the transaction has read");
-    case RejectionReason::kPredecessorAborted:
-      co_return MakePredecessorError();
-    case RejectionReason::kPrepareLost:
-      co_return MakeConflictError("the failover of a data group");
-    case RejectionReason::kDeferred: {
-      const TransactionOutcome outcome = co_await watch->WaitForOutcome(kPredecessorTimeout);
-      if (outcome == TransactionOutcome::kInProgress) {
-        co_return co_await AbortUnlessCommitted(id, MakePredecessorError());
-      }
-      co_return ConvertOutcome(id, outcome, MakePredecessorError());
     }
-    case RejectionReason::kNotInFlight:
-      break;
+    if (rejection->reason == RejectionReason::kTableWritten) {
+      co_return MakeConflictError("a concurrent write to a table whose schema is being changed");
+    }
+    if (rejection->reason == RejectionReason::kTableLocked) {
+      co_return MakeConflictError("a concurrent table lock");
+    }
+    if (rejection->reason == RejectionReason::kReadTableUsed) {
+      co_return MakeConflictError("a concurrent change of a table that the transaction has read");
+    }
+    if (rejection->reason == RejectionReason::kPredecessorAborted) co_return MakePredecessorError();
+    const bool is_deferred = rejection->reason == RejectionReason::kDeferred;
+    Result<TransactionOutcome> outcome = TransactionOutcome::kInProgress;
+    if (is_deferred) outcome = co_await watch->WaitForOutcome(kPredecessorTimeout);
+    if (*outcome == TransactionOutcome::kInProgress) {
+      // The manager records whichever comes first. A commit that was not deferred has met an
+      // expired session, but an earlier copy of its batch may have committed before that.
+      if (is_deferred) Abort(id);
+      outcome = co_await GetOutcome(id);
+    }
+    if (outcome.IsOk() && *outcome != TransactionOutcome::kForgotten) {
+      if (*outcome == TransactionOutcome::kCommitted) co_return Status();
+      CHECK(*outcome == TransactionOutcome::kAborted);
+      co_return is_deferred ? MakePredecessorError() : MakeConflictError(kSessionExpiryCause);
+    }
   }
-  // It has met an expired session, but an earlier copy of its batch may have been applied.
-  co_return co_await AbortUnlessCommitted(id, MakeConflictError(kSessionExpiryCause));
-}
-
-Task<Status> ManagerProxy::AbortUnlessCommitted(TransactionId transaction_id, Status abort_error) {
-  Abort(transaction_id);
-  const Result<TransactionOutcome> outcome = co_await GetOutcome(transaction_id);
-  if (!outcome.IsOk()) co_return MakeUnknownOutcomeError(transaction_id);
-  co_return ConvertOutcome(transaction_id, *outcome, std::move(abort_error));
+  Error error = MakeError(sql_state::kTransactionResolutionUnknown,
+                          "the outcome of transaction {} is unknown", id);
+  error.hint = fmt::format("Run SELECT pg_xact_status('{}') on any coordinator.", id);
+  co_return error;
 }
 
 void ManagerProxy::CommitReadOnly(TransactionId transaction_id) {
@@ -256,7 +218,7 @@ void ManagerProxy::Abort(TransactionId transaction_id) {
 }
 
 Task<Result<TransactionOutcome>> ManagerProxy::GetOutcome(TransactionId transaction_id) {
-  for (const TimePoint start_time = loop_.GetTime(); loop_.GetTime() - start_time < kTimeout;) {
+  for (;;) {
     BatchAwaiter batch(loop_, AddItem(kItemSize));
     const size_t index = batch->request.outcome_queries.size();
     batch->request.outcome_queries.push_back(transaction_id);
@@ -265,9 +227,6 @@ Task<Result<TransactionOutcome>> ManagerProxy::GetOutcome(TransactionId transact
     if (const auto outcome = batch->outcomes.at(index)) co_return *outcome;
     co_await Sleep(loop_, kOutcomeRetryDelay);
   }
-  co_return MakeError(sql_state::kCannotConnectNow,
-                      "the outcome of transaction {} has not been available for {} s",
-                      transaction_id, kTimeout.count());
 }
 
 Task<TransactionOutcome> ManagerProxy::WaitForOutcome(TransactionId transaction_id) {
@@ -314,11 +273,12 @@ void ManagerProxy::RequestBatch() {
 void ManagerProxy::SendNextBatches() {
   while (is_batch_requested_ && session_id_ != 0 &&
          outstanding_batches_.size() < session_protocol::kMaxOutstandingBatchCount) {
+    const bool is_batch_full = unsent_batches_.size() > 1;
+    if (!is_batch_full && !pacer_.Admit(!outstanding_batches_.empty())) return;
     if (unsent_batches_.empty()) AddItem(0);
     PendingBatch& batch = *outstanding_batches_.emplace_back(std::move(unsent_batches_.front()));
     unsent_batches_.pop_front();
     is_batch_requested_ = !unsent_batches_.empty();
-    confirmation_timer_->Cancel();
 
     batch.send_time = loop_.GetTime();
     batch.spare_id_count =
@@ -417,7 +377,8 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
   CHECK(!outstanding_batches_.empty());
   PendingBatch& batch = *outstanding_batches_.front();
   last_reply_time_ = loop_.GetTime();
-  ids_.RecordRefillLatency(*last_reply_time_ - batch.send_time);
+  pacer_.RecordReply(batch.send_time);
+  ids_.SetRefillLatency(pacer_.GetLatency());
   ApplyUpdate(reply.update);
   if (reply.locks != nullptr) observer_.HandleLockView(std::move(*reply.locks));
   ids_.Add(reply.result.first_id, batch.request.batch.begin_count, batch.spare_id_count);
@@ -437,7 +398,7 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
 
 void ManagerProxy::ApplyUpdate(session_protocol::StateUpdate& update) {
   snapshots_.Update(update.snapshot, update.catalog.get());
-  table_writes_.Update(update.table_writes);
+  table_uses_.Update(update.table_uses);
   for (const auto& route : update.routes) observer_.HandleRoute(route);
 }
 

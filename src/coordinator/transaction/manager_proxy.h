@@ -7,9 +7,10 @@
 #include "common/task.h"
 #include "coordinator/transaction/id_pool.h"
 #include "coordinator/transaction/outcome_watches.h"
+#include "coordinator/transaction/request_pacer.h"
 #include "coordinator/transaction/snapshot_cache.h"
 #include "coordinator/transaction/snapshot_reader.h"
-#include "coordinator/transaction/table_writes.h"
+#include "coordinator/transaction/table_uses.h"
 #include "rpc/node_environment.h"
 #include "rpc/primary_link.h"
 #include "txn/session_protocol.h"
@@ -54,16 +55,14 @@ class ManagerProxy final : private PrimaryLinkHandler {
 
   // Whether the manager has answered within the last two seconds.
   bool IsConnected() const;
-  const TableWrites& GetTableWrites() const { return table_writes_; }
+  const TableUses& GetTableUses() const { return table_uses_; }
 
   // The caller passes the ID to exactly one of Commit(), CommitReadOnly() and Abort().
   Task<Result<TransactionStart>> Begin();
   // As Begin(), with the mirror's snapshot. Returns nothing unless an ID is in the pool.
   std::optional<TransactionStart> BeginProvisionally();
-  // Returns OK for a commit, 40001 for a recorded abort, and otherwise 08007. If the manager
-  // accepts a commit with conditions, `wait_for_conditions` tells whether they hold. Its error is
-  // returned if the abort that follows is recorded.
-  Task<Status> Commit(session_protocol::Commit commit, Task<Status> wait_for_conditions = {});
+  // Returns OK for a recorded commit, 40001 for a recorded abort, and otherwise 08007.
+  Task<Status> Commit(session_protocol::Commit commit);
   // Rides on the next batch without causing one: nobody waits for this outcome.
   void CommitReadOnly(TransactionId transaction_id);
   void Abort(TransactionId transaction_id);
@@ -84,8 +83,6 @@ class ManagerProxy final : private PrimaryLinkHandler {
   // Returns the unsent batch that takes one more item of about `size` bytes.
   const std::shared_ptr<PendingBatch>& AddItem(size_t size);
   Task<Result<std::shared_ptr<const SharedSnapshot>>> BeginThroughLog();
-  // For a commit that may or may not take effect. Returns `abort_error` if the abort comes first.
-  Task<Status> AbortUnlessCommitted(TransactionId transaction_id, Status abort_error);
   void RequestBatch();
   void SendNextBatches();
   void SendBatch(PendingBatch& batch, uint64_t sequence);
@@ -106,7 +103,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   ProxyObserver& observer_;
   PrimaryLink link_;
   IdPool ids_;
-  TableWrites table_writes_{loop_};
+  TableUses table_uses_{loop_};
   OutcomeWatches outcome_watches_{loop_};
   SnapshotReader reader_;
   session_protocol::SessionId session_id_ = 0;  // 0 while a session is being opened.
@@ -119,8 +116,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
   std::vector<session_protocol::Route> unreachable_routes_;
   std::optional<TimePoint> last_reply_time_;
   DeferredCall send_next_batches_;
+  RequestPacer pacer_;
   std::unique_ptr<Timer> tick_timer_;
-  std::unique_ptr<Timer> confirmation_timer_ = loop_.CreateTimer([this] { RequestBatch(); });
 };
 
 }  // namespace snapshard::coordinator

@@ -1,7 +1,5 @@
 #include "coordinator/transaction/probe_forwarder.h"
 
-#include "coordinator/transaction/contended_requests.h"
-
 namespace snapshard::coordinator {
 namespace {
 
@@ -10,8 +8,8 @@ constexpr size_t kMaxProbeCountPerSecond = 4096;
 
 }  // namespace
 
-ProbeForwarder::ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, Attempt& attempt,
-                               WaitContext& context)
+ProbeForwarder::ProbeForwarder(ProbeForwarders& forwarders, TransactionId age,
+                               const Attempt& attempt, const WaitContext& context)
     : forwarders_(forwarders), age_(age), attempt_(attempt), context_(context) {
   forwarders_[age_] = this;
 }
@@ -24,13 +22,6 @@ ProbeForwarder::~ProbeForwarder() {
 void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   // The locks of an earlier attempt are about to be released.
   if (probe.target_id != kInvalidTransactionId && probe.target_id != attempt_.start.id) return;
-  if (probe.revokes_claim) {
-    if (!attempt_.fatal_status.IsOk() || !IsWaitingInTrial(attempt_)) return;
-    attempt_.fatal_status =
-        MakeError(sql_state::kSerializationFailure,
-                  "could not serialize access due to an older transaction's row lock");
-    return context_.progress.NotifyAll();
-  }
   if (now >= expiry_time_) {
     forwarded_probes_.clear();
     expiry_time_ = now + std::chrono::seconds(1);

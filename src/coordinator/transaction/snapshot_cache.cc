@@ -1,30 +1,45 @@
 #include "coordinator/transaction/snapshot_cache.h"
 
-#include <algorithm>
-
 namespace snapshard::coordinator {
 namespace {
 
-// Covers the round trip in which a proxy learns the outcome of a deferred commit.
-constexpr SnapshotVersion kRetainedVersionCount = 512;
+constexpr size_t kRetainedDeltaSize = size_t{1} << 18;
+constexpr size_t kRetainedUpdateCount = 64;
 
 }  // namespace
+
+SnapshotCache::SnapshotCache() : deltas_(kRetainedDeltaSize) {}
 
 void SnapshotCache::Update(const std::variant<DeltaRange, Snapshot>& update,
                            const CatalogDelta* catalog) {
   if (const auto* deltas = std::get_if<DeltaRange>(&update)) {
     CHECK_OK(mirror_.ApplyDeltas(*deltas));
+    deltas_.AppendRange(*deltas);
   } else {
     const auto& snapshot = std::get<Snapshot>(update);
     CHECK_GE(snapshot.GetVersion(), GetLatest().GetVersion());
     mirror_.Insert(snapshot);
+    deltas_.Reset(snapshot.GetVersion());
   }
   const SnapshotVersion version = GetLatest().GetVersion();
-  mirror_.DropBefore(version - std::min(version, kRetainedVersionCount));
+  mirror_.DropBefore(version);
+  if (update_versions_.empty() || update_versions_.back() < version)
+    update_versions_.push_back(version);
+  if (update_versions_.size() > kRetainedUpdateCount) update_versions_.pop_front();
   if (catalog == nullptr) return;
   auto image = std::make_shared<CatalogImage>(*catalog_);
   image->ApplyDelta(*catalog);
   catalog_ = std::move(image);
+}
+
+SnapshotVersion SnapshotCache::FindEarlierUpdate(SnapshotVersion version, size_t delta_size,
+                                                 SnapshotVersion min_version) const {
+  const auto last = std::make_reverse_iterator(std::ranges::lower_bound(update_versions_, version));
+  for (auto update = last; update != update_versions_.rend() && *update > min_version; ++update) {
+    const std::optional<DeltaRange> deltas = deltas_.GetRange(*update, *last);
+    if (deltas && deltas->bytes.size() >= delta_size) return *update;
+  }
+  return min_version;
 }
 
 std::shared_ptr<const SharedSnapshot> SnapshotCache::ShareLatest(TimePoint now) {

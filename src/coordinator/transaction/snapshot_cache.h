@@ -2,9 +2,8 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include <deque>
 #include <memory>
-#include <optional>
-#include <string>
 #include <variant>
 
 #include "runtime/event_loop.h"
@@ -12,7 +11,6 @@
 #include "txn/delta.h"
 #include "txn/retention.h"
 #include "txn/snapshot_mirror.h"
-#include "txn/transaction.h"
 
 namespace snapshard::coordinator {
 
@@ -24,33 +22,25 @@ inline constexpr std::chrono::seconds kPinAge{5};
 // The snapshot and catalog that the transactions of one batch share. Cleanup keeps the row
 // versions that the snapshot can see for as long as this object exists.
 struct SharedSnapshot
-    : RetainedSnapshot,
-      boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   Snapshot snapshot;
   std::shared_ptr<const CatalogImage> catalog;
   TimePoint creation_time;
-  mutable std::string encoded_snapshot;  // Empty until a data node has needed the whole list.
 };
 
-// Returns a snapshot that keeps nothing from cleanup.
-inline std::shared_ptr<const SharedSnapshot> MakeUnretainedSnapshot(
-    Snapshot snapshot, std::shared_ptr<const CatalogImage> catalog) {
-  auto shared = std::make_shared<SharedSnapshot>();
-  shared->snapshot = std::move(snapshot);
-  shared->catalog = std::move(catalog);
-  return shared;
-}
-
-// A proxy's copy of the manager's state: the recent snapshots, the latest catalog, and the
-// snapshots that are in use.
+// A proxy's copy of the manager's state: the latest snapshot and catalog, the recent deltas for
+// forwarding to data nodes, and the snapshots that are in use.
 class SnapshotCache {
  public:
+  SnapshotCache();
+
   const Snapshot& GetLatest() const { return mirror_.GetLatest(); }
   const std::shared_ptr<const CatalogImage>& GetCatalog() const { return catalog_; }
-  // Returns nothing unless the transaction has finished recently.
-  std::optional<SnapshotVersion> FindFinishVersion(TransactionId transaction_id) const {
-    return mirror_.FindFinishVersion(transaction_id);
-  }
+  const DeltaLog& GetDeltas() const { return deltas_; }
+  // Returns the version of the last update that precedes the one with `version` by at least
+  // `delta_size` bytes of deltas, or `min_version` if that is higher.
+  SnapshotVersion FindEarlierUpdate(SnapshotVersion version, size_t delta_size,
+                                    SnapshotVersion min_version) const;
 
   // A null `catalog` means that it has not changed.
   // Requires: deltas start right after the latest version, and a snapshot is not below it.
@@ -61,6 +51,8 @@ class SnapshotCache {
 
  private:
   SnapshotMirror mirror_;
+  DeltaLog deltas_;
+  std::deque<SnapshotVersion> update_versions_;  // Of the recent updates, increasing.
   std::shared_ptr<const CatalogImage> catalog_ = std::make_shared<CatalogImage>();
   // Oldest first.
   boost::intrusive::list<SharedSnapshot, boost::intrusive::constant_time_size<false>> in_use_;

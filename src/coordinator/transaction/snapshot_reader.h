@@ -6,6 +6,7 @@
 
 #include "common/member_epoch.h"
 #include "common/task.h"
+#include "coordinator/transaction/request_pacer.h"
 #include "coordinator/transaction/snapshot_cache.h"
 #include "rpc/node_environment.h"
 #include "rpc/primary_link.h"
@@ -16,8 +17,8 @@ namespace snapshard::coordinator {
 //
 // A round asks the primary for its state and, in parallel, a standby for its epoch. If the epochs
 // agree, a majority was still in the primary's term after the round began, so no other primary can
-// have acknowledged a commit before it. A caller joins the next round to start. Rounds overlap, and
-// a reply also counts for the rounds before its own.
+// have acknowledged a commit before it. A caller joins the next round to start. Rounds overlap on a
+// slow network, and a reply also counts for the rounds before its own.
 class SnapshotReader final {
  public:
   // The owner of `primary_link` applies the updates that arrive on it to `snapshots`.
@@ -61,7 +62,6 @@ class SnapshotReader final {
   uint16_t GetOtherWitnessIndex() const;
   void QueryWitness();
   void SwitchWitness();
-  void PreferIfFirst(const Witness& witness);
   void HandleWitnessClose(Witness& witness);
   void CompleteRounds();
   void FailRounds();
@@ -82,6 +82,7 @@ class SnapshotReader final {
   std::deque<std::shared_ptr<Round>> outstanding_rounds_;
   std::shared_ptr<Round> next_round_;
   DeferredCall start_round_;
+  RequestPacer pacer_;
   std::unique_ptr<Timer> late_witness_timer_;
   std::unique_ptr<Timer> timeout_timer_;
 };

@@ -1,6 +1,5 @@
 #include "coordinator/transaction/transaction_locks.h"
 
-#include <algorithm>
 #include <list>
 
 #include "common/metrics.h"
@@ -50,8 +49,7 @@ Status TransactionLocks::CheckAccessesAreCurrent(const TableAccessSet& accesses)
         catalog.HasChangedSince(access.table_id, access.catalog_version)) {
       return MakeConcurrentSchemaChangeError();
     }
-    // The snapshot of a READ COMMITTED statement follows the locks of the earlier ones.
-    if ((access.kinds & TableAccess::kRead) == 0 || attempt_.statement) continue;
+    if ((access.kinds & TableAccess::kRead) == 0) continue;
     // A locking read of a changed row fails by itself.
     SnapshotVersion change_version = access.DependsOnDefinition() ? 0 : excluding_release_version_;
     if (explicit_ != nullptr) {
@@ -77,15 +75,13 @@ bool TransactionLocks::CanAccessTables(const TableAccessSet& accesses) {
 
 Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
   const auto is_blocked = [&] { return implicit_locks_.IsBlocked(GetHolder(), accesses); };
-  if (is_blocked() && (HasExplicitLocks() || session_lock_holder_id_)) {
-    // Others may wait for this client at the manager, which must therefore know of this wait.
-    const uint32_t client_id = session_lock_holder_id_
-                                   ? *session_lock_holder_id_
-                                   : explicit_->locks.back().parameters.client_id;
-    const CommandId command_id = HasExplicitLocks() ? explicit_->locks.back().command_id : 0;
+  if (is_blocked() && HasExplicitLocks()) {
+    // Others may wait for this transaction at the manager, which must therefore know of this wait.
+    const uint32_t client_id = explicit_->locks.back().parameters.client_id;
     for (GlobalLockRequest& request : ListImplicitLocks(accesses, client_id)) {
-      const Status status = co_await AcquireTransactionLock(std::move(request), command_id);
-      if (status.HasCode(sql_state::kDeadlockDetected) && !session_lock_holder_id_) {
+      const Status status =
+          co_await AcquireTransactionLock(std::move(request), explicit_->locks.back().command_id);
+      if (status.HasCode(sql_state::kDeadlockDetected)) {
         co_return attempt_.fatal_status = MakePossibleDeadlockError();
       }
       CO_RETURN_IF_ERROR(status);
@@ -105,22 +101,9 @@ Task<Status> TransactionLocks::WaitForBlockingTableLocks() {
     // Two transactions that write one row and then lock its table would abort each other in turn.
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % kMaxBackoff.count()));
   }
-  if (session_lock_holder_id_) co_return Status();  // The manager would not know of this wait.
   co_return co_await WaitUntil(
       ListImplicitLocks(*accesses, 0),
       [&] { return !implicit_locks_.IsBlocked(holder_, *accesses); }, WaitKind::kAfterAbort);
-}
-
-void TransactionLocks::RecordLateRequest(const GlobalLockRequest& request) {
-  // Only DDL: the modes of LOCK TABLE and of a write have no common superset that excludes no more.
-  if (holder_.accesses.GetAccesses().empty() || request.protects_all_reads ||
-      request.mode != GlobalLockMode::kAccessExclusive) {
-    return;
-  }
-  if (late_request_ == nullptr) late_request_ = std::make_unique<GlobalLockRequest>(request);
-  for (const GlobalLockKey& key : request.keys) {
-    if (std::ranges::count(late_request_->keys, key) == 0) late_request_->keys.push_back(key);
-  }
 }
 
 Task<Status> TransactionLocks::AcquireTransactionLock(GlobalLockRequest request,
@@ -129,7 +112,6 @@ Task<Status> TransactionLocks::AcquireTransactionLock(GlobalLockRequest request,
     return explicit_ != nullptr && explicit_->held_keys.contains({key, request.mode});
   });
   if (request.keys.empty()) co_return Status();
-  RecordLateRequest(request);
   CO_ASSIGN_OR_RETURN(auto granted_request, co_await Acquire(request, attempt_.start.id));
   for (const GlobalLockKey& key : request.keys) explicit_->held_keys.emplace(key, request.mode);
   explicit_->locks.push_back({command_id, std::move(request), std::move(granted_request)});

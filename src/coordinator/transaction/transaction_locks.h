@@ -3,7 +3,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
-#include <optional>
 #include <set>
 #include <vector>
 
@@ -27,8 +26,6 @@ class TransactionLocks {
   const TableAccessSet& GetTableAccesses() const { return holder_.accesses; }
   bool HasExplicitLocks() const { return explicit_ != nullptr && !explicit_->locks.empty(); }
 
-  void SetSessionLockHolder(uint32_t client_id) { session_lock_holder_id_ = client_id; }
-
   bool CanAccessTables(const TableAccessSet& accesses);
   Task<Status> WaitForTables(const TableAccessSet& accesses);
   void RecordTableAccess(const TableAccess& access) {
@@ -48,10 +45,6 @@ class TransactionLocks {
   // After the attempt has ended: waits for the table locks because of which it was aborted.
   bool WasAbortedByTableLock() const { return blocked_accesses_ != nullptr; }
   Task<Status> WaitForBlockingTableLocks();
-  // A transaction that has requested a table lock after a query can deadlock, and its
-  // snapshot misses the holder's changes. Its later attempts therefore take those locks first.
-  bool HasLateTableLocks() const { return late_request_ != nullptr; }
-  Task<Status> AcquireLateTableLocks() { return AcquireTransactionLock(*late_request_, 0); }
 
  private:
   enum class WaitKind { kExplicitLock, kImplicitLock, kAfterAbort };
@@ -75,7 +68,6 @@ class TransactionLocks {
     holder_.transaction_id = attempt_.start.id;
     return holder_;
   }
-  void RecordLateRequest(const GlobalLockRequest& request);
   Status CheckAccessesAreCurrent(const TableAccessSet& accesses) const;
   Task<Result<std::unique_ptr<Request>>> Acquire(GlobalLockRequest parameters,
                                                  TransactionId transaction_id);
@@ -93,8 +85,6 @@ class TransactionLocks {
   SnapshotVersion excluding_release_version_ = 0;
   std::unique_ptr<ExplicitLocks> explicit_;  // Null until the attempt's first request.
   std::unique_ptr<TableAccessSet> blocked_accesses_;
-  std::unique_ptr<GlobalLockRequest> late_request_;  // Combines those of all attempts.
-  std::optional<uint32_t> session_lock_holder_id_;
   bool needs_backoff_ = false;  // The attempt was aborted while it requested a table lock.
   std::vector<GlobalLockRequest> awaited_locks_;  // During WaitUntil().
 };

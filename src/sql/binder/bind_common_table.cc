@@ -176,9 +176,8 @@ Result<bool> StatementBinder::ScanCommonTable(Scope& scope, const ast::Qualified
     if (entry->state == State::kUnbound) RETURN_IF_ERROR(BindCommonTable(*owner, *entry, true));
     if (entry->state != State::kBound) RETURN_IF_ERROR(CheckSelfReference(*entry));
     has_read_working_table_ |= entry->state != State::kBound || entry->reads_working_table;
-    if (entry->reads_working_table && !accepts_invalid_views_ &&
-        (subquery_depth_ != entry->subquery_depth ||
-         current_common_table_ != entry->enclosing_query)) {
+    if (entry->reads_working_table && (subquery_depth_ != entry->subquery_depth ||
+                                       current_common_table_ != entry->enclosing_query)) {
       return MakeError(sql_state::kFeatureNotSupported,
                        "reading WITH query \"{}\", which has a recursive reference, in a subquery "
                        "is not supported",

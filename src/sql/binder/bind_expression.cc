@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "common/computation.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/user_types.h"
@@ -49,7 +48,6 @@ Result<ExpressionPtr> ApplyDomainConstraints(const UserTypeDefinition& type,
 using ExpressionResult = Result<ExpressionPtr>;
 
 ExpressionResult StatementBinder::BindExpression(Scope& scope, const ast::Expression& expression) {
-  AddWork(kNodeCreationCost);
   const ScopedValue depth(depth_, depth_ + 1);
   const ScopedValue position(position_, expression.position);
   RETURN_IF_ERROR(CheckDepth());
@@ -145,10 +143,6 @@ ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
   }
   if (range.is_scalar) return fields.front();
   ExpressionPtr row = MakeRow(std::move(fields), names);
-  if (range.row_fields) {
-    former_field_names_[row] = {current_view_ != nullptr ? current_view_->id : 0,
-                                range.original_columns, range.columns};
-  }
   if (!range.is_nullable) return row;
   // The padding of an outer join is a NULL, not a row of NULLs.
   ExpressionPtr has_row = range.row_marker ? range.row_marker : MakeNot(MakeIsNull(row));
@@ -179,7 +173,6 @@ ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::Parameter& n
 }
 
 ExpressionPtr StatementBinder::RefreshParameter(const ExpressionPtr& expression) const {
-  AddWork(kNodeVisitCost);
   if (expression->kind != ExpressionKind::kParameter || !expression->type.Is(TypeId::kUnknown)) {
     return expression;
   }
@@ -297,7 +290,8 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ArrayComparison&
 
 ExpressionResult StatementBinder::ResolveObjectName(const ExpressionPtr& expression) const {
   ExpressionResult result = FoldObjectName(catalog_, *access_, expression);
-  // A view looks the name up on each use. ResolveViewLiterals() reports a missing object.
+  // A view looks the name up on each use. It does not depend on the object, so a restore must be
+  // able to create it while the object is missing.
   if (!result.IsOk() && is_view_definition_) return expression;
   return result;
 }
@@ -436,43 +430,6 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Subscript& node)
   return resolver_.ResolveSlice(std::move(operand), std::move(lower), std::move(upper));
 }
 
-ExpressionPtr StatementBinder::FindRowStructure(const ExpressionPtr& record) const {
-  if (record->kind == ExpressionKind::kColumn) return columns_[record->index].row;
-  if (record->kind == ExpressionKind::kRow) return record;
-  // The whole row of the nullable side of an outer join has this form.
-  const bool is_row_or_null = record->kind == ExpressionKind::kCase &&
-                              record->arguments.size() == 3 &&
-                              record->arguments[2]->kind == ExpressionKind::kConstant &&
-                              record->arguments[2]->value.IsNull();
-  return is_row_or_null ? FindRowStructure(record->arguments[1]) : nullptr;
-}
-
-std::optional<size_t> StatementBinder::FindField(const ExpressionPtr& row,
-                                                 const std::string& name) const {
-  const auto find_among = [&](const NamedExpressions& columns) -> std::optional<size_t> {
-    const auto column = std::ranges::find(columns, name, &NamedExpression::name);
-    if (column == columns.end()) return std::nullopt;
-    const size_t index = FindKey(row->arguments, column->expression);
-    return index < row->arguments.size() ? std::optional(index) : std::nullopt;
-  };
-  const auto entry = former_field_names_.find(row);
-  const FormerFieldNames* former = entry == former_field_names_.end() ? nullptr : &entry->second;
-  if (former != nullptr && former->view_id == (current_view_ != nullptr ? current_view_->id : 0)) {
-    if (const auto index = find_among(former->original_columns)) return index;
-  }
-  for (size_t index = 0; index < row->arguments.size(); ++index) {
-    const std::string field_name =
-        row->value.IsNull() ? fmt::format("f{}", index + 1)
-                            : std::string(row->value.AsArray().elements[index].AsString());
-    if (field_name == name) return index;
-  }
-  // The row is another view's, or format 1 has named its fields by the aliases of the columns.
-  if (former == nullptr || (current_view_ == nullptr && !accepts_invalid_views_))
-    return std::nullopt;
-  const auto index = find_among(former->original_columns);
-  return index ? index : find_among(former->aliased_columns);
-}
-
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FieldSelection& node) {
   // A field of a range is its column.
   if (const auto* name = node.operand->GetIf<ast::ColumnReference>();
@@ -488,14 +445,19 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FieldSelection& 
                      "column notation .{} applied to type {}, which is not a composite type",
                      node.field, record->type.ToString());
   }
-  const ExpressionPtr row = FindRowStructure(record);
-  if (row == nullptr) {
+  const ExpressionPtr row =
+      record->kind == ExpressionKind::kColumn ? columns_[record->index].row : record;
+  if (row == nullptr || row->kind != ExpressionKind::kRow) {
     return MakeError(sql_state::kFeatureNotSupported,
                      "selecting field \"{}\" of a computed record is not supported", node.field);
   }
-  if (const std::optional<size_t> index = FindField(row, node.field)) {
-    if (row == record) return row->arguments[*index];
-    return MakeRecordField(std::move(record), *index, row->arguments[*index]->type);
+  for (size_t index = 0; index < row->arguments.size(); ++index) {
+    const std::string name = row->value.IsNull()
+                                 ? fmt::format("f{}", index + 1)
+                                 : std::string(row->value.AsArray().elements[index].AsString());
+    if (name != node.field) continue;
+    if (row == record) return row->arguments[index];
+    return MakeRecordField(std::move(record), index, row->arguments[index]->type);
   }
   return MakeError(sql_state::kUndefinedColumn,
                    "could not identify column \"{}\" in record data type", node.field);

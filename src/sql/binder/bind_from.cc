@@ -1,7 +1,6 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
-#include "sql/binder/view_literals.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
@@ -32,25 +31,12 @@ Status ApplyAlias(const ast::Alias& alias, Range& range) {
 
 // A sequence reads as a view of one row.
 std::string GetQueryText(const Relation& relation) {
+  if (relation.view != nullptr) return relation.view->query_text;
   if (relation.virtual_table != nullptr) return relation.virtual_table->query_text;
   return fmt::format(
       "SELECT coalesce(v, \"sequence position\"('{0}')) AS last_value, 0::int8 AS log_cnt, "
       "v IS NOT NULL AS is_called FROM pg_sequence_last_value('{0}') v",
       relation.GetId());
-}
-
-// Names the innermost view whose own query has caused `error`.
-Error MakeViewError(const Relation& relation, Error error) {
-  static constexpr std::string_view kHint = "Correct it with CREATE OR REPLACE VIEW, or drop it.";
-  error.position = 0;  // It refers to the view's text.
-  if (relation.view == nullptr || error.hint == kHint ||
-      error.code == sql_state::kInsufficientPrivilege ||
-      error.code == sql_state::kStatementTooComplex) {
-    return error;
-  }
-  error.message = fmt::format(R"(view "{}" is invalid: {})", relation.GetName(), error.message);
-  error.hint = kHint;
-  return error;
 }
 
 const ViewReference* FindViewReference(const ViewDefinition* view, ast::Position position) {
@@ -91,7 +77,7 @@ Status SelectRangeColumns(const ast::Select& select, Range& range) {
     columns.push_back({item.alias.empty() ? name : item.alias, column->expression});
   }
   if (!range.row_fields) range.row_fields = range.columns;
-  range.original_columns = range.columns = std::move(columns);
+  range.columns = std::move(columns);
   return {};
 }
 
@@ -191,7 +177,6 @@ Status StatementBinder::BindRelation(Scope& scope, const ast::QualifiedName& nam
            relation.IsTable() &&
            std::ranges::any_of(relation.table->columns, &ColumnDefinition::is_not_null),
        .lock_info = std::move(scan->lock_info)});
-  if (reference != nullptr) scope.ranges.back().original_columns = scope.ranges.back().columns;
   plan = std::move(scan->plan);
   return {};
 }
@@ -255,12 +240,7 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
                      kMaxViewExpansionCount);
   }
   const ViewDefinition* view = relation.view;
-  std::optional<ViewDefinition> resolved_view;
-  if (view != nullptr && !view->has_resolved_literals && !is_view_definition_) {
-    view = &resolved_view.emplace(ResolveLiteralsByDefaultPath(*view, catalog_));
-  }
-  ASSIGN_OR_RETURN(const auto statements,
-                   ParseStatements(view != nullptr ? view->query_text : GetQueryText(relation)));
+  ASSIGN_OR_RETURN(const auto statements, ParseStatements(GetQueryText(relation)));
   const auto* query = statements.size() == 1 ? statements[0]->GetIf<ast::Query>() : nullptr;
   if (query == nullptr) {
     return MakeError(sql_state::kDataCorrupted, "view \"{}\" has an invalid query",
@@ -276,7 +256,9 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
   Scope barrier(nullptr);  // The view sees no name of the enclosing query.
   barrier.level = scope.level;
   if (const Status status = BindQuery(&barrier, *query, output); !status.IsOk()) {
-    return MakeViewError(relation, status.GetError());
+    Error error = status.GetError();
+    error.position = 0;  // It refers to the view's text.
+    return error;
   }
   RETURN_IF_ERROR(Materialize(scope, output));
   if (relation.sequence != nullptr) return {};

@@ -124,11 +124,6 @@ Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
   if (!schema.empty() && catalog_.FindSchema(schema) == nullptr) {
     return MakeError(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", schema);
   }
-  // Only the binder and the planner call these. They check no privileges.
-  if (node.name.name.starts_with('(')) {
-    return MakeError(sql_state::kUndefinedFunction, "function \"{}\" does not exist",
-                     node.name.name);
-  }
   const bool is_built_in =
       schema.empty() || schema == "pg_catalog" || schema == "information_schema";
   if (is_built_in && IsHypotheticalSetCall(node)) {
@@ -227,7 +222,7 @@ Result<Scope*> StatementBinder::AssignAggregateScope(Scope& scope, const Express
   while (level >= 0 && owner->level > level) owner = owner->parent;
   for (ColumnUse& use : uses) {
     if (get_level(use) != owner->level) continue;
-    if (columns_[use.column].kind == ColumnKind::kAggregate && !accepts_invalid_views_) {
+    if (columns_[use.column].kind == ColumnKind::kAggregate) {
       return MakeErrorAt(use.position, sql_state::kGroupingError,
                          "aggregate function calls cannot be nested");
     }
@@ -241,7 +236,7 @@ Result<Scope*> StatementBinder::AssignAggregateScope(Scope& scope, const Express
     }
     RETURN_IF_ERROR(RejectSetCalls(scope, input, "aggregate function calls"));
   }
-  if (owner->clause.Allows(Clause::kAggregates) || accepts_invalid_views_) return owner;
+  if (owner->clause.Allows(Clause::kAggregates)) return owner;
   return MakeError(sql_state::kGroupingError, "{} are not allowed in {}", description,
                    owner->clause.name);
 }

@@ -136,10 +136,8 @@ Status StatementBinder::BindInsertRows(Scope& scope, const ast::Insert& node,
     // CompleteRow() draws from a sequence after the other values have been converted, so that an
     // invalid one leaves no gap.
     const size_t index = source.columns.size();
-    ASSIGN_OR_RETURN(const ExpressionPtr default_value, PrepareStoredValue(nullptr, column, 0));
     const auto is_default = [&](const Expressions& cells) {
-      return column.identity == IdentityKind::kNone ? cells[index] == column.default_value
-                                                    : AreEqual(cells[index], default_value);
+      return cells[index] == column.default_value;
     };
     if (std::ranges::all_of(source.rows, is_default)) {
       for (Expressions& cells : source.rows) cells.erase(cells.begin() + index);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
-#include "sql/catalog/catalog_functions.h"
 
 namespace snapshard::sql {
 
@@ -25,7 +24,6 @@ ExpressionResult StatementBinder::PrepareStoredValue(const ExpressionPtr& value,
                                                      const ColumnDefinition& column,
                                                      ast::Position position) {
   if (value == nullptr) {
-    if (column.identity != IdentityKind::kNone) return MakeIdentityValue(column);
     const bool has_default = column.default_value != nullptr && !column.is_generated;
     return has_default ? column.default_value : MakeConstant(Value(), column.type);
   }

@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "common/computation.h"
 #include "sql/binder/statement_binder.h"
 
 namespace snapshard::sql {
@@ -84,7 +83,6 @@ std::string StatementBinder::GetColumnName(const ast::Expression& expression) co
 }
 
 Status StatementBinder::BindQuery(Scope* parent, const ast::Query& query, BoundQuery& output) {
-  AddWork(8 * kNodeCreationCost);
   const ScopedValue depth(depth_, depth_ + 1);
   RETURN_IF_ERROR(CheckDepth());
   const auto scope = std::make_unique<Scope>(parent);

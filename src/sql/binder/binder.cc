@@ -33,9 +33,7 @@ StatementBinder::StatementBinder(const BindContext& context)
     : catalog_(context.catalog),
       access_(&context.access),
       allows_parameters_(context.allows_parameters),
-      accepts_invalid_views_(context.accepts_invalid_views),
       resolver_(&statement_.parameter_types, context.settings) {
-  if (accepts_invalid_views_) resolver_.AcceptInvalidLiterals();
   statement_.parameter_types.assign(context.parameter_types.begin(), context.parameter_types.end());
 }
 
@@ -155,7 +153,7 @@ ExpressionPtr StatementBinder::AddProjection(const Scope& scope, std::string nam
   ExpressionPtr column = AddColumn(scope, std::move(name), expression->type);
   ColumnInfo& info = columns_.back();
   if (expression->kind == ExpressionKind::kColumn) CopyOrigin(expression->index, info);
-  info.row = FindRowStructure(expression);
+  if (expression->kind == ExpressionKind::kRow) info.row = expression;
   project.columns.push_back({column->index, std::move(expression)});
   return column;
 }
@@ -236,6 +234,18 @@ Result<BindResult> BindCopy(const ast::Copy& copy, const BindContext& context) {
 
 Result<BoundView> BindView(const ast::CreateView& view, const BindContext& context) {
   return StatementBinder(context).BindViewDefinition(view);
+}
+
+Result<std::map<uint32_t, ExpressionPtr>> ListViewLiterals(const Relation& view,
+                                                           const BindContext& context) {
+  StatementBinder binder(context);
+  binder.TrackLiterals(*view.view);
+  RETURN_IF_ERROR(binder.CheckStoredView(view));
+  std::map<uint32_t, ExpressionPtr> literals;
+  for (const auto& [original, literal] : binder.GetResolver().GetTrackedLiterals()) {
+    if (literal.converted != nullptr) literals[literal.position - 1] = literal.converted;
+  }
+  return literals;
 }
 
 bool HasUngroupedColumn(const Relation& view, const BindContext& context) {

@@ -43,9 +43,6 @@ struct BindContext {
   bool allows_parameters = true;
   // Fixes the value of literals that depend on the session; see ExpressionResolver.
   const SessionSettings* settings = nullptr;
-  // For a view's definition: ignores the errors that format 1 did not detect. The view then has its
-  // columns and dependencies, and fails when it is read.
-  bool accepts_invalid_views = false;
 };
 
 // The results refer to neither the AST nor the context. They are valid while the catalog and

@@ -2,6 +2,7 @@
 
 // Binds the expressions and queries that DDL stores in the catalog or runs.
 
+#include <map>
 #include <vector>
 
 #include "sql/binder/binder.h"
@@ -57,5 +58,9 @@ Result<BoundView> BindView(const ast::CreateView& view, const BindContext& conte
 // Whether the query of `view` reads a column that its GROUP BY does not determine, as it does after
 // the removal of a primary key on which it relied.
 bool HasUngroupedColumn(const Relation& view, const BindContext& context);
+// Returns the constants of the string literals in the query of `view`, by offset. The value of a
+// constant of regclass or a similar type is the object's name as text.
+Result<std::map<uint32_t, ExpressionPtr>> ListViewLiterals(const Relation& view,
+                                                           const BindContext& context);
 
 }  // namespace snapshard::sql

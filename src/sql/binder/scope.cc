@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/computation.h"
-
 namespace snapshard::sql {
 namespace {
 
@@ -47,7 +45,6 @@ bool CanShareCall(const Scope& scope, std::span<const ExpressionPtr> inputs) {
 }
 
 Result<const NamedExpression*> FindRangeColumn(const Range& range, std::string_view name) {
-  AddWork(kNodeVisitCost + 4 * range.columns.size());
   const NamedExpression* match = nullptr;
   for (const NamedExpression& column : range.columns) {
     if (column.name != name) continue;

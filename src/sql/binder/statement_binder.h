@@ -3,9 +3,7 @@
 // Internal to the binder.
 
 #include <map>
-#include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "common/hash_map.h"
@@ -47,13 +45,6 @@ class StatementBinder {
     ExpressionPtr row;  // For a record: a kRow that has the names and types of its fields.
   };
 
-  // A whole row has its relation's current column names, but a view's text has those of its time.
-  struct FormerFieldNames {
-    ObjectId view_id = 0;  // Of the view whose query has the whole-row reference.
-    NamedExpressions original_columns;
-    NamedExpressions aliased_columns;
-  };
-
   struct ColumnUse {
     ColumnId column = 0;
     ast::Position position = 0;
@@ -77,8 +68,6 @@ class StatementBinder {
   // The clauses of a SELECT, between binding and the construction of its plan.
   struct SelectClauses {
     std::vector<ExpressionPtr> group_keys;
-    // The same, except that two keys which name equal outputs are equal.
-    std::vector<ExpressionPtr> written_group_keys;
     std::vector<std::vector<bool>> grouping_sets;  // Whether each set has each key.
     ExpressionPtr having;
     std::optional<std::vector<ExpressionPtr>> distinct_keys;
@@ -138,9 +127,6 @@ class StatementBinder {
   ExpressionResult Bind(Scope& scope, const ast::FieldSelection& node);
   ExpressionResult Bind(Scope& scope, const ast::DefaultValue& node);
   ExpressionResult BindWholeRow(const Range& range);
-  // Returns a kRow with the fields of `record`, or null if they are unknown.
-  ExpressionPtr FindRowStructure(const ExpressionPtr& record) const;
-  std::optional<size_t> FindField(const ExpressionPtr& row, const std::string& name) const;
   // Binds an operand of IN, BETWEEN, CASE or NULLIF. Returns null for a null `expression`.
   ExpressionResult BindComparedOperand(Scope& scope, const ast::ExpressionPointer& expression);
   ExpressionResult MakeRangeTest(const ExpressionPtr& operand, const ExpressionPtr& lower,
@@ -332,7 +318,6 @@ class StatementBinder {
   const Catalog& catalog_;
   const AccessContext* access_;  // Within a view, that of its owner.
   bool allows_parameters_;
-  bool accepts_invalid_views_;  // As in BindContext. The plan must then not be executed.
   BoundStatement statement_;
   ExpressionResolver resolver_;
   std::vector<ColumnInfo> columns_;
@@ -349,7 +334,6 @@ class StatementBinder {
   std::string_view recursion_restriction_;  // "an outer join", if a self-reference is in one.
 
   const ViewDefinition* current_view_ = nullptr;
-  std::map<ExpressionPtr, FormerFieldNames> former_field_names_;  // By kRow.
   const ViewDefinition* tracked_view_ = nullptr;
   int view_expansion_count_ = 0;
   bool checks_view_owners_ = true;

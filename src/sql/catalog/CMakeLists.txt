@@ -1,1 +1,1 @@
-snapshard_add_library(sql_catalog sql_expression sql_parser runtime txn)
+snapshard_add_library(sql_catalog sql_expression sql_parser txn)

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/computation.h"
 #include "sql/catalog/user_types.h"
 #include "sql/parser/parser.h"
 
@@ -31,7 +30,6 @@ const SchemaDefinition* FindSearchSchema(const Catalog& catalog, const AccessCon
 
 Relation SearchRelation(const Catalog& catalog, const AccessContext& access,
                         std::string_view name) {
-  AddWork(32 * access.search_path.size());
   if (std::ranges::count(access.search_path, "pg_catalog") == 0) {
     const Relation relation = catalog.FindRelation(kSystemSchemaId, name);
     if (relation.Exists()) return relation;

@@ -1,8 +1,6 @@
 #include "sql/catalog/catalog.h"
 
 #include <algorithm>
-#include <ranges>
-#include <set>
 
 #include "common/codec.h"
 #include "common/functional.h"
@@ -35,38 +33,14 @@ std::vector<ObjectId> ListReferencedIds(const CatalogObject& object) {
   std::vector<ObjectId> ids = ListUsedTypeIds(object);
   if (const auto* view = std::get_if<ViewDefinition>(&object)) {
     for (const ViewReference& reference : view->references) ids.push_back(reference.relation_id);
-    ids.insert(ids.end(), view->named_object_ids.begin(), view->named_object_ids.end());
-    if (!view->has_resolved_literals) ids.push_back(kUnresolvedObjectId);
   } else if (const auto* sequence = std::get_if<SequenceDefinition>(&object)) {
     if (sequence->owning_table_id != 0) ids.push_back(sequence->owning_table_id);
   } else if (const auto* table = std::get_if<TableDefinition>(&object)) {
     for (const ColumnDefinition& column : table->columns) {
-      std::ranges::copy(ListNamedObjects(column.default_value), std::back_inserter(ids));
+      std::ranges::copy(ListNamedRelations(column.default_value), std::back_inserter(ids));
     }
   }
   return ids;
-}
-
-// Encodes what the other objects of a catalog can rely on, except for indexes and constraints.
-std::string EncodeTableInterface(const TableDefinition& table) {
-  std::vector<ColumnDefinition> columns = table.columns;
-  for (ColumnDefinition& column : columns) column.is_not_null = false;  // A primary key sets it.
-  return Encode(static_cast<const OwnedObject&>(table)) + Encode(columns);
-}
-
-// Returns nothing unless the change from `old_table` is CatalogChange::is_table_local.
-std::optional<std::vector<MemberName>> ListAddedNames(const TableDefinition& old_table,
-                                                      const TableDefinition& table) {
-  std::set<std::pair<ObjectId, std::string>> old_members;
-  VisitMembers(old_table, [&](const auto& member) { old_members.emplace(member.id, member.name); });
-  std::vector<MemberName> names;
-  VisitMembers(table, [&](const auto& member) {
-    if (old_members.erase({member.id, member.name}) == 0)
-      names.emplace_back(table.schema_id, member.name);
-  });
-  if (!old_members.empty() || EncodeTableInterface(old_table) != EncodeTableInterface(table))
-    return std::nullopt;
-  return names;
 }
 
 }  // namespace
@@ -141,18 +115,6 @@ CatalogChange Catalog::GetUncommittedChange() const {
                        .base_version = GetVersion()};
   changed_definitions_.VisitAll(
       [&](ObjectId id, const auto& bytes) { change.definitions.emplace(id, *bytes); });
-  std::vector<MemberName> added_names;
-  for (const ObjectId id : std::views::keys(change.definitions)) {
-    const auto* table = Find<TableDefinition>(id);
-    if (table == nullptr || !IsCommitted(id)) return change;
-    const auto old_object =
-        snapshard::Decode<CatalogObject>(image_.definitions.FindOrDefault(id)->bytes);
-    const auto names = ListAddedNames(std::get<TableDefinition>(*old_object), *table);
-    if (!names) return change;
-    added_names.insert(added_names.end(), names->begin(), names->end());
-  }
-  change.is_table_local = !change.definitions.empty();
-  change.added_names = std::move(added_names);
   return change;
 }
 
@@ -239,7 +201,7 @@ void Catalog::UpdateIndexes(ObjectId id, const Entry& entry, bool is_added) {
     update(dependencies_, std::pair(referenced_id, id));
   std::visit(
       Overloaded{
-          [](const DatabaseDefinition&) {}, [](std::monostate) {},
+          [](std::monostate) {},
           [&](const SchemaDefinition& schema) { update(schemas_, schema.name, &schema); },
           [&](const RoleDefinition& role) { update(roles_, role.name, &role); },
           [&](const UserTypeDefinition& type) {

@@ -16,8 +16,6 @@
 namespace snapshard::sql {
 
 // PostgreSQL's OIDs, where it fixes them.
-inline constexpr ObjectId kDatabaseId = 5;
-inline constexpr ObjectId kAdministratorId = 10;
 inline constexpr ObjectId kSystemSchemaId = 11;
 inline constexpr ObjectId kPublicSchemaId = 2200;
 inline constexpr ObjectId kInformationSchemaId = 13000;
@@ -27,7 +25,7 @@ inline constexpr ObjectId kFirstUserObjectId = 16384;
 // "public", which otherwise exists without being stored.
 using CatalogObject =
     std::variant<std::monostate, SchemaDefinition, TableDefinition, ViewDefinition,
-                 SequenceDefinition, RoleDefinition, UserTypeDefinition, DatabaseDefinition>;
+                 SequenceDefinition, RoleDefinition, UserTypeDefinition>;
 
 // A system table or view; see virtual_table.h.
 struct VirtualTable;
@@ -111,16 +109,6 @@ class Catalog {
   std::shared_ptr<const TableDefinition> GetTable(ObjectId id) const;
   const SchemaDefinition* FindSchema(std::string_view name) const;
   const RoleDefinition* FindRole(std::string_view name) const;
-  // A name that is not in the catalog is the administrator's.
-  ObjectId GetRoleId(std::string_view name) const {
-    const RoleDefinition* role = FindRole(name);
-    return role != nullptr ? role->id : kAdministratorId;
-  }
-  const DatabaseDefinition& GetDatabase() const {
-    static const DatabaseDefinition kEmpty;
-    const auto* database = Find<DatabaseDefinition>(kDatabaseId);
-    return database != nullptr ? *database : kEmpty;
-  }
   const UserTypeDefinition* FindType(ObjectId schema_id, std::string_view name) const;
   Relation FindRelation(ObjectId id) const;
   Relation FindRelation(ObjectId schema_id, std::string_view name) const;

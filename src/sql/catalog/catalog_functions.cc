@@ -124,9 +124,10 @@ Result<Value> ConvertTextToObjectOrNull(const FunctionCall& call) {
 }
 
 // `writer_name` is the name of a function that changes the sequence, or empty.
-Result<const SequenceDefinition*> OpenSequence(CatalogHost& host, ObjectId id,
-                                               PrivilegeMask privileges,
+Result<const SequenceDefinition*> OpenSequence(const FunctionCall& call, PrivilegeMask privileges,
                                                std::string_view writer_name) {
+  auto& host = call.GetHost<CatalogHost>();
+  const auto id = static_cast<ObjectId>(call[0].AsInteger());
   const Relation relation = host.GetCatalog().FindRelation(id);
   if (!relation.Exists()) {
     return MakeError(sql_state::kUndefinedTable, "relation with OID {} does not exist", id);
@@ -145,17 +146,23 @@ Result<const SequenceDefinition*> OpenSequence(CatalogHost& host, ObjectId id,
   return relation.sequence;
 }
 
-Result<const SequenceDefinition*> OpenSequence(const FunctionCall& call, PrivilegeMask privileges,
-                                               std::string_view writer_name) {
-  return OpenSequence(call.GetHost<CatalogHost>(), call[0].AsInteger(), privileges, writer_name);
+// The sequence of an identity column needs no privilege of its own for a role that may write to the
+// table.
+bool IsIdentityWriter(CatalogHost& host, const Value& sequence_id) {
+  const Catalog& catalog = host.GetCatalog();
+  const auto* sequence = catalog.Find<SequenceDefinition>(sequence_id.AsInteger());
+  const auto* table = sequence ? catalog.Find<TableDefinition>(sequence->owning_table_id) : nullptr;
+  return table != nullptr &&
+         table->columns[sequence->owning_column].identity != IdentityKind::kNone &&
+         HasPrivilege(catalog, host.GetAccessContext(), *table,
+                      kInsertPrivilege | kUpdatePrivilege);
 }
 
-constexpr PrivilegeMask kDrawPrivileges = kUsagePrivilege | kUpdatePrivilege;
-
-template <PrivilegeMask kPrivileges>
 Task<Result<Value>> GetNextValue(const FunctionCall& call) {
   auto& host = call.GetHost<CatalogHost>();
-  CO_ASSIGN_OR_RETURN(const auto* sequence, OpenSequence(call, kPrivileges, "nextval"));
+  const PrivilegeMask privileges =
+      IsIdentityWriter(host, call[0]) ? 0 : kUsagePrivilege | kUpdatePrivilege;
+  CO_ASSIGN_OR_RETURN(const auto* sequence, OpenSequence(call, privileges, "nextval"));
   CO_ASSIGN_OR_RETURN(const int64_t value,
                       co_await host.GetSequenceState().GetNextValue(*sequence));
   co_return Value::FromInteger(value);
@@ -253,7 +260,6 @@ Result<Value> GetRecordField(const FunctionCall& call) {
 
 // The name has a space, so that no query calls it by accident.
 constexpr std::string_view kRecordFieldFunction = "record field";
-constexpr std::string_view kIdentityFunction = "(next identity value)";
 
 FunctionDefinition DefineFunction(std::string name, std::vector<Type> argument_types,
                                   Type result_type,
@@ -274,9 +280,7 @@ void RegisterDefinitions() {
   using enum TypeId;
   constexpr Volatility kVolatile = Volatility::kVolatile;
   std::vector<FunctionDefinition> functions = {
-      DefineFunction("nextval", {kRegclass}, kInt8, &GetNextValue<kDrawPrivileges>, kVolatile),
-      DefineFunction(std::string(kIdentityFunction), {kRegclass}, kInt8, &GetNextValue<0>,
-                     kVolatile),
+      DefineFunction("nextval", {kRegclass}, kInt8, &GetNextValue, kVolatile),
       DefineFunction("currval", {kRegclass}, kInt8, &GetCurrentValue, kVolatile),
       DefineFunction("lastval", {}, kInt8, &GetLastValue, kVolatile),
       DefineFunction("setval", {kRegclass, kInt8}, kInt8, &SetSequenceValue, kVolatile),
@@ -317,17 +321,6 @@ class LookupHost final : public FunctionHost, public CatalogHost {
 
 }  // namespace
 
-bool IsSequenceDraw(const FunctionDefinition& function) {
-  return function.name == "nextval" || function.name == kIdentityFunction;
-}
-
-Result<const SequenceDefinition*> OpenSequenceForDraw(CatalogHost& host,
-                                                      const FunctionDefinition& function,
-                                                      ObjectId sequence_id) {
-  return OpenSequence(host, sequence_id, function.name == kIdentityFunction ? 0 : kDrawPrivileges,
-                      "nextval");
-}
-
 Result<ExpressionPtr> FoldObjectName(const Catalog& catalog, const AccessContext& access,
                                      ExpressionPtr expression) {
   if (expression->kind != ExpressionKind::kCast || expression->type.is_array ||
@@ -342,38 +335,25 @@ Result<ExpressionPtr> FoldObjectName(const Catalog& catalog, const AccessContext
   return MakeConstant(std::move(value), expression->type);
 }
 
-Result<ObjectId> FindNamedObject(TypeId type, std::string_view name, const NameContext& context) {
-  LookupHost host(context.catalog, context.access);
-  if (const Result<uint32_t> id = FindObjectId(host, type, name); id.IsOk()) return *id;
-  // The role's privileges filter the search path, but must not hide a qualified name.
-  AccessContext access = context.access;
-  access.is_administrator = true;
-  LookupHost privileged_host(context.catalog, access);
-  return FindObjectId(privileged_host, type, name);
-}
-
 std::optional<std::string> TranslateObjectName(TypeId type, std::string_view name,
                                                const NameContext& source,
                                                const NameContext& target) {
   if (std::ranges::count(kObjectTypes, type) == 0) return std::nullopt;
-  const auto find_id = [&](const NameContext& context) -> ObjectId {
-    const Result<ObjectId> id = FindNamedObject(type, name, context);
-    return id.IsOk() ? *id : 0;
+  const auto find_id = [&](const NameContext& context) -> uint32_t {
+    // The role's privileges filter the search path, but must not hide a qualified name.
+    AccessContext access = context.access;
+    for (const bool is_administrator : {access.is_administrator, true}) {
+      access.is_administrator = is_administrator;
+      LookupHost host(context.catalog, access);
+      if (const Result<uint32_t> id = FindObjectId(host, type, name); id.IsOk()) return *id;
+    }
+    return 0;
   };
-  const ObjectId id = find_id(source);
+  const uint32_t id = find_id(source);
   if (id == 0 || id == find_id(target)) return std::nullopt;
   const AccessContext access{.search_path = {}, .is_administrator = true};
   LookupHost host(target.catalog, access);
   return GetObjectName(host, type, id);
-}
-
-ExpressionPtr MakeIdentityValue(const ColumnDefinition& column) {
-  return RewriteExpression(column.default_value, [](const ExpressionPtr& node) -> ExpressionPtr {
-    if (node->kind != ExpressionKind::kCall || node->function.definition->name != "nextval")
-      return nullptr;
-    return MakeCall({FindOverloads(kIdentityFunction).front(), {TypeId::kRegclass}, TypeId::kInt8},
-                    node->arguments);
-  });
 }
 
 ExpressionPtr MakeRecordField(ExpressionPtr record, size_t index, Type type) {

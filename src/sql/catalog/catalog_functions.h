@@ -18,13 +18,6 @@ class CatalogHost {
   ~CatalogHost() = default;
 };
 
-// Whether `function` draws the next value of the sequence that is its argument.
-bool IsSequenceDraw(const FunctionDefinition& function);
-// Returns the sequence on which that function would draw, or the error of the call.
-Result<const SequenceDefinition*> OpenSequenceForDraw(CatalogHost& host,
-                                                      const FunctionDefinition& function,
-                                                      ObjectId sequence_id);
-
 // Evaluates `expression` if it converts a constant to regclass or a similar type, so that the
 // object is looked up once, and stays the same if it is renamed. Returns any other one unchanged.
 Result<ExpressionPtr> FoldObjectName(const Catalog& catalog, const AccessContext& access,
@@ -36,18 +29,12 @@ struct NameContext {
   const AccessContext& access;
 };
 
-// `type` is regclass, regtype, regnamespace or regrole.
-Result<ObjectId> FindNamedObject(TypeId type, std::string_view name, const NameContext& context);
-
 // Returns the qualified name in `target` of the object that `name` denotes in `source`. `type` is
 // regclass or a similar type. Returns nothing if there is no such object, or `name` still denotes
 // it.
 std::optional<std::string> TranslateObjectName(TypeId type, std::string_view name,
                                                const NameContext& source,
                                                const NameContext& target);
-
-// Returns the default of an identity column, in a form that needs no privilege on its sequence.
-ExpressionPtr MakeIdentityValue(const ColumnDefinition& column);
 
 // Returns the field at `index` of `record`, which has type `type`.
 ExpressionPtr MakeRecordField(ExpressionPtr record, size_t index, Type type);

@@ -36,10 +36,6 @@ enum Privilege : uint16_t {
   kCreatePrivilege = 1 << 8,
 };
 using PrivilegeMask = uint16_t;
-inline constexpr PrivilegeMask kAllTablePrivileges = kUsagePrivilege - 1;
-inline constexpr PrivilegeMask kAllSequencePrivileges =
-    kSelectPrivilege | kUpdatePrivilege | kUsagePrivilege;
-inline constexpr PrivilegeMask kAllSchemaPrivileges = kUsagePrivilege | kCreatePrivilege;
 // In the order of the bits of Privilege.
 inline constexpr std::array<std::string_view, 9> kPrivilegeNames = {
     "select", "insert", "update", "delete", "truncate", "references", "trigger", "usage", "create"};
@@ -258,20 +254,12 @@ struct ViewReference {
   SNAPSHARD_FIELDS(text_offset, relation_id, implicit_alias, column_names, used_columns)
 };
 
-// A view without `has_resolved_literals` is a dependent of this ID.
-inline constexpr ObjectId kUnresolvedObjectId = 0;
-
 struct ViewDefinition : OwnedObject {
   std::vector<NamedColumn> columns;
   std::string query_text;
   std::vector<ViewReference> references;
-  // The objects of its literals of regclass, regtype and regnamespace, on which it depends.
-  std::vector<ObjectId> named_object_ids;
-  // Whether each such literal has its schema and is in `named_object_ids`. Not so in format 1.
-  bool has_resolved_literals = false;
 
   SNAPSHARD_OBJECT_FIELDS(columns, query_text, references)
-  SNAPSHARD_ADDED_FIELDS(named_object_ids, has_resolved_literals)
 };
 
 struct SequenceDefinition : OwnedObject {
@@ -319,44 +307,8 @@ struct RoleDefinition {
   // "SCRAM-SHA-256$<iterations>:<salt>$<StoredKey>:<ServerKey>", in base64, or empty.
   std::string password_verifier;
   std::vector<std::string> parent_roles;  // It inherits their privileges.
-  int32_t connection_limit = -1;          // Over all coordinators. -1 is no limit.
 
   SNAPSHARD_FIELDS(id, name, is_superuser, can_login, password_verifier, parent_roles)
-  SNAPSHARD_ADDED_FIELDS(connection_limit)
-};
-
-// The value that a run-time parameter has at the start of a session.
-struct StoredSetting {
-  std::string name;
-  std::string text;
-  std::vector<std::string> items;  // The comma-separated values of SET, from which `text` follows.
-
-  SNAPSHARD_FIELDS(name, text, items)
-};
-
-// The grants that the new objects of one role get.
-struct DefaultPrivileges {
-  enum class Kind : uint8_t { kTables, kSequences, kSchemas };  // Tables include views.
-
-  ObjectId id = 0;
-  ObjectId owner_id = 0;
-  ObjectId schema_id = 0;  // 0 for all schemas.
-  Kind kind = Kind::kTables;
-  std::map<std::string, PrivilegeMask> grants;  // Never empty.
-
-  SNAPSHARD_FIELDS(id, owner_id, schema_id, kind, grants)
-};
-
-// The defaults of sessions and of new objects. They are not part of a RoleDefinition, because the
-// administrator has none.
-struct DatabaseDefinition {
-  static constexpr ObjectId kAllRoles = 0;
-
-  // By role ID. None is empty.
-  std::map<ObjectId, std::vector<StoredSetting>> settings;
-  std::vector<DefaultPrivileges> default_privileges;
-
-  SNAPSHARD_FIELDS(settings, default_privileges)
 };
 
 }  // namespace snapshard::sql

@@ -19,8 +19,6 @@ std::string FormatObjectName(const Catalog& catalog, const AccessContext& access
     const bool is_unfinished =
         relation.index != nullptr && relation.index->state == BuildState::kBuilding;
     if (relation.Exists() && !is_unfinished) return FormatRelationName(catalog, access, relation);
-  } else if (type.Is(TypeId::kRegtype)) {
-    if (auto name = FormatUserTypeOid(catalog, access, id)) return *std::move(name);
   } else if (type.Is(TypeId::kRegnamespace)) {
     if (const auto* schema = catalog.Find<SchemaDefinition>(id))
       return QuoteIdentifier(schema->name);
@@ -110,10 +108,9 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
 }
 
 bool IsObjectConstant(const Expression& node) {
-  if (node.kind != ExpressionKind::kConstant || node.value.IsNull()) return false;
-  if (node.type.Is(TypeId::kRegtype)) return node.value.AsInteger() >= kFirstUserObjectId;
-  return node.type.Is(TypeId::kRegclass) || node.type.Is(TypeId::kRegnamespace) ||
-         node.type.Is(TypeId::kRegrole);
+  return node.kind == ExpressionKind::kConstant && !node.value.IsNull() &&
+         (node.type.Is(TypeId::kRegclass) || node.type.Is(TypeId::kRegnamespace) ||
+          node.type.Is(TypeId::kRegrole));
 }
 
 bool UsesColumn(const ExpressionPtr& expression, ColumnPosition position) {
@@ -125,13 +122,13 @@ bool UsesColumn(const ExpressionPtr& expression, ColumnPosition position) {
   return is_found;
 }
 
-std::vector<ObjectId> ListNamedObjects(const ExpressionPtr& expression) {
+std::vector<ObjectId> ListNamedRelations(const ExpressionPtr& expression) {
   std::vector<ObjectId> ids;
   if (expression == nullptr) return ids;
   VisitExpression(*expression, [&](const Expression& node) {
-    if (!IsObjectConstant(node) || node.type.Is(TypeId::kRegrole)) return;
-    const auto id = static_cast<ObjectId>(node.value.AsInteger());
-    if (id != kUnresolvedObjectId) ids.push_back(id);
+    if (IsObjectConstant(node) && node.type.Is(TypeId::kRegclass)) {
+      ids.push_back(static_cast<ObjectId>(node.value.AsInteger()));
+    }
   });
   return ids;
 }

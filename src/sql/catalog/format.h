@@ -22,12 +22,12 @@ inline constexpr std::string_view kWholeRowAlias = "whole row";
 std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
                             const ViewDefinition& view);
 
-// Whether `node` is a constant that holds the OID of a relation, a user type, a schema or a role.
+// Whether `node` is a constant that holds the OID of a relation, a schema or a role.
 bool IsObjectConstant(const Expression& node);
 
 // In these, `expression` may be null.
 bool UsesColumn(const ExpressionPtr& expression, ColumnPosition position);
-// The relations, user types and schemas of its object constants, on which it depends.
-std::vector<ObjectId> ListNamedObjects(const ExpressionPtr& expression);
+// The values of its regclass constants.
+std::vector<ObjectId> ListNamedRelations(const ExpressionPtr& expression);
 
 }  // namespace snapshard::sql

@@ -64,83 +64,29 @@ Task<Result<int64_t>> SequenceState::ReadPosition(const SequenceDefinition& sequ
   co_return ConvertCounterToValue(sequence, counter);
 }
 
-Task<Status> SequenceState::ReserveBlock(Block& block, uint64_t desired_size) {
-  const uint64_t amount =
-      block.step * std::max<uint64_t>(1, std::min(desired_size, kMaxBlockDistance / block.step));
-  CO_ASSIGN_OR_RETURN(block.next, co_await service_.AdvanceCounter(block.counter, amount));
-  block.end = block.next + amount;
-  co_return Status();
-}
-
-void SequenceState::ExpectValues(const SequenceDefinition& sequence, uint64_t value_count) {
-  if (sequence.cache_size > 1) return;
-  has_drawn_value_ = true;
-  Block& block = position_.blocks[sequence.counter_id];
-  block = {.counter = sequence.GetCounter(),
-           .step = GetStep(sequence),
-           .expected_value_count = block.expected_value_count + value_count};
-}
-
-void SequenceState::StartPrefetch(EventLoop& loop, const Transaction& transaction) {
-  prefetch_ = std::make_unique<Prefetch>(loop, transaction);
-  ReserveExpectedValues();
-}
-
-void SequenceState::ReserveExpectedValues() {
-  prefetch_->lock_handover_count = prefetch_->transaction.GetLockHandoverCount();
-  prefetch_->tasks.clear();
-  for (auto& [counter_id, block] : position_.blocks) {
-    if (block.is_cache) continue;
-    const Block previous = block;
-    block.next = block.end;
-    if (block.expected_value_count > 0)
-      prefetch_->tasks.emplace_back(RunPrefetch(previous)).Start();
-  }
-}
-
-// After a failure, the draw reserves a block itself, and reports the error.
-Task<> SequenceState::RunPrefetch(Block previous) {
-  ++prefetch_->running_count;
-  Block block = previous;
-  if ((co_await ReserveBlock(block, std::min(block.expected_value_count, kMaxBlockSize))).IsOk()) {
-    // If nobody has drawn meanwhile, the previous values are still the newest.
-    if (block.next == previous.end) block.next = previous.next;
-    position_.blocks[block.counter.counter_id] = block;
-  }
-  if (--prefetch_->running_count == 0) prefetch_->has_finished.NotifyAll();
-}
-
-Task<> SequenceState::WaitForPrefetch() {
-  while (prefetch_ != nullptr && prefetch_->running_count > 0)
-    co_await prefetch_->has_finished.Wait();
-}
-
 Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequence) {
   has_drawn_value_ = true;
-  while (prefetch_ != nullptr) {
-    co_await WaitForPrefetch();
-    if (prefetch_->lock_handover_count == prefetch_->transaction.GetLockHandoverCount()) break;
-    ReserveExpectedValues();
-  }
   const uint64_t step = GetStep(sequence);
-  Block block = position_.blocks[sequence.counter_id];
+  Block block = blocks_[sequence.counter_id];
   if (block.next == block.end || block.step != step) {
     block.counter = sequence.GetCounter();
     block.step = step;
     block.is_cache = sequence.cache_size > 1;
-    CO_RETURN_IF_ERROR(co_await ReserveBlock(
-        block, std::max<uint64_t>(sequence.cache_size,
-                                  std::min(block.statement_value_count, kMaxBlockSize))));
+    const uint64_t desired_size = std::max<uint64_t>(
+        sequence.cache_size, std::min(block.statement_value_count, kMaxBlockSize));
+    const uint64_t amount =
+        step * std::max<uint64_t>(1, std::min(desired_size, kMaxBlockDistance / step));
+    CO_ASSIGN_OR_RETURN(block.next, co_await service_.AdvanceCounter(block.counter, amount));
+    block.end = block.next + amount;
   }
   Result<int64_t> value = ConvertCounterToValue(sequence, block.next);
   if (value.IsOk()) {
     block.next += step;
     ++block.statement_value_count;
-    if (block.expected_value_count > 0) --block.expected_value_count;
-    position_.current_values.last_sequence_id = sequence.id;
-    position_.current_values.by_sequence_id[sequence.id] = *value;
+    last_sequence_id_ = sequence.id;
+    current_values_[sequence.id] = *value;
   }
-  position_.blocks[sequence.counter_id] = block;
+  blocks_[sequence.counter_id] = block;
   co_return value;
 }
 
@@ -151,29 +97,27 @@ Task<Status> SequenceState::SetValue(const SequenceDefinition& sequence, int64_t
                         "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value,
                         sequence.name, sequence.minimum, sequence.maximum);
   }
-  position_.blocks.erase(sequence.counter_id);
+  blocks_.erase(sequence.counter_id);
   const uint64_t counter =
       GetDistance(sequence, sequence.origin, value) + (is_called ? GetStep(sequence) : 0);
   CO_RETURN_IF_ERROR(co_await service_.SetCounter(sequence.GetCounter(), counter));
-  if (is_called) position_.current_values.by_sequence_id[sequence.id] = value;
+  if (is_called) current_values_[sequence.id] = value;
   co_return Status();
 }
 
 std::optional<int64_t> SequenceState::GetCurrentValue(ObjectId sequence_id) const {
-  const auto entry = position_.current_values.by_sequence_id.find(sequence_id);
-  if (entry == position_.current_values.by_sequence_id.end()) return std::nullopt;
+  const auto entry = current_values_.find(sequence_id);
+  if (entry == current_values_.end()) return std::nullopt;
   return entry->second;
 }
 
 Task<> SequenceState::FinishStatement() {
-  if (prefetch_ != nullptr) co_await WaitForPrefetch();
-  prefetch_.reset();
   has_drawn_value_ = false;
-  for (auto [counter_id, block] : std::exchange(position_.blocks, {})) {
+  for (auto [counter_id, block] : std::exchange(blocks_, {})) {
     if (block.next == block.end) continue;
     block.statement_value_count = 0;
     if (block.is_cache) {
-      position_.blocks[counter_id] = block;
+      blocks_[counter_id] = block;
       continue;
     }
     // A failure, or another session's use of the counter meanwhile, only leaves a gap.
@@ -181,6 +125,10 @@ Task<> SequenceState::FinishStatement() {
   }
 }
 
-void SequenceState::Discard() { position_ = {}; }
+void SequenceState::Discard() {
+  blocks_.clear();
+  current_values_.clear();
+  last_sequence_id_ = 0;
+}
 
 }  // namespace snapshard::sql

@@ -1,13 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <list>
 #include <map>
-#include <memory>
 #include <optional>
 
 #include "common/task.h"
-#include "runtime/event_loop.h"
 #include "sql/catalog/definitions.h"
 #include "txn/transaction.h"
 
@@ -23,28 +20,7 @@ std::optional<int64_t> GetLastSequenceValue(const SequenceDefinition& sequence, 
 // A value normally costs one round trip to the manager. A statement that draws many values reserves
 // them in growing blocks, and FinishStatement() returns the rest of the last block.
 class SequenceState {
-  // The counter values in [next, end).
-  struct Block {
-    CounterReference counter;
-    uint64_t next = 0;
-    uint64_t end = 0;
-    uint64_t step = 0;
-    uint64_t statement_value_count = 0;
-    uint64_t expected_value_count = 0;  // Of ExpectValues(), and not drawn yet.
-    bool is_cache = false;  // The sequence has a CACHE above 1, so the block outlives a statement.
-  };
-
  public:
-  // What currval() and lastval() return.
-  struct CurrentValues {
-    std::map<ObjectId, int64_t> by_sequence_id;
-    ObjectId last_sequence_id = 0;
-  };
-  struct Position {
-    std::map<ObjectId, Block> blocks;  // By counter ID.
-    CurrentValues current_values;
-  };
-
   explicit SequenceState(TransactionService& service) : service_(service) {}
 
   // These fail with 40001 if a later definition of `sequence` has been committed.
@@ -56,49 +32,29 @@ class SequenceState {
   Task<Result<int64_t>> ReadPosition(const SequenceDefinition& sequence);
   std::optional<int64_t> GetCurrentValue(ObjectId sequence_id) const;
   // The sequence from which a value was drawn last, or 0.
-  ObjectId GetLastSequenceId() const { return position_.current_values.last_sequence_id; }
+  ObjectId GetLastSequenceId() const { return last_sequence_id_; }
 
-  // These reserve the values of several statements and sequences in one round trip, beside other
-  // requests. A value must not be older than one that the previous holder of a row lock has drawn,
-  // so they are reserved again whenever Transaction::GetLockHandoverCount() has changed.
-  // `transaction` is used for draws until FinishStatement().
-  void ExpectValues(const SequenceDefinition& sequence, uint64_t value_count);
-  void StartPrefetch(EventLoop& loop, const Transaction& transaction);
-  Task<> WaitForPrefetch();
-
-  // These undo the draws of statements whose results no client sees.
-  const Position& GetPosition() const { return position_; }
-  void RestorePosition(Position position) { position_ = std::move(position); }
-  // These hide the draws of a statement or transaction that runs again. Its values stay used.
-  const CurrentValues& GetCurrentValues() const { return position_.current_values; }
-  void RestoreCurrentValues(const CurrentValues& values) { position_.current_values = values; }
-
-  // The session awaits FinishStatement() after any statement for which this is true, or after the
-  // last of several that overlap.
+  // The session awaits FinishStatement() after any statement for which this is true.
   bool NeedsFinishStatement() const { return has_drawn_value_; }
   Task<> FinishStatement();
   // DISCARD SEQUENCES.
   void Discard();
 
  private:
-  struct Prefetch {
-    Prefetch(EventLoop& loop, const Transaction& transaction)
-        : transaction(transaction), has_finished(loop) {}
-
-    const Transaction& transaction;
-    Condition has_finished;
-    uint64_t lock_handover_count = 0;
-    size_t running_count = 0;
-    std::list<Task<>> tasks;
+  // The counter values in [next, end).
+  struct Block {
+    CounterReference counter;
+    uint64_t next = 0;
+    uint64_t end = 0;
+    uint64_t step = 0;
+    uint64_t statement_value_count = 0;
+    bool is_cache = false;  // The sequence has a CACHE above 1, so the block outlives a statement.
   };
 
-  void ReserveExpectedValues();
-  Task<> RunPrefetch(Block previous);
-  Task<Status> ReserveBlock(Block& block, uint64_t desired_size);
-
   TransactionService& service_;
-  Position position_;
-  std::unique_ptr<Prefetch> prefetch_;
+  std::map<ObjectId, Block> blocks_;            // By counter ID.
+  std::map<ObjectId, int64_t> current_values_;  // By sequence ID.
+  ObjectId last_sequence_id_ = 0;
   bool has_drawn_value_ = false;
 };
 

@@ -7,7 +7,6 @@
 
 #include "common/task.h"
 #include "sql/catalog/access.h"
-#include "sql/ddl/setting_resolver.h"
 #include "sql/executor/execution.h"
 #include "sql/parser/ast.h"
 #include "txn/transaction.h"
@@ -37,9 +36,6 @@ struct DdlContext {
   // Follows the wait for table locks. Renews the snapshot and `catalog` unless a query has used
   // them.
   std::function<Task<Status>()> refresh_snapshot;
-  bool accepts_invalid_views = false;  // As in BindContext.
-  bool holds_session_locks = false;    // A retry then cannot end a deadlock.
-  SettingResolver resolve_setting;
 };
 
 struct DdlResult {

@@ -27,7 +27,6 @@ std::string JoinName(std::string_view table, std::string_view detail, std::strin
 }  // namespace
 
 Status DdlEditor::Apply(const ast::Ddl& statement) {
-  ResolveLiteralsOfOldViews();
   return std::visit([&](const auto& node) { return Apply(node); }, statement.node);
 }
 
@@ -46,7 +45,7 @@ BindContext DdlEditor::GetBindContext() const {
 
 void DdlEditor::ApplyChange(const CatalogChange& change) {
   for (const auto& [id, bytes] : change.definitions) {
-    replaced_definitions_.Add(catalog_->Retain(id));
+    replaced_definitions_.push_back(catalog_->Retain(id));
     AddAffectedTable(id);
     AddWork(kObjectCost);
   }
@@ -151,15 +150,14 @@ Status DdlEditor::CheckRelationNameIsFree(ObjectId schema_id, const std::string&
 }
 
 Result<std::optional<OwnedObject>> DdlEditor::PrepareRelation(const ast::QualifiedName& name,
-                                                              bool has_if_not_exists,
-                                                              DefaultPrivileges::Kind kind) {
+                                                              bool has_if_not_exists) {
   ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveCreationSchema(name));
   if (const Status status = CheckRelationNameIsFree(schema->id, name.name); !status.IsOk()) {
     RETURN_IF_ERROR(SkipOrFail(has_if_not_exists && status.HasCode(sql_state::kDuplicateTable),
                                status.GetError()));
     return std::nullopt;
   }
-  return AddDefaultGrants({AllocateId(), schema->id, name.name, options_.access.role}, kind);
+  return OwnedObject{AllocateId(), schema->id, name.name, options_.access.role};
 }
 
 Result<Relation> DdlEditor::OpenRelation(const ast::QualifiedName& name,

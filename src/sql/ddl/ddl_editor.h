@@ -7,11 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "common/background_destruction.h"
 #include "common/scoped_value.h"
 #include "sql/binder/definition_binder.h"
 #include "sql/ddl/row_work.h"
-#include "sql/ddl/setting_resolver.h"
 
 namespace snapshard::sql {
 
@@ -27,9 +25,7 @@ class DdlEditor {
     // If it is set, new indexes and constraints are left in BuildState::kBuilding for that builder,
     // and cause no row work.
     TransactionId builder_id = kInvalidTransactionId;
-    uint64_t sequence_counter = 0;       // For ALTER SEQUENCE: the current value of its counter.
-    bool accepts_invalid_views = false;  // As in BindContext.
-    SettingResolver resolve_setting;
+    uint64_t sequence_counter = 0;  // For ALTER SEQUENCE: the current value of its counter.
   };
 
   DdlEditor(const Catalog& catalog, const Options& options)
@@ -77,9 +73,8 @@ class DdlEditor {
   Status CheckOwner(const OwnedObject& object, std::string_view kind) const;
   Result<const SchemaDefinition*> ResolveSchema(const std::string& name) const;
   // Returns the header of a new relation, or nothing if it exists and `has_if_not_exists`.
-  Result<std::optional<OwnedObject>> PrepareRelation(
-      const ast::QualifiedName& name, bool has_if_not_exists,
-      DefaultPrivileges::Kind kind = DefaultPrivileges::Kind::kTables);
+  Result<std::optional<OwnedObject>> PrepareRelation(const ast::QualifiedName& name,
+                                                     bool has_if_not_exists);
   Result<const SchemaDefinition*> ResolveCreationSchema(const ast::QualifiedName& name) const;
   Status CheckRelationNameIsFree(ObjectId schema_id, const std::string& name) const;
   // Requires a relation of that kind that the role owns. With `has_if_exists`, it may not exist.
@@ -186,8 +181,7 @@ class DdlEditor {
   void RemoveObject(ObjectId id);
   void RemoveDependent(ObjectId id);
   void RemoveTable(ObjectId id);
-  // Removes the views that read or name the object, and the defaults that name it.
-  void RemoveUsesOfName(ObjectId id);
+  void RemoveSequence(ObjectId id);
   void RemoveIndex(ObjectId id);
   void RemoveColumn(ObjectId table_id, ColumnPosition position);
   void RemoveForeignKeysIf(ObjectId referenced_table_id,
@@ -211,8 +205,6 @@ class DdlEditor {
   Status MoveObject(const ast::SetSchema& statement);
   // Makes the literals of all views denote the objects that they denoted in `old_catalog`.
   void UpdateObjectNamesInViews(const Catalog& old_catalog);
-  // Precedes each statement, which could drop, rename or hide the objects that those views name.
-  void ResolveLiteralsOfOldViews();
   Status RenameConstraint(TableDefinition table, const ast::Rename& statement);
 
   // sequences.cc
@@ -254,21 +246,11 @@ class DdlEditor {
   // Derives `domain_checks`, and the defaults that the columns take from their domains.
   void ApplyDomains(TableDefinition& table) const;
 
-  // defaults.cc
-  Status Apply(const ast::AlterSetting& statement);
-  Status Apply(const ast::AlterDefaultPrivileges& statement);
-  // For a new object.
-  OwnedObject AddDefaultGrants(OwnedObject object, DefaultPrivileges::Kind kind) const;
-  void RemoveDefaultPrivileges(ObjectId schema_id);
-
   // roles.cc
   Status Apply(const ast::DefineRole& statement);
   Status Apply(const ast::DropRole& statement);
   Status Apply(const ast::GrantPrivileges& statement);
   Status Apply(const ast::GrantRoles& statement);
-  // `kind` is the name of the object's kind.
-  Status ChangeGrants(const ast::GrantPrivileges& statement, std::string_view kind,
-                      OwnedObject& object) const;
   Status CheckSuperuser(std::string_view action) const;
   // An empty `name` is the current role.
   Result<std::string> ResolveRole(const std::string& name) const;
@@ -279,7 +261,7 @@ class DdlEditor {
 
   std::shared_ptr<Catalog> catalog_;
   // Keeps the definitions that were replaced alive, so that no pointer dangles during a statement.
-  RetainedObjects replaced_definitions_;
+  std::vector<std::shared_ptr<const void>> replaced_definitions_;
   std::set<ObjectId> affected_table_ids_;
   Options options_;
   ObjectId next_id_;

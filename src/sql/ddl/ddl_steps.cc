@@ -20,11 +20,6 @@ Task<Status> RunEditor(DdlEditor& editor, const ast::Ddl& statement) {
   co_return editor.Apply(statement);
 }
 
-Task<Status> PlanRowWork(RowWork& work, std::shared_ptr<const ExecutablePlan>& plan) {
-  CO_ASSIGN_OR_RETURN(plan, PlanStatement(std::move(work.statement), *work.catalog));
-  co_return Status();
-}
-
 }  // namespace
 
 Task<Result<ObjectId>> ReserveObjectIds(TransactionService& service, uint32_t id_count) {
@@ -43,8 +38,6 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
   const uint32_t id_count = trial ? trial->GetUsedIdCount() : 0;
   if (trial && id_count == 0) co_return *std::move(trial);
   DdlEditor::Options options{context.access, context.evaluation, kFirstProvisionalId, builder_id};
-  options.accepts_invalid_views = context.accepts_invalid_views;
-  options.resolve_setting = context.resolve_setting;
   if (const SequenceDefinition* sequence =
           FindAlteredSequence(statement, *catalog, context.access)) {
     CO_ASSIGN_OR_RETURN(options.sequence_counter,
@@ -66,9 +59,8 @@ Task<Status> LockTables(const std::set<ObjectId>& table_ids, GlobalLockMode mode
   transaction.SetLockTimeout(context.lock_timeout);
   const Status status = co_await transaction.AcquireTransactionLock(std::move(request));
   // The client has asked for no lock, so it gets the error on which it retries.
-  co_return status.HasCode(sql_state::kDeadlockDetected) && !context.holds_session_locks
-      ? MakeConcurrentSchemaChangeError()
-      : status;
+  co_return status.HasCode(sql_state::kDeadlockDetected) ? MakeConcurrentSchemaChangeError()
+                                                         : status;
 }
 
 Task<Result<DdlEditor>> LockAffectedTables(const ast::Ddl& statement, const DdlContext& context,
@@ -100,8 +92,7 @@ Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
       co_return MakeConcurrentSchemaChangeError();
     }
   }
-  std::shared_ptr<const ExecutablePlan> plan;
-  CO_RETURN_IF_ERROR(co_await transaction.RunComputation(PlanRowWork(work, plan)));
+  CO_ASSIGN_OR_RETURN(auto plan, PlanStatement(std::move(work.statement), *work.catalog));
   const auto execution =
       Execution::Start(std::move(plan), {.transaction = transaction,
                                          .virtual_tables = context.virtual_tables,

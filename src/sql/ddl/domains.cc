@@ -44,10 +44,9 @@ Status DdlEditor::SetDomainDefault(UserTypeDefinition& domain, const ast::Expres
   domain.default_value = nullptr;
   if (value == nullptr) return {};
   ASSIGN_OR_RETURN(domain.default_value, BindDefault(domain.MakeValueTable(), 0, *value));
-  if (ListNamedObjects(domain.default_value).empty()) return {};
-  return MakeError(
-      sql_state::kFeatureNotSupported,
-      "a sequence or another object's name in the default of a domain is not supported");
+  if (ListNamedRelations(domain.default_value).empty()) return {};
+  return MakeError(sql_state::kFeatureNotSupported,
+                   "a sequence or a relation in the default of a domain is not supported");
 }
 
 Status DdlEditor::AddDomainCheck(UserTypeDefinition& domain, const ast::Constraint& constraint) {

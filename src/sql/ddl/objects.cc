@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/codec.h"
-#include "sql/binder/view_literals.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/functions/missing_names.h"
@@ -65,8 +63,7 @@ Status DdlEditor::Apply(const ast::CreateSchema& statement) {
                       status.GetError());
   }
   const ObjectId id = AllocateId();
-  Store(id, SchemaDefinition{AddDefaultGrants({.id = id, .name = name, .owner = owner},
-                                              DefaultPrivileges::Kind::kSchemas)});
+  Store(id, SchemaDefinition{{.id = id, .name = name, .owner = owner}});
   return {};
 }
 
@@ -82,16 +79,7 @@ Status DdlEditor::Apply(const ast::SetSchemaOwner& statement) {
 }
 
 Status DdlEditor::Apply(const ast::CreateView& statement) {
-  BindContext context = GetBindContext();
-  Result<BoundView> result = BindView(statement, context);
-  if (!result.IsOk() && options_.accepts_invalid_views) {
-    AddNotice(sql_state::kWarning,
-              fmt::format(R"(view "{}" may be invalid: {})", statement.name.name,
-                          result.GetStatus().GetError().message));
-    context.accepts_invalid_views = true;
-    result = BindView(statement, context);
-  }
-  ASSIGN_OR_RETURN(BoundView bound, std::move(result));
+  ASSIGN_OR_RETURN(BoundView bound, BindView(statement, GetBindContext()));
   if (statement.column_names.size() > bound.columns.size()) {
     return MakeError(sql_state::kSyntaxError,
                      "CREATE VIEW specifies more column names than columns");
@@ -115,21 +103,15 @@ Status DdlEditor::Apply(const ast::CreateView& statement) {
     ASSIGN_OR_RETURN(header, PrepareRelation(statement.name, false));
   }
   // With the schema in the text, `schema.name.column` still matches after the relation has moved.
-  ASSIGN_OR_RETURN(ViewDefinition view,
+  ASSIGN_OR_RETURN(const ViewDefinition view,
                    RebindView({*header, std::move(bound.columns), statement.query_text,
                                std::move(bound.references)},
-                              context));
-  const Status status = ResolveViewLiterals(view, {*catalog_, options_.access});
-  if (!options_.accepts_invalid_views) RETURN_IF_ERROR(status);
-  Store(view.id, view);
+                              GetBindContext()));
+  // Qualified names in literals are independent of the search path of the view's readers.
+  Store(view.id,
+        UpdateObjectLiterals(view, {*catalog_, options_.access}, {*catalog_, {.search_path = {}}})
+            .value_or(view));
   return {};
-}
-
-void DdlEditor::ResolveLiteralsOfOldViews() {
-  for (const auto* view : catalog_->ListDependents<ViewDefinition>(kUnresolvedObjectId)) {
-    const ViewDefinition resolved = ResolveLiteralsByDefaultPath(*view, *catalog_);
-    if (Encode(resolved) != Encode(*view)) Store(resolved.id, resolved);
-  }
 }
 
 void DdlEditor::UpdateObjectNamesInViews(const Catalog& old_catalog) {

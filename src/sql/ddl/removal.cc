@@ -126,8 +126,6 @@ void DdlEditor::RemoveObject(ObjectId id) {
     add_contents(catalog_->List<SequenceDefinition>());
     add_contents(catalog_->List<UserTypeDefinition>());
     for (const ObjectId content_id : contents) RemoveDependent(content_id);
-    RemoveUsesOfName(id);
-    RemoveDefaultPrivileges(id);
     if (id == kPublicSchemaId) return Store(id, std::monostate());
     return ApplyChange({.definitions = {{id, std::nullopt}}});
   }
@@ -135,10 +133,9 @@ void DdlEditor::RemoveObject(ObjectId id) {
   if (!relation.Exists()) return;  // It was a dependent of an earlier object.
   if (relation.index != nullptr) return RemoveIndex(id);
   if (relation.table != nullptr) RemoveTable(id);
-  if (relation.sequence != nullptr)
-    ApplyChange({.definitions = {{relation.sequence->counter_id, std::nullopt}}});
+  if (relation.sequence != nullptr) RemoveSequence(id);
   ApplyChange({.definitions = {{id, std::nullopt}}});
-  RemoveUsesOfName(id);
+  for (const ObjectId view_id : ListDependentViews(id)) RemoveDependent(view_id);
 }
 
 void DdlEditor::RemoveDependent(ObjectId id) {
@@ -162,7 +159,6 @@ void DdlEditor::RemoveTable(ObjectId id) {
   RemoveForeignKeysIf(id, [](const ForeignKeyDefinition&) { return true; });
   RemoveOwnedSequences(id, std::nullopt);
   TableDefinition table = CopyTable(id);
-  for (const IndexDefinition& index : table.indexes) RemoveUsesOfName(index.id);
   ApplyChange({.consumed_table_ids = {id}});
   DropStorage(table);
   if (table.foreign_keys.empty()) return;
@@ -170,17 +166,18 @@ void DdlEditor::RemoveTable(ObjectId id) {
   StoreTable(std::move(table));
 }
 
-void DdlEditor::RemoveUsesOfName(ObjectId id) {
-  for (const auto* view : catalog_->ListDependents<ViewDefinition>(id)) RemoveDependent(view->id);
-  const auto names_object = [&](const ColumnDefinition& column) {
-    return std::ranges::count(ListNamedObjects(column.default_value), id) > 0;
+// Removes everything but the definition itself.
+void DdlEditor::RemoveSequence(ObjectId id) {
+  ApplyChange(
+      {.definitions = {{catalog_->Find<SequenceDefinition>(id)->counter_id, std::nullopt}}});
+  const auto uses_sequence = [&](const ColumnDefinition& column) {
+    return std::ranges::count(ListNamedRelations(column.default_value), id) > 0;
   };
   for (const TableDefinition* listed : catalog_->ListDependents<TableDefinition>(id)) {
-    if (drop_targets_.contains(listed->id) || std::ranges::none_of(listed->columns, names_object))
-      continue;
+    if (drop_targets_.contains(listed->id)) continue;
     TableDefinition table = CopyTable(listed->id);
     for (ColumnDefinition& column : table.columns) {
-      if (!names_object(column)) continue;
+      if (!uses_sequence(column)) continue;
       dependents_.push_back(
           fmt::format("default value for column {} of table {}", column.name, table.name));
       column.default_value = nullptr;
@@ -191,7 +188,6 @@ void DdlEditor::RemoveUsesOfName(ObjectId id) {
 
 void DdlEditor::RemoveIndex(ObjectId id) {
   const ObjectId table_id = catalog_->FindRelation(id).table->id;
-  RemoveUsesOfName(id);
   RemoveForeignKeysIf(table_id, [&](const auto& key) { return key.referenced_index_id == id; });
   TableDefinition table = CopyTable(table_id);
   const IndexDefinition index = *table.FindIndex(id);
@@ -261,9 +257,6 @@ void DdlEditor::RemoveColumn(ObjectId table_id, ColumnPosition position) {
   const auto is_removed = [&](const IndexDefinition& index) {
     return IsIndexedColumn(index, position);
   };
-  for (const IndexDefinition& index : original->indexes) {
-    if (is_removed(index)) RemoveUsesOfName(index.id);
-  }
   RemoveForeignKeysIf(table_id, [&](const ForeignKeyDefinition& key) {
     return is_removed(*original->FindIndex(key.referenced_index_id));
   });
@@ -309,16 +302,12 @@ Status DdlEditor::DropConstraint(ObjectId table_id, const ast::AlterTableAction&
     return {};
   }
   const auto index = std::ranges::find_if(table.indexes, is_named);
-  std::vector<ObjectId> view_ids;  // Those that may rely on it as a primary key.
-  const auto has_ungrouped_column = [&](ObjectId view_id) {
-    const Relation view = catalog_->FindRelation(view_id);
-    return view.Exists() && HasUngroupedColumn(view, GetBindContext());
-  };
-  if (index->constraint == IndexConstraint::kPrimaryKey) view_ids = ListDependentViews(table_id);
-  std::erase_if(view_ids, has_ungrouped_column);  // They are invalid already.
   RemoveIndex(index->id);
-  for (const ObjectId view_id : view_ids) {
-    if (has_ungrouped_column(view_id)) RemoveDependent(view_id);
+  if (index->constraint == IndexConstraint::kPrimaryKey) {
+    for (const ObjectId view_id : ListDependentViews(table_id)) {
+      const Relation view = catalog_->FindRelation(view_id);
+      if (view.Exists() && HasUngroupedColumn(view, GetBindContext())) RemoveDependent(view_id);
+    }
   }
   return CheckDependents(fmt::format("constraint {} on table {}", action.name, table.name),
                          action.is_cascade);

@@ -1,7 +1,13 @@
 #include "sql/ddl/restorable_definition.h"
 
+#include <ranges>
+
 #include "sql/catalog/format.h"
+#include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
+#include "sql/parser/tokens.h"
+#include "sql/types/enum_type.h"
+#include "sql/types/value_io.h"
 
 namespace snapshard::sql {
 namespace {
@@ -40,6 +46,28 @@ Status CheckPrintedText(ExpressionPtr expression, StoredExpressionKind kind,
                      BindStoredExpression(GetReparsedExpression(*statement), kind, table, context));
   }
   return {};
+}
+
+// `get_new_text` maps a result of ListViewLiterals() to its new text, or to nothing to keep it.
+std::optional<ViewDefinition> ReplaceLiterals(ViewDefinition view, const Catalog& catalog,
+                                              const auto& get_new_text) {
+  const auto literals = ListViewLiterals({.view = &view}, {catalog, {.search_path = {}}});
+  if (!literals.IsOk()) return std::nullopt;
+  bool is_changed = false;
+  for (const auto& [offset, literal] : std::views::reverse(*literals)) {
+    const std::optional<std::string> text = get_new_text(*literal);
+    if (!text) continue;
+    std::string replacement = QuoteLiteral(*text);
+    if (replacement.starts_with('E')) replacement.insert(0, " ");  // A keyword can precede it.
+    const size_t old_size = GetLiteralSize(view.query_text, offset);
+    view.query_text.replace(offset, old_size, replacement);
+    for (ViewReference& reference : view.references) {
+      if (reference.text_offset > offset) reference.text_offset += replacement.size() - old_size;
+    }
+    is_changed = true;
+  }
+  if (!is_changed) return std::nullopt;
+  return view;
 }
 
 }  // namespace
@@ -92,6 +120,41 @@ Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& contex
   view.query_text = creation.query_text;
   view.references = std::move(bound->references);
   return view;
+}
+
+std::optional<ViewDefinition> UpdateEnumLiterals(ViewDefinition view, Type enum_type,
+                                                 const Catalog& catalog) {
+  const auto get_new_text = [&](const Expression& literal) -> std::optional<std::string> {
+    Type type = literal.type;
+    if (type.id != TypeId::kEnum || type.enum_type->oid != enum_type.enum_type->oid) return {};
+    type.enum_type = enum_type.enum_type;
+    std::string text = FormatValue(type, UpdateEnumLabels(type, literal.value));
+    if (text == FormatValue(literal.type, literal.value)) return {};
+    return text;
+  };
+  return ReplaceLiterals(std::move(view), catalog, get_new_text);
+}
+
+std::optional<ViewDefinition> UpdateObjectLiterals(ViewDefinition view, const NameContext& source,
+                                                   const NameContext& target) {
+  const auto get_new_text = [&](const Expression& literal) -> std::optional<std::string> {
+    if (!literal.type.IsObjectReference()) return {};
+    std::vector<Value> names =
+        literal.type.is_array ? literal.value.AsArray().elements : std::vector{literal.value};
+    bool is_changed = false;
+    for (Value& name : names) {
+      if (name.IsNull()) continue;
+      if (const auto text = TranslateObjectName(literal.type.id, name.AsString(), source, target)) {
+        name = Value::FromString(*text);
+        is_changed = true;
+      }
+    }
+    if (!is_changed) return {};
+    if (!literal.type.is_array) return std::string(names[0].AsString());
+    return FormatValue(Type::ArrayOf(TypeId::kText),
+                       Value::FromArray(std::move(names), literal.value.AsArray().lower_bound));
+  };
+  return ReplaceLiterals(std::move(view), source.catalog, get_new_text);
 }
 
 }  // namespace snapshard::sql

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "sql/binder/definition_binder.h"
+#include "sql/catalog/catalog_functions.h"
 
 namespace snapshard::sql {
 
@@ -25,5 +26,15 @@ Status CheckExpressionIsRestorable(const ExpressionPtr& expression, StoredExpres
 
 // Returns `view` as a restore would create it: each relation name in its query has a schema.
 Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& context);
+
+// Returns `view`, which is in `catalog`, with the labels of `enum_type` in its literals of that
+// enum. Returns nothing if no literal changes, or if the view's query is invalid.
+std::optional<ViewDefinition> UpdateEnumLiterals(ViewDefinition view, Type enum_type,
+                                                 const Catalog& catalog);
+
+// Returns `view` with literals of regclass and similar types that denote in `target` the objects
+// that they denote in `source`. Returns nothing if no literal changes, or if the query is invalid.
+std::optional<ViewDefinition> UpdateObjectLiterals(ViewDefinition view, const NameContext& source,
+                                                   const NameContext& target);
 
 }  // namespace snapshard::sql

@@ -12,6 +12,10 @@ namespace {
 
 using ast::ObjectKind;
 
+constexpr PrivilegeMask kSchemaPrivileges = kUsagePrivilege | kCreatePrivilege;
+constexpr PrivilegeMask kSequencePrivileges = kUsagePrivilege | kSelectPrivilege | kUpdatePrivilege;
+constexpr PrivilegeMask kTablePrivileges = kUsagePrivilege - 1;
+
 Result<PrivilegeMask> ResolvePrivileges(const ast::NameList& names, PrivilegeMask applicable,
                                         std::string_view kind) {
   PrivilegeMask privileges = names.empty() ? applicable : 0;
@@ -51,13 +55,6 @@ Error MakeMissingRoleError(std::string_view name) {
   return MakeError(sql_state::kUndefinedObject, "role \"{}\" does not exist", name);
 }
 
-Error MakeRoleInUseError(std::string_view role, bool is_owner, std::string_view object_name) {
-  return {.code = sql_state::kDependentObjectsStillExist,
-          .message =
-              fmt::format("role \"{}\" cannot be dropped because some objects depend on it", role),
-          .detail = fmt::format("{} {}", is_owner ? "owner of" : "privileges for", object_name)};
-}
-
 }  // namespace
 
 Status DdlEditor::CheckSuperuser(std::string_view action) const {
@@ -89,7 +86,7 @@ Result<RoleDefinition> DdlEditor::CopyRole(const std::string& name) const {
 Status DdlEditor::Apply(const ast::DefineRole& statement) {
   const bool is_self = statement.name.empty() || statement.name == options_.access.role;
   if (statement.is_new || !is_self || statement.is_superuser || statement.can_login ||
-      statement.connection_limit || !statement.parent_roles.empty()) {
+      !statement.parent_roles.empty()) {
     RETURN_IF_ERROR(CheckSuperuser(statement.is_new ? "create role" : "alter role"));
   }
   RoleDefinition role{.name = statement.name};
@@ -104,14 +101,6 @@ Status DdlEditor::Apply(const ast::DefineRole& statement) {
   }
   role.is_superuser = statement.is_superuser.value_or(role.is_superuser);
   role.can_login = statement.can_login.value_or(role.can_login);
-  if (statement.connection_limit) {
-    if (*statement.connection_limit < -1) {
-      return MakeError(sql_state::kInvalidParameterValue, "invalid connection limit: {}",
-                       *statement.connection_limit);
-    }
-    // The grammar accepts only 32 bits.
-    role.connection_limit = static_cast<int32_t>(*statement.connection_limit);
-  }
   if (statement.password) {
     ASSIGN_OR_RETURN(role.password_verifier, MakeVerifier(*statement.password));
   }
@@ -133,14 +122,13 @@ Status DdlEditor::Apply(const ast::DropRole& statement) {
     }
     for (const OwnedObject* object : ListOwnedObjects(*catalog_)) {
       if (object->owner != name && !object->grants.contains(name)) continue;
-      return MakeRoleInUseError(name, object->owner == name, object->name);
+      return Error{
+          .code = sql_state::kDependentObjectsStillExist,
+          .message =
+              fmt::format("role \"{}\" cannot be dropped because some objects depend on it", name),
+          .detail = fmt::format("{} {}", object->owner == name ? "owner of" : "privileges for",
+                                object->name)};
     }
-    DatabaseDefinition database = catalog_->GetDatabase();
-    for (const DefaultPrivileges& entry : database.default_privileges) {
-      if (entry.owner_id == role->id || entry.grants.contains(name))
-        return MakeRoleInUseError(name, entry.owner_id == role->id, "default privileges");
-    }
-    if (database.settings.erase(role->id) > 0) Store(kDatabaseId, database);
     ApplyChange({.definitions = {{role->id, std::nullopt}}});
     for (const RoleDefinition* listed : catalog_->List<RoleDefinition>()) {
       RoleDefinition member = *listed;
@@ -196,32 +184,11 @@ Result<std::vector<ObjectId>> DdlEditor::ResolveGrantObjects(
   return ids;
 }
 
-Status DdlEditor::ChangeGrants(const ast::GrantPrivileges& statement, std::string_view kind,
-                               OwnedObject& object) const {
-  ASSIGN_OR_RETURN(const PrivilegeMask privileges,
-                   ResolvePrivileges(statement.privileges,
-                                     kind == "schema"     ? kAllSchemaPrivileges
-                                     : kind == "sequence" ? kAllSequencePrivileges
-                                                          : kAllTablePrivileges,
-                                     kind));
-  for (const std::string& name : statement.grantees) {
-    ASSIGN_OR_RETURN(const std::string grantee, name == kPublicRole ? name : ResolveRole(name));
-    if (!statement.is_grant && grantee == object.owner) {
-      return MakeError(sql_state::kFeatureNotSupported,
-                       "revoking a privilege from the owner of {} {} is not supported", kind,
-                       object.name);
-    }
-    PrivilegeMask& granted = object.grants[grantee];
-    granted = statement.is_grant ? granted | privileges : granted & ~privileges;
-    if (granted == 0) object.grants.erase(grantee);
-  }
-  return {};
-}
-
 Status DdlEditor::Apply(const ast::GrantPrivileges& statement) {
   ASSIGN_OR_RETURN(const std::vector<ObjectId> ids, ResolveGrantObjects(statement));
+  ast::NameList grantees;
   for (const std::string& name : statement.grantees) {
-    if (name != kPublicRole) RETURN_IF_ERROR(ResolveRole(name).GetStatus());
+    ASSIGN_OR_RETURN(grantees.emplace_back(), name == kPublicRole ? name : ResolveRole(name));
   }
   for (const ObjectId id : ids) {
     const auto* schema = catalog_->Find<SchemaDefinition>(id);
@@ -229,7 +196,22 @@ Status DdlEditor::Apply(const ast::GrantPrivileges& statement) {
     OwnedObject header = schema != nullptr ? *schema : relation.GetOwnedObject();
     const std::string_view kind = schema != nullptr ? "schema" : relation.GetKindName();
     RETURN_IF_ERROR(CheckOwner(header, kind));
-    RETURN_IF_ERROR(ChangeGrants(statement, kind, header));
+    ASSIGN_OR_RETURN(const PrivilegeMask privileges,
+                     ResolvePrivileges(statement.privileges,
+                                       schema != nullptr              ? kSchemaPrivileges
+                                       : relation.sequence != nullptr ? kSequencePrivileges
+                                                                      : kTablePrivileges,
+                                       kind));
+    for (const std::string& grantee : grantees) {
+      if (!statement.is_grant && grantee == header.owner) {
+        return MakeError(sql_state::kFeatureNotSupported,
+                         "revoking a privilege from the owner of {} {} is not supported", kind,
+                         header.name);
+      }
+      PrivilegeMask& granted = header.grants[grantee];
+      granted = statement.is_grant ? granted | privileges : granted & ~privileges;
+      if (granted == 0) header.grants.erase(grantee);
+    }
     if (schema != nullptr) {
       Store(id, SchemaDefinition{header});
     } else {

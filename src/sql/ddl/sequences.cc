@@ -118,8 +118,7 @@ Status DdlEditor::SetSequenceOwner(SequenceDefinition& sequence, const ast::Name
 }
 
 Status DdlEditor::Apply(const ast::CreateSequence& statement) {
-  ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.name, statement.has_if_not_exists,
-                                                      DefaultPrivileges::Kind::kSequences));
+  ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.name, statement.has_if_not_exists));
   if (!header) return {};
   SequenceDefinition sequence{*header};
   RETURN_IF_ERROR(ApplySequenceOptions(sequence, statement.options, true));
@@ -178,10 +177,8 @@ Status DdlEditor::AddColumnSequence(TableDefinition& table, ColumnPosition posit
   const ast::SequenceOptions options =
       identity != nullptr ? identity->options : ast::SequenceOptions();
   SequenceDefinition sequence{
-      AddDefaultGrants(
-          {AllocateId(), table.schema_id,
-           options.name ? options.name->name : ChooseName(table, column.name, "seq"), table.owner},
-          DefaultPrivileges::Kind::kSequences),
+      {AllocateId(), table.schema_id,
+       options.name ? options.name->name : ChooseName(table, column.name, "seq"), table.owner},
       column.type};
   RETURN_IF_ERROR(CheckRelationNameIsFree(sequence.schema_id, sequence.name));
   RETURN_IF_ERROR(ApplySequenceOptions(sequence, options, true));

@@ -25,25 +25,17 @@ class StepRunner {
 
   Task<Status> Run(int max_attempt_count, Step step) {
     std::unique_ptr<Transaction> transaction;
-    int extra_attempt_count = 0;
     for (int attempt_count = 1;; ++attempt_count) {
       Status status = co_await run_interruptibly_(RunAttempt(transaction, step));
-      if (status.IsOk()) {
-        status = co_await transaction->Commit();
-        const bool has_missed_ddl = service_.GetCachedCatalog()->version != catalog_->GetVersion();
-        if (has_missed_ddl && extra_attempt_count < kMaxExtraAttemptCount) ++extra_attempt_count;
-      }
-      if (status.IsOk() || attempt_count == max_attempt_count + extra_attempt_count ||
-          transaction == nullptr || has_lock_failed_ || !transaction->CanRetry(status)) {
+      if (status.IsOk()) status = co_await transaction->Commit();
+      if (status.IsOk() || attempt_count == max_attempt_count || transaction == nullptr ||
+          has_lock_failed_ || !transaction->CanRetry(status)) {
         co_return status;
       }
     }
   }
 
  private:
-  // That many commits beside other DDL do not count toward `max_attempt_count`.
-  static constexpr int kMaxExtraAttemptCount = 30;
-
   Task<Status> RunAttempt(std::unique_ptr<Transaction>& transaction, Step step) {
     if (transaction == nullptr) {
       CO_ASSIGN_OR_RETURN(transaction, co_await service_.Begin());

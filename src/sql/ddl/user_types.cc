@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "sql/binder/view_literals.h"
 #include "sql/ddl/ddl_editor.h"
+#include "sql/ddl/restorable_definition.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/user_type_functions.h"
 #include "sql/parser/parser.h"
@@ -209,9 +209,7 @@ void DdlEditor::StoreEnum(UserTypeDefinition definition, const EnumType& type,
 void DdlEditor::RemoveType(ObjectId id) {
   for (const auto* domain : catalog_->ListDependents<UserTypeDefinition>(id))
     RemoveDependent(domain->id);
-  RemoveUsesOfName(id);
-  // An enum's array type has the next ID.
-  if (!catalog_->Find<UserTypeDefinition>(id)->is_domain) RemoveUsesOfName(id + 1);
+  for (const auto* view : catalog_->ListDependents<ViewDefinition>(id)) RemoveDependent(view->id);
   for (const auto* table : catalog_->ListDependents<TableDefinition>(id))
     RemoveTypeUses(table->id, id);
   ApplyChange({.definitions = {{id, std::nullopt}}});

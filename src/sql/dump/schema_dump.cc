@@ -49,8 +49,6 @@ class SchemaDumper {
       before_.push_back(fmt::format(
           "CREATE ROLE {}{} PASSWORD {}", name, role->is_superuser ? " SUPERUSER" : "",
           role->password_verifier.empty() ? "NULL" : QuoteLiteral(role->password_verifier)));
-      if (role->connection_limit >= 0)
-        before_.back() += fmt::format(" CONNECTION LIMIT {}", role->connection_limit);
       for (const std::string& parent : role->parent_roles) {
         after_.push_back(fmt::format("GRANT {} TO {}", QuoteIdentifier(parent), name));
       }
@@ -126,10 +124,8 @@ class SchemaDumper {
     const AccessContext access{.is_administrator = true};
     const SessionSettings settings;
     for (const ViewDefinition* view : ordered_views_) {
-      Result<ViewDefinition> restored_view = RebindView(*view, {.catalog = restored_catalog,
-                                                                .access = access,
-                                                                .settings = &settings,
-                                                                .accepts_invalid_views = true});
+      Result<ViewDefinition> restored_view =
+          RebindView(*view, {.catalog = restored_catalog, .access = access, .settings = &settings});
       if (!restored_view.IsOk()) {
         return MakeRestoreError("view " + FormatName(*view), restored_view.GetStatus());
       }
@@ -138,32 +134,6 @@ class SchemaDumper {
           {.definitions = {{view->id, Encode(CatalogObject(*restored_view))}}}));
     }
     return {};
-  }
-
-  // They must not apply to the objects and the sessions of the restore.
-  void AddDefaults() {
-    constexpr std::array<std::string_view, 3> kKindNames = {"TABLES", "SEQUENCES", "SCHEMAS"};
-    const DatabaseDefinition& database = catalog_.GetDatabase();
-    for (const DefaultPrivileges& entry : database.default_privileges) {
-      const auto* schema = catalog_.Find<SchemaDefinition>(entry.schema_id);
-      for (const auto& [role, privileges] : entry.grants) {
-        after_.push_back(
-            fmt::format("ALTER DEFAULT PRIVILEGES FOR ROLE {}{} GRANT {} ON {} TO {}",
-                        FormatRole(entry.owner_id),
-                        schema != nullptr ? " IN SCHEMA " + QuoteIdentifier(schema->name) : "",
-                        FormatPrivileges(privileges), kKindNames[static_cast<size_t>(entry.kind)],
-                        role == kPublicRole ? "PUBLIC" : FormatRole(catalog_.GetRoleId(role))));
-      }
-    }
-    for (const auto& [role_id, settings] : database.settings) {
-      for (const StoredSetting& setting : settings) {
-        std::vector<std::string> literals;
-        literals.reserve(setting.items.size());
-        for (const std::string& item : setting.items) literals.push_back(QuoteLiteral(item));
-        after_.push_back(fmt::format("ALTER ROLE {} SET {} = {}", FormatRole(role_id),
-                                     QuoteIdentifier(setting.name), fmt::join(literals, ", ")));
-      }
-    }
   }
 
   SchemaDump Finish() && {
@@ -177,11 +147,6 @@ class SchemaDumper {
  private:
   std::string FormatName(const OwnedObject& object) const {
     return FormatQualifiedName(catalog_, object);
-  }
-
-  std::string FormatRole(ObjectId id) const {
-    if (const auto* role = catalog_.Find<RoleDefinition>(id)) return QuoteIdentifier(role->name);
-    return id == DatabaseDefinition::kAllRoles ? "ALL" : "CURRENT_USER";
   }
 
   // In a new cluster, every role may use the schema "public".
@@ -244,7 +209,6 @@ Task<Result<SchemaDump>> DumpSchema(const Catalog& catalog, TransactionService& 
                         co_await service.AdvanceCounter(sequence->GetCounter(), 0));
     dumper.AddSequenceState(*sequence, counter);
   }
-  dumper.AddDefaults();
   SchemaDump dump = std::move(dumper).Finish();
   CO_RETURN_IF_ERROR(CheckStatements(dump.statements_before_data));
   CO_RETURN_IF_ERROR(CheckStatements(dump.statements_after_data));

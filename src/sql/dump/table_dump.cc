@@ -132,7 +132,7 @@ bool IsIdentitySequence(const Catalog& catalog, const SequenceDefinition& sequen
   if (table == nullptr) return false;
   const ColumnDefinition& column = table->columns[sequence.owning_column];
   return column.identity != IdentityKind::kNone &&
-         std::ranges::count(ListNamedObjects(column.default_value), sequence.id) > 0;
+         std::ranges::count(ListNamedRelations(column.default_value), sequence.id) > 0;
 }
 
 std::string FormatSequenceOptions(const SequenceDefinition& sequence) {

@@ -17,31 +17,18 @@ struct VerificationPlan {
     SNAPSHARD_FIELDS(qualified_name, stored_table)
   };
 
-  struct Constraint {
+  struct ForeignKey {
     std::string description;
-    std::string violation;      // What is wrong with the rows that `query` counts.
-    std::string example_label;  // Precedes the example in a report.
-    // Returns one row: the number of violations, and the key of one of them.
+    // Returns one row: the number of rows that violate the constraint, and the key of one of them.
     std::string query;
-    SNAPSHARD_FIELDS(description, violation, example_label, query)
-  };
-
-  // The constraints on the single rows of one table.
-  struct RowConstraints {
-    // As Constraint::query, for all of them. They need no scans of their own if it finds nothing.
-    std::string combined_query;
-    std::vector<Constraint> constraints;
-    SNAPSHARD_FIELDS(combined_query, constraints)
+    SNAPSHARD_FIELDS(description, query)
   };
 
   Snapshot snapshot;
   std::vector<Table> tables;
-  // These have only validated constraints.
-  std::vector<RowConstraints> row_constraints;
-  std::vector<Constraint> deferrable_keys;
-  std::vector<Constraint> foreign_keys;
+  std::vector<ForeignKey> foreign_keys;    // The validated ones.
   std::vector<std::string> stale_indexes;  // Descriptions of those that await a rebuild.
-  SNAPSHARD_FIELDS(snapshot, tables, row_constraints, deferrable_keys, foreign_keys, stale_indexes)
+  SNAPSHARD_FIELDS(snapshot, tables, foreign_keys, stale_indexes)
 };
 
 // `catalog` is that of `snapshot`.

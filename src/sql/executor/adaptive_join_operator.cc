@@ -4,63 +4,15 @@
 namespace snapshard::sql {
 namespace {
 
-// Yields the rows of its input, of which it can read some in advance.
-class ReadAheadOperator final : public Operator {
- public:
-  ReadAheadOperator(OperatorPtr input, size_t column_count, ExecutionState& state)
-      : input_(std::move(input), state), column_count_(column_count) {
-    buffer_.rows = RowBuffer(column_count, state.memory_budget_bytes);
-  }
-
-  // Reads one more batch in advance. Requires: no Produce() so far, and !IsInputAtEnd().
-  Task<Status> ReadAhead() {
-    CO_RETURN_IF_ERROR(co_await input_.Fetch());
-    while (input_.HasRow()) CO_RETURN_IF_ERROR(buffer_.rows.AddRow(input_.TakeRow()));
-    co_return {};
-  }
-  size_t GetBufferedRowCount() const { return buffer_.rows.GetRowCount(); }
-  bool IsInputAtEnd() const { return input_.IsAtEnd(); }
-
-  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
-    if (!source_) source_ = CreateBufferOperator(buffer_, column_count_);
-    if (source_->IsFinished()) {
-      source_ = CreateReaderOperator(input_, column_count_);
-      buffer_ = {};
-    }
-    CO_RETURN_IF_ERROR(co_await source_->Produce(batch, row_count_hint));
-    is_finished_ = source_->IsFinished() && input_.IsAtEnd();
-    co_return {};
-  }
-
- private:
-  RowReader input_;
-  size_t column_count_;
-  SharedBuffer buffer_;
-  OperatorPtr source_;
-};
-
-// The sizes of the inputs are uncertain, so it alternates between look-ups for some left rows and a
+// The sizes of the inputs are unknown, so it alternates between look-ups for some left rows and a
 // scan of the right side that costs about as much, and doubles both each time. If the scan ends
 // first, a hash join takes over. The total is within a small factor of the better method.
-//
-// If the planner knows the right side's size, it first counts the left rows up to the number at
-// which the scan pays, and so usually starts with the better method.
 class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin> {
  public:
-  // `read_ahead` is the input in `setup`, or null.
-  AdaptiveJoinOperator(const physical::AdaptiveJoin& operation, OperatorSetup& setup,
-                       ReadAheadOperator* read_ahead)
-      : ReadingOperator(operation, setup), read_ahead_(read_ahead) {
-    if (read_ahead_ == nullptr) join_ = CreateJoin(kLookupChild, left_row_count_);
-  }
+  AdaptiveJoinOperator(const physical::AdaptiveJoin& operation, OperatorSetup& setup)
+      : ReadingOperator(operation, setup), join_(CreateJoin(kLookupChild, left_row_count_)) {}
 
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
-    if (read_ahead_ != nullptr) {
-      batch.Reset(GetColumnCount());
-      CO_RETURN_IF_ERROR(co_await read_ahead_->ReadAhead());
-      ChooseFirstMethod();
-      co_return {};
-    }
     if (join_) {
       CO_RETURN_IF_ERROR(co_await join_->Produce(batch, row_count_hint));
       if (!join_->IsFinished()) co_return {};
@@ -99,18 +51,6 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
     return kRemoteLookupCost + kLocalLookupCost * state_.coordinator->transaction.GetGroupCount();
   }
 
-  // Resets `read_ahead_` once the method is known.
-  void ChooseFirstMethod() {
-    if (read_ahead_->GetBufferedRowCount() > operation_.max_lookup_count) {
-      // The first scan may take twice the expected rows before look-ups interrupt it.
-      left_row_count_ = std::max(left_row_count_, 2 * operation_.right_row_count / GetLookupCost());
-      read_ahead_ = nullptr;
-    } else if (read_ahead_->IsInputAtEnd()) {
-      join_ = CreateJoin(kLookupChild, UINT64_MAX);
-      read_ahead_ = nullptr;
-    }
-  }
-
   OperatorPtr CreateJoin(size_t child_index, uint64_t left_row_count, OperatorPtr right = nullptr) {
     return CreateOperator(node_.children[child_index], state_,
                           CreateReaderOperator(input_, GetInputColumnCount(), left_row_count),
@@ -140,7 +80,6 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
     return {};
   }
 
-  ReadAheadOperator* read_ahead_;
   uint64_t left_row_count_ = kBatchRowCount;  // That look-ups have handled.
   std::optional<RowReader> right_;
   SharedBuffer right_rows_;
@@ -151,14 +90,7 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
 }  // namespace
 
 OperatorPtr MakeOperator(const physical::AdaptiveJoin& operation, OperatorSetup& setup) {
-  ReadAheadOperator* read_ahead = nullptr;
-  if (operation.max_lookup_count > 0) {
-    auto input = std::make_unique<ReadAheadOperator>(setup.TakeInput(), setup.GetInputColumnCount(),
-                                                     setup.state);
-    read_ahead = input.get();
-    setup.input = std::move(input);
-  }
-  return std::make_unique<AdaptiveJoinOperator>(operation, setup, read_ahead);
+  return std::make_unique<AdaptiveJoinOperator>(operation, setup);
 }
 
 }  // namespace snapshard::sql

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "sql/executor/pending_checks.h"
@@ -19,17 +18,9 @@ struct InitialStep {
   std::optional<uint32_t> parameter;
   // Otherwise, receives the rows of a WITH query that modifies a table.
   uint32_t buffer = 0;
-  // Set if the statement may not evaluate the subquery. Receives NULL, or the encoded error of its
-  // evaluation, which the expressions that read `parameter` then raise.
+  // Set if the statement may not evaluate the subquery. Receives NULL, or the encoded cardinality
+  // violation or data exception, which the expressions that read `parameter` then raise.
   std::optional<uint32_t> error_parameter;
-  // For a lazy subquery, its Subquery::result. The step then runs when an expression asks for it.
-  std::optional<uint32_t> lazy_result_column;
-  // It needs the results of no more than this many of the first steps.
-  size_t dependency_count = SIZE_MAX;
-  // It consists of requests for rows by key. Later steps can start once those have been sent.
-  bool is_key_lookup = false;
-  // The fallback runs instead if it yields NULL, or an evaluation error that no parameter receives.
-  bool may_need_fallback = false;
 };
 
 // Work that follows the root, for foreign keys. It runs as a command of its own whenever its queue
@@ -53,7 +44,6 @@ struct BufferPlan {
 struct ExecutablePlan {
   std::vector<InitialStep> initial_steps;
   PhysicalNode root;
-  size_t root_dependency_count = SIZE_MAX;  // As InitialStep::dependency_count.
   std::vector<DeferredStep> deferred_steps;
   std::vector<BufferPlan> buffers;
   // The statement's parameters, followed by those that the plan sets.
@@ -62,10 +52,8 @@ struct ExecutablePlan {
   TableAccessSet table_accesses;
   bool acquires_locks = false;
   bool returns_rows = true;
-  bool has_large_scan = false;
-  std::vector<PlanColumn> columns;                       // By ColumnId, for EXPLAIN.
-  std::vector<std::pair<StorageId, double>> row_counts;  // Those that its estimates have used.
-  // See InitialStep::may_need_fallback. If it is set, no initial step has effects.
+  std::vector<PlanColumn> columns;  // By ColumnId, for EXPLAIN.
+  // If it is set, it runs instead when an initial step yields NULL. Those steps have no effects.
   std::shared_ptr<const ExecutablePlan> fallback;
 };
 
@@ -73,11 +61,10 @@ enum class FragmentResult : uint8_t { kAllRows, kFirstRow, kNoRows };
 
 // What FragmentCode::bytes encodes.
 //
-// The arguments of a request are: the memory budget in KiB and twice the row count of the first
-// chunk (0: any) plus one for EXPLAIN ANALYZE, as varints; SessionSettings if `uses_settings`; the
-// values of `shared_parameters`; and if `is_batched`, for each run of `root` an ordinal and the
-// values of `row_parameters`. Each row of a batched result follows the ordinal of its run, and an
-// error has ordinal + 1 as its position.
+// The arguments of a request are: the memory budget in KiB and the row count of the first chunk (0:
+// any), as varints; SessionSettings if `uses_settings`; the values of `shared_parameters`; and if
+// `is_batched`, for each run of `root` an ordinal and the values of `row_parameters`. Each row of a
+// batched result follows the ordinal of its run, and an error has ordinal + 1 as its position.
 struct FragmentPlan {
   PhysicalNode root;
   FragmentResult result = FragmentResult::kAllRows;  // Of each run.

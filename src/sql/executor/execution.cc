@@ -1,23 +1,12 @@
 #include "sql/executor/execution.h"
 
-#include <list>
-
-#include "common/hash_map.h"
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/explain.h"
-#include "sql/executor/node_statistics.h"
-#include "sql/functions/general_functions.h"
 
 namespace snapshard::sql {
 namespace {
 
-// Whether `error` depends only on the evaluated expressions and rows, and not on the transaction.
-bool IsEvaluationError(const Error& error) {
-  constexpr std::string_view kClasses[] = {"0A", "21", "22", "23", "3F", "42", "54"};
-  return std::ranges::count(kClasses, error.code.GetText().substr(0, 2)) > 0;
-}
-
-class StatementExecution final : public Execution, SubqueryRunner {
+class StatementExecution final : public Execution {
  public:
   StatementExecution(std::shared_ptr<const ExecutablePlan> plan,
                      const ExecutionArguments& arguments)
@@ -28,10 +17,8 @@ class StatementExecution final : public Execution, SubqueryRunner {
                      .row_source = arguments.row_source,
                      .is_last_statement = arguments.is_last_statement,
                      .only_group = arguments.only_group,
-                     .global_key_cache = arguments.global_key_cache,
                      .command_id = arguments.transaction.StartCommand(),
-                     .uses_latest_snapshot = arguments.is_row_work,
-                     .retained_snapshot = arguments.retained_snapshot},
+                     .uses_latest_snapshot = arguments.is_row_work},
         is_row_work_(arguments.is_row_work) {
     if (arguments.pending_checks != nullptr) {
       const auto is_deferrable = [](const DeferredStep& step) {
@@ -51,12 +38,10 @@ class StatementExecution final : public Execution, SubqueryRunner {
                 state_.parameters.begin());
     state_.context = arguments.context;
     state_.context.parameters = state_.parameters;
-    state_.context.subquery_runner = this;
     state_.memory_budget_bytes = arguments.memory_budget_bytes;
     state_.coordinator = &coordinator_;
     if (arguments.collects_statistics) {
-      statistics_ = std::make_unique<PlanStatistics>();
-      state_.statistics = statistics_.get();
+      coordinator_.statistics = std::make_unique<HashMap<const PhysicalNode*, NodeStatistics>>();
     }
   }
 
@@ -64,26 +49,14 @@ class StatementExecution final : public Execution, SubqueryRunner {
     return coordinator_.transaction.RunComputation(ComputeBatch(batch));
   }
 
-  void SetLastRequestHandler(Function<void()> handler) override {
-    coordinator_.handle_last_request = std::move(handler);
-  }
-
   bool IsFinished() const override { return is_finished_; }
   uint64_t GetAffectedRowCount() const override { return state_.affected_row_count; }
   std::optional<uint64_t> GetFailedRowIndex() const override {
     return coordinator_.failed_row_index;
   }
-  std::vector<std::string> Explain(bool shows_times) override {
-    return ExplainPlan(state_, shows_times);
-  }
+  std::vector<std::string> Explain() override { return ExplainPlan(state_); }
 
  private:
-  // An initial step whose requests have all been sent.
-  struct StartedStep {
-    size_t index = 0;
-    OperatorPtr input;
-  };
-
   Task<Status> ComputeBatch(RowBatch& batch) {
     if (!std::exchange(is_started_, true)) {
       if (!is_row_work_) {
@@ -110,8 +83,6 @@ class StatementExecution final : public Execution, SubqueryRunner {
 
     root_.reset();
     if (!plan_->deferred_steps.empty()) CO_RETURN_IF_ERROR(co_await RunDeferredSteps());
-    RecordLastRequest(coordinator_);
-    if (!started_steps_.empty()) CO_RETURN_IF_ERROR(co_await FinishSteps(SIZE_MAX));
     if (!coordinator_.pending_writes.empty())
       CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state_, 0));
     state_.ClearBuffers();
@@ -120,10 +91,10 @@ class StatementExecution final : public Execution, SubqueryRunner {
     co_return {};
   }
 
-  // Passes each row of `input` to `consume`, which returns a Status.
+  // Passes each row of `node` to `consume`, which returns a Status.
   template <typename Consumer>
-  Task<Status> RunToEnd(OperatorPtr input, Consumer consume) {
-    RowReader reader(std::move(input), state_);
+  Task<Status> RunToEnd(const PhysicalNode& node, Consumer consume) {
+    RowReader reader(CreateOperator(node, state_), state_);
     while (true) {
       CO_RETURN_IF_ERROR(co_await reader.ConsumeRows(consume));
       if (reader.IsAtEnd()) co_return {};
@@ -132,81 +103,31 @@ class StatementExecution final : public Execution, SubqueryRunner {
   }
 
   Task<Status> RunInitialSteps() {
-    for (size_t index = 0; index < plan_->initial_steps.size(); ++index) {
-      const InitialStep& step = plan_->initial_steps[index];
-      if (step.lazy_result_column) continue;
-      CO_RETURN_IF_ERROR(co_await FinishSteps(step.dependency_count));
-      Operator* sender = nullptr;
-      OperatorPtr input = step.is_key_lookup ? CreateLookupOperator(step.node, sender)
-                                             : CreateOperator(step.node, state_);
-      if (sender != nullptr && co_await sender->SendAhead()) {
-        started_steps_.push_back({index, std::move(input)});
-        continue;
+    for (const InitialStep& step : plan_->initial_steps) {
+      RowBuffer rows(step.node.columns.size(), state_.memory_budget_bytes);
+      const Status status =
+          co_await RunToEnd(step.node, [&](RowView row) { return rows.AddRow(row); });
+      if (!status.IsOk()) {
+        const Error& error = status.GetError();
+        const bool is_data_error = error.code == sql_state::kCardinalityViolation ||
+                                   error.code.GetText().starts_with("22");
+        if (!step.error_parameter || !is_data_error) co_return status;
+        state_.parameters[*step.error_parameter] = Value::FromString(Encode(error));
+      } else if (step.parameter) {
+        CO_ASSIGN_OR_RETURN(const RowView row, rows.GetRow(0));
+        if (plan_->fallback && row[0].IsNull()) co_return co_await SwitchToFallback();
+        state_.parameters[*step.parameter] = row[0];
+      } else {
+        state_.GetBuffer(step.buffer).rows = std::move(rows);
       }
-      const Status status = co_await RunStep(step, std::move(input));
-      // The error of an earlier step comes first.
-      if (!status.IsOk()) CO_RETURN_IF_ERROR(co_await FinishSteps(SIZE_MAX));
-      // The fallback evaluates a side of a join only if the other has rows.
-      if (!status.IsOk() && !(step.may_need_fallback && IsEvaluationError(status.GetError())))
-        co_return status;
-      const bool has_failed =
-          step.error_parameter && !state_.parameters[*step.error_parameter].IsNull();
-      if (step.may_need_fallback && !has_failed && state_.parameters[*step.parameter].IsNull())
-        co_return co_await SwitchToFallback();
-    }
-    co_return co_await FinishSteps(plan_->root_dependency_count);
-  }
-
-  // Sets `sender` to the operator that sends the requests of a step with `is_key_lookup`.
-  OperatorPtr CreateLookupOperator(const PhysicalNode& node, Operator*& sender) {
-    if (FindRemoteCall(node) == nullptr)
-      return CreateOperator(node, state_, CreateLookupOperator(node.children[0], sender));
-    OperatorPtr result = CreateOperator(node, state_);
-    sender = result.get();
-    return result;
-  }
-
-  // Reads the results of the started ones among the first `step_count` steps.
-  Task<Status> FinishSteps(size_t step_count) {
-    while (!started_steps_.empty() && started_steps_.front().index < step_count) {
-      StartedStep started = std::move(started_steps_.front());
-      started_steps_.pop_front();
-      CO_RETURN_IF_ERROR(
-          co_await RunStep(plan_->initial_steps[started.index], std::move(started.input)));
-    }
-    co_return {};
-  }
-
-  Task<Status> RunSubquery(uint32_t result_column) override {
-    if (!started_subqueries_.insert(result_column).second) co_return {};
-    const auto step = std::ranges::find(plan_->initial_steps, std::optional(result_column),
-                                        &InitialStep::lazy_result_column);
-    CHECK(step != plan_->initial_steps.end());
-    co_return co_await RunStep(*step, CreateOperator(step->node, state_));
-  }
-
-  Task<Status> RunStep(const InitialStep& step, OperatorPtr input) {
-    RowBuffer rows(step.node.columns.size(), state_.memory_budget_bytes);
-    const Status status =
-        co_await RunToEnd(std::move(input), [&](RowView row) { return rows.AddRow(row); });
-    if (!status.IsOk()) {
-      if (!step.error_parameter || !IsEvaluationError(status.GetError())) co_return status;
-      state_.parameters[*step.error_parameter] = Value::FromString(Encode(status.GetError()));
-    } else if (step.parameter) {
-      CO_ASSIGN_OR_RETURN(const RowView row, rows.GetRow(0));
-      state_.parameters[*step.parameter] = row[0];
-    } else {
-      state_.GetBuffer(step.buffer).rows = std::move(rows);
     }
     co_return {};
   }
 
   Task<Status> SwitchToFallback() {
     state_.ClearBuffers();
-    started_subqueries_.clear();
     plan_ = plan_->fallback;
     coordinator_.plan = plan_.get();
-    state_.parameters.resize(plan_->statement_parameter_count);
     state_.parameters.resize(plan_->parameter_names.size());
     state_.context.parameters = state_.parameters;
     return RunInitialSteps();
@@ -235,8 +156,7 @@ class StatementExecution final : public Execution, SubqueryRunner {
       coordinator_.command_id = coordinator_.transaction.StartCommand();
       state_.GetBuffer(step->input_buffer).rows =
           std::exchange(state_.GetBuffer(step->queue_buffer).rows, {});
-      CO_RETURN_IF_ERROR(
-          co_await RunToEnd(CreateOperator(step->node, state_), [](RowView) { return Status(); }));
+      CO_RETURN_IF_ERROR(co_await RunToEnd(step->node, [](RowView) { return Status(); }));
     }
     co_return {};
   }
@@ -263,13 +183,10 @@ class StatementExecution final : public Execution, SubqueryRunner {
   }
 
   std::shared_ptr<const ExecutablePlan> plan_;
-  std::unique_ptr<PlanStatistics> statistics_;
   CoordinatorState coordinator_;
   ExecutionState state_;
-  std::list<StartedStep> started_steps_;
   OperatorPtr root_;
   PendingChecks* pending_checks_ = nullptr;
-  HashSet<uint32_t> started_subqueries_;  // The lazy ones, by result column.
   bool is_row_work_;
   bool is_started_ = false;
   bool is_finished_ = false;
@@ -280,8 +197,6 @@ class StatementExecution final : public Execution, SubqueryRunner {
 }  // namespace
 
 bool AcquiresLocks(const ExecutablePlan& plan) { return plan.acquires_locks; }
-
-bool IsReport(const ExecutablePlan& plan) { return plan.has_large_scan && !plan.acquires_locks; }
 
 const TableAccessSet& GetTableAccesses(const ExecutablePlan& plan) { return plan.table_accesses; }
 

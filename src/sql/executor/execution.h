@@ -20,13 +20,10 @@ namespace snapshard::sql {
 
 // The result of PlanStatement(). Immutable, and shared by any number of executions.
 struct ExecutablePlan;
-class GlobalKeyCache;
 class PendingChecks;
 
 // Whether the plan writes or locks rows, which a READ ONLY transaction must refuse.
 bool AcquiresLocks(const ExecutablePlan& plan);
-// Whether it takes no lock, and scans many rows.
-bool IsReport(const ExecutablePlan& plan);
 const TableAccessSet& GetTableAccesses(const ExecutablePlan& plan);
 
 class VirtualTableSource {
@@ -63,14 +60,11 @@ struct ExecutionArguments {
   size_t memory_budget_bytes = size_t{64} << 20;
   // Restricts a scan of all groups to this one. Only for a plan that reads one whole table.
   std::optional<GroupId> only_group;
-  GlobalKeyCache* global_key_cache = nullptr;
   // DDL validates, indexes or copies rows with it, and itself declares what it depends on. It runs
   // under the snapshot of the last Transaction::TakeLatestSnapshot().
   bool is_row_work = false;
   // The transaction's, created on demand. If this is null, no check is deferred.
   std::unique_ptr<PendingChecks>* pending_checks = nullptr;
-  // Unless it is null, it replaces the transaction's snapshot. Only for a plan without locks.
-  std::shared_ptr<const RetainedSnapshot> retained_snapshot;
 };
 
 // One run of a plan. It calls Transaction::StartCommand() and RecordTableAccess() itself. After an
@@ -89,9 +83,6 @@ class Execution {
   // read. A plan that acquires locks does all of its work in the first call, so it can be abandoned
   // later. Requires: !IsFinished(), and no earlier error.
   virtual Task<Status> ReadBatch(RowBatch& batch) = 0;
-  // `handler` is called within ReadBatch() once the execution sends no further request. It must not
-  // run other executions. Requires: this is the result of Start().
-  virtual void SetLastRequestHandler(Function<void()> /*handler*/) { Panic("unexpected call"); }
   // Whether all rows have been returned. It can become true with the last rows.
   virtual bool IsFinished() const = 0;
   // The count for the command tag of INSERT, UPDATE, DELETE and COPY FROM. Requires: IsFinished().
@@ -103,7 +94,7 @@ class Execution {
 
   // Returns the lines of EXPLAIN. Call it without reading for plain EXPLAIN, and once IsFinished()
   // for EXPLAIN ANALYZE.
-  virtual std::vector<std::string> Explain(bool shows_times) = 0;
+  virtual std::vector<std::string> Explain() = 0;
 };
 
 }  // namespace snapshard::sql

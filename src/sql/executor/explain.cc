@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "sql/executor/node_statistics.h"
 #include "sql/executor/remote_call.h"
 
 namespace snapshard::sql {
@@ -252,10 +251,6 @@ class NodeDescriber : NodeFormatter {
   }
   std::string operator()(const RecursiveUnion&) const { return "Recursive Union"; }
   std::string operator()(const SplitBatches&) const { return "Split Batches at Duplicate Keys"; }
-  std::string operator()(const physical::Broadcast&) const { return "Broadcast"; }
-  std::string operator()(const BroadcastScan& scan) const {
-    return "Broadcast Rows: " + Format(scan.rows);
-  }
   std::string operator()(const CollectedScan&) const { return "Collected Rows"; }
   std::string operator()(const physical::SourceScan&) const { return "Copy Input"; }
   std::string operator()(const physical::VirtualTableScan& scan) const {
@@ -309,8 +304,7 @@ class NodeDescriber : NodeFormatter {
 
 class PlanPrinter {
  public:
-  PlanPrinter(const ExecutionState& state, bool shows_times)
-      : state_(state), shows_times_(shows_times) {
+  explicit PlanPrinter(const ExecutionState& state) : state_(state) {
     for (const PlanColumn& column : state.coordinator->plan->columns)
       names_.columns.push_back(column.name);
     names_.parameters = state.coordinator->plan->parameter_names;
@@ -318,7 +312,7 @@ class PlanPrinter {
 
   void AddTree(const PhysicalNode& node, size_t depth) {
     NameValues(node);
-    AddNode(node, depth);
+    AddNode(node, depth, true);
   }
 
   void AddSection(std::string title, const PhysicalNode& node) {
@@ -329,22 +323,25 @@ class PlanPrinter {
   std::vector<std::string> lines;
 
  private:
-  void AddNode(const PhysicalNode& node, size_t depth) {
+  void AddNode(const PhysicalNode& node, size_t depth, bool is_on_coordinator) {
     const auto* project = std::get_if<physical::Project>(&node.operation);
     if (project != nullptr && std::ranges::all_of(project->expressions, [](const auto& entry) {
           return entry->kind == ExpressionKind::kColumn;
         })) {
-      return AddNode(node.children[0], depth);
+      return AddNode(node.children[0], depth, is_on_coordinator);
     }
     std::string line = depth == 0 ? "" : std::string(3 * depth - 3, ' ') + "-> ";
     line += std::visit(NodeDescriber(node, names_, state_), node.operation);
-    if (state_.statistics != nullptr) line += DescribeStatistics(node);
+    if (is_on_coordinator && state_.coordinator->statistics) line += DescribeStatistics(node);
     lines.push_back(std::move(line));
+    const bool is_remote = std::holds_alternative<Remote>(node.operation) ||
+                           std::holds_alternative<RemoteApply>(node.operation);
     for (const PhysicalNode& child : node.children) {
       const auto* values = std::get_if<physical::Values>(&child.operation);
       // The placeholder of an AdaptiveJoin.
       if (values != nullptr && values->rows.empty() && &child != &node.children.back()) continue;
-      AddNode(child, depth + 1);
+      AddNode(child, depth + 1,
+              is_on_coordinator && !(is_remote && &child == &node.children.back()));
     }
   }
 
@@ -369,38 +366,28 @@ class PlanPrinter {
   }
 
   std::string DescribeStatistics(const PhysicalNode& node) const {
-    const NodeStatistics& statistics = (*state_.statistics)[&node];
-    // The groups work in parallel, so the slowest one determines the time.
-    NodeCounts total = statistics.local;
-    for (const auto& [group, counts] : statistics.remote) {
-      total.run_count += counts.run_count;
-      total.row_count += counts.row_count;
-      total.duration_ns = std::max(total.duration_ns, counts.duration_ns);
-    }
-    if (total.run_count == 0) return " (never executed)";
-    const std::string time =
-        shows_times_ ? fmt::format(" time={:.3f} ms", static_cast<double>(total.duration_ns) / 1e6)
-                     : "";
+    const auto entry = state_.coordinator->statistics->find(&node);
+    if (entry == state_.coordinator->statistics->end()) return " (never executed)";
+    const NodeStatistics& statistics = entry->second;
     std::string requests;
     if (statistics.request_count > 0) {
       requests = fmt::format(
           " requests={} to {}", statistics.request_count,
           DescribeGroups(statistics.groups, state_.coordinator->transaction.GetGroupCount()));
     }
-    return fmt::format(" (actual rows={} loops={}{}{})", total.row_count, total.run_count, time,
+    return fmt::format(" (actual rows={} loops={}{})", statistics.row_count, statistics.run_count,
                        requests);
   }
 
   Names names_;
   const ExecutionState& state_;
-  bool shows_times_;
 };
 
 }  // namespace
 
-std::vector<std::string> ExplainPlan(const ExecutionState& state, bool shows_times) {
+std::vector<std::string> ExplainPlan(const ExecutionState& state) {
   const ExecutablePlan& plan = *state.coordinator->plan;
-  PlanPrinter printer(state, shows_times);
+  PlanPrinter printer(state);
   printer.AddTree(plan.root, 0);
   for (const BufferPlan& buffer : plan.buffers) {
     if (buffer.producer) printer.AddSection("CTE " + buffer.name, *buffer.producer);

@@ -8,6 +8,6 @@
 namespace snapshard::sql {
 
 // Describes the plan of a coordinator's execution, with its statistics if it collects them.
-std::vector<std::string> ExplainPlan(const ExecutionState& state, bool shows_times);
+std::vector<std::string> ExplainPlan(const ExecutionState& state);
 
 }  // namespace snapshard::sql

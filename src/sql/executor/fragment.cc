@@ -1,9 +1,7 @@
 #include "sql/executor/fragment.h"
 
-#include "common/background_destruction.h"
 #include "sql/executor/executable_plan.h"
 #include "sql/executor/fragment_validation.h"
-#include "sql/executor/node_statistics.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/row_limits.h"
 #include "sql/types/row_encoding.h"
@@ -37,12 +35,7 @@ class PlanExecution final : public FragmentExecution {
     // `arguments` would not outlive a preemption.
     Decoder decoder(arguments_.assign(arguments));
     state_.memory_budget_bytes = decoder.ReadVarint() << 10;
-    const uint64_t chunk_field = decoder.ReadVarint();
-    chunk_row_count_ = chunk_field / 2;
-    if (chunk_field % 2 == 1) [[unlikely]] {
-      statistics_ = std::make_unique<PlanStatistics>();
-      state_.statistics = statistics_.get();
-    }
+    chunk_row_count_ = decoder.ReadVarint();
     if (plan_.uses_settings) decoder.Read(state_.context.settings);
     for (const uint32_t index : plan_.shared_parameters) decoder.Read(state_.parameters[index]);
     if (decoder.HasFailed() || plan_.is_batched == decoder.IsAtEnd()) return MakeArgumentsError();
@@ -83,7 +76,6 @@ class PlanExecution final : public FragmentExecution {
       chunk_row_count_ = chunk_row_count_ < kBatchRowCount ? 4 * chunk_row_count_ : 0;
     chunk.affected_row_count = std::exchange(state_.affected_row_count, 0);
     chunk.is_last = !root_;
-    if (statistics_) AppendNodeCounts(plan_.root, *statistics_, chunk);
     co_return chunk;
   }
 
@@ -147,7 +139,6 @@ class PlanExecution final : public FragmentExecution {
   std::string arguments_;
   std::string_view remaining_arguments_;
   uint64_t ordinal_ = 0;
-  std::unique_ptr<PlanStatistics> statistics_;
   ExecutionState state_;
   OperatorPtr root_;  // Null before the first run and after the last.
   RowBatch rows_;
@@ -172,49 +163,14 @@ class PlanFragment final : public Fragment {
   FragmentPlan plan_;
 };
 
-Result<std::shared_ptr<const Fragment>> DecodePlanFragment(std::string_view bytes) {
+}  // namespace
+
+Result<std::shared_ptr<const Fragment>> DecodeFragment(std::string_view bytes) {
   ASSIGN_OR_RETURN(FragmentPlan plan, Decode<FragmentPlan>(bytes));
   if (!IsValidFragment(plan)) {
     return MakeError(sql_state::kDataCorrupted, "invalid plan fragment of {} bytes", bytes.size());
   }
   return std::make_shared<const PlanFragment>(std::move(plan));
-}
-
-// Is decoded off the loop, by the computation that first starts it.
-class LargeFragment final : public Fragment {
- public:
-  static constexpr size_t kMinSize = size_t{16} << 10;
-
-  explicit LargeFragment(std::string_view bytes)
-      : bytes_(std::make_shared<const std::string>(bytes)) {}
-
-  bool IsLargeScan() const override { return decoded_ != nullptr && decoded_->IsLargeScan(); }
-
-  Result<std::unique_ptr<FragmentExecution>> Start(std::string_view arguments,
-                                                   uint64_t skipped_row_count,
-                                                   ShardAccess& access) const override {
-    if (decoded_ != nullptr) return decoded_->Start(arguments, skipped_row_count, access);
-    const std::string argument_copy(arguments);  // `arguments` would not outlive the wait.
-    const auto decode = [bytes = bytes_] {
-      auto fragment = DecodePlanFragment(*bytes);
-      return fragment.IsOk() ? DeferDestruction(*std::move(fragment)) : fragment;
-    };
-    ASSIGN_OR_RETURN(auto fragment, RunOffLoop(OffLoopWork::kPlanning, decode));
-    // Another request may have finished first, and its execution refers to that plan.
-    if (decoded_ == nullptr) decoded_ = std::move(fragment);
-    return decoded_->Start(argument_copy, skipped_row_count, access);
-  }
-
- private:
-  std::shared_ptr<const std::string> bytes_;
-  mutable std::shared_ptr<const Fragment> decoded_;
-};
-
-}  // namespace
-
-Result<std::shared_ptr<const Fragment>> DecodeFragment(std::string_view bytes) {
-  if (bytes.size() < LargeFragment::kMinSize) return DecodePlanFragment(bytes);
-  return std::make_shared<const LargeFragment>(bytes);
 }
 
 }  // namespace snapshard::sql

@@ -90,8 +90,6 @@ class NodeValidator {
            });
   }
 
-  bool operator()(const physical::BroadcastScan&) const { return node_.children.empty(); }
-
   bool operator()(const physical::SubqueryResult&) const {
     return node_.children.size() == 1 && column_count_ == 1;
   }

@@ -1,5 +1,3 @@
-#include <array>
-
 #include "sql/executor/operator_factories.h"
 #include "sql/executor/sort_operator.h"
 #include "sql/expression/evaluator.h"
@@ -212,7 +210,6 @@ class HashJoinOperator final : public JoinOperator {
         StartMergeJoin();
         co_return {};
       }
-      if (!std::exchange(is_indexed_, true)) index_.AddRows(rows_, right_keys_);
     }
     CO_RETURN_IF_ERROR(Probe(batch, row_count_hint));
     if (input_.IsAtEnd()) EmitUnmatchedRightRows(batch, row_count_hint);
@@ -223,10 +220,12 @@ class HashJoinOperator final : public JoinOperator {
   Status AddRightRow(std::span<Value> row) {
     if (!IsFullJoin() && HasNullKey(row, right_keys_)) return {};
     if (sorter_) return sorter_->AddRow(row);
+    index_.AddRow(HashKeys(row, right_keys_));
     size_bytes_ += GetMemorySize(rows_.MoveRow(row)) + HashIndex::kBytesPerRow;
     if (IsFullJoin()) is_matched_.push_back(false);
     if (size_bytes_ <= state_.memory_budget_bytes) return {};
 
+    index_ = {};
     sorter_.emplace(MakeAscendingOrder(right_keys_), state_.memory_budget_bytes);
     const RowBatch rows = std::exchange(rows_, {});
     for (size_t index = 0; index < rows.GetRowCount(); ++index) {
@@ -248,36 +247,15 @@ class HashJoinOperator final : public JoinOperator {
         CreateSortOperator(*std::move(sorter_), nullptr, right_column_count_, state_));
   }
 
-  // Probes for several left rows at once, so that their cache misses overlap.
-  void FindFirstCandidates() {
-    next_probe_ = 0;
-    probe_count_ = std::min(input_.GetBufferedRowCount(), kProbeCount);
-    std::array<uint64_t, kProbeCount> hashes;
-    for (size_t index = 0; index < probe_count_; ++index) {
-      hashes[index] = HashKeys(input_.PeekRow(index), operation_.left_keys);
-      index_.PrefetchSlot(hashes[index]);
-    }
-    for (size_t index = 0; index < probe_count_; ++index) {
-      const uint32_t row = first_candidates_[index] =
-          HasNullKey(input_.PeekRow(index), operation_.left_keys)
-              ? HashIndex::kNoRow
-              : index_.FindFirstRow(hashes[index]);
-      if (row == HashIndex::kNoRow) continue;
-      index_.PrefetchNextRow(row);
-      const RowView values = rows_.GetRow(row);
-      __builtin_prefetch(values.data());
-      __builtin_prefetch(values.data() + values.size());
-    }
-  }
-
   Status Probe(RowBatch& batch, size_t row_count_hint) {
     const Positions left_keys = operation_.left_keys;
     while (input_.HasRow()) {
       const RowView left_row = input_.GetRow();
       if (!is_left_row_started_) {
         StartLeftRow();
-        if (next_probe_ == probe_count_) FindFirstCandidates();
-        next_candidate_ = first_candidates_[next_probe_++];
+        next_candidate_ = HasNullKey(left_row, left_keys)
+                              ? HashIndex::kNoRow
+                              : index_.FindFirstRow(HashKeys(left_row, left_keys));
       }
       if (next_candidate_ != HashIndex::kNoRow) {
         const uint32_t candidate =
@@ -303,14 +281,8 @@ class HashJoinOperator final : public JoinOperator {
     is_finished_ = next_unmatched_ == is_matched_.size();
   }
 
-  static constexpr size_t kProbeCount = 32;
-
   RowBatch rows_;
   HashIndex index_;
-  bool is_indexed_ = false;
-  std::array<uint32_t, kProbeCount> first_candidates_{};  // Of consecutive left rows.
-  size_t probe_count_ = 0;
-  size_t next_probe_ = 0;
   size_t size_bytes_ = 0;
   uint32_t next_candidate_ = HashIndex::kNoRow;
   std::vector<bool> is_matched_;  // By row of `rows_`, for a full join.

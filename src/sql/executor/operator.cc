@@ -1,11 +1,31 @@
 #include "sql/executor/operator.h"
 
-#include "sql/executor/node_statistics.h"
+#include "sql/executor/coordinator_state.h"
 #include "sql/executor/operator_factories.h"
 #include "sql/expression/evaluator.h"
 
 namespace snapshard::sql {
 namespace {
+
+class CountingOperator final : public Operator {
+ public:
+  CountingOperator(OperatorPtr input, const PhysicalNode& node, CoordinatorState& coordinator)
+      : input_(std::move(input)), node_(node), coordinator_(coordinator) {
+    ++(*coordinator_.statistics)[&node_].run_count;
+  }
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    CO_RETURN_IF_ERROR(co_await input_->Produce(batch, row_count_hint));
+    (*coordinator_.statistics)[&node_].row_count += batch.GetRowCount();
+    is_finished_ = input_->IsFinished();
+    co_return {};
+  }
+
+ private:
+  OperatorPtr input_;
+  const PhysicalNode& node_;
+  CoordinatorState& coordinator_;
+};
 
 class ReaderOperator final : public Operator {
  public:
@@ -35,8 +55,8 @@ OperatorPtr CreateOperator(const PhysicalNode& node, ExecutionState& state, Oper
   OperatorSetup setup{node, state, std::move(input), std::move(right_input)};
   OperatorPtr result = std::visit(
       [&](const auto& operation) { return MakeOperator(operation, setup); }, node.operation);
-  if (state.statistics == nullptr) return result;
-  return CreateCountingOperator(std::move(result), (*state.statistics)[&node].local);
+  if (state.coordinator == nullptr || !state.coordinator->statistics) return result;
+  return std::make_unique<CountingOperator>(std::move(result), node, *state.coordinator);
 }
 
 void RowReader::TakeRows(size_t row_count, RowBatch& batch) {

@@ -28,9 +28,6 @@ class Operator {
   // pause. `row_count_hint` is about how many rows the caller needs; operators that lock rows lock
   // no more than that. Requires: !IsFinished(), row_count_hint > 0, and no earlier error.
   virtual Task<Status> Produce(RowBatch& batch, size_t row_count_hint) = 0;
-  // Sends the first requests of a Remote or RemoteApply ahead of Produce(), which reports any
-  // error. Returns whether it needs no further ones.
-  virtual Task<bool> SendAhead() { co_return false; }
   // Prepares another run, which keeps the allocations. The parameters may change until its first
   // Produce(). If it returns false, the operator must be replaced.
   virtual bool Restart() { return false; }
@@ -57,7 +54,6 @@ struct SharedBuffer {
 };
 
 struct CoordinatorState;
-struct PlanStatistics;
 
 // What the operators of one execution of a statement or a fragment share.
 class ExecutionState {
@@ -83,7 +79,6 @@ class ExecutionState {
   // Exactly one of these is set.
   ShardAccess* shard = nullptr;
   CoordinatorState* coordinator = nullptr;
-  PlanStatistics* statistics = nullptr;  // For EXPLAIN ANALYZE.
   // Of the scans that are repeated. Never iterated.
   std::map<const physical::Scan*, RangeReader> range_readers;
 

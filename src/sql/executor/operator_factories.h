@@ -72,14 +72,11 @@ OperatorPtr MakeOperator(const physical::WriteEntry& operation, OperatorSetup& s
 OperatorPtr MakeOperator(const physical::RaiseError& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::Remote& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::RemoteApply& operation, OperatorSetup& setup);
-OperatorPtr MakeGlobalKeyOperator(const physical::RemoteApply& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::BufferScan& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::Enqueue& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::RecursiveUnion& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::SplitBatches& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::CollectedScan& operation, OperatorSetup& setup);
-OperatorPtr MakeOperator(const physical::Broadcast& operation, OperatorSetup& setup);
-OperatorPtr MakeOperator(const physical::BroadcastScan& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::SourceScan& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::VirtualTableScan& operation, OperatorSetup& setup);
 

@@ -243,19 +243,7 @@ struct Apply {
 
 // Feeds the rows of child 0 to child 1, an Apply, until child 2, an equivalent Join, has proved to
 // be cheaper. Those two have a placeholder as their first child. It keeps the order of child 0.
-struct AdaptiveJoin {
-  // If it is not 0, child 2 is expected to be cheaper for more left rows than this, and to read
-  // `right_row_count` rows. Both are for one node.
-  uint64_t max_lookup_count = 0;
-  uint64_t right_row_count = 0;
-  SNAPSHARD_FIELDS(max_lookup_count, right_row_count)
-};
-
-// Yields the rows that a Broadcast has encoded.
-struct BroadcastScan {
-  ExpressionPtr rows;
-  SNAPSHARD_FIELDS(rows)
-};
+struct AdaptiveJoin {};
 
 // Yields one row of one column, as Subquery describes.
 struct SubqueryResult {
@@ -371,17 +359,8 @@ struct Remote : CoordinatorOnly {
 
 // An Apply whose right child runs on data nodes, with one request per group and batch of rows.
 struct RemoteApply : CoordinatorOnly {
-  // The left child reads at most one entry of a global unique index, and the right child yields a
-  // row only if it has that entry's key. So any guess of the entry that yields a row was right.
-  struct GlobalKey {
-    StorageId index_storage_id = 0;
-    StorageId table_storage_id = 0;
-    std::vector<ExpressionPtr> values;
-  };
-
   Apply apply;
   RemoteCall call;
-  std::optional<GlobalKey> global_key;
   SNAPSHARD_FIELDS(apply, call)
 };
 
@@ -418,10 +397,6 @@ struct CollectedScan : CoordinatorOnly {
   SNAPSHARD_FIELDS(rows)
 };
 
-// Yields one bytea with all rows of its child, or NULL if they exceed GetMaxBroadcastSize() or the
-// memory budget.
-struct Broadcast : CoordinatorOnly {};
-
 struct SourceScan : CoordinatorOnly {};
 
 struct VirtualTableScan : CoordinatorOnly {
@@ -440,8 +415,7 @@ struct PhysicalNode {
                    physical::WriteRow, physical::WriteEntry, physical::RaiseError, physical::Remote,
                    physical::RemoteApply, physical::BufferScan, physical::Enqueue,
                    physical::RecursiveUnion, physical::SplitBatches, physical::CollectedScan,
-                   physical::SourceScan, physical::VirtualTableScan, physical::Broadcast,
-                   physical::BroadcastScan>;
+                   physical::SourceScan, physical::VirtualTableScan>;
 
   Operation operation;
   std::vector<PhysicalNode> children;
@@ -449,13 +423,5 @@ struct PhysicalNode {
 
   SNAPSHARD_FIELDS(operation, children, columns)
 };
-
-// Returns null unless `node` is a Remote or a RemoteApply.
-template <typename Node>
-auto* FindRemoteCall(Node& node) {
-  auto* remote = std::get_if<physical::Remote>(&node.operation);
-  auto* apply = std::get_if<physical::RemoteApply>(&node.operation);
-  return remote != nullptr ? &remote->call : apply != nullptr ? &apply->call : nullptr;
-}
 
 }  // namespace snapshard::sql

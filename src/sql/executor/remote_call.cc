@@ -1,6 +1,5 @@
 #include "sql/executor/remote_call.h"
 
-#include "sql/executor/node_statistics.h"
 #include "sql/expression/evaluator.h"
 #include "sql/types/row_encoding.h"
 
@@ -19,7 +18,7 @@ Status RemovePosition(const Status& status) {
 // does not await, because a pipeline starts its next statement unless this one is preempted.
 void WaitForLinkCapacity(const Transaction& transaction, GroupId group, size_t request_size) {
   constexpr size_t kMinLargeRequestSize = size_t{32} << 10;
-  constexpr size_t kMaxQueuedSize = size_t{64} << 10;  // The receiver reads it in one turn.
+  constexpr size_t kMaxQueuedSize = size_t{512} << 10;
   Computation* const computation = Computation::GetCurrent();
   if (request_size < kMinLargeRequestSize || computation == nullptr) return;
   MemoryCharge memory_charge;
@@ -50,7 +49,7 @@ Result<GroupRange> EvaluateRoute(const Route& route, const ExecutionState& state
       break;
     }
     case RouteKind::kAnyReplica:
-      group = transaction.ChooseReplicaGroup();
+      group = transaction.GetId() % transaction.GetGroupCount();
       break;
     case RouteKind::kFirstReplica:
       break;
@@ -63,9 +62,6 @@ Result<std::vector<Row>> PartitionKeyArray(const Route& route, const ExecutionSt
   std::vector<Row> keys_by_group(transaction.GetGroupCount());
   ASSIGN_OR_RETURN(const Value array, Evaluate(**route.key, {}, state.context));
   if (array.IsNull()) return keys_by_group;
-  // The growth of a vector is not preempted.
-  const size_t mean_key_count = array.AsArray().elements.size() / keys_by_group.size();
-  for (Row& keys : keys_by_group) keys.reserve(mean_key_count + mean_key_count / 8);
   for (const Value& key : array.AsArray().elements) {
     AddWork(key.GetMemorySize());
     if (!key.IsNull()) keys_by_group[GetGroupOfKey(key, transaction)].push_back(key);
@@ -78,7 +74,7 @@ std::string EncodeSharedArguments(const physical::RemoteCall& call, size_t first
   std::string arguments;
   Encoder encoder(arguments);
   encoder.WriteVarint(state.memory_budget_bytes >> 10);
-  encoder.WriteVarint(2 * first_chunk_row_count + (state.statistics != nullptr ? 1 : 0));
+  encoder.WriteVarint(first_chunk_row_count);
   if (call.uses_settings) encoder.Write(state.context.settings);
   for (const uint32_t index : call.shared_parameters) encoder.Write(state.parameters[index]);
   return arguments;
@@ -86,32 +82,23 @@ std::string EncodeSharedArguments(const physical::RemoteCall& call, size_t first
 
 std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
                                           const physical::RemoteCall& call, GroupId group,
-                                          std::string arguments, ExecutionState& state) {
+                                          std::string arguments, bool is_last_request,
+                                          ExecutionState& state) {
   CoordinatorState& coordinator = *state.coordinator;
+  if (coordinator.statistics) {
+    NodeStatistics& statistics = (*coordinator.statistics)[&node];
+    ++statistics.request_count;
+    statistics.groups.insert(group);
+  }
   WaitForLinkCapacity(coordinator.transaction, group, arguments.size());
-  std::unique_ptr<ResultStream> stream =
-      coordinator.transaction.Execute({.group = group,
-                                       .code = call.code,
-                                       .arguments = std::move(arguments),
-                                       .command_id = coordinator.command_id,
-                                       .acquires_locks = call.acquires_locks,
-                                       .may_be_held = true,
-                                       .is_hint = coordinator.reads_hint,
-                                       .uses_latest_snapshot = coordinator.uses_latest_snapshot,
-                                       .retained_snapshot = coordinator.retained_snapshot});
-  if (state.statistics == nullptr) [[likely]]
-    return stream;
-  NodeStatistics& statistics = (*state.statistics)[&node];
-  ++statistics.request_count;
-  statistics.groups.insert(group);
-  return CreateCountingStream(std::move(stream), node.children.back(), group, *state.statistics);
-}
-
-void RecordLastRequest(CoordinatorState& coordinator) {
-  if (coordinator.may_send_more || std::exchange(coordinator.has_sent_last_request, true)) return;
-  if (coordinator.is_last_statement && coordinator.plan->acquires_locks)
-    coordinator.transaction.FinishRequests();
-  if (coordinator.handle_last_request) coordinator.handle_last_request();
+  return coordinator.transaction.Execute(
+      {.group = group,
+       .code = call.code,
+       .arguments = std::move(arguments),
+       .command_id = coordinator.command_id,
+       .acquires_locks = call.acquires_locks,
+       .is_final = coordinator.is_last_statement && call.is_last && is_last_request,
+       .uses_latest_snapshot = coordinator.uses_latest_snapshot});
 }
 
 Result<ResultChunk> GroupStream::AcceptChunk(Result<ResultChunk> chunk, ExecutionState& state) {
@@ -158,12 +145,11 @@ Status GroupStream::ReadRow(std::span<Value> row) {
   return {};
 }
 
-Task<Status> GroupStream::ReceiveAll(std::span<GroupStream> streams, uint64_t earlier_write_count,
+Task<Status> GroupStream::ReceiveAll(std::span<GroupStream> streams,
                                      std::unique_ptr<SpillFile>& file, ExecutionState& state) {
   // The groups run these first, and may be waiting for their chunks to be read.
-  const uint64_t later_write_count = state.coordinator->sent_write_count - earlier_write_count;
-  if (state.coordinator->pending_writes.size() > later_write_count)
-    CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state, later_write_count));
+  if (!state.coordinator->pending_writes.empty())
+    CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state, 0));
   // In turn, so that all groups keep working.
   for (bool is_receiving = true; std::exchange(is_receiving, false);) {
     for (GroupStream& stream : streams) {

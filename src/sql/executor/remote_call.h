@@ -30,9 +30,11 @@ Result<std::vector<Row>> PartitionKeyArray(const Route& route, const ExecutionSt
 std::string EncodeSharedArguments(const physical::RemoteCall& call, size_t first_chunk_row_count,
                                   const ExecutionState& state);
 
+// `is_last_request` tells whether `node` sends nothing more to `group`.
 std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
                                           const physical::RemoteCall& call, GroupId group,
-                                          std::string arguments, ExecutionState& state);
+                                          std::string arguments, bool is_last_request,
+                                          ExecutionState& state);
 
 // Whether the result of `group` is not a copy of another group's result.
 inline bool IsResultUsed(const Route& route, GroupId group) {
@@ -57,10 +59,9 @@ class GroupStream {
   Status ReadRow(std::span<Value> row);
 
   // Receives all of `streams`, so that their groups can start the next requests that lock rows.
-  // What exceeds one chunk per stream is kept in `file`, which is created on demand. They were sent
-  // at `earlier_write_count` in CoordinatorState::sent_write_count.
-  static Task<Status> ReceiveAll(std::span<GroupStream> streams, uint64_t earlier_write_count,
-                                 std::unique_ptr<SpillFile>& file, ExecutionState& state);
+  // What exceeds one chunk per stream is kept in `file`, which is created on demand.
+  static Task<Status> ReceiveAll(std::span<GroupStream> streams, std::unique_ptr<SpillFile>& file,
+                                 ExecutionState& state);
 
  private:
   struct SpilledChunk {

@@ -20,8 +20,8 @@ class RemoteOperator : public NodeOperator<physical::Remote> {
   // Takes one chunk from each group in turn, so that all of them keep working.
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
     batch.Reset(GetColumnCount());
-    if (!std::exchange(is_started_, true)) {
-      CO_RETURN_IF_ERROR(ahead_status_ ? *ahead_status_ : SendRequests(row_count_hint));
+    if (streams_.empty()) {
+      CO_RETURN_IF_ERROR(SendRequests(row_count_hint));
       if (operation_.call.acquires_locks) CO_RETURN_IF_ERROR(co_await ReceiveAll());
     }
     if (!streams_.empty()) {
@@ -41,26 +41,8 @@ class RemoteOperator : public NodeOperator<physical::Remote> {
     co_return {};
   }
 
-  Task<bool> SendAhead() override {
-    co_return ahead_status_.emplace(SendRequests(kBatchRowCount)).IsOk();
-  }
-
  protected:
   Status SendRequests(size_t row_count_hint) {
-    earlier_write_count_ = state_.coordinator->sent_write_count;
-    RETURN_IF_ERROR(SendToGroups(row_count_hint));
-    if (operation_.call.is_last) RecordLastRequest(*state_.coordinator);
-    return {};
-  }
-
-  Task<Status> ReceiveAll() {
-    return GroupStream::ReceiveAll(streams_, earlier_write_count_, file_, state_);
-  }
-
-  std::vector<GroupStream> streams_;
-
- private:
-  Status SendToGroups(size_t row_count_hint) {
     const physical::RemoteCall& call = operation_.call;
     RETURN_IF_ERROR(AdmitRowEncoding(state_.parameters));
     // A caller that needs few rows should not wait for a full chunk of each group.
@@ -75,6 +57,11 @@ class RemoteOperator : public NodeOperator<physical::Remote> {
     return {};
   }
 
+  Task<Status> ReceiveAll() { return GroupStream::ReceiveAll(streams_, file_, state_); }
+
+  std::vector<GroupStream> streams_;
+
+ private:
   Status SendKeyArrayRequests() {
     const Route& route = operation_.call.route;
     ASSIGN_OR_RETURN(std::vector<Row> keys_by_group, PartitionKeyArray(route, state_));
@@ -95,14 +82,11 @@ class RemoteOperator : public NodeOperator<physical::Remote> {
     const physical::RemoteCall& call = operation_.call;
     std::string arguments = EncodeSharedArguments(call, first_chunk_row_count_, state_);
     AddWork(arguments.size());
-    streams_.emplace_back(SendRequest(node_, call, group, std::move(arguments), state_),
+    streams_.emplace_back(SendRequest(node_, call, group, std::move(arguments), true, state_),
                           IsResultUsed(call.route, group));
   }
 
   std::unique_ptr<SpillFile> file_;
-  bool is_started_ = false;
-  std::optional<Status> ahead_status_;  // Of SendAhead().
-  uint64_t earlier_write_count_ = 0;
   size_t first_chunk_row_count_ = 0;
   size_t next_stream_ = 0;
 };
@@ -159,31 +143,6 @@ class MergingRemoteOperator final : public RemoteOperator {
   std::vector<size_t> pending_streams_;  // The streams whose head must be read.
 };
 
-// Merges the batches of its input for a caller that asks for more rows than one has.
-class BatchMergingOperator final : public Operator {
- public:
-  BatchMergingOperator(OperatorPtr input, ExecutionState& state)
-      : input_(std::move(input)), state_(state) {}
-
-  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
-    CO_RETURN_IF_ERROR(co_await input_->Produce(batch, std::min(row_count_hint, kBatchRowCount)));
-    while (row_count_hint > kBatchRowCount && !input_->IsFinished() &&
-           !batch.IsFull(row_count_hint)) {
-      state_.StartSlice();
-      CO_RETURN_IF_ERROR(co_await input_->Produce(next_rows_, kBatchRowCount));
-      for (size_t index = 0; index < next_rows_.GetRowCount(); ++index)
-        batch.MoveRow(next_rows_.GetRow(index));
-    }
-    is_finished_ = input_->IsFinished();
-    co_return {};
-  }
-
- private:
-  OperatorPtr input_;
-  ExecutionState& state_;
-  RowBatch next_rows_;
-};
-
 // Works in rounds: it sends the parameters of a batch of left rows, and joins the results.
 class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> {
  public:
@@ -195,15 +154,10 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
     return ProduceJoinedRows(batch, row_count_hint);
   }
 
-  Task<bool> SendAhead() override {
-    ahead_status_ = co_await FetchAndStartRound(kBatchRowCount);
-    co_return ahead_status_->IsOk() && input_.IsAtEnd();
-  }
-
  private:
   static constexpr size_t kMaxRequestSizeBytes = 256 << 10;
-  static constexpr size_t kRoundRowCountPerGroup = 1024;
-  static constexpr size_t kMaxRoundRowCount = 16384;
+  static constexpr size_t kEffectRowCountPerGroup = 1024;
+  static constexpr size_t kMaxEffectRowCount = 16384;
   // The window of writes whose outcomes have not been read. It bridges a group's pauses.
   static constexpr size_t kPendingWriteCountPerGroup = 16;
   static constexpr size_t kPendingWriteSizeBytesPerGroup = 1 << 20;
@@ -213,16 +167,11 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
     std::string arguments;
   };
 
-  size_t GetFullRoundRowCount() const {
-    return std::min(kMaxRoundRowCount,
-                    kRoundRowCountPerGroup * state_.coordinator->transaction.GetGroupCount());
-  }
-
   // The outcomes are read later, so that the next rounds and the operators above overlap them.
   Task<Status> ProduceEffects(RowBatch& batch) {
     CoordinatorState& coordinator = *state_.coordinator;
     const size_t group_count = coordinator.transaction.GetGroupCount();
-    const size_t row_count = GetFullRoundRowCount();
+    const size_t row_count = std::min(kMaxEffectRowCount, kEffectRowCountPerGroup * group_count);
     if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count));
     while (coordinator.pending_writes.size() > kPendingWriteCountPerGroup * group_count ||
            coordinator.pending_write_size_bytes > kPendingWriteSizeBytesPerGroup * group_count) {
@@ -233,7 +182,6 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
     for (Request& request : requests_) {
       const size_t size_bytes = request.arguments.size();
       coordinator.pending_write_size_bytes += size_bytes;
-      ++coordinator.sent_write_count;
       coordinator.pending_writes.push_back(
           {.stream = Send(request),
            .is_counted = IsResultUsed(operation_.call.route, request.group),
@@ -241,30 +189,21 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
            .size_bytes = size_bytes});
     }
     sent_row_count_ += batch.GetRowCount();
-    FinishRound();
     is_finished_ = input_.IsAtEnd();
     co_return {};
   }
 
-  Task<Status> FetchAndStartRound(size_t row_count_hint) {
-    // Without locks, a caller that returns for more rows gets larger rounds.
-    const size_t max_row_count =
-        state_.coordinator->plan->acquires_locks ? kBatchRowCount : GetFullRoundRowCount();
-    round_row_count_ =
-        operation_.call.acquires_locks
-            ? row_count_hint
-            : std::max(row_count_hint, std::min(2 * round_row_count_, max_row_count));
-    if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(round_row_count_));
-    co_return StartRound();
-  }
-
   Task<Status> ProduceJoinedRows(RowBatch& batch, size_t row_count_hint) {
-    if (ahead_status_ || next_left_row_ == left_rows_.GetRowCount()) {
-      CO_RETURN_IF_ERROR(ahead_status_ ? *std::exchange(ahead_status_, std::nullopt)
-                                       : co_await FetchAndStartRound(row_count_hint));
+    if (next_left_row_ == left_rows_.GetRowCount()) {
+      // Without locks, a caller that returns for more rows gets larger rounds.
+      round_row_count_ =
+          operation_.call.acquires_locks
+              ? row_count_hint
+              : std::max(row_count_hint, std::min(2 * round_row_count_, kBatchRowCount));
+      if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(round_row_count_));
+      CO_RETURN_IF_ERROR(StartRound());
       if (operation_.call.acquires_locks) {
-        CO_RETURN_IF_ERROR(
-            co_await GroupStream::ReceiveAll(streams_, earlier_write_count_, file_, state_));
+        CO_RETURN_IF_ERROR(co_await GroupStream::ReceiveAll(streams_, file_, state_));
       }
     }
     while (next_left_row_ < left_rows_.GetRowCount() && !batch.IsFull(kBatchRowCount)) {
@@ -288,7 +227,6 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
   }
 
   Status StartRound() {
-    earlier_write_count_ = state_.coordinator->sent_write_count;
     left_rows_.Reset(GetInputColumnCount());
     next_left_row_ = 0;
     streams_.clear();
@@ -297,12 +235,7 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
     for (Request& request : requests_) {
       streams_.emplace_back(Send(request), IsResultUsed(operation_.call.route, request.group));
     }
-    FinishRound();
     return {};
-  }
-
-  void FinishRound() {
-    if (operation_.call.is_last && input_.IsAtEnd()) RecordLastRequest(*state_.coordinator);
   }
 
   // Moves the rows of a round from the input to `rows`, and fills `requests_`.
@@ -370,7 +303,8 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
   }
 
   std::unique_ptr<ResultStream> Send(Request& request) {
-    return SendRequest(node_, operation_.call, request.group, std::move(request.arguments), state_);
+    return SendRequest(node_, operation_.call, request.group, std::move(request.arguments),
+                       input_.IsAtEnd(), state_);
   }
 
   Status JoinRightRow(GroupStream& stream, RowBatch& batch) {
@@ -405,8 +339,6 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
   absl::InlinedVector<uint32_t, 16> request_indexes_;  // By group. Stale unless it matches.
   uint64_t sent_row_count_ = 0;
 
-  std::optional<Status> ahead_status_;  // Of SendAhead(), until its round is received.
-  uint64_t earlier_write_count_ = 0;
   size_t round_row_count_ = 0;
   RowBatch left_rows_;
   std::vector<GroupRange> row_groups_;  // By left row. Empty if the row has failed the guard.
@@ -427,10 +359,6 @@ OperatorPtr MakeOperator(const physical::Remote& operation, OperatorSetup& setup
 }
 
 OperatorPtr MakeOperator(const physical::RemoteApply& operation, OperatorSetup& setup) {
-  if (operation.global_key && !setup.input) return MakeGlobalKeyOperator(operation, setup);
-  // A plan that locks rows relies on the boundaries of its batches.
-  if (!setup.state.coordinator->plan->acquires_locks && !operation.global_key)
-    setup.input = std::make_unique<BatchMergingOperator>(setup.TakeInput(), setup.state);
   return std::make_unique<RemoteApplyOperator>(operation, setup);
 }
 

@@ -15,9 +15,7 @@ class RowBatch {
  public:
   RowBatch() = default;
   RowBatch(RowBatch&& other) noexcept { *this = std::move(other); }
-  ~RowBatch() { ReleaseValuesIfMany(values_); }
   RowBatch& operator=(RowBatch&& other) noexcept {
-    ReleaseValuesIfMany(values_);
     values_ = std::exchange(other.values_, {});
     memory_charge_ = std::move(other.memory_charge_);
     measured_row_count_ = std::exchange(other.measured_row_count_, 0);

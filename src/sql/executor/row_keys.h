@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "common/hash_map.h"
 #include "sql/executor/physical_plan.h"
 #include "sql/executor/row_batch.h"
 #include "sql/types/comparison.h"
@@ -75,56 +76,35 @@ class HashIndex {
     const auto row = static_cast<uint32_t>(next_rows_.size());
     next_rows_.push_back(kNoRow);
     memory_charge_.AddSize(kBytesPerRow);
-    if (4 * chain_count_ >= 3 * slots_.size())
-      ResizeTable(std::max(2 * slots_.size(), kMinSlotCount));
-    Slot& slot = slots_[FindSlot(GetTag(hash))];
-    if (slot.first_row == kNoRow) {
-      slot = {GetTag(hash), row, row};
-      ++chain_count_;
-    } else {
-      next_rows_[std::exchange(slot.last_row, row)] = row;
-    }
+    if (chains_.size() == chains_.max_load() && !chains_.empty()) GrowTable();
+    const auto [entry, is_new] = chains_.try_emplace(hash, Chain{row, row});
+    if (!is_new) next_rows_[std::exchange(entry->second.last_row, row)] = row;
   }
-  // Registers all of `rows`, several times faster. Requires: no row has been added.
-  void AddRows(const RowBatch& rows, Positions keys);
 
-  // The rows of other hashes can be among those that it starts.
   uint32_t FindFirstRow(uint64_t hash) const {
-    return slots_.empty() ? kNoRow : slots_[FindSlot(GetTag(hash))].first_row;
+    const auto entry = chains_.find(hash);
+    return entry == chains_.end() ? kNoRow : entry->second.first_row;
   }
   uint32_t GetNextRow(uint32_t row) const { return next_rows_[row]; }
 
-  void PrefetchSlot(uint64_t hash) const {
-    if (!slots_.empty()) __builtin_prefetch(&slots_[GetTag(hash) & (slots_.size() - 1)]);
-  }
-  void PrefetchNextRow(uint32_t row) const { __builtin_prefetch(&next_rows_[row]); }
-
  private:
-  static constexpr size_t kMinSlotCount = 16;
-
-  // For linear probing. The hash tables of the libraries offer no prefetching.
-  struct Slot {
-    uint32_t tag = 0;
-    uint32_t first_row = kNoRow;
+  struct Chain {
+    uint32_t first_row = 0;
     uint32_t last_row = 0;
   };
 
-  // The low bits choose a row's group, so they are not uniform on a data node.
-  static uint32_t GetTag(uint64_t hash) { return hash >> 32; }
-
-  // Returns the slot of `tag`, or an empty one.
-  size_t FindSlot(uint32_t tag) const {
-    const size_t mask = slots_.size() - 1;
-    size_t index = tag & mask;
-    while (slots_[index].first_row != kNoRow && slots_[index].tag != tag)
-      index = (index + 1) & mask;
-    return index;
+  // Unlike the table's own rehash, it can be preempted.
+  [[gnu::noinline]] void GrowTable() {
+    HashMap<uint64_t, Chain> chains;
+    chains.reserve(2 * chains_.size());
+    for (const auto& entry : chains_) {
+      AddWork(16);
+      chains.insert(entry);
+    }
+    chains_.swap(chains);
   }
-  // It can be preempted. Requires: `slot_count` is a power of two.
-  void ResizeTable(size_t slot_count);
 
-  std::vector<Slot> slots_;
-  size_t chain_count_ = 0;
+  HashMap<uint64_t, Chain> chains_;
   std::vector<uint32_t> next_rows_;
   MemoryCharge memory_charge_;
 };

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "common/hash_map.h"
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/operator_factories.h"
 #include "sql/expression/evaluator.h"

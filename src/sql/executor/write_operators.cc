@@ -185,17 +185,12 @@ class FindConflictOperator final : public PerRowOperator<physical::FindConflict>
                         operation_.table.ComputeEntry(index, new_row, "", state_.context));
     if (!entry || !entry->is_unique) co_return true;
 
-    CO_ASSIGN_OR_RETURN(const auto visible_value, co_await state_.shard->Peek(entry->key));
+    CO_ASSIGN_OR_RETURN(const auto visible_value, co_await state_.shard->Read(entry->key));
     LockMode mode = LockMode::kUpdate;
     if (visible_value)
       mode = index.is_clustered ? operation_.existing_row_mode : LockMode::kKeyShare;
-    CO_ASSIGN_OR_RETURN(LockedRow locked,
+    CO_ASSIGN_OR_RETURN(const LockedRow locked,
                         co_await state_.shard->Lock(entry->key, mode, LockWaitPolicy::kWait));
-    // The key has been deleted since the snapshot. Another inserter must wait for this one.
-    if (!locked.value && mode != LockMode::kUpdate) {
-      CO_ASSIGN_OR_RETURN(locked, co_await state_.shard->Lock(entry->key, LockMode::kUpdate,
-                                                              LockWaitPolicy::kWait));
-    }
     if (!locked.value) co_return true;
 
     const std::span<Value> owner = row.last(2);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/computation.h"
 #include "sql/expression/resolver.h"
 #include "sql/functions/registry.h"
 #include "sql/types/datetime.h"
@@ -69,7 +68,6 @@ Result<ExpressionPtr> MakeNumberLiteral(std::string_view text) {
 Result<Type> SelectCommonType(std::span<const Type> types, std::string_view construct) {
   Type common;
   for (const Type full_type : types) {
-    AddWork(kNodeVisitCost);
     const Type type = full_type.WithoutModifier();
     if (type.Is(kUnknown) || type == common) continue;
     if (!common.Is(kUnknown) && type.GetCategory() != common.GetCategory()) {
@@ -96,7 +94,6 @@ bool ExpressionResolver::CanCoerce(Type source, Type target, CoercionContext con
 
 Result<ExpressionPtr> ExpressionResolver::Coerce(ExpressionPtr operand, Type target,
                                                  CoercionContext context) {
-  AddWork(kNodeVisitCost);
   if (operand->type.Is(kUnknown) && !target.Is(kUnknown)) {
     ASSIGN_OR_RETURN(operand, CoerceUnknown(std::move(operand), target));
     // CoerceUnknown() yields text if the conversion must happen at execution.
@@ -122,10 +119,8 @@ Result<ExpressionPtr> ExpressionResolver::CoerceUnknown(ExpressionPtr operand, T
   if (operand->kind == ExpressionKind::kConstant) {
     if (operand->value.IsNull()) return MakeConstant({}, target);
     // The fields of an interval type determine how its literal is read.
-    Result<ExpressionPtr> result =
-        CoerceLiteral(operand->value, target.Is(kInterval) ? target : type);
-    if (!result.IsOk() && accepts_invalid_literals_) return MakeConstant({}, target);
-    ASSIGN_OR_RETURN(ExpressionPtr converted, std::move(result));
+    ASSIGN_OR_RETURN(ExpressionPtr converted,
+                     CoerceLiteral(operand->value, target.Is(kInterval) ? target : type));
     if (const auto tracked = tracked_literals_.find(operand); tracked != tracked_literals_.end()) {
       tracked->second.converted =
           target.IsObjectReference() ? MakeConstant(converted->value, target) : converted;

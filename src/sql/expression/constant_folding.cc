@@ -2,7 +2,6 @@
 
 #include "sql/expression/evaluator.h"
 #include "sql/functions/call_cost.h"
-#include "sql/functions/general_functions.h"
 
 namespace snapshard::sql {
 namespace {
@@ -11,14 +10,7 @@ using enum ExpressionKind;
 
 bool IsConstant(const ExpressionPtr& node) { return node->kind == kConstant; }
 
-// Its condition sets the parameters that its result reads, so their current values are not final.
-bool IsLazySubquery(const Expression& node) {
-  if (node.kind != kCase) return false;
-  const FunctionDefinition* function = node.arguments[0]->function.definition;
-  return function != nullptr && function->name == kRunSubqueryFunctionName;
-}
-
-// A plan is cached and sent to the groups, so it leaves an expensive call to the execution. A
+// Planning cannot be preempted or cancelled, so it leaves an expensive call to the execution. A
 // cast costs about as much as the parsing of its literal, unless it pads or its operand is no
 // literal. Requires: the operands are constants.
 bool IsTooExpensiveToPlan(const Expression& node, bool has_folded_operand) {
@@ -47,8 +39,7 @@ class ConstantFolder {
                              Expression::kUsesLetValue) {}
 
   ExpressionPtr Fold(const ExpressionPtr& original) const {
-    AddWork(kNodeVisitCost);
-    if (IsConstant(original) || IsLazySubquery(*original)) return original;
+    if (IsConstant(original)) return original;
     std::vector<ExpressionPtr> arguments = original->arguments;
     for (ExpressionPtr& argument : arguments) argument = Fold(argument);
     ExpressionPtr node = Simplify(ReplaceArguments(original, std::move(arguments)));
@@ -56,14 +47,13 @@ class ConstantFolder {
     const bool is_foldable = node->kind == kLet ? IsConstant(node->arguments[0])
                                                 : std::ranges::all_of(node->arguments, IsConstant);
     if (IsConstant(node) || !is_foldable || node->Has(blocking_properties_)) return node;
-    if (IsPlanning() && IsTooExpensiveToPlan(*node, node != original)) return node;
+    if (Computation::GetCurrent() == nullptr && IsTooExpensiveToPlan(*node, node != original))
+      return node;
     Result<Value> value = Evaluate(*node, {}, context_);
     return value.IsOk() ? MakeConstant(*std::move(value), node->type) : node;
   }
 
  private:
-  bool IsPlanning() const { return (blocking_properties_ & Expression::kUsesParameters) != 0; }
-
   static ExpressionPtr Simplify(const ExpressionPtr& node) {
     switch (node->kind) {
       case kAnd:

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/computation.h"
 #include "sql/functions/registry.h"
 #include "sql/types/comparison.h"
 
@@ -49,15 +48,11 @@ Value SortMembershipArray(const Expression& node) {
     return {};
   }
   Row elements = array.value.AsArray().elements;
-  std::ranges::sort(elements, [](const Value& left, const Value& right) {
-    AddWork(kNodeVisitCost);
-    return ValueLess()(left, right);
-  });
+  std::ranges::sort(elements, ValueLess());
   return Value::FromArray(std::move(elements));
 }
 
 void ComputeDerivedMembers(Expression& node) {
-  AddWork(kNodeCreationCost + node.arguments.size());
   unsigned properties = GetOwnProperties(node);
   node.depth = 1;
   node.node_count = 1;
@@ -161,7 +156,6 @@ std::optional<Comparison> FindComparison(std::string_view operator_name) {
 }
 
 bool Expression::operator==(const Expression& other) const {
-  AddWork(kNodeVisitCost);
   const auto are_equal = [](const ExpressionPtr& left, const ExpressionPtr& right) {
     return left == right || *left == *right;
   };
@@ -268,14 +262,12 @@ const ExpressionPtr& SkipRelabeling(const ExpressionPtr& expression) {
 }
 
 void VisitExpression(const Expression& root, absl::FunctionRef<void(const Expression&)> visit) {
-  AddWork(kNodeVisitCost);
   visit(root);
   for (const ExpressionPtr& argument : root.arguments) VisitExpression(*argument, visit);
 }
 
 ExpressionPtr RewriteExpression(const ExpressionPtr& root,
                                 absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> replace) {
-  AddWork(kNodeVisitCost);
   if (ExpressionPtr replacement = replace(root)) return replacement;
   std::vector<ExpressionPtr> arguments = root->arguments;
   for (ExpressionPtr& argument : arguments) argument = RewriteExpression(argument, replace);

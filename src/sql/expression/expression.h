@@ -108,11 +108,6 @@ struct Expression {
   void DecodeFrom(Decoder& decoder);
 };
 
-// For AddWork(): to create one node of an expression or a plan, and to visit one. All binding and
-// planning goes through such steps, which thus bound it.
-inline constexpr size_t kNodeCreationCost = 256;
-inline constexpr size_t kNodeVisitCost = 32;
-
 // Computes the derived members of `node`.
 ExpressionPtr MakeExpression(Expression node);
 

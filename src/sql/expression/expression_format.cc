@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/computation.h"
 #include "sql/expression/expression.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
@@ -113,7 +112,6 @@ class Formatter {
       : format_column_(format_column) {}
 
   std::string Format(const Expression& node) const {
-    AddWork(kNodeCreationCost);
     if (node.kind == kLet) return FormatLet(node);
     std::vector<std::string> arguments;
     arguments.reserve(node.arguments.size());

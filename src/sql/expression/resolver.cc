@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/computation.h"
 #include "sql/expression/overload_resolution.h"
 #include "sql/functions/registry.h"
 #include "sql/types/container_text.h"
@@ -81,11 +80,7 @@ bool IsNullLiteral(const ExpressionPtr& expression) {
 
 std::vector<Type> GetTypes(std::span<const ExpressionPtr> expressions) {
   std::vector<Type> types;
-  types.reserve(expressions.size());
-  for (const ExpressionPtr& expression : expressions) {
-    AddWork(kNodeVisitCost);
-    types.push_back(expression->type);
-  }
+  for (const ExpressionPtr& expression : expressions) types.push_back(expression->type);
   return types;
 }
 

@@ -53,9 +53,6 @@ class ExpressionResolver {
   }
   const auto& GetTrackedLiterals() const { return tracked_literals_; }
 
-  // Makes a literal that is invalid for its type a NULL instead of an error.
-  void AcceptInvalidLiterals() { accepts_invalid_literals_ = true; }
-
   // Converts to `target` and applies its modifier. Fails with 42846 if CanCoerce() is false.
   Result<ExpressionPtr> Coerce(ExpressionPtr operand, Type target, CoercionContext context);
   static bool CanCoerce(Type source, Type target, CoercionContext context);
@@ -109,7 +106,6 @@ class ExpressionResolver {
 
   std::vector<Type>* parameter_types_;
   const SessionSettings* settings_;
-  bool accepts_invalid_literals_ = false;
   std::map<ExpressionPtr, TrackedLiteral> tracked_literals_;
 };
 

@@ -53,11 +53,6 @@ size_t GetHeapSize(const Value& value) { return value.GetMemorySize() - sizeof(V
 
 size_t GetCount(const Value& value) { return std::max<int64_t>(value.AsInteger(), 0); }
 
-// False for the overloads without a regular expression: `~integer` and substring(text, int).
-bool HasPattern(RowView arguments) {
-  return arguments.size() > 1 && arguments[1].GetKind() == ValueKind::kString;
-}
-
 // Whether a width comes from an argument, or has at least 4 digits.
 bool MayHaveLargeWidth(std::string_view format) {
   while (ConsumeWhile(format, [](char byte) { return byte != '%'; }), ConsumeByte(format, '%')) {
@@ -76,7 +71,8 @@ size_t ApplyGrowth(Growth growth, RowView arguments, size_t argument_size) {
       // The result is copied at the speed of memcpy().
       return arguments[0].GetKind() == ValueKind::kJsonb ? argument_size / 64 : argument_size;
     case Growth::kRegularExpression:
-      if (!HasPattern(arguments)) return argument_size;
+      if (arguments[1].GetKind() != ValueKind::kString)
+        return argument_size;  // substring(text, int)
       if (argument_size > call_cost_internal::kMaxOnLoopCost) return 16 * argument_size;
       return 16 * argument_size +
              GetHeapSize(arguments[0]) * EstimateMatchStepsPerByte(arguments[1].AsString());
@@ -103,7 +99,7 @@ size_t ApplyGrowth(Growth growth, RowView arguments, size_t argument_size) {
 bool UsesRegularExpression(const FunctionDefinition& definition, RowView arguments) {
   const auto entry = GetGrowthByName().find(definition.name);
   return entry != GetGrowthByName().end() && entry->second == Growth::kRegularExpression &&
-         HasPattern(arguments);
+         arguments[1].GetKind() == ValueKind::kString;
 }
 
 size_t call_cost_internal::EstimateSizeCost(const FunctionDefinition& definition,

@@ -21,9 +21,6 @@ class CollectingAccumulator final : public Accumulator {
       : argument_types_(call.argument_types.begin(), call.argument_types.end()),
         result_type_(call.result_type),
         context_{.settings = call.GetSettings()} {}
-  ~CollectingAccumulator() override {
-    if (values_.use_count() == 1) ReleaseValuesIfMany(*values_);
-  }
 
   Status Add(RowView arguments) override {
     for (const Value& value : arguments) memory_size_ += value.GetMemorySize();

@@ -13,15 +13,12 @@ class FunctionHost {
   virtual ~FunctionHost() = default;
 };
 
-class SubqueryRunner;
-
 // What an expression can read besides its row. Cheap to copy; it owns nothing.
 struct EvaluationContext {
   RowView parameters;
   // A data node needs these only for an expression with Expression::kUsesSettings.
   SessionSettings settings;
-  FunctionHost* host = nullptr;               // Null on a data node.
-  SubqueryRunner* subquery_runner = nullptr;  // Set during the execution of a statement.
+  FunctionHost* host = nullptr;  // Null on a data node.
 };
 
 }  // namespace snapshard::sql

@@ -161,13 +161,6 @@ void AddSnapshotFunctions(FunctionSet& set) {
           });
 }
 
-Task<Result<Value>> RunSubquery(const FunctionCall& call) {
-  SubqueryRunner* runner = call.context.subquery_runner;
-  if (runner == nullptr) co_return MakeError(sql_state::kInternalError, "no statement is running");
-  CO_RETURN_IF_ERROR(co_await runner->RunSubquery(call[0].AsInteger()));
-  co_return Value::FromBool(true);
-}
-
 }  // namespace
 
 void AddGeneralFunctions(FunctionSet& set) {
@@ -184,7 +177,6 @@ void AddGeneralFunctions(FunctionSet& set) {
           [](const Value& value) { return value; });
   set.AddDefinition(kUnwrapResultFunctionName, {kAnyElement, kBytea}, kAnyElement, UnwrapResult)
       .AcceptNulls();
-  set.AddDefinition(kRunSubqueryFunctionName, {kInt8}, kBool, RunSubquery).MarkVolatile();
   set.Add("pg_typeof", {kAny}, kRegtype,
           [](const FunctionCall& call) {
             const Type type = call.argument_types[0].WithoutModifier();

@@ -238,14 +238,6 @@ struct DefineRole {
   std::optional<bool> can_login;
   std::optional<std::string> password;  // Empty removes the password.
   NameList parent_roles;                // IN ROLE.
-  std::optional<int64_t> connection_limit;
-};
-
-// ALTER ROLE and ALTER DATABASE with SET or RESET.
-struct AlterSetting {
-  std::optional<std::string> role;  // Nothing for all roles, and empty for CURRENT_USER.
-  std::string database;             // Empty if the statement names none.
-  SetVariable change;
 };
 
 struct DropRole {
@@ -261,12 +253,6 @@ struct GrantPrivileges {
   std::vector<QualifiedName> objects;
   NameList privileges;  // In lower case. Empty for ALL.
   NameList grantees;    // "public" for PUBLIC, empty for CURRENT_USER.
-};
-
-struct AlterDefaultPrivileges {
-  NameList owners;         // Empty for the current role.
-  NameList schemas;        // Empty for all schemas.
-  GrantPrivileges change;  // It has no objects.
 };
 
 // GRANT and REVOKE of role membership.
@@ -323,8 +309,7 @@ struct Ddl {
   std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSchema, CreateSequence,
                AlterSequence, Drop, Truncate, AlterTable, Rename, SetSchema, Comment, DefineRole,
                DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
-               AlterDomain, SetTypeOwner, SetSchemaOwner, AlterSetting, AlterDefaultPrivileges,
-               DoBlock>
+               AlterDomain, SetTypeOwner, SetSchemaOwner, DoBlock>
       node;
   std::string command_tag;  // "CREATE TABLE".
 };

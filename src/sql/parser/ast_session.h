@@ -129,11 +129,10 @@ struct Explain {
   StatementPointer statement;  // A Query or an Execute.
 };
 
-// VACUUM, ANALYZE, CHECKPOINT and CREATE EXTENSION. Only ANALYZE has work to do.
+// VACUUM, ANALYZE and CHECKPOINT, which have no work to do.
 struct Maintenance {
   std::string command_tag;
   std::vector<QualifiedName> tables;
-  bool analyzes = false;
 };
 
 struct Unlisten {};

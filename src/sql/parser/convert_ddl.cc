@@ -89,20 +89,9 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
       return ConvertGrant(CastNode<GrantStmt>(node));
     case T_GrantRoleStmt:
       return ConvertGrantRoles(CastNode<GrantRoleStmt>(node));
-    case T_AlterDefaultPrivilegesStmt:
-      return ConvertDefaultPrivileges(CastNode<AlterDefaultPrivilegesStmt>(node));
-    case T_AlterRoleSetStmt: {
-      const auto& raw = CastNode<AlterRoleSetStmt>(node);
-      return {ast::AlterSetting{
-                  raw.role == nullptr ? std::nullopt : std::optional(ConvertRole(*raw.role)),
-                  ToText(raw.database), ConvertStoredSetting(*raw.setstmt)},
-              "ALTER ROLE"};
-    }
-    case T_AlterDatabaseSetStmt: {
-      const auto& raw = CastNode<AlterDatabaseSetStmt>(node);
-      return {ast::AlterSetting{std::nullopt, raw.dbname, ConvertStoredSetting(*raw.setstmt)},
-              "ALTER DATABASE"};
-    }
+    case T_AlterRoleSetStmt:
+      Refuse("ALTER ROLE SET");
+      return {};
     case T_AlterOwnerStmt: {
       const auto& raw = CastNode<AlterOwnerStmt>(node);
       if (raw.objectType == OBJECT_SCHEMA) {
@@ -264,33 +253,6 @@ ast::Ddl TreeConverter::ConvertGrant(const GrantStmt& node) {
   return {std::move(grant), node.is_grant ? "GRANT" : "REVOKE"};
 }
 
-ast::Ddl TreeConverter::ConvertDefaultPrivileges(const AlterDefaultPrivilegesStmt& node) {
-  RefuseIf(node.action->objtype == OBJECT_FUNCTION, "a privilege on a function");
-  const ast::Ddl grant = ConvertGrant(*node.action);
-  if (HasFailed()) return {};
-  ast::AlterDefaultPrivileges statement{.change = std::get<ast::GrantPrivileges>(grant.node)};
-  for (const DefElem* option : GetElements<DefElem>(node.options)) {
-    const bool is_schemas = std::string_view(option->defname) == "schemas";
-    ast::NameList& names = is_schemas ? statement.schemas : statement.owners;
-    if (!names.empty())
-      Fail(sql_state::kSyntaxError, "conflicting or redundant options", option->location);
-    const List* list = &CastNode<List>(option->arg);
-    names = is_schemas ? ConvertNames(list) : ConvertRoles(list);
-  }
-  return {std::move(statement), "ALTER DEFAULT PRIVILEGES"};
-}
-
-ast::SetVariable TreeConverter::ConvertStoredSetting(const VariableSetStmt& node) {
-  StatementNode statement = ConvertSet(node);
-  if (auto* change = std::get_if<ast::SetVariable>(&statement)) return std::move(*change);
-  if (const auto* rejected = std::get_if<ast::Rejected>(&statement)) {
-    Fail(rejected->error.code, rejected->error.message);
-  } else {
-    Refuse("SET TRANSACTION as a stored setting");
-  }
-  return {};
-}
-
 ast::Ddl TreeConverter::ConvertGrantRoles(const GrantRoleStmt& node) {
   RefuseIf(node.admin_opt, "ADMIN OPTION");
   RefuseIf(node.grantor != nullptr, "GRANTED BY");
@@ -305,11 +267,8 @@ ast::Ddl TreeConverter::ConvertGrantRoles(const GrantRoleStmt& node) {
 ast::DefineRole TreeConverter::ConvertRoleOptions(const List* options, ast::DefineRole role) {
   // Each of these is accepted with the value that every role has.
   static constexpr std::pair<std::string_view, std::string_view> kFixedOptions[] = {
-      {"createdb", "false"},
-      {"createrole", "false"},
-      {"inherit", "true"},
-      {"isreplication", "false"},
-      {"bypassrls", "false"}};
+      {"createdb", "false"},      {"createrole", "false"}, {"inherit", "true"},
+      {"isreplication", "false"}, {"bypassrls", "false"},  {"connectionlimit", "-1"}};
   for (const DefElem* option : GetElements<DefElem>(options)) {
     const std::string_view name = option->defname;
     const std::string value = option->arg == nullptr ? "" : ConvertScalar(option->arg);
@@ -319,8 +278,6 @@ ast::DefineRole TreeConverter::ConvertRoleOptions(const List* options, ast::Defi
       role.is_superuser = value == "true";
     } else if (name == "canlogin") {
       role.can_login = value == "true";
-    } else if (name == "connectionlimit") {
-      role.connection_limit = ConvertBigint(*option);
     } else if (name == "addroleto") {
       role.parent_roles = ConvertRoles(&CastNode<List>(option->arg));
     } else if (std::ranges::count(kFixedOptions, std::pair(name, std::string_view(value))) == 0) {

@@ -127,11 +127,6 @@ TreeConverter::StatementNode TreeConverter::ConvertStatement(const Node* node) {
       return ConvertVacuum(CastNode<VacuumStmt>(node));
     case T_CheckPointStmt:
       return ast::Maintenance{.command_tag = "CHECKPOINT"};
-    case T_CreateExtensionStmt:
-      // Its view always exists.
-      if (std::string_view(CastNode<CreateExtensionStmt>(node).extname) == "pg_stat_statements")
-        return ast::Maintenance{.command_tag = "CREATE EXTENSION"};
-      return ConvertDdl(node);
     case T_LockStmt: {
       const auto& raw = CastNode<LockStmt>(node);
       ast::LockTables lock{.mode_index = static_cast<uint8_t>(raw.mode - 1),
@@ -217,9 +212,6 @@ ast::Copy TreeConverter::ConvertCopy(const CopyStmt& node) {
 
 ast::Maintenance TreeConverter::ConvertVacuum(const VacuumStmt& node) {
   ast::Maintenance maintenance{.command_tag = node.is_vacuumcmd ? "VACUUM" : "ANALYZE"};
-  maintenance.analyzes =
-      !node.is_vacuumcmd ||
-      std::ranges::count(ConvertOptions(node.options), "analyze", &ast::Option::name) > 0;
   for (const VacuumRelation* table : GetElements<VacuumRelation>(node.rels)) {
     maintenance.tables.push_back(ConvertRelationName(*table->relation));
   }

@@ -6,9 +6,6 @@
 
 #include <algorithm>
 
-#include "common/computation.h"
-#include "common/preemptible_copy.h"
-#include "common/scoped_value.h"
 #include "sql/parser/tree_converter.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
@@ -119,18 +116,6 @@ Result<std::vector<ast::StatementPointer>> ParseStandardText(
   return ConvertStatements(parse.result.tree, text, clauses);
 }
 
-Result<std::vector<ast::StatementPointer>> ParseExtendedText(std::string& terminated_text) {
-  // The memory context of libpg_query belongs to the thread, so no other parse may interleave.
-  const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
-  RETURN_IF_ERROR(ValidateUtf8(terminated_text));
-  auto statements = ParseStandardText(terminated_text, {});
-  // DISTRIBUTE BY is never grammatical, so other statements do not pay for the search.
-  if (!statements.GetStatus().HasCode(sql_state::kSyntaxError)) return statements;
-  ASSIGN_OR_RETURN(const auto clauses, ExtractDistributionClauses(terminated_text));
-  if (clauses.empty()) return statements;
-  return ParseStandardText(terminated_text, clauses);
-}
-
 }  // namespace
 
 Result<std::vector<ast::StatementPointer>> ParseStatements(std::string_view text) {
@@ -139,13 +124,14 @@ Result<std::vector<ast::StatementPointer>> ParseStatements(std::string_view text
                      "SQL text of {} bytes exceeds the limit of {} bytes", text.size(),
                      kMaxSqlTextSize);
   }
-  AddWork(kParseCostPerByte * text.size());
-  std::string copy;
-  AppendPreemptibly(text, copy);
-  auto parse = [copy = std::move(copy)]() mutable { return ParseExtendedText(copy); };
-  return text.size() <= kMaxTextSizeForThreadStack
-             ? parse()
-             : RunOffLoop(OffLoopWork::kPlanning, std::move(parse));
+  RETURN_IF_ERROR(ValidateUtf8(text));
+  std::string terminated_text(text);
+  auto statements = ParseStandardText(terminated_text, {});
+  // DISTRIBUTE BY is never grammatical, so other statements do not pay for the search.
+  if (!statements.GetStatus().HasCode(sql_state::kSyntaxError)) return statements;
+  ASSIGN_OR_RETURN(const auto clauses, ExtractDistributionClauses(terminated_text));
+  if (clauses.empty()) return statements;
+  return ParseStandardText(terminated_text, clauses);
 }
 
 std::string QuoteIdentifier(std::string_view name) {

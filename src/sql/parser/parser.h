@@ -17,7 +17,6 @@ inline constexpr std::string_view kReplicationColumnOption =
     "n_distinct=0 /* DISTRIBUTE BY REPLICATION */";
 
 inline constexpr size_t kMaxSqlTextSize = size_t{16} << 20;
-inline constexpr size_t kParseCostPerByte = 64;  // For AddWork().
 // Bounds the recursion of everything that walks the AST. AND, OR and UNION chains count as one.
 inline constexpr int kMaxNestingDepth = 500;
 

@@ -10,7 +10,6 @@
 #include <set>
 #include <span>
 
-#include "common/computation.h"
 #include "sql/parser/parser.h"
 
 namespace snapshard::sql {
@@ -28,7 +27,7 @@ struct Token {
 };
 
 // Omits comments. Returns no tokens if `text` has a lexical error.
-std::vector<Token> RunScanner(std::string_view text) {
+std::vector<Token> ScanTokens(std::string_view text) {
   const PgQueryScanResult scan = pg_query_scan(std::string(text).c_str());
   std::vector<Token> tokens;
   if (scan.error == nullptr) {
@@ -47,16 +46,6 @@ std::vector<Token> RunScanner(std::string_view text) {
     pg_query__scan_result__free_unpacked(result, nullptr);
   }
   pg_query_free_scan_result(scan);
-  return tokens;
-}
-
-std::vector<Token> ScanTokens(std::string_view text) {
-  constexpr size_t kMaxOnLoopSize = size_t{8} << 10;
-  AddWork(kParseCostPerByte * text.size());
-  if (text.size() <= kMaxOnLoopSize) return RunScanner(text);
-  std::vector<Token> tokens =
-      RunOffLoop(OffLoopWork::kPlanning, [copy = std::string(text)] { return RunScanner(copy); });
-  for (Token& token : tokens) token.text = text.substr(token.offset, token.text.size());
   return tokens;
 }
 

@@ -275,9 +275,6 @@ enum class JoinKind : uint8_t { kInner, kLeft, kRight, kFull, kSemi, kAnti };
 struct Join {
   JoinKind kind = JoinKind::kInner;
   ExpressionPtr condition;
-  // The estimates of join ordering, with and without the filters of its inputs.
-  std::optional<double> row_count;
-  std::optional<double> unfiltered_row_count;
   SNAPSHARD_FIELDS(condition)
 };
 
@@ -316,7 +313,6 @@ struct Subquery {
   PlanNode plan;
   // Absent for kExists. References columns of `plan`, and outer columns.
   ExpressionPtr value;
-  bool is_lazy = false;  // Set by MakeSubqueriesLazy().
 };
 
 // A WITH query. One that modifies a table runs even if nothing reads it.

@@ -16,21 +16,13 @@ constexpr double kFirstKeyRowCount = 100;
 constexpr double kOpenKeyValueCount = 30;
 constexpr double kMaxPrefixRowCount = 400;
 constexpr double kArrayElementCount = 10;
-constexpr double kBoundSelectivity = 0.1;  // It makes the index of a range win.
+constexpr double kBoundSelectivity = 0.1;
 constexpr double kPartialIndexSelectivity = 0.01;
 constexpr double kLimitFraction = 0.001;
 // Only a unique key proves that there are fewer rows.
 constexpr double kMinGuessedRowCount = 10;
 constexpr double kRowFetchCost = 4;
-constexpr double kAllGroupsCost = 50;
-// A small table is costed as one of this size, which it may have reached since it was measured.
-constexpr double kMinTableRowCount = 1000;
-constexpr double kEqualitySelectivity = 0.02;
-constexpr double kRangeSelectivity = 0.3;
-
-double GetDefaultRowCount(const TableDefinition& table) {
-  return table.IsReplicated() ? kReplicatedTableRowCount : kHashedTableRowCount;
-}
+constexpr double kBroadcastCost = 50;
 
 class PathBuilder {
  public:
@@ -43,13 +35,11 @@ class PathBuilder {
         conditions_(FindKeyConditions(conjuncts, {source.columns.begin(), source.columns.end()},
                                       analysis)) {}
 
-  // `index` is null for a table without a clustered index. `measured_row_count` is 0 for a guess.
-  std::optional<AccessPath> BuildPath(const IndexDefinition* index, double measured_row_count = 0) {
+  // `index` is null for a table without a clustered index.
+  std::optional<AccessPath> BuildPath(const IndexDefinition* index) {
     AccessPath path{
         .scan = {.storage_id = table_.storage_id, .table = source_.table, .index = index}};
-    const bool is_measured = measured_row_count > 0;
-    double row_count =
-        is_measured ? std::max(measured_row_count, kMinTableRowCount) : GetDefaultRowCount(table_);
+    double row_count = table_.IsReplicated() ? kReplicatedTableRowCount : kHashedTableRowCount;
     is_consumed_.assign(conjuncts_.size(), false);
     keys_.clear();
     if (index != nullptr) {
@@ -59,8 +49,7 @@ class PathBuilder {
         if (!ImpliesPredicate(conjuncts_, predicate)) return std::nullopt;
         row_count *= kPartialIndexSelectivity;
       }
-      row_count =
-          ApplyIndex(*index, row_count, is_measured ? kRangeSelectivity : kBoundSelectivity, path);
+      row_count = ApplyIndex(*index, row_count, path);
     }
     for (size_t position = 0; position < conjuncts_.size(); ++position) {
       if (!is_consumed_[position]) path.remaining_conjuncts.push_back(conjuncts_[position]);
@@ -79,10 +68,9 @@ class PathBuilder {
       scanned_count =
           std::max(row_count * kLimitFraction, std::min(row_count, kMinGuessedRowCount));
     }
-    path.estimate.reads_all_groups = path.route.kind == RouteKind::kAllGroups;
     path.estimate.cost =
         scanned_count * (index == nullptr || index->is_clustered ? 1 : kRowFetchCost) +
-        (path.estimate.reads_all_groups ? kAllGroupsCost : 0);
+        (path.route.kind == RouteKind::kAllGroups ? kBroadcastCost : 0);
     return path;
   }
 
@@ -115,8 +103,7 @@ class PathBuilder {
   }
 
   // Returns the number of rows in the range.
-  double ApplyIndex(const IndexDefinition& index, double row_count, double bound_selectivity,
-                    AccessPath& path) {
+  double ApplyIndex(const IndexDefinition& index, double row_count, AccessPath& path) {
     physical::Scan& scan = path.scan;
     scan.storage_id = index.storage_id;
     scan.fetches_rows = !index.is_clustered && !index.is_global;
@@ -144,7 +131,7 @@ class PathBuilder {
     if (scan.array_index) row_count *= kArrayElementCount;
     if (scan.prefix.size() < keys_.size()) {
       for (const bool is_lower : {true, false}) {
-        if (ApplyBound(is_lower, scan)) row_count = std::max(row_count * bound_selectivity, 5.0);
+        if (ApplyBound(is_lower, scan)) row_count = std::max(row_count * kBoundSelectivity, 5.0);
       }
     }
     return row_count;
@@ -251,8 +238,6 @@ AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conju
       best = *std::move(path);
     }
   }
-  const double row_count = analysis.GetRowCounts().GetRowCount(source.table->storage_id);
-  if (row_count > 0) best.estimate = builder.BuildPath(best.scan.index, row_count)->estimate;
   return best;
 }
 
@@ -278,30 +263,15 @@ std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
   return scans;
 }
 
-double EstimateTableRowCount(const TableDefinition& table, const StatementAnalysis& analysis) {
-  const double row_count = analysis.GetRowCounts().GetRowCount(table.storage_id);
-  return row_count > 0 ? row_count : GetDefaultRowCount(table);
-}
-
-double GetSelectivity(const Conjuncts& conjuncts) {
-  double selectivity = 1;
-  for (const ExpressionPtr& conjunct : conjuncts) {
-    const bool is_comparison =
-        conjunct->kind == ExpressionKind::kComparison || conjunct->kind == ExpressionKind::kAny;
-    if (is_comparison && conjunct->comparison == Comparison::kEqual) {
-      selectivity *= kEqualitySelectivity;
-    } else if ((is_comparison && conjunct->comparison == Comparison::kNotEqual) ||
-               conjunct->kind == ExpressionKind::kIsNotNull) {
-      selectivity *= 1 - kEqualitySelectivity;
-    } else {
-      selectivity *= kRangeSelectivity;
-    }
-  }
-  return selectivity;
-}
-
 double ApplySelectivity(double row_count, const Conjuncts& conjuncts) {
-  return std::max(row_count * GetSelectivity(conjuncts), std::min(row_count, kMinGuessedRowCount));
+  double result = row_count;
+  for (const ExpressionPtr& conjunct : conjuncts) {
+    const bool is_equality =
+        (conjunct->kind == ExpressionKind::kComparison || conjunct->kind == ExpressionKind::kAny) &&
+        conjunct->comparison == Comparison::kEqual;
+    result *= is_equality ? 0.02 : 0.3;
+  }
+  return std::max(result, std::min(row_count, kMinGuessedRowCount));
 }
 
 }  // namespace snapshard::sql

@@ -5,11 +5,10 @@
 
 namespace snapshard::sql {
 
-// Estimates follow from row counts, from keys and from the form of conditions.
+// There are no statistics: estimates follow from keys and from the form of conditions.
 struct Estimate {
   double row_count = 0;
   double cost = 0;  // In scanned rows.
-  bool reads_all_groups = false;
 };
 
 // How to read a table. Its expressions reference ColumnIds.
@@ -27,7 +26,6 @@ struct OrderPreference {
   bool has_limit = false;  // Only the first few rows in that order are read.
 };
 
-// Row counts change only the estimate of the path, so an outdated one cannot cost it its index.
 AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conjuncts,
                             const OrderPreference& preference, StatementAnalysis& analysis);
 
@@ -37,11 +35,6 @@ std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
                                                const Conjuncts& conjuncts, const AccessPath& path,
                                                StatementAnalysis& analysis);
 
-// Returns its measured row count, or a guess.
-double EstimateTableRowCount(const TableDefinition& table, const StatementAnalysis& analysis);
-
-// Returns the share of rows that are expected to satisfy `conjuncts`.
-double GetSelectivity(const Conjuncts& conjuncts);
 // Returns the number of `row_count` rows that are expected to satisfy `conjuncts`.
 double ApplySelectivity(double row_count, const Conjuncts& conjuncts);
 

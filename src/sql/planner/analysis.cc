@@ -2,7 +2,6 @@
 
 #include <cctype>
 
-#include "common/computation.h"
 #include "common/functional.h"
 #include "sql/expression/resolver.h"
 
@@ -10,7 +9,6 @@ namespace snapshard::sql {
 namespace {
 
 void AddDefinedColumns(const PlanNode& node, std::vector<ColumnId>& columns) {
-  AddWork(kNodeVisitCost);
   const auto add = [&](const std::vector<ColumnId>& added) {
     columns.insert(columns.end(), added.begin(), added.end());
   };
@@ -135,11 +133,6 @@ bool CanPlanTwice(const PlanNode& node) {
   return node_count <= kMaxNodeCount;
 }
 
-const TableScan* FindFilteredScan(const PlanNode& node) {
-  return std::get_if<TableScan>(
-      &(std::holds_alternative<Filter>(node.operation) ? node.children[0] : node).operation);
-}
-
 bool ModifiesTable(const PlanNode& node) {
   bool is_found = false;
   VisitNodes(node, [&](const PlanNode& part) {
@@ -161,11 +154,7 @@ bool HasSideEffects(const PlanNode& node) {
   return is_found;
 }
 
-StatementAnalysis::StatementAnalysis(BoundStatement& statement, RowCounts row_counts,
-                                     bool allows_broadcasts)
-    : statement_(statement),
-      row_counts_(std::move(row_counts)),
-      allows_broadcasts_(allows_broadcasts) {
+StatementAnalysis::StatementAnalysis(BoundStatement& statement) : statement_(statement) {
   for (size_t index = 0; index < statement.subqueries.size(); ++index) {
     subquery_indexes_[statement.subqueries[index].result] = index;
   }
@@ -182,7 +171,6 @@ const Subquery* StatementAnalysis::FindSubquery(ColumnId column) const {
 }
 
 void StatementAnalysis::AddReferences(const ExpressionPtr& expression, ColumnSet& columns) {
-  AddWork(kNodeVisitCost);
   if (!expression || !expression->Has(Expression::kUsesColumns)) return;
   VisitExpression(*expression, [&](const Expression& part) {
     if (part.kind != ExpressionKind::kColumn) return;
@@ -201,7 +189,6 @@ ColumnSet StatementAnalysis::GetReferences(const ExpressionPtr& expression) {
 }
 
 ColumnSet StatementAnalysis::GetOuterColumns(const PlanNode& node) {
-  AddWork(kNodeVisitCost);
   ColumnSet columns;
   VisitNodes(node, [&](const PlanNode& part) {
     VisitExpressions(part, [&](const ExpressionPtr& entry) { AddReferences(entry, columns); });
@@ -229,7 +216,6 @@ ColumnSet StatementAnalysis::GetCommonTableOuterColumns(uint32_t index) {
 }
 
 bool StatementAnalysis::HasCorrelatedSubquery(const ExpressionPtr& expression) {
-  AddWork(kNodeVisitCost);
   if (subquery_indexes_.empty() || !expression->Has(Expression::kUsesColumns)) return false;
   bool is_found = false;
   VisitExpression(*expression, [&](const Expression& part) {

@@ -14,7 +14,6 @@
 #include "common/hash_map.h"
 #include "sql/plan/plan.h"
 #include "sql/plan/visit_fields.h"
-#include "sql/planner/row_counts.h"
 
 namespace snapshard::sql {
 
@@ -66,13 +65,6 @@ ExpressionPtr MakeConditional(ExpressionPtr condition, ExpressionPtr if_true,
 // Calls a built-in operator or function with arguments that are known to be valid.
 ExpressionPtr MakeBuiltinCall(std::string_view name, std::vector<ExpressionPtr> arguments);
 
-// Whether an evaluation can skip the arguments after the first.
-inline bool IsConditional(const Expression& expression) {
-  using enum ExpressionKind;
-  const ExpressionKind kind = expression.kind;
-  return kind == kCase || kind == kCoalesce || kind == kAnd || kind == kOr;
-}
-
 // Calls `visit` on each expression of one node's operation.
 template <typename Node, typename Visitor>
 void VisitExpressions(Node& node, Visitor visit) {
@@ -102,8 +94,6 @@ ColumnSet GetDefinedColumns(const PlanNode& node);
 // Whether the tree is small enough to be planned both for look-ups and for a scan, as the right
 // side of an adaptive join is.
 bool CanPlanTwice(const PlanNode& node);
-// Returns null unless `node` is a TableScan, or a Filter of one.
-const TableScan* FindFilteredScan(const PlanNode& node);
 bool ModifiesTable(const PlanNode& node);
 // Whether the number of times that the tree runs, and its filters, can be observed.
 bool HasSideEffects(const PlanNode& node);
@@ -118,12 +108,9 @@ struct EqualityKey {
 class StatementAnalysis {
  public:
   // Later changes to `statement` must not add subqueries or change their outer references.
-  explicit StatementAnalysis(BoundStatement& statement, RowCounts row_counts = {},
-                             bool allows_broadcasts = false);
+  explicit StatementAnalysis(BoundStatement& statement);
 
   BoundStatement& GetStatement() const { return statement_; }
-  const RowCounts& GetRowCounts() const { return row_counts_; }
-  bool AllowsBroadcasts() const { return allows_broadcasts_; }
   ExpressionPtr MakeReference(ColumnId column) const { return statement_.MakeReference(column); }
   // Returns null unless `column` is the result of a subquery.
   const Subquery* FindSubquery(ColumnId column) const;
@@ -145,8 +132,6 @@ class StatementAnalysis {
 
  private:
   BoundStatement& statement_;
-  RowCounts row_counts_;
-  bool allows_broadcasts_;
   HashMap<ColumnId, size_t> subquery_indexes_;
   HashMap<ColumnId, ColumnSet> subquery_outer_columns_;
   HashMap<uint32_t, ColumnSet> common_table_outer_columns_;

@@ -1,26 +1,13 @@
 #include "sql/planner/estimation.h"
 
-#include "common/computation.h"
-
 namespace snapshard::sql {
 namespace {
 
 constexpr double kUnknownRowCount = 100;
 constexpr double kLargeRowCount = 1e6;
-// The estimate of join ordering multiplies guesses, so it proves no count below this.
-constexpr double kMinOrderedJoinRowCount = 50;
+constexpr double kMaxRowCount = 1e15;
 // Every node of a plan is estimated, so an unlimited depth would take cubic time.
 constexpr size_t kMaxDepth = 16;
-
-// `whole` is the right side by itself, and `lookup` is the right side for one left row.
-Estimate EstimateJoin(Estimate left, Estimate whole, Estimate lookup, bool has_condition) {
-  double row_count = std::min(left.row_count * lookup.row_count, kMaxRowCount);
-  if (has_condition) row_count = std::min(row_count, std::max(left.row_count, whole.row_count));
-  double cost = std::min(left.row_count * lookup.cost, whole.cost + left.row_count);
-  // With an index, the cost stays low if the left side turns out to be small.
-  if (IsIndexLookup(whole, lookup)) cost /= 2;
-  return {row_count, left.cost + cost + row_count};
-}
 
 class Estimator {
  public:
@@ -97,9 +84,6 @@ class Estimator {
     Estimate result = EstimateJoin(left, whole, lookup, has_condition);
     if (join.kind == JoinKind::kSemi || join.kind == JoinKind::kAnti)
       result.row_count = left.row_count;
-    if (join.row_count && conjuncts_.empty())
-      result.row_count =
-          std::max(*join.row_count, std::min(result.row_count, kMinOrderedJoinRowCount));
     return result;
   }
 
@@ -139,7 +123,7 @@ class Estimator {
           .push_back(conjunct);
     }
     const Estimate result = EstimateSubtree(child, usable);
-    return {ApplySelectivity(result.row_count, others), result.cost, result.reads_all_groups};
+    return {ApplySelectivity(result.row_count, others), result.cost};
   }
 
   Estimate EstimateBothChildren(const Conjuncts& left_conjuncts,
@@ -159,8 +143,16 @@ class Estimator {
 
 Estimate EstimatePlan(const PlanNode& node, const Conjuncts& conjuncts,
                       StatementAnalysis& analysis) {
-  AddWork(kNodeCreationCost);
   return std::visit(Estimator(node, conjuncts, analysis, 0), node.operation);
+}
+
+Estimate EstimateJoin(Estimate left, Estimate whole, Estimate lookup, bool has_condition) {
+  double row_count = std::min(left.row_count * lookup.row_count, kMaxRowCount);
+  if (has_condition) row_count = std::min(row_count, std::max(left.row_count, whole.row_count));
+  double cost = std::min(left.row_count * lookup.cost, whole.cost + left.row_count);
+  // With an index, the cost stays low if the left side turns out to be small.
+  if (IsIndexLookup(whole, lookup)) cost /= 2;
+  return {row_count, left.cost + cost + row_count};
 }
 
 bool IsIndexLookup(Estimate whole, Estimate lookup) {

@@ -1,9 +1,5 @@
 #include "sql/planner/fragment_builder.h"
 
-#include <set>
-#include <string_view>
-
-#include "sql/executor/plan_properties.h"
 #include "sql/planner/analysis.h"
 
 namespace snapshard::sql {
@@ -27,20 +23,13 @@ bool UsesSettings(const PhysicalNode& root) {
   return is_found;
 }
 
-std::vector<FragmentCode::UnlockedScan> ListUnlockedScans(const PhysicalNode& root) {
-  std::set<std::string_view> locked_table_names;
-  VisitNodes(root, [&](const PhysicalNode& node) {
-    if (const auto name = FindLockedTableName(node)) locked_table_names.insert(*name);
-  });
-  std::vector<FragmentCode::UnlockedScan> scans;
-  VisitNodes(root, [&](const PhysicalNode& node) {
-    const auto* scan = std::get_if<physical::Scan>(&node.operation);
-    if (scan == nullptr || locked_table_names.contains(scan->table->name)) return;
-    scans.push_back({scan->table->id, scan->table->storage_id});
-    if (!scan->row_key && scan->storage_id != scan->table->storage_id)
-      scans.push_back({scan->table->id, scan->storage_id});
-  });
-  return scans;
+void CollectScannedTables(const PhysicalNode& node, std::vector<ObjectId>& table_ids) {
+  if (const auto* scan = std::get_if<physical::Scan>(&node.operation)) {
+    table_ids.push_back(scan->table->id);
+  } else if (const auto* conflict = std::get_if<physical::FindConflict>(&node.operation)) {
+    table_ids.push_back(conflict->table.GetDefinition().id);
+  }
+  for (const PhysicalNode& child : node.children) CollectScannedTables(child, table_ids);
 }
 
 }  // namespace
@@ -74,11 +63,23 @@ physical::RemoteCall EncodeFragment(FragmentPlan& fragment, Route route, bool ac
       fragment.root, [&](const ParameterBinding& binding) { count_parameter(binding.parameter); });
   fragment.uses_settings = UsesSettings(fragment.root);
   fragment.is_large_scan &= !acquires_locks;
+  std::vector<ObjectId> scanned_table_ids;
+  CollectScannedTables(fragment.root, scanned_table_ids);
   return {.route = std::move(route),
-          .code = FragmentCode::Create(Encode(fragment), ListUnlockedScans(fragment.root)),
+          .code = FragmentCode::Create(Encode(fragment), std::move(scanned_table_ids)),
           .shared_parameters = shared,
           .uses_settings = fragment.uses_settings,
           .acquires_locks = acquires_locks};
+}
+
+void MarkLastRequests(PhysicalNode& root) {
+  for (PhysicalNode* node = &root; !node->children.empty(); node = &node->children[0]) {
+    if (auto* remote = std::get_if<physical::Remote>(&node->operation)) remote->call.is_last = true;
+    if (auto* apply = std::get_if<physical::RemoteApply>(&node->operation))
+      apply->call.is_last = true;
+    if (node->children.size() > 1 || std::holds_alternative<physical::Remote>(node->operation))
+      return;
+  }
 }
 
 }  // namespace snapshard::sql

@@ -13,4 +13,7 @@ std::vector<uint32_t> ListParameterUses(const PhysicalNode& node);
 // that runs it. The root is left in place.
 physical::RemoteCall EncodeFragment(FragmentPlan& fragment, Route route, bool acquires_locks);
 
+// Sets RemoteCall::is_last on the node that sends the last requests of `root`, if that is known.
+void MarkLastRequests(PhysicalNode& root);
+
 }  // namespace snapshard::sql

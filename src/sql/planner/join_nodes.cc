@@ -3,7 +3,6 @@
 #include "sql/planner/estimation.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/predicate_pushdown.h"
-#include "sql/planner/relation_profile.h"
 
 namespace snapshard::sql {
 namespace {
@@ -27,7 +26,6 @@ class JoinBuilder {
         analysis_(builder_.GetAnalysis()),
         request_(arguments.request),
         kind_(join.kind),
-        node_(arguments.node),
         left_node_(arguments.node.children[0]),
         right_node_(arguments.node.children[1]),
         conjuncts_(SplitConjuncts(join.condition)),
@@ -53,9 +51,6 @@ class JoinBuilder {
         kind_ != JoinKind::kFull && !HasSideEffects(right_node_) && HasCheapLookups();
     Subplan left = BuildLeft(is_indexed || is_lateral);
     if (kind_ == JoinKind::kFull) return BuildHashJoin(std::move(left));
-
-    if (!YieldsRightColumns() && !is_lateral && IsIndependentOfLeftRows(left))
-      return BuildOneTimeTest(std::move(left));
 
     const bool needs_apply =
         is_lateral || std::ranges::any_of(conjuncts_, [&](const ExpressionPtr& entry) {
@@ -90,23 +85,6 @@ class JoinBuilder {
             : EstimatePlan(right_node_, conjuncts_, analysis_);
     return left_keys_.empty() || is_reordered ? lookup.cost * 5 < whole.cost
                                               : IsIndexLookup(whole, lookup);
-  }
-
-  // Whether the join keeps all rows of `left` or none, by the outer row of a subquery. On data
-  // nodes, the test must stay beside the rows.
-  bool IsIndependentOfLeftRows(const Subplan& left) const {
-    return builder_.IsInLoop() && left.site == Site::kCoordinator && !left.is_order_required &&
-           !HasSideEffects(node_) &&
-           std::ranges::none_of(conjuncts_, [&](const ExpressionPtr& conjunct) {
-             return Intersects(analysis_.GetReferences(conjunct), left_columns_);
-           });
-  }
-
-  Subplan BuildOneTimeTest(Subplan left) {
-    Subplan plan = builder_.MakeSingleRow();
-    AddLookups(plan);
-    builder_.AddApply(plan, ApplyKind::kInner, nullptr, [&] { return std::move(left); });
-    return plan;
   }
 
   // Look-ups keep the order of the left rows, so under a LIMIT only the first ones are joined.
@@ -224,58 +202,11 @@ class JoinBuilder {
     builder_.AddJoin(left, std::move(right), std::move(join), right_column_count);
   }
 
-  JoinInput DescribeInput(const PlanNode& node, const Subplan& plan, bool allows_broadcast) const {
-    const Placement placement =
-        plan.IsAvailableEverywhere() ? Placement::kReplicated
-        : plan.site == Site::kDataNodes && plan.route.kind == RouteKind::kAllGroups
-            ? Placement::kPartitioned
-            : Placement::kCoordinator;
-    const RelationProfile profile =
-        ProfileRelation(node, EstimatePlan(node, {}, analysis_), analysis_);
-    return {
-        profile.row_count, placement,
-        allows_broadcast && placement != Placement::kReplicated && AllowsBroadcast(node, analysis_),
-        profile.table_row_count};
-  }
-
-  // Whether a whole side may be read before the first result row, and the left order be lost.
-  bool AllowsHashFirst(const Subplan& left) const {
-    return !left.is_order_required &&
-           !(request_.preference.has_limit && request_.preference.order.empty());
-  }
-
-  JoinFacts DescribeJoin(const Subplan& left, const Subplan& right, const physical::Join& join,
-                         bool is_indexed) const {
-    const bool allows_broadcast = builder_.IsAtTopLevel() && kind_ != JoinKind::kFull &&
-                                  AllowsHashFirst(left) &&
-                                  (!join.condition || CanRunOnDataNode(**join.condition));
-    JoinFacts facts{
-        .left = DescribeInput(left_node_, left, allows_broadcast && kind_ == JoinKind::kInner),
-        .right = DescribeInput(right_node_, right, allows_broadcast),
-        .right_cost = EstimatePlan(right_node_, {}, analysis_).cost,
-        .row_count = EstimatePlan(node_, {}, analysis_).row_count,
-        .group_count = analysis_.GetRowCounts().group_count};
-    if (is_indexed) facts.lookup = EstimatePlan(right_node_, conjuncts_, analysis_);
-    return facts;
-  }
-
   Subplan BuildHashJoin(Subplan left) {
     left.is_order_required = false;
     physical::Join join = MakeJoin(left);
     size_t right_column_count = 0;
     Subplan right = BuildRight(join, right_column_count);
-    const JoinSite site =
-        FindCommonSite(left, right, join) != nullptr
-            ? JoinSite::kBesideRows
-            : ChooseJoinMethod(DescribeJoin(left, right, join, /*is_indexed=*/false)).site;
-    return AddHashJoin(std::move(left), std::move(right), std::move(join), right_column_count,
-                       site);
-  }
-
-  Subplan AddHashJoin(Subplan left, Subplan right, physical::Join join, size_t right_column_count,
-                      JoinSite site) {
-    if (site == JoinSite::kBroadcastLeft) builder_.AddBroadcast(left);
-    if (site == JoinSite::kBroadcastRight) builder_.AddBroadcast(right);
     if (const Subplan* common = FindCommonSite(left, right, join)) {
       left.site = common->site;
       left.route = Route(common->route);
@@ -284,9 +215,7 @@ class JoinBuilder {
       builder_.Gather(right);
     }
     // The right side is the one that is held in memory.
-    if (site == JoinSite::kBroadcastLeft ||
-        (site != JoinSite::kBroadcastRight && kind_ == JoinKind::kInner &&
-         left.row_count < right.row_count)) {
+    if (kind_ == JoinKind::kInner && left.row_count < right.row_count) {
       right.site = left.site;
       right.route = left.route;
       std::swap(left, right);
@@ -297,21 +226,6 @@ class JoinBuilder {
     if (kind_ == JoinKind::kFull || !std::get<physical::Join>(left.node.operation).is_input_sorted)
       left.ForgetOrder();
     return left;
-  }
-
-  // If `lookups` asks all groups for each left row, makes each group look up all left rows in its
-  // own part of `right` instead, which yields the same rows. Otherwise returns false.
-  bool MoveToAllGroups(Subplan& lookups, const Subplan& right) const {
-    const auto* remote = std::get_if<physical::RemoteApply>(&lookups.node.operation);
-    if (remote == nullptr || remote->call.route.kind != RouteKind::kAllGroups ||
-        FindFilteredScan(right_node_) == nullptr) {
-      return false;
-    }
-    lookups.node.operation = physical::Apply(remote->apply);
-    builder_.SetRoute(lookups, {});
-    lookups.distribution_columns = right.distribution_columns;
-    lookups.ForgetOrder();
-    return true;
   }
 
   Subplan BuildAdaptiveJoin(Subplan left) {
@@ -326,33 +240,7 @@ class JoinBuilder {
       lookups.node.children[0] = std::move(left.node);
       return lookups;
     }
-    physical::AdaptiveJoin operation;
-    if (IsMeasured(node_, analysis_) && !HasSideEffects(left_node_) && builder_.IsAtTopLevel() &&
-        AllowsHashFirst(left)) {
-      JoinFacts facts = DescribeJoin(left, right, join, /*is_indexed=*/true);
-      facts.is_lookup_batched =
-          is_local || std::holds_alternative<physical::RemoteApply>(lookups.node.operation);
-      JoinMethod method =
-          is_local ? JoinMethod{JoinSite::kBesideRows, true} : ChooseJoinMethod(facts);
-      if (method.site != JoinSite::kCoordinator && !method.uses_lookups) {
-        return AddHashJoin(std::move(left), std::move(right), std::move(join), right_column_count,
-                           method.site);
-      }
-      if (method.site == JoinSite::kBroadcastLeft && MoveToAllGroups(lookups, right)) {
-        builder_.AddBroadcast(left);
-        builder_.SetRoute(left, {});
-      } else if (!is_local) {
-        method.site = JoinSite::kCoordinator;
-      }
-      const double share =
-          method.site != JoinSite::kCoordinator && facts.right.placement == Placement::kPartitioned
-              ? facts.group_count
-              : 1;
-      operation = {
-          .max_lookup_count = static_cast<uint64_t>(GetBreakEvenLookupCount(facts, method.site)),
-          .right_row_count = static_cast<uint64_t>(facts.right.row_count / share)};
-    }
-    if (lookups.site == Site::kCoordinator) {
+    if (!is_local) {
       builder_.Gather(left);
       builder_.Gather(right);
     }
@@ -361,9 +249,7 @@ class JoinBuilder {
     Subplan scanning = MakePlaceholder(left);
     AddJoin(scanning, std::move(right), std::move(join), right_column_count);
 
-    // A merge join costs about as little as look-ups in key order, and starts after one batch.
-    if (std::get<physical::Join>(scanning.node.operation).is_input_sorted) operation = {};
-    PhysicalNode adaptive{.operation = operation, .columns = lookups.node.columns};
+    PhysicalNode adaptive{.operation = physical::AdaptiveJoin{}, .columns = lookups.node.columns};
     for (Subplan* part : {&left, &lookups, &scanning})
       adaptive.children.push_back(std::move(part->node));
     lookups.node = std::move(adaptive);
@@ -374,7 +260,6 @@ class JoinBuilder {
   StatementAnalysis& analysis_;
   const Request& request_;
   JoinKind kind_;
-  const PlanNode& node_;
   const PlanNode& left_node_;
   const PlanNode& right_node_;
   Conjuncts conjuncts_;

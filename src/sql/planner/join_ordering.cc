@@ -1,11 +1,14 @@
 #include "sql/planner/join_ordering.h"
 
 #include "sql/planner/estimation.h"
-#include "sql/planner/join_search.h"
 #include "sql/planner/predicate_pushdown.h"
 
 namespace snapshard::sql {
 namespace {
+
+// With more relations, only the smallest one is tried as the first.
+constexpr size_t kMaxRelationCountToTryAll = 8;
+constexpr double kMinFullScanCost = 1e6;
 
 // An IN, EXISTS or NOT EXISTS condition as a join.
 struct SubqueryJoin {
@@ -71,6 +74,14 @@ std::optional<SubqueryJoin> ConvertToJoin(const ExpressionPtr& conjunct,
   return join;
 }
 
+// Returns the share of its rows that a filtered scan yields, or 1 for any other node.
+double GetYieldedFraction(const PlanNode& node, Estimate estimate) {
+  const bool is_filtered_scan = std::holds_alternative<Filter>(node.operation) &&
+                                std::holds_alternative<TableScan>(node.children[0].operation);
+  return is_filtered_scan && estimate.cost >= kMinFullScanCost ? estimate.row_count / estimate.cost
+                                                               : 1;
+}
+
 class JoinOrderer {
  public:
   JoinOrderer(StatementAnalysis& analysis, const ColumnSet& order_columns)
@@ -97,8 +108,16 @@ class JoinOrderer {
   }
 
  private:
-  using Relation = JoinRelation;
-  struct Condition : JoinCondition {
+  struct Relation {
+    PlanNode node;
+    ColumnSet columns;
+    ColumnSet lateral_columns;  // Of other relations.
+    Estimate estimate;
+    std::vector<size_t> condition_indexes;  // Of the conditions that reference it.
+  };
+  struct Condition {
+    ExpressionPtr conjunct;
+    ColumnSet columns;  // Of the relations.
     std::optional<SubqueryJoin> join;
   };
 
@@ -125,7 +144,7 @@ class JoinOrderer {
 
   void AddCondition(ExpressionPtr conjunct) {
     ColumnSet columns = KeepOwnColumns(analysis_.GetReferences(conjunct));
-    conditions_.push_back({{std::move(conjunct), std::move(columns)}});
+    conditions_.push_back({std::move(conjunct), std::move(columns)});
   }
 
   // Pushes down the conjuncts that concern one relation.
@@ -183,19 +202,83 @@ class JoinOrderer {
     return true;
   }
 
-  std::vector<JoinStep> ChooseOrder() const {
-    std::vector<JoinCondition> conditions;
-    for (const Condition& condition : conditions_) {
-      if (!IsSubqueryCondition(condition.conjunct, analysis_)) conditions.push_back(condition);
+  // A filter that keeps `fraction` of the first table keeps that share of the rows that join it.
+  Estimate EstimateStep(Estimate left, const ColumnSet& left_columns, const Relation& right,
+                        double fraction) {
+    const auto is_available = [&](ColumnId column) {
+      return left_columns.contains(column) || right.columns.contains(column);
+    };
+    Conjuncts conjuncts;
+    for (const size_t index : right.condition_indexes) {
+      const Condition& condition = conditions_[index];
+      if (std::ranges::all_of(condition.columns, is_available)) {
+        conjuncts.push_back(condition.conjunct);
+      }
     }
-    return SearchJoinOrder(relations_, conditions, order_columns_, analysis_);
+    const Estimate lookup =
+        conjuncts.empty() ? right.estimate : EstimatePlan(right.node, conjuncts, analysis_);
+    return EstimateJoin(left, {right.estimate.row_count * fraction, right.estimate.cost}, lookup,
+                        !conjuncts.empty());
   }
 
-  PlanNode BuildTree(const std::vector<JoinStep>& order) {
+  // Extends `order`, which has its first relation, by the cheapest step each time.
+  Estimate CompleteOrder(std::vector<size_t>& order) {
+    Estimate total = relations_[order[0]].estimate;
+    const double fraction = GetYieldedFraction(relations_[order[0]].node, total);
+    ColumnSet columns = relations_[order[0]].columns;
+    std::vector<bool> is_used(relations_.size());
+    for (is_used[order[0]] = true; order.size() < relations_.size(); is_used[order.back()] = true) {
+      std::optional<Estimate> best;
+      order.emplace_back();
+      for (size_t index = 0; index < relations_.size(); ++index) {
+        if (is_used[index] || !IsSubset(relations_[index].lateral_columns, columns)) continue;
+        const Estimate step = EstimateStep(total, columns, relations_[index], fraction);
+        if (best && step.cost >= best->cost) continue;
+        best = step;
+        order.back() = index;
+      }
+      // Lateral references point left, so the leftmost unused relation is always available.
+      CHECK(best.has_value());
+      total = *best;
+      AddColumns(relations_[order.back()].columns, columns);
+    }
+    return total;
+  }
+
+  std::vector<size_t> ChooseOrder() {
+    for (Relation& relation : relations_) {
+      for (size_t index = 0; index < conditions_.size(); ++index) {
+        if (Intersects(conditions_[index].columns, relation.columns))
+          relation.condition_indexes.push_back(index);
+      }
+    }
+    std::vector<size_t> starts;
+    for (size_t index = 0; index < relations_.size(); ++index) {
+      if (relations_[index].lateral_columns.empty()) starts.push_back(index);
+    }
+    if (relations_.size() > kMaxRelationCountToTryAll) {
+      starts = {std::ranges::min(
+          starts, {}, [&](size_t index) { return relations_[index].estimate.row_count; })};
+    }
+    std::vector<size_t> best_order;
+    double best_cost = 0;
+    for (const size_t start : starts) {
+      std::vector<size_t> order = {start};
+      // Among equal orders, the one with the cheapest start wins.
+      double cost = CompleteOrder(order).cost + relations_[start].estimate.cost / 100;
+      // Starting with the sorted relation, look-ups are needed only for its first rows.
+      if (!order_columns_.empty() && IsSubset(order_columns_, relations_[start].columns)) cost /= 4;
+      if (!best_order.empty() && cost >= best_cost) continue;
+      best_order = std::move(order);
+      best_cost = cost;
+    }
+    return best_order;
+  }
+
+  PlanNode BuildTree(const std::vector<size_t>& order) {
     PlanNode tree;
     ColumnSet columns;
-    for (const JoinStep& step : order) {
-      const size_t index = step.relation_index;
+    for (const size_t index : order) {
       AddColumns(relations_[index].columns, columns);
       Conjuncts join_conjuncts;
       Conjuncts subquery_conjuncts;
@@ -211,12 +294,9 @@ class JoinOrderer {
         return true;
       });
       PlanNode& node = relations_[index].node;
-      tree = &step == order.data()
-                 ? MakeFilter(std::move(join_conjuncts), std::move(node))
-                 : MakeNode(Join{.condition = MakeAnd(std::move(join_conjuncts)),
-                                 .row_count = step.row_count,
-                                 .unfiltered_row_count = step.unfiltered_row_count},
-                            std::move(tree), std::move(node));
+      tree = index == order[0] ? MakeFilter(std::move(join_conjuncts), std::move(node))
+                               : MakeNode(Join{.condition = MakeAnd(std::move(join_conjuncts))},
+                                          std::move(tree), std::move(node));
       for (SubqueryJoin& join : joins) {
         tree = MakeNode(Join{join.kind, MakeAnd(std::move(join.conjuncts))}, std::move(tree),
                         std::move(join.right));

@@ -314,24 +314,6 @@ RowImage AddUpsert(const Insert& insert, const BuildArguments& arguments, Subpla
   return *change.new_row;
 }
 
-void AddRowLock(PlanBuilder& builder, Subplan& plan, const LockRows::Target& target,
-                const RowImage& row) {
-  const TableDefinition& table = *target.table.table;
-  builder.RecordTableAccess(table, TableAccess::kLock);
-  const auto add_lock = [&](const Route& route, LockWaitPolicy policy) {
-    RunOnGroups(builder, plan, route, nullptr, ApplyKind::kSemi, [&](Subplan& input) {
-      builder.AddNode(
-          input,
-          physical::LockKey{
-              .key = *row.key, .mode = target.mode, .policy = policy, .table_name = table.name});
-    });
-  };
-  // One replica decides between competing lockers, and the others exclude foreign key checks.
-  if (table.IsReplicated()) add_lock({.kind = RouteKind::kFirstReplica}, target.policy);
-  const bool has_decided = table.IsReplicated() && target.policy == LockWaitPolicy::kSkip;
-  add_lock(GetRowRoute(builder, table, row), has_decided ? LockWaitPolicy::kWait : target.policy);
-}
-
 }  // namespace
 
 Subplan BuildNode(const Insert& operation, const BuildArguments& arguments) {
@@ -404,17 +386,6 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
     rows.push_back(RequestTargetRow(builder, target.table, child_request.columns));
     if (target.policy == LockWaitPolicy::kSkip) child_request.limit.reset();
   }
-  const auto add_locks = [&](Subplan& plan) {
-    for (size_t index = 0; index < rows.size(); ++index)
-      AddRowLock(builder, plan, operation.targets[index], rows[index]);
-  };
-  // Under a LIMIT, a list of keys would lock rows that are not needed.
-  if (auto plan = request.preference.has_limit
-                      ? std::nullopt
-                      : BuildAtGlobalKey(builder, node.children[0], child_request.columns,
-                                         ApplyKind::kInner, add_locks)) {
-    return *std::move(plan);
-  }
   Subplan plan = builder.Build(node.children[0], child_request);
   // Under a LIMIT, only the coordinator knows which rows are needed.
   if (request.preference.has_limit && !plan.IsOnOneNode()) {
@@ -423,7 +394,24 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
       builder.AddNode(plan, physical::Limit{.limit = *child_request.limit, .is_partial = true});
     builder.Gather(plan);
   }
-  add_locks(plan);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const LockRows::Target& target = operation.targets[index];
+    const TableDefinition& table = *target.table.table;
+    builder.RecordTableAccess(table, TableAccess::kLock);
+    const auto add_lock = [&](const Route& route, LockWaitPolicy policy) {
+      RunOnGroups(builder, plan, route, nullptr, ApplyKind::kSemi, [&](Subplan& input) {
+        builder.AddNode(input, physical::LockKey{.key = *rows[index].key,
+                                                 .mode = target.mode,
+                                                 .policy = policy,
+                                                 .table_name = table.name});
+      });
+    };
+    // One replica decides between competing lockers, and the others exclude foreign key checks.
+    if (table.IsReplicated()) add_lock({.kind = RouteKind::kFirstReplica}, target.policy);
+    const bool has_decided = table.IsReplicated() && target.policy == LockWaitPolicy::kSkip;
+    add_lock(GetRowRoute(builder, table, rows[index]),
+             has_decided ? LockWaitPolicy::kWait : target.policy);
+  }
   return plan;
 }
 

@@ -227,11 +227,11 @@ void PlanAssembler::Wrap(Subplan& plan, Operation operation, std::vector<ColumnI
   plan.node = std::move(node);
 }
 
-void PlanAssembler::PrepareInput(Subplan& plan, Operation& operation) {
+void PlanAssembler::PrepareInput(Subplan& plan, const Operation& operation) {
   if (!std::holds_alternative<physical::Limit>(operation) &&
       !std::holds_alternative<physical::Sort>(operation)) {
     VisitFields<ExpressionPtr>(operation,
-                               [&](ExpressionPtr& entry) { AddSubqueries(plan, entry); });
+                               [&](const ExpressionPtr& entry) { AddSubqueries(plan, entry); });
   }
   std::vector<ComputedColumn> outer_columns;
   VisitFields<Position>(operation, [&](Position column) {
@@ -369,7 +369,6 @@ void PlanAssembler::Gather(Subplan& plan, FragmentResult result) {
   FragmentPlan fragment{
       .root = std::move(plan.node), .result = result, .is_large_scan = plan.is_large_scan};
   remote.call = EncodeFragment(fragment, std::move(plan.route), plan.acquires_locks);
-  plan_.has_large_scan |= fragment.is_large_scan;
   plan.node = std::move(fragment.root);
   Wrap(plan, std::move(remote), plan.node.columns);
   plan.site = Site::kCoordinator;
@@ -377,21 +376,6 @@ void PlanAssembler::Gather(Subplan& plan, FragmentResult result) {
   plan.distribution_columns.clear();
   plan.is_large_scan = false;
   plan.acquires_locks = false;
-}
-
-void PlanAssembler::AddBroadcast(Subplan& plan) {
-  plan.ForgetOrder();
-  Gather(plan);
-  std::vector<ColumnId> columns = plan.node.columns;
-  Wrap(plan, physical::Broadcast(), {AddColumn("rows", TypeId::kBytea)});
-  const uint32_t parameter =
-      AddParameter(fmt::format("broadcast_{}", plan_.initial_steps.size() + 1));
-  plan_.initial_steps.push_back(
-      {.node = std::move(plan.node), .parameter = parameter, .may_need_fallback = true});
-  plan = {.node = {.operation = physical::BroadcastScan{MakeParameter(parameter, TypeId::kBytea)},
-                   .columns = std::move(columns)},
-          .site = Site::kAnywhere,
-          .row_count = plan.row_count};
 }
 
 void PlanAssembler::AddApply(Subplan& left, ApplyKind kind, const ExpressionPtr& guard,

@@ -108,12 +108,6 @@ class PlanAssembler {
   // Moves `plan` to the coordinator.
   void Gather(Subplan& plan, FragmentResult result = FragmentResult::kAllRows);
 
-  // Whether what is being built runs once, outside of all Apply nodes and recursive queries.
-  bool IsAtTopLevel() const { return scopes_.empty(); }
-  // Makes `plan` a step before the statement, and replaces it by that step's rows, which are
-  // available anywhere. Requires: IsAtTopLevel(), and `plan` has no side effects.
-  void AddBroadcast(Subplan& plan);
-
   // Joins `left` with the result of `build_right`, which can reference its columns. The right side
   // runs beside the left rows if it can, or else in batches on data nodes, or else row by row.
   void AddApply(Subplan& left, physical::ApplyKind kind, const ExpressionPtr& guard,
@@ -143,12 +137,12 @@ class PlanAssembler {
   // Returns the parameter that holds the result of an uncorrelated subquery.
   virtual uint32_t PlanInitialSubquery(const Subquery& subquery) = 0;
   // Adds the results of the subqueries that `expression` evaluates for each row.
-  virtual void AddSubqueries(Subplan& plan, ExpressionPtr& expression) = 0;
+  virtual void AddSubqueries(Subplan& plan, const ExpressionPtr& expression) = 0;
 
   std::vector<Scope> scopes_;
 
  private:
-  void PrepareInput(Subplan& plan, PhysicalNode::Operation& operation);
+  void PrepareInput(Subplan& plan, const PhysicalNode::Operation& operation);
   void ResolveOperation(PhysicalNode::Operation& operation, std::span<const ColumnId> input);
   ExpressionPtr ResolveExpression(const ExpressionPtr& expression, std::span<const ColumnId> input);
   uint32_t ResolveOuterColumn(ColumnId column);

@@ -1,11 +1,9 @@
 #include "sql/planner/plan_builder.h"
 
-#include "common/computation.h"
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/fragment_builder.h"
-#include "sql/planner/lazy_subqueries.h"
-#include "sql/planner/step_dependencies.h"
+#include "sql/planner/subquery_batching.h"
 
 namespace snapshard::sql {
 namespace {
@@ -13,6 +11,9 @@ namespace {
 // Subqueries and WITH queries nest inside the trees that use them, and can be built repeatedly.
 constexpr size_t kMaxDepth = 1100;
 constexpr size_t kMaxNodeCount = 100'000;
+
+// Later branches of a longer CASE evaluate their subqueries for every row.
+constexpr size_t kMaxGuardConditionCount = 100;
 
 ColumnId GetReferenceId(const TableReference& reference) {
   return reference.columns.empty() ? UINT32_MAX : reference.columns[0];
@@ -70,7 +71,11 @@ Result<ExecutablePlan> PlanBuilder::BuildStatement() {
   if (foreign_key_planner_) foreign_key_planner_->BuildSteps();
   RETURN_IF_ERROR(GetStatus());
 
-  MarkStepDependencies(plan);
+  if (plan.deferred_steps.empty()) {
+    MarkLastRequests(plan.root);
+  } else {
+    MarkLastRequests(plan.deferred_steps.back().node);
+  }
   plan.columns = std::move(statement.columns);
   return std::move(plan);
 }
@@ -82,7 +87,6 @@ PhysicalNode PlanBuilder::BuildEffects(const PlanNode& node) {
 }
 
 Subplan PlanBuilder::Build(const PlanNode& node, const Request& request) {
-  AddWork(8 * kNodeCreationCost);
   if (depth_ >= kMaxDepth || ++node_count_ > kMaxNodeCount) {
     Fail(MakeError(sql_state::kStatementTooComplex,
                    "query plan has more than {} nodes or {} levels", kMaxNodeCount, kMaxDepth));
@@ -232,17 +236,57 @@ uint32_t PlanBuilder::PlanInitialSubquery(const Subquery& subquery) {
   Subplan plan = BuildAtTopLevel([&] { return BuildSubquery(subquery); });
   const uint32_t parameter =
       AddParameter(fmt::format("subquery_{}", subquery_parameters_.size() + 1));
-  InitialStep step{.node = std::move(plan.node),
-                   .parameter = parameter,
-                   .may_need_fallback = subquery.kind == SubqueryKind::kSmallArray};
-  if (subquery.is_lazy) {
-    step.lazy_result_column = subquery.result;
-  } else if (!HasLastingEffects(subquery.plan)) {
+  InitialStep step{.node = std::move(plan.node), .parameter = parameter};
+  if (!HasSideEffects(subquery.plan)) {
     step.error_parameter =
         AddParameter(fmt::format("subquery_{}_error", subquery_parameters_.size() + 1));
   }
   GetPlan().initial_steps.push_back(std::move(step));
   return subquery_parameters_[subquery.result] = parameter;
+}
+
+void PlanBuilder::AddSubqueries(Subplan& plan, const ExpressionPtr& expression) {
+  if (!subquery_use_counts_.empty()) AddGuardedSubqueries(plan, expression, nullptr);
+}
+
+void PlanBuilder::AddGuardedSubqueries(Subplan& plan, const ExpressionPtr& expression,
+                                       const ExpressionPtr& guard) {
+  if (!expression->Has(Expression::kUsesColumns)) return;
+  if (expression->kind == ExpressionKind::kColumn) {
+    const Subquery* subquery = GetAnalysis().FindSubquery(expression->index);
+    if (subquery == nullptr || plan.HasColumn(subquery->result)) return;
+    const bool is_guarded = guard && subquery_use_counts_[subquery->result] == 1;
+    // An uncorrelated subquery runs before the statement, unless that could be needless.
+    if (GetAnalysis().GetOuterColumns(*subquery).empty() &&
+        (!is_guarded || plan.site == Site::kDataNodes))
+      return;
+    const ExpressionPtr used_guard = is_guarded ? guard : nullptr;
+    AddCorrelatedSubquery(*this, plan, *subquery, used_guard, [&](Subplan& left) {
+      AddApply(left, physical::ApplyKind::kLeft, used_guard,
+               [&] { return BuildSubquery(*subquery); });
+    });
+    return;
+  }
+  const bool is_case = expression->kind == ExpressionKind::kCase;
+  const bool is_coalesce = expression->kind == ExpressionKind::kCoalesce;
+  Conjuncts reached = SplitConjuncts(guard);
+  const auto make_guard = [&] {
+    return reached.empty() || reached.size() > kMaxGuardConditionCount ? guard : MakeAnd(reached);
+  };
+  const std::vector<ExpressionPtr>& arguments = expression->arguments;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    const ExpressionPtr& argument = arguments[index];
+    AddGuardedSubqueries(plan, argument, is_case || is_coalesce ? make_guard() : guard);
+    // A guard evaluates the condition a second time.
+    if (argument->Has(Expression::kVolatile | Expression::kAsync | Expression::kUsesLetValue))
+      continue;
+    if (is_coalesce && !argument->type.Is(TypeId::kRecord)) reached.push_back(MakeIsNull(argument));
+    if (is_case && index % 2 == 0 && index + 1 < arguments.size()) {
+      reached.push_back(MakeBooleanTest(argument, true));
+      AddGuardedSubqueries(plan, arguments[++index], make_guard());
+      reached.back() = MakeNot(reached.back());
+    }
+  }
 }
 
 uint32_t PlanBuilder::RegisterBuffer(uint32_t buffer) {

@@ -60,19 +60,10 @@ class PlanBuilder final : public PlanAssembler {
 
  private:
   uint32_t PlanInitialSubquery(const Subquery& subquery) override;
-  // subquery_guards.cc. `guard` selects the rows that evaluate the expression, or is null for all.
-  // The results replace `expression`: they read the operands that guards need from `plan`.
-  void AddSubqueries(Subplan& plan, ExpressionPtr& expression) override;
-  ExpressionPtr AddGuardedSubqueries(Subplan& plan, const ExpressionPtr& expression,
-                                     const ExpressionPtr& guard);
-  ExpressionPtr AddConditionalSubqueries(Subplan& plan, const ExpressionPtr& expression,
-                                         const ExpressionPtr& guard);
-  void AddSharedSubqueries(Subplan& plan, const Expression& expression, const ExpressionPtr& guard);
-  void AddSubquery(Subplan& plan, const Subquery& subquery, const ExpressionPtr& guard);
-  ExpressionPtr AddGuardedColumn(Subplan& plan, const ExpressionPtr& value,
-                                 const ExpressionPtr& guard);
-  bool NeedsCorrelatedSubquery(const Subplan& plan, const Expression& expression);
-
+  void AddSubqueries(Subplan& plan, const ExpressionPtr& expression) override;
+  // `guard` is true for the rows that evaluate `expression`, or is null.
+  void AddGuardedSubqueries(Subplan& plan, const ExpressionPtr& expression,
+                            const ExpressionPtr& guard);
   Subplan BuildSubquery(const Subquery& subquery);
 
   uint32_t PlanSharedTable(uint32_t index);
@@ -86,7 +77,6 @@ class PlanBuilder final : public PlanAssembler {
   std::unique_ptr<ForeignKeyPlanner> foreign_key_planner_;
   bool is_counting_rows_ = false;
   size_t depth_ = 0;
-  size_t conditional_depth_ = 0;  // Of the expression whose subqueries are being added.
   size_t node_count_ = 0;
   std::map<ColumnId, ColumnId> row_key_columns_;  // By the first column of the reference.
   std::map<ColumnId, uint32_t> subquery_parameters_;

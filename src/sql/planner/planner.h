@@ -6,7 +6,6 @@
 #include "sql/catalog/catalog.h"
 #include "sql/executor/execution.h"
 #include "sql/plan/plan.h"
-#include "sql/planner/row_counts.h"
 
 namespace snapshard::sql {
 
@@ -14,13 +13,7 @@ namespace snapshard::sql {
 // holds for all parameter values and bucket maps, until `catalog` changes. It does not refer to
 // `catalog` afterwards.
 Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
-                                                            const Catalog& catalog,
-                                                            const RowCounts& row_counts = {});
-
-// Only a statement that reads several tables does. It stays correct when they change.
-bool UsesRowCounts(const ExecutablePlan& plan);
-// Whether `plan` was made with the same counts of its tables.
-bool HasRowCounts(const ExecutablePlan& plan, const RowCounts& row_counts);
+                                                            const Catalog& catalog);
 
 // Plans a check of `key` that was deferred. The execution's RowSource yields its input rows.
 Result<std::shared_ptr<const ExecutablePlan>> PlanPendingCheck(const ForeignKeyDefinition& key,

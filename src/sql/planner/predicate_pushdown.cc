@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "common/computation.h"
 #include "sql/planner/join_ordering.h"
 #include "sql/types/key_encoding.h"
 
@@ -217,7 +216,6 @@ bool IsUniformWithinGroups(const Expression& conjunct) {
 
 PlanNode PushDownPredicates(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis,
                             const ColumnSet& order_columns) {
-  AddWork(kNodeCreationCost);
   if (conjuncts.empty() && node.is_optimized) return node;
   while (const auto* filter = std::get_if<Filter>(&node.operation)) {
     const Conjuncts own_conjuncts = SplitConjuncts(filter->condition);

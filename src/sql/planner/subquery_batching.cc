@@ -14,6 +14,11 @@ struct JoinChain {
   std::vector<const Project*> projections;  // The lowest is first.
 };
 
+const TableScan* FindFilteredScan(const PlanNode& node) {
+  return std::get_if<TableScan>(
+      &(std::holds_alternative<Filter>(node.operation) ? node.children[0] : node).operation);
+}
+
 // Returns false unless `node` is a left-deep tree of inner joins of tables.
 bool CollectSteps(const PlanNode& node, std::vector<PlanNode>& steps) {
   const auto* join = std::get_if<Join>(&node.operation);

@@ -7,6 +7,7 @@
 namespace snapshard::sql {
 namespace {
 
+constexpr ObjectId kDatabaseId = 5;
 constexpr ObjectId kDefaultTablespaceId = 1663;
 constexpr ObjectId kDefaultCollationId = 100;
 constexpr ObjectId kCCollationId = 950;
@@ -22,17 +23,12 @@ std::string FormatPrivilegeLetters(PrivilegeMask privileges) {
   return letters;
 }
 
-// Returns NULL if the role has none.
-Value FormatSettings(const Catalog& catalog, ObjectId role_id) {
-  const auto entry = catalog.GetDatabase().settings.find(role_id);
-  if (entry == catalog.GetDatabase().settings.end()) return {};
-  Row items;
-  for (const StoredSetting& setting : entry->second)
-    items.push_back(Value::FromString(fmt::format("{}={}", setting.name, setting.text)));
-  return Value::FromArray(std::move(items));
-}
-
 }  // namespace
+
+ObjectId GetRoleId(const Catalog& catalog, std::string_view name) {
+  const RoleDefinition* role = catalog.FindRole(name);
+  return role != nullptr ? role->id : kAdministratorId;
+}
 
 Value FormatAccessList(SystemCatalogHost& host, const OwnedObject& object,
                        PrivilegeMask owner_privileges) {
@@ -44,7 +40,7 @@ Value FormatAccessList(SystemCatalogHost& host, const OwnedObject& object,
     items.push_back(Value::FromString(
         fmt::format("{}={}/{}", grantee, FormatPrivilegeLetters(privileges), owner)));
   };
-  if (owner_privileges != 0) add_item(owner, owner_privileges);
+  add_item(owner, owner_privileges);
   for (const auto& [role, privileges] : object.grants) {
     if (privileges != 0) add_item(role == kPublicRole ? "" : QuoteIdentifier(role), privileges);
   }
@@ -69,23 +65,6 @@ void WriteCollations(RowWriter& writer) {
 
 void WriteDatabases(RowWriter& writer) {
   writer.AddRow({{"oid", kDatabaseId}, {"datname", writer.GetHost().GetDatabaseName()}});
-}
-
-void WriteDefaultPrivileges(RowWriter& writer) {
-  static constexpr std::pair<std::string_view, PrivilegeMask> kKinds[] = {
-      {"r", kAllTablePrivileges}, {"S", kAllSequencePrivileges}, {"n", kAllSchemaPrivileges}};
-  for (const DefaultPrivileges& entry : writer.GetCatalog().GetDatabase().default_privileges) {
-    const auto [letter, all_privileges] = kKinds[static_cast<size_t>(entry.kind)];
-    const auto* owner = writer.GetCatalog().Find<RoleDefinition>(entry.owner_id);
-    const OwnedObject object{.owner = owner != nullptr ? owner->name : "", .grants = entry.grants};
-    // An entry for all schemas replaces the built-in privileges, and any other adds to them.
-    writer.AddRow({{"oid", entry.id},
-                   {"defaclrole", entry.owner_id},
-                   {"defaclnamespace", entry.schema_id},
-                   {"defaclobjtype", letter},
-                   {"defaclacl", FormatAccessList(writer.GetHost(), object,
-                                                  entry.schema_id == 0 ? all_privileges : 0)}});
-  }
 }
 
 // pg_dump omits the grants that are listed here.
@@ -120,28 +99,15 @@ void WriteRoleMembers(RowWriter& writer) {
   }
 }
 
-void WriteRoleSettings(RowWriter& writer) {
-  for (const auto& [role_id, settings] : writer.GetCatalog().GetDatabase().settings) {
-    writer.AddRow({{"setdatabase", role_id == DatabaseDefinition::kAllRoles ? kDatabaseId : 0},
-                   {"setrole", role_id},
-                   {"setconfig", FormatSettings(writer.GetCatalog(), role_id)}});
-  }
-}
-
 void WriteRoles(RowWriter& writer) {
-  const auto add_role = [&](const RoleDefinition& role) {
-    writer.AddRow({{"oid", role.id},
-                   {"rolname", role.name},
-                   {"rolsuper", role.is_superuser},
-                   {"rolcanlogin", role.can_login},
-                   {"rolconnlimit", role.connection_limit},
-                   {"rolconfig", FormatSettings(writer.GetCatalog(), role.id)}});
+  const auto add_role = [&](ObjectId id, std::string_view name, bool is_superuser, bool can_login) {
+    writer.AddRow(
+        {{"oid", id}, {"rolname", name}, {"rolsuper", is_superuser}, {"rolcanlogin", can_login}});
   };
-  add_role({.id = kAdministratorId,
-            .name = std::string(writer.GetHost().GetAdministratorName()),
-            .is_superuser = true,
-            .can_login = true});
-  for (const auto* role : writer.GetCatalog().List<RoleDefinition>()) add_role(*role);
+  add_role(kAdministratorId, writer.GetHost().GetAdministratorName(), true, true);
+  for (const auto* role : writer.GetCatalog().List<RoleDefinition>()) {
+    add_role(role->id, role->name, role->is_superuser, role->can_login);
+  }
 }
 
 void WriteTablespaces(RowWriter& writer) {

@@ -38,14 +38,10 @@ void AddSchemaAndTypes(RowWriter& writer, ObjectId class_id, const auto& object)
   }
 }
 
-void AddNamedObjects(RowWriter& writer, ObjectAddress dependent, const std::vector<ObjectId>& ids) {
-  const Catalog& catalog = writer.GetCatalog();
-  for (const ObjectId id : ids) {
-    const ObjectId class_id = catalog.FindRelation(id).Exists()    ? kClassTableId
-                              : catalog.Find<SchemaDefinition>(id) ? kNamespaceTableId
-                                                                   : kTypeTableId;
-    AddDependency(writer, dependent, {class_id, id});
-  }
+void AddNamedRelations(RowWriter& writer, ObjectAddress dependent,
+                       const ExpressionPtr& expression) {
+  for (const ObjectId id : ListNamedRelations(expression))
+    AddDependency(writer, dependent, {kClassTableId, id});
 }
 
 void AddTableMembers(RowWriter& writer, const TableDefinition& table) {
@@ -71,7 +67,6 @@ void AddTableMembers(RowWriter& writer, const TableDefinition& table) {
 void AddViewReferences(RowWriter& writer, const ViewDefinition& view) {
   const ObjectAddress rule{kRuleTableId, view.id};
   AddDependency(writer, rule, {kClassTableId, view.id}, kInternal);
-  AddNamedObjects(writer, rule, view.named_object_ids);
   // GROUP BY can rely on a primary key, which the definition does not record. A superfluous
   // dependency only makes pg_dump define the view later.
   const bool may_group = boost::icontains(view.query_text, "group");
@@ -106,7 +101,7 @@ void WriteDependencies(RowWriter& writer) {
     const ColumnDefinition& column = table->columns[position];
     AddDependency(writer, {kDefaultTableId, id}, {kClassTableId, table->id, position + 1},
                   column.is_generated ? kInternal : kAutomatic);
-    AddNamedObjects(writer, {kDefaultTableId, id}, ListNamedObjects(column.default_value));
+    AddNamedRelations(writer, {kDefaultTableId, id}, column.default_value);
   }
   for (const auto* view : catalog.List<ViewDefinition>()) {
     AddSchemaAndTypes(writer, kClassTableId, *view);
@@ -118,6 +113,7 @@ void WriteDependencies(RowWriter& writer) {
   }
   for (const auto* type : catalog.List<UserTypeDefinition>()) {
     AddSchemaAndTypes(writer, kTypeTableId, *type);
+    AddNamedRelations(writer, {kTypeTableId, type->id}, type->default_value);
   }
 }
 

@@ -327,7 +327,7 @@ void AddFormatters(FunctionSet& set) {
 }
 
 // psql's queries name these. No such object exists, and PostgreSQL too returns NULL for a missing
-// one.
+// one. A size is NULL because it is not tracked.
 void AddFunctionsOfAbsentObjects(FunctionSet& set) {
   for (const char* name : {"pg_get_statisticsobjdef_columns", "pg_get_function_result",
                            "pg_get_function_arguments", "pg_get_partkeydef"}) {
@@ -335,6 +335,10 @@ void AddFunctionsOfAbsentObjects(FunctionSet& set) {
   }
   for (const char* name : {"pg_get_triggerdef", "pg_get_ruledef"}) {
     set.AddDefinition(name, {kOid, kBool}, kText, CallScalar<ReturnNull>, /*optional_count=*/1);
+  }
+  for (const char* name :
+       {"pg_table_size", "pg_relation_size", "pg_total_relation_size", "pg_indexes_size"}) {
+    set.Add<ReturnNull>(name, {kRegclass}, kInt8);
   }
   set.Add<ReturnNull>("shobj_description", {kOid, kName}, kText);
   for (const char* kind : {"function", "opclass", "operator", "opfamily"}) {

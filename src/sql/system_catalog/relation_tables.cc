@@ -198,39 +198,29 @@ void WriteForeignKey(RowWriter& writer, const TableDefinition& table,
 }  // namespace
 
 void WriteClasses(RowWriter& writer) {
-  constexpr uint64_t kPageSize = 8192;  // PostgreSQL's.
   for (const Relation& relation : ListRelations(writer.GetCatalog())) {
     const OwnedObject& object = relation.GetOwnedObject();
     const TableDefinition* table = relation.IsTable() ? relation.table : nullptr;
     const std::string_view kind = GetKindLetter(relation);
-    // An index has its table's rows, unless it is partial.
-    const std::optional<StorageSize> size =
-        relation.table != nullptr && (relation.IsTable() || !relation.index->predicate)
-            ? writer.GetHost().FindTableSize(relation.table->storage_id)
-            : std::nullopt;
-    const uint64_t byte_count = size && relation.IsTable() ? size->byte_count : 0;
-    writer.AddRow(
-        {{"oid", relation.GetId()},
-         {"relpages", std::min<uint64_t>((byte_count + kPageSize - 1) / kPageSize, INT32_MAX)},
-         {"reltuples", Value::FromFloat(size ? static_cast<float>(size->entry_count) : -1)},
-         {"relname", relation.GetName()},
-         {"relnamespace", object.schema_id},
-         {"relowner", GetRoleId(writer.GetCatalog(), object.owner)},
-         {"relam", kind == "i"   ? kBtreeMethodId
-                   : kind == "r" ? kHeapMethodId
-                                 : 0},
-         {"relhasindex", table != nullptr && !table->indexes.empty()},
-         {"relkind", kind},
-         {"relhasrules", relation.view != nullptr},
-         {"relnatts", ListColumns(relation).size()},
-         {"relchecks", table != nullptr ? table->checks.size() : 0},
-         // psql looks for foreign keys only if a table has triggers.
-         {"relhastriggers", table != nullptr && !(table->foreign_keys.empty() &&
-                                                  table->incoming_foreign_keys.empty())},
-         {"relacl", kind == "i" ? Value()
-                                : FormatAccessList(writer.GetHost(), object,
-                                                   kind == "S" ? kAllSequencePrivileges
-                                                               : kAllTablePrivileges)}});
+    writer.AddRow({{"oid", relation.GetId()},
+                   {"relname", relation.GetName()},
+                   {"relnamespace", object.schema_id},
+                   {"relowner", GetRoleId(writer.GetCatalog(), object.owner)},
+                   {"relam", kind == "i"   ? kBtreeMethodId
+                             : kind == "r" ? kHeapMethodId
+                                           : 0},
+                   {"relhasindex", table != nullptr && !table->indexes.empty()},
+                   {"relkind", kind},
+                   {"relhasrules", relation.view != nullptr},
+                   {"relnatts", ListColumns(relation).size()},
+                   {"relchecks", table != nullptr ? table->checks.size() : 0},
+                   // psql looks for foreign keys only if a table has triggers.
+                   {"relhastriggers", table != nullptr && !(table->foreign_keys.empty() &&
+                                                            table->incoming_foreign_keys.empty())},
+                   {"relacl", kind == "i" ? Value()
+                                          : FormatAccessList(writer.GetHost(), object,
+                                                             kind == "S" ? kAllSequencePrivileges
+                                                                         : kAllTablePrivileges)}});
   }
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <mutex>
 
-#include "common/computation.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/functions/string_functions.h"
 #include "sql/system_catalog/description_functions.h"
@@ -77,7 +76,6 @@ void RegisterDefinitions() {
 }  // namespace
 
 void RowWriter::AddRow(std::initializer_list<Cell> cells) {
-  AddWork(64 * defaults_.size());
   Row& row = rows_.emplace_back(defaults_);
   for (const Cell& cell : cells) {
     const auto column = std::ranges::find(columns_, cell.column, &NamedColumn::name);

@@ -2,12 +2,10 @@
 
 // pg_catalog and information_schema, computed from the catalog of the running statement.
 
-#include <optional>
 #include <string_view>
 #include <vector>
 
 #include "sql/catalog/catalog_functions.h"
-#include "txn/storage_size.h"
 
 namespace snapshard::sql {
 
@@ -16,8 +14,6 @@ class SystemCatalogHost : public CatalogHost {
   // The superuser from the cluster's configuration, who is not in the catalog.
   virtual std::string_view GetAdministratorName() = 0;
   virtual std::string_view GetDatabaseName() = 0;
-  // The last measurement of a table. It does not wait.
-  virtual std::optional<StorageSize> FindTableSize(StorageId storage_id) = 0;
 
  protected:
   ~SystemCatalogHost() = default;

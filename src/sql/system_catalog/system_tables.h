@@ -9,6 +9,7 @@
 namespace snapshard::sql {
 
 // PostgreSQL's OIDs.
+inline constexpr ObjectId kAdministratorId = 10;
 inline constexpr ObjectId kTypeTableId = 1247;
 inline constexpr ObjectId kClassTableId = 1259;
 inline constexpr ObjectId kDefaultTableId = 2604;
@@ -18,6 +19,11 @@ inline constexpr ObjectId kRuleTableId = 2618;
 inline constexpr ObjectId kHeapMethodId = 2;
 inline constexpr ObjectId kBtreeMethodId = 403;
 inline constexpr ObjectId kArrayInputFunctionId = 750;
+
+inline constexpr PrivilegeMask kAllTablePrivileges = kUsagePrivilege - 1;
+inline constexpr PrivilegeMask kAllSequencePrivileges =
+    kSelectPrivilege | kUpdatePrivilege | kUsagePrivilege;
+inline constexpr PrivilegeMask kAllSchemaPrivileges = kUsagePrivilege | kCreatePrivilege;
 
 // The value of one column, by name.
 struct Cell {
@@ -64,9 +70,8 @@ struct SystemTable {
 
 std::span<const SystemTable> GetSystemTables();
 
-inline ObjectId GetRoleId(const Catalog& catalog, std::string_view name) {
-  return catalog.GetRoleId(name);
-}
+// A name that is not in the catalog is the administrator's.
+ObjectId GetRoleId(const Catalog& catalog, std::string_view name);
 // An aclitem[], which is NULL while an object that a user created has no grants.
 Value FormatAccessList(SystemCatalogHost& host, const OwnedObject& object,
                        PrivilegeMask owner_privileges);
@@ -98,11 +103,9 @@ void WriteRules(RowWriter& writer);
 void WriteAccessMethods(RowWriter& writer);
 void WriteCollations(RowWriter& writer);
 void WriteDatabases(RowWriter& writer);
-void WriteDefaultPrivileges(RowWriter& writer);
 void WriteInitialPrivileges(RowWriter& writer);
 void WriteNamespaces(RowWriter& writer);
 void WriteRoleMembers(RowWriter& writer);
-void WriteRoleSettings(RowWriter& writer);
 void WriteRoles(RowWriter& writer);
 void WriteTablespaces(RowWriter& writer);
 

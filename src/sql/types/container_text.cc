@@ -4,7 +4,6 @@
 
 #include <charconv>
 
-#include "common/computation.h"
 #include "sql/types/text.h"
 #include "sql/types/value_vector.h"
 
@@ -176,7 +175,6 @@ void AppendArrayText(Type type, const Array& array, const SessionSettings& setti
   }
   if (type.is_array) output.push_back('{');
   for (const Value& element : array.elements) {
-    AddWork(element.GetMemorySize());
     if (&element != array.elements.data()) output.push_back(type.is_array ? ',' : ' ');
     if (element.IsNull()) {
       output += "NULL";

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/preemptible_copy.h"
-
 namespace snapshard::sql {
 namespace {
 
@@ -22,10 +20,7 @@ Jsonb BuildContainer(JsonKind kind, uint32_t size, const std::vector<std::string
   size_t end_offset = 0;
   for (const std::string_view child : children) append_word(end_offset += child.size());
   json.bytes.reserve(json.bytes.size() + end_offset);
-  for (const std::string_view child : children) {
-    AddWork(kWordSize + child.size());
-    AppendPreemptibly(child, json.bytes);
-  }
+  for (const std::string_view child : children) json.bytes += child;
   return json;
 }
 

@@ -7,7 +7,6 @@
 #include "sql/types/jsonb.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
-#include "sql/types/value_io.h"
 
 namespace snapshard::sql {
 namespace {
@@ -157,72 +156,7 @@ void AppendAscending(const Value& value, std::string& output) {
   }
 }
 
-// The inverse of the functions above. Past the end of its bytes it reads terminators.
-class KeyReader {
- public:
-  KeyReader(std::string_view bytes, bool is_inverted) : bytes_(bytes), is_inverted_(is_inverted) {}
-
-  // It exceeds the size of the bytes if they are truncated.
-  size_t GetOffset() const { return offset_; }
-
-  std::optional<Value> ReadValue(ValueKind kind) {
-    if (kind == ValueKind::kInteger) return Value::FromInteger(ReadInteger());
-    const int marker = ReadByte();
-    if (kind == ValueKind::kBool) return Value::FromBool(marker == kTrue);
-    if (kind == ValueKind::kNumeric) return ReadNumeric(marker - kNumericZero);
-    if (kind != ValueKind::kString && kind != ValueKind::kPaddedString) return std::nullopt;
-    std::string text;
-    while (const int byte = ReadByte())
-      text.push_back(static_cast<char>(byte == kEscape ? ReadByte() - 1 : byte));
-    return Value::FromString(text, kind);
-  }
-
- private:
-  uint8_t ReadByte() {
-    if (offset_++ >= bytes_.size()) return kTerminator;
-    return static_cast<uint8_t>(is_inverted_ ? ~bytes_[offset_ - 1] : bytes_[offset_ - 1]);
-  }
-
-  int64_t ReadInteger() {
-    const int signed_size = ReadByte() - kIntegerZero;
-    uint64_t bits = signed_size < 0 ? UINT64_MAX : 0;
-    for (int size = signed_size < 0 ? ~signed_size : signed_size; size > 0; --size)
-      bits = bits << 8 | ReadByte();
-    return static_cast<int64_t>(bits);
-  }
-
-  std::optional<Value> ReadNumeric(int sign) {
-    if (std::abs(sign) > 1) return std::nullopt;
-    std::string text = sign < 0 ? "-0." : "0.";
-    if (sign != 0) {
-      is_inverted_ ^= sign < 0;
-      const int64_t exponent = ReadInteger();
-      while (const int byte = ReadByte()) text += fmt::format("{:02}", byte - 1);
-      if (text.ends_with('0')) text.pop_back();
-      text += fmt::format("e{}", exponent);
-    }
-    Result<Value> value = ParseText(TypeId::kNumeric, text, {});
-    return value.IsOk() ? std::optional(*std::move(value)) : std::nullopt;
-  }
-
-  std::string_view bytes_;
-  bool is_inverted_;
-  size_t offset_ = 0;
-};
-
 }  // namespace
-
-std::optional<Value> DecodeKey(Type type, SortOrder order, std::string_view& key) {
-  if (key.starts_with(static_cast<char>(order.is_nulls_first ? kNullFirst : kNullLast))) {
-    key.remove_prefix(1);
-    return Value();
-  }
-  KeyReader reader(key, order.is_descending);
-  std::optional<Value> value = reader.ReadValue(GetValueKind(type));
-  if (!value || reader.GetOffset() > key.size()) return std::nullopt;
-  key.remove_prefix(reader.GetOffset());
-  return value;
-}
 
 void AppendKey(const Value& value, SortOrder order, std::string& output) {
   if (value.IsNull()) return AppendByte(order.is_nulls_first ? kNullFirst : kNullLast, output);

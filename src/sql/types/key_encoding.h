@@ -8,9 +8,7 @@
 // extend the prefix. The first byte is 0x00 for a NULL that sorts first, 0xfe for one that sorts
 // last, and between them for every other value.
 
-#include <optional>
 #include <string>
-#include <string_view>
 
 #include "sql/types/comparison.h"
 
@@ -20,10 +18,5 @@ inline constexpr char kKeyUpperBound = '\xff';
 
 void AppendKey(const Value& value, SortOrder order, std::string& output);
 inline void AppendKey(const Value& value, std::string& output) { AppendKey(value, {}, output); }
-
-// Removes one value of `type` from the start of `key`. Returns nothing and leaves `key` unchanged
-// if it is truncated, or unless the type is a boolean, an integer, a numeric or a string by its
-// kind.
-std::optional<Value> DecodeKey(Type type, SortOrder order, std::string_view& key);
 
 }  // namespace snapshard::sql

@@ -17,18 +17,6 @@ constexpr int kMinQuotientDigits = 16;
 
 Int128 GetAbsoluteValue(Int128 value) { return value < 0 ? -value : value; }
 
-// Converting between decimal and binary is worse than linear: the largest number takes 10 ms.
-constexpr size_t kMaxOnLoopDigitCount = 8192;
-constexpr size_t kDigitConversionCost = 32;  // For AddWork().
-
-template <typename Convert>
-auto ConvertDigits(size_t digit_count, Convert convert) {
-  AddWork(kDigitConversionCost * digit_count);
-  return digit_count <= kMaxOnLoopDigitCount
-             ? convert()
-             : RunOffLoop(OffLoopWork::kFunctionCall, std::move(convert));
-}
-
 // The most significant base-10000 digit.
 int GetLeadingDigitGroup(const Numeric& number) {
   std::string digits = number.GetDigits();
@@ -125,12 +113,8 @@ Result<Numeric> Numeric::FromDigits(bool is_negative, std::string_view digits, i
   }
   if (digits.size() > kMaxIntegerDigits + kMaxScale) return MakeNumericOverflowError();
   // Without leading zeros, the digits are read as decimal.
-  const size_t zero_count = std::clamp<int64_t>(-scale, 0, kMaxIntegerDigits);
-  return ConvertDigits(digits.size() + zero_count,
-                       [is_negative, text = std::string(digits), scale] {
-                         const ArbitraryInteger magnitude(text.empty() ? "0" : text);
-                         return FromBig({is_negative ? -magnitude : magnitude}, scale);
-                       });
+  const ArbitraryInteger magnitude(digits.empty() ? "0" : std::string(digits));
+  return FromBig({is_negative ? -magnitude : magnitude}, scale);
 }
 
 Result<Numeric> Numeric::Parse(std::string_view text) {
@@ -175,9 +159,8 @@ BigInteger Numeric::GetCoefficient() const {
 
 std::string Numeric::GetDigits() const {
   if (value_.IsShared()) {
-    // A byte holds 2.4 digits.
-    return ConvertDigits(2 * value_.GetMemorySize(),
-                         [number = *this] { return abs(number.GetCoefficient().value).str(); });
+    AddWork(value_.GetMemorySize());
+    return abs(GetCoefficient().value).str();
   }
   const Int128 magnitude = GetAbsoluteValue(GetSmallCoefficient());
   if (magnitude <= UINT64_MAX) return fmt::format_int(static_cast<uint64_t>(magnitude)).str();

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "common/computation.h"
 #include "common/preemptible_copy.h"
 #include "sql/types/numeric.h"
 
@@ -61,19 +60,6 @@ void EncodeArray(const Array& array, Encoder& encoder) {
   }
 }
 
-// Equals decoder.Read<Row>(), but a long array is preempted.
-Row DecodeElements(Decoder& decoder) {
-  constexpr size_t kElementsPerCheckpoint = 4096;
-  const uint64_t count = decoder.ReadVarint();
-  Row elements;
-  elements.reserve(std::min<uint64_t>(count, decoder.GetRemainingBytes().size()));
-  while (elements.size() < count && !decoder.HasFailed()) {
-    elements.push_back(decoder.Read<Value>());
-    if (elements.size() % kElementsPerCheckpoint == 0) AddWork(8 * kElementsPerCheckpoint);
-  }
-  return elements;
-}
-
 [[gnu::noinline]] Value DecodeUncommonValue(Tag tag, Decoder& decoder) {
   switch (tag) {
     case Tag::kLongNumeric:
@@ -87,8 +73,8 @@ Row DecodeElements(Decoder& decoder) {
       return Value::FromInterval({microseconds, days, months});
     }
     case Tag::kArray: {
-      const auto lower_bound = decoder.Read<int32_t>();
-      return Value::FromArray(DecodeElements(decoder), lower_bound);
+      auto [lower_bound, elements] = decoder.Read<std::pair<int32_t, Row>>();
+      return Value::FromArray(std::move(elements), lower_bound);
     }
     case Tag::kRecord: {
       Record record;

@@ -4,7 +4,6 @@
 #include <charconv>
 #include <cmath>
 
-#include "common/computation.h"
 #include "sql/types/container_text.h"
 #include "sql/types/datetime.h"
 #include "sql/types/enum_type.h"
@@ -14,8 +13,6 @@
 
 namespace snapshard::sql {
 namespace {
-
-constexpr size_t kParseCost = 64;  // For AddWork().
 
 constexpr size_t kUuidSize = 16;
 
@@ -197,7 +194,6 @@ Result<Value> ParseScalar(Type type, std::string_view text, const SessionSetting
 
 Result<Value> ParseText(Type type, std::string_view text, const SessionSettings& settings) {
   if (const auto number = ParsePlainInteger(type, text)) return Value::FromInteger(*number);
-  AddWork(kParseCost + text.size());
   RETURN_IF_ERROR(ValidateUtf8(text));
   if (GetValueKind(type) == ValueKind::kArray) return ParseArrayText(type, text, settings);
   if (type.modifier == Type::kNoModifier) return ParseScalar(type, text, settings);

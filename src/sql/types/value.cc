@@ -5,7 +5,6 @@
 #include "common/preemptible_copy.h"
 #include "common/query_memory.h"
 #include "sql/types/numeric.h"
-#include "sql/types/value_vector.h"
 
 namespace snapshard::sql {
 namespace {
@@ -117,7 +116,6 @@ void Value::ReleaseShared(SharedHeader* header, ValueKind kind) {
   int64_t charged_size = header->size;
   if (kind == ValueKind::kArray) {
     charged_size += std::ssize(static_cast<Array*>(contents)->elements) * kValueSize;
-    ReleaseValuesIfMany(static_cast<Array*>(contents)->elements);
     std::destroy_at(static_cast<Array*>(contents));
   } else if (kind == ValueKind::kRecord) {
     charged_size += std::ssize(static_cast<Record*>(contents)->fields) * kValueSize;

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
-#include <memory>
 
-#include "common/background_destruction.h"
 #include "common/computation.h"
 #include "common/query_memory.h"
 #include "sql/types/value.h"
@@ -23,20 +21,6 @@ inline void ReserveValues(Row& values, size_t min_count, MemoryCharge& charge) {
     AddWork(4);
   }
   values.swap(new_values);
-}
-
-// For a destructor: leaves the work to another thread if `values` has very many elements.
-inline void ReleaseValuesIfMany(Row& values) {
-  constexpr size_t kMinCount = size_t{1} << 17;
-  if (values.size() < kMinCount) [[likely]]
-    return;
-  // The charge is extrapolated, because reading every value is most of the cost of freeing them.
-  constexpr size_t kStride = 61;
-  size_t sampled_size = 0;
-  for (size_t index = 0; index < values.size(); index += kStride)
-    sampled_size += values[index].GetMemorySize() - sizeof(Value);
-  DestroyInBackground(std::make_shared<const Row>(std::exchange(values, {})),
-                      static_cast<int64_t>(kStride * sampled_size));
 }
 
 // Appends a NULL and returns it. It is a checkpoint, so a loop ends once the memory is exhausted.

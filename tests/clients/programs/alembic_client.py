@@ -64,7 +64,7 @@ def run_transactions(engine, accounts, entries):
             with connection.begin_nested():
                 connection.execute(entries.insert().values(account_id=99))
         except sa.exc.IntegrityError as error:
-            print(error.orig.diag.sqlstate)
+            print(error.orig.pgcode)
     with engine.begin() as connection:
         query = sa.select(accounts, entries.c.details).join(entries).order_by(entries.c.id)
         print(connection.execute(query.with_for_update()).all())

@@ -4,6 +4,7 @@
 
 #include "datanode/data_node.h"
 #include "manager/manager.h"
+#include "simulation/memory_store/memory_store.h"
 #include "storage/key_range.h"
 #include "storage/row_cache.h"
 
@@ -49,8 +50,7 @@ void BaseCluster::KillNodes() {
 
 Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& environment,
                                                            const ReplicationOptions& options) {
-  KeyValueStoreFactory open_store =
-      CreateMemoryStoreFactory(environment.file_system, options_.cache_miss_period);
+  KeyValueStoreFactory open_store = CreateMemoryStoreFactory(environment.file_system);
   if (environment.node_id.role == NodeRole::kManager) {
     auto application = std::make_unique<ManagerApplication>();
     ASSIGN_OR_RETURN(application->manager, Manager::Open(environment, options, open_store));
@@ -60,12 +60,10 @@ Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& envi
     auto application = std::make_unique<DataApplication>();
     // Tiny sizes, so that pages are split, evicted and written back all the time.
     Random& random = simulation.GetRandom();
-    if (options_.has_row_cache) {
-      open_store = AddRowCache(std::move(open_store),
-                               {.capacity = size_t{256} << random.GenerateBelow(10),
-                                .max_dirty_size = size_t{16} << random.GenerateBelow(10),
-                                .page_size = size_t{32} << random.GenerateBelow(5)});
-    }
+    open_store = AddRowCache(std::move(open_store),
+                             {.capacity = size_t{256} << random.GenerateBelow(10),
+                              .max_dirty_size = size_t{16} << random.GenerateBelow(10),
+                              .page_size = size_t{32} << random.GenerateBelow(5)});
     KeyValueStoreFactory open_and_keep_store = [&](const Path& directory) {
       Result<std::unique_ptr<KeyValueStore>> store = open_store(directory);
       if (store.IsOk()) application->store = store->get();

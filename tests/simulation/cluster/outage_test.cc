@@ -17,8 +17,6 @@ constexpr size_t kHostPerNode = 100;
 constexpr Duration kObservationTime = seconds(14);
 // The outage of a group that the fault must not affect.
 constexpr Duration kUnaffected = milliseconds(100);
-constexpr Duration kCrash = milliseconds(500);
-constexpr Duration kSilent = milliseconds(1200);
 
 using Fault = void (*)(SimulatedCluster&, SimulatedNode&);
 
@@ -172,7 +170,8 @@ void MeasureOutages(std::span<const OutageCase> test_cases, size_t host_count) {
 }
 
 TEST(OutageTest, WritesResumeAndAReportSurvives) {
-  constexpr Duration kHungFlush = seconds(2);
+  constexpr Duration kCrash = seconds(1);
+  constexpr Duration kSilent = seconds(2);
   // The primary still leads its group, and somebody else has to notice that it is useless.
   constexpr Duration kPartial = seconds(4);
   const NodeId data = GetDataNodeId(0, 0);
@@ -186,8 +185,8 @@ TEST(OutageTest, WritesResumeAndAReportSurvives) {
       {"data primary paused", data, Pause, kSilent},
       {"data primary isolated", data, Isolate, kSilent},
       {"data primary cannot send", data, BlockOutput, kSilent},
-      {"data primary cannot receive", data, BlockInput, kSilent},
-      {"data primary hangs in a flush", data, HangFlushes, kHungFlush},
+      {"data primary cannot receive", data, BlockInput, kPartial},
+      {"data primary hangs in a flush", data, HangFlushes, kSilent},
       {"data primary cut off from the manager", data, CutOffFrom<kManager>, kPartial},
       {"data primary cut off from the coordinators", data, CutOffFrom<kCoordinator>, kPartial},
       {"data primary cut off from both", data, CutOffFrom<kManager, kCoordinator>, kPartial},
@@ -201,15 +200,15 @@ TEST(OutageTest, WritesResumeAndAReportSurvives) {
       {"manager primary paused", manager, Pause, kSilent},
       {"manager primary isolated", manager, Isolate, kSilent},
       {"manager primary cannot send", manager, BlockOutput, kSilent},
-      {"manager primary cannot receive", manager, BlockInput, kSilent},
-      {"manager primary hangs in a flush", manager, HangFlushes, kHungFlush},
+      {"manager primary cannot receive", manager, BlockInput, kPartial},
+      {"manager primary hangs in a flush", manager, HangFlushes, kSilent},
       {"manager primary's store hangs", manager, HangStore, kUnaffected},
       {"manager primary cut off from the coordinators", manager, CutOffFrom<kCoordinator>,
        kPartial},
       {"manager primary cut off from the data nodes", manager, CutOffFrom<kData>, kPartial},
       {"manager standby paused", GetManagerId(1), Pause, kUnaffected},
       {"every primary killed", manager, InjectInEveryGroup<Kill>, kCrash},
-      {"every primary paused", manager, InjectInEveryGroup<Pause>, milliseconds(1500)},
+      {"every primary paused", manager, InjectInEveryGroup<Pause>, kSilent},
   };
   for (const size_t host_count : {size_t{1}, kHostPerNode}) MeasureOutages(kTestCases, host_count);
 }
@@ -242,111 +241,6 @@ TEST(OutageTest, LosingARelayCostsLessThanAFailover) {
       {"relay paused", relay, Pause, milliseconds(800), true},
   };
   MeasureOutages(kTestCases, 5);
-}
-
-enum class HeldLock : uint8_t { kUnprepared, kPrepared, kReservation };
-
-// Makes coordinator 0 hold the lock of `key`.
-void HoldLock(SimulatedCluster& cluster, RowKey key, HeldLock type) {
-  RecordedTransaction& holder = cluster.Begin(0);
-  const std::vector<Operation> write = {{OperationType::kAdd, key}};
-  if (type != HeldLock::kReservation) {
-    CHECK_OK(cluster.Run(0, holder.Execute(write, type == HeldLock::kPrepared)));
-    return;
-  }
-  RecordedTransaction& winner = cluster.Begin(1);
-  CHECK_OK(cluster.Run(1, winner.Execute(write)));
-  CHECK_OK(cluster.Run(1, winner.Commit()));
-  CHECK(!cluster.Run(0, holder.Execute(write)).IsOk());
-  CHECK_OK(cluster.Run(0, holder.Retry()));
-}
-
-TEST(OutageTest, AFailedCoordinatorsLocksAreReleasedSoon) {
-  const std::tuple<std::string_view, Fault, Duration> kTestCases[] = {
-      {"killed", Kill, milliseconds(600)},
-      {"loses power", CutPower, seconds(1)},
-      {"paused", Pause, seconds(1)},
-      {"cannot send", BlockOutput, seconds(1)},
-      {"cannot receive", BlockInput, seconds(2)}};
-  for (const auto& [name, fault, bound] : kTestCases) {
-    Duration longest{};
-    ForEachSeed(2, [&](uint64_t seed) {
-      for (const auto type : {HeldLock::kUnprepared, HeldLock::kPrepared, HeldLock::kReservation}) {
-        SCOPED_TRACE(fmt::format("{}, lock type {}, seed {}", name, static_cast<int>(type), seed));
-        SimulatedCluster cluster({.simulation = {.seed = seed, .host_count = kHostPerNode}});
-        Simulation& simulation = cluster.simulation;
-        simulation.RunFor(simulation.GetRandom().GenerateDuration(seconds(2), seconds(3)));
-        HoldLock(cluster, {}, type);
-        fault(cluster, cluster.GetNode(GetCoordinatorId(0)));
-        const Duration fault_time = simulation.GetTime();
-        EXPECT_EQ(cluster.Run(1, cluster.Begin(1).Execute({{OperationType::kAdd}})).ToString(),
-                  "OK");
-        EXPECT_LE((simulation.GetTime() - fault_time).count(), bound.count());
-        longest = std::max(longest, simulation.GetTime() - fault_time);
-      }
-    });
-    fmt::print("{:6} ms  coordinator {}\n", longest / milliseconds(1), name);
-  }
-}
-
-TEST(OutageTest, ALockHolderSurvivesASilenceThatIsHarmlessOrNotItsOwn) {
-  for (const bool is_manager_cut_off : {false, true}) {
-    SCOPED_TRACE(is_manager_cut_off);
-    SimulatedCluster cluster;
-    cluster.simulation.RunFor(seconds(2));
-    RecordedTransaction& holder = cluster.Begin(0);
-    CHECK_OK(cluster.Run(0, holder.Execute({{OperationType::kAdd}})));
-    if (is_manager_cut_off) {
-      cluster.GetCoordinator(1).Start(cluster.Begin(1).Execute({{OperationType::kAdd}}));
-      CutOffFrom<NodeRole::kCoordinator>(cluster, cluster.GetNode(GetManagerId(0)));
-    } else {
-      cluster.GetNode(GetCoordinatorId(0)).Pause();
-    }
-    cluster.simulation.RunFor(milliseconds(1400));
-    cluster.GetNode(GetCoordinatorId(0)).Resume();
-    EXPECT_EQ(cluster.Run(0, holder.Commit()).ToString(), "OK");
-  }
-}
-
-// Virtual machines stall like this.
-TEST(OutageTest, StallsOfWholeHostsCauseNoFailoverOrExpiry) {
-  constexpr size_t kHostCount = 5;
-  ForEachSeed(3, [](uint64_t seed) {
-    SCOPED_TRACE(seed);
-    SimulatedCluster cluster({.simulation = {.seed = seed,
-                                             .group_count = kGroupCount,
-                                             .packet_delay = {milliseconds(1), milliseconds(10)},
-                                             .host_count = kHostCount},
-                              .replication = {.placement = {.leaves_degraded_member = true},
-                                              .initial_segment_size = 4096}});
-    Simulation& simulation = cluster.simulation;
-    simulation.RunFor(seconds(2));
-    const auto get_largest_term = [&] {
-      Term term = 0;
-      for (SimulatedNode& node : simulation.GetNodes()) {
-        if (auto* log = node.Get<Application>()->GetLog())
-          term = std::max(term, log->GetEpoch().term);
-      }
-      return term;
-    };
-    const Term initial_term = get_largest_term();
-    RecordedTransaction& holder = cluster.Begin(0);
-    CHECK_OK(cluster.Run(0, holder.Execute({{OperationType::kAdd}})));
-    cluster.GetCoordinator(1).Start(cluster.Begin(1).Execute({{OperationType::kAdd}}));
-    Random& random = simulation.GetRandom();
-    auto& nodes = simulation.GetNodes();
-    for (int stall = 0; stall < 60; ++stall) {
-      for (size_t index = random.GenerateBelow(kHostCount); index < nodes.size();
-           index += kHostCount) {
-        nodes[index].Pause();
-      }
-      simulation.RunFor(random.GenerateDuration(milliseconds(50), milliseconds(300)));
-      for (SimulatedNode& node : nodes) node.Resume();
-      simulation.RunFor(random.GenerateDuration(milliseconds(200), seconds(2)));
-    }
-    EXPECT_EQ(get_largest_term(), initial_term);
-    EXPECT_EQ(cluster.Run(0, holder.Commit()).ToString(), "OK");
-  });
 }
 
 }  // namespace

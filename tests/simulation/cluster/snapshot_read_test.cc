@@ -143,20 +143,6 @@ TEST_F(SnapshotReaderTest, AsksTheOtherStandbyWhenTheWitnessIsLate) {
   EXPECT_NE(read.TakeResult(), nullptr);
 }
 
-TEST_F(SnapshotReaderTest, KeepsALateWitnessThatStillAnswersFirst) {
-  Read first = StartRead();
-  Answer(kEpoch, std::nullopt);
-  GetWitnessLink(1)->Send(kEpoch);
-  simulation_.RunFor(kStepTime);
-  EXPECT_NE(first.TakeResult(), nullptr);
-  Read second = StartRead();
-  const auto count_queries = [&](uint16_t index) {
-    return simulation_.GetNodes()[index].Get<SilentManager>()->handler.messages.size();
-  };
-  EXPECT_EQ(count_queries(1), 2);
-  EXPECT_EQ(count_queries(2), 1);
-}
-
 TEST_F(SnapshotReaderTest, LateReplyOfThePrimaryDoesNotCompleteALaterRound) {
   const Read first = StartRead();
   simulation_.RunFor(seconds(1));

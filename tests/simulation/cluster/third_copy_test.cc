@@ -131,16 +131,13 @@ TEST_F(ThirdCopyTest, OneNoticeCoversTheVotesOfABatch) {
                         : 0;
   });
   standby_.GetDisk().SetExtraFlushDelay(20ms);
-  const auto transactions = {&BeginTransfer(0, 0), &BeginTransfer(0, 1), &BeginTransfer(0, 2)};
-  primary_.Pause();  // The prepares arrive in one turn, and so form one log entry.
   std::vector<Future> commits;
-  for (RecordedTransaction* transaction : transactions) {
+  for (RecordedTransaction* transaction :
+       {&BeginTransfer(0, 0), &BeginTransfer(0, 1), &BeginTransfer(0, 2)}) {
     commits.push_back(cluster_.GetCoordinator(0).Start(transaction->Commit()));
   }
-  simulation_.RunFor(20ms);
-  primary_.Resume();
   for (const Future& commit : commits) EXPECT_TRUE(cluster_.Await(commit, kStandbyWait).IsOk());
-  EXPECT_EQ(notice_count, 2);  // Of the commit, and of the late third copy.
+  EXPECT_EQ(notice_count, 1);
 }
 
 }  // namespace

@@ -13,7 +13,6 @@ class NodeNetwork::ObservedLink final : public Link {
     owner_.network_.ObserveMessage({owner_.environment_.node_id, GetPeer(), service_, message});
   }
   size_t GetQueuedSize() const override { return link_->GetQueuedSize(); }
-  uint32_t MeasureLossPpm() override { return link_->MeasureLossPpm(); }
   NodeId GetPeer() const override { return link_->GetPeer(); }
   void SetHandler(LinkHandler& handler) override { link_->SetHandler(handler); }
 

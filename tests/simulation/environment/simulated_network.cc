@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "rpc/liveness_monitor.h"
+#include "rpc/stream_network.h"
 
 namespace snapshard::simulation {
 namespace {
@@ -33,9 +33,8 @@ class SimulatedNetwork::Endpoint : public std::enable_shared_from_this<Endpoint>
   void Enqueue(PacketType type, std::string_view bytes = {});
   void Close();
   void CloseAndNotify(std::string_view reason);
-  void CheckHeartbeat(size_t link_count);
+  void CheckHeartbeat();
   void Reset();
-  void ObserveOutput(size_t size);
 
   SimulatedNetwork& network;
   const Service service;
@@ -44,7 +43,6 @@ class SimulatedNetwork::Endpoint : public std::enable_shared_from_this<Endpoint>
   std::shared_ptr<Endpoint> peer;    // Null once this end has closed.
   std::shared_ptr<Process> process;  // Null until the connection has been accepted.
   LinkHandler* handler = nullptr;
-  LivenessMonitor liveness;
 
  private:
   void ScheduleDelivery(Duration delay);
@@ -55,7 +53,7 @@ class SimulatedNetwork::Endpoint : public std::enable_shared_from_this<Endpoint>
 
   std::deque<Packet> incoming_;
   bool is_delivery_scheduled_ = false;
-  Duration last_output_time_{};
+  int silent_interval_count_ = 0;
 };
 
 class SimulatedNetwork::SimulatedLink final : public Link {
@@ -66,12 +64,9 @@ class SimulatedNetwork::SimulatedLink final : public Link {
   void SendBytes(std::string_view message) override {
     CHECK_LE(message.size(), kMaxLinkMessageSize);
     if (endpoint_->peer == nullptr || !endpoint_->process->is_alive) return;
-    endpoint_->liveness.RecordMessageOutput();
-    endpoint_->ObserveOutput(message.size());
     endpoint_->peer->Enqueue(PacketType::kMessage, message);
   }
 
-  uint32_t MeasureLossPpm() override { return endpoint_->host->loss_ppm; }
   NodeId GetPeer() const override { return endpoint_->peer_host->node_id; }
   void SetHandler(LinkHandler& handler) override { endpoint_->handler = &handler; }
 
@@ -92,12 +87,10 @@ class SimulatedNetwork::ProcessNetwork final : public Network {
   }
 
   std::unique_ptr<Link> Connect(NodeId peer, Service service, LinkHandler& handler) override {
-    ++network.connection_attempt_counts_[host.node_id];
     const Host*& peer_host = network.addresses_[peer];
     if (peer_host == nullptr) peer_host = &network.absent_hosts_.emplace_back(Host{peer});
     auto endpoint = std::make_shared<Endpoint>(network, service, &host, peer_host);
     endpoint->handler = &handler;
-    endpoint->liveness = LivenessMonitor(/*is_connector=*/true);
     endpoint->peer = std::make_shared<Endpoint>(network, service, peer_host, &host);
     endpoint->peer->peer = endpoint;
     if (process->is_alive) endpoint->peer->Enqueue(PacketType::kOpen);
@@ -123,12 +116,11 @@ class SimulatedNetwork::ProcessNetwork final : public Network {
  private:
   void ScheduleHeartbeatCheck() {
     network.scheduler_.Schedule(
-        LivenessMonitor::kInterval,
+        StreamNetwork::kHeartbeatInterval,
         [this] {
           std::erase_if(endpoints, [](const auto& endpoint) { return endpoint->peer == nullptr; });
           // A handler may open further links.
-          for (const auto& endpoint : std::vector(endpoints))
-            endpoint->CheckHeartbeat(endpoints.size());
+          for (const auto& endpoint : std::vector(endpoints)) endpoint->CheckHeartbeat();
           ScheduleHeartbeatCheck();
         },
         process);
@@ -158,27 +150,12 @@ void SimulatedNetwork::Endpoint::CloseAndNotify(std::string_view reason) {
                                  peer_host->node_id.GetName(), reason));
 }
 
-void SimulatedNetwork::Endpoint::ObserveOutput(size_t size) {
-  const Duration now = network.scheduler_.GetTime();
-  const bool is_same_instant = std::exchange(last_output_time_, now) == now;
-  if (network.packet_observer_)
-    network.packet_observer_({host->node_id, peer_host->node_id, size, is_same_instant});
-}
-
-// A ping and its answer take no time, and pass as soon as the path and the peer work.
-void SimulatedNetwork::Endpoint::CheckHeartbeat(size_t link_count) {
+void SimulatedNetwork::Endpoint::CheckHeartbeat() {
   if (peer == nullptr || !process->is_alive) return;
-  const LivenessMonitor::Action action =
-      liveness.EndInterval(handler->IsWaitingForPeer(liveness.HasUnansweredOutput()), link_count);
-  const bool is_peer_running = peer->peer != nullptr && peer->process != nullptr &&
+  const bool is_peer_sending = peer->peer != nullptr && peer->process != nullptr &&
                                peer->process->is_alive && !peer->process->is_paused;
-  if (liveness.IsPingOutstanding() && is_peer_running && !peer->IsPathBlocked()) {
-    ObserveOutput(/*size=*/0);
-    peer->liveness.RecordInput();
-    peer->ObserveOutput(/*size=*/0);
-    if (!IsPathBlocked()) return liveness.RecordInput();
-  }
-  if (action == LivenessMonitor::Action::kClose) CloseAndNotify("timeout");
+  if (is_peer_sending && !IsPathBlocked()) silent_interval_count_ = 0;
+  if (++silent_interval_count_ > StreamNetwork::kSilentIntervalLimit) CloseAndNotify("timeout");
 }
 
 void SimulatedNetwork::Endpoint::Reset() {
@@ -203,7 +180,6 @@ void SimulatedNetwork::Endpoint::Deliver() {
     const Packet packet = std::move(incoming_.front());
     incoming_.pop_front();
     if (packet.type == PacketType::kClose) return CloseAndNotify("closed by the peer");
-    liveness.RecordInput();
     handler->HandleMessage(packet.bytes);
   }
   is_delivery_scheduled_ = false;

@@ -21,8 +21,6 @@ struct Host {
   std::set<const Host*> blocked_receivers;
   // Added to the delay of each packet that the host sends.
   Duration extra_delay{};
-  // What its links report. The lost packets count as retransmitted without a delay.
-  uint32_t loss_ppm = 0;
 };
 
 struct ObservedMessage {
@@ -30,14 +28,6 @@ struct ObservedMessage {
   NodeId receiver;
   Service service = Service::kReplication;
   std::string_view bytes;
-};
-
-// A message or a heartbeat on a connection, below the routing layer.
-struct ObservedPacket {
-  NodeId sender;
-  NodeId receiver;
-  size_t size = 0;
-  bool extends_previous_packet = false;  // The connection has been written at the same instant.
 };
 
 // Links with the behavior of TCP and of the production heartbeats: a killed process closes its
@@ -59,13 +49,7 @@ class SimulatedNetwork {
   void SetObserver(Function<void(const ObservedMessage&)> observer) {
     observer_ = std::move(observer);
   }
-  void SetPacketObserver(Function<void(const ObservedPacket&)> observer) {
-    packet_observer_ = std::move(observer);
-  }
   void ObserveMessage(const ObservedMessage& message);
-  size_t GetConnectionAttemptCount(NodeId connector) {
-    return connection_attempt_counts_[connector];
-  }
 
  private:
   class Endpoint;
@@ -80,8 +64,6 @@ class SimulatedNetwork {
   std::deque<Host> absent_hosts_;  // Refuse connections to nodes that the simulation lacks.
   std::map<const Host*, ProcessNetwork*> attachments_;  // Never iterated.
   Function<void(const ObservedMessage&)> observer_;
-  Function<void(const ObservedPacket&)> packet_observer_;
-  std::map<NodeId, size_t> connection_attempt_counts_;
 };
 
 }  // namespace snapshard::simulation

@@ -14,6 +14,7 @@ namespace snapshard {
 namespace {
 
 constexpr std::string_view kFileName = "contents";
+constexpr uint64_t kWouldBlockPeriod = 3;
 
 using Table = std::map<std::string, std::string, std::less<>>;
 using Tables = std::array<Table, kKeyspaceCount>;
@@ -72,11 +73,8 @@ class MemoryBatch final : public WriteBatch {
 
 class MemoryStore final : public KeyValueStore {
  public:
-  MemoryStore(FileSystem& file_system, Path directory, Tables tables, uint64_t cache_miss_period)
-      : file_system_(file_system),
-        cache_miss_period_(cache_miss_period),
-        directory_(std::move(directory)),
-        tables_(std::move(tables)) {}
+  MemoryStore(FileSystem& file_system, Path directory, Tables tables)
+      : file_system_(file_system), directory_(std::move(directory)), tables_(std::move(tables)) {}
 
   Result<bool> Read(Keyspace keyspace, std::string_view key, ReadMode mode,
                     std::string& value) override {
@@ -136,14 +134,13 @@ class MemoryStore final : public KeyValueStore {
 
  private:
   Status SimulateCacheMiss(ReadMode mode) {
-    if (mode == ReadMode::kNonBlocking && ++non_blocking_read_count_ % cache_miss_period_ == 0) {
+    if (mode == ReadMode::kNonBlocking && ++non_blocking_read_count_ % kWouldBlockPeriod == 0) {
       return GetWouldBlockStatus();
     }
     return {};
   }
 
   FileSystem& file_system_;
-  const uint64_t cache_miss_period_;
   const Path directory_;
   std::mutex mutex_;
   Tables tables_;
@@ -152,17 +149,15 @@ class MemoryStore final : public KeyValueStore {
 
 }  // namespace
 
-KeyValueStoreFactory CreateMemoryStoreFactory(FileSystem& file_system, uint64_t cache_miss_period) {
-  return [&file_system,
-          cache_miss_period](const Path& directory) -> Result<std::unique_ptr<KeyValueStore>> {
+KeyValueStoreFactory CreateMemoryStoreFactory(FileSystem& file_system) {
+  return [&file_system](const Path& directory) -> Result<std::unique_ptr<KeyValueStore>> {
     Result<Tables> tables = LoadTables(file_system, directory);
     if (tables.GetStatus().HasCode(sql_state::kUndefinedFile) ||
         tables.GetStatus().HasCode(sql_state::kDataCorrupted)) {
       tables = Tables();
     }
     RETURN_IF_ERROR(tables.GetStatus());
-    return std::make_unique<MemoryStore>(file_system, directory, *std::move(tables),
-                                         cache_miss_period);
+    return std::make_unique<MemoryStore>(file_system, directory, *std::move(tables));
   };
 }
 

@@ -36,8 +36,6 @@ SUITES = [
     Suite("scripted", "session_test", "*"),
     Suite("unit", "manager_test", "*"),
     Suite("unit", "datanode_test", "*"),
-    Suite("unit", "coordinator_test", "*"),
-    Suite("unit", "routing_test", "*"),
     Suite("random Raft", "replication_test", "RaftRandom*"),
     Suite("random group", "replication_test", "GroupFault*"),
     Suite("random cluster", "simulation_test", "RandomFaultTest.Healthy*"),

@@ -8,21 +8,6 @@ namespace snapshard::coordinator {
 namespace {
 
 // Table 1 is redefined at version 20, after the catalog of version 10 and before the snapshot.
-TEST(CommitRequestTest, TwoChangesInOneStepBothDropTheirStorage) {
-  manager::CatalogState state;
-  const auto commit = [&](const CatalogChange& change, SnapshotVersion version) {
-    return state.ApplyCommit(
-        {.base_version = version - 1, .catalog_change = std::make_shared<CatalogChange>(change)},
-        version);
-  };
-  ASSERT_FALSE(commit({.definitions = {{1, "a"}, {2, "b"}}}, 1));
-  for (const ObjectId id : {1, 2}) {
-    ASSERT_FALSE(commit(
-        {.definitions = {{id, "c"}}, .dropped_storage_ids = {id}, .is_table_local = true}, 2));
-  }
-  EXPECT_EQ(state.GetDroppedStorage().at(2), (std::vector<StorageId>{1, 2}));
-}
-
 TEST(CommitRequestTest, APlanIsValidatedByItsOwnCatalogVersion) {
   using enum TableAccess::Kind;
   const struct {

@@ -58,48 +58,6 @@ TEST(GlobalLockTest, ACycleThroughARowLockEnds) {
   }
 }
 
-TEST(GlobalLockTest, ACycleThroughASessionLockFailsTheRequestThatClosesIt) {
-  for (const std::string_view statement :
-       {"INSERT INTO t VALUES (1)", "BEGIN; SELECT 1; DELETE FROM t", "SELECT FROM t FOR UPDATE",
-        "ALTER TABLE t ADD x int", "CREATE INDEX ON t (id)"}) {
-    for (const bool is_writer_last : {false, true}) {
-      SCOPED_TRACE(fmt::format("{}; is_writer_last={}", statement, is_writer_last));
-      SqlCluster cluster(/*seed=*/1);
-      const auto writer = cluster.LogIn();
-      const auto holder = cluster.LogIn();
-      writer->RunQuery("CREATE TABLE t (id int)");
-      writer->RunQuery("SELECT pg_advisory_lock(1)");
-      holder->RunQuery("BEGIN; LOCK t");
-      std::pair first(writer.get(), statement);
-      std::pair last(holder.get(), std::string_view("SELECT pg_advisory_xact_lock(1)"));
-      if (is_writer_last) std::swap(first, last);
-      first.first->SendQuery(first.second);
-      cluster.simulation.RunFor(3s);
-      last.first->SendQuery(last.second);
-      cluster.simulation.RunFor(1s);
-      ASSERT_THAT(last.first->TakeReplies(), testing::EndsWith("error 40P01;Z;"));
-      last.first->RunQuery("ROLLBACK; SELECT pg_advisory_unlock_all()");
-      EXPECT_THAT(first.first->AwaitReplies(), testing::Not(testing::HasSubstr("error")));
-    }
-  }
-}
-
-// Without its table lock, each attempt would miss the change of the holder for which it then waits.
-TEST(GlobalLockTest, ARetryTakesTheTableLockOfItsDdlFirst) {
-  SqlCluster cluster(/*seed=*/1);
-  const auto client = cluster.LogIn();
-  const auto changer = cluster.LogIn();
-  client->RunQuery("CREATE TABLE t (id int); CREATE TABLE other (id int)");
-  changer->RunQuery("BEGIN; ALTER TABLE t ADD a int");
-  client->SendQuery(
-      "SELECT pg_sleep(1) FROM (SELECT count(*) FROM other) c; ALTER TABLE t ADD b int");
-  cluster.simulation.RunFor(2s);
-  changer->RunQuery("COMMIT");
-  cluster.simulation.RunFor(500ms);
-  EXPECT_EQ(changer->RunQuery("BEGIN; LOCK t NOWAIT"), "BEGIN;error 55P03;Z;");
-  EXPECT_THAT(client->AwaitReplies(), testing::EndsWith("ALTER TABLE;Z;"));
-}
-
 TEST(GlobalLockTest, ACycleEndsIfTheRowIsLockedDuringTheWait) {
   SqlCluster cluster({.simulation = {.seed = 1, .group_count = 1}, .coordinator_count = 1});
   const auto holder = cluster.LogIn();

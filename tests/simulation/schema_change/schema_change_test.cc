@@ -8,7 +8,6 @@
 namespace snapshard::simulation {
 namespace {
 
-using testing::HasSubstr;
 using testing::Not;
 using testing::StartsWith;
 
@@ -39,56 +38,6 @@ TEST(SequenceChangeTest, AnOutdatedDefinitionHasNoEffectOnTheCounter) {
       EXPECT_THAT(client->RunQuery("SELECT nextval('t_id_seq')"), StartsWith(expected_next_value));
     }
   }
-}
-
-TEST(ConcurrentDdlTest, OnlyIndependentChangesBothCommit) {
-  const struct {
-    std::string_view slow_ddl, fast_ddl;
-    bool is_independent;
-  } kTestCases[] = {
-      {"TRUNCATE a; INSERT INTO a VALUES (1)", "TRUNCATE b", true},
-      {"TRUNCATE a", "CREATE VIEW v AS TABLE a", true},
-      {"ALTER TABLE a ADD PRIMARY KEY (id)", "ALTER TABLE b ADD PRIMARY KEY (id)", true},
-      {"CREATE INDEX x ON a (id)", "CREATE INDEX y ON b (id)", true},
-      {"CREATE INDEX x ON a (id)", "CREATE INDEX x ON b (id)", false},
-      {"CREATE INDEX x ON a (id)", "CREATE TABLE x ()", false},
-      {"CREATE TABLE x ()", "CREATE INDEX x ON b (id)", false},
-      {"ALTER TABLE a ADD CHECK (id::text::e IS NULL)", "DROP TYPE e", false},
-      {"ALTER TABLE a DROP id", "CREATE VIEW v AS TABLE a", false},
-      {"DROP INDEX a_id", "CREATE VIEW v AS SELECT 'a_id'::regclass::text", false},
-  };
-  for (const auto& [slow_ddl, fast_ddl, is_independent] : kTestCases) {
-    SCOPED_TRACE(fmt::format("{}; {}", slow_ddl, fast_ddl));
-    SqlCluster cluster(/*seed=*/1);
-    const auto slow_client = cluster.LogIn();
-    slow_client->RunQuery(
-        "CREATE TABLE a (id int); CREATE TABLE b (id int); CREATE INDEX a_id ON a (id); "
-        "CREATE TYPE e AS ENUM ('1')");
-    ASSERT_THAT(slow_client->RunQuery(fmt::format("BEGIN; {}", slow_ddl)), Not(HasSubstr("error")));
-    ASSERT_THAT(cluster.LogIn()->RunQuery(fast_ddl), Not(HasSubstr("error")));
-    EXPECT_EQ(slow_client->RunQuery("COMMIT"), is_independent ? "COMMIT;Z;" : "error 40001;Z;");
-  }
-}
-
-TEST(ConcurrentDdlTest, ATruncationSurvivesTheNewSnapshotsOfReadCommitted) {
-  SqlCluster cluster(/*seed=*/1);
-  const auto client = cluster.LogIn();
-  client->RunQuery("CREATE TABLE a AS SELECT 1 AS id");
-  client->RunQuery("BEGIN ISOLATION LEVEL READ COMMITTED; TRUNCATE a");
-  cluster.LogIn()->RunQuery("CREATE TABLE b AS SELECT 2 AS id");
-  EXPECT_EQ(client->RunQuery("INSERT INTO a TABLE b"), "INSERT 0 1;Z;");
-  EXPECT_EQ(client->RunQuery("COMMIT; TABLE a"), "COMMIT;2;SELECT 1;Z;");
-}
-
-TEST(ConcurrentDdlTest, AChangeOfAnOutdatedTableIsRejected) {
-  SqlCluster cluster(/*seed=*/1);
-  const auto client = cluster.LogIn();
-  client->RunQuery("CREATE TABLE a (id int)");
-  client->RunQuery("BEGIN; SELECT 1");
-  cluster.LogIn()->RunQuery("ALTER TABLE a ADD CHECK (id > 0)");
-  EXPECT_THAT(client->RunQuery("ALTER TABLE a ADD CONSTRAINT c CHECK (id < 9) NOT VALID") +
-                  client->RunQuery("COMMIT"),
-              HasSubstr("error 40001"));
 }
 
 TEST(OnlineBuildTest, AStatementTakesEffectExactlyIfItSucceeds) {

@@ -15,8 +15,8 @@ class ChainedCommitTest : public ContentionFixture {
         "CREATE TABLE entries (account_id bigint, id bigint, PRIMARY KEY (account_id, id))");
   }
 
-  // `head_query` locks account 1 and passes it on, and its commit is held back.
-  void StartHead(std::string_view head_query) {
+  // Runs `query` behind `head_query`, which locks account 1 and whose commit is held back.
+  void StartChain(std::string_view head_query, std::string_view query) {
     const auto holder = cluster_.LogIn();
     RunSuccessfully(*holder, "BEGIN;" + FormatAddition(1, 0));
     StartQuery(*other_client_, head_query);
@@ -24,11 +24,6 @@ class ChainedCommitTest : public ContentionFixture {
       simulation_.Block(head_coordinator_, cluster_.GetNode(GetManagerId(index)));
     }
     RunSuccessfully(*holder, "ROLLBACK");
-    simulation_.RunFor(kStepTime);  // The head must have all its locks before `query` starts.
-  }
-
-  void StartChain(std::string_view head_query, std::string_view query) {
-    StartHead(head_query);
     chained_response_count_ = 0;
     StartQuery(*client_, query);
     EXPECT_GT(chained_response_count_, 0);
@@ -88,37 +83,6 @@ TEST_F(ChainedCommitTest, ReadSeesTheEntryOfAPredecessorThatOnlyLockedTheRow) {
   StartChain(fmt::format("{}; INSERT INTO entries VALUES (1, 1)", kLock),
              fmt::format("{}; SELECT count(*) FROM entries", kLock));
   EXPECT_EQ(CommitHead(), ";SELECT 1;1;SELECT 1;Z;");
-}
-
-TEST_F(ChainedCommitTest, ResultsBeforeAnErrorBelongToOneSnapshot) {
-  const auto holder = cluster_.LogIn();
-  RunSuccessfully(*holder, "BEGIN;" + FormatAddition(2, 0));
-  StartHead(FormatAddition(1, -60));
-  StartQuery(*client_, fmt::format("{}; {}; INSERT INTO entries VALUES (1, 1)",
-                                   FormatAddition(1, 1), FormatAddition(2, -200)));
-  RunSuccessfully(*holder, "ROLLBACK");
-  simulation_.RunFor(kStepTime);
-  // This commit precedes the head's, so no snapshot has the head's and still declines the payment.
-  RunSuccessfully(*holder, FormatAddition(2, 200));
-  EXPECT_EQ(CommitHead(), "101;UPDATE 1;error 23514;Z;");
-}
-
-TEST_F(ChainedCommitTest, DependentDoesNotCommitBeforeThePredecessorIsReplicatedEverywhere) {
-  SimulatedNode& primary = FindPrimaryOfAccount(2);
-  const auto block_appends = [&] {
-    for (const uint16_t index : {1, 2}) {
-      simulation_.Block(primary, cluster_.GetNode(GetDataNodeId(primary.GetId().group, index)));
-    }
-  };
-  block_appends();
-  StartChain(FormatAddition(2, 60) + ";" + FormatAddition(1, -60), FormatAddition(1, 1));
-  simulation_.HealNetwork();
-  block_appends();
-  simulation_.RunFor(400ms);  // For the retransmission of the head's batch.
-  EXPECT_EQ(client_->TakeReplies(), "");
-  head_coordinator_.Kill();
-  primary.LosePower();
-  EXPECT_EQ(client_->AwaitReplies(), "101;UPDATE 1;Z;");
 }
 
 TEST_F(ChainedCommitTest, TimeoutShowsNoUndecidedValue) {

@@ -24,14 +24,6 @@ bool EndsTransaction(const Statement& statement) {
   return statement.type == kCommit || statement.type == kRollBack;
 }
 
-void AddTableLocks(Statements& statements) {
-  for (size_t index = 0; index < statements.size(); ++index) {
-    if (!statements[index].precedes_truncation) continue;
-    const Statement lock{fmt::format("LOCK TABLE {}", GetTableName(statements[index].table))};
-    statements.insert(statements.begin() + static_cast<ptrdiff_t>(index++), lock);
-  }
-}
-
 }  // namespace
 
 RecordingClient::RecordingClient(SqlCluster& cluster, EventLoop& loop, History& history,
@@ -44,7 +36,6 @@ RecordingClient::RecordingClient(SqlCluster& cluster, EventLoop& loop, History& 
       interruption_timer_(loop.CreateTimer([this] { InterruptSession(); })) {}
 
 Task<Outcome> RecordingClient::RunTransaction(Statements statements) {
-  if (options_.is_read_committed) AddTableLocks(statements);
   const Form form = GenerateForm(statements);
   // Online builds are rare, and have the most steps.
   const bool is_build = form.is_implicit && statements.front().table == Table::kSchemaObjects;
@@ -52,7 +43,6 @@ Task<Outcome> RecordingClient::RunTransaction(Statements statements) {
                           (is_build && options_.interruption_period > 0 && random_.IsOneIn(2)));
   for (int attempt_count = 1;; ++attempt_count) {
     TransactionRecord& record = history_.AddTransaction();
-    record.is_read_committed = options_.is_read_committed;
     const Status error = co_await RunAttempt(statements, form, record);
     record.end_event = history_.AddEvent();
     if (record.outcome != Outcome::kAborted || !error.HasCode(sql_state::kSerializationFailure) ||
@@ -72,8 +62,7 @@ RecordingClient::Form RecordingClient::GenerateForm(Statements& statements) {
           ? 0
           : random_.Choose(kRequestPeriods);
   const bool needs_block = std::ranges::any_of(statements, [](const Statement& statement) {
-    return statement.type == kSavepoint || statement.continues_fetch ||
-           statement.text.starts_with("LOCK");
+    return statement.type == kSavepoint || statement.continues_fetch;
   });
   Form form{.mode = random_.Choose(kModes),
             .is_implicit = request_period == 0 && !needs_block &&
@@ -106,8 +95,7 @@ Task<Status> RecordingClient::RunAttempt(const Statements& statements, const For
                                    std::array{kSavepoint, kReleaseSavepoint}, {}, &Statement::type);
     index = std::to_address(boundary) - statements.data();
     const bool has_savepoint = index < statements.size() && boundary->type == kReleaseSavepoint;
-    if (response.transaction_indicator == 'E' && has_savepoint &&
-        record.outcome != Outcome::kUnknown) {
+    if (response.transaction_indicator == 'E' && has_savepoint) {
       response = co_await SendRequest({{{.text = "ROLLBACK TO s", .type = kRollBackToSavepoint}}},
                                       form, record);
       if (response.error.IsOk() && !response.is_connection_lost) continue;
@@ -139,7 +127,6 @@ Task<Response> RecordingClient::SendRequest(std::span<const Statement> statement
     }
   }
   if (ShouldInterrupt()) ScheduleInterruption();
-  record.last_request_event = history_.AddEvent();
   if (statements.back().type == kCommit) record.commit_request_event = history_.AddEvent();
   Response response = co_await connection_->SendRequest(
       statements.first(statements.size() - (form.is_implicit ? 1 : 0)), form.mode,
@@ -162,12 +149,7 @@ void RecordingClient::RecordResponse(std::span<const Statement> statements,
                       completed_count, response.error.ToString(), statements.size()));
   }
   const EventNumber event = history_.AddEvent();
-  // A whole transaction whose results depend on its outcome reports 08007 at its first query.
-  const bool is_unknown = response.error.HasCode(sql_state::kTransactionResolutionUnknown);
-  if (is_unknown && statements.back().type != kCommit)
-    Panic(fmt::format("protocol: T{} got 08007 without requesting its commit", record.number));
-  const size_t executed_count =
-      response.error.IsOk() || is_unknown ? statements.size() : completed_count + 1;
+  const size_t executed_count = response.error.IsOk() ? statements.size() : completed_count + 1;
   for (size_t index = 0; index < executed_count; ++index) {
     StatementResult result = index <= completed_count ? response.results[index] : StatementResult();
     if (index >= completed_count) {
@@ -198,10 +180,6 @@ void RecordingClient::CheckTransactionIndicator(const Response& response,
   } else if (EndsTransaction(record.statements.back().statement)) {
     // A cancellation can precede the execution of COMMIT or ROLLBACK.
     expected_indicators = response.error.HasCode(sql_state::kQueryCanceled) ? "IE" : "I";
-    // So can the statement that has reported 08007.
-    const Status& previous_status = record.statements.end()[-2].result.status;
-    if (previous_status.HasCode(sql_state::kTransactionResolutionUnknown))
-      expected_indicators = "E";
   }
   const char indicator = response.transaction_indicator;
   if (indicator == 0 || expected_indicators.find(indicator) != std::string_view::npos) return;
@@ -215,7 +193,7 @@ Task<std::unique_ptr<WireConnection>> RecordingClient::Connect() {
         random_.GenerateBelow(cluster_.GetOptions().coordinator_count)));
     if (cluster_.GetNode(coordinator_id).IsRunning()) {
       auto connection = std::make_unique<WireConnection>(cluster_, loop_, coordinator_id, history_);
-      co_await connection->LogIn(options_.is_read_committed ? "read committed" : "repeatable read");
+      co_await connection->LogIn();
       if (connection->IsOpen()) co_return connection;
     }
     co_await Sleep(loop_, milliseconds(50));

@@ -36,8 +36,6 @@ RunSummary RunWorkload(uint64_t seed, bool has_faults) {
   if (summary.violation.IsOk()) summary.violation = workload.Finish();
   summary.trace_hash = cluster.simulation.GetScheduler().GetTraceHash();
   workload.CountResults(summary.counts);
-  for (const char* name : {"data_timestamp_agreements_total", "data_trial_mispredictions_total"})
-    summary.counts[name] = GetCounterValue(name);
   summary.counts["seconds"] = cluster.simulation.GetTime() / std::chrono::seconds(1);
   return summary;
 }

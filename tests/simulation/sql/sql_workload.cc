@@ -36,16 +36,6 @@ void SqlWorkload::StartClients() {
   Random& random = cluster_.simulation.GetRandom();
   const ClusterOptions& options = cluster_.GetOptions();
   const Duration max_think_time = milliseconds(40 << random.GenerateBelow(4));
-  // A third of the runs add READ COMMITTED clients to the others.
-  for (uint64_t count = random.IsOneIn(3) ? random.GenerateBetween(2, 6) : 0; count > 0; --count) {
-    RecordingClient& client = AddClient(
-        {.interruption_period = uint64_t{4} << random.GenerateBelow(8),
-         .max_pause = milliseconds(random.IsOneIn(8) ? 3000 : 1 << random.GenerateBelow(6)),
-         .is_read_committed = true});
-    tasks_
-        .emplace_back(RunClient(client, &TransactionGenerator::GenerateTransaction, max_think_time))
-        .Start();
-  }
   for (int count = options.coordinator_count * options.client_count + 1; count > 0; --count) {
     RecordingClient& client =
         AddClient({.interruption_period = uint64_t{4} << random.GenerateBelow(8),
@@ -58,14 +48,7 @@ void SqlWorkload::StartClients() {
     RecordingClient& client =
         AddClient({.interruption_period = uint64_t{2} << random.GenerateBelow(5),
                    .sends_only_whole_transactions = true});
-    tasks_.emplace_back(RunBursts(client, &TransactionGenerator::GenerateTransaction)).Start();
-  }
-  // These make several accounts hot at once, so that groups have to agree on an order.
-  for (uint64_t count = random.IsOneIn(3) ? random.GenerateBetween(4, 10) : 0; count > 0; --count) {
-    RecordingClient& client =
-        AddClient({.interruption_period = uint64_t{8} << random.GenerateBelow(6),
-                   .sends_only_whole_transactions = true});
-    tasks_.emplace_back(RunBursts(client, &TransactionGenerator::GenerateTransfer)).Start();
+    tasks_.emplace_back(RunBursts(client)).Start();
   }
   for (uint16_t index = 0; index < options.coordinator_count && random.IsOneIn(2); ++index) {
     tasks_
@@ -122,11 +105,10 @@ void SqlWorkload::CountResults(EventCounts& totals) const {
     const bool writes = std::ranges::any_of(
         transaction.statements,
         [](const StatementRecord& record) { return !record.statement.written_rows.empty(); });
-    const std::string prefix = transaction.is_read_committed ? "read committed: " : "";
-    if (writes) ++totals[prefix + kOutcomeNames[static_cast<size_t>(transaction.outcome)]];
+    if (writes) ++totals[kOutcomeNames[static_cast<size_t>(transaction.outcome)]];
     for (const StatementRecord& record : transaction.statements) {
       if (!record.result.status.IsOk())
-        ++totals[fmt::format("{}error {}", prefix, record.result.status.GetError().code.GetText())];
+        ++totals[fmt::format("error {}", record.result.status.GetError().code.GetText())];
     }
   }
 }
@@ -145,13 +127,12 @@ Task<> SqlWorkload::RunClient(RecordingClient& client,
   }
 }
 
-Task<> SqlWorkload::RunBursts(RecordingClient& client,
-                              Statements (TransactionGenerator::*generate)()) {
+Task<> SqlWorkload::RunBursts(RecordingClient& client) {
   constexpr Duration kBurstInterval = milliseconds(1500);
   constexpr int kTransactionsPerBurst = 8;
   while (!is_stopped_) {
     for (int count = 0; count < kTransactionsPerBurst && !is_stopped_; ++count) {
-      co_await RunTransaction(client, (generator_.*generate)());
+      co_await RunTransaction(client, generator_.GenerateTransaction());
     }
     co_await Sleep(loop_, kBurstInterval - cluster_.simulation.GetTime() % kBurstInterval);
   }
@@ -197,9 +178,7 @@ Status SqlWorkload::CheckWritesResume() {
 
 Status SqlWorkload::CheckClientsFinish() {
   for (const Task<>& task : tasks_) {
-    if (AwaitTask(task, kClientTimeout)) continue;
-    return MakeViolation("P5: a client never finishes; the lock waits are {}",
-                         cluster_.LogIn()->RunQuery("TABLE snapshard_lock_waits"));
+    if (!AwaitTask(task, kClientTimeout)) return MakeViolation("P5: a client never finishes");
   }
   if (AwaitTask(StartCommit([this] { return generator_.GenerateLocksOnAllRows(); }))) return {};
   return MakeViolation("P5: a row stays locked");

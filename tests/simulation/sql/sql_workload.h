@@ -32,7 +32,7 @@ class SqlWorkload {
   Task<> RunClient(RecordingClient& client, Statements (TransactionGenerator::*generate)(),
                    Duration max_think_time);
   // All clients that run this start their bursts at the same instants.
-  Task<> RunBursts(RecordingClient& client, Statements (TransactionGenerator::*generate)());
+  Task<> RunBursts(RecordingClient& client);
   // Begins so many transactions that the coordinator takes IDs ahead of use, which enables
   // provisional snapshots and those that are read without the log.
   Task<> RunEmptyTransactions(RecordingClient& client);

@@ -108,12 +108,10 @@ Statement MakeAccountUpdate(Row update, bool returns_row) {
 }
 
 Statement MakeTransfer(Row debit, Row credit) {
-  // Every other one scans the table.
-  return {.text = fmt::format(
+  return {.text =
               "UPDATE accounts SET balance = balance + CASE id WHEN $1 THEN $2::int ELSE $5 END, "
               "tokens = (CASE id WHEN $1 THEN $3::int ELSE $6 END)::text || ' ' || tokens "
-              "WHERE {} IN ($1, $4)",
-              debit.token % 2 == 0 ? "id" : "id + 0"),
+              "WHERE id IN ($1, $4)",
           .parameters = {debit.id, debit.reference, debit.token, credit.id, credit.reference,
                          credit.token},
           .type = kUpdateAccounts,
@@ -193,10 +191,10 @@ Statement MakeReplace(Table table, Filter filter, Row row) {
 
 Statements MakeTruncation(Table table) {
   const std::string_view name = GetTableName(table);
-  return {{.text = fmt::format("INSERT INTO archive SELECT token FROM {} RETURNING token", name),
-           .type = kDelete,
-           .table = table,
-           .precedes_truncation = true},
+  return {{fmt::format("INSERT INTO archive SELECT token FROM {} RETURNING token", name),
+           {},
+           kDelete,
+           table},
           {fmt::format("TRUNCATE {}", name)}};
 }
 

@@ -119,10 +119,6 @@ Statements TransactionGenerator::GenerateLocksOnAllRows() {
   Statements statements = {{"SELECT FROM accounts FOR UPDATE"}};
   for (const Table table : kRowTables)
     statements.push_back({fmt::format("SELECT FROM {} FOR UPDATE", GetTableName(table))});
-  // A commit would log each lock, which can take over 10 s with a tiny prepare_part_size.
-  EncloseInSavepoint(statements, /*rolls_back=*/true);
-  // With the RELEASE, the client would recover from a failed lock and commit.
-  statements.pop_back();
   return statements;
 }
 

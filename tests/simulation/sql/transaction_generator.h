@@ -15,7 +15,6 @@ class TransactionGenerator {
   explicit TransactionGenerator(Random& random);
 
   Statements GenerateTransaction();
-  Statements GenerateTransfer();
   Statements GenerateReport();
   // Reads every table, and through every key.
   Statements GenerateFullRead();
@@ -30,6 +29,7 @@ class TransactionGenerator {
   using Generator = Statements (TransactionGenerator::*)();
 
   Statements GenerateChange();
+  Statements GenerateTransfer();
   Statements GenerateAccountUpdate();
   Statements GenerateLockCheckWrite();
   Statements GenerateHoldChange();

@@ -13,9 +13,7 @@ namespace snapshard::simulation {
 
 // A history keeps promises P1 to P4 if each snapshot and each commit can be given an instant
 // between its request and its response, such that a snapshot contains exactly the commits before
-// it. A READ COMMITTED transaction has one snapshot for each statement, in their order.
-//
-// This class collects the orders of those instants that the reads imply, and keeps the earliest
+// it. This class collects the orders of those instants that the reads imply, and keeps the earliest
 // possible time of each. A Require method fails if its order contradicts the earlier ones or real
 // time; the error shows the chain of orders, with the `token` that implied each.
 class TransactionOrder {
@@ -24,14 +22,14 @@ class TransactionOrder {
 
   // These require that `writer`, `first` and `second` have committed. They have no effect if both
   // transactions are the same.
-  Status RequireVisibility(const StatementRecord& reader, const TransactionRecord& writer,
+  Status RequireVisibility(const TransactionRecord& reader, const TransactionRecord& writer,
                            bool is_visible, Token token);
   Status RequireCommitOrder(const TransactionRecord& first, const TransactionRecord& second,
                             Token token);
 
   // Whether the snapshot of `reader` contains `writer`, if real time or RequireVisibility() has
   // determined that.
-  std::optional<bool> GetVisibility(const StatementRecord& reader,
+  std::optional<bool> GetVisibility(const TransactionRecord& reader,
                                     const TransactionRecord& writer) const;
 
  private:
@@ -50,19 +48,11 @@ class TransactionOrder {
     std::vector<Edge> outgoing_edges;
   };
 
-  size_t GetSnapshotIndex(const StatementRecord& reader) const {
-    return commit_indexes_[reader.transaction_number] + 1 + reader.snapshot_index;
-  }
-  size_t GetCommitIndex(const TransactionRecord& transaction) const {
-    return commit_indexes_[transaction.number];
-  }
-  std::string DescribeInstant(size_t index) const;
   Status AddEdge(const Edge& edge);
   Status PropagateTime(const Edge& edge, size_t origin_index);
   std::string DescribeChain(size_t last_index) const;
 
-  std::vector<Instant> instants_;  // The commit of each transaction, followed by its snapshots.
-  std::vector<size_t> commit_indexes_;
+  std::vector<Instant> instants_;
   HashMap<std::pair<size_t, size_t>, bool> visibilities_;
 };
 

@@ -41,14 +41,12 @@ WireConnection::WireConnection(SqlCluster& cluster, EventLoop& client_loop, Node
                           cluster.simulation, cluster.GetNode(coordinator_id).GetLoop(), &stream_));
 }
 
-Task<> WireConnection::LogIn(std::string_view isolation_level) {
+Task<> WireConnection::LogIn() {
   std::string packet;
   MessageWriter(packet)
       .WriteInteger<uint32_t>(pgwire::kProtocolVersion)
       .WriteString("user")
       .WriteString("snapshard")
-      .WriteString("default_transaction_isolation")
-      .WriteString(isolation_level)
       .WriteString("");
   stream_.Write(packet);
   co_await ReadResponse(0);

@@ -35,7 +35,7 @@ void WriteIndex::AddWrites(const TransactionRecord& transaction) {
   for (const StatementRecord& record : transaction.statements) {
     const Outcome outcome = record.IsUndone() ? Outcome::kAborted : record.GetWriteOutcome();
     for (const Row& row : record.statement.written_rows) {
-      writes_[row.token] = {&transaction, record.statement.table, row, outcome, &record};
+      writes_[row.token] = {&transaction, record.statement.table, row, outcome};
     }
   }
 }

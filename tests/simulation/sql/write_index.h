@@ -13,7 +13,6 @@ struct Write {
   Row row;
   // kAborted also if the statement was undone or wrote nothing.
   Outcome outcome = Outcome::kAborted;
-  const StatementRecord* statement = nullptr;
 };
 
 // The writes of a history, and the outcomes that its reads reveal. A transaction with an unknown

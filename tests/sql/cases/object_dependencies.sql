@@ -84,31 +84,3 @@ COMMENT ON CONSTRAINT ledger_key ON ledgers IS 'of the constraint';
 COMMENT ON INDEX ledger_key IS 'of the index';
 SELECT obj_description(oid, 'pg_constraint'), obj_description(conindid, 'pg_class') FROM pg_constraint WHERE conrelid = 'ledgers'::regclass;
 SELECT description FROM pg_description JOIN pg_constraint ON objoid = pg_constraint.oid WHERE conrelid = 'ledgers'::regclass;
--- A literal of regclass, regtype or regnamespace in a view or a default is a dependency.
-CREATE SEQUENCE named_sequence;
-CREATE TABLE named_table (id serial PRIMARY KEY, a int, b int);
-CREATE INDEX named_index ON named_table (a);
-CREATE VIEW named_view AS SELECT 1 AS a;
-CREATE TYPE named_enum AS ENUM ('a');
-CREATE DOMAIN named_domain AS int;
-CREATE SCHEMA named_schema;
--- let literal: nextval('named_sequence') > 0 ; nextval('named_sequence'::text) > 0 ; 'named_table'::regclass ; 'named_view'::regclass
--- let literal: 'named_index'::regclass ; 'named_table_pkey'::regclass ; 'named_table_id_seq'::regclass ; 'named_enum'::regtype ; 'named_enum[]'::regtype
--- let literal: 'named_domain'::regtype ; 'named_schema'::regnamespace ; '{named_sequence}'::regclass[] ; 'missing'::regclass ; 'missing'::regtype
--- let stored: nextval('named_sequence') ; 'named_table'::regclass ; 'named_view'::regclass ; 'named_index'::regclass
--- let stored: 'named_enum'::regtype ; 'named_domain'::regtype ; 'named_schema'::regnamespace
--- let removal: DROP SEQUENCE named_sequence ; DROP TABLE named_table ; DROP VIEW named_view ; DROP INDEX named_index ; DROP SCHEMA named_schema
--- let removal: ALTER TABLE named_table DROP a ; ALTER TABLE named_table DROP b ; ALTER TABLE named_table DROP CONSTRAINT named_table_pkey
--- let removal: DROP TYPE named_enum ; DROP DOMAIN named_domain
--- Each line is one transaction, which its last statement aborts.
-CREATE VIEW naming_view AS SELECT (${literal})::text AS a; ${removal}; SELECT 1 / 0;
-CREATE TABLE naming_table (a text DEFAULT (${stored})::text); ${removal}; SELECT 1 / 0;
-CREATE VIEW naming_view AS SELECT nextval('named_sequence');
-CREATE TABLE naming_table (a text DEFAULT 'named_enum'::regtype::text);
-ALTER SEQUENCE named_sequence RENAME TO renamed_sequence;
-DROP SEQUENCE renamed_sequence;
-DROP SEQUENCE renamed_sequence CASCADE;
-TABLE naming_view;
-DROP TYPE named_enum CASCADE;
-INSERT INTO naming_table DEFAULT VALUES RETURNING a;
-DROP SCHEMA named_schema;

@@ -1,6 +1,5 @@
 #include "bench/workload.h"
 
-#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -9,7 +8,6 @@
 #include <set>
 
 #include "bench/results.h"
-#include "bench/summary.h"
 
 namespace snapshard::bench {
 namespace {
@@ -146,23 +144,6 @@ TEST(RunResultTest, ThroughputExcludesWarmUpAndDrainButLatencyIncludesDrain) {
   EXPECT_EQ(result.series.size(), 4);
   EXPECT_EQ(result.measurements.SumMix().commit_count, 2);
   EXPECT_EQ(result.measurements.SumMix().latency_us.GetMaximum(), 30);
-}
-
-TEST(RunResultTest, SummaryLocatesAnOutage) {
-  RunResult result{.scenario = {.warmup_s = 1, .duration_s = 7}};
-  // The latency of each second's transfer, or 0 for a second without one.
-  for (const uint64_t latency_us : {3'000'000, 100, 100, 0, 2'000'001, 100, 100, 151}) {
-    Measurements second;
-    for (int slot = 0; slot < 64 && latency_us > 0; ++slot) {
-      second.write_timeline.Record(result.series.size() + slot / 64.0);
-    }
-    if (latency_us > 0) second.Get(TransactionType::kTransfer).RecordLatency(latency_us);
-    result.AppendSecond(second);
-  }
-  const std::string text = FormatText(result);
-  EXPECT_THAT(text, testing::HasSubstr("over 2 s: 1 transactions"));
-  EXPECT_THAT(text, testing::HasSubstr("without a write: 1000 ms, from 3.00 s"));
-  EXPECT_THAT(text, testing::HasSubstr("median transfer p99: 3-4 7\n"));
 }
 
 }  // namespace

@@ -27,9 +27,8 @@ class CommitChainTest : public testing::Test, protected TestGroup {
   }
 
   void SendProceed(const TestTransaction& transaction, protocol::LockRelease lock_release) {
-    SendMessage(protocol::Proceed{.transaction_id = transaction.id,
-                                  .policy = protocol::ContentionPolicy::kChaining,
-                                  .lock_release = lock_release});
+    SendMessage(protocol::Proceed{
+        .transaction_id = transaction.id, .may_chain = true, .lock_release = lock_release});
   }
 
   // The transactions write 1, 2 and so on.
@@ -119,11 +118,10 @@ TEST_F(CommitChainTest, PrepareAloneDoesNotPassALockOn) {
 TEST_F(CommitChainTest, TransactionThatCannotCommitDoesNotHoldTheChainUp) {
   BuildChain(1);
   TestTransaction failing = Begin();
-  TestTransaction dry_run = Begin();
+  TestTransaction failed_elsewhere = Begin();
   TestTransaction last = Begin();
   EXPECT_EQ(Await(SendWhole(failing, "update a 7; fail"), 50ms), "22012 a");
-  EXPECT_EQ(Run(dry_run, "update a 8", {.prepares = true, .locks_first = true, .is_dry_run = true}),
-            "0");
+  EXPECT_EQ(Await(SendWhole(failed_elsewhere, "update a 8", kWithoutPrepare), 50ms), "1");
   EXPECT_EQ(Await(SendWhole(last, "update a 2"), 50ms), "1");
 }
 
@@ -131,7 +129,7 @@ TEST_F(CommitChainTest, OtherWriterWaitsForTheChainAndIsServedBeforeYoungerOnes)
   const std::vector<TestTransaction> chain = BuildChain(1);
   TestTransaction interactive = Begin();
   TestTransaction younger = Begin();
-  const RequestId interactive_id = Send(interactive, "update a 7", {.lock_timeout_ms = 10'000});
+  const RequestId interactive_id = Send(interactive, "update a 7");
   EXPECT_EQ(Await(interactive_id, 50ms), "waiting");
   const RequestId younger_id = SendWhole(younger, "update a 2");
   EXPECT_EQ(Await(younger_id, 50ms), "waiting");
@@ -140,43 +138,13 @@ TEST_F(CommitChainTest, OtherWriterWaitsForTheChainAndIsServedBeforeYoungerOnes)
   EXPECT_EQ(Await(younger_id), "1");
 }
 
-TEST_F(CommitChainTest, WriterThatAChainMemberWouldFailWaitsOnlyForThatOne) {
-  for (const bool is_committed : {false, true}) {
-    const std::vector<TestTransaction> chain = BuildChain(1);
-    TestTransaction interactive = Begin();
-    TestTransaction younger = Begin();
-    const RequestId interactive_id = Send(interactive, "update a 7");
-    EXPECT_EQ(Await(interactive_id, 50ms), "waiting");
-    EXPECT_EQ(Await(SendWhole(younger, "update a 2"), 50ms), "1");
-    is_committed ? Commit(chain[0]) : Abort(chain[0]);
-    EXPECT_EQ(Await(interactive_id, 50ms), is_committed ? "40001 a" : "0");
-    Abort(interactive);
-  }
-}
-
-TEST_F(CommitChainTest, ResponseHasTheTimestampOfThePredecessor) {
-  constexpr protocol::OrderTimestamp kTimestamp = 12345;
-  SendMessage(protocol::Proceed{BuildChain(1)[0].id, protocol::ContentionPolicy::kChaining,
-                                kAtPrepare, kTimestamp});
-  protocol::OrderTimestamp timestamp = 0;
-  GetSimulation().GetNetwork().SetObserver([&](const simulation::ObservedMessage& message) {
-    if (message.service != Service::kData || message.sender.role != NodeRole::kData) return;
-    const auto reply = *Decode<protocol::Reply>(message.bytes);
-    if (const auto* response = std::get_if<protocol::Response>(&reply))
-      timestamp = response->timestamp;
-  });
-  TestTransaction next = Begin();
-  EXPECT_EQ(Await(SendWhole(next, "update a 2")), "1");
-  EXPECT_EQ(timestamp, kTimestamp);
-  GetSimulation().GetNetwork().SetObserver(nullptr);
-}
-
 TEST_F(CommitChainTest, LengthIsBounded) {
   std::vector<TestTransaction> transactions(1025);
   std::ranges::generate(transactions, [&] { return Begin(); });
   std::vector<RequestId> request_ids;
   for (TestTransaction& transaction : transactions) {
     transaction.snapshot = transactions.back().snapshot;
+    if (request_ids.empty()) SendMessage(protocol::AddSnapshot{transaction.snapshot});
     request_ids.push_back(SendWhole(transaction, "update a 1"));
   }
   EXPECT_EQ(Await(request_ids[1023], 100ms), "1");

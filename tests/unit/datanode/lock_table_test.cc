@@ -18,7 +18,6 @@ namespace {
 //   1 lock KEY MODE [nowait]
 //   1 release [COUNT]            COUNT: the acquisitions that it keeps
 //   1 withdraw
-//   1 probe                      what the deadlock detector does with its waiting request
 class LockScenario {
  public:
   std::string Run(std::string_view steps) {
@@ -66,9 +65,6 @@ class LockScenario {
       size_t kept_count = 0;
       words >> kept_count;
       table_.ReleaseAfter(actor.owner, kept_count);
-    } else if (action == "probe") {
-      CHECK(LockTable::FindBlocker(actor.request) != nullptr);
-      LockTable::GrantIfUnblocked(actor.request);
     } else {
       CHECK_EQ(action, "withdraw");
       actor.request.unlink();
@@ -107,10 +103,6 @@ TEST(LockTableTest, ServesWaiters) {
   const struct {
     std::string_view name, steps, expected_events;
   } kTestCases[] = {
-      {"a waiter behind another that only its own reservation blocks",
-       "9 lock a keyshare, 8 lock a nokey, R3 lock a nokey, 2 lock a update, 3 lock a update, "
-       "8 release, 9 release, 2 probe, 3 probe",
-       "9:granted 8:granted R3:waits 2:waits 3:waits R3:granted 3:granted"},
       {"nowait does not wait", "1 lock a update, 2 lock a update nowait",
        "1:granted 2:unavailable"},
       {"oldest first, across modes",
@@ -173,20 +165,6 @@ TEST(LockTableTest, CostOfAGrantDoesNotGrowWithTheWaiters) {
     ASSERT_EQ(requests[index].result, LockResult::kGranted);
     ASSERT_LE(GetWaiterCheckCount() - initial_check_count, 3 * index);
   }
-}
-
-TEST(RequestedLockTest, ReleaseKeepsALockThatWasRestoredAfterTheGrant) {
-  LockTable locks([](const LockOwner&) {});
-  LockOwner owner{.transaction_id = 1, .age = 1};
-  LockRequest request;
-  request.owner = &owner;
-  request.mode = LockMode::kUpdate;
-  ASSERT_EQ(locks.Acquire("requested", request), LockResult::kGranted);
-  locks.Restore("restored", owner, LockMode::kUpdate);
-  locks.ReleaseRequestedLock(request, /*acquisition_count=*/0);
-  EXPECT_FALSE(locks.ExcludesWriters("requested", owner));
-  EXPECT_TRUE(locks.ExcludesWriters("restored", owner));
-  locks.ReleaseAfter(owner, 0);
 }
 
 }  // namespace

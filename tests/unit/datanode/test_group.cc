@@ -140,7 +140,7 @@ size_t TestGroup::CountStoredKeys(int member_index, Keyspace keyspace) {
 
 Result<std::map<std::string, std::string>> TestGroup::ReadReplica(int member_index,
                                                                   const Snapshot& snapshot) {
-  const LogIndex prepared_index = GetPrimary().Get<DataNode>()->GetPreparedIndex();
+  const LogIndex prepared_index = GetPrimary().Get<DataNode>()->GetAppliedIndex();
   std::map<std::string, std::string> rows;
   for (KeyRange range = GetStorageRange(kScriptStorageId); !IsEmpty(range);) {
     std::optional<Result<KeyRange>> remaining_range;
@@ -181,7 +181,7 @@ void TestGroup::Connect(Duration retry_interval) {
     link_.reset();
     simulation_.RunFor(retry_interval);
     link_ = network.Connect(GetPrimary().GetId(), Service::kData, *this);
-    SendMessage(protocol::Open{manager_.registered_term, manager_.version});
+    SendMessage(protocol::Open{manager_.registered_term});
     std::ignore = simulation_.RunUntil([&] { return is_opened_ || link_ == nullptr; }, 200ms);
   }
   SendMessage(protocol::DefineFragment{0, "point"});
@@ -196,7 +196,7 @@ TestGroup::RequestId TestGroup::Send(TestTransaction& transaction, std::string_v
                                      protocol::Execute fields) {
   fields.request_id = ++last_request_id_;
   fields.transaction_id = transaction.id;
-  fields.snapshot = transaction.snapshot.GetHeader();
+  fields.snapshot_version = transaction.snapshot.GetVersion();
   fields.command_id = transaction.next_command_id++;
   fields.acquires_locks = AcquiresLocks(script);
   fields.locking_request_count = transaction.locking_request_count;
@@ -221,16 +221,15 @@ TestGroup::RequestId TestGroup::SendReserveRow(TransactionId age, std::string_vi
 
 std::string TestGroup::Await(RequestId request_id, Duration timeout) {
   const PendingRequest& request = requests_[request_id];
-  const auto is_done = [&] { return request.is_done && request.condition_index <= commit_index_; };
-  if (!simulation_.RunUntil([&] { return is_done() || link_ == nullptr; }, timeout)) {
+  if (!simulation_.RunUntil([&] { return request.is_done || link_ == nullptr; }, timeout)) {
     return "waiting";
   }
-  return is_done() ? requests_.extract(request_id).mapped().result : "closed";
+  return request.is_done ? requests_.extract(request_id).mapped().result : "closed";
 }
 
 std::string TestGroup::Run(TestTransaction& transaction, std::string_view script,
                            protocol::Execute fields) {
-  return Await(Send(transaction, script, std::move(fields)), 30s);
+  return Await(Send(transaction, script, fields), 30s);
 }
 
 std::string TestGroup::RunAlone(std::string_view script) {
@@ -242,14 +241,7 @@ std::string TestGroup::RunAlone(std::string_view script) {
 
 void TestGroup::Commit(const TestTransaction& transaction) {
   CHECK_EQ(Await(SendPrepare(transaction), 30s), "");
-  SendCommit(transaction, manager_.Finish(transaction.id, true));
-}
-
-void TestGroup::SendCommit(const TestTransaction& transaction, SnapshotVersion version) {
-  SendMessage(protocol::Decide{.transaction_id = transaction.id,
-                               .is_committed = true,
-                               .version = version,
-                               .is_version_exact = true});
+  SendMessage(protocol::Decide{transaction.id, true, manager_.Finish(transaction.id, true)});
 }
 
 void TestGroup::Abort(const TestTransaction& transaction) {
@@ -258,20 +250,15 @@ void TestGroup::Abort(const TestTransaction& transaction) {
 }
 
 void TestGroup::HandleMessage(std::string_view bytes) {
-  std::visit(
-      Overloaded{[&](const protocol::Response& response) { HandleResponse(response); },
-                 [&](const protocol::SnapshotMiss& miss) {
-                   ++(miss.transaction_ids.empty() ? whole_snapshot_count_ : status_query_count_);
-                   std::string bytes;
-                   SendMessage(protocol::AnswerSnapshotMiss(
-                       miss, requests_[miss.request_id].snapshot, bytes));
-                 },
-                 [&](protocol::CopyNotice notice) { commit_index_ = notice.commit_index; },
-                 [](const protocol::RowContended&) {}, [](const protocol::FragmentFinished&) {},
-                 [](const protocol::TimestampProposal&) {},
-                 [&](const protocol::Probe& probe) { SendMessage(probe); },
-                 [&](const protocol::Opened&) { is_opened_ = true; }},
-      *Decode<protocol::Reply>(bytes));
+  std::visit(Overloaded{[&](const protocol::Response& response) { HandleResponse(response); },
+                        [&](const protocol::SnapshotMiss& miss) {
+                          SendMessage(protocol::AddSnapshot{requests_[miss.request_id].snapshot});
+                        },
+                        [](protocol::CopyNotice) {}, [](const protocol::RowContended&) {},
+                        [](const protocol::FragmentFinished&) {},
+                        [&](const protocol::Probe& probe) { SendMessage(probe); },
+                        [&](const protocol::Opened&) { is_opened_ = true; }},
+             *Decode<protocol::Reply>(bytes));
 }
 
 void TestGroup::HandleResponse(const protocol::Response& response) {
@@ -279,7 +266,6 @@ void TestGroup::HandleResponse(const protocol::Response& response) {
   PendingRequest& request = requests_[response.request_id];
   CHECK(!request.is_done);
   request.is_done = !response.status.IsOk() || response.chunk.is_last;
-  if (response.is_vote_conditional) request.condition_index = response.vote_index;
   if (response.status.IsOk()) {
     if (request.has_text_result) request.result += response.chunk.bytes;
     if (!request.is_done) request.result += " ";

@@ -90,12 +90,6 @@ class TestGroup : private LinkHandler {
   // These finish the transaction at the manager, and tell the group.
   void Commit(const TestTransaction& transaction);
   void Abort(const TestTransaction& transaction);
-  // Only tells the group. `version` is the result of ManagerModel::Finish().
-  void SendCommit(const TestTransaction& transaction, SnapshotVersion version);
-
-  // These count the SnapshotMisses.
-  int GetStatusQueryCount() const { return status_query_count_; }
-  int GetWholeSnapshotCount() const { return whole_snapshot_count_; }
 
   static constexpr uint64_t kLargeFragmentId = 1;  // Fragment 0 is the point fragment.
 
@@ -105,7 +99,6 @@ class TestGroup : private LinkHandler {
     Snapshot snapshot;
     std::string result;
     bool is_done = false;
-    LogIndex condition_index = 0;  // Of a conditional vote. Await() also waits for its commit.
   };
 
   void HandleMessage(std::string_view bytes) override;
@@ -116,10 +109,7 @@ class TestGroup : private LinkHandler {
   std::array<KeyValueStore*, kMemberCount> stores_{};
   simulation::Simulation simulation_;
   std::unique_ptr<Link> link_;
-  LogIndex commit_index_ = 0;  // Of the latest CopyNotice.
   bool is_opened_ = false;
-  int status_query_count_ = 0;
-  int whole_snapshot_count_ = 0;
   RequestId last_request_id_ = 0;
   std::map<RequestId, PendingRequest> requests_;
 };

@@ -77,45 +77,6 @@ TEST(EquivalenceTest, ResultsDoNotDependOnMemoryGroupsOrResends) {
   }
 }
 
-TEST(EquivalenceTest, ResultsDoNotDependOnRowCounts) {
-  constexpr std::string_view kJoins[] = {
-      "SELECT count(*), sum(b.n) FROM b JOIN a ON a.id = b.k WHERE a.v = 3",
-      "SELECT count(*), count(a.t) FROM b LEFT JOIN a ON a.id = b.k AND a.v = 3 AND b.v > a.k % 9",
-      "SELECT count(*) FROM b WHERE NOT EXISTS (SELECT FROM a WHERE a.k = b.k AND a.v = 3)",
-      ("SELECT x.v, sum(y.n) FROM a x JOIN b y ON y.k = x.k JOIN a z ON z.id = y.id "
-       "JOIN r ON r.id = z.k WHERE x.v = 1 GROUP BY 1"),
-      "SELECT count(*) FROM b, (SELECT FROM a WHERE v = 3 AND k = 28) s",
-      // No row of b passes its filter, so the division is never evaluated.
-      "SELECT count(*) FROM b LEFT JOIN a ON a.k = b.k AND 1 / a.v = 1 WHERE b.v <> b.v",
-  };
-  const auto run_statements = [&](TestDatabase& database, double scale) {
-    EXPECT_EQ(database.Run(kSchema), "2500");
-    database.MeasureTables(scale);
-    std::vector<std::string> results;
-    size_t broadcast_count = 0;
-    for (const auto statements : {std::span<const std::string_view>(kJoins),
-                                  std::span<const std::string_view>(kStatements)}) {
-      for (const std::string_view statement : statements) {
-        results.push_back(database.Run(statement));
-        broadcast_count += database.GetLastPlan().find("Broadcast Rows") != std::string::npos;
-      }
-    }
-    EXPECT_EQ(broadcast_count >= 3, scale > 0) << broadcast_count;
-    return results;
-  };
-  TestDatabase reference(1);
-  const std::vector<std::string> expected = run_statements(reference, 0);
-  // With the small budget, each broadcast exceeds its limit.
-  for (const size_t memory_budget_bytes : {size_t{2} << 10, size_t{64} << 20}) {
-    TestDatabase database(4, memory_budget_bytes);
-    database.GetCluster().restarts_reads = true;
-    const std::vector<std::string> results = run_statements(database, 5);
-    for (size_t index = 0; index < expected.size(); ++index)
-      EXPECT_TRUE(results[index] == expected[index])
-          << index << ": " << results[index].substr(0, 200);
-  }
-}
-
 // These inputs are longer than a slice, so the operators pause and resume.
 TEST(EquivalenceTest, PausesDoNotChangeResults) {
   const struct {

@@ -1,7 +1,6 @@
 #include "unit/executor/memory_cluster.h"
 
 #include "sql/executor/fragment.h"
-#include "sql/executor/stored_table.h"
 
 namespace snapshard::sql {
 
@@ -154,21 +153,12 @@ class MemoryTransaction final : public Transaction {
   std::unique_ptr<ResultStream> Execute(FragmentRequest request) override {
     if (cluster_.recorded_reply) return std::make_unique<RecordedStream>(*cluster_.recorded_reply);
     MemoryCluster::Group& group = cluster_.groups[request.group];
-    CHECK(!has_finished_requests_);
+    CHECK(!group.has_final_request);
     // On a real group, this request would wait until that result has been read.
     CHECK(!request.acquires_locks || !group.has_unfinished_locking_request);
-    cluster_.requests.push_back({request.group, false, request.code, request.arguments});
-    first_held_index_ = request.acquires_locks ? first_held_index_ : cluster_.requests.size();
+    group.has_final_request = request.is_final;
+    cluster_.requests.push_back({request.group, request.is_final, request.code, request.arguments});
     return std::make_unique<MemoryStream>(cluster_, std::move(request));
-  }
-
-  void FinishRequests() override {
-    has_finished_requests_ = true;
-    std::set<GroupId> final_groups;
-    for (size_t index = cluster_.requests.size(); index > first_held_index_; --index) {
-      auto& request = cluster_.requests[index - 1];
-      request.is_final = final_groups.insert(request.group).second;
-    }
   }
 
   Task<Status> Commit() override {
@@ -194,6 +184,7 @@ class MemoryTransaction final : public Transaction {
   // Without concurrent transactions and timers, these have nothing to do.
   Task<Status> TakeLatestSnapshot() override { co_return {}; }
   Task<Status> RunComputation(Task<Status> task) override { return task; }
+  bool IsPreempted() const override { return false; }
   void ExposeId() override {}
   void SetLockTimeout(std::chrono::milliseconds) override {}
   void ImportSnapshot(Snapshot) override {}
@@ -214,12 +205,6 @@ class MemoryTransaction final : public Transaction {
     Panic("unexpected call");
   }
   Task<Status> ConfirmSnapshot() override { Panic("unexpected call"); }
-  void StartStatement() override {}
-  bool ValidateStatement(CommandId /*command_id*/, const Status& /*outcome*/) override {
-    return true;
-  }
-  void EndStatement() override {}
-  std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const override { return nullptr; }
   Status RollBackToCommand(CommandId) override { Panic("unexpected call"); }
   void Interrupt(Status) override { Panic("unexpected call"); }
   void ClearInterrupt() override { Panic("unexpected call"); }
@@ -233,8 +218,6 @@ class MemoryTransaction final : public Transaction {
   Snapshot snapshot_;
   CommandId last_command_id_ = 0;
   CatalogChange change_;
-  size_t first_held_index_ = 0;
-  bool has_finished_requests_ = false;
 };
 
 Task<Result<std::unique_ptr<Transaction>>> MemoryCluster::Begin() {
@@ -245,16 +228,6 @@ Task<Result<std::unique_ptr<Transaction>>> MemoryCluster::Begin() {
 
 Task<Result<TransactionOutcome>> MemoryCluster::GetOutcome(TransactionId) {
   Panic("unexpected call");
-}
-
-Task<Result<StorageSize>> MemoryCluster::MeasureStorage(GroupId group, StorageId storage_id) {
-  std::string prefix;
-  StartKey(storage_id, prefix);
-  StorageSize size;
-  for (const auto& [key, value] : groups[group].rows) {
-    if (key.starts_with(prefix)) size += {1, key.size() + value.size()};
-  }
-  co_return size;
 }
 
 Task<Result<uint64_t>> MemoryCluster::AdvanceCounter(CounterReference reference, uint64_t amount) {

@@ -29,6 +29,7 @@ class MemoryCluster final : public TransactionService {
     std::map<std::string, std::map<CommandId, std::optional<std::string>>, std::less<>> writes;
     std::set<std::string, std::less<>> locked_keys;
     bool has_unfinished_locking_request = false;
+    bool has_final_request = false;
   };
 
   explicit MemoryCluster(GroupId group_count) : groups(group_count) {}
@@ -41,7 +42,6 @@ class MemoryCluster final : public TransactionService {
   const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const override { return catalog_; }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
   Task<Result<GroupActivity>> GetGroupActivity(GroupId) override { co_return GroupActivity(); }
-  Task<Result<StorageSize>> MeasureStorage(GroupId group, StorageId storage_id) override;
   Task<Result<uint64_t>> AdvanceCounter(CounterReference counter, uint64_t amount) override;
   Task<Status> SetCounter(CounterReference counter, uint64_t value,
                           std::optional<uint64_t> expected_value) override;

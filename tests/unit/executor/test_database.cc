@@ -48,19 +48,6 @@ Result<std::string> TestDatabase::RunStatement(const ast::Statement& statement,
   return output;
 }
 
-void TestDatabase::MeasureTables(double scale) {
-  row_counts_ = {.group_count = static_cast<GroupId>(cluster_.groups.size())};
-  for (const TableDefinition* table : catalog_->List<TableDefinition>()) {
-    const GroupId group_count = table->IsReplicated() ? 1 : row_counts_.group_count;
-    for (GroupId group = 0; group < group_count; ++group) {
-      const Result<StorageSize> size =
-          RunSynchronously(cluster_.MeasureStorage(group, table->storage_id));
-      row_counts_.by_storage_id[table->storage_id] +=
-          scale * static_cast<double>(size->entry_count);
-    }
-  }
-}
-
 Result<PreparedQuery> TestDatabase::Prepare(std::string_view text,
                                             const std::vector<std::string>& parameters) {
   ASSIGN_OR_RETURN(const auto statements, ParseStatements(text));
@@ -76,7 +63,7 @@ Result<PreparedQuery> TestDatabase::PrepareQuery(const ast::Statement& statement
     ASSIGN_OR_RETURN(query.parameters.emplace_back(),
                      ParseText(bound.statement.parameter_types[index], parameters[index], {}));
   }
-  ASSIGN_OR_RETURN(query.plan, PlanStatement(std::move(bound.statement), *catalog_, row_counts_));
+  ASSIGN_OR_RETURN(query.plan, PlanStatement(std::move(bound.statement), *catalog_));
   return query;
 }
 
@@ -91,7 +78,7 @@ std::unique_ptr<Execution> TestDatabase::Start(const PreparedQuery& query,
 
 Result<std::string> TestDatabase::RunQuery(const PreparedQuery& query, Transaction& transaction) {
   const std::unique_ptr<Execution> execution = Start(query, transaction);
-  last_plan_ = fmt::to_string(fmt::join(execution->Explain(/*shows_times=*/false), "\n"));
+  last_plan_ = fmt::to_string(fmt::join(execution->Explain(), "\n"));
   std::vector<std::string> lines;
   for (RowBatch batch; !execution->IsFinished();) {
     RETURN_IF_ERROR(RunSynchronously(execution->ReadBatch(batch)));

@@ -8,7 +8,6 @@
 #include "sql/binder/binder.h"
 #include "sql/executor/execution.h"
 #include "sql/parser/ast.h"
-#include "sql/planner/row_counts.h"
 #include "unit/executor/memory_cluster.h"
 
 namespace snapshard::sql {
@@ -32,9 +31,6 @@ class TestDatabase final : private VirtualTableSource {
   Result<PreparedQuery> Prepare(std::string_view text, const std::vector<std::string>& parameters);
   std::unique_ptr<Execution> Start(const PreparedQuery& query, Transaction& transaction);
 
-  // Gives the planner the row counts of all tables, multiplied by `scale`.
-  void MeasureTables(double scale = 1);
-
   MemoryCluster& GetCluster() { return cluster_; }
   // The output of EXPLAIN for the last statement.
   const std::string& GetLastPlan() const { return last_plan_; }
@@ -51,7 +47,6 @@ class TestDatabase final : private VirtualTableSource {
   size_t memory_budget_bytes_;
   std::shared_ptr<const Catalog> catalog_;
   AccessContext access_{.role = "test", .is_administrator = true};
-  RowCounts row_counts_;
   std::string last_plan_;
 };
 

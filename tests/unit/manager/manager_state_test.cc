@@ -263,18 +263,6 @@ TEST_F(ManagerStateTest, FailureDetectorExpiresSessionsByTheirLastSignal) {
             (decltype(expiry_times){{disconnected, 600ms}, {silent, 2100ms}, {inherited, 3200ms}}));
 }
 
-// During an outage of the managers, the data standbys ask for one too. They stop once it is back.
-TEST_F(ManagerStateTest, FailureDetectorDoesNotTakeDataStandbysForCutOff) {
-  FailureDetector detector;
-  const NodeId standbys[] = {{NodeRole::kData, 0, 1}, {NodeRole::kData, 0, 2}};
-  detector.RecordRedirectedNodes(/*standby_index=*/2, standbys);
-  for (int tick = 0; tick < 30; ++tick) {
-    detector.RecordContact({NodeRole::kData, 0, 0});
-    detector.Tick(state_);
-    ASSERT_EQ(detector.FindBetterConnectedStandby(), std::nullopt) << "tick " << tick;
-  }
-}
-
 TEST_F(ManagerStateTest, FailureDetectorHandsOverOnlyWhenMostCoordinatorsAreCutOff) {
   for (const uint16_t cut_off_count : {1, 2}) {
     FailureDetector detector;

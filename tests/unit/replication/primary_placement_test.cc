@@ -24,8 +24,7 @@ class PlacementGroup : public TestGroup {
   using Fault = void (*)(TestGroup&, SimulatedNode&);
 
   explicit PlacementGroup(uint64_t seed = 1)
-      : TestGroup({.seed = seed}, {.second_standby_wait = 50ms,
-                                   .placement = kPlacementOptions,
+      : TestGroup({.seed = seed}, {.placement = kPlacementOptions,
                                    .initial_segment_size = 16384,
                                    .max_segment_size = 16384,
                                    .flush_request_size = 65536}) {
@@ -55,15 +54,8 @@ void DelayPackets(TestGroup& group, SimulatedNode& node) {
   group.simulation.Schedule(kStepDuration - 1ns, [&] { node.GetHost().extra_delay = {}; });
 }
 
-// On a busy connection, a lost packet is retransmitted after a round trip.
-void RetransmitPackets(TestGroup& group, SimulatedNode& node) {
-  node.GetHost().loss_ppm = 50'000;
-  group.simulation.Schedule(kStepDuration - 1ns, [&] { node.GetHost().loss_ppm = 0; });
-}
-
 // A lost packet, and those behind it on its link, wait for TCP's minimum retransmission timeout.
 void LosePackets(TestGroup& group, SimulatedNode& node) {
-  RetransmitPackets(group, node);
   if (group.simulation.GetRandom().IsOneIn(20)) node.GetHost().extra_delay = 200ms;
   group.simulation.Schedule(kStepDuration - 1ns, [&] { node.GetHost().extra_delay = {}; });
 }
@@ -111,26 +103,8 @@ INSTANTIATE_TEST_SUITE_P(AllFaults, DegradationTest,
                          testing::Values(NamedFault{"SlowDisk", DelayFlushes},
                                          NamedFault{"Delay", DelayPackets},
                                          NamedFault{"Loss", LosePackets},
-                                         NamedFault{"FastRetransmission", RetransmitPackets},
                                          NamedFault{"StarvedCpu", StarveCpu}),
                          [](const auto& info) { return std::string(info.param.name); });
-
-TEST(SuccessorTest, TheOptionsChooseBetweenTwoCurrentStandbys) {
-  for (const bool prefers_last_member : {false, true}) {
-    for (const bool is_killed : {false, true}) {
-      TestGroup group({}, {.placement = {.prefers_last_member = prefers_last_member},
-                           .initial_segment_size = 16384});
-      ASSERT_TRUE(group.Commit(5) && group.WaitUntilConverged());
-      if (is_killed) {
-        group.GetNode(0).Kill();
-      } else {
-        group.GetMember(0)->GetLog()->TransferPrimary(std::nullopt);
-      }
-      group.simulation.RunFor(1s);
-      EXPECT_EQ(group.FindPrimary(), prefers_last_member ? 2 : 1);
-    }
-  }
-}
 
 TEST(ReturnTest, RoleReturnsOnceTheRestartedMemberHasStayedHealthy) {
   PlacementGroup group;
@@ -175,102 +149,70 @@ TEST(HandoverChainTest, DegradationThatFollowsTheRoleCausesEverFewerHandovers) {
   EXPECT_LE(group.CountTerms(), 8);
 }
 
-TEST(HandoverChainTest, SeparateFaultsEachMoveThePrimaryAtOnce) {
-  PlacementGroup group;
-  for (size_t fault_count = 1; fault_count <= 4; ++fault_count) {
-    const size_t term_count = group.CountTerms();
-    group.RunLoad(4s, DelayFlushes, {*group.FindPrimary()});
-    EXPECT_EQ(group.CountTerms(), term_count + 1);
-    group.RunLoad(27s);
+TEST(PrimaryPlacementTest, TimeoutsMustAffectBothLinksButNeedNotCoincide) {
+  for (const int lossy_link_count : {1, 2}) {
+    PrimaryPlacement placement(0, kPlacementOptions);
+    placement.StartTerm({}, {}, {}, 0);
+    bool has_handover = false;
+    for (int second = 1; second <= 5; ++second) {
+      for (const int standby : {0, 1}) {
+        placement.RecordAppendReply(standby, 30ms, {});
+        placement.RecordProbeReply(
+            standby, second % lossy_link_count == standby ? 25ms : 1ms,
+            {.standby_round_trip_sum_us = 500, .standby_round_trip_count = 1});
+      }
+      has_handover |= placement.EndWindow(second * 1s, {}).has_value();
+    }
+    EXPECT_EQ(has_handover, lossy_link_count == 2);
   }
 }
 
-TEST(DegradedStandbyTest, AcknowledgementsStopWaitingForIt) {
-  PlacementGroup group;
-  const ReplicatedLog& log = *group.GetMember(0)->GetLog();
-  // The flushes end within second_standby_wait, so their lag alone excludes nobody.
-  group.RunLoad(1s, DelayFlushes, {1});
-  EXPECT_LT(log.GetSynchronousIndex(), group.GetCommitIndex());
-  group.RunLoad(4s, DelayFlushes, {1});
-  EXPECT_EQ(log.GetSynchronousIndex(), group.GetCommitIndex());
-  group.RunLoad(5s);
-  group.GetNode(1).Pause();
-  group.RunLoad(20ms);
-  EXPECT_LT(log.GetSynchronousIndex(), group.GetCommitIndex());
-}
-
-// What one window's samples are made of. Values are in the unit of their signal.
-struct Samples {
-  int64_t typical = 0;
-  int64_t stall = 0;
-  int stall_count = 0;  // Of 20.
-};
-
-TEST(MemberHealthTest, AMemberIsSlowOnlyAgainstBothPeers) {
-  using enum Signal;
+TEST(PrimaryPlacementTest, JitterThatTheStandbysShareIsNotDegradation) {
   const struct {
     std::string_view name;
-    Signal signal;
-    std::array<Samples, kMemberCount> samples;  // A link is at the index of the opposite member.
-    int64_t peer_cpu_wait_us;
-    bool is_slow;
-  } kTestCases[] = {
-      {"delay", kRoundTrip, {{{4000}, {34'000}, {34'000}}}, 0, true},
-      {"delay on a noisy network",
-       kRoundTrip,
-       {{{12'000, 22'000, 4}, {42'000}, {42'000}}},
-       0,
-       true},
-      {"delay of one link", kRoundTrip, {{{4000}, {34'000}, {4000}}}, 0, false},
-      {"occasional stalls", kRoundTrip, {{{500}, {500, 60'000, 6}, {500, 60'000, 6}}}, 0, false},
-      {"the peers stall as long", kRoundTrip, {{{500, 30'000, 3}, {40'000}, {40'000}}}, 0, false},
-      {"the peers stall rarely", kRoundTrip, {{{500, 300'000, 1}, {40'000}, {40'000}}}, 0, true},
-      {"short scheduling delays", kRoundTrip, {{{500}, {7500}, {7500}}}, 0, false},
-      {"all CPUs are contended", kRoundTrip, {{{4000}, {34'000}, {34'000}}}, 3000, false},
-      {"loss", kLossPpm, {{{0}, {50'000}, {50'000}}}, 0, true},
-      {"loss of one link", kLossPpm, {{{0}, {0}, {50'000}}}, 0, false},
-      {"loss everywhere", kLossPpm, {{{40'000}, {60'000}, {60'000}}}, 0, false},
-      {"slow disk", kFlushTime, {{{16'000}, {1000}, {1000}}}, 0, true},
-      {"two slow disks", kFlushTime, {{{16'000}, {1000}, {16'000}}}, 0, false},
-      {"CPU taken", kCpuWait, {{{3000}, {100}, {100}}}, 0, true},
-      {"one thread on a crowded core", kCpuWait, {{{700}, {100}, {100}}}, 0, false},
-      {"all CPUs taken", kCpuWait, {{{5000}, {2000}, {2000}}}, 0, false}};
+    Duration primary_stall;  // Of every second probe.
+    Duration standby_stall;  // Of one probe in each of the first windows.
+    int standby_stall_count;
+    bool expects_handover;
+  } kTestCases[] = {{"only the primary stalls", 40ms, 0ms, 0, true},
+                    {"the standbys stall rarely, but as long", 40ms, 30ms, 7, false},
+                    {"a standby pauses once", 40ms, 300ms, 1, true},
+                    {"short scheduling delays", 15ms, 0ms, 0, false}};
   for (const auto& test_case : kTestCases) {
-    MemberHealth health;
-    for (size_t window = 0; window < MemberHealth::kWindowCount; ++window) {
-      for (MemberIndex member = 0; member < kMemberCount; ++member) {
-        const auto [typical, stall, stall_count] = test_case.samples[member];
-        for (int index = 0; index < 20; ++index) {
-          health.RecordMemberSample(test_case.signal, member,
-                                    index < stall_count ? stall : typical);
-        }
-        if (member > 0) health.RecordMemberSample(kCpuWait, member, test_case.peer_cpu_wait_us);
+    PrimaryPlacement placement(0, kPlacementOptions);
+    placement.StartTerm({}, {}, {}, 0);
+    bool has_handover = false;
+    for (int second = 1; second <= 7; ++second) {
+      for (int index = 0; index < 40; ++index) {
+        const bool has_stall = index == 0 && second <= test_case.standby_stall_count;
+        placement.RecordProbeReply(
+            index % 2, index < 20 ? test_case.primary_stall : 500us,
+            {.standby_round_trip_sum_us = has_stall ? test_case.standby_stall / 1us : 500,
+             .standby_round_trip_count = 1});
       }
-      health.EndWindow(std::nullopt);
+      has_handover |= placement.EndWindow(second * 1s, {}).has_value();
     }
-    EXPECT_EQ(health.CountSlowWindows(0), test_case.is_slow ? MemberHealth::kWindowCount : 0)
-        << test_case.name;
+    EXPECT_EQ(has_handover, test_case.expects_handover) << test_case.name;
   }
 }
 
 TEST(PrimaryPlacementTest, BusyPrimaryIsNotDegraded) {
   const struct {
-    Duration cpu_time;  // Per window.
+    Duration cpu_time;
     size_t written_size;
     bool expects_handover;
-  } kTestCases[] = {{80ms, 1000, true}, {360ms, 1000, false}, {80ms, 8'000'000, false}};
+  } kTestCases[] = {{200ms, 1000, true}, {900ms, 1000, false}, {200ms, 20'000'000, false}};
   for (const auto& [cpu_time, written_size, expects_handover] : kTestCases) {
     PrimaryPlacement placement(0, kPlacementOptions);
     placement.StartTerm({}, {}, {}, 0);
     bool has_handover = false;
-    for (int window = 1; window <= 25; ++window) {
-      for (const MemberIndex standby : {1, 2}) {
-        placement.GetHealth().RecordLinkSample(0, standby, {30'000});
+    for (int second = 1; second <= 10; ++second) {
+      for (const size_t standby : {0, 1}) {
+        placement.RecordProbeReply(
+            standby, 30ms, {.standby_round_trip_sum_us = 500, .standby_round_trip_count = 1});
       }
-      placement.GetHealth().RecordLinkSample(1, 2, {500});
       placement.RecordOwnFlush(1ms, written_size);
-      has_handover |=
-          placement.EndWindow(window * kHealthWindowDuration, {window * cpu_time}).has_value();
+      has_handover |= placement.EndWindow(second * 1s, {second * cpu_time}).has_value();
     }
     EXPECT_EQ(has_handover, expects_handover) << cpu_time / 1ms << " ms, " << written_size;
   }

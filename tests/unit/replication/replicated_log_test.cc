@@ -166,40 +166,6 @@ TEST_F(ReplicatedLogTest, SeedsAMemberBeyondTheRetainedSizeWhileServing) {
   }
 }
 
-TEST(CatchUpPacingTest, ACatchUpIsPacedOnlyBesideCommitsAndAlwaysEnds) {
-  const struct {
-    std::string_view name;
-    size_t entry_size;  // Of the load during the catch-up, every 50 ms.
-    bool is_other_standby_down;
-    Duration min_duration, max_duration;
-  } kTestCases[] = {{"light load", 1, false, seconds(8), seconds(12)},
-                    {"load above the limit", 1000, false, seconds(1), seconds(3)},
-                    {"idle", 0, false, {}, seconds(1)},
-                    {"needed for a majority", 1, true, {}, seconds(1)}};
-  for (const auto& test_case : kTestCases) {
-    SCOPED_TRACE(test_case.name);
-    ReplicationOptions options = TestGroup::GetSmallOptions();
-    options.max_retained_size = 1 << 20;
-    options.catch_up_bytes_per_second = 10'000;
-    TestGroup group({}, options);
-    ASSERT_TRUE(group.Commit(1) && group.WaitUntilConverged());
-    group.GetNode(2).Pause();
-    group.simulation.RunFor(seconds(3));
-    for (int index = 0; index < 200; ++index) group.Propose(500);
-    ASSERT_TRUE(group.Commit(200));
-    const LogIndex target_index = group.GetCommitIndex();
-    if (test_case.is_other_standby_down) group.GetNode(1).Pause();
-    group.GetNode(2).Resume();
-    const Duration start_time = group.simulation.GetTime();
-    while (group.GetMember(2)->GetAppliedIndex() < target_index) {
-      if (test_case.entry_size > 0) group.Propose(test_case.entry_size);
-      group.simulation.RunFor(std::chrono::milliseconds(50));
-      ASSERT_LE(group.simulation.GetTime() - start_time, test_case.max_duration);
-    }
-    EXPECT_GE(group.simulation.GetTime() - start_time, test_case.min_duration);
-  }
-}
-
 TEST_F(ReplicatedLogTest, ReplicatesAnEntryThatIsLargerThanASegment) {
   group_.Propose(100'000);
   ASSERT_TRUE(group_.Commit(5));

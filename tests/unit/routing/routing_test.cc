@@ -2,11 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <list>
-#include <map>
-#include <set>
-#include <string>
 
-#include "routing/topology.h"
 #include "routing/write_pacer.h"
 #include "simulation/environment/deployment.h"
 #include "simulation/environment/seeds.h"
@@ -31,12 +27,8 @@ struct Endpoint final : LinkHandler {
     EXPECT_EQ(Decode<Message>(message)->first, received_count++);
   }
   void HandleClose(const Status& /*reason*/) override { link.reset(); }
-  bool IsWaitingForPeer(bool has_unanswered_output) const override {
-    return !is_idle || has_unanswered_output;
-  }
 
   std::unique_ptr<Link> link;
-  bool is_idle = false;
   uint64_t sent_count = 0;
   uint64_t received_count = 0;
 };
@@ -110,20 +102,6 @@ struct TestNetwork {
   Simulation simulation;
 };
 
-TEST(LossReportTest, ALinkReportsTheLossOfItsOwnRelaysTrunk) {
-  TestNetwork network;
-  ASSERT_TRUE(network.Connect());
-  for (const uint32_t loss_ppm : {50'000, 0}) {
-    network.GetNode(0).GetHost().loss_ppm = loss_ppm;
-    for (int step = 0; step < 10; ++step) {
-      ASSERT_TRUE(network.Exchange(100ms));
-      network.simulation.RunFor(100ms);
-    }
-    EXPECT_EQ(network.GetConnector().link->MeasureLossPpm(), loss_ppm);
-    EXPECT_EQ(network.GetAcceptor().link->MeasureLossPpm(), 0);
-  }
-}
-
 TEST(RoutingTest, DeliversMessagesOfEverySize) {
   TestNetwork network;
   ASSERT_TRUE(network.Connect());
@@ -175,48 +153,6 @@ TEST(RoutingTest, RelaysDoNotHideAPausedEnd) {
   EXPECT_TRUE(network.simulation.RunUntil([&] { return !network.GetConnector().link; }, 2600ms));
 }
 
-class IdleLinkTest : public testing::Test {
- protected:
-  static constexpr int kLinkCount = 960;
-
-  IdleLinkTest() {
-    for (int index = 0; index < kLinkCount; ++index) {
-      CHECK(network_.Connect());
-      network_.GetConnector().is_idle = network_.GetAcceptor().is_idle = true;
-    }
-    network_.simulation.RunFor(3s);
-  }
-
-  TestNetwork network_{{.packet_delay = {20us, 100us}}};
-};
-
-TEST_F(IdleLinkTest, IdleLinksShareAFixedRateOfPings) {
-  int message_count = 0;
-  network_.simulation.GetNetwork().SetPacketObserver([&](const simulation::ObservedPacket& packet) {
-    // A ping of a link takes less than 20 bytes on its trunk.
-    if (packet.sender == network_.GetNode(9).GetId()) message_count += (packet.size + 19) / 20;
-  });
-  network_.simulation.RunFor(60s);
-  EXPECT_THAT(message_count, testing::AllOf(testing::Gt(0), testing::Lt(3 * kLinkCount)));
-  EXPECT_TRUE(network_.Exchange(100ms));
-}
-
-TEST_F(IdleLinkTest, AMessageOnAnIdleLinkFindsAPausedPeer) {
-  network_.GetNode(10).Pause();
-  network_.simulation.RunFor(5s);
-  ASSERT_NE(network_.GetConnector().link, nullptr);
-  network_.GetConnector().Send();
-  network_.simulation.RunFor(2100ms);
-  EXPECT_EQ(network_.GetConnector().link, nullptr);
-}
-
-TEST_F(IdleLinkTest, AnUnansweredMessageLeavesAFailedRelay) {
-  network_.GetNode(1).Pause();
-  network_.GetConnector().Send();
-  network_.simulation.RunFor(1500ms);
-  EXPECT_EQ(network_.GetAcceptor().received_count, 1);
-}
-
 TEST(RoutingTest, ForwardsThroughAThirdHostOnlyDuringAPartition) {
   for (const bool is_established : {false, true}) {
     TestNetwork network;
@@ -234,51 +170,6 @@ TEST(RoutingTest, ForwardsThroughAThirdHostOnlyDuringAPartition) {
     network.simulation.RunFor(3s);
     EXPECT_FALSE(is_forwarded(9, 10) || is_forwarded(10, 9));
     EXPECT_TRUE(network.UsesRelayOf(0));
-  }
-}
-
-TEST(RoutingTest, ForwardsOverSharedConnections) {
-  TestNetwork network;
-  ASSERT_TRUE(network.Connect());
-  network.PartitionHosts(0, 1);
-  ASSERT_TRUE(network.Exchange(700ms));
-  network.simulation.RunFor(5s);
-  for (const size_t index : {0, 1, 2}) EXPECT_TRUE(network.UsesRelayOf(index)) << index;
-}
-
-TEST(RoutingTest, ForwardsWithoutTheRelaysOfEitherEnd) {
-  TestNetwork network;
-  ASSERT_TRUE(network.Connect());
-  network.PartitionHosts(0, 1);
-  for (const size_t index : {0, 1, 3, 4}) network.GetNode(index).Pause();
-  EXPECT_TRUE(network.Exchange(1300ms));
-}
-
-TEST(RoutingTest, ChannelsThatStallTogetherOpenFewConnections) {
-  TestNetwork network;
-  std::list<Endpoint>& endpoints = network.GetNode(9).Get<Server>()->outgoing;
-  for (size_t index = 0; index < kNodeCount; ++index) {
-    if (index % kHostCount == 0) continue;
-    Endpoint& endpoint = endpoints.emplace_back();
-    endpoint.link = network.GetNode(9).GetEnvironment().network.Connect(
-        network.GetNode(index).GetId(), Service::kData, endpoint);
-  }
-  network.simulation.RunFor(1s);
-  const auto get_attempt_count = [&] {
-    return network.simulation.GetNetwork().GetConnectionAttemptCount(network.GetNode(9).GetId());
-  };
-  const size_t initial_count = get_attempt_count();
-  for (const size_t index : {0, 3}) network.GetNode(index).Pause();
-  for (Endpoint& endpoint : endpoints) endpoint.Send();
-  ASSERT_TRUE(network.simulation.RunUntil([&] { return get_attempt_count() > initial_count; }, 1s));
-  network.simulation.RunFor(50ms);
-  // The second relay, and one channel's direct route.
-  EXPECT_EQ(get_attempt_count() - initial_count, 2);
-
-  network.simulation.RunFor(1s);
-  for (size_t index = 0; index < kNodeCount; ++index) {
-    if (index % kHostCount == 0) continue;
-    EXPECT_EQ(network.GetNode(index).Get<Server>()->incoming.front().received_count, 1);
   }
 }
 
@@ -335,69 +226,21 @@ TEST(RoutingTest, DeliversAPrefixUnderRandomFaults) {
   EXPECT_GT(received_count, 0);
 }
 
-TEST(TopologyTest, AManagerUsesItsRelayForManyCoordinatorsButNeverForReplication) {
-  constexpr NodeId kManager{NodeRole::kManager, 0, 0};
-  constexpr NodeId kStandby{NodeRole::kManager, 0, 1};
-  constexpr NodeId kCoordinator{NodeRole::kCoordinator, 0, 0};
-  std::map<NodeId, std::string> hosts = {{kManager, "manager"}, {kStandby, "standby"}};
-  for (uint16_t index = 0; index <= 16; ++index) {
-    hosts[{NodeRole::kCoordinator, 0, index}] = std::to_string(index);
-    const Topology topology(hosts);
-    EXPECT_EQ(topology.GetRoutes(kCoordinator, kManager).front().relays.back(),
-              index < 16 ? kCoordinator : kManager);
-    EXPECT_EQ(topology.GetRoutes(kStandby, kManager).front().kind, RouteKind::kDirect);
-  }
-}
-
-TEST(TopologyTest, ALargeClusterForwardsThroughFewHostsThatLackATrunkToTheDestination) {
-  constexpr NodeId kDestination{NodeRole::kData, 7, 0};
-  std::map<NodeId, std::string> hosts;
-  for (uint16_t index = 0; index < 300; ++index) {
-    const NodeId member{NodeRole::kData, static_cast<GroupId>(index / 3),
-                        static_cast<uint16_t>(index % 3)};
-    for (const NodeId node :
-         {member, {NodeRole::kCoordinator, 0, static_cast<uint16_t>(index % 8)}})
-      hosts[node] = node.GetName();
-  }
-  const Topology topology(hosts);
-  std::set<NodeId> other_forwarders;
-  for (uint64_t random = 0; random < 1000; ++random) {
-    const std::vector<Route> routes =
-        topology.GetForwardedRoutes({NodeRole::kCoordinator, 0, 0}, kDestination, random);
-    EXPECT_EQ(routes.size(), 5);
-    for (const Route& route : routes) {
-      const NodeId forwarder = route.relays.front();
-      if (forwarder.role == NodeRole::kData && forwarder.group != kDestination.group)
-        other_forwarders.insert(forwarder);
-    }
-  }
-  // Without any, a group that is cut off from all coordinators would be unreachable.
-  EXPECT_THAT(other_forwarders.size(), testing::AllOf(testing::Ge(4), testing::Le(8)));
-}
-
-TEST(WritePacerTest, LimitsWritesByTheRoundTrip) {
+TEST(WritePacerTest, LimitsWritesByTheShortestRoundTrip) {
   const struct {
     std::vector<Duration> round_trips;
     int expected_write_count;
-  } kTestCases[] = {{{}, 1000},
-                    {{100us}, 1000},
-                    {{2500us}, 101},
-                    {{2500us, 10ms}, 26},  // Congestion.
-                    {{2500us, 10ms, 2500us}, 101},
-                    {{2500us, 1s}, 11},
-                    {{80ms}, 51}};  // Distance.
+  } kTestCases[] = {{{}, 1000}, {{100us}, 1000}, {{2ms}, 101}, {{2ms, 30ms}, 101}, {{80ms}, 51}};
   for (const auto& test_case : kTestCases) {
     WritePacer pacer;
-    for (const Duration round_trip : test_case.round_trips) {
-      for (int count = 0; count < 200; ++count) pacer.RecordRoundTrip(round_trip);
-    }
+    for (const Duration round_trip : test_case.round_trips) pacer.RecordRoundTrip(round_trip);
     int write_count = 0;
     for (TimePoint now(1s); now < TimePoint(1100ms); now += 100us) {
       if (pacer.GetDelay(now) > Duration::zero()) continue;
       pacer.RecordWrite(now);
       ++write_count;
     }
-    EXPECT_NEAR(write_count, test_case.expected_write_count, 1);
+    EXPECT_EQ(write_count, test_case.expected_write_count);
   }
 }
 

@@ -42,7 +42,6 @@ class ComputationTest : public testing::Test {
 
   RunningComputation& StartEndlessLoop(size_t& step_count) {
     return StartFunction([&] {
-      ++start_count_;
       const absl::Cleanup count_unwind = [&] { ++unwind_count_; };
       for (;; ++step_count) AddWork(kCheckpointCost);
     });
@@ -59,7 +58,6 @@ class ComputationTest : public testing::Test {
   }
 
   std::unique_ptr<SystemEventLoop> loop_ = SystemEventLoop::Create();
-  size_t start_count_ = 0;
   size_t unwind_count_ = 0;
   std::list<RunningComputation> computations_;
 };
@@ -77,7 +75,6 @@ TEST_F(ComputationTest, AllComputationsShareTheBudgetOfATurn) {
     EXPECT_GT(step_count, 0);
     EXPECT_LE(step_count, kMaxStepCountPerTurn);
   }
-  while (start_count_ < computations_.size()) RunTurn();  // An overdue turn has deferred some.
   computations_.clear();
   EXPECT_EQ(unwind_count_, 4 * kMaxStepCountPerTurn);
 }
@@ -93,24 +90,6 @@ TEST_F(ComputationTest, AShortComputationDoesNotQueueBehindLongOnes) {
   RunTurn();
   EXPECT_TRUE(computation.task.IsDone());
   computations_.clear();
-}
-
-TEST_F(ComputationTest, ATurnRunsFewStepsThatHaveNoCheckpoint) {
-  constexpr size_t kComputationCount = 8;
-  size_t step_count = 0;
-  for (size_t index = 0; index < kComputationCount; ++index) {
-    StartFunction([&] {
-      std::this_thread::sleep_for(std::chrono::milliseconds(5));
-      ++step_count;
-    });
-  }
-  EXPECT_EQ(step_count, 1);
-  RunTurn();  // It also ends the turn in which they started.
-  while (step_count < kComputationCount) {
-    const size_t previous_step_count = step_count;
-    RunTurn();
-    EXPECT_EQ(step_count, previous_step_count + 1);
-  }
 }
 
 TEST_F(ComputationTest, AnInterruptUnwindsAPreemptedComputation) {

@@ -3,7 +3,6 @@
 #include <thread>
 #include <vector>
 
-#include "rpc/liveness_monitor.h"
 #include "rpc/primary_link.h"
 #include "rpc/stream_network.h"
 #include "unit/rpc/loop_test_fixture.h"
@@ -16,7 +15,7 @@ using testing::HasSubstr;
 constexpr NodeId kServerId = {.role = NodeRole::kManager, .index = 2};
 constexpr NodeId kClientId = {.role = NodeRole::kCoordinator};
 constexpr Duration kBeyondSilenceTimeout =
-    LivenessMonitor::kInterval * (LivenessMonitor::kSilentIntervalLimit + 2);
+    StreamNetwork::kHeartbeatInterval * (StreamNetwork::kSilentIntervalLimit + 2);
 
 class RecordingLinkHandler final : public PrimaryLinkHandler {
  public:
@@ -45,7 +44,7 @@ class LinkTest : public LoopTest {
     client.reset();
     server.reset();
     server_handler = client_handler = {};
-    client_network.emplace(*loop, std::move(credentials), [this, is_encrypted](NodeId, Service) {
+    client_network.emplace(*loop, std::move(credentials), [this, is_encrypted](NodeId) {
       return PeerStream{loop->Connect(address), is_encrypted};
     });
   }
@@ -146,7 +145,7 @@ TEST_F(LinkTest, SurvivesIdlenessAndAPauseOfTheOwnProcess) {
 
 TEST_F(LinkTest, ClosesWhenThePeerIsSilent) {
   ByteStream* client_stream = nullptr;
-  client_network.emplace(*loop, LinkCredentials{1, kClientId, "key"}, [&](NodeId, Service) {
+  client_network.emplace(*loop, LinkCredentials{1, kClientId, "key"}, [&](NodeId) {
     auto stream = loop->Connect(address);
     client_stream = stream.get();
     return PeerStream{std::move(stream)};

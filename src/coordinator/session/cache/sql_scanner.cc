@@ -1,9 +1,7 @@
 #include "coordinator/session/cache/sql_scanner.h"
 
 #include <algorithm>
-#include <charconv>
 #include <utility>
-#include <vector>
 
 namespace snapshard {
 namespace {
@@ -147,20 +145,6 @@ TokenCounts EstimateTokenCounts(std::string_view text) {
   }
 }
 
-bool MayControlTransaction(std::string_view text) {
-  const auto skip_separators = [&] {
-    text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n\f;"), text.size()));
-  };
-  for (skip_separators(); text.starts_with("--") || text.starts_with("/*"); skip_separators()) {
-    text.remove_prefix(SqlScanner(text).ReadToken()->size);
-  }
-  constexpr std::string_view kWords[] = {"abort", "begin", "commit", "end", "rollback", "start"};
-  return std::ranges::any_of(kWords, [&](std::string_view word) {
-    return std::ranges::equal(text.substr(0, word.size()), word, {},
-                              [](char byte) { return byte | 0x20; });
-  });
-}
-
 std::string RedactLiterals(std::string_view text) {
   std::string result;
   size_t copied_size = 0;
@@ -171,42 +155,6 @@ std::string RedactLiterals(std::string_view text) {
     copied_size = token->offset + token->size;
   }
   return result.append(text.substr(copied_size));
-}
-
-std::string NormalizeStatementText(std::string_view text) {
-  std::vector<SqlToken> tokens;
-  uint64_t parameter_count = 0;
-  SqlScanner scanner(text);
-  while (const std::optional<SqlToken> token = scanner.ReadToken()) {
-    if (token->kind == Kind::kParameter) {
-      uint16_t number = 0;
-      std::from_chars(&text[token->offset] + 1, &text[token->offset] + token->size, number);
-      parameter_count = std::max<uint64_t>(parameter_count, number);
-    } else if (token->kind != Kind::kSemicolon) {
-      tokens.push_back(*token);
-    }
-  }
-  std::string result;
-  bool is_in_quotes = false;
-  const auto append = [&](std::string_view part) {
-    for (const char byte : part) {
-      is_in_quotes ^= byte == '"';
-      if (is_in_quotes || static_cast<uint8_t>(byte) > ' ') {
-        result.push_back(byte);
-      } else if (!result.empty() && result.back() != ' ') {
-        result.push_back(' ');
-      }
-    }
-  };
-  size_t copied_size = 0;
-  for (const SqlToken& token : tokens) {
-    append(text.substr(copied_size, token.offset - copied_size));
-    append(token.kind == Kind::kComment ? " " : "$" + std::to_string(++parameter_count));
-    copied_size = token.offset + token.size;
-  }
-  append(text.substr(copied_size));
-  if (result.ends_with(' ')) result.pop_back();
-  return result;
 }
 
 }  // namespace snapshard

@@ -60,15 +60,7 @@ struct TokenCounts {
 
 TokenCounts EstimateTokenCounts(std::string_view text);
 
-// Whether the first word of `text` is BEGIN, COMMIT or another one that starts or ends a
-// transaction.
-bool MayControlTransaction(std::string_view text);
-
 // Replaces each literal and comment by "?", so that the text can be logged.
 std::string RedactLiterals(std::string_view text);
-
-// Replaces each literal by a parameter that follows those of `text`, and each run of white space
-// and comments by one space.
-std::string NormalizeStatementText(std::string_view text);
 
 }  // namespace snapshard

@@ -5,7 +5,6 @@
 #include <cstddef>
 #include <list>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -15,8 +14,7 @@
 #include "common/query_memory.h"
 #include "pgwire/backend_messages.h"
 #include "sql/binder/binder.h"
-#include "sql/executor/plan_properties.h"
-#include "sql/planner/row_counts.h"
+#include "sql/executor/request_pattern.h"
 
 namespace snapshard {
 
@@ -36,26 +34,7 @@ struct PlanningInputs {
   const std::shared_ptr<const sql::Catalog>& catalog;
   const sql::AccessContext& access;
   std::span<const sql::Type> declared_types;
-  const sql::RowCounts& row_counts;
   bool allows_parameters = true;
-};
-
-// Accounts for a plan until it is destroyed. A large one is cached only while all such plans of the
-// process stay within a limit, and otherwise counts as query memory.
-class PlanMemory {
- public:
-  PlanMemory() = default;
-  PlanMemory(const PlanMemory&) = delete;
-  ~PlanMemory();
-
-  // `charged_size` bytes of the plan's `size` are charged already.
-  void SetSize(int64_t size, int64_t charged_size, bool is_text_cached);
-  bool IsCacheable() const { return is_cacheable_; }
-
- private:
-  int64_t cached_size_ = 0;
-  MemoryCharge charge_;
-  bool is_cacheable_ = false;
 };
 
 struct PlannedStatement {
@@ -63,14 +42,6 @@ struct PlannedStatement {
                   const sql::AccessContext& current_access) const {
     return !catalog.owner_before(current_catalog) && !current_catalog.owner_before(catalog) &&
            access == current_access;
-  }
-
-  // Otherwise it is still correct, but a new plan may be faster.
-  bool HasRowCounts(const sql::RowCounts& row_counts) const;
-  // Whether it can run before its snapshot is confirmed, as far as the plan alone tells.
-  bool MayLockFirst() const {
-    return properties.is_independent_of_session && properties.locks_other_reads &&
-           (acquires_locks || (properties.can_overlap && !properties.unlocked_table_ids.empty()));
   }
 
   // Compared by identity. It is weak so that cached plans do not keep old catalogs allocated.
@@ -84,20 +55,10 @@ struct PlannedStatement {
   std::shared_ptr<const ResultDescription> result;
   sql::CommandKind command = sql::CommandKind::kSelect;
   bool acquires_locks = false;
-  sql::PlanProperties properties;
+  bool locks_all_reads = false;
+  sql::RequestPattern request_pattern = sql::RequestPattern::kOther;
   // It reads a table with a partial or an expression index, which only literals can match.
   bool benefits_from_literals = false;
-  bool follows_row_counts = false;
-  PlanMemory memory;
-};
-
-// What the statements that differ only in literals, comments and white space have in common.
-struct StatementFingerprint {
-  static constexpr size_t kMaxHashedSize = size_t{32} << 10;
-  static constexpr size_t kMaxTextSize = 4096;
-
-  uint64_t query_id = 0;  // The same on all coordinators.
-  std::string text;
 };
 
 // One statement and its most recently used plans.
@@ -113,14 +74,9 @@ class ParsedStatement {
   // The query of the statement itself, or the one in EXPLAIN or DECLARE; otherwise null.
   const sql::ast::Query* FindQuery() const;
 
-  // Computed on first use.
-  const StatementFingerprint& GetFingerprint();
-
-  // Returns a stored plan, or null.
-  std::shared_ptr<const PlannedStatement> FindPlan(const PlanningInputs& inputs);
-  // Stores `plan`, unless it is too large.
-  void AddPlan(std::shared_ptr<const PlannedStatement> plan);
-  // Thread-safe. Requires: the statement has a query, or is a COPY.
+  // Requires: the statement has a query, or is a COPY.
+  Result<std::shared_ptr<const PlannedStatement>> GetPlan(const PlanningInputs& inputs);
+  // The same without the stored plans. Thread-safe.
   Result<std::shared_ptr<const PlannedStatement>> CreatePlan(const PlanningInputs& inputs) const;
 
  private:
@@ -128,7 +84,6 @@ class ParsedStatement {
   sql::ast::StatementPointer node_;
   std::shared_ptr<const MemoryCharge> memory_charge_;  // For all statements of a large text.
   std::vector<std::shared_ptr<const PlannedStatement>> plans_;
-  std::optional<StatementFingerprint> fingerprint_;
 };
 
 struct ParsedText {
@@ -146,11 +101,6 @@ class StatementCache {
   static constexpr size_t kMaxTotalTextSize = size_t{512} << 10;
   static constexpr size_t kMaxTextSize = size_t{32} << 10;
 
-  // Returns null if `text` is not cached.
-  std::shared_ptr<const ParsedText> Find(std::string_view text);
-  // Has no effect if the text is cached already, or too long.
-  void Add(const std::shared_ptr<const ParsedText>& parsed);
-  // Finds or adds a text that is known to be cheap to parse.
   Result<std::shared_ptr<const ParsedText>> Parse(std::string_view text);
 
  private:

@@ -178,7 +178,6 @@ Task<Result<uint64_t>> RunCopyFrom(SessionState& session, PreparedStatement& pre
                                    const CopyFormat& format, std::string_view table_name,
                                    EncodingConverter* converter) {
   CO_RETURN_IF_ERROR(co_await session.PreventRetry());
-  CO_RETURN_IF_ERROR(co_await RefreshPlan(session, prepared));
   CopyInput input(session, format, prepared.plan->result->types, table_name, converter);
   CO_ASSIGN_OR_RETURN(const auto execution,
                       StartExecution(session, prepared, {.row_source = &input}));
@@ -283,8 +282,10 @@ Task<Result<uint64_t>> RunCopy(SessionState& session, std::shared_ptr<ParsedStat
   do {
     if (prepared.plan != nullptr)
       CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, prepared));
-    CO_ASSIGN_OR_RETURN(prepared.plan, co_await GetPlan(session, prepared.statement, {},
-                                                        /*allows_parameters=*/false));
+    CO_ASSIGN_OR_RETURN(prepared.plan,
+                        prepared.statement->GetPlan({.catalog = session.block.GetCatalog(),
+                                                     .access = session.GetAccessContext(),
+                                                     .allows_parameters = false}));
   } while (MustWaitBeforeFirstQuery(session, prepared));
   CO_ASSIGN_OR_RETURN(const CopyFormat format,
                       ParseCopyOptions(copy, prepared.plan->result->fields));

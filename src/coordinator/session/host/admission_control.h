@@ -18,8 +18,7 @@ namespace snapshard {
 class AdmissionControl {
  public:
   // A statement stops counting after this long. It is then a report, or waits for a lock or a
-  // failover, and must not keep other transactions out. One that is known to be heavy stops at
-  // once.
+  // failover, and must not keep other transactions out.
   static constexpr Duration kMaxCountedDuration = std::chrono::milliseconds(100);
 
   // Bulk work is paced for this long after a statement has started on the loop.

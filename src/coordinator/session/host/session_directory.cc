@@ -1,7 +1,5 @@
 #include "coordinator/session/host/session_directory.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <iterator>
 
@@ -53,8 +51,7 @@ SessionDirectory::SessionDirectory(NodeEnvironment& environment, SessionServerGr
     : environment_(environment),
       group_(group),
       options_(options),
-      handle_request_(std::move(handle_request)),
-      statement_listing_ended_(environment.loop) {
+      handle_request_(std::move(handle_request)) {
   group_.SetDirectory(options_.loop_index, this);
   environment_.network.Listen(Service::kCoordinator,
                               [this](std::unique_ptr<Link> link) { AcceptLink(std::move(link)); });
@@ -66,16 +63,6 @@ SessionDirectory::~SessionDirectory() {
 }
 
 Task<Result<SessionReply>> SessionDirectory::SendRequest(SessionRequest request) {
-  // Each loop copies a megabyte for such a request, so the sessions of this loop send one at a
-  // time.
-  const bool is_serialized = request.kind == SessionRequest::Kind::kListStatements;
-  while (is_serialized && std::exchange(is_listing_statements_, true))
-    co_await statement_listing_ended_.Wait();
-  const absl::Cleanup end_listing = [&] {
-    if (!is_serialized) return;
-    is_listing_statements_ = false;
-    statement_listing_ended_.NotifyAll();
-  };
   struct Outcome {
     explicit Outcome(EventLoop& loop) : has_reply(loop) {}
     Condition has_reply;
@@ -88,7 +75,7 @@ Task<Result<SessionReply>> SessionDirectory::SendRequest(SessionRequest request)
   });
   const uint16_t target_index = SessionAddress::FromProcessId(request.process_id).coordinator_index;
   for (const uint16_t index : options_.get_coordinator_indexes()) {
-    if (!request.IsBroadcast() && index != target_index) continue;
+    if (request.kind != SessionRequest::Kind::kList && index != target_index) continue;
     if (index == environment_.node_id.index) {
       QueryLocalLoops(call_id, request);
     } else {
@@ -116,7 +103,7 @@ void SessionDirectory::QueryLocalLoops(uint64_t call_id, const SessionRequest& r
   };
   const uint16_t target_index = SessionAddress::FromProcessId(request.process_id).loop_index;
   for (uint16_t index = 0; index < group_.GetLoopCount(); ++index) {
-    if (!request.IsBroadcast() && index != target_index) continue;
+    if (request.kind != SessionRequest::Kind::kList && index != target_index) continue;
     if (group_.PostToDirectory(index, answer)) ++calls_.at(call_id).missing_reply_count;
   }
 }
@@ -144,11 +131,8 @@ void SessionDirectory::AddReply(uint64_t call_id, SessionReply reply) {
   Call& call = calls_.at(call_id);
   call.reply.is_signaled |= reply.is_signaled;
   call.reply.is_denied |= reply.is_denied;
-  call.reply.login_counts.admitted_count += reply.login_counts.admitted_count;
-  call.reply.login_counts.pending_count += reply.login_counts.pending_count;
   if (reply.snapshot) call.reply.snapshot = std::move(reply.snapshot);
   std::ranges::move(reply.sessions, std::back_inserter(call.reply.sessions));
-  MergeStatementTotals(std::move(reply.statements), call.reply.statements);
   std::ranges::copy(reply.unreachable_coordinators,
                     std::back_inserter(call.reply.unreachable_coordinators));
   if (--call.missing_reply_count > 0) return;

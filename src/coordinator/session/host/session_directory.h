@@ -14,11 +14,7 @@
 #include "common/functional.h"
 #include "common/task.h"
 #include "coordinator/session/host/session_options.h"
-#include "coordinator/session/host/statement_statistics.h"
-#include "coordinator/session/host/table_statistics.h"
-#include "coordinator/session/variables/login_counts.h"
 #include "rpc/node_environment.h"
-#include "sql/executor/global_key_cache.h"
 #include "txn/global_lock.h"
 #include "txn/identifiers.h"
 
@@ -64,22 +60,10 @@ struct SessionActivity {
 };
 
 struct SessionRequest {
-  enum class Kind : uint8_t {
-    kCancelWithSecret,
-    kCancel,
-    kTerminate,
-    kList,
-    kGetSnapshot,
-    kListStatements,
-    kCountLogins,  // Of `role_id`.
-    kResetStatements
-  };
-
-  // Whether it concerns all loops, and not that of `process_id`.
-  bool IsBroadcast() const { return kind == Kind::kList || kind >= Kind::kListStatements; }
+  enum class Kind : uint8_t { kCancelWithSecret, kCancel, kTerminate, kList, kGetSnapshot };
 
   Kind kind = Kind::kList;
-  int32_t process_id = 0;  // Unless IsBroadcast().
+  int32_t process_id = 0;  // Unless kList.
   uint32_t secret = 0;
   // The requester, who may signal and inspect only sessions of the same role unless a superuser.
   std::optional<ObjectId> role_id;
@@ -102,11 +86,8 @@ struct SessionReply {
   std::vector<SessionActivity> sessions;
   std::vector<uint16_t> unreachable_coordinators;
   std::optional<SessionSnapshot> snapshot;
-  std::vector<StatementTotals> statements;
-  LoginCounts login_counts;
 
-  SNAPSHARD_FIELDS(is_signaled, is_denied, sessions, unreachable_coordinators, snapshot, statements,
-                   login_counts)
+  SNAPSHARD_FIELDS(is_signaled, is_denied, sessions, unreachable_coordinators, snapshot)
 };
 
 // The session servers of one coordinator process, one per event loop. Thread-safe. It outlives
@@ -115,9 +96,7 @@ class SessionServerGroup {
  public:
   explicit SessionServerGroup(uint16_t loop_count) : directories_(loop_count) {}
 
-  TableStatistics& GetTableStatistics() { return table_statistics_; }
   uint16_t GetLoopCount() const { return directories_.size(); }
-  sql::GlobalKeyCache& GetGlobalKeyCache() { return global_key_cache_; }
   // `directory` is null once the loop's server is destroyed.
   void SetDirectory(uint16_t loop_index, SessionDirectory* directory);
   // Runs `callback` on the given loop if its server still exists then. Returns false if it has no
@@ -127,8 +106,6 @@ class SessionServerGroup {
  private:
   std::mutex mutex_;
   std::vector<SessionDirectory*> directories_;
-  TableStatistics table_statistics_;
-  sql::GlobalKeyCache global_key_cache_;
 };
 
 // One per loop. A request to another coordinator uses a link of its own, since requests are rare.
@@ -144,8 +121,6 @@ class SessionDirectory {
   // Returns the merged replies of the loops that `request` concerns. Destroying the task does not
   // withdraw the request.
   Task<Result<SessionReply>> SendRequest(SessionRequest request);
-  // Of this loop. The result stays valid.
-  LoginCounts& GetLoginCounts(ObjectId role_id) { return login_counts_[role_id]; }
 
  private:
   class Exchange;
@@ -168,9 +143,6 @@ class SessionDirectory {
   SessionServerGroup& group_;
   const SessionServerOptions& options_;
   Function<SessionReply(const SessionRequest&)> handle_request_;
-  bool is_listing_statements_ = false;
-  Condition statement_listing_ended_;
-  std::map<ObjectId, LoginCounts> login_counts_;
   std::map<uint64_t, Call> calls_;
   std::map<uint64_t, std::unique_ptr<Exchange>> exchanges_;
   uint64_t next_id_ = 0;

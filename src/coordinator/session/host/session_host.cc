@@ -31,7 +31,6 @@ SessionHost::SessionHost(NodeEnvironment& environment, TransactionService& trans
                          Function<SessionReply(const SessionRequest&)> handle_request)
     : environment_(environment),
       transaction_service_(transaction_service),
-      global_key_cache_(group.GetGlobalKeyCache()),
       options_(std::move(options)),
       superuser_verifier_(CreateSuperuserVerifier(options_, environment.cluster_id)),
       admission_control_(
@@ -39,29 +38,9 @@ SessionHost::SessionHost(NodeEnvironment& environment, TransactionService& trans
           std::max(kMaxRunningStatementCount / group.GetLoopCount(), kMinRunningStatementsPerLoop),
           std::clamp<size_t>(environment.group_count, kMinAdmissionsPerTurn,
                              kMaxAdmissionsPerTurn)),
-      table_statistics_(group.GetTableStatistics()),
       directory_(environment, group, options_, std::move(handle_request)) {
   CHECK_LT(environment.node_id.index, SessionServerOptions::kMaxCoordinatorCount);
   CHECK_LT(options_.loop_index, SessionServerOptions::kMaxLoopCount);
-}
-
-const std::shared_ptr<const TableStatistics::State>& SessionHost::GetTableStatistics() {
-  table_statistics_.UpdateState(table_statistics_state_);
-  return table_statistics_state_;
-}
-
-Task<Status> SessionHost::UpdateTableStatistics(std::vector<const sql::TableDefinition*> tables,
-                                                TableStatistics::Source source) {
-  const uint64_t start_version = GetTableStatistics()->version;
-  StorageSizes sizes;
-  for (const sql::TableDefinition* table : tables) {
-    CO_ASSIGN_OR_RETURN(sizes[table->storage_id],
-                        co_await MeasureStorage(*table, table->storage_id));
-  }
-  // A poll must not replace the newer sizes of an ANALYZE.
-  if (source == TableStatistics::Source::kAnalyze || GetTableStatistics()->version == start_version)
-    table_statistics_.PublishRowCounts(sizes, environment_.group_count, source);
-  co_return Status();
 }
 
 int64_t SessionHost::GetTimestamp() const {
@@ -72,21 +51,8 @@ int64_t SessionHost::GetTimestamp() const {
 
 std::shared_ptr<const VariableValues> SessionHost::ShareInitialVariables(
     std::shared_ptr<const VariableValues> values) {
-  if (!values->HasSameTexts(*last_initial_variables_)) last_initial_variables_ = std::move(values);
+  if (values->texts != last_initial_variables_->texts) last_initial_variables_ = std::move(values);
   return last_initial_variables_;
-}
-
-bool SessionHost::AdmitSlowStatementRecord() {
-  constexpr uint64_t kMaxCountPerSecond = 20;
-  if (const TimePoint now = GetLoop().GetTime(); now >= slow_log_period_end_) {
-    if (slow_statement_count_ > kMaxCountPerSecond) {
-      LogInfo("{} further statements were slow and not logged",
-              slow_statement_count_ - kMaxCountPerSecond);
-    }
-    slow_log_period_end_ = now + std::chrono::seconds(1);
-    slow_statement_count_ = 0;
-  }
-  return ++slow_statement_count_ <= kMaxCountPerSecond;
 }
 
 void SessionHost::LogFailedLogin(std::string_view user, std::string_view client_address) {

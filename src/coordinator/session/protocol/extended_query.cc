@@ -2,6 +2,7 @@
 
 #include "coordinator/session/protocol/session.h"
 #include "coordinator/session/query/value_formats.h"
+#include "runtime/loop_computation.h"
 #include "sql/catalog/user_types.h"
 
 namespace snapshard {
@@ -139,6 +140,15 @@ Result<std::shared_ptr<Portal>> Session::HandleBind(ClientMessage& message) {
   return nullptr;
 }
 
+Task<Result<std::shared_ptr<Portal>>> Session::HandleLargeBind(ClientMessage& message) {
+  const auto bind = [](Session& session,
+                       ClientMessage& bind_message) -> Task<Result<std::shared_ptr<Portal>>> {
+    co_return session.HandleBind(bind_message);
+  };
+  ComputationContext context(state_.host.GetLoop());
+  co_return co_await state_.interrupter.RunInterruptibly(context.Run(bind(*this, message)));
+}
+
 Task<Status> Session::StartBoundPortal(Portal& portal) {
   CO_RETURN_IF_ERROR(co_await StartPortal(state_, portal, {}));
   pgwire::WriteEmptyMessage(GetOutput(), backend::kBindComplete);
@@ -183,7 +193,8 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
         runs_to_end && CanMarkLastStatement() && Lookahead(state_, messages_).IsCommitNext();
     CO_RETURN_IF_ERROR(co_await StartPortal(
         state_, *portal, {is_last, executed_statement_count_ > 0, IsSyncNext(state_.connection)}));
-    StartExecutesEarly(*portal, is_last || IsSyncNext(state_.connection));
+    if (!is_last && !IsSyncNext(state_.connection) && SendRequestsAtOnce(state_, *portal))
+      StartExecutesEarly();
   } else if (portal->result == nullptr) {
     co_return MakeError(sql_state::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)",
                         message.portal_name);
@@ -195,7 +206,7 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
   if (!completion) {
     pgwire::WriteEmptyMessage(GetOutput(), backend::kPortalSuspended);
     ++executed_statement_count_;
-    state_.EndExecution(*portal, message.row_limit, /*is_complete=*/false);
+    state_.EndStatement();
     co_return Status();
   }
   // If Sync is next, a failed commit replaces the completion instead of following it.
@@ -203,21 +214,20 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
       IsSyncNext(state_.connection)) {
     CO_RETURN_IF_ERROR(co_await state_.block.Commit());
   }
-  SendCompletion(*portal, *completion);
+  SendCompletion(*completion);
   co_return Status();
 }
 
-void Session::StartExecutesEarly(Portal& current_portal, bool is_last) {
-  EarlyStatements statements(state_, current_portal);
+void Session::StartExecutesEarly() {
   std::shared_ptr<PreparedStatement> unnamed_statement;
-  for (size_t index = 0; !is_last && statements.CanAdd();) {
+  for (size_t count = 0, index = 0; count < kMaxEarlyStatementCount; ++count) {
     Portal* portal = CreateNextPortal(index, unnamed_statement);
-    if (portal == nullptr) break;
-    is_last = CanMarkLastStatement() &&
-              Lookahead(state_, messages_, index, unnamed_statement.get()).IsCommitNext();
-    statements.Add(*portal, is_last);
+    if (portal == nullptr) return;
+    const bool is_last =
+        CanMarkLastStatement() &&
+        Lookahead(state_, messages_, index, unnamed_statement.get()).IsCommitNext();
+    if (!StartEarly(state_, *portal, is_last)) return;
   }
-  statements.StartAll();
 }
 
 Portal* Session::CreateNextPortal(size_t& index,
@@ -230,27 +240,25 @@ Portal* Session::CreateNextPortal(size_t& index,
     return message;
   };
   if (ClientMessage* parse = match_message(frontend::kParse)) {
+    // The snapshot has been taken, so preparing a small statement does not wait.
     if (!parse->parse.statement_name.empty() || !ParseAhead(state_, *parse).IsOk() ||
-        parse->parsed_text == nullptr) {
+        parse->parsed_text == nullptr || !RunSynchronously(PrepareParsedText(*parse)).IsOk()) {
       return nullptr;
     }
-    const std::optional<Status> status = TryRunSynchronously(PrepareParsedText(*parse));
-    if (!status || !status->IsOk()) return nullptr;
     unnamed_statement = parse->prepared;
   }
   ClientMessage* bind = match_message(frontend::kBind);
   match_message(frontend::kDescribe);
   const ClientMessage* execute = match_message(frontend::kExecute);
   if (bind == nullptr || execute == nullptr || !bind->bind.portal_name.empty() ||
-      !execute->execute.portal_name.empty()) {
+      !execute->execute.portal_name.empty() || bind->body.size() > kMaxOnLoopParseSize) {
     return nullptr;
   }
   const auto* prepared = bind->bind.statement_name.empty() && unnamed_statement != nullptr
                              ? &unnamed_statement
                              : state_.prepared_statements.Find(bind->bind.statement_name);
-  if (prepared == nullptr || (*prepared)->plan == nullptr) return nullptr;
-  // The portal stays null after a failure.
-  TryWithBoundedCost(kMaxOnLoopParseSize, [&] { std::ignore = CreatePortal(*bind, *prepared); });
+  if (prepared == nullptr || (*prepared)->plan == nullptr || !CreatePortal(*bind, *prepared).IsOk())
+    return nullptr;
   return bind->portal.get();
 }
 

@@ -1,24 +1,11 @@
 #include "coordinator/session/protocol/lookahead.h"
 
-#include "coordinator/session/cache/sql_scanner.h"
-#include "coordinator/session/query/front_end_work.h"
-
 namespace snapshard {
 
 Status ParseAhead(SessionState& session, ClientMessage& message) {
-  const std::string_view text = message.parse.text;
-  if (message.parsed_text != nullptr || text.size() > StatementCache::kMaxTextSize) return {};
-  StatementCache& cache = session.host.GetStatementCache();
-  message.parsed_text = cache.Find(text);
-  if (message.parsed_text != nullptr) return {};
-  const auto parse = [&] { return cache.Parse(text); };
-  EventLoop& loop = session.host.GetLoop();
-  std::optional<Result<std::shared_ptr<const ParsedText>>> parsed;
-  if (loop.GetComputationScheduler().HasTimeForStep()) parsed = TryStepOnLoop(loop, parse);
-  if (!parsed && MayControlTransaction(text)) parsed = parse();
-  if (parsed) {
-    ASSIGN_OR_RETURN(message.parsed_text, *std::move(parsed));
-  }
+  if (message.parsed_text != nullptr || message.parse.text.size() > StatementCache::kMaxTextSize)
+    return {};
+  ASSIGN_OR_RETURN(message.parsed_text, session.host.GetStatementCache().Parse(message.parse.text));
   return {};
 }
 

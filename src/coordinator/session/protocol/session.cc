@@ -1,18 +1,12 @@
 #include "coordinator/session/protocol/session.h"
 
-#include "common/preemptible_copy.h"
 #include "coordinator/session/protocol/startup.h"
-#include "coordinator/session/query/front_end_work.h"
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/views/system_views.h"
 #include "runtime/computation_scheduler.h"
-#include "sql/parser/parser.h"
 
 namespace snapshard {
 namespace {
-
-// A lookahead decodes all input in one step, which counts toward the turn above this size.
-constexpr size_t kMaxUnpacedInputSize = size_t{16} << 10;
 
 namespace frontend = pgwire::frontend;
 using BlockState = TransactionBlock::State;
@@ -30,17 +24,18 @@ Error MakeShutdownError() {
                    "terminating connection because the coordinator is shutting down");
 }
 
+bool HasLongText(const ClientMessage& message) {
+  return message.body.size() >= kMinPacedTextSize &&
+         (message.type == frontend::kQuery || message.type == frontend::kParse);
+}
+
 }  // namespace
 
 Session::Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
                  Function<void()> on_close)
     : state_(host, process_id, std::move(stream), ReadSystemView, std::move(on_close)) {
-  state_.block.SetWholeTransactionTest([this] {
-    const bool is_last_attempt = retry_deadline_ && state_.block.IsReadCommitted() &&
-                                 state_.host.GetLoop().GetTime() >= *retry_deadline_;
-    return !is_last_attempt && state_.connection.CanRewindAllInput() &&
-           IsRestOfTransactionReceived();
-  });
+  state_.block.SetWholeTransactionTest(
+      [this] { return state_.connection.CanRewindAllInput() && IsRestOfTransactionReceived(); });
 }
 
 void Session::Start(Function<Status()> admit_session) {
@@ -48,8 +43,7 @@ void Session::Start(Function<Status()> admit_session) {
   task_.Start();
 }
 
-void Session::EndWhenIdle() {
-  ends_when_idle_ = true;
+void Session::EndIfIdle() {
   if (!state_.identity.is_authenticated ||
       (is_waiting_for_message_ && state_.block.GetState() == BlockState::kIdle)) {
     state_.Terminate(MakeShutdownError());
@@ -59,7 +53,7 @@ void Session::EndWhenIdle() {
 Task<> Session::Run(Function<Status()> admit_session) {
   Status status = co_await RunStartup(state_, std::move(admit_session));
   if (status.IsOk() && state_.identity.is_authenticated) {
-    state_.EndClientWait();
+    state_.StopClientTimeout();
     SendReadyForQuery();
     status = co_await ServeMessages();
   }
@@ -72,10 +66,9 @@ Task<> Session::Run(Function<Status()> admit_session) {
 
 Task<Status> Session::ServeMessages() {
   ClientConnection& connection = state_.connection;
-  ComputationScheduler& scheduler = state_.host.GetLoop().GetComputationScheduler();
   for (size_t message_count = 1; connection.IsOpen(); ++message_count) {
-    if (state_.block.GetState() == BlockState::kIdle && ends_when_idle_ && GetOutput().empty() &&
-        !is_skipping_to_sync_) {
+    if (state_.block.GetState() == BlockState::kIdle && state_.host.IsDraining() &&
+        GetOutput().empty() && !is_skipping_to_sync_) {
       co_return MakeShutdownError();
     }
     message_position_ = connection.GetInputPosition();
@@ -83,16 +76,15 @@ Task<Status> Session::ServeMessages() {
     CO_ASSIGN_OR_RETURN(ClientMessage* const message, messages_.TakeMessage());
     if (message == nullptr) {
       CO_RETURN_IF_ERROR(connection.CheckInputMemory());
-      state_.block.InvalidateStatementSnapshot();
       if (connection.ExtendInput()) continue;
       state_.EndStatement();
-      state_.StartClientWait();
+      state_.StartClientTimeout();
       is_waiting_for_message_ = true;
       state_.host.GetSerialClientDetector().RecordActivity(state_.identity.process_id);
       co_await connection.WaitForInput();
       state_.host.GetSerialClientDetector().RecordActivity(state_.identity.process_id);
       is_waiting_for_message_ = false;
-      state_.EndClientWait();
+      state_.StopClientTimeout();
       message_count = 0;
       continue;
     }
@@ -103,10 +95,8 @@ Task<Status> Session::ServeMessages() {
       }
       state_.EndStatement();
       CO_RETURN_IF_ERROR(co_await state_.DrainOutput());
-    } else if (message_count > kMaxUnpacedStepCount) {
-      co_await scheduler.Yield();
-    } else if (input.size() > kMaxUnpacedInputSize && !scheduler.HasTimeForStep()) {
-      co_await scheduler.Yield(ComputationScheduler::Class::kStep);
+    } else if (message_count > kMaxUnpacedStepCount || HasLongText(*message)) {
+      co_await state_.host.GetLoop().GetComputationScheduler().Yield();
     }
     if (!state_.block.HasSnapshot() && StartsStatement(message->type)) {
       state_.block.SetFirstRequest(input);
@@ -128,10 +118,9 @@ Task<Status> Session::ServeMessages() {
         status = co_await HandleParse(*message);
         break;
       case frontend::kBind: {
-        Result<std::shared_ptr<Portal>> portal = nullptr;
-        const auto bind = [&] { return HandleBind(*message); };
-        if (!TryWithBoundedCost(kMaxOnLoopParseSize, [&] { portal = bind(); })) [[unlikely]]
-          portal = co_await RunPreemptibly(state_, bind);
+        const Result<std::shared_ptr<Portal>> portal = message->body.size() > kMaxOnLoopParseSize
+                                                           ? co_await HandleLargeBind(*message)
+                                                           : HandleBind(*message);
         status =
             portal.IsOk() && *portal ? co_await StartBoundPortal(**portal) : portal.GetStatus();
         break;
@@ -181,7 +170,6 @@ void Session::BeginStatement(size_t statement_index) {
     state_.connection.SetCheckpoint(message_position_);
     state_.prepared_statements.SetCheckpoint();
     checkpoint_statement_index_ = statement_index;
-    checkpoint_sequence_values_ = state_.GetSequenceState().GetCurrentValues();
     executed_statement_count_ = 0;
   } else if (!state_.connection.HasCheckpoint()) {
     state_.prepared_statements.RemoveCheckpoint();
@@ -190,29 +178,21 @@ void Session::BeginStatement(size_t statement_index) {
 }
 
 bool Session::IsRestOfTransactionReceived() {
-  if (remaining_statements_)
-    return Lookahead(state_, *remaining_statements_).IsRestOfTransactionReceived();
-  EventLoop& loop = state_.host.GetLoop();
-  const bool is_paced = state_.connection.GetInput().size() > kMaxUnpacedInputSize;
-  const TimePoint start_time = is_paced ? loop.GetTime() : TimePoint();
-  const bool is_received = Lookahead(state_, messages_).IsRestOfTransactionReceived();
-  if (is_paced) loop.GetComputationScheduler().ChargeStep(loop.GetTime() - start_time);
-  return is_received;
+  return (remaining_statements_ ? Lookahead(state_, *remaining_statements_)
+                                : Lookahead(state_, messages_))
+      .IsRestOfTransactionReceived();
 }
 
 // The statement is not ended, so its timeout keeps running.
 void Session::RewindToCheckpoint() {
   state_.connection.RewindToCheckpoint();
   state_.prepared_statements.RewindToCheckpoint();
-  state_.GetSequenceState().RestoreCurrentValues(checkpoint_sequence_values_);
   is_rewound_ = true;
 }
 
 bool Session::ShouldRetry(const Status& error) {
   const Transaction* transaction = state_.block.FindTransaction();
   if (transaction == nullptr || !transaction->CanRetry(error)) return false;
-  // The cycle may include a lock that outlives the transaction.
-  if (error.HasCode(sql_state::kDeadlockDetected) && !state_.advisory_locks.empty()) return false;
   state_.connection.ExtendInput();
   if (!state_.connection.HasCheckpoint()) return false;
   if (!state_.block.IsWhole() && !state_.block.IsCommitRequested() &&
@@ -220,8 +200,7 @@ bool Session::ShouldRetry(const Status& error) {
     return false;
   const TimePoint now = state_.host.GetLoop().GetTime();
   if (!retry_deadline_) retry_deadline_ = now + kMaxRetryDuration;
-  // The last attempt of a READ COMMITTED transaction is not whole, so no row can fail it.
-  return now < *retry_deadline_ || (state_.block.IsReadCommitted() && state_.block.IsWhole());
+  return now < *retry_deadline_;
 }
 
 Task<bool> Session::RecoverFromError(Status error) {
@@ -257,7 +236,7 @@ Task<bool> Session::RecoverFromError(Status error) {
       RewindToCheckpoint();
       co_return true;
     }
-    state_.block.MarkAsInteractive();
+    std::ignore = co_await state_.block.MakeInteractive();
   }
   state_.SendError(error.GetError());
   state_.block.HandleError();
@@ -279,28 +258,21 @@ void Session::SendReadyForQuery() {
 }
 
 Task<Result<std::shared_ptr<const ParsedText>>> Session::ParseText(std::string_view text) {
-  StatementCache& cache = state_.host.GetStatementCache();
-  if (auto parsed = cache.Find(text)) {
-    state_.SetStatementText(parsed->text);
-    co_return parsed;
+  Result<std::shared_ptr<const ParsedText>> parsed = nullptr;
+  if (text.size() < BackgroundThread::kMinTextSize) {
+    parsed = state_.host.GetStatementCache().Parse(text);
+  } else {
+    auto job = [copy = std::make_shared<const std::string>(text)] {
+      return ParsedText::Create(copy);
+    };
+    parsed = co_await state_.host.GetBackgroundThread().Run(std::move(job));
   }
-  std::shared_ptr<const std::string> copy;
-  const auto copy_text = [&] {
-    std::string bytes;
-    AppendPreemptibly(text, bytes);
-    copy = std::make_shared<const std::string>(std::move(bytes));
-    return Status();
-  };
-  CO_RETURN_IF_ERROR(text.size() <= kCopyStepSize ? copy_text()
-                                                  : co_await RunPreemptibly(state_, copy_text));
-  Result<std::shared_ptr<const ParsedText>> parsed =
-      co_await RunFrontEndStep(state_, [copy] { return ParsedText::Create(copy); });
   if (parsed.IsOk()) {
-    cache.Add(*parsed);
-  } else if (copy->size() > sql::kMaxSqlTextSize || !sql::ValidateUtf8(*copy).IsOk()) {
-    copy = std::make_shared<const std::string>();
+    state_.SetStatementText((*parsed)->text);
+  } else {
+    state_.SetStatementText(
+        std::make_shared<const std::string>(sql::ValidateUtf8(text).IsOk() ? text : ""));
   }
-  state_.SetStatementText(copy);
   co_return parsed;
 }
 
@@ -309,14 +281,14 @@ bool Session::CanMarkLastStatement() const {
   return !state_.block.HasSavepoints() && !state_.portals.HasUnheldNamedPortals();
 }
 
-void Session::SendCompletion(Portal& portal, const Completion& completion) {
+void Session::SendCompletion(const Completion& completion) {
   if (completion.row_count) {
     pgwire::WriteCommandComplete(GetOutput(), completion.tag, *completion.row_count);
   } else {
     pgwire::WriteCommandComplete(GetOutput(), completion.tag);
   }
   ++executed_statement_count_;
-  state_.EndExecution(portal, completion.row_count.value_or(0), /*is_complete=*/true);
+  state_.EndStatement();
 }
 
 }  // namespace snapshard

@@ -21,8 +21,8 @@ class Session {
   // The session ends with the error of `admit_session`, if any, before the authentication.
   void Start(Function<Status()> admit_session);
   SessionState& GetState() { return state_; }
-  // Ends the session with 57P01 as soon as it is waiting for the client outside a transaction.
-  void EndWhenIdle();
+  // Ends the session with 57P01 if it is waiting for the client outside a transaction.
+  void EndIfIdle();
 
  private:
   // Beyond this many messages or statements, a pipeline or a script is bulk work: each further one
@@ -59,8 +59,7 @@ class Session {
                                       Portal& portal);
   Task<Status> RunSimpleStatement(SimpleQuery& query, size_t statement_index);
 
-  void StartSimpleStatementsEarly(SimpleQuery& query, size_t statement_index,
-                                  Portal& current_portal);
+  void StartSimpleStatementsEarly(SimpleQuery& query, size_t first_index);
   bool IsLastSimpleStatement(const SimpleQuery& query, size_t statement_index);
 
   Task<Status> HandleParse(ClientMessage& message);
@@ -68,13 +67,14 @@ class Session {
   Task<Status> PrepareParsedText(ClientMessage& message);
   // Sets `message.portal`.
   Status CreatePortal(ClientMessage& message, std::shared_ptr<PreparedStatement> prepared);
-  // Returns the portal if StartBoundPortal() has to finish the message, and otherwise null. It can
-  // be repeated after a checkpoint has unwound it.
+  // As HandleBind(), as a computation that can be preempted and canceled.
+  Task<Result<std::shared_ptr<Portal>>> HandleLargeBind(ClientMessage& message);
+  // Returns the portal if StartBoundPortal() has to finish the message, and otherwise null.
   Result<std::shared_ptr<Portal>> HandleBind(ClientMessage& message);
   Task<Status> StartBoundPortal(Portal& portal);
   Status HandleDescribe(std::string_view body);
   Task<Status> HandleExecute(pgwire::ExecuteMessage message);
-  void StartExecutesEarly(Portal& current_portal, bool is_last);
+  void StartExecutesEarly();
   // Returns the portal of the statement whose messages start at `index`, and advances `index` past
   // them: an optional Parse of the unnamed statement, which replaces `unnamed_statement`, then
   // Bind, Describe and Execute of the unnamed portal. Returns null for anything else, and after an
@@ -85,7 +85,7 @@ class Session {
 
   Task<Result<std::shared_ptr<const ParsedText>>> ParseText(std::string_view text);
   bool CanMarkLastStatement() const;
-  void SendCompletion(Portal& portal, const Completion& completion);
+  void SendCompletion(const Completion& completion);
   std::string& GetOutput() { return state_.connection.GetOutput(); }
 
   SessionState state_;
@@ -97,11 +97,9 @@ class Session {
   size_t executed_statement_count_ = 0;
   // The statement of a simple query with which the current transaction began.
   size_t checkpoint_statement_index_ = 0;
-  sql::SequenceState::CurrentValues checkpoint_sequence_values_;
   bool is_rewound_ = false;
   std::optional<TimePoint> retry_deadline_;
   bool is_skipping_to_sync_ = false;
-  bool ends_when_idle_ = false;
   bool is_waiting_for_message_ = false;
   // Last, because its frames refer to the other members.
   Task<> task_;

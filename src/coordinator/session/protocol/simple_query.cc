@@ -2,16 +2,12 @@
 
 #include "common/scoped_value.h"
 #include "coordinator/session/protocol/session.h"
-#include "coordinator/session/query/front_end_work.h"
 #include "runtime/computation_scheduler.h"
 #include "sql/types/datetime.h"
 
 namespace snapshard {
 
 namespace {
-
-// Measuring the time of a shorter text would be a noticeable part of it.
-constexpr size_t kMinTimedTextSize = 512;
 
 bool ParseLiterals(const ExtractedLiterals& literals, const sql::SessionSettings& settings,
                    Portal& portal) {
@@ -28,22 +24,10 @@ bool ParseLiterals(const ExtractedLiterals& literals, const sql::SessionSettings
   return true;
 }
 
-// Whether StartPortal() failed because the DDL for which it had waited changed the inferred types.
-// The client of a simple query has not seen them. A whole transaction is retried instead.
-bool CanPrepareAgain(const TransactionBlock& block, const Portal& portal, const Status& status) {
-  const PreparedStatement& prepared = *portal.prepared;
-  // Only the check of the types and the start, which uses the snapshot, remove `inference`.
-  return status.HasCode(sql_state::kSerializationFailure) && !block.IsWhole() &&
-         prepared.statement->GetNode().GetIf<sql::ast::Query>() != nullptr && !prepared.inference &&
-         block.IsSnapshotUnused();
-}
-
 }  // namespace
 
 Task<> Session::HandleQuery(std::string_view body) {
   size_t index = is_rewound_ ? checkpoint_statement_index_ : 0;
-  // The parse may wait, and then counts as a part of the first statement.
-  if (body.size() >= kMinTimedTextSize) BeginStatement(index);
   Result<SimpleQuery> query = co_await ParseSimpleQuery(body);
   if (!query.IsOk()) {
     co_await RecoverFromError(query.GetStatus());
@@ -71,27 +55,14 @@ Task<> Session::HandleQuery(std::string_view body) {
 
 Task<Result<Session::SimpleQuery>> Session::ParseSimpleQuery(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const std::string_view text, pgwire::DecodeText(body));
-  const auto parameterize = [&]() -> std::optional<SimpleQuery> {
-    auto parameterized = state_.host.GetLiteralExtractor().ExtractLiterals(text);
-    if (!parameterized) return std::nullopt;
+  if (auto parameterized = state_.host.GetLiteralExtractor().ExtractLiterals(text)) {
     auto parsed = state_.host.GetStatementCache().Parse(parameterized->text);
-    if (!parsed.IsOk()) return std::nullopt;
-    return SimpleQuery{std::make_shared<const std::string>(text), *std::move(parsed),
-                       std::move(parameterized->statements)};
-  };
-  std::optional<SimpleQuery> query;
-  if (text.size() < kMinTimedTextSize) {
-    query = parameterize();
-  } else if (text.size() <= LiteralExtractor::kMaxTextSize) {
-    CO_RETURN_IF_ERROR(co_await WaitForStepTime(state_));
-    EventLoop& loop = state_.host.GetLoop();
-    const TimePoint start_time = loop.GetTime();
-    query = parameterize();
-    loop.GetComputationScheduler().ChargeStep(loop.GetTime() - start_time);
-  }
-  if (query) {
-    state_.SetStatementText(query->text);
-    co_return *std::move(query);
+    if (parsed.IsOk()) {
+      SimpleQuery query{std::make_shared<const std::string>(text), *std::move(parsed),
+                        std::move(parameterized->statements)};
+      state_.SetStatementText(query.text);
+      co_return query;
+    }
   }
   CO_ASSIGN_OR_RETURN(const auto parsed, co_await ParseText(text));
   co_return SimpleQuery{parsed->text, parsed};
@@ -107,11 +78,7 @@ Task<Status> Session::PrepareSimpleStatement(const SimpleQuery& query, size_t st
     if (!state_.block.HasSnapshot()) co_return prepared.GetStatus();
     if (prepared.IsOk() && !(*prepared)->plan->benefits_from_literals) {
       portal.prepared = *std::move(prepared);
-      bool is_parsed = false;
-      TryWithBoundedCost(kMaxOnLoopStepCost, [&] {
-        is_parsed = ParseLiterals(literals, state_.GetSettings(), portal);
-      });
-      if (is_parsed) co_return Status();
+      if (ParseLiterals(literals, state_.GetSettings(), portal)) co_return Status();
     }
     // The statement as written gives the exact error, or does not need the parameter types.
     portal.parameters.clear();
@@ -129,19 +96,19 @@ bool Session::IsLastSimpleStatement(const SimpleQuery& query, size_t statement_i
          Lookahead(state_, statements.subspan(statement_index + 1)).IsCommitNext();
 }
 
-void Session::StartSimpleStatementsEarly(SimpleQuery& query, size_t statement_index,
-                                         Portal& current_portal) {
-  EarlyStatements statements(state_, current_portal);
-  for (size_t index = statement_index + 1;
-       index < query.parsed->statements.size() && statements.CanAdd(); ++index) {
+void Session::StartSimpleStatementsEarly(SimpleQuery& query, size_t first_index) {
+  const size_t end_index =
+      std::min(query.parsed->statements.size(), first_index + kMaxEarlyStatementCount);
+  for (size_t index = first_index; index < end_index; ++index) {
     Portal portal;
-    const std::optional<Status> status =
-        TryRunSynchronously(PrepareSimpleStatement(query, index, portal));
-    if (!status || !status->IsOk()) break;
-    statements.Add(query.early_portals.emplace_back(std::move(portal)),
-                   IsLastSimpleStatement(query, index));
+    // The snapshot has been taken, so preparing a small statement does not wait.
+    if (IsLargeStatement(*query.parsed->statements[index]) ||
+        !RunSynchronously(PrepareSimpleStatement(query, index, portal)).IsOk() ||
+        !StartEarly(state_, query.early_portals.emplace_back(std::move(portal)),
+                    IsLastSimpleStatement(query, index))) {
+      return;
+    }
   }
-  statements.StartAll();
 }
 
 Task<Status> Session::RunSimpleStatement(SimpleQuery& query, size_t statement_index) {
@@ -160,17 +127,11 @@ Task<Status> Session::RunSimpleStatement(SimpleQuery& query, size_t statement_in
   portal.result = DescribeResult(state_, *portal.prepared);
   if (!portal.IsStartedEarly()) {
     const bool has_other_statements = statements.size() > 1 || executed_statement_count_ > 0;
-    const StatementPosition position{IsLastSimpleStatement(query, statement_index),
-                                     has_other_statements};
-    Status status = co_await StartPortal(state_, portal, position);
-    while (!status.IsOk() && CanPrepareAgain(state_.block, portal, status)) {
-      portal = Portal();
-      CO_RETURN_IF_ERROR(co_await PrepareSimpleStatement(query, statement_index, portal));
-      portal.result = DescribeResult(state_, *portal.prepared);
-      status = co_await StartPortal(state_, portal, position);
+    CO_RETURN_IF_ERROR(co_await StartPortal(
+        state_, portal, {IsLastSimpleStatement(query, statement_index), has_other_statements}));
+    if (statement_index + 1 < statements.size() && SendRequestsAtOnce(state_, portal)) {
+      StartSimpleStatementsEarly(query, statement_index + 1);
     }
-    CO_RETURN_IF_ERROR(status);
-    StartSimpleStatementsEarly(query, statement_index, portal);
   }
   if (portal.result != nullptr) {
     if (const auto* fetch = statement->GetNode().GetIf<sql::ast::Fetch>()) {
@@ -185,7 +146,7 @@ Task<Status> Session::RunSimpleStatement(SimpleQuery& query, size_t statement_in
       state_.block.GetState() == TransactionBlock::State::kImplicit) {
     CO_RETURN_IF_ERROR(co_await state_.block.Commit());
   }
-  SendCompletion(portal, *completion);
+  SendCompletion(*completion);
   co_return Status();
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "coordinator/session/protocol/connection_limit.h"
 #include "coordinator/session/state/variable_access.h"
 #include "crypto/crypto.h"
 #include "runtime/computation_scheduler.h"
@@ -13,25 +12,13 @@ namespace {
 using pgwire::AuthenticationCode;
 using pgwire::StartupPacket;
 
-// The administrator must be able to log in while the manager is unreachable.
-constexpr Duration kAdministratorCatalogTimeout = std::chrono::milliseconds(500);
-
 // What the server knows about the role that a client names.
 struct Account {
   std::optional<pgwire::ScramVerifier> verifier;
-  sql::RoleDefinition role;                  // The administrator's has the ID 0.
-  std::vector<sql::StoredSetting> settings;  // A later one overrides an earlier one.
+  bool can_login = false;
+  bool is_superuser = false;
+  ObjectId role_id = 0;
 };
-
-std::vector<sql::StoredSetting> ListSettings(const sql::Catalog& catalog, ObjectId role_id) {
-  std::vector<sql::StoredSetting> settings;
-  for (const ObjectId id : {sql::DatabaseDefinition::kAllRoles, role_id}) {
-    const auto entry = catalog.GetDatabase().settings.find(id);
-    if (entry != catalog.GetDatabase().settings.end())
-      settings.insert(settings.end(), entry->second.begin(), entry->second.end());
-  }
-  return settings;
-}
 
 // Splits at white space. A backslash protects the next character.
 std::vector<std::string> SplitCommandLine(std::string_view text) {
@@ -97,17 +84,16 @@ class Startup {
     CO_ASSIGN_OR_RETURN(const Account account, co_await LookUpAccount());
     co_await YieldToSessions();
     if (!options_.superuser_password.empty()) CO_RETURN_IF_ERROR(co_await Authenticate(account));
-    if (!account.role.can_login) {
+    if (!account.can_login) {
       co_return MakeError(sql_state::kInvalidAuthorizationSpecification,
                           R"(role "{}" is not permitted to log in)", session_.identity.user);
     }
     pgwire::WriteAuthentication(connection_.GetOutput(), AuthenticationCode::kOk);
-    CO_ASSIGN_OR_RETURN(CountedLogin login, co_await AdmitLogin(session_.host, account.role));
     CO_RETURN_IF_ERROR(InitializeVariables(account));
     SessionIdentity& identity = session_.identity;
     identity.cancel_secret = static_cast<uint32_t>(GenerateSecureInteger());
     identity.is_authenticated = true;
-    session_.roles.RecordLoginRole(identity.user, account.role.id, std::move(login));
+    session_.roles.RecordLoginRole(identity.user, account.role_id);
     session_.variables.ReportChanges(connection_.GetOutput());
     pgwire::WriteBackendKeyData(connection_.GetOutput(),
                                 {identity.process_id, identity.cancel_secret});
@@ -201,38 +187,19 @@ class Startup {
                  .hint = "Connect with sslmode=require or sslmode=verify-full."};
   }
 
-  // The cached catalog could still have a dropped role, an old password or old settings.
-  Task<Result<std::shared_ptr<const CatalogImage>>> FetchCatalog(bool is_administrator) {
-    TransactionService& service = session_.host.GetTransactionService();
-    Interrupter interrupter(session_.host.GetLoop());
-    Deadline deadline(session_.host.GetLoop(), [&] {
-      interrupter.Interrupt(
-          MakeError(sql_state::kCannotConnectNow, "the manager has not answered"));
-    });
-    if (is_administrator) deadline.Set(kAdministratorCatalogTimeout);
-    const auto transaction = co_await interrupter.RunInterruptibly(service.Begin());
-    if (!transaction.IsOk() && is_administrator) co_return service.GetCachedCatalog();
-    CO_RETURN_IF_ERROR(transaction.GetStatus());
-    const std::shared_ptr<const CatalogImage> catalog = (*transaction)->GetCatalog();
-    std::ignore = co_await (*transaction)->Commit();  // It does not wait, and counts no abort.
-    co_return catalog;
-  }
-
   Task<Result<Account>> LookUpAccount() {
     SessionHost& host = session_.host;
-    const bool is_administrator = session_.identity.user == options_.superuser_name;
-    CO_ASSIGN_OR_RETURN(const auto image, co_await FetchCatalog(is_administrator));
-    const auto catalog = host.GetCatalogCache().GetCatalog(*image);
-    if (is_administrator) {
-      Account account{host.GetSuperuserVerifier(), {.is_superuser = true, .can_login = true}};
-      if (catalog.IsOk()) account.settings = ListSettings(**catalog, sql::kAdministratorId);
-      co_return account;
+    if (session_.identity.user == options_.superuser_name) {
+      co_return Account{host.GetSuperuserVerifier(), /*can_login=*/true, /*is_superuser=*/true};
     }
-    CO_RETURN_IF_ERROR(catalog.GetStatus());
-    const sql::RoleDefinition* role = (*catalog)->FindRole(session_.identity.user);
+    // The cached catalog could still have a dropped role or an old password.
+    CO_ASSIGN_OR_RETURN(const auto transaction, co_await host.GetTransactionService().Begin());
+    CO_ASSIGN_OR_RETURN(const auto catalog,
+                        host.GetCatalogCache().GetCatalog(*transaction->GetCatalog()));
+    const sql::RoleDefinition* role = catalog->FindRole(session_.identity.user);
     if (role == nullptr) co_return Account();
-    co_return Account{pgwire::ScramVerifier::Parse(role->password_verifier), *role,
-                      ListSettings(**catalog, role->id)};
+    co_return Account{pgwire::ScramVerifier::Parse(role->password_verifier), role->can_login,
+                      role->is_superuser, role->id};
   }
 
   Task<Result<std::string_view>> ExchangeSaslMessage(AuthenticationCode code,
@@ -281,18 +248,13 @@ class Startup {
 
   Status InitializeVariables(const Account& account) {
     auto values = std::make_shared<VariableValues>(*VariableValues::GetDefaults());
-    values->StoreText("is_superuser", account.role.is_superuser ? "on" : "off");
-    values->StoreText("session_authorization", session_.identity.user);
+    values->texts["is_superuser"] = account.is_superuser ? "on" : "off";
+    values->texts["session_authorization"] = session_.identity.user;
     if (options_.slow_statement_threshold > Duration::zero()) {
       const auto threshold =
           std::chrono::ceil<std::chrono::milliseconds>(options_.slow_statement_threshold);
       RETURN_IF_ERROR(
           values->SetText("log_min_duration_statement", fmt::to_string(threshold.count())));
-    }
-    for (const sql::StoredSetting& setting : account.settings) {
-      // It was valid when it was stored, but a time zone, for example, may be missing on this host.
-      if (const Status status = values->SetText(setting.name, setting.text); !status.IsOk())
-        session_.SendNotice(pgwire::Severity::kWarning, status.GetError());
     }
     for (const auto& [name, text] : parameters_) {
       RETURN_IF_ERROR(name == "options" ? ApplyCommandLine(text, *values)

@@ -9,6 +9,10 @@
 
 namespace snapshard {
 
+// A text of this size is parsed and planned in a slice of the ComputationScheduler, so that a turn
+// does not serve those of all sessions.
+inline constexpr size_t kMinPacedTextSize = 4096;
+
 // Where a statement stands in its transaction.
 struct StatementPosition {
   // The transaction commits right after it.
@@ -19,17 +23,14 @@ struct StatementPosition {
   bool is_awaited = false;
 };
 
+// Whether PrepareStatement() plans it on another thread, and so waits even with a snapshot.
+bool IsLargeStatement(const ParsedStatement& statement);
+
 // The 25006 error. `command` is "INSERT", for example.
 Error MakeReadOnlyError(std::string_view command);
 
 // Fails with 25P02 in a failed block, unless `statement` can end it.
 Status CheckTransactionIsUsable(const SessionState& session, const ParsedStatement& statement);
-
-// Returns a stored plan of `statement` or a new one. This and PrepareStatement() may wait even with
-// a snapshot. Requires: session.block.HasSnapshot().
-Task<Result<std::shared_ptr<const PlannedStatement>>> GetPlan(
-    SessionState& session, std::shared_ptr<ParsedStatement> statement,
-    std::span<const sql::Type> declared_types, bool allows_parameters = true);
 
 // Plans the statement if it has a query, which takes the transaction's snapshot: only that catalog
 // is known to be current. Parameters without a declared type are inferred.
@@ -46,35 +47,22 @@ struct ExecutionOptions {
   std::optional<GroupId> only_group;
 };
 
-// The remaining functions require session.block.HasSnapshot().
+// Plans the query again if the catalog, the role or the search path has changed. This and the next
+// two functions require session.block.HasSnapshot().
+Status RefreshPlan(SessionState& session, PreparedStatement& prepared);
 
-// False if the catalog, the role or the search path has changed since `prepared` was planned.
-bool HasCurrentPlan(SessionState& session, const PreparedStatement& prepared);
-// Plans the query again unless HasCurrentPlan().
-Task<Status> RefreshPlan(SessionState& session, PreparedStatement& prepared);
-// Whether PrepareToStart() has nothing to do.
-bool IsReadyToStart(SessionState& session, const PreparedStatement& prepared);
-// Refreshes the plan. Fails with 40001 if DDL has changed the types that were inferred for the
-// query.
-Task<Status> PrepareToStart(SessionState& session, PreparedStatement& prepared);
-
-// Whether `plan` is expected to have the same result under any snapshot that follows its locks.
-bool CanLockFirst(SessionState& session, const PlannedStatement& plan);
 // Whether TransactionBlock::ConfirmSnapshot() must precede the start of `prepared`.
-bool NeedsConfirmedSnapshot(SessionState& session, const PreparedStatement& prepared);
-// Whether TransactionBlock::EnsureSnapshot() must precede it, to give it a snapshot of its own.
-bool NeedsStatementSnapshot(SessionState& session, PreparedStatement& prepared);
-// Fails with 40001 without a current plan. The arguments outlive the first ReadBatch().
+bool NeedsConfirmedSnapshot(SessionState& session, PreparedStatement& prepared);
+// Refreshes the plan and starts it.
 Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
                                                        PreparedStatement& prepared,
                                                        const ExecutionOptions& options);
-// Makes `portal` return the rows and the command tag of that query. Requires: IsReadyToStart().
+// Makes `portal` return the rows and the command tag of that query.
 Status StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,
                   const ExecutionOptions& options);
 
 // Any query waits for table locks when it runs. A transaction's first one does so beforehand, and
-// then gets a new snapshot and plan, so that it survives the DDL for which it has waited. The first
-// function returns false without a current plan.
+// then gets a new snapshot and plan, so that it survives the DDL for which it has waited.
 bool MustWaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared);
 Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared);
 

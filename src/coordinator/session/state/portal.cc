@@ -56,12 +56,6 @@ bool Portals::HasUnheldNamedPortals() const {
                              [](const auto& entry) { return !entry.second->is_held; });
 }
 
-bool Portals::HasUnreadRows() const {
-  return HasUnheldNamedPortals() ||
-         (unnamed_portal_ != nullptr && unnamed_portal_->rows != nullptr &&
-          unnamed_portal_->rows->CanRefill());
-}
-
 void Portals::RollBackTo(uint64_t serial_number) {
   CloseIf([&](const Portal& portal) {
     return portal.serial_number >= serial_number && !portal.is_held;

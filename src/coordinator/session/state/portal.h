@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <limits>
 #include <map>
@@ -36,9 +35,6 @@ struct Portal {
   uint64_t remaining_row_limit = kNoLimit;  // The count of a FETCH.
   std::string command_tag;
   TagCount tag_count = TagCount::kNone;
-  // Of the Execute messages so far.
-  std::chrono::microseconds elapsed_time{};
-  uint64_t counted_row_count = 0;
 
   bool is_with_hold = false;
   bool is_held = false;  // WITH HOLD, and its transaction has committed.
@@ -59,9 +55,6 @@ class Portals {
   bool HasNamedPortals() const { return !named_portals_.empty(); }
   // Whether a named portal belongs to the current transaction.
   bool HasUnheldNamedPortals() const;
-
-  // Whether a portal of the current transaction may have to produce more rows.
-  bool HasUnreadRows() const;
 
   // The serial number of the next portal.
   uint64_t GetNextSerialNumber() const { return next_serial_number_; }

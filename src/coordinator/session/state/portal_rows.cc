@@ -5,8 +5,6 @@
 namespace snapshard {
 namespace {
 
-using MemberState = StatementPipeline::Member::State;
-
 Error MakeFailedCursorError() {
   return MakeError(sql_state::kObjectNotInPrerequisiteState,
                    "portal cannot be run, because it has failed earlier");
@@ -20,8 +18,6 @@ Task<Status> PortalRows::Refill() {
   if (started_refill_ != nullptr) {
     while (!started_refill_->task.IsDone()) co_await started_refill_->is_done.Wait();
     const std::unique_ptr<StartedRefill> refill = std::move(started_refill_);
-    if (refill->member.state == MemberState::kFailed)
-      refill->pipeline->DiscardSuccessors(refill->member);
     batch_ = std::move(refill->batch);
     co_return FinishRead(refill->task.TakeResult());
   }
@@ -29,33 +25,15 @@ Task<Status> PortalRows::Refill() {
   co_return LoadStoredRow();
 }
 
-void PortalRows::StartRefill(EventLoop& loop, StatementPipeline* pipeline,
-                             StatementPipeline::Member member) {
+void PortalRows::StartRefill(EventLoop& loop) {
   started_refill_ = std::make_unique<StartedRefill>(loop);
-  StartedRefill& refill = *started_refill_;
-  if (pipeline != nullptr) {
-    refill.pipeline = pipeline;
-    pipeline->Add(refill.member = std::move(member));
-    execution_->SetLastRequestHandler(
-        [&refill] { refill.pipeline->SetState(refill.member, MemberState::kSent); });
-  }
-  refill.task = RunStartedRefill();
-  refill.task.Start();
+  started_refill_->task = RunStartedRefill();
+  started_refill_->task.Start();
 }
 
 Task<Status> PortalRows::RunStartedRefill() {
-  StartedRefill& refill = *started_refill_;
-  StatementPipeline* const pipeline = refill.pipeline;
-  Status status;
-  if (pipeline != nullptr && !pipeline->CanStartAtOnce(refill.member))
-    status = co_await pipeline->WaitForStart(refill.member);
-  if (status.IsOk()) status = co_await execution_->ReadBatch(refill.batch);
-  if (pipeline != nullptr) {
-    execution_->SetLastRequestHandler(nullptr);
-    pipeline->SetState(refill.member,
-                       status.IsOk() ? MemberState::kSucceeded : MemberState::kFailed);
-  }
-  refill.is_done.NotifyAll();
+  Status status = co_await execution_->ReadBatch(started_refill_->batch);
+  started_refill_->is_done.NotifyAll();
   co_return status;
 }
 

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <memory>
 
-#include "coordinator/session/state/statement_pipeline.h"
 #include "runtime/event_loop.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/row_buffer.h"
@@ -28,9 +27,7 @@ class PortalRows {
   // Requires: !HasBufferedRow() && CanRefill(). After an error, every later call fails.
   Task<Status> Refill();
   // Starts the first Refill() now; the next call of Refill() awaits it. Requires: nothing was read.
-  // With a `pipeline`, it joins that as `member`, and may first wait for the earlier members.
-  void StartRefill(EventLoop& loop, StatementPipeline* pipeline = nullptr,
-                   StatementPipeline::Member member = {});
+  void StartRefill(EventLoop& loop);
   Task<Status> SkipRows(uint64_t row_count);
   // Reads all remaining rows, so that the cursor can outlive its transaction.
   Task<Status> Materialize(size_t column_count, size_t memory_budget_bytes);
@@ -43,8 +40,6 @@ class PortalRows {
   struct StartedRefill {
     explicit StartedRefill(EventLoop& loop) : is_done(loop) {}
 
-    StatementPipeline* pipeline = nullptr;
-    StatementPipeline::Member member;
     sql::RowBatch batch;
     Condition is_done;
     Task<Status> task;

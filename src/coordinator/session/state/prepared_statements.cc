@@ -1,36 +1,6 @@
 #include "coordinator/session/state/prepared_statements.h"
 
-#include "common/background_destruction.h"
-
 namespace snapshard {
-namespace {
-
-// Frees the texts and plans of many statements in the background. `entries` has pairs of a name and
-// a statement. Only those that nothing else uses are taken, because their quota is the loop's.
-template <typename Entries>
-void ReleaseIfMany(Entries& entries) {
-  constexpr size_t kMinCount = 256;
-  if (entries.size() < kMinCount) [[likely]]
-    return;
-  RetainedObjects statements;
-  for (auto& [name, statement] : entries) {
-    if (statement.use_count() != 1) continue;
-    statement->charge.reset();
-    statements.Add(std::move(statement));
-  }
-}
-
-}  // namespace
-
-PreparedStatements::~PreparedStatements() {
-  ClearUndoLog();
-  ReleaseIfMany(statements_);
-}
-
-void PreparedStatements::ClearUndoLog() {
-  ReleaseIfMany(undo_log_);
-  undo_log_.clear();
-}
 
 const std::shared_ptr<PreparedStatement>* PreparedStatements::Find(std::string_view name) const {
   const auto entry = statements_.find(name);
@@ -71,18 +41,16 @@ void PreparedStatements::RemoveNamedStatements() {
   for (const auto& [name, statement] : statements_) {
     if (!name.empty()) names.push_back(name);
   }
-  const bool had_checkpoint = std::exchange(has_checkpoint_, true);
   for (const std::string& name : names) Remove(name);
-  if (!had_checkpoint) RemoveCheckpoint();
 }
 
 void PreparedStatements::SetCheckpoint() {
-  ClearUndoLog();
+  undo_log_.clear();
   has_checkpoint_ = true;
 }
 
 void PreparedStatements::RemoveCheckpoint() {
-  ClearUndoLog();
+  undo_log_.clear();
   has_checkpoint_ = false;
 }
 

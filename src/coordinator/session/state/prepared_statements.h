@@ -32,8 +32,6 @@ struct PreparedStatement {
 // The prepared statements of a session. The unnamed one has the empty name.
 class PreparedStatements {
  public:
-  ~PreparedStatements();
-
   // Returns null if there is none.
   const std::shared_ptr<PreparedStatement>* Find(std::string_view name) const;
   // Fails with 26000 if there is none.
@@ -52,7 +50,6 @@ class PreparedStatements {
   // The size is that of the names and texts.
   static constexpr Quota::Limits kLimits{"prepared statements", 16384, size_t{16} << 20};
 
-  void ClearUndoLog();
   // Returns the previous statement. A null `statement` removes the name.
   std::shared_ptr<PreparedStatement> Exchange(std::string_view name,
                                               std::shared_ptr<PreparedStatement> statement);

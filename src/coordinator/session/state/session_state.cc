@@ -45,12 +45,6 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
   client_deadline_.Set(kStartupTimeout);
 }
 
-SessionState::~SessionState() {
-  if (!is_in_statement_) return;
-  LogStatementIfSlow(std::chrono::microseconds(host.GetTimestamp() - statement_timestamp_),
-                     ", ended with its connection");
-}
-
 const sql::AccessContext& SessionState::GetAccessContext() {
   if (access_source_ != variables.GetState().current) [[unlikely]] {
     access_source_ = variables.GetState().current;
@@ -63,12 +57,6 @@ const sql::AccessContext& SessionState::GetAccessContext() {
 }
 
 std::string_view SessionState::GetAdministratorName() { return host.GetOptions().superuser_name; }
-
-std::optional<StorageSize> SessionState::FindTableSize(StorageId storage_id) {
-  const StorageSizes& sizes = host.GetTableStatistics()->sizes;
-  const auto entry = sizes.find(storage_id);
-  return entry == sizes.end() ? std::nullopt : std::optional(entry->second);
-}
 
 Task<Result<std::vector<sql::Row>>> SessionState::ReadVirtualTable(std::string_view name) {
   block.GetTransaction().RecordCatalogRead();
@@ -88,39 +76,21 @@ void SessionState::EndStatement() {
   if (!std::exchange(is_in_statement_, false)) return;
   statement_deadline_.Clear();
   admission.Release();
-  block.EndStatement();
   if (!interrupter.GetReason().IsOk()) [[unlikely]] {
     interrupter.Clear();
     if (Transaction* transaction = block.FindTransaction()) transaction->ClearInterrupt();
   }
   statement_end_timestamp_ = host.GetTimestamp();
+  const std::chrono::milliseconds threshold = variables.GetValues().slow_statement_duration;
   const std::chrono::microseconds duration(statement_end_timestamp_ - statement_timestamp_);
   statement_histogram.Record(duration);
   block.GetStageClock().RecordStatement(std::max<Duration>(duration, {}),
                                         block.GetState() != TransactionBlock::State::kIdle);
-  LogStatementIfSlow(duration, "");
-}
-
-void SessionState::EndExecution(Portal& portal, uint64_t row_count, bool is_complete) {
-  EndStatement();
-  portal.elapsed_time += std::chrono::microseconds(
-      std::max<int64_t>(statement_end_timestamp_ - statement_timestamp_, 0));
-  portal.counted_row_count += row_count;
-  if (!is_complete) return;
-  host.GetStatementStatistics().RecordCall(
-      roles.GetLoginRoleId(), portal.prepared->statement->GetFingerprint(),
-      std::exchange(portal.elapsed_time, {}), std::exchange(portal.counted_row_count, 0));
-}
-
-void SessionState::LogStatementIfSlow(std::chrono::microseconds duration,
-                                      std::string_view outcome) const {
-  const std::chrono::milliseconds threshold = variables.GetValues().slow_statement_duration;
-  if (duration < threshold || threshold.count() < 0 || statement_text_ == nullptr) [[likely]]
-    return;
-  if (threshold.count() > 0 && !host.AdmitSlowStatementRecord()) return;
-  LogInfo("slow statement{}: duration_ms={} pid={} user={:?} statement={:?}", outcome,
-          duration.count() / 1000, identity.process_id, identity.user,
-          RedactLiterals(sql::TruncateUtf8(*statement_text_, kMaxShownTextSize)));
+  if (duration >= threshold && threshold.count() >= 0 && statement_text_ != nullptr) [[unlikely]] {
+    LogInfo("slow statement: duration_ms={} pid={} user={:?} statement={:?}",
+            duration.count() / 1000, identity.process_id, identity.user,
+            RedactLiterals(sql::TruncateUtf8(*statement_text_, kMaxShownTextSize)));
+  }
 }
 
 void SessionState::Cancel(const Status& reason) {
@@ -166,21 +136,19 @@ void SessionState::SendNotice(pgwire::Severity severity, const Error& notice) {
 
 Task<Status> SessionState::WaitForClient(Task<> wait) {
   // The start-up timeout covers the whole start-up.
-  if (identity.is_authenticated) StartClientWait();
+  if (identity.is_authenticated) StartClientTimeout();
   Status status = co_await interrupter.RunInterruptibly(std::move(wait));
-  if (identity.is_authenticated) EndClientWait();
+  if (identity.is_authenticated) StopClientTimeout();
   co_return status;
 }
 
 Task<Status> SessionState::PreventRetry() {
   CO_RETURN_IF_ERROR(co_await block.MakeInteractive());
   connection.RemoveCheckpoint();
-  block.PreventStatementRepeat();
   co_return Status();
 }
 
 Task<Status> SessionState::DrainOutput() {
-  admission.Release();
   if (block.IsWhole()) CO_RETURN_IF_ERROR(co_await block.MakeInteractive());
   co_return co_await WaitForClient(connection.DrainOutput());
 }
@@ -201,18 +169,11 @@ Task<Result<pgwire::Message>> SessionState::ReadMessage(size_t max_body_size) {
   }
 }
 
-void SessionState::StartClientWait() {
+void SessionState::StartClientTimeout() {
   const VariableValues& values = variables.GetValues();
   client_deadline_.Set(block.GetState() == TransactionBlock::State::kIdle
                            ? values.idle_session_timeout
                            : values.idle_in_transaction_timeout);
-  const Transaction* transaction = block.FindTransaction();
-  if (transaction == nullptr || !(is_in_statement_ || portals.HasUnreadRows())) return;
-  idle_memory_entry_.emplace(host.GetIdleMemory(), transaction->GetMemorySize(),
-                             [this](const Status& reason) {
-                               // Between statements, only the end of a session can be reported.
-                               is_in_statement_ ? Cancel(reason) : Terminate(reason.GetError());
-                             });
 }
 
 void SessionState::HandleClientTimeout() {

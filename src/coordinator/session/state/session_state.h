@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -37,7 +36,6 @@ class SessionState final : public sql::FunctionHost,
   // `on_close` asks the owner to destroy the session, later in the turn.
   SessionState(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
                ViewReader read_view, Function<void()> on_close);
-  ~SessionState() override;
 
   const sql::Catalog& GetCatalog() override { return *block.GetCatalog(); }
   const sql::AccessContext& GetAccessContext() override;
@@ -45,15 +43,8 @@ class SessionState final : public sql::FunctionHost,
   bool IsReadOnly() override { return block.GetModes().is_read_only; }
   std::string_view GetAdministratorName() override;
   std::string_view GetDatabaseName() override { return identity.database; }
-  std::optional<StorageSize> FindTableSize(StorageId storage_id) override;
   Task<Result<std::vector<sql::Row>>> ReadVirtualTable(std::string_view name) override;
 
-  // Passes the lock timeout, and whether the session holds advisory locks, to its transaction.
-  void ConfigureLockWaits() {
-    Transaction& transaction = block.GetTransaction();
-    transaction.SetLockTimeout(variables.GetValues().lock_timeout);
-    if (!advisory_locks.empty()) transaction.SetSessionLockHolder(GetLockClientId());
-  }
   uint32_t GetLockClientId() const { return identity.process_id; }
   sql::SessionSettings GetSettings() const {
     return {variables.GetValues().time_zone, block.GetStartTimestamp(), statement_timestamp_,
@@ -67,8 +58,6 @@ class SessionState final : public sql::FunctionHost,
   // subject to statement_timeout. BeginStatement() starts an implicit transaction if there is none.
   void BeginStatement();
   void EndStatement();
-  // Ends a statement that has run `portal`, and counts it in pg_stat_statements once it completes.
-  void EndExecution(Portal& portal, uint64_t row_count, bool is_complete);
   // The text to which error positions refer, and that pg_stat_activity shows.
   void SetStatementText(const std::shared_ptr<const std::string>& text) {
     if (text != statement_text_) statement_text_ = text;
@@ -90,13 +79,9 @@ class SessionState final : public sql::FunctionHost,
   // For start-up and COPY. The message is consumed, and valid until the next read.
   Task<Result<pgwire::Message>> ReadMessage(size_t max_body_size);
   Task<Status> WaitForInput();
-  // While the session waits for its client, a timeout applies, and its unread results can be
-  // evicted.
-  void StartClientWait();
-  void EndClientWait() {
-    client_deadline_.Clear();
-    idle_memory_entry_.reset();
-  }
+  // Starts the timeout that applies while the session waits for its client.
+  void StartClientTimeout();
+  void StopClientTimeout() { client_deadline_.Clear(); }
 
   // Sends a request about other sessions with the current role's privileges. Requires:
   // block.HasSnapshot().
@@ -118,7 +103,6 @@ class SessionState final : public sql::FunctionHost,
  private:
   Task<Status> WaitForClient(Task<> wait);
   void HandleClientTimeout();
-  void LogStatementIfSlow(std::chrono::microseconds duration, std::string_view outcome) const;
 
   ViewReader read_view_;
   Function<void()> on_close_;
@@ -131,7 +115,6 @@ class SessionState final : public sql::FunctionHost,
   bool is_in_statement_ = false;
   Deadline statement_deadline_;
   Deadline client_deadline_;
-  std::optional<IdleMemory::Entry> idle_memory_entry_;
 };
 
 }  // namespace snapshard

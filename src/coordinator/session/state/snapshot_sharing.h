@@ -13,7 +13,7 @@
 namespace snapshard {
 
 // Requires: session.block.HasSnapshot().
-Result<std::string> ExportSnapshot(SessionState& session);
+std::string ExportSnapshot(SessionState& session);
 Task<Status> ImportSnapshot(SessionState& session, std::string identifier);
 
 }  // namespace snapshard

@@ -75,17 +75,11 @@ Status TransactionBlock::LoadCatalog() {
   return {};
 }
 
-void TransactionBlock::SetWhole(bool is_whole) {
-  transaction_->SetWhole(is_whole_ = is_whole);
-  // The queue of an overloaded row must not keep other transactions out.
-  if (is_whole) transaction_->SetContentionHandler([this] { admission_.Release(); });
-}
-
 Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
   CO_RETURN_IF_ERROR(pending_error_);
   const bool is_whole = test_is_whole_();
   if (is_whole && allows_provisional && BeginProvisionally()) {
-    SetWhole(true);
+    transaction_->SetWhole(is_whole_ = true);
     co_return interrupter_.GetReason();
   }
   Status status;
@@ -109,8 +103,7 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
     DestroyTransaction();
     co_return status;
   }
-  SetWhole(is_whole);
-  is_snapshot_recent_ = true;
+  transaction_->SetWhole(is_whole_ = is_whole);
   for (Savepoint& savepoint : savepoints_) {
     savepoint.command_id = transaction_->StartCommand();
     savepoint.catalog = catalog_;
@@ -154,46 +147,14 @@ Task<Status> TransactionBlock::ConfirmSnapshot() {
   CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(transaction_->ConfirmSnapshot()));
   has_used_outdated_catalog_ |= is_whole_ && transaction_->GetCatalog()->version != catalog_version;
   if (has_used_outdated_catalog_) co_return MakeConcurrentSchemaChangeError();
-  if (!is_whole_ && !has_statement_snapshot_) CO_RETURN_IF_ERROR(LoadCatalog());
-  is_snapshot_recent_ = true;
+  if (!is_whole_) CO_RETURN_IF_ERROR(LoadCatalog());
   co_return interrupter_.GetReason();
 }
 
 Task<Status> TransactionBlock::MakeInteractive() {
-  // No statement may send requests under two snapshots.
-  if (is_whole_) co_await pipeline_.WaitUntilAllHaveEnded();
-  if (HasUnconfirmedSnapshot() || (is_whole_ && IsReadCommitted() && !IsSnapshotUnused()))
-    CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
-  MarkAsInteractive();
+  if (HasUnconfirmedSnapshot()) CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
+  if (std::exchange(is_whole_, false)) transaction_->SetWhole(false);
   co_return Status();
-}
-
-void TransactionBlock::MarkAsInteractive() {
-  if (!std::exchange(is_whole_, false)) return;
-  transaction_->SetWhole(false);
-  if (IsReadCommitted()) transaction_->StartStatement();
-}
-
-Task<Status> TransactionBlock::EnsureSnapshot() {
-  if (!HasSnapshot()) CO_RETURN_IF_ERROR(co_await TakeSnapshot());
-  if (!IsReadCommitted()) co_return Status();
-  CO_RETURN_IF_ERROR(co_await MakeInteractive());
-  transaction_->StartStatement();
-  has_statement_snapshot_ = can_repeat_statement_ = true;
-  snapshot_use_ = SnapshotUse::kNone;
-  co_return is_snapshot_recent_ ? Status() : co_await RenewStatementSnapshot();
-}
-
-Task<Status> TransactionBlock::RenewStatementSnapshot() {
-  snapshot_use_ = SnapshotUse::kNone;
-  CO_RETURN_IF_ERROR(co_await RefreshUnusedSnapshot());
-  is_snapshot_recent_ = true;
-  co_return interrupter_.GetReason();
-}
-
-void TransactionBlock::EndStatement() {
-  is_snapshot_recent_ = has_statement_snapshot_ = false;
-  if (IsReadCommitted() && HasSnapshot() && !is_whole_) transaction_->EndStatement();
 }
 
 Status TransactionBlock::AddSavepoint(std::string name) {
@@ -216,23 +177,10 @@ Task<Status> TransactionBlock::RefreshUnusedSnapshot() {
   const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
   CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(transaction_->ConfirmSnapshot()));
   if (transaction_->GetCatalog()->version == catalog_->GetVersion()) co_return Status();
-  if (catalog_->HasUncommittedChange()) co_return RebaseCatalogChange();
+  if (catalog_->HasUncommittedChange()) co_return MakeConcurrentSchemaChangeError();
   CO_RETURN_IF_ERROR(LoadCatalog());
   for (Savepoint& savepoint : savepoints_) savepoint.catalog = catalog_;
   co_return Status();
-}
-
-Status TransactionBlock::RebaseCatalogChange() {
-  const CatalogChange change = catalog_->GetUncommittedChange();
-  // Only the manager knows whether an added name is still free.
-  if (HasSavepoints() || !change.is_table_local || !change.added_names.empty() ||
-      transaction_->GetCatalog()->HasChangedTablesOf(change, catalog_->GetVersion())) {
-    return MakeConcurrentSchemaChangeError();
-  }
-  RETURN_IF_ERROR(LoadCatalog());
-  const auto catalog = std::make_shared<sql::Catalog>(*catalog_);
-  catalog_ = catalog;
-  return catalog->Apply(change);
 }
 
 Task<Status> TransactionBlock::RefreshSnapshotWithinQuery() {
@@ -284,7 +232,7 @@ Task<Status> TransactionBlock::RunPendingChecks(bool is_commit) {
 Task<Status> TransactionBlock::Commit() {
   is_commit_requested_ = true;
   if (pending_checks_ != nullptr) {
-    CO_RETURN_IF_ERROR(co_await (IsReadCommitted() ? EnsureSnapshot() : MakeInteractive()));
+    CO_RETURN_IF_ERROR(co_await MakeInteractive());
     CO_RETURN_IF_ERROR(co_await RunPendingChecks(/*is_commit=*/true));
   }
   if (portals_.HasNamedPortals()) {
@@ -329,7 +277,6 @@ void TransactionBlock::ResetState(bool is_committed) {
   state_ = State::kIdle;
   snapshot_use_ = SnapshotUse::kNone;
   is_whole_ = has_used_outdated_catalog_ = false;
-  is_snapshot_recent_ = has_statement_snapshot_ = false;
   is_commit_requested_ = false;
 }
 

@@ -12,7 +12,6 @@
 #include "coordinator/session/state/interrupter.h"
 #include "coordinator/session/state/portal.h"
 #include "coordinator/session/state/stage_clock.h"
-#include "coordinator/session/state/statement_pipeline.h"
 #include "coordinator/session/variables/session_roles.h"
 #include "coordinator/session/variables/variables.h"
 #include "sql/executor/pending_checks.h"
@@ -50,10 +49,8 @@ class TransactionBlock {
   State GetState() const { return state_; }
   bool IsInBlock() const { return state_ >= State::kExplicit; }
   bool HasSavepoints() const { return !savepoints_.empty(); }
-  StatementPipeline& GetPipeline() { return pipeline_; }
   StageClock& GetStageClock() { return stage_clock_; }
   const Modes& GetModes() const { return modes_; }
-  bool IsReadCommitted() const { return modes_.isolation_level != IsolationLevel::kRepeatableRead; }
   int64_t GetStartTimestamp() const { return start_timestamp_; }
   // Whether Commit() was called and has not succeeded.
   bool IsCommitRequested() const { return is_commit_requested_; }
@@ -95,33 +92,14 @@ class TransactionBlock {
   // or an advisory lock, so that it shows what the previous holder has committed.
   bool IsSnapshotUnused() const { return snapshot_use_ == SnapshotUse::kNone; }
   void RecordQuery(bool accesses_tables) {
-    snapshot_use_ = IsSnapshotUnused() && !accesses_tables && !has_statement_snapshot_
-                        ? SnapshotUse::kFirstQueryWithoutTables
-                        : SnapshotUse::kFixed;
+    snapshot_use_ = IsSnapshotUnused() && !accesses_tables ? SnapshotUse::kFirstQueryWithoutTables
+                                                           : SnapshotUse::kFixed;
   }
   Task<Status> RefreshUnusedSnapshot();
   // For a query that has taken an advisory lock. It counts as a query only if it accesses a table.
   Task<Status> RefreshSnapshotWithinQuery();
   // Confirms the snapshot of a whole transaction for good, so that output can be sent.
   Task<Status> MakeInteractive();
-  // The same without a wait. Requires: !HasUnconfirmedSnapshot(), and no statement is running.
-  void MarkAsInteractive();
-  // Takes the snapshot under which a statement runs, unless the transaction has it already.
-  Task<Status> EnsureSnapshot();
-
-  // A READ COMMITTED transaction is whole only while its statements lock all that they read. Every
-  // other statement has a snapshot of its own, and counts as the transaction's first query.
-
-  // Whether the running statement is of the second kind.
-  bool HasStatementSnapshot() const { return has_statement_snapshot_; }
-  // The next statement may have been sent after the snapshot was requested.
-  void InvalidateStatementSnapshot() { is_snapshot_recent_ = false; }
-  // For the next run of a statement that Transaction::ValidateStatement() has undone.
-  Task<Status> RenewStatementSnapshot();
-  bool CanRepeatStatement() const { return can_repeat_statement_; }
-  void PreventStatementRepeat() { can_repeat_statement_ = false; }
-  void EndStatement();
-
   Transaction& GetTransaction() { return *transaction_; }
   // Includes the transaction's own DDL.
   std::shared_ptr<const sql::Catalog>& GetCatalog() { return catalog_; }
@@ -182,12 +160,9 @@ class TransactionBlock {
 
   Task<Result<std::unique_ptr<Transaction>>> BeginTransaction();
   void ForgetUnrelatedConflict();
-  void SetWhole(bool is_whole);
   bool BeginProvisionally();
   // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
   Status LoadCatalog();
-  // Applies the uncommitted DDL to the catalog of a newer snapshot, or fails with 40001.
-  Status RebaseCatalogChange();
   // Removes the later savepoints.
   Status MakeSavepointLast(std::string_view name);
   Status UndoToLastSavepoint();
@@ -203,7 +178,6 @@ class TransactionBlock {
   AdmissionControl::Ticket& admission_;
   std::unique_ptr<Transaction> transaction_;
   StageClock stage_clock_{host_.GetLoop(), host_.GetLatencyRecorder(), transaction_};
-  StatementPipeline pipeline_{host_.GetLoop()};
   std::shared_ptr<const sql::Catalog> catalog_;
   Quota savepoint_quota_{kSavepointLimits};
   std::vector<Savepoint> savepoints_;
@@ -220,9 +194,6 @@ class TransactionBlock {
   Modes initial_modes_;  // What AND CHAIN inherits from a failed block.
   bool is_whole_ = false;
   bool has_used_outdated_catalog_ = false;
-  bool is_snapshot_recent_ = false;  // It was requested after the running statement had arrived.
-  bool has_statement_snapshot_ = false;
-  bool can_repeat_statement_ = false;
   bool is_commit_requested_ = false;
   bool is_committing_ = false;
 };

@@ -1,7 +1,6 @@
 #include "coordinator/session/state/variable_access.h"
 
 #include <algorithm>
-#include <memory>
 
 #include "sql/parser/parser.h"
 
@@ -11,33 +10,16 @@ namespace {
 constexpr std::string_view kIsolationName = "transaction_isolation";
 constexpr std::string_view kReadOnlyName = "transaction_read_only";
 
-// SET is not a query, so it must fix neither the snapshot nor the modes of its transaction. Before
-// the first query, a transaction of its own reads the current roles.
-Task<Result<std::shared_ptr<const sql::Catalog>>> FetchRoleCatalog(SessionState& session) {
-  if (session.block.HasSnapshot()) {
-    CO_RETURN_IF_ERROR(co_await session.block.EnsureSnapshot());
-    co_return session.block.GetCatalog();
-  }
-  CO_RETURN_IF_ERROR(session.block.TakePendingError());
-  TransactionService& service = session.host.GetTransactionService();
-  CO_ASSIGN_OR_RETURN(const auto transaction,
-                      co_await session.interrupter.RunInterruptibly(service.Begin()));
-  CO_ASSIGN_OR_RETURN(auto catalog,
-                      session.host.GetCatalogCache().GetCatalog(*transaction->GetCatalog()));
-  CO_RETURN_IF_ERROR(co_await transaction->Commit());  // It does not wait, and counts no abort.
-  CO_RETURN_IF_ERROR(session.roles.CheckRolesExist(*catalog, session.variables));
-  co_return catalog;
-}
-
-Status AuthorizeSetRole(SessionState& session, const sql::Catalog& catalog, std::string_view role) {
+Status AuthorizeSetRole(SessionState& session, std::string_view role) {
   const std::string& superuser_name = session.host.GetOptions().superuser_name;
   const std::string& user = session.identity.user;
   if (role == "none") return {};
-  const sql::RoleDefinition* definition = catalog.FindRole(role);
+  const sql::RoleDefinition* definition = session.GetCatalog().FindRole(role);
   if (role != superuser_name && definition == nullptr) {
     return MakeError(sql_state::kInvalidParameterValue, R"(role "{}" does not exist)", role);
   }
-  if (sql::HasRole(catalog, {.role = user, .is_administrator = user == superuser_name}, role)) {
+  if (sql::HasRole(session.GetCatalog(), {.role = user, .is_administrator = user == superuser_name},
+                   role)) {
     if (definition != nullptr) session.roles.RecordSetRole(*definition);
     return {};
   }
@@ -45,16 +27,15 @@ Status AuthorizeSetRole(SessionState& session, const sql::Catalog& catalog, std:
                    role);
 }
 
-Status CheckPrivilegedChange(SessionState& session, const sql::Catalog& catalog,
-                             std::string_view name, std::string_view text) {
-  if (name == "role") return AuthorizeSetRole(session, catalog, text);
+Status CheckPrivilegedChange(SessionState& session, std::string_view name, std::string_view text) {
+  if (name == "role") return AuthorizeSetRole(session, text);
   if (name == "session_authorization") {
     if (text == session.identity.user) return {};
     return Error{.code = sql_state::kFeatureNotSupported,
                  .message = "SET SESSION AUTHORIZATION to another role is not supported",
                  .hint = "Use SET ROLE."};
   }
-  if (sql::IsSuperuser(catalog, session.GetAccessContext())) return {};
+  if (sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext())) return {};
   return MakeError(sql_state::kInsufficientPrivilege, R"(permission denied to set parameter "{}")",
                    name);
 }
@@ -64,7 +45,9 @@ Status CheckPrivilegedChange(SessionState& session, const sql::Catalog& catalog,
 Result<std::string_view> GetVariable(const SessionState& session, std::string_view name) {
   const std::string lower_case_name = ToLowerCase(name);
   const TransactionBlock::Modes& modes = session.block.GetModes();
-  if (lower_case_name == kIsolationName) return GetIsolationLevelName(modes.isolation_level);
+  if (lower_case_name == kIsolationName || lower_case_name == "default_transaction_isolation") {
+    return kEffectiveIsolationName;
+  }
   if (lower_case_name == kReadOnlyName) return modes.is_read_only ? "on" : "off";
   return session.variables.GetValues().GetText(name);
 }
@@ -101,8 +84,8 @@ Task<Status> SetVariable(SessionState& session, std::string_view name,
     co_return session.block.SetModes({.is_read_only = is_read_only});
   }
   if (text && IsPrivilegedVariable(name)) {
-    CO_ASSIGN_OR_RETURN(const auto catalog, co_await FetchRoleCatalog(session));
-    CO_RETURN_IF_ERROR(CheckPrivilegedChange(session, *catalog, lower_case_name, *text));
+    if (!session.block.HasSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
+    CO_RETURN_IF_ERROR(CheckPrivilegedChange(session, lower_case_name, *text));
   }
   if (lower_case_name == "session_authorization") {
     co_return session.variables.Set("role", std::nullopt, is_local);
@@ -122,32 +105,6 @@ Result<std::string> JoinVariableItems(std::string_view name, std::span<const std
         .append(is_search_path ? sql::QuoteIdentifier(item) : item);
   }
   return text;
-}
-
-Result<sql::StoredSetting> ResolveStoredSetting(SessionState& session,
-                                                const sql::ast::AlterSetting& statement) {
-  using Kind = sql::ast::SetVariable::Kind;
-  // The one database has whichever name the client has connected with.
-  if (!statement.database.empty() && statement.database != session.identity.database) {
-    return MakeError(sql_state::kInvalidCatalogName, R"(database "{}" does not exist)",
-                     statement.database);
-  }
-  const sql::ast::SetVariable& change = statement.change;
-  if (change.kind == Kind::kResetAll) return sql::StoredSetting();
-  const std::string name = ToLowerCase(change.name);
-  if (name == "role" || name == "session_authorization" || name == kIsolationName ||
-      name == kReadOnlyName) {
-    return MakeError(sql_state::kFeatureNotSupported, R"(parameter "{}" cannot be stored)", name);
-  }
-  if (IsPrivilegedVariable(name))
-    RETURN_IF_ERROR(CheckPrivilegedChange(session, session.GetCatalog(), name, ""));
-  const VariableDefinition* definition = FindVariableDefinition(name);
-  sql::StoredSetting setting{.name = definition != nullptr ? std::string(definition->name) : name,
-                             .items = change.values};
-  if (change.kind != Kind::kSet) return setting;
-  ASSIGN_OR_RETURN(setting.text, JoinVariableItems(name, change.values));
-  RETURN_IF_ERROR(VariableValues(*VariableValues::GetDefaults()).SetText(name, setting.text));
-  return setting;
 }
 
 }  // namespace snapshard

@@ -27,8 +27,5 @@ Task<Status> SetVariable(SessionState& session, std::string_view name,
                          std::optional<std::string_view> text, bool is_local);
 // Converts the comma-separated items of a SET statement into the variable's text.
 Result<std::string> JoinVariableItems(std::string_view name, std::span<const std::string> items);
-// The sql::SettingResolver of a session. Requires: session.block.HasSnapshot().
-Result<sql::StoredSetting> ResolveStoredSetting(SessionState& session,
-                                                const sql::ast::AlterSetting& statement);
 
 }  // namespace snapshard

@@ -133,7 +133,7 @@ void AddAdvisoryFunctions(const std::string& suffix,
 Task<Status> RunLockTables(SessionState& session, const sql::ast::LockTables& statement) {
   const auto mode = static_cast<GlobalLockMode>(statement.mode_index);
   Transaction& transaction = session.block.GetTransaction();
-  session.ConfigureLockWaits();
+  transaction.SetLockTimeout(session.variables.GetValues().lock_timeout);
   // A name may denote another table after the wait.
   for (std::shared_ptr<const sql::Catalog> catalog; catalog != session.block.GetCatalog();) {
     catalog = session.block.GetCatalog();

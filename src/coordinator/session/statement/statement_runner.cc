@@ -54,7 +54,7 @@ Task<Result<bool>> RunProvisionally(SessionState& session, Portal& portal) {
   };
   const CommandId command_id = block.GetTransaction().StartCommand();
   const bool is_started =
-      IsReadyToStart(session, prepared) &&
+      is_plan_valid() &&
       block.GetTransaction().CanAccessTables(sql::GetTableAccesses(*plan->plan)) &&
       StartQuery(session, portal, prepared, {portal.parameters}).IsOk();
   if (is_started) portal.rows->StartRefill(session.host.GetLoop());
@@ -102,32 +102,20 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
     }
     co_return co_await RunUtilityStatement(session, portal, position);
   }
-  if (position.is_awaited && portal.prepared->plan->properties.is_single_locking_round &&
+  if (position.is_awaited &&
+      portal.prepared->plan->request_pattern == sql::RequestPattern::kOrderedAtOnce &&
       session.block.TakeProvisionalSnapshot()) {
     CO_ASSIGN_OR_RETURN(const bool has_result, co_await RunProvisionally(session, portal));
     if (has_result) co_return Status();
   }
   if (!session.block.HasSnapshot()) {
-    CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot(portal.prepared->plan->acquires_locks &&
-                                                           portal.prepared->plan->MayLockFirst()));
-  }
-  if (!HasCurrentPlan(session, *portal.prepared)) [[unlikely]] {
-    // An error counts only under a confirmed snapshot, and is repeated there.
-    std::ignore = co_await RefreshPlan(session, *portal.prepared);
-  }
-  if (NeedsStatementSnapshot(session, *portal.prepared)) {
-    CO_RETURN_IF_ERROR(co_await session.block.EnsureSnapshot());
-    if (!HasCurrentPlan(session, *portal.prepared))
-      std::ignore = co_await RefreshPlan(session, *portal.prepared);
+    CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot(portal.prepared->plan->locks_all_reads));
   }
   if (MustWaitBeforeFirstQuery(session, *portal.prepared)) [[unlikely]] {
     CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, *portal.prepared));
   }
   if (NeedsConfirmedSnapshot(session, *portal.prepared)) {
     CO_RETURN_IF_ERROR(co_await session.block.ConfirmSnapshot());
-  }
-  if (!IsReadyToStart(session, *portal.prepared)) [[unlikely]] {
-    CO_RETURN_IF_ERROR(co_await PrepareToStart(session, *portal.prepared));
   }
   co_return StartQuery(session, portal, *portal.prepared,
                        {.parameters = portal.parameters, .is_last_statement = position.is_last});
@@ -166,7 +154,7 @@ Task<Result<std::optional<Completion>>> RunPortal(SessionState& session, Portal&
     CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
         session.host.GetLoop().GetComputationScheduler().Yield()));
   }
-  if (session.GetSequenceState().NeedsFinishStatement() && session.block.GetPipeline().IsEmpty()) {
+  if (session.GetSequenceState().NeedsFinishStatement()) {
     co_await session.GetSequenceState().FinishStatement();
   }
   if (row_count == row_limit) co_return std::nullopt;

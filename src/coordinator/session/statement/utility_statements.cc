@@ -1,7 +1,6 @@
 #include "coordinator/session/statement/utility_statements.h"
 
 #include "coordinator/session/copy/copy_statement.h"
-#include "coordinator/session/query/front_end_work.h"
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/statement/lock_statements.h"
@@ -24,14 +23,9 @@ std::shared_ptr<const ResultDescription> DescribeTextColumns(
   return ResultDescription::Create(columns);
 }
 
-struct ExplainOptions {
+// Returns whether ANALYZE is on.
+Result<bool> ParseExplainOptions(const std::vector<ast::Option>& options) {
   bool is_analyzed = false;
-  bool shows_times = true;
-  bool shows_summary = true;
-};
-
-Result<ExplainOptions> ParseExplainOptions(const std::vector<ast::Option>& options) {
-  ExplainOptions result;
   for (const ast::Option& option : options) {
     const std::string value = option.value.value_or("true");
     if (option.name == "format") {
@@ -45,11 +39,9 @@ Result<ExplainOptions> ParseExplainOptions(const std::vector<ast::Option>& optio
       return MakeError(sql_state::kSyntaxError, R"(unrecognized EXPLAIN option "{}")", option.name);
     }
     ASSIGN_OR_RETURN(const bool is_enabled, ParseBooleanOption(option.name, value));
-    if (option.name == "analyze") result.is_analyzed = is_enabled;
-    if (option.name == "timing") result.shows_times = is_enabled;
-    if (option.name == "summary") result.shows_summary = is_enabled;
+    if (option.name == "analyze") is_analyzed = is_enabled;
   }
-  return result;
+  return is_analyzed;
 }
 
 // Has one Run() for each kind of statement.
@@ -147,7 +139,7 @@ class UtilityRunner {
 
   Task<Status> Run(const ast::Prepare& statement) {
     portal_.command_tag = "PREPARE";
-    CO_RETURN_IF_ERROR(co_await block_.EnsureSnapshot());
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
     std::vector<sql::Type> types;
     for (const ast::TypeName& name : statement.parameter_types) {
       CO_ASSIGN_OR_RETURN(
@@ -172,7 +164,6 @@ class UtilityRunner {
         (result != nullptr && !result->HasSameNamesAndTypes(*portal_.result))) {
       co_return MakeError(sql_state::kFeatureNotSupported, "{}", pgwire::kChangedResultTypeMessage);
     }
-    CO_RETURN_IF_ERROR(co_await PrepareToStart(session_, *prepared));
     co_return StartQuery(
         session_, portal_, *prepared,
         {.parameters = portal_.parameters, .is_last_statement = position_.is_last});
@@ -197,14 +188,13 @@ class UtilityRunner {
     if (!statement.is_with_hold && !position_.has_other_statements) {
       CO_RETURN_IF_ERROR(RequireBlock("DECLARE CURSOR"));
     }
-    CO_RETURN_IF_ERROR(co_await block_.EnsureSnapshot());
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
     auto cursor = std::make_shared<Portal>(Portal{.prepared = portal_.prepared,
                                                   .bind_message_size = portal_.bind_message_size,
                                                   .result = portal_.prepared->plan->result,
                                                   .is_started = true,
                                                   .is_with_hold = statement.is_with_hold});
     if (statement.is_binary) cursor->result_formats = {pgwire::Format::kBinary};
-    CO_RETURN_IF_ERROR(co_await PrepareToStart(session_, *portal_.prepared));
     CO_RETURN_IF_ERROR(
         StartQuery(session_, *cursor, *portal_.prepared, {.parameters = portal_.parameters}));
     if (portal_.prepared->plan->acquires_locks) {
@@ -264,38 +254,29 @@ class UtilityRunner {
 
   Task<Status> Run(const ast::Explain& statement) {
     portal_.command_tag = "EXPLAIN";
-    CO_ASSIGN_OR_RETURN(const ExplainOptions options, ParseExplainOptions(statement.options));
-    const bool is_analyzed = options.is_analyzed;
-    CO_RETURN_IF_ERROR(co_await block_.EnsureSnapshot());
+    CO_ASSIGN_OR_RETURN(const bool is_analyzed, ParseExplainOptions(statement.options));
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
     std::shared_ptr<PreparedStatement> prepared = portal_.prepared;
     if (const auto* execute = statement.statement->GetIf<ast::Execute>()) {
       CO_ASSIGN_OR_RETURN(prepared, co_await BindExecute(*execute));
     }
-    CO_RETURN_IF_ERROR(co_await RefreshPlan(session_, *prepared));
     CO_ASSIGN_OR_RETURN(const auto execution, StartExecution(session_, *prepared,
                                                              {.parameters = portal_.parameters,
                                                               .is_explained_only = !is_analyzed,
                                                               .collects_statistics = is_analyzed}));
     sql::RowBatch rows;
-    const int64_t start_timestamp = session_.host.GetTimestamp();
     while (is_analyzed && !execution->IsFinished()) {
       CO_RETURN_IF_ERROR(co_await execution->ReadBatch(rows));
     }
-    const auto duration_us = static_cast<double>(session_.host.GetTimestamp() - start_timestamp);
-    const auto explain = [&]() -> Result<std::vector<std::string>> {
-      return execution->Explain(options.shows_times);
-    };
-    CO_ASSIGN_OR_RETURN(std::vector<std::string> lines, co_await RunPreemptibly(session_, explain));
-    if (is_analyzed && options.shows_summary)
-      lines.push_back(fmt::format("Execution Time: {:.3f} ms", duration_us / 1000));
     rows.Reset(1);
-    for (const std::string& line : lines) rows.AddRow()[0] = sql::Value::FromString(line);
+    for (const std::string& line : execution->Explain())
+      rows.AddRow()[0] = sql::Value::FromString(line);
     portal_.rows = std::make_shared<PortalRows>(std::move(rows));
     co_return Status();
   }
 
   Task<Status> Run(const ast::Copy& statement) {
-    CO_RETURN_IF_ERROR(co_await block_.EnsureSnapshot());
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
     CO_ASSIGN_OR_RETURN(const uint64_t row_count,
                         co_await RunCopy(session_, portal_.prepared->statement, statement));
     portal_.command_tag = fmt::format("COPY {}", row_count);
@@ -304,14 +285,12 @@ class UtilityRunner {
 
   Task<Status> Run(const ast::Ddl& statement) {
     if (session_.IsReadOnly()) co_return MakeReadOnlyError("DDL");
-    CO_RETURN_IF_ERROR(co_await block_.EnsureSnapshot());
-    session_.ConfigureLockWaits();
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    block_.GetTransaction().SetLockTimeout(session_.variables.GetValues().lock_timeout);
     const sql::AccessContext access = session_.GetAccessContext();
     const sql::EvaluationContext evaluation = session_.GetEvaluationContext();
     const bool is_only_statement =
         position_.is_last && !position_.has_other_statements && !block_.IsInBlock();
-    const bool accepts_invalid_views =
-        *session_.variables.GetValues().GetText("check_function_bodies") == "off";
     const std::shared_ptr<const sql::Catalog> old_catalog = block_.GetCatalog();
     const auto run_interruptibly = [this](Task<Status> task) {
       return RunInterruptibly(std::move(task));
@@ -323,17 +302,9 @@ class UtilityRunner {
             {session_.host.GetTransactionService(), block_.GetTransaction(), block_.GetCatalog(),
              access, session_, evaluation, is_only_statement, run_interruptibly,
              session_.GetLockClientId(), session_.variables.GetValues().lock_timeout,
-             [this] { return block_.RefreshUnusedSnapshot(); }, accepts_invalid_views,
-             !session_.advisory_locks.empty(),
-             [this](const ast::AlterSetting& change) {
-               return ResolveStoredSetting(session_, change);
-             }}));
-    if (std::holds_alternative<ast::CreateTableAs>(statement.node)) {
+             [this] { return block_.RefreshUnusedSnapshot(); }}));
+    if (std::holds_alternative<ast::CreateTableAs>(statement.node))
       block_.RecordQuery(/*accesses_tables=*/true);
-      // Its query may have locked newer versions, and is not repeated.
-      if (block_.HasStatementSnapshot() && block_.HasUnconfirmedSnapshot())
-        CO_RETURN_IF_ERROR(co_await block_.ConfirmSnapshot());
-    }
     if (const auto& checks = block_.GetPendingChecks()) {
       CO_RETURN_IF_ERROR(
           sql::CheckDdlKeepsPendingKeys(*checks, *old_catalog, session_.GetCatalog()));
@@ -347,32 +318,26 @@ class UtilityRunner {
   Task<Status> Run(const ast::Maintenance& statement) {
     portal_.command_tag = statement.command_tag;
     if (statement.command_tag == "VACUUM") CO_RETURN_IF_ERROR(RefuseBlock("VACUUM"));
-    if (statement.tables.empty() && !statement.analyzes) co_return Status();
-    CO_RETURN_IF_ERROR(co_await block_.EnsureSnapshot());
-    std::vector<const sql::TableDefinition*> tables;
-    if (statement.tables.empty()) tables = session_.GetCatalog().List<sql::TableDefinition>();
-    for (const ast::QualifiedName& name : statement.tables) {
-      CO_ASSIGN_OR_RETURN(
-          const sql::Relation relation,
-          sql::ResolveRelation(session_.GetCatalog(), session_.GetAccessContext(), name));
-      if (relation.IsTable()) tables.push_back(relation.table);
+    for (const ast::QualifiedName& table : statement.tables) {
+      CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+      CO_RETURN_IF_ERROR(
+          sql::ResolveRelation(session_.GetCatalog(), session_.GetAccessContext(), table)
+              .GetStatus());
     }
-    if (!statement.analyzes) co_return Status();
-    co_return co_await RunInterruptibly(
-        session_.host.UpdateTableStatistics(std::move(tables), TableStatistics::Source::kAnalyze));
+    co_return Status();
   }
 
   Task<Status> Run(const ast::LockTables& statement) {
     portal_.command_tag = "LOCK TABLE";
     if (!position_.has_other_statements) CO_RETURN_IF_ERROR(RequireBlock("LOCK TABLE"));
-    CO_RETURN_IF_ERROR(co_await block_.EnsureSnapshot());
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
     co_return co_await RunLockTables(session_, statement);
   }
 
   Task<Status> Run(const ast::SetConstraints& statement) {
     portal_.command_tag = "SET CONSTRAINTS";
     WarnOutsideBlock("SET CONSTRAINTS");
-    CO_RETURN_IF_ERROR(co_await block_.EnsureSnapshot());
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
     std::unique_ptr<sql::PendingChecks>& checks = block_.GetPendingChecks();
     if (checks == nullptr) checks = std::make_unique<sql::PendingChecks>();
     CO_RETURN_IF_ERROR(sql::SetConstraintModes(statement, session_.GetCatalog(),
@@ -394,6 +359,10 @@ class UtilityRunner {
   }
 
  private:
+  Task<Status> EnsureSnapshot() {
+    co_return block_.HasSnapshot() ? Status() : co_await block_.TakeSnapshot();
+  }
+
   Task<Status> RunInterruptibly(Task<Status> task) {
     co_return co_await session_.interrupter.RunInterruptibly(std::move(task));
   }
@@ -466,15 +435,12 @@ class UtilityRunner {
       co_return MakeError(sql_state::kFeatureNotSupported,
                           "EXECUTE supports only SELECT, INSERT, UPDATE and DELETE");
     }
-    CO_RETURN_IF_ERROR(co_await block_.EnsureSnapshot());
-    const auto bind_arguments = [&] {
-      return sql::BindExecuteArguments(statement, prepared->parameter_types,
-                                       {.catalog = session_.GetCatalog(),
-                                        .access = session_.GetAccessContext(),
-                                        .allows_parameters = false});
-    };
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
     CO_ASSIGN_OR_RETURN(const std::vector<sql::ExpressionPtr> arguments,
-                        co_await RunPreemptibly(session_, bind_arguments));
+                        sql::BindExecuteArguments(statement, prepared->parameter_types,
+                                                  {.catalog = session_.GetCatalog(),
+                                                   .access = session_.GetAccessContext(),
+                                                   .allows_parameters = false}));
     const sql::EvaluationContext context = session_.GetEvaluationContext();
     portal_.parameters.clear();
     ComputationContext computations(session_.host.GetLoop());

@@ -1,12 +1,9 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "common/hash_map.h"
-#include "coordinator/session/variables/login_counts.h"
 #include "coordinator/session/variables/variables.h"
 #include "sql/catalog/catalog.h"
 
@@ -17,8 +14,7 @@ namespace snapshard {
 // The administrator is not in the catalog, cannot be dropped, and is not recorded.
 class SessionRoles {
  public:
-  void RecordLoginRole(std::string_view name, ObjectId role_id, CountedLogin login) {
-    login_ = std::move(login);
+  void RecordLoginRole(std::string_view name, ObjectId role_id) {
     login_name_ = name;
     login_role_id_ = role_id;
   }
@@ -33,7 +29,6 @@ class SessionRoles {
  private:
   std::string login_name_;
   ObjectId login_role_id_ = 0;
-  std::optional<CountedLogin> login_;
   StringMap<ObjectId> set_role_ids_;
 };
 

@@ -261,10 +261,8 @@ constexpr Definition kDefinitions[] = {
     {"max_prepared_transactions", "0"},
     {"server_version_num", "150000"},
 
-    // Dumps turn it off. CREATE VIEW then accepts the invalid views that format 1 has stored.
-    {"check_function_bodies", "on", ParseBoolean},
-
     // Applications and dumps set these. They cannot change a result, and have no effect.
+    {"check_function_bodies", "on", ParseBoolean},
     {"deadlock_timeout", "1s", AcceptAnyText},
     {"default_transaction_deferrable", "off", ParseBoolean},
     {"effective_cache_size", "4GB", AcceptAnyText},

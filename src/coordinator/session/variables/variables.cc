@@ -27,24 +27,12 @@ Error MakeUnknownVariableError(std::string_view name) {
                    name);
 }
 
-// Of what a copy does not share.
-int64_t GetCopySize(const VariableValues& values) {
-  return static_cast<int64_t>(sizeof(values) + std::span(values.entries).size_bytes() +
-                              2 * std::span(values.search_path).size_bytes());
-}
-
 int64_t GetMemorySize(const VariableValues& values) {
-  int64_t size = GetCopySize(values);
-  for (const auto& entry : values.entries) size += entry->memory_charge.GetSize();
+  constexpr int64_t kEntrySize = 96;
+  int64_t size = 0;
+  for (const auto& [name, text] : values.texts)
+    size += kEntrySize + std::ssize(name) + std::ssize(text);
   return size;
-}
-
-// Returns the index at which `lower_case_name` is, or belongs.
-size_t FindEntryIndex(const VariableValues& values, std::string_view lower_case_name) {
-  return std::ranges::lower_bound(
-             values.entries, lower_case_name, {},
-             [](const auto& entry) -> std::string_view { return entry->name; }) -
-         values.entries.begin();
 }
 
 Result<std::shared_ptr<const VariableValues>> CopyWithText(const VariableValues& values,
@@ -54,7 +42,7 @@ Result<std::shared_ptr<const VariableValues>> CopyWithText(const VariableValues&
     MemoryCharge memory_charge;
   };
   auto copy = std::make_shared<ChargedValues>(ChargedValues{values});
-  copy->memory_charge.SetSize(GetCopySize(values));
+  copy->memory_charge.SetSize(GetMemorySize(values));
   RETURN_IF_ERROR(copy->SetText(name, text));
   return std::shared_ptr<const VariableValues>(std::move(copy));
 }
@@ -78,10 +66,6 @@ Result<IsolationLevel> ParseIsolationLevel(std::string_view text) {
                .hint = "Use REPEATABLE READ, with SELECT ... FOR UPDATE to prevent write skew."};
 }
 
-std::string_view GetIsolationLevelName(IsolationLevel level) {
-  return kIsolationLevelNames[static_cast<size_t>(level)];
-}
-
 Result<bool> ParseBooleanOption(std::string_view name, std::string_view text) {
   const Result<sql::Value> value = sql::ParseText(sql::TypeId::kBool, text, {});
   if (value.IsOk()) return value->AsBool();
@@ -102,17 +86,14 @@ const std::shared_ptr<const VariableValues>& VariableValues::GetDefaults() {
 }
 
 Result<std::string_view> VariableValues::GetText(std::string_view name) const {
-  const std::string lower_case_name = ToLowerCase(name);
-  const size_t index = FindEntryIndex(*this, lower_case_name);
-  if (index < entries.size() && entries[index]->name == lower_case_name)
-    return entries[index]->text;
+  if (const auto entry = texts.find(ToLowerCase(name)); entry != texts.end()) return entry->second;
   const VariableDefinition* definition = FindVariableDefinition(name);
   if (definition == nullptr) return MakeUnknownVariableError(name);
   return definition->default_text;
 }
 
 Status VariableValues::SetText(std::string_view name, std::string_view text) {
-  if (name.size() + text.size() > kMaxVariableSize || entries.size() > kMaxVariableCount) {
+  if (name.size() + text.size() > kMaxVariableSize || texts.size() > kMaxVariableCount) {
     return MakeError(sql_state::kProgramLimitExceeded,
                      "a session can have at most {} parameters of at most {} bytes each",
                      kMaxVariableCount, kMaxVariableSize);
@@ -127,27 +108,8 @@ Status VariableValues::SetText(std::string_view name, std::string_view text) {
     }
     ASSIGN_OR_RETURN(canonical_text, definition->parse(*definition, text, *this));
   }
-  StoreText(name, std::move(canonical_text));
+  texts[ToLowerCase(name)] = std::move(canonical_text);
   return {};
-}
-
-void VariableValues::StoreText(std::string_view name, std::string text) {
-  auto entry = std::make_shared<Entry>(Entry{ToLowerCase(name), std::move(text)});
-  entry->memory_charge.SetSize(
-      static_cast<int64_t>(sizeof(Entry) + entry->name.size() + entry->text.size()));
-  const auto position =
-      entries.begin() + static_cast<ptrdiff_t>(FindEntryIndex(*this, entry->name));
-  if (position != entries.end() && (*position)->name == entry->name) {
-    *position = std::move(entry);
-  } else {
-    entries.insert(position, std::move(entry));
-  }
-}
-
-bool VariableValues::HasSameTexts(const VariableValues& other) const {
-  return std::ranges::equal(entries, other.entries, [](const auto& left, const auto& right) {
-    return left->name == right->name && left->text == right->text;
-  });
 }
 
 Status SessionVariables::Set(std::string_view name, std::optional<std::string_view> text,
@@ -156,7 +118,7 @@ Status SessionVariables::Set(std::string_view name, std::optional<std::string_vi
     const Result<std::string_view> initial_text = initial_->GetText(name);
     text = initial_text.IsOk() ? *initial_text : "";
   }
-  // Each savepoint can keep a replaced value, so the session is taken to hold several of each.
+  // Each savepoint can keep a copy, so the session is taken to hold several.
   constexpr int64_t kAssumedCopyCount = 16;
   if (ExceedsQueryMemoryShare(kAssumedCopyCount * GetMemorySize(*state_.current))) {
     return MakeQueryMemoryError();

@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -12,19 +13,19 @@
 #include <string_view>
 #include <vector>
 
-#include "common/query_memory.h"
 #include "common/status.h"
 #include "pgwire/backend_messages.h"
 #include "sql/types/value_io.h"
 
 namespace snapshard {
 
-// As in PostgreSQL, READ UNCOMMITTED behaves as READ COMMITTED.
+// The level that a client has requested.
 enum class IsolationLevel : uint8_t { kReadUncommitted, kReadCommitted, kRepeatableRead };
 
 // Refuses "serializable" with 0A000.
 Result<IsolationLevel> ParseIsolationLevel(std::string_view text);
-std::string_view GetIsolationLevelName(IsolationLevel level);
+// The level that is in effect whichever one was requested, and that SHOW reports.
+inline constexpr std::string_view kEffectiveIsolationName = "repeatable read";
 // Accepts PostgreSQL's spellings. `name` appears in the error.
 Result<bool> ParseBooleanOption(std::string_view name, std::string_view text);
 std::string ToLowerCase(std::string_view text);
@@ -39,17 +40,8 @@ struct VariableValues {
   // Validates `text`, and stores its canonical form. A name with a dot defines a new variable.
   Status SetText(std::string_view name, std::string_view text);
 
-  // The same without any check.
-  void StoreText(std::string_view name, std::string text);
-  bool HasSameTexts(const VariableValues& other) const;
-
-  struct Entry {
-    std::string name;  // In lower case.
-    std::string text;
-    MemoryCharge memory_charge;
-  };
-  // Sorted by name; only those that were set. Each SET copies this object, and shares the entries.
-  std::vector<std::shared_ptr<const Entry>> entries;
+  // By lower-case name; only those that were set.
+  std::map<std::string, std::string, std::less<>> texts;
   sql::TimeZone time_zone;
   sql::IntervalStyle interval_style = sql::IntervalStyle::kPostgres;
   std::vector<std::string> search_path;

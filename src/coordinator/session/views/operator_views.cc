@@ -1,11 +1,8 @@
 #include "coordinator/session/views/operator_views.h"
 
 #include <map>
-#include <tuple>
 
 #include "coordinator/session/query/query_execution.h"
-#include "coordinator/session/views/key_description.h"
-#include "runtime/concurrent_tasks.h"
 #include "sql/dump/schema_dump.h"
 
 namespace snapshard {
@@ -33,24 +30,16 @@ Task<Result<Rows>> ReadNodes(SessionState& session) {
   co_return rows;
 }
 
-Task<Status> AddGroupActivity(SessionState& session, GroupId group,
-                              std::map<GroupId, GroupActivity>& activities) {
-  auto activity = co_await session.host.GetTransactionService().GetGroupActivity(group);
-  if (activity.IsOk()) activities[group] = *std::move(activity);
-  co_return Status();
-}
-
 // An operator needs these views most during an outage, so an unreachable group is only a warning.
 Task<Result<std::map<GroupId, GroupActivity>>> CollectGroupActivity(SessionState& session) {
   std::map<GroupId, GroupActivity> activities;
-  const auto add_activity = [&](size_t group) {
-    return AddGroupActivity(session, static_cast<GroupId>(group), activities);
-  };
-  const GroupId group_count = session.block.GetTransaction().GetGroupCount();
-  CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
-      RunConcurrently(session.host.GetLoop(), group_count, add_activity)));
-  for (GroupId group = 0; group < group_count; ++group) {
-    if (!activities.contains(group)) {
+  for (GroupId group = 0; group < session.block.GetTransaction().GetGroupCount(); ++group) {
+    Result<GroupActivity> activity = co_await session.interrupter.RunInterruptibly(
+        session.host.GetTransactionService().GetGroupActivity(group));
+    CO_RETURN_IF_ERROR(session.interrupter.GetReason());
+    if (activity.IsOk()) {
+      activities[group] = *std::move(activity);
+    } else {
       session.SendNotice(
           pgwire::Severity::kWarning,
           MakeError(sql_state::kWarning, "group {} is unreachable: its rows are missing", group));
@@ -71,21 +60,14 @@ Task<Result<std::map<TransactionId, Value>>> CollectProcessIds(SessionState& ses
   co_return process_ids;
 }
 
-const sql::TableDefinition* FindTableOfStorage(const sql::Catalog& catalog, StorageId storage_id) {
+Value FindTableName(const sql::Catalog& catalog, StorageId storage_id) {
   for (const sql::TableDefinition* table : catalog.List<sql::TableDefinition>()) {
     if (table->storage_id == storage_id ||
         std::ranges::count(table->indexes, storage_id, &sql::IndexDefinition::storage_id) > 0) {
-      return table;
+      return Value::FromString(FormatQualifiedName(catalog, *table));
     }
   }
-  return nullptr;
-}
-
-bool CanSelectFrom(SessionState& session, const sql::TableDefinition& table) {
-  const sql::Catalog& catalog = session.GetCatalog();
-  const auto* schema = catalog.Find<sql::SchemaDefinition>(table.schema_id);
-  return sql::HasPrivilege(catalog, session.GetAccessContext(), *schema, sql::kUsagePrivilege) &&
-         sql::HasPrivilege(catalog, session.GetAccessContext(), table, sql::kSelectPrivilege);
+  return {};
 }
 
 Task<Result<Rows>> ReadLockWaits(SessionState& session) {
@@ -94,17 +76,10 @@ Task<Result<Rows>> ReadLockWaits(SessionState& session) {
   Rows rows;
   for (const auto& [group, activity] : activities) {
     for (const GroupActivity::LockWait& wait : activity.lock_waits) {
-      const sql::Catalog& catalog = session.GetCatalog();
-      const sql::TableDefinition* table = FindTableOfStorage(catalog, wait.storage_id);
-      const bool shows_key = table != nullptr && CanSelectFrom(session, *table);
-      rows.push_back(
-          {Value::FromInteger(group),
-           table != nullptr ? Value::FromString(FormatQualifiedName(catalog, *table)) : Value(),
-           MakeTransactionId(wait.waiter_id), process_ids[wait.waiter_id],
-           MakeTransactionId(wait.holder_id), process_ids[wait.holder_id],
-           shows_key ? Value::FromString(
-                           DescribeKey(*table, wait.storage_id, wait.key, session.GetSettings()))
-                     : Value()});
+      rows.push_back({Value::FromInteger(group),
+                      FindTableName(session.GetCatalog(), wait.storage_id),
+                      MakeTransactionId(wait.waiter_id), process_ids[wait.waiter_id],
+                      MakeTransactionId(wait.holder_id), process_ids[wait.holder_id]});
     }
   }
   co_return rows;
@@ -127,10 +102,7 @@ Task<Result<Rows>> ReadSnapshots(SessionState& session) {
   CO_ASSIGN_OR_RETURN(SessionReply reply,
                       co_await session.QuerySessions(SessionRequest::Kind::kList));
   std::erase_if(reply.sessions, [](const SessionActivity& activity) { return !activity.xmin; });
-  // IDs come from each loop's pool, so they do not give the order of the begins.
-  std::ranges::sort(reply.sessions, {}, [](const SessionActivity& activity) {
-    return std::tie(activity.xmin, activity.transaction_start, activity.transaction_id);
-  });
+  std::ranges::sort(reply.sessions, {}, &SessionActivity::transaction_id);
   Rows rows;
   for (const SessionActivity& activity : reply.sessions) {
     const int64_t now = session.host.GetTimestamp();
@@ -215,8 +187,7 @@ std::vector<SystemView> DefineOperatorViews() {
         {"waiter_xid", TypeId::kXid8},
         {"waiter_pid", TypeId::kInt4},
         {"holder_xid", TypeId::kXid8},
-        {"holder_pid", TypeId::kInt4},
-        {"row_key", TypeId::kText}},
+        {"holder_pid", TypeId::kInt4}},
        ReadLockWaits},
       {12212,
        "snapshard_prepared_transactions",

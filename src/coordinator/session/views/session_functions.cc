@@ -6,8 +6,6 @@
 
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
-#include "coordinator/session/views/size_functions.h"
-#include "coordinator/session/views/statement_views.h"
 #include "sql/dump/verification_plan.h"
 #include "sql/functions/registry.h"
 
@@ -35,8 +33,7 @@ Result<Value> GetCurrentSnapshot(const FunctionCall& call) {
 }
 
 Result<Value> ExportCurrentSnapshot(const FunctionCall& call) {
-  ASSIGN_OR_RETURN(const std::string identifier, ExportSnapshot(GetSession(call)));
-  return Value::FromString(identifier);
+  return Value::FromString(ExportSnapshot(GetSession(call)));
 }
 
 Result<Value> PlanVerification(const FunctionCall& call) {
@@ -165,7 +162,6 @@ void RegisterSessionFunctions() {
        TypeId::kText,
        SetSetting,
        kVolatile},
-      {"pg_stat_statements_reset", {}, TypeId::kVoid, ResetStatementStatistics, kVolatile},
       {"pg_sleep", {TypeId::kFloat8}, TypeId::kVoid, SleepForSeconds, kVolatile},
       {"pg_cancel_backend",
        {TypeId::kInt4},
@@ -178,7 +174,6 @@ void RegisterSessionFunctions() {
        SignalSession<SessionRequest::Kind::kTerminate>,
        kVolatile},
   };
-  std::ranges::move(DefineSizeFunctions(), std::back_inserter(definitions));
   for (sql::FunctionDefinition& definition : definitions) {
     definition.is_coordinator_only = true;
     definition.is_strict = definition.name != "set_config";

@@ -4,7 +4,6 @@
 
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/views/operator_views.h"
-#include "coordinator/session/views/statement_views.h"
 #include "net/address.h"
 #include "sql/catalog/virtual_table.h"
 
@@ -22,8 +21,12 @@ Value MakeNullableInteger(std::optional<Integer> value) {
 
 Task<Result<SessionReply>> ListSessions(SessionState& session) {
   CO_ASSIGN_OR_RETURN(SessionReply reply,
-                      co_await QueryAllCoordinators(session, SessionRequest::Kind::kList,
-                                                    "its sessions are missing"));
+                      co_await session.QuerySessions(SessionRequest::Kind::kList));
+  for (const uint16_t index : reply.unreachable_coordinators) {
+    session.SendNotice(pgwire::Severity::kWarning,
+                       MakeError(sql_state::kWarning,
+                                 "coordinator-{} is unreachable: its sessions are missing", index));
+  }
   std::ranges::sort(reply.sessions, {}, &SessionActivity::process_id);
   co_return reply;
 }
@@ -120,7 +123,6 @@ std::vector<SystemView> DefineSystemViews() {
        ReadLocks},
       {12201, "pg_settings", {{"name", TypeId::kText}, {"setting", TypeId::kText}}, ReadSettings},
   };
-  views.push_back(DefineStatementView());
   std::ranges::move(DefineOperatorViews(), std::back_inserter(views));
   return views;
 }
@@ -131,17 +133,6 @@ const std::vector<SystemView>& GetSystemViews() {
 }
 
 }  // namespace
-
-Task<Result<SessionReply>> QueryAllCoordinators(SessionState& session, SessionRequest::Kind kind,
-                                                std::string_view consequence) {
-  CO_ASSIGN_OR_RETURN(SessionReply reply, co_await session.QuerySessions(kind));
-  for (const uint16_t index : reply.unreachable_coordinators) {
-    session.SendNotice(
-        pgwire::Severity::kWarning,
-        MakeError(sql_state::kWarning, "coordinator-{} is unreachable: {}", index, consequence));
-  }
-  co_return reply;
-}
 
 void RegisterSystemViews() {
   std::vector<sql::VirtualTable> tables;

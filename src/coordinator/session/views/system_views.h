@@ -21,10 +21,6 @@ inline sql::Value MakeNullableText(std::string_view text) {
   return text.empty() ? sql::Value() : sql::Value::FromString(text);
 }
 
-// Warns of each unreachable coordinator, with `consequence`. Requires: a broadcast `kind`.
-Task<Result<SessionReply>> QueryAllCoordinators(SessionState& session, SessionRequest::Kind kind,
-                                                std::string_view consequence);
-
 // Idempotent and thread-safe.
 void RegisterSystemViews();
 

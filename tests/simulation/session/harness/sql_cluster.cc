@@ -3,7 +3,6 @@
 #include <deque>
 #include <numeric>
 
-#include "common/metrics.h"
 #include "coordinator/session/session_server.h"
 #include "coordinator/transaction/distributed_transaction_service.h"
 #include "pgwire/frontend_messages.h"
@@ -118,14 +117,6 @@ std::string SqlClient::RunQuery(std::string_view text) {
   return AwaitReplies();
 }
 
-uint64_t GetCounterValue(std::string_view name) {
-  const std::string metrics = FormatMetrics(std::array<std::string_view, 2>{"coordinator", "data"});
-  const std::string prefix = fmt::format("\nsnapshard_{} ", name);
-  const size_t offset = metrics.find(prefix);
-  CHECK(offset != std::string::npos);
-  return std::stoull(metrics.substr(offset + prefix.size()));
-}
-
 SqlCluster::SqlCluster(const ClusterOptions& options) : BaseCluster(options) {
   StartNodes();
   const auto& service = deployment.GetApplication<SqlCoordinator>(kCoordinatorId)->services.front();
@@ -150,7 +141,7 @@ std::unique_ptr<SqlClient> SqlCluster::Connect(NodeId coordinator_id) {
   return std::make_unique<SqlClient>(simulation, socket);
 }
 
-std::unique_ptr<SqlClient> SqlCluster::StartLogin(NodeId coordinator_id) {
+std::unique_ptr<SqlClient> SqlCluster::LogIn(NodeId coordinator_id) {
   std::string packet;
   pgwire::MessageWriter(packet)
       .WriteInteger<int32_t>(3 << 16)
@@ -159,18 +150,8 @@ std::unique_ptr<SqlClient> SqlCluster::StartLogin(NodeId coordinator_id) {
       .WriteString("");
   std::unique_ptr<SqlClient> client = Connect(coordinator_id);
   client->Send(packet);
-  return client;
-}
-
-std::unique_ptr<SqlClient> SqlCluster::LogIn(NodeId coordinator_id) {
-  std::unique_ptr<SqlClient> client = StartLogin(coordinator_id);
   CHECK_EQ(client->AwaitReplies(), "Z;");
   return client;
-}
-
-void SqlCluster::Drain(Duration max_spread, Function<void()> on_drained) {
-  auto& coordinator = *deployment.GetApplication<SqlCoordinator>(kCoordinatorId);
-  coordinator.servers.front().Drain(max_spread, std::move(on_drained));
 }
 
 size_t SqlCluster::GetConnectionCount() const {

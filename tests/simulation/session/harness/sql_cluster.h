@@ -39,9 +39,6 @@ class SqlClient {
   std::shared_ptr<Socket> socket_;
 };
 
-// Returns the sum of a coordinator's or data node's counter over all simulations of this process.
-uint64_t GetCounterValue(std::string_view name);
-
 // Authentication is off.
 class SqlCluster final : public BaseCluster {
  public:
@@ -57,11 +54,7 @@ class SqlCluster final : public BaseCluster {
   void AddConnection(NodeId coordinator_id, std::unique_ptr<ByteStream> stream);
   // The client has sent nothing yet.
   std::unique_ptr<SqlClient> Connect(NodeId coordinator_id = kCoordinatorId);
-  // The client has sent its start-up packet.
-  std::unique_ptr<SqlClient> StartLogin(NodeId coordinator_id);
   std::unique_ptr<SqlClient> LogIn(NodeId coordinator_id = kCoordinatorId);
-  // As in SessionServer, on the first loop of the first coordinator.
-  void Drain(Duration max_spread, Function<void()> on_drained);
   // Of all coordinators. Requires: they are running.
   size_t GetConnectionCount() const;
 
