@@ -5,6 +5,8 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { jobs = int($$2 / 1500000);
   print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 # Each test process runs a cluster of about a dozen nodes.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+# The scripts of tests/regressions mostly wait.
+REGRESSION_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 # release, asan or tsan: see CMakePresets.json.
 PRESET ?= release
 
@@ -41,4 +43,7 @@ test: configure
 	scripts/install-packages test $(if $(filter asan tsan,$(PRESET)),llvm)
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure
-	SNAPSHARD_BINARY=$(BINARY) /usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --dist loadgroup
+	SNAPSHARD_BINARY=$(BINARY) /usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --dist loadgroup \
+	  -m "not regression"
+	SNAPSHARD_BINARY=$(BINARY) /usr/bin/python3 -m pytest --numprocesses $(REGRESSION_JOBS) --dist loadgroup \
+	  tests/test_regressions.py

@@ -3,6 +3,9 @@
 One file per decision: the problem, the options with their numbers, and what failed. The figures are
 those of their day; [docs](../docs) has the current ones.
 
+[bugs](bugs) has one file per bug: who found it, how it showed, its cause, its fix and its test. Its
+promise IDs are those of the [list of promises](promises.md).
+
 ## Transactions
 
 - [How a snapshot is stored and moved](snapshot-representation.md)

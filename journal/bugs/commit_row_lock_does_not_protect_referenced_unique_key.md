@@ -1,0 +1,16 @@
+# Row locks on a parent row do not conflict with uses of a secondary unique key that a foreign key references
+
+Found by the model-run tests of the area `commit`. Line numbers are those of the tested commit.
+
+- Severity: wrong
+- Trigger: plain use
+- Promise: G24, Q1
+- Expected: as in PostgreSQL, FOR UPDATE blocks the insert of a child row, and FOR KEY SHARE blocks a change of the key.
+- Got: both statements commit while the lock is held.
+- Cause: src/sql/planner/foreign_keys.cc:254 locks only the index entry, which a row lock does not touch, and
+  src/sql/executor/write_operators.cc:223 takes kNoKeyUpdate on the row unless the primary key changes.
+- Repeats: 3 of 3 runs; control 0 of 2.
+
+Fix: none yet.
+
+Test: `tests/regressions/commit_row_lock_does_not_protect_referenced_unique_key.py`.

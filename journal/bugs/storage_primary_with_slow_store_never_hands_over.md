@@ -1,0 +1,16 @@
+# A primary whose table files take 3 s per read keeps its role beside two healthy standbys, and a single-row UPDATE takes over 20 s
+
+Found by the model-run tests of the area `storage`. Line numbers are those of the tested commit.
+
+- Severity: hang
+- Trigger: rare fault
+- Promise: P5, G4
+- Expected: writes resume within 10 s, for example through a handover, as they do if the reads hang entirely.
+- Got: the UPDATE takes 21.5 s, and there is no handover.
+- Cause: src/datanode/monitored_worker.cc:43-45 resets the stall time after any completed file operation, so src/datanode/primary.cc:137 never sees 4 s.
+One point miss makes many reads (src/storage/row_cache.cc:176). The rules of the log do not see the store, because the log is only written.
+- Repeats: 3 of 3 runs; control 0 of 2.
+
+Fix: none yet.
+
+Test: `tests/regressions/storage_primary_with_slow_store_never_hands_over.py`.

@@ -1,0 +1,16 @@
+# Planning a 22-byte query on nested join views blocks an event loop, ignores statement_timeout and aborts other transactions
+
+Found by the model-run tests of the area `stress`. Line numbers are those of the tested commit.
+
+- Severity: hang
+- Trigger: plain use
+- Promise: L14, L5, C10, P5
+- Expected: 57014 after 1 s, or 54001; other sessions continue. docs/query-execution.md gives tens of milliseconds or more for planning.
+- Got: SELECT 1 in another session takes 38 s, and an unrelated COMMIT gets 40001 (session expired).
+- Cause: src/coordinator/session/query/query_execution.cc:110-114 plans on the event loop unless the text has 256 KiB, whatever the views
+  expand to, and the planner has no checkpoint. A stack sample was in src/sql/planner/join_ordering.cc:286.
+- Repeats: 2 of 2 runs; control 0 of 1.
+
+Fix: none yet.
+
+Test: `tests/regressions/stress_planning_is_not_preempted.py`.

@@ -1,0 +1,43 @@
+"""Once all definitions together exceed 256 MiB, the start of a coordinator aborts the manager primary.
+
+Open: see the known issues in README.md.
+Severity: crash
+Trigger: ordinary fault
+Promise: P5, L4, L14
+Expected: The DDL that exceeds a limit is refused, or the restarted coordinator serves SQL.
+Got: Every COMMENT commits. At the coordinator's restart the manager aborts on `message.size() <= kMaxLinkMessageSize`.
+Cause: src/manager/replies.cc:18 sends the whole catalog to a new session in one message (catalog_state.cc:35-41), and
+  src/rpc/stream_link.cc:59 asserts its size. Only the change of one transaction is limited (16 MiB), not the total.
+Repeats: 2 of 2 runs; control 0 of 1.
+"""
+
+import signal
+import threading
+import time
+
+import stress_support
+import support
+
+COMMENT_SIZE = 15_000_000
+
+
+def reproduce(is_control):
+    with stress_support.start_single_loop_cluster(query_memory_mb=1024) as cluster:
+        # Each manager reaches an RSS of 1.6 GB. Without one standby the sum stays below the watchdog's limit.
+        standby = cluster.get_nodes(role="manager", state="standby")[0]
+        cluster.send_signal(standby, signal.SIGKILL)
+        connection = support.connect(cluster.urls[0])
+        for index in range(4 if is_control else 18):
+            stress_support.try_execute(connection, f"CREATE TABLE table_{index} (id int)")
+            stress_support.try_execute(connection, f"COMMENT ON TABLE table_{index} IS '{'x' * COMMENT_SIZE}'")
+            time.sleep(0.5)
+        cluster.send_signal(cluster.get_nodes(name="coordinator-0")[0], signal.SIGKILL)
+        time.sleep(0.5)
+        threading.Thread(target=lambda: cluster.run_command("start", "coordinator-0", check=False), daemon=True).start()
+        time.sleep(0.5)
+        cluster.watchdog.add_process("coordinator-0", cluster.get_nodes(name="coordinator-0")[0]["pid"])
+        time.sleep(10)
+        return stress_support.find_exited_nodes(cluster, ignored_names={standby["name"]})
+
+
+support.run_reproduction(reproduce)

@@ -1,0 +1,27 @@
+"""A statement of 11 kB with an IN list of numeric literals such as 7e131000 blocks an event loop and aborts other transactions.
+
+Open: see the known issues in README.md.
+Severity: hang
+Trigger: plain use
+Promise: L14, C10, P5
+Expected: The statement ends at statement_timeout, and other sessions continue.
+Got: With statement_timeout = 1 s, SELECT 1 in another session takes 9 s, and an unrelated COMMIT gets 40001 (session expired).
+Cause: src/sql/planner/fragment_builder.cc:69 encodes the fragment on the loop, and row_encoding.cc:44 formats each long numeric as
+  text. Also seen to block the loop: three CUBEs with 1,600 further keys (over 12 s; Value::operator== encodes, value.cc:137),
+  5,000 regclass literals under a search_path of 30,000 entries (7 s), a cast of 1.5 million names to regclass[] (3 s).
+Repeats: 2 of 2 runs; control 0 of 1.
+"""
+
+import stress_support
+import support
+
+
+def reproduce(is_control):
+    with stress_support.start_single_loop_cluster() as cluster:
+        support.connect(cluster.urls[0]).execute("CREATE TABLE payments (id int PRIMARY KEY, amount numeric)")
+        amounts = ",".join(f"{index}e{1 if is_control else 131000}" for index in range(1, 1000))
+        query = f"SELECT count(*) FROM payments WHERE amount IN ({amounts})"
+        return stress_support.find_event_loop_stall(cluster, lambda connection: stress_support.try_execute(connection, query))
+
+
+support.run_reproduction(reproduce)
