@@ -18,7 +18,18 @@ constexpr int64_t kPinGraceTicks = 60s / kTickInterval;
 constexpr int64_t kRecentContactTicks = 1s / kTickInterval;
 // A node that rotates through the members spends up to 2 s on an unreachable primary.
 constexpr int64_t kRecentRedirectTicks = 2500ms / kTickInterval;
+// One redirect is part of every search for the primary. A repeated one shows that the node has
+// tried this primary in between.
+constexpr int64_t kRepeatedRedirectTicks = 500ms / kTickInterval;
 constexpr int64_t kHandoverTicks = 500ms / kTickInterval;
+// A coordinator that was cut off itself needs up to one link timeout to reconnect to the groups.
+constexpr int64_t kReconnectTicks = 2500ms / kTickInterval;
+
+// The members of a data group count as one node, because the standbys also probe the manager.
+NodeId GetCountedNode(NodeId node) {
+  if (node.role == NodeRole::kData) node.index = 0;
+  return node;
+}
 
 }  // namespace
 
@@ -28,7 +39,10 @@ FailureDetector::SessionHealth& FailureDetector::GetSessionHealth(SessionId sess
 }
 
 void FailureDetector::RecordSessionActivity(SessionId session_id) {
-  GetSessionHealth(session_id).expiry_tick = tick_ + kSilentSessionTicks;
+  SessionHealth& health = GetSessionHealth(session_id);
+  health.expiry_tick = tick_ + kSilentSessionTicks;
+  const TickCount gap = tick_ - std::exchange(health.last_activity_tick, tick_).value_or(tick_);
+  health.connected_tick_count = gap > kRecentContactTicks ? 0 : health.connected_tick_count + gap;
 }
 
 void FailureDetector::RecordSessionDisconnect(SessionId session_id) {
@@ -40,10 +54,20 @@ void FailureDetector::RecordUnreachableRoutes(SessionId session_id, std::vector<
   GetSessionHealth(session_id).unreachable_routes = std::move(routes);
 }
 
-void FailureDetector::RecordContact(NodeId node) { contacts_[node] = tick_; }
+void FailureDetector::RecordContact(NodeId node) {
+  node = GetCountedNode(node);
+  contacts_[node] = tick_;
+  for (StandbyHealth& standby : standbys_) {
+    const auto entry = standby.redirected_nodes.find(node);
+    if (entry != standby.redirected_nodes.end()) entry->second.first_tick.reset();
+  }
+}
 
 void FailureDetector::RecordRedirectedNodes(uint16_t standby_index, std::span<const NodeId> nodes) {
-  for (const NodeId node : nodes) standbys_[standby_index].redirected_nodes[node] = tick_;
+  for (const NodeId node : nodes) {
+    RedirectTicks& redirects = standbys_[standby_index].redirected_nodes[GetCountedNode(node)];
+    redirects = {.first_tick = redirects.first_tick.value_or(tick_), .last_tick = tick_};
+  }
 }
 
 std::vector<Command> FailureDetector::Tick(const ManagerState& state) {
@@ -51,8 +75,9 @@ std::vector<Command> FailureDetector::Tick(const ManagerState& state) {
   std::erase_if(sessions_, [&](auto& entry) { return !state.GetSessions().contains(entry.first); });
   std::erase_if(contacts_, [&](auto& entry) { return tick_ - entry.second > kRecentContactTicks; });
   for (StandbyHealth& standby : standbys_) {
-    std::erase_if(standby.redirected_nodes,
-                  [&](auto& entry) { return tick_ - entry.second > kRecentRedirectTicks; });
+    std::erase_if(standby.redirected_nodes, [&](auto& entry) {
+      return tick_ - entry.second.last_tick > kRecentRedirectTicks;
+    });
     const bool is_better = IsBetterConnected(standby, NodeRole::kCoordinator) ||
                            IsBetterConnected(standby, NodeRole::kData);
     standby.better_connected_tick_count = is_better ? standby.better_connected_tick_count + 1 : 0;
@@ -78,7 +103,9 @@ std::vector<Command> FailureDetector::Tick(const ManagerState& state) {
 bool FailureDetector::IsBetterConnected(const StandbyHealth& standby, NodeRole role) const {
   const auto has_role = [&](const auto& entry) { return entry.first.role == role; };
   const auto is_cut_off = [&](const auto& entry) {
-    return has_role(entry) && !contacts_.contains(entry.first);
+    const auto& [first_tick, last_tick] = entry.second;
+    return has_role(entry) && !contacts_.contains(entry.first) &&
+           last_tick - first_tick.value_or(last_tick) >= kRepeatedRedirectTicks;
   };
   return std::ranges::count_if(standby.redirected_nodes, is_cut_off) >
          std::ranges::count_if(contacts_, has_role);
@@ -86,9 +113,13 @@ bool FailureDetector::IsBetterConnected(const StandbyHealth& standby, NodeRole r
 
 bool FailureDetector::IsUnreachable(const Route& route, const ManagerState& state) const {
   int balance = 0;
-  for (const auto& [session_id, health] : sessions_) {
-    if (state.FindLiveSession(session_id) == nullptr) continue;
-    balance += std::ranges::count(health.unreachable_routes, route) > 0 ? 1 : -1;
+  for (const auto& [session_id, session] : state.GetSessions()) {
+    if (session.is_expired) continue;
+    const auto health = sessions_.find(session_id);
+    const bool is_reported = health != sessions_.end() &&
+                             health->second.connected_tick_count >= kReconnectTicks &&
+                             std::ranges::count(health->second.unreachable_routes, route) > 0;
+    balance += is_reported ? 1 : -1;
   }
   return balance > 0;
 }

@@ -32,7 +32,7 @@ class FailureDetector {
   // Advances by kTickInterval. Returns the expiries that are due.
   std::vector<Command> Tick(const ManagerState& state);
 
-  // Whether most coordinators report that they cannot reach the primary of `route`.
+  // Whether most live sessions report that they cannot reach the primary of `route`.
   bool IsUnreachable(const Route& route, const ManagerState& state) const;
   // Returns a standby that, for some time, more coordinators or more groups have been reaching
   // instead of this primary.
@@ -40,15 +40,21 @@ class FailureDetector {
 
  private:
   using TickCount = int64_t;
-  using ContactTicks = std::map<NodeId, TickCount>;
 
   struct SessionHealth {
     TickCount expiry_tick = 0;
+    std::optional<TickCount> last_activity_tick;
+    TickCount connected_tick_count = 0;  // The duration of the activity since its last gap.
     std::vector<Route> unreachable_routes;
   };
 
+  struct RedirectTicks {
+    std::optional<TickCount> first_tick;  // Since the node's last contact with this primary.
+    TickCount last_tick = 0;
+  };
+
   struct StandbyHealth {
-    ContactTicks redirected_nodes;
+    std::map<NodeId, RedirectTicks> redirected_nodes;
     TickCount better_connected_tick_count = 0;
   };
 
@@ -57,7 +63,7 @@ class FailureDetector {
 
   TickCount tick_ = 0;
   std::map<SessionId, SessionHealth> sessions_;
-  ContactTicks contacts_;
+  std::map<NodeId, TickCount> contacts_;
   std::array<StandbyHealth, kMemberCount> standbys_;
 };
 

@@ -1,0 +1,87 @@
+#include "manager/failure_detector.h"
+
+#include <gtest/gtest.h>
+
+namespace snapshard::manager {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Route kRoute{.group = 3, .term = 1};
+constexpr NodeId kCoordinator{.role = NodeRole::kCoordinator};
+
+class FailureDetectorTest : public testing::Test {
+ protected:
+  SessionId OpenProxySession(uint16_t coordinator_index) {
+    const Command command = OpenSession{{.coordinator_index = coordinator_index}};
+    return state_.ApplyStep({&command, 1}).opened_session_ids[0];
+  }
+
+  void ReportRoutes(SessionId session_id, std::vector<Route> unreachable_routes) {
+    detector_.RecordSessionActivity(session_id);
+    detector_.RecordUnreachableRoutes(session_id, std::move(unreachable_routes));
+  }
+
+  void RecordRedirect(NodeId node) {
+    detector_.RecordRedirectedNodes(/*standby_index=*/0, {&node, 1});
+  }
+
+  // Calls `send_requests` before each tick. Returns whether any primary was told to hand over.
+  bool RunTicks(std::chrono::milliseconds duration, auto send_requests) {
+    bool has_handover = false;
+    for (; duration > 0ms; duration -= kTickInterval) {
+      send_requests();
+      has_handover |= detector_.IsUnreachable(kRoute, state_);
+      detector_.Tick(state_);
+      has_handover |= detector_.FindBetterConnectedStandby().has_value();
+    }
+    return has_handover;
+  }
+
+  ManagerState state_;
+  FailureDetector detector_;
+};
+
+TEST_F(FailureDetectorTest, FirstReportOfATermIsNoMajority) {
+  const SessionId session_id = OpenProxySession(0);
+  OpenProxySession(1);
+  EXPECT_FALSE(RunTicks(5s, [&] { ReportRoutes(session_id, {kRoute}); }));
+}
+
+TEST_F(FailureDetectorTest, ReportAfterAnIsolationCountsOnlyIfItPersists) {
+  const SessionId session_id = OpenProxySession(0);
+  EXPECT_FALSE(RunTicks(5s, [&] { ReportRoutes(session_id, {}); }));
+  EXPECT_FALSE(RunTicks(1500ms, [] {}));
+  EXPECT_FALSE(RunTicks(2s, [&] { ReportRoutes(session_id, {kRoute}); }));
+  EXPECT_TRUE(RunTicks(1s, [&] { ReportRoutes(session_id, {kRoute}); }));
+}
+
+TEST_F(FailureDetectorTest, ReportOfAConnectedCoordinatorCountsAtOnce) {
+  const SessionId session_id = OpenProxySession(0);
+  EXPECT_FALSE(RunTicks(5s, [&] { ReportRoutes(session_id, {}); }));
+  EXPECT_TRUE(RunTicks(kTickInterval, [&] { ReportRoutes(session_id, {kRoute}); }));
+}
+
+TEST_F(FailureDetectorTest, RedirectCountsOnlyIfItIsRepeatedWithoutAContact) {
+  RecordRedirect(kCoordinator);
+  EXPECT_FALSE(RunTicks(2s, [] {}));
+  detector_.RecordContact(kCoordinator);
+  RecordRedirect(kCoordinator);
+  EXPECT_FALSE(RunTicks(2s, [] {}));
+  RecordRedirect(kCoordinator);
+  EXPECT_TRUE(RunTicks(500ms, [] {}));
+}
+
+TEST_F(FailureDetectorTest, ProbesOfDataStandbysDoNotOutvoteTheirPrimary) {
+  const auto redirect_standbys = [&] {
+    for (const uint16_t index : {1, 2}) RecordRedirect({.role = NodeRole::kData, .index = index});
+  };
+  EXPECT_FALSE(RunTicks(3s, [&] {
+    redirect_standbys();
+    detector_.RecordContact({.role = NodeRole::kData});
+  }));
+  EXPECT_TRUE(RunTicks(2s, redirect_standbys));
+}
+
+}  // namespace
+}  // namespace snapshard::manager
