@@ -9,6 +9,8 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 REGRESSION_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 # release, asan or tsan: see CMakePresets.json.
 PRESET ?= release
+# Of each ctest entry.
+CTEST_TIMEOUT_S ?= $(if $(filter release,$(PRESET)),900,7200)
 
 BUILD_DIRECTORY := build/$(PRESET)
 BINARY := $(BUILD_DIRECTORY)/snapshard
@@ -42,7 +44,7 @@ profile:
 test: configure
 	scripts/install-packages test $(if $(filter asan tsan,$(PRESET)),llvm)
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS)
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --timeout $(CTEST_TIMEOUT_S) --output-on-failure
 	SNAPSHARD_BINARY=$(BINARY) /usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --dist loadgroup \
 	  -m "not regression"
 	SNAPSHARD_BINARY=$(BINARY) /usr/bin/python3 -m pytest --numprocesses $(REGRESSION_JOBS) --dist loadgroup \

@@ -12,6 +12,8 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   and deadlock_detector.cc:42 dereferences the null result of FindBlocker(). This is from the code; there is no stack trace.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: as in [commit_two_transactions_commit_the_same_primary_key](commit_two_transactions_commit_the_same_primary_key.md). With a trace in
+the unfixed code, the seeds 5157 and 12723 of `simulation_test` restored a lock to a writer in that lock's queue just before they crashed.
+They passed with this fix as the only change.
 
 Test: `tests/regressions/commit_overlapping_bulk_inserts_crash_primary.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   still finds the spilled row undecided, and request_access.cc:161 gives its lock back to the writer, after the rollback.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: as in [commit_two_transactions_commit_the_same_primary_key](commit_two_transactions_commit_the_same_primary_key.md). The script depends
+on timing; `SpilledRowTest.RollbackResumesOnlyTheWaitersOfItsCommands` forces the case.
 
 Test: `tests/regressions/commit_rollback_to_keeps_locks_of_bulk_insert.py`.

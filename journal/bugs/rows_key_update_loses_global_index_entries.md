@@ -12,6 +12,8 @@ Found by the model-run tests of the area `rows`. Line numbers are those of the t
   insertion, and a later batch then deletes the entry.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: an insertion that finds its entry present writes it again, and a deletion skips an entry that the current command has written. A
+command never changes a row that it has written, so such an entry always belongs to a new row, whatever the order of the batches.
+`tests/sql/cases/distributed_writes.sql` has a case with 3,000 rows.
 
 Test: `tests/regressions/rows_key_update_loses_global_index_entries.py`.

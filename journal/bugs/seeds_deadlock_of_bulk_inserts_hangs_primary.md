@@ -13,6 +13,8 @@ Found by the model-run tests of the area `seeds`. Line numbers are those of the 
   The two coroutines resume each other within one turn, so no timer or probe runs. Line 221 has the same release. Simulation seed 1745.
 - Repeats: 2 of 2 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: as in [commit_two_transactions_commit_the_same_primary_key](commit_two_transactions_commit_the_same_primary_key.md). With a trace in
+the unfixed code, the seeds 5695, 5709, 1745, 4980 and 8663 of `simulation_test` each restored spilled locks thousands of times. They passed
+with this fix as the only change.
 
 Test: `tests/regressions/seeds_deadlock_of_bulk_inserts_hangs_primary.py`.

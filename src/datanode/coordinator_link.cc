@@ -241,7 +241,7 @@ Status CoordinatorLink::Handle(const protocol::ReserveRow& message) {
   };
   if (context_.transactions.AcquireLock(message.key, request) == LockResult::kWaiting) {
     reservation.watch =
-        std::make_unique<DeadlockDetector::Watch>(context_.deadlock_detector, request);
+        std::make_unique<DeadlockDetector::Watch>(context_.deadlock_detector, request, message.key);
   } else {
     request.handle_result();
   }

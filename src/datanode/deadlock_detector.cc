@@ -27,9 +27,12 @@ TransactionId GetDisplayedId(const LockOwner& owner) {
 
 }  // namespace
 
-DeadlockDetector::Watch::Watch(DeadlockDetector& detector, LockRequest& request)
+DeadlockDetector::Watch::Watch(DeadlockDetector& detector, LockRequest& request,
+                               std::string_view row_key)
     : detector_(detector),
       request_(request),
+      storage_id_(
+          boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(row_key.data()))),
       entry_(detector.watches_.emplace(request.owner->age, this)),
       start_time_(detector.loop_.GetTime()),
       first_probe_id_(detector.last_probe_id_ + 1),
@@ -88,10 +91,8 @@ std::vector<GroupActivity::LockWait> DeadlockDetector::ListWaits() const {
   for (const auto& [age, watch] : watches_) {
     const LockRequest& request = watch->request_;
     if (!request.is_linked()) continue;
-    const StorageId storage_id = boost::endian::load_big_u32(
-        reinterpret_cast<const unsigned char*>(request.lock->key.data()));
     waits.push_back({GetDisplayedId(*request.owner),
-                     GetDisplayedId(*LockTable::FindBlocker(request)), storage_id});
+                     GetDisplayedId(*LockTable::FindBlocker(request)), watch->storage_id_});
   }
   return waits;
 }

@@ -23,7 +23,8 @@ class DeadlockDetector {
   // Sends the probes of a waiting request. The request outlives it.
   class Watch {
    public:
-    Watch(DeadlockDetector& detector, LockRequest& request);
+    // `row_key` is the row for which the request waits.
+    Watch(DeadlockDetector& detector, LockRequest& request, std::string_view row_key);
     Watch(const Watch&) = delete;
     ~Watch() { detector_.watches_.erase(entry_); }
 
@@ -37,6 +38,7 @@ class DeadlockDetector {
 
     DeadlockDetector& detector_;
     LockRequest& request_;
+    const StorageId storage_id_;
     const std::multimap<TransactionId, Watch*>::iterator entry_;
     const TimePoint start_time_;
     const uint64_t first_probe_id_;

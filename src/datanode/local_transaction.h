@@ -11,6 +11,7 @@
 #include "common/status.h"
 #include "datanode/lock_table.h"
 #include "datanode/spill_queue.h"
+#include "datanode/spilled_command_locks.h"
 #include "datanode/write_buffer.h"
 #include "runtime/event_loop.h"
 #include "txn/data_protocol.h"
@@ -60,6 +61,7 @@ struct LocalTransaction {
   MemoryCharge memory_charge;                           // For its writes and locks.
   std::unique_ptr<SpillQueue> spills;                   // Null unless it has spilled rows.
   absl::InlinedVector<CommandStart, 4> command_starts;  // In increasing order of command.
+  SpilledCommandLocks spilled_command_locks;
 
   std::optional<CommandStart> rollback_target;  // While a large rollback is in progress.
 

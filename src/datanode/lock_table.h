@@ -114,8 +114,8 @@ class LockTable {
   // Sets and returns request.result. Requires: the owner has no other request that waits.
   LockResult Acquire(std::string_view key, LockRequest& request);
 
-  // Grants a lock regardless of other holders: for a transaction that an earlier primary prepared,
-  // or that has spilled the row.
+  // Records a lock that `owner` has implicitly, without a check for conflicts. Requires: `owner`
+  // runs no request, and no other owner has a conflicting lock, except in a chain with `owner`.
   void Restore(std::string_view key, LockOwner& owner, LockMode mode);
 
   // Undoes the acquisitions of `owner` after its first `acquisition_count`, and serves the waiters

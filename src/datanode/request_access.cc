@@ -119,7 +119,6 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
   AddWork(kRowAccessCost);
   LocalTransaction& transaction = *request_.GetTransaction();
   LockRequest& lock_request = transaction.lock_request;
-  lock_request.mode = mode;
   const bool is_eligible = policy == LockWaitPolicy::kWait && IsEligibleForChains();
   const bool is_exclusive = mode >= LockMode::kNoKeyUpdate;
   ContentionEstimator& estimator = context_.transactions.GetContentionEstimator();
@@ -127,14 +126,19 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
   if (is_eligible && is_exclusive && estimator.IsHot(key) && !IsLockedAgainstWriters(key)) {
     level = estimator.RecordRequest(key);
   }
+  // Unless it is empty, the next iteration waits for this lock instead of the row's.
+  std::string command_key;
   while (true) {
+    const bool locks_row = command_key.empty();
     if (level > transaction.max_level) co_await request_.PauseForContention(level);
     lock_request.may_wait =
         is_eligible ? MayWaitAtLevel(transaction, level) : policy == LockWaitPolicy::kWait;
-    lock_request.may_chain = level > 0 && transaction.may_chain && is_exclusive;
+    lock_request.may_chain = locks_row && level > 0 && transaction.may_chain && is_exclusive;
+    lock_request.mode = locks_row ? mode : LockMode::kKeyShare;
     acquisition_count_ = transaction.owner.acquisitions.GetSize();
-    if (context_.transactions.AcquireLock(key, lock_request) == LockResult::kWaiting) {
-      CO_RETURN_IF_ERROR(co_await WaitForLock());
+    if (context_.transactions.AcquireLock(locks_row ? key : command_key, lock_request) ==
+        LockResult::kWaiting) {
+      CO_RETURN_IF_ERROR(co_await WaitForLock(key));
     }
     if (lock_request.result == LockResult::kUnavailable && level == 0) {
       if (policy == LockWaitPolicy::kSkip) co_return std::nullopt;
@@ -144,6 +148,11 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
       continue;
     }
     if (lock_request.result != LockResult::kGranted) co_return request_.ReportConflict(key);
+    if (!locks_row) {
+      ReleaseNewLock();
+      command_key.clear();
+      continue;
+    }
     transaction.held_level = std::max(transaction.held_level, level);
     if (const WriteBuffer::Write* write = transaction.writes.Find(key)) {
       co_return RowVersion{transaction.GetId(), transaction.GetId(),
@@ -151,16 +160,17 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
     }
     CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
     if (!newest.undecided_command_id || newest.writer_id == transaction.GetId()) co_return newest;
+    // The outcome can have been applied since a worker read the row.
+    const TransactionOutcome outcome =
+        context_.state.GetBulkLoads().GetRowOutcome(newest.writer_id, *newest.undecided_command_id);
     ReleaseNewLock();
-    co_await RestoreSpilledLock(key, newest.writer_id);
-  }
-}
-
-Task<> RequestAccess::RestoreSpilledLock(std::string_view key, TransactionId writer_id) {
-  if (LocalTransaction* writer = context_.transactions.Find(writer_id)) {
-    context_.transactions.GetLocks().Restore(key, writer->owner, LockMode::kUpdate);
-  } else {
-    co_await context_.transactions.WaitForDecision(writer_id);
+    if (outcome != TransactionOutcome::kInProgress) continue;
+    if (LocalTransaction* writer = context_.transactions.Find(newest.writer_id)) {
+      command_key = writer->spilled_command_locks.LockCommand(
+          context_.transactions.GetLocks(), writer->owner, *newest.undecided_command_id);
+    } else {
+      co_await context_.transactions.WaitForDecision(newest.writer_id);
+    }
   }
 }
 
@@ -333,7 +343,7 @@ Status RequestAccess::ReserveCapacity(size_t size) {
   return error;
 }
 
-Task<Status> RequestAccess::WaitForLock() {
+Task<Status> RequestAccess::WaitForLock(std::string_view row_key) {
   LocalTransaction& transaction = *request_.GetTransaction();
   LockRequest& lock_request = transaction.lock_request;
   LocalTransaction* blocker =
@@ -341,7 +351,7 @@ Task<Status> RequestAccess::WaitForLock() {
   if (blocker != nullptr && request_.GetSnapshot().IsVisible(blocker->GetId())) {
     context_.transactions.MarkAwaited(*blocker);
   }
-  DeadlockDetector::Watch watch(context_.deadlock_detector, lock_request);
+  DeadlockDetector::Watch watch(context_.deadlock_detector, lock_request, row_key);
   std::unique_ptr<Timer> timer;
   if (const uint32_t timeout_ms = request_.GetMessage().lock_timeout_ms; timeout_ms > 0) {
     timer = request_.GetLoop().CreateTimer([&transaction] {

@@ -75,14 +75,12 @@ class RequestAccess final : public ShardAccess {
   Status AcceptNewerVersion(std::string_view key);
   // Reports the committed holders of `key`, in a conflicting mode, that the snapshot misses.
   Task<Status> CheckLockMarkers(std::string_view key, LockMode mode);
-  // Makes the lock that a spilled row of another transaction stands for explicit.
-  Task<> RestoreSpilledLock(std::string_view key, TransactionId writer_id);
 
   // Fails unless the transaction may hold one more lock or write, of `size` bytes.
   Status ReserveCapacity(size_t size);
   // Whether the request leaves the order of its contended locks to the coordinator, and may chain.
   bool IsEligibleForChains() const;
-  Task<Status> WaitForLock();
+  Task<Status> WaitForLock(std::string_view row_key);
   // Gives up the lock that the last LockNewest() has acquired.
   void ReleaseNewLock();
   bool CanSpill(std::string_view key, const RowVersion& newest) const;

@@ -221,6 +221,7 @@ void TransactionTable::HandleSpillStored(TransactionId transaction_id) {
   } else if (LocalTransaction* transaction = Find(transaction_id);
              transaction != nullptr && transaction->spills != nullptr) {
     transaction->spills->HandleRecordStored();
+    transaction->spilled_command_locks.ReleaseRolledBack(locks_, state_.GetBulkLoads());
     transaction->changed.NotifyAll();
   }
 }
@@ -378,6 +379,7 @@ std::unique_ptr<LocalTransaction> TransactionTable::RemoveTransaction(
 
   transaction->lock_request.unlink();
   if (transaction->spills != nullptr) transaction->spills->ReleaseLocks();
+  transaction->spilled_command_locks.ReleaseAll(locks_);
   transaction->users.clear_and_dispose(
       [&](TransactionUser* user) { user->HandleTransactionEnd(reason); });
   transaction->changed.NotifyAll();

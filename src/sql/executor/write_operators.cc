@@ -23,14 +23,20 @@ class EntryWriter {
   Task<Status> Insert(const IndexEntry& entry, RowView row) const {
     CO_RETURN_IF_ERROR(index_.CheckAcceptsKeys());
     CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await shard_.Insert(entry.key, entry.value));
-    if (is_inserted || !entry.is_unique) co_return {};
-    co_return table_.MakeDuplicateError(index_, row, false, state_.context);
+    if (is_inserted) co_return {};
+    if (entry.is_unique) co_return table_.MakeDuplicateError(index_, row, false, state_.context);
+    // The entry belongs to the row that had this row key before the current command. Its deletion
+    // is in a later batch, and skips the entry once it is written here.
+    CO_ASSIGN_OR_RETURN(std::ignore, co_await LockEntry(entry, LockWaitPolicy::kWait));
+    co_return shard_.Write(entry.key, entry.value);
   }
 
   Task<Status> Delete(const IndexEntry& entry) const {
     // A backfill does not lock rows, and the lock of a global entry's row is on another group.
     if (entry.is_unique || index_.is_global || index_.state != BuildState::kValid) {
       CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(entry, LockWaitPolicy::kWait));
+      // A command changes no row that it has written, so this entry belongs to another row.
+      if (locked.is_written_by_current_command) co_return {};
       // During a build, the key can belong to a duplicate of a row that has no entry yet.
       if (locked.value && !HaveSameRowKey(*locked.value, entry.value)) co_return {};
     }

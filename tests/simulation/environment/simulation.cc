@@ -2,8 +2,11 @@
 
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <cstdlib>
+#include <mutex>
+#include <thread>
 #include <utility>
 
 #include "common/logging.h"
@@ -29,6 +32,20 @@ class SimulationFormatter final : public spdlog::formatter {
  private:
   const Scheduler& scheduler_;
 };
+
+// Aborts the process at 4 GiB of resident memory, so that an infinite loop that allocates fails
+// only its own test. An rlimit would also count the untouched stacks of fibers.
+void StartMemoryWatchdog() {
+#if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
+  std::thread([] {
+    constexpr int64_t kMaxResidentSizeKib = int64_t{4} << 20;
+    for (rusage usage{}; getrusage(RUSAGE_SELF, &usage) == 0;) {
+      CHECK_LT(usage.ru_maxrss, kMaxResidentSizeKib);
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    }
+  }).detach();
+#endif
+}
 
 }  // namespace
 
@@ -105,6 +122,8 @@ void SimulatedNode::Resume() {
 
 Simulation::Simulation(const SimulationOptions& options)
     : options_(options), scheduler_(options.seed), network_(scheduler_, options.packet_delay) {
+  static std::once_flag watchdog_flag;
+  std::call_once(watchdog_flag, StartMemoryWatchdog);
   // Errors remain visible, because a failed assertion reports itself as one.
   SetLogLevel(std::getenv("SNAPSHARD_SIMULATION_LOG") != nullptr ? LogLevel::kInfo
                                                                  : LogLevel::kError);

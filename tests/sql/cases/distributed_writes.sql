@@ -100,3 +100,11 @@ update handles set handle = 'h8' where handle = 'h7';
 update handles set handle = 'renamed' where handle = 'h7' returning id, handle;
 delete from handles where ${found} returning id;
 select * from handles where handle in ('h1', 'h2', 'h7', 'h9', 'renamed');
+
+-- An entry with a NULL ends with the row key, which passes from one row to the next.
+create table cards (id int primary key, customer_id int, closed_on date, unique (customer_id, closed_on));
+insert into cards select g, 7, null from generate_series(1, 3000) g;
+update cards set id = id - 1;
+select count(*), sum(id) from cards where customer_id = 7;
+with removed as (delete from cards where id < 10 returning id) insert into cards select id, 7, null from removed;
+select count(*), sum(id) from cards where customer_id = 7;

@@ -314,5 +314,50 @@ TEST(SpillTest, DeadlockThroughASpilledRowIsDetected) {
   EXPECT_EQ(group.Run(younger, "lock a update"), "40P01 a");
 }
 
+// Every inserted row is spilled in a batch of its own.
+class SpilledRowTest : public testing::Test, protected TestGroup {
+ protected:
+  SpilledRowTest() : TestGroup({}, {.spill_threshold = 0, .spill_batch_size = 1}) {}
+
+  using TestGroup::Run;
+
+  TestTransaction first_ = GetManager().Begin();
+  TestTransaction second_ = GetManager().Begin();
+  TestTransaction loader_ = GetManager().Begin();
+};
+
+TEST_F(SpilledRowTest, RollbackResumesOnlyTheWaitersOfItsCommands) {
+  Run(loader_, "insert a 1");
+  Run(loader_, "insert b 1");
+  GetSimulation().RunFor(1s);
+  const RequestId first_id = Send(first_, "insert a 2");
+  const RequestId second_id = Send(second_, "insert b 2");
+  EXPECT_EQ(Await(second_id), "waiting");
+  SendMessage(protocol::RollBackToCommand{loader_.id, 2});
+  EXPECT_EQ(Await(second_id), "ok");
+  EXPECT_EQ(Await(first_id), "waiting");
+  EXPECT_EQ(Run(loader_, "lock b update skip"), "skipped");
+  Commit(loader_);
+  EXPECT_EQ(Await(first_id), "exists");
+}
+
+TEST_F(SpilledRowTest, WriterLocksItsRowWhileOlderTransactionsWait) {
+  Run(loader_, "insert a 1");
+  const RequestId first_id = Send(first_, "insert a 2");
+  const RequestId second_id = Send(second_, "insert a 3");
+  EXPECT_EQ(Run(loader_, "update a 4"), "1");
+  Abort(loader_);
+  EXPECT_EQ(Await(first_id), "ok");
+  EXPECT_EQ(Await(second_id), "waiting");
+  Commit(first_);
+  EXPECT_EQ(Await(second_id), "exists");
+}
+
+TEST_F(SpilledRowTest, WaitEndsAtTheLockTimeout) {
+  Run(loader_, "insert a 1");
+  GetSimulation().RunFor(1s);
+  EXPECT_EQ(Run(first_, "insert a 2", {.lock_timeout_ms = 500}), "55P03");
+}
+
 }  // namespace
 }  // namespace snapshard::datanode
