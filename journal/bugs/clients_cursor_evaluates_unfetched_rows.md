@@ -12,6 +12,7 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     the row limit is, also for a plan with volatile functions.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: A portal passes its row limit to the execution. Expressions without side effects that run on the data nodes are still
+evaluated a chunk ahead, so their error can come before its row. `tests/sql/cases/volatile_calls.sql` has related cases.
 
 Test: `tests/regressions/clients_cursor_evaluates_unfetched_rows.py`.

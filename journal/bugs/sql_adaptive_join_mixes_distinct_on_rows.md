@@ -12,6 +12,7 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   (analysis.cc:129) checks only the size of the tree.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: A right side with DISTINCT, LIMIT, a window or a collecting aggregate is planned once, for look-ups. Cost: such a join no
+longer switches to a scan when the left side is large.
 
 Test: `tests/regressions/sql_adaptive_join_mixes_distinct_on_rows.py`.

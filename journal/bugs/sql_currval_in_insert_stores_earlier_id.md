@@ -11,6 +11,8 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   operator handles a whole batch. PostgreSQL evaluates one row at a time, in column order.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: A row with a stateful call is evaluated in the order of PostgreSQL, and a statement in which one call can read what another
+changes passes one row at a time through the operators of the coordinator. Cost: such a statement sends one request per row.
+`tests/sql/cases/volatile_calls.sql` has related cases.
 
 Test: `tests/regressions/sql_currval_in_insert_stores_earlier_id.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   the shards' rows are merged by account_id only.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: A sort that a required order already satisfies keeps that longer order for the merge.
 
 Test: `tests/regressions/sql_distinct_on_ignores_subquery_order.py`.

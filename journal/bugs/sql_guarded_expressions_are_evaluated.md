@@ -12,6 +12,8 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   in a simple CASE with a computed operand.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: AND and OR give guards too, and an operand that must not be evaluated twice is first computed as a column (ported from
+f3ce196). A FILTER clause guards the arguments of window calls, and subqueries as arguments; a volatile one is computed as a
+column. `tests/sql/cases/volatile_calls.sql` has related cases.
 
 Test: `tests/regressions/sql_guarded_expressions_are_evaluated.py`.

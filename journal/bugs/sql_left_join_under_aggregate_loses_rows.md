@@ -11,6 +11,7 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   Its guard HasSideEffects (analysis.cc:146) does not enter subqueries, so the two evaluations can differ.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: The reference to a volatile subquery is volatile, so the guard sees it. The split is also skipped if the rows of the input
+depend on the order of ties.
 
 Test: `tests/regressions/sql_left_join_under_aggregate_loses_rows.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   count hint (remote_operators.cc:30, fragment.cc:101). Only ProjectOperator stops at the hint.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: A filter that calls a session function stops at the row count that its parent needs, as a projection does.
 
 Test: `tests/regressions/sql_limit_takes_extra_advisory_locks.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   then in the error parameter of a subquery, and src/sql/functions/general_functions.cc:147 reads that array as a string.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: The switch to the fallback plan clears all parameters but the statement's own.
 
 Test: `tests/regressions/sql_not_in_fallback_reads_stale_parameter.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   constant. PostgreSQL replaces a constant only where it is the output column that GROUP BY names.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: A constant is a key only in the output that GROUP BY denotes. `tests/sql/cases/volatile_calls.sql` has related cases.
 
 Test: `tests/regressions/sql_rollup_replaces_equal_expressions.py`.

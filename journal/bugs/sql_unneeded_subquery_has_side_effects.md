@@ -11,6 +11,8 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   all initial steps before the statement. PostgreSQL runs one when its value is first read.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: A subquery that calls a stateful function is a guarded Apply over its buffer, which is filled on first use. It still runs
+before the statement if it supplies an index key, a LIMIT or a FULL JOIN condition, or if the statement has over 500 subqueries.
+Cost: the expression around it runs on the coordinator. `tests/sql/cases/volatile_calls.sql` has related cases.
 
 Test: `tests/regressions/sql_unneeded_subquery_has_side_effects.py`.

@@ -11,6 +11,8 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   statement, even if the statement calls set_config(). Of the conditional expressions, line 235 excepts only CASE.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: A statement with dependent calls does not evaluate session functions in advance, so its conditions on them run on the
+coordinator. The error of an initial subquery is also deferred to its use for the SQLSTATE classes 23, 3F and 42.
+`tests/sql/cases/volatile_calls.sql` has related cases.
 
 Test: `tests/regressions/sql_update_stores_setting_from_before_set_config.py`.

@@ -11,6 +11,8 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   caches the part of the subquery that reads no outer column. The overload for expressions (line 145) has the check.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: The reference to a correlated subquery with a volatile call is itself volatile, so every existing guard of a rewrite or a
+cache covers it, and a volatile tree is never loop invariant. A volatile side of a join that is read for each left row is
+materialized once. `tests/sql/cases/volatile_calls.sql` has related cases.
 
 Test: `tests/regressions/sql_volatile_subquery_is_cached.py`.

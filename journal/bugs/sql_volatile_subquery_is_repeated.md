@@ -11,6 +11,8 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   Its result is cached only if the estimated row count is at least 5 (plan_assembler.cc:383).
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: The plan of a subquery with a volatile call becomes a WITH query, whose buffer all readers share, so neither the estimate nor
+the number of uses decides how often it runs. One difference remains on purpose: PostgreSQL copies the operand of BETWEEN, and so
+runs a subquery there twice. `tests/sql/cases/volatile_calls.sql` has related cases.
 
 Test: `tests/regressions/sql_volatile_subquery_is_repeated.py`.

@@ -12,6 +12,8 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   if it is volatile or MATERIALIZED.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: A correlated WITH query with a volatile call has one buffer, which the Apply that supplies its outer columns resets for each
+row. A cache keyed by the outer values would have repeated a result for equal rows. The reference to a volatile subquery is
+volatile, which prevents look-ups. `tests/sql/cases/volatile_calls.sql` has related cases.
 
 Test: `tests/regressions/sql_volatile_with_query_is_repeated.py`.

@@ -81,6 +81,8 @@ Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
     const auto output = std::ranges::find_if(outputs, [&](const NamedExpression& candidate) {
       return named != nullptr ? &candidate == named : AreEqual(candidate.expression, key);
     });
+    // ApplyGrouping() recognizes the output of a constant key by its address.
+    if (output != outputs.end()) key = output->expression;
     items.push_back({std::move(key), static_cast<size_t>(output - outputs.begin())});
   }
   if (!select.grouping_sets.empty() && SeparateEqualKeys(items, outputs) &&
@@ -188,8 +190,11 @@ Status StatementBinder::ApplyGrouping(const Scope& scope, Grouping& grouping,
     // Without grouping sets, a constant is the same in every group.
     if (!grouping.has_sets && !node->Has(Expression::kUsesColumns | Expression::kVolatile))
       return node;
+    // With them, it is a key only in the output that GROUP BY denotes.
+    const bool is_constant = !node->Has(Expression::kUsesColumns | Expression::kUsesSettings);
     for (const ComputedColumn& key : grouping.written_keys) {
-      if (AreEqual(key.expression, node)) return MakeColumn(key.column, node->type);
+      if (is_constant ? key.expression == node : AreEqual(key.expression, node))
+        return MakeColumn(key.column, node->type);
     }
     if (node->kind != ExpressionKind::kColumn) return nullptr;
     const ColumnInfo& info = columns_[node->index];

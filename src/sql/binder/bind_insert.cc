@@ -111,6 +111,7 @@ Status StatementBinder::BindInsertRows(Scope& scope, const ast::Insert& node,
   scope.clause = {"VALUES"};
   Values source;
   source.rows.reserve(rows.size());
+  bool has_stateful_call = false;
   for (const ast::ExpressionList& row : rows) {
     if (row.size() != value_count) {
       return MakeErrorAt(row.front()->position, sql_state::kSyntaxError,
@@ -122,6 +123,8 @@ Status StatementBinder::BindInsertRows(Scope& scope, const ast::Insert& node,
       ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(scope, *row[index]));
       ASSIGN_OR_RETURN(const bool is_stored,
                        CheckSuppliedValue(table.columns[positions[index]], node.overriding));
+      has_stateful_call |=
+          value->Has(Expression::kVolatile) && value->Has(Expression::kCoordinatorOnly);
       if (is_stored) cells[index] = std::move(value);
     }
     // An explicit cast anywhere in the row decides the type of a parameter first.
@@ -131,6 +134,16 @@ Status StatementBinder::BindInsertRows(Scope& scope, const ast::Insert& node,
           PrepareStoredValue(cells[index], table.columns[positions[index]], row[index]->position));
     }
   }
+  // A call such as currval() observes the order: the columns of a single row are evaluated in the
+  // table's order, and those of several rows as written, before the omitted ones.
+  if (has_stateful_call && rows.size() == 1) {
+    for (size_t index = 0; index < value_count; ++index) {
+      if (!table.columns[positions[index]].is_generated)
+        values[positions[index]] = source.rows[0][index];
+    }
+    plan = MakeSingleRow();
+    return {};
+  }
   for (const ColumnPosition position : positions.first(value_count)) {
     const ColumnDefinition& column = table.columns[position];
     // CompleteRow() draws from a sequence after the other values have been converted, so that an
@@ -139,7 +152,8 @@ Status StatementBinder::BindInsertRows(Scope& scope, const ast::Insert& node,
     const auto is_default = [&](const Expressions& cells) {
       return cells[index] == column.default_value;
     };
-    if (std::ranges::all_of(source.rows, is_default)) {
+    if ((!has_stateful_call || column.is_generated) &&
+        std::ranges::all_of(source.rows, is_default)) {
       for (Expressions& cells : source.rows) cells.erase(cells.begin() + index);
       continue;
     }
@@ -179,8 +193,9 @@ Status StatementBinder::CompleteRow(const Scope& scope, const TableDefinition& t
   Project project;
   for (ColumnPosition position = 0; position < values.size(); ++position) {
     ExpressionPtr& value = values[position];
-    if (value != nullptr) continue;
-    ASSIGN_OR_RETURN(value, PrepareStoredValue(nullptr, table.columns[position], 0));
+    if (value == nullptr) {
+      ASSIGN_OR_RETURN(value, PrepareStoredValue(nullptr, table.columns[position], 0));
+    }
     // A generated column must see the value that is stored, not a second evaluation.
     if (has_generated && value->Has(Expression::kVolatile)) {
       value = AddProjection(scope, table.columns[position].name, value, project);

@@ -25,6 +25,7 @@ class ApplyOperator final : public ReadingOperator<physical::Apply> {
           batch.MoveRow(input_.TakeRow());
           continue;
         }
+        for (const uint32_t buffer : operation_.reset_buffers) state_.GetBuffer(buffer) = {};
         if (!right_) right_ = CreateOperator(node_.children[1], state_);
         is_right_running_ = true;
         is_matched_ = false;

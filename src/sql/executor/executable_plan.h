@@ -18,8 +18,8 @@ struct InitialStep {
   std::optional<uint32_t> parameter;
   // Otherwise, receives the rows of a WITH query that modifies a table.
   uint32_t buffer = 0;
-  // Set if the statement may not evaluate the subquery. Receives NULL, or the encoded cardinality
-  // violation or data exception, which the expressions that read `parameter` then raise.
+  // Set if the statement may not evaluate the subquery. Receives NULL, or the encoded error of
+  // its evaluation, which the expressions that read `parameter` then raise.
   std::optional<uint32_t> error_parameter;
 };
 
@@ -52,6 +52,8 @@ struct ExecutablePlan {
   TableAccessSet table_accesses;
   bool acquires_locks = false;
   bool returns_rows = true;
+  // Each row passes all operators on the coordinator before the next one starts.
+  bool runs_row_by_row = false;
   std::vector<PlanColumn> columns;  // By ColumnId, for EXPLAIN.
   // If it is set, it runs instead when an initial step yields NULL. Those steps have no effects.
   std::shared_ptr<const ExecutablePlan> fallback;

@@ -6,6 +6,12 @@
 namespace snapshard::sql {
 namespace {
 
+// Whether `error` depends only on the evaluated expressions and rows, and not on the transaction.
+bool IsEvaluationError(const Error& error) {
+  constexpr std::string_view kClasses[] = {"21", "22", "23", "3F", "42"};
+  return std::ranges::count(kClasses, error.code.GetText().substr(0, 2)) > 0;
+}
+
 class StatementExecution final : public Execution {
  public:
   StatementExecution(std::shared_ptr<const ExecutablePlan> plan,
@@ -45,8 +51,10 @@ class StatementExecution final : public Execution {
     }
   }
 
-  Task<Status> ReadBatch(RowBatch& batch) override {
-    return coordinator_.transaction.RunComputation(ComputeBatch(batch));
+  Task<Status> ReadRows(RowBatch& batch, uint64_t needed_row_count) override {
+    return coordinator_.transaction.RunComputation(ComputeBatch(
+        batch, plan_->acquires_locks ? kBatchRowCount
+                                     : std::min<uint64_t>(needed_row_count, kBatchRowCount)));
   }
 
   bool IsFinished() const override { return is_finished_; }
@@ -57,7 +65,7 @@ class StatementExecution final : public Execution {
   std::vector<std::string> Explain() override { return ExplainPlan(state_); }
 
  private:
-  Task<Status> ComputeBatch(RowBatch& batch) {
+  Task<Status> ComputeBatch(RowBatch& batch, size_t row_count_hint) {
     if (!std::exchange(is_started_, true)) {
       if (!is_row_work_) {
         Transaction& transaction = coordinator_.transaction;
@@ -74,7 +82,7 @@ class StatementExecution final : public Execution {
     if (stored_rows_) co_return ReadStoredRows(batch);
     do {
       state_.StartSlice();
-      CO_RETURN_IF_ERROR(co_await root_->Produce(batch, kBatchRowCount));
+      CO_RETURN_IF_ERROR(co_await root_->Produce(batch, row_count_hint));
       state_.AddWork(batch.GetRowCount() + 1);
       if (!plan_->returns_rows) batch.Reset(0);
       if (plan_->acquires_locks) CO_RETURN_IF_ERROR(StoreRows(batch));
@@ -109,9 +117,7 @@ class StatementExecution final : public Execution {
           co_await RunToEnd(step.node, [&](RowView row) { return rows.AddRow(row); });
       if (!status.IsOk()) {
         const Error& error = status.GetError();
-        const bool is_data_error = error.code == sql_state::kCardinalityViolation ||
-                                   error.code.GetText().starts_with("22");
-        if (!step.error_parameter || !is_data_error) co_return status;
+        if (!step.error_parameter || !IsEvaluationError(error)) co_return status;
         state_.parameters[*step.error_parameter] = Value::FromString(Encode(error));
       } else if (step.parameter) {
         CO_ASSIGN_OR_RETURN(const RowView row, rows.GetRow(0));
@@ -128,6 +134,7 @@ class StatementExecution final : public Execution {
     state_.ClearBuffers();
     plan_ = plan_->fallback;
     coordinator_.plan = plan_.get();
+    state_.parameters.resize(plan_->statement_parameter_count);
     state_.parameters.resize(plan_->parameter_names.size());
     state_.context.parameters = state_.parameters;
     return RunInitialSteps();

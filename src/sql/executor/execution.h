@@ -82,7 +82,10 @@ class Execution {
   // it empty only if IsFinished() afterwards. Data nodes produce rows only as fast as they are
   // read. A plan that acquires locks does all of its work in the first call, so it can be abandoned
   // later. Requires: !IsFinished(), and no earlier error.
-  virtual Task<Status> ReadBatch(RowBatch& batch) = 0;
+  // The coordinator evaluates the select list and volatile conditions for at most
+  // `needed_row_count` rows, which is positive.
+  virtual Task<Status> ReadRows(RowBatch& batch, uint64_t needed_row_count) = 0;
+  Task<Status> ReadBatch(RowBatch& batch) { return ReadRows(batch, UINT64_MAX); }
   // Whether all rows have been returned. It can become true with the last rows.
   virtual bool IsFinished() const = 0;
   // The count for the command tag of INSERT, UPDATE, DELETE and COPY FROM. Requires: IsFinished().

@@ -27,6 +27,24 @@ class CountingOperator final : public Operator {
   CoordinatorState& coordinator_;
 };
 
+class SingleRowOperator final : public Operator {
+ public:
+  SingleRowOperator(OperatorPtr input, size_t column_count, ExecutionState& state)
+      : input_(std::move(input), state), column_count_(column_count) {}
+
+  Task<Status> Produce(RowBatch& batch, size_t /*row_count_hint*/) override {
+    batch.Reset(column_count_);
+    if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(1));
+    if (input_.HasRow()) batch.MoveRow(input_.TakeRow());
+    is_finished_ = input_.IsAtEnd();
+    co_return {};
+  }
+
+ private:
+  RowReader input_;
+  size_t column_count_;
+};
+
 class ReaderOperator final : public Operator {
  public:
   ReaderOperator(RowReader& reader, size_t column_count, uint64_t max_row_count)
@@ -55,7 +73,10 @@ OperatorPtr CreateOperator(const PhysicalNode& node, ExecutionState& state, Oper
   OperatorSetup setup{node, state, std::move(input), std::move(right_input)};
   OperatorPtr result = std::visit(
       [&](const auto& operation) { return MakeOperator(operation, setup); }, node.operation);
-  if (state.coordinator == nullptr || !state.coordinator->statistics) return result;
+  if (state.coordinator == nullptr) return result;
+  if (state.coordinator->plan->runs_row_by_row)
+    result = std::make_unique<SingleRowOperator>(std::move(result), node.columns.size(), state);
+  if (!state.coordinator->statistics) return result;
   return std::make_unique<CountingOperator>(std::move(result), node, *state.coordinator);
 }
 

@@ -238,6 +238,7 @@ struct Apply {
   ApplyKind kind = ApplyKind::kInner;
   std::vector<ParameterBinding> bindings;
   std::optional<ExpressionPtr> guard;
+  std::vector<uint32_t> reset_buffers;  // Emptied before each run, on a coordinator only.
   SNAPSHARD_FIELDS(kind, bindings, guard)
 };
 

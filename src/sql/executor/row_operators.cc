@@ -83,11 +83,7 @@ class FilterOperator final : public NodeOperator<physical::Filter> {
     Value result;
     for (size_t index = 0; index < batch.GetRowCount(); ++index) {
       const std::span<Value> row = batch.GetRow(index);
-      if (condition.Has(Expression::kAsync)) {
-        CO_ASSIGN_OR_RETURN(result, co_await EvaluateAsync(condition, row, state_.context));
-      } else {
-        CO_RETURN_IF_ERROR(EvaluateInto(condition, row, state_.context, result));
-      }
+      CO_RETURN_IF_ERROR(EvaluateInto(condition, row, state_.context, result));
       if (!result.IsTrue()) continue;
       if (kept_row_count != index) std::ranges::move(row, batch.GetRow(kept_row_count).begin());
       ++kept_row_count;
@@ -99,6 +95,25 @@ class FilterOperator final : public NodeOperator<physical::Filter> {
  private:
   OperatorPtr input_;
   FoldingExpression condition_{operation_.condition};
+};
+
+// Honors the hint exactly, so that a LIMIT or a cursor above prevents side effects.
+class LazyFilterOperator final : public ReadingOperator<physical::Filter> {
+ public:
+  using ReadingOperator::ReadingOperator;
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    batch.Reset(GetColumnCount());
+    if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count_hint));
+    while (input_.HasRow() && !batch.IsFull(row_count_hint)) {
+      const std::span<Value> row = input_.TakeRow();
+      CO_ASSIGN_OR_RETURN(const Value result,
+                          co_await EvaluateAsync(*operation_.condition, row, state_.context));
+      if (result.IsTrue()) batch.MoveRow(row);
+    }
+    is_finished_ = input_.IsAtEnd();
+    co_return {};
+  }
 };
 
 class ProjectOperator final : public ReadingOperator<physical::Project> {
@@ -344,6 +359,8 @@ OperatorPtr MakeOperator(const physical::Values& operation, OperatorSetup& setup
 }
 
 OperatorPtr MakeOperator(const physical::Filter& operation, OperatorSetup& setup) {
+  if (operation.condition->Has(Expression::kCoordinatorOnly))
+    return std::make_unique<LazyFilterOperator>(operation, setup);
   return std::make_unique<FilterOperator>(operation, setup);
 }
 

@@ -15,7 +15,8 @@ constexpr std::string_view kOperatorNames[] = {"=", "<>", "<", "<=", ">", ">="};
 constexpr size_t kMinSortedArraySize = 9;
 
 unsigned GetOwnProperties(const Expression& node) {
-  if (node.kind == kColumn) return Expression::kUsesColumns;
+  if (node.kind == kColumn)
+    return Expression::kUsesColumns | (node.is_volatile_column ? Expression::kVolatile : 0);
   if (node.kind == kParameter) return Expression::kUsesParameters;
   if (node.kind == kLetValue) return Expression::kUsesLetValue;
   const FunctionDefinition* function = node.function.definition;

@@ -88,6 +88,8 @@ struct Expression {
   // For a written kCast that applies a modifier, or that is the root of a column's default. Other
   // written casts equal the implicit ones.
   bool is_explicit = false;
+  // For a kColumn that is the result of a subquery with a volatile call. Never encoded.
+  bool is_volatile_column = false;
   uint8_t properties = 0;
   uint32_t index = 0;
   Type type;

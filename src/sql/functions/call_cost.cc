@@ -99,7 +99,7 @@ size_t ApplyGrowth(Growth growth, RowView arguments, size_t argument_size) {
 bool UsesRegularExpression(const FunctionDefinition& definition, RowView arguments) {
   const auto entry = GetGrowthByName().find(definition.name);
   return entry != GetGrowthByName().end() && entry->second == Growth::kRegularExpression &&
-         arguments[1].GetKind() == ValueKind::kString;
+         arguments.size() > 1 && arguments[1].GetKind() == ValueKind::kString;
 }
 
 size_t call_cost_internal::EstimateSizeCost(const FunctionDefinition& definition,

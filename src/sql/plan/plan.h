@@ -82,6 +82,8 @@ struct SourceScan {
 struct CommonTableScan {
   uint32_t index = 0;
   std::vector<ColumnId> columns;
+  // Set by the planner if the rows can differ between two outer rows with equal values.
+  bool is_volatile = false;
 };
 
 // Nodes with one child.
@@ -313,6 +315,8 @@ struct Subquery {
   PlanNode plan;
   // Absent for kExists. References columns of `plan`, and outer columns.
   ExpressionPtr value;
+  // Set by the planner if the subquery must not run unless a row needs its result.
+  bool is_lazy = false;
 };
 
 // A WITH query. One that modifies a table runs even if nothing reads it.

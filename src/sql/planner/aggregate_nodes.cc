@@ -70,6 +70,12 @@ class InputColumns {
     computed_.push_back({builder_.AddColumn("", expression->type), expression});
     return *columns_.insert(computed_.back().column).first;
   }
+  // An argument must not be evaluated for the rows that `filter` excludes: it can fail.
+  ColumnId AddArgument(const ExpressionPtr& argument, const ExpressionPtr& filter) {
+    const std::optional<ColumnId> column = GetColumn(argument);
+    if (!filter || (column && plan_.HasColumn(*column))) return Add(argument);
+    return Add(MakeConditional(filter, argument, MakeConstant({}, argument->type)));
+  }
   std::optional<Position> AddOptional(const ExpressionPtr& expression) {
     return expression ? std::optional<Position>(Add(expression)) : std::nullopt;
   }
@@ -96,19 +102,13 @@ class InputColumns {
 };
 
 physical::Aggregate::Call MakeCall(const AggregateCall& call, InputColumns& inputs) {
-  // The arguments must not be evaluated for the rows that the filter excludes: they can fail.
-  const auto protect = [&](const ExpressionPtr& argument) {
-    if (!call.filter || GetColumn(argument) || call.filter->Has(Expression::kVolatile))
-      return argument;
-    return MakeConditional(call.filter, argument, MakeConstant({}, argument->type));
-  };
   physical::Aggregate::Call result{.function = call.function,
                                    .filter = inputs.AddOptional(call.filter),
                                    .is_distinct = call.is_distinct};
   for (const ExpressionPtr& argument : call.arguments)
-    result.arguments.emplace_back(inputs.Add(protect(argument)));
+    result.arguments.emplace_back(inputs.AddArgument(argument, call.filter));
   for (const SortKey& key : call.order)
-    result.order.push_back({inputs.Add(protect(key.expression)), key.order});
+    result.order.push_back({inputs.AddArgument(key.expression, call.filter), key.order});
   if (call.is_distinct)
     std::ranges::move(MakeAscendingOrder(result.arguments), std::back_inserter(result.order));
   return result;
@@ -263,8 +263,12 @@ Subplan BuildNode(const Window& operation, const BuildArguments& arguments) {
   std::vector<ColumnId> added_columns;
   for (const WindowCall& call : operation.calls) {
     const WindowFrame& frame = call.frame;
+    std::vector<Position> call_arguments;
+    call_arguments.reserve(call.arguments.size());
+    for (const ExpressionPtr& argument : call.arguments)
+      call_arguments.emplace_back(inputs.AddArgument(argument, call.filter));
     window.calls.push_back({.function = call.function,
-                            .arguments = MakePositions(inputs.AddAll(call.arguments)),
+                            .arguments = std::move(call_arguments),
                             .filter = inputs.AddOptional(call.filter),
                             .mode = frame.mode,
                             .start = {frame.start.kind, inputs.AddOptional(frame.start.offset)},

@@ -143,10 +143,33 @@ bool ModifiesTable(const PlanNode& node) {
   return is_found;
 }
 
+bool DependsOnRowOrder(const PlanNode& node) {
+  bool is_found = false;
+  VisitNodes(node, [&](const PlanNode& part) {
+    is_found |= std::holds_alternative<Distinct>(part.operation) ||
+                std::holds_alternative<Limit>(part.operation) ||
+                std::holds_alternative<Window>(part.operation);
+    if (const auto* aggregate = std::get_if<Aggregate>(&part.operation)) {
+      for (const AggregateCall& call : aggregate->calls)
+        is_found |= call.function.definition->name.ends_with("_agg");
+    }
+  });
+  return is_found;
+}
+
 bool HasSideEffects(const PlanNode& node) {
-  bool is_found = ModifiesTable(node);
+  bool is_found = ModifiesTable(node) || IsVolatile(node);
   VisitNodes(node, [&](const PlanNode& part) {
     is_found |= std::holds_alternative<LockRows>(part.operation);
+  });
+  return is_found;
+}
+
+bool IsVolatile(const PlanNode& node) {
+  bool is_found = false;
+  VisitNodes(node, [&](const PlanNode& part) {
+    const auto* scan = std::get_if<CommonTableScan>(&part.operation);
+    is_found |= scan != nullptr && scan->is_volatile;
     VisitExpressions(part, [&](const ExpressionPtr& expression) {
       is_found |= expression->Has(Expression::kVolatile);
     });
@@ -216,12 +239,22 @@ ColumnSet StatementAnalysis::GetCommonTableOuterColumns(uint32_t index) {
 }
 
 bool StatementAnalysis::HasCorrelatedSubquery(const ExpressionPtr& expression) {
+  return HasSubquery(expression,
+                     [&](const Subquery& entry) { return !GetOuterColumns(entry).empty(); });
+}
+
+bool StatementAnalysis::NeedsApply(const ExpressionPtr& expression) {
+  return HasSubquery(expression, [&](const Subquery& entry) { return NeedsApply(entry); });
+}
+
+bool StatementAnalysis::HasSubquery(const ExpressionPtr& expression,
+                                    absl::FunctionRef<bool(const Subquery&)> matches) const {
   if (subquery_indexes_.empty() || !expression->Has(Expression::kUsesColumns)) return false;
   bool is_found = false;
   VisitExpression(*expression, [&](const Expression& part) {
     const Subquery* subquery =
         part.kind == ExpressionKind::kColumn ? FindSubquery(part.index) : nullptr;
-    is_found |= subquery != nullptr && !GetOuterColumns(*subquery).empty();
+    is_found |= subquery != nullptr && matches(*subquery);
   });
   return is_found;
 }

@@ -46,6 +46,16 @@ bool SatisfiesOrder(const Ordering& actual, const ColumnSet& constants, const Or
 // key.
 std::optional<ColumnId> GetColumn(const ExpressionPtr& expression);
 
+// Each subquery that needs an Apply or a join adds levels to the plan.
+inline constexpr size_t kMaxAppliedSubqueryCount = 500;
+
+// Whether the evaluation of `expression` can skip some of its arguments.
+inline bool IsConditional(const Expression& expression) {
+  using enum ExpressionKind;
+  const ExpressionKind kind = expression.kind;
+  return kind == kCase || kind == kCoalesce || kind == kAnd || kind == kOr;
+}
+
 // Whether a data node can evaluate it, and gives the same result when a request is resent.
 inline bool CanRunOnDataNode(const Expression& expression) {
   return !expression.Has(Expression::kVolatile | Expression::kCoordinatorOnly);
@@ -95,6 +105,10 @@ ColumnSet GetDefinedColumns(const PlanNode& node);
 // side of an adaptive join is.
 bool CanPlanTwice(const PlanNode& node);
 bool ModifiesTable(const PlanNode& node);
+// Whether two runs of one plan of the tree, with equal outer columns, can yield different rows.
+bool IsVolatile(const PlanNode& node);
+// Whether two plans of the tree can yield different rows, because they order ties differently.
+bool DependsOnRowOrder(const PlanNode& node);
 // Whether the number of times that the tree runs, and its filters, can be observed.
 bool HasSideEffects(const PlanNode& node);
 
@@ -123,6 +137,11 @@ class StatementAnalysis {
   ColumnSet GetOuterColumns(const Subquery& subquery);
   ColumnSet GetCommonTableOuterColumns(uint32_t index);
   bool HasCorrelatedSubquery(const ExpressionPtr& expression);
+  // Whether the subquery, or one of `expression`, cannot run before the statement.
+  bool NeedsApply(const Subquery& subquery) {
+    return subquery.is_lazy || !GetOuterColumns(subquery).empty();
+  }
+  bool NeedsApply(const ExpressionPtr& expression);
 
   // The estimated sizes of the WITH queries that have been optimized, by index.
   HashMap<uint32_t, double>& GetCommonTableRowCounts() { return common_table_row_counts_; }
@@ -131,6 +150,9 @@ class StatementAnalysis {
   std::optional<EqualityKey> SplitEquality(const ExpressionPtr& conjunct, const ColumnSet& columns);
 
  private:
+  bool HasSubquery(const ExpressionPtr& expression,
+                   absl::FunctionRef<bool(const Subquery&)> matches) const;
+
   BoundStatement& statement_;
   HashMap<ColumnId, size_t> subquery_indexes_;
   HashMap<ColumnId, ColumnSet> subquery_outer_columns_;

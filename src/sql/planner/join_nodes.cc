@@ -54,7 +54,7 @@ class JoinBuilder {
 
     const bool needs_apply =
         is_lateral || std::ranges::any_of(conjuncts_, [&](const ExpressionPtr& entry) {
-          return entry->Has(Expression::kAsync) || analysis_.HasCorrelatedSubquery(entry);
+          return entry->Has(Expression::kAsync) || analysis_.NeedsApply(entry);
         });
     const bool is_single_row =
         left.row_count <= (conjuncts_.empty() ? 1 : kMaxRowCountForRepeatedScans) &&
@@ -63,10 +63,15 @@ class JoinBuilder {
       return BuildHashJoin(std::move(left));
     }
     if (is_indexed && !needs_apply && !left_keys_.empty() && CanPlanTwice(right_node_) &&
-        left.row_count > kMaxRowCountForPlainLookups && !builder_.IsLoopInvariant(right_node_)) {
+        !DependsOnRowOrder(right_node_) && left.row_count > kMaxRowCountForPlainLookups &&
+        !builder_.IsLoopInvariant(right_node_)) {
       return BuildAdaptiveJoin(std::move(left));
     }
-    AddLookups(left);
+    if (!is_lateral && IsVolatile(right_node_)) {
+      AddLookups(left, builder_.MaterializeNode(right_node_, columns_));
+    } else {
+      AddLookups(left, right_node_);
+    }
     return left;
   }
 
@@ -117,12 +122,12 @@ class JoinBuilder {
     return columns;
   }
 
-  void AddLookups(Subplan& left) {
+  void AddLookups(Subplan& left, const PlanNode& right_node) {
     builder_.AddApply(left, GetApplyKind(kind_), nullptr, [&] {
       Request request{.preference = {.has_limit = !YieldsRightColumns()}};
       if (YieldsRightColumns()) request.columns = request_.columns;
       Subplan right =
-          builder_.Build(PushDownPredicates(right_node_, conjuncts_, analysis_), request);
+          builder_.Build(PushDownPredicates(right_node, conjuncts_, analysis_), request);
       builder_.ArrangeColumns(right, GetRightOutput(right));
       return right;
     });
@@ -231,7 +236,7 @@ class JoinBuilder {
   Subplan BuildAdaptiveJoin(Subplan left) {
     physical::Join join = MakeJoin(left);
     Subplan lookups = MakePlaceholder(left);
-    AddLookups(lookups);
+    AddLookups(lookups, right_node_);
     size_t right_column_count = 0;
     Subplan right = BuildRight(join, right_column_count);
     const Subplan* common = FindCommonSite(left, right, join);

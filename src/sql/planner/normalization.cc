@@ -3,6 +3,7 @@
 #include "sql/expression/evaluator.h"
 #include "sql/expression/resolver.h"
 #include "sql/planner/analysis.h"
+#include "sql/planner/volatility.h"
 
 namespace snapshard::sql {
 namespace {
@@ -253,6 +254,22 @@ void ExtractSessionValues(BoundStatement& statement) {
   std::ranges::move(subqueries, std::back_inserter(statement.subqueries));
 }
 
+// Computes each volatile FILTER clause as a column, because it also guards the call's arguments.
+void ProjectVolatileFilters(PlanNode& node, BoundStatement& statement) {
+  Project project;
+  const auto project_filters = [&](auto& calls) {
+    for (auto& call : calls) {
+      if (!call.filter || !call.filter->Has(Expression::kVolatile)) continue;
+      project.columns.push_back({statement.AddColumn("filter", TypeId::kBool), call.filter});
+      call.filter = statement.MakeReference(project.columns.back().column);
+    }
+  };
+  if (auto* aggregate = std::get_if<Aggregate>(&node.operation)) project_filters(aggregate->calls);
+  if (auto* window = std::get_if<Window>(&node.operation)) project_filters(window->calls);
+  if (!project.columns.empty())
+    node.children[0] = MakeNode(std::move(project), std::move(node.children[0]));
+}
+
 // Removes the projected columns that copy a column of the child, and uses that column instead.
 class RenamingRemover {
  public:
@@ -320,8 +337,10 @@ Status NormalizeStatement(BoundStatement& statement) {
   InlineCommonTables(statement);
   VisitAllNodes(statement, [&](PlanNode& node) { SimplifyNode(node, statement); });
   RETURN_IF_ERROR(CheckPlanDepth(statement));
-  ExtractSessionValues(statement);
+  if (!HasDependentCalls(statement)) ExtractSessionValues(statement);
   RenamingRemover().Run(statement);
+  IsolateVolatileSubqueries(statement);
+  VisitAllNodes(statement, [&](PlanNode& node) { ProjectVolatileFilters(node, statement); });
   return {};
 }
 

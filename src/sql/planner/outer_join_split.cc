@@ -100,7 +100,7 @@ std::vector<PlanNode> SplitReplicatedOuterJoin(const PlanNode& input, StatementA
   }
   size_t node_count = 0;
   VisitNodes(input, [&](const PlanNode&) { ++node_count; });
-  if (node_count > kMaxNodeCount || HasSideEffects(input)) return {};
+  if (node_count > kMaxNodeCount || HasSideEffects(input) || DependsOnRowOrder(input)) return {};
 
   ColumnSet null_columns;
   std::vector<PlanNode> parts = {input,

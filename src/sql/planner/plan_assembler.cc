@@ -227,11 +227,11 @@ void PlanAssembler::Wrap(Subplan& plan, Operation operation, std::vector<ColumnI
   plan.node = std::move(node);
 }
 
-void PlanAssembler::PrepareInput(Subplan& plan, const Operation& operation) {
+void PlanAssembler::PrepareInput(Subplan& plan, Operation& operation) {
   if (!std::holds_alternative<physical::Limit>(operation) &&
       !std::holds_alternative<physical::Sort>(operation)) {
     VisitFields<ExpressionPtr>(operation,
-                               [&](const ExpressionPtr& entry) { AddSubqueries(plan, entry); });
+                               [&](ExpressionPtr& entry) { AddSubqueries(plan, entry); });
   }
   std::vector<ComputedColumn> outer_columns;
   VisitFields<Position>(operation, [&](Position column) {
@@ -391,6 +391,8 @@ void PlanAssembler::AddApply(Subplan& left, ApplyKind kind, const ExpressionPtr&
   const bool yields_right = kind == ApplyKind::kInner || kind == ApplyKind::kLeft;
   if (!right.IsOnOneNode() && right.is_order_required && yields_right) Gather(right);
   physical::Apply apply{.kind = kind, .bindings = std::move(scopes_.back().bindings)};
+  for (const auto& [index, buffer] : scopes_.back().table_buffers)
+    apply.reset_buffers.push_back(buffer);
   scopes_.pop_back();
   if (guard) apply.guard = ResolveExpression(guard, left.node.columns);
 

@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -74,7 +75,7 @@ class PlanAssembler {
 
   // Whether a data node can evaluate `expression` from a row and parameters alone.
   bool IsSelfContained(const ExpressionPtr& expression) const {
-    return CanRunOnDataNode(*expression) && !analysis_.HasCorrelatedSubquery(expression);
+    return CanRunOnDataNode(*expression) && !analysis_.NeedsApply(expression);
   }
 
   ColumnId AddColumn(std::string name, Type type);
@@ -128,6 +129,8 @@ class PlanAssembler {
     std::vector<ParameterBinding> bindings;
     bool is_loop = false;       // What is built in this scope is expected to run many times.
     ColumnSet varying_columns;  // The outer columns that differ between those runs.
+    // The buffers that the Apply resets for each left row, by the index in a CommonTableScan.
+    std::map<uint32_t, uint32_t> table_buffers;
   };
 
   // These describe the left side of the innermost Apply.
@@ -136,13 +139,14 @@ class PlanAssembler {
 
   // Returns the parameter that holds the result of an uncorrelated subquery.
   virtual uint32_t PlanInitialSubquery(const Subquery& subquery) = 0;
-  // Adds the results of the subqueries that `expression` evaluates for each row.
-  virtual void AddSubqueries(Subplan& plan, const ExpressionPtr& expression) = 0;
+  // Adds the results of the subqueries that `expression` evaluates for each row. An operand that
+  // their guards read may be replaced by a column.
+  virtual void AddSubqueries(Subplan& plan, ExpressionPtr& expression) = 0;
 
   std::vector<Scope> scopes_;
 
  private:
-  void PrepareInput(Subplan& plan, const PhysicalNode::Operation& operation);
+  void PrepareInput(Subplan& plan, PhysicalNode::Operation& operation);
   void ResolveOperation(PhysicalNode::Operation& operation, std::span<const ColumnId> input);
   ExpressionPtr ResolveExpression(const ExpressionPtr& expression, std::span<const ColumnId> input);
   uint32_t ResolveOuterColumn(ColumnId column);

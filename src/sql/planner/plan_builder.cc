@@ -12,9 +12,6 @@ namespace {
 constexpr size_t kMaxDepth = 1100;
 constexpr size_t kMaxNodeCount = 100'000;
 
-// Later branches of a longer CASE evaluate their subqueries for every row.
-constexpr size_t kMaxGuardConditionCount = 100;
-
 ColumnId GetReferenceId(const TableReference& reference) {
   return reference.columns.empty() ? UINT32_MAX : reference.columns[0];
 }
@@ -133,7 +130,7 @@ ForeignKeyPlanner& PlanBuilder::GetForeignKeyPlanner() {
 }
 
 bool PlanBuilder::IsLoopInvariant(const PlanNode& node) {
-  if (!IsInLoop()) return false;
+  if (!IsInLoop() || IsVolatile(node)) return false;
   bool varies = Intersects(GetAnalysis().GetOuterColumns(node), scopes_.back().varying_columns);
   VisitNodes(node, [&](const PlanNode& part) {
     const auto* scan = std::get_if<CommonTableScan>(&part.operation);
@@ -245,50 +242,6 @@ uint32_t PlanBuilder::PlanInitialSubquery(const Subquery& subquery) {
   return subquery_parameters_[subquery.result] = parameter;
 }
 
-void PlanBuilder::AddSubqueries(Subplan& plan, const ExpressionPtr& expression) {
-  if (!subquery_use_counts_.empty()) AddGuardedSubqueries(plan, expression, nullptr);
-}
-
-void PlanBuilder::AddGuardedSubqueries(Subplan& plan, const ExpressionPtr& expression,
-                                       const ExpressionPtr& guard) {
-  if (!expression->Has(Expression::kUsesColumns)) return;
-  if (expression->kind == ExpressionKind::kColumn) {
-    const Subquery* subquery = GetAnalysis().FindSubquery(expression->index);
-    if (subquery == nullptr || plan.HasColumn(subquery->result)) return;
-    const bool is_guarded = guard && subquery_use_counts_[subquery->result] == 1;
-    // An uncorrelated subquery runs before the statement, unless that could be needless.
-    if (GetAnalysis().GetOuterColumns(*subquery).empty() &&
-        (!is_guarded || plan.site == Site::kDataNodes))
-      return;
-    const ExpressionPtr used_guard = is_guarded ? guard : nullptr;
-    AddCorrelatedSubquery(*this, plan, *subquery, used_guard, [&](Subplan& left) {
-      AddApply(left, physical::ApplyKind::kLeft, used_guard,
-               [&] { return BuildSubquery(*subquery); });
-    });
-    return;
-  }
-  const bool is_case = expression->kind == ExpressionKind::kCase;
-  const bool is_coalesce = expression->kind == ExpressionKind::kCoalesce;
-  Conjuncts reached = SplitConjuncts(guard);
-  const auto make_guard = [&] {
-    return reached.empty() || reached.size() > kMaxGuardConditionCount ? guard : MakeAnd(reached);
-  };
-  const std::vector<ExpressionPtr>& arguments = expression->arguments;
-  for (size_t index = 0; index < arguments.size(); ++index) {
-    const ExpressionPtr& argument = arguments[index];
-    AddGuardedSubqueries(plan, argument, is_case || is_coalesce ? make_guard() : guard);
-    // A guard evaluates the condition a second time.
-    if (argument->Has(Expression::kVolatile | Expression::kAsync | Expression::kUsesLetValue))
-      continue;
-    if (is_coalesce && !argument->type.Is(TypeId::kRecord)) reached.push_back(MakeIsNull(argument));
-    if (is_case && index % 2 == 0 && index + 1 < arguments.size()) {
-      reached.push_back(MakeBooleanTest(argument, true));
-      AddGuardedSubqueries(plan, arguments[++index], make_guard());
-      reached.back() = MakeNot(reached.back());
-    }
-  }
-}
-
 uint32_t PlanBuilder::RegisterBuffer(uint32_t buffer) {
   const uint32_t index = GetAnalysis().GetStatement().common_tables.size() + buffer;
   table_buffers_[index] = buffer;
@@ -301,6 +254,8 @@ Subplan PlanBuilder::BuildCommonTableScan(const CommonTableScan& scan) {
     buffer_scan.buffer = working_buffers_[scan.index];
   } else if (GetAnalysis().GetCommonTableOuterColumns(scan.index).empty()) {
     buffer_scan.buffer = PlanSharedTable(scan.index);
+  } else if (scan.is_volatile) {
+    buffer_scan.buffer = PlanVolatileTable(scan.index);
   } else {
     // Its rows depend on outer columns, so each reader computes its own.
     Subplan plan = BuildCommonTable(scan.index);
@@ -333,6 +288,45 @@ uint32_t PlanBuilder::PlanSharedTable(uint32_t index) {
     GetPlan().buffers[buffer].producer = std::move(plan.node);
   }
   return buffer;
+}
+
+uint32_t PlanBuilder::PlanVolatileTable(uint32_t index) {
+  const ColumnSet outer_columns = GetAnalysis().GetCommonTableOuterColumns(index);
+  const auto supplier = std::find_if(scopes_.rbegin(), scopes_.rend(), [&](const Scope& scope) {
+    return scope.left != nullptr && std::ranges::any_of(outer_columns, [&](ColumnId column) {
+             return scope.left->HasColumn(column);
+           });
+  });
+  if (supplier == scopes_.rend()) {
+    Fail(MakeError(sql_state::kInternalError, "WITH query {} lacks its outer columns", index));
+    return 0;
+  }
+  if (supplier->table_buffers.contains(index)) return supplier->table_buffers[index];
+  const uint32_t buffer = supplier->table_buffers[index] =
+      AddBuffer(GetAnalysis().GetStatement().common_tables[index].name);
+  const std::vector<Scope> inner_scopes(supplier.base(), scopes_.end());
+  scopes_.erase(supplier.base(), scopes_.end());
+  Subplan plan = BuildCommonTable(index);
+  Gather(plan);
+  scopes_.insert(scopes_.end(), inner_scopes.begin(), inner_scopes.end());
+  GetPlan().buffers[buffer].producer = std::move(plan.node);
+  return buffer;
+}
+
+PlanNode PlanBuilder::MaterializeNode(const PlanNode& node, const ColumnSet& columns) {
+  // No Apply resets a buffer between the iterations of a recursive query.
+  if (!working_buffers_.empty()) return node;
+  Subplan plan = Build(node, {.columns = columns});
+  KeepColumns(plan, columns);
+  Gather(plan);
+  const uint32_t buffer = AddBuffer("subquery");
+  CommonTableScan scan{.index = RegisterBuffer(buffer), .columns = plan.node.columns};
+  GetPlan().buffers[buffer].producer = std::move(plan.node);
+  const auto apply = std::find_if(scopes_.rbegin(), scopes_.rend(),
+                                  [](const Scope& scope) { return scope.left != nullptr; });
+  scan.is_volatile = apply != scopes_.rend();
+  if (scan.is_volatile) apply->table_buffers[scan.index] = buffer;
+  return MakeNode(std::move(scan));
 }
 
 Subplan PlanBuilder::BuildCommonTable(uint32_t index) {

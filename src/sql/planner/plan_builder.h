@@ -57,16 +57,30 @@ class PlanBuilder final : public PlanAssembler {
   Subplan BuildCommonTableScan(const CommonTableScan& scan);
   // Returns an index for CommonTableScan under which `buffer` is read.
   uint32_t RegisterBuffer(uint32_t buffer);
+  // Returns a node that yields `columns` of one run of `node`, however often it is read.
+  PlanNode MaterializeNode(const PlanNode& node, const ColumnSet& columns);
 
  private:
   uint32_t PlanInitialSubquery(const Subquery& subquery) override;
-  void AddSubqueries(Subplan& plan, const ExpressionPtr& expression) override;
-  // `guard` is true for the rows that evaluate `expression`, or is null.
-  void AddGuardedSubqueries(Subplan& plan, const ExpressionPtr& expression,
-                            const ExpressionPtr& guard);
+  void AddSubqueries(Subplan& plan, ExpressionPtr& expression) override;
+  // In these, `guard` is true for the rows that evaluate the expression, or is null. A returned
+  // expression replaces the given one.
+  ExpressionPtr AddGuardedSubqueries(Subplan& plan, const ExpressionPtr& expression,
+                                     const ExpressionPtr& guard);
+  ExpressionPtr AddConditionalSubqueries(Subplan& plan, const ExpressionPtr& expression,
+                                         const ExpressionPtr& guard);
+  ExpressionPtr AddGuardedColumn(Subplan& plan, const ExpressionPtr& value,
+                                 const ExpressionPtr& guard);
+  void AddSharedSubqueries(Subplan& plan, const Expression& expression, const ExpressionPtr& guard);
+  void AddSubquery(Subplan& plan, const Subquery& subquery, const ExpressionPtr& guard);
+  // Whether `expression` has a subquery that needs an Apply, and `plan` lacks its result.
+  bool HasPendingApply(const Subplan& plan, const Expression& expression);
   Subplan BuildSubquery(const Subquery& subquery);
 
   uint32_t PlanSharedTable(uint32_t index);
+  // Returns a buffer that is reset by the innermost Apply that supplies an outer column of the
+  // table.
+  uint32_t PlanVolatileTable(uint32_t index);
   // Yields exactly the table's columns.
   Subplan BuildCommonTable(uint32_t index);
   Subplan BuildRecursiveUnion(uint32_t index);

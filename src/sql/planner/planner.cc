@@ -6,20 +6,22 @@
 #include "sql/planner/normalization.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/predicate_pushdown.h"
+#include "sql/planner/volatility.h"
 
 namespace snapshard::sql {
 namespace {
 
 // Each of these subqueries adds levels to the plan, above those that NormalizeStatement() checks.
 Status CheckSubqueryCount(StatementAnalysis& analysis) {
-  constexpr int kMaxCount = 500;
   const auto adds_levels = [&](const Subquery& subquery) {
     return subquery.kind == SubqueryKind::kAny || !analysis.GetOuterColumns(subquery).empty();
   };
-  if (std::ranges::count_if(analysis.GetStatement().subqueries, adds_levels) <= kMaxCount)
+  if (std::cmp_less_equal(std::ranges::count_if(analysis.GetStatement().subqueries, adds_levels),
+                          kMaxAppliedSubqueryCount))
     return {};
   return MakeError(sql_state::kStatementTooComplex,
-                   "statement has more than {} correlated or IN subqueries", kMaxCount);
+                   "statement has more than {} correlated or IN subqueries",
+                   kMaxAppliedSubqueryCount);
 }
 
 Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catalog) {
@@ -36,7 +38,10 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
   }
   for (Subquery& subquery : statement.subqueries) optimize(subquery.plan);
   optimize(statement.root);
-  return PlanBuilder(analysis, catalog).BuildStatement();
+  const bool runs_row_by_row = HasDependentCalls(statement);
+  ASSIGN_OR_RETURN(ExecutablePlan plan, PlanBuilder(analysis, catalog).BuildStatement());
+  plan.runs_row_by_row = runs_row_by_row;
+  return plan;
 }
 
 }  // namespace

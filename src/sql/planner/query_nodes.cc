@@ -193,6 +193,8 @@ void AddSort(PlanBuilder& builder, Subplan& plan, const Ordering& order,
              const std::optional<RowLimit>& limit) {
   if (!SatisfiesOrder(plan.order, plan.constant_columns, order)) {
     builder.AddNode(plan, physical::Sort{MakePositions(order), limit});
+  } else if (plan.is_order_required) {
+    return;  // The further keys of a subquery's ORDER BY still decide the ties of `order`.
   }
   plan.order = order;
   plan.is_order_required = true;
@@ -202,7 +204,7 @@ Subplan BuildNode(const Values& operation, const BuildArguments& arguments) {
   PlanBuilder& builder = arguments.builder;
   bool has_subquery = false;
   VisitExpressions(arguments.node, [&](const ExpressionPtr& expression) {
-    has_subquery |= builder.GetAnalysis().HasCorrelatedSubquery(expression);
+    has_subquery |= builder.GetAnalysis().NeedsApply(expression);
   });
   if (!has_subquery)
     return builder.MakeLeaf(physical::Values{operation.rows}, operation.columns, Site::kAnywhere);

@@ -12,7 +12,7 @@ Error MakeFailedCursorError() {
 
 }  // namespace
 
-Task<Status> PortalRows::Refill() {
+Task<Status> PortalRows::Refill(uint64_t needed_row_count) {
   if (has_failed_) co_return MakeFailedCursorError();
   next_row_index_ = 0;
   if (started_refill_ != nullptr) {
@@ -21,7 +21,8 @@ Task<Status> PortalRows::Refill() {
     batch_ = std::move(refill->batch);
     co_return FinishRead(refill->task.TakeResult());
   }
-  if (execution_ != nullptr) co_return FinishRead(co_await execution_->ReadBatch(batch_));
+  if (execution_ != nullptr)
+    co_return FinishRead(co_await execution_->ReadRows(batch_, needed_row_count));
   co_return LoadStoredRow();
 }
 
@@ -56,7 +57,7 @@ Task<Status> PortalRows::SkipRows(uint64_t row_count) {
       TakeRow();
       --row_count;
     } else {
-      CO_RETURN_IF_ERROR(co_await Refill());
+      CO_RETURN_IF_ERROR(co_await Refill(row_count));
     }
   }
   co_return Status();

@@ -25,7 +25,7 @@ class PortalRows {
   // Whether Refill() may produce more rows.
   bool CanRefill() const { return execution_ != nullptr || stored_rows_ != nullptr || has_failed_; }
   // Requires: !HasBufferedRow() && CanRefill(). After an error, every later call fails.
-  Task<Status> Refill();
+  Task<Status> Refill(uint64_t needed_row_count = UINT64_MAX);
   // Starts the first Refill() now; the next call of Refill() awaits it. Requires: nothing was read.
   void StartRefill(EventLoop& loop);
   Task<Status> SkipRows(uint64_t row_count);

@@ -131,7 +131,8 @@ Task<Result<std::optional<Completion>>> RunPortal(SessionState& session, Portal&
        rows != nullptr && portal.remaining_row_limit > 0 && row_count < row_limit;) {
     if (!rows->HasBufferedRow()) {
       if (!rows->CanRefill()) break;
-      CO_RETURN_IF_ERROR(co_await rows->Refill());
+      CO_RETURN_IF_ERROR(
+          co_await rows->Refill(std::min(row_limit - row_count, portal.remaining_row_limit)));
       continue;
     }
     const sql::RowView row = rows->TakeRow();

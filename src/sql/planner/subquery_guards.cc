@@ -1,0 +1,150 @@
+// Adds the subqueries of an expression to its input, each for the rows on which the expression
+// would evaluate it.
+
+#include <map>
+#include <vector>
+
+#include "sql/planner/plan_builder.h"
+#include "sql/planner/subquery_batching.h"
+
+namespace snapshard::sql {
+namespace {
+
+// A longer guard is computed as a column, since each later subquery evaluates it.
+constexpr size_t kMaxGuardConditionCount = 100;
+// In a larger expression, a subquery with several uses runs for every row.
+constexpr size_t kMaxSearchedNodeCount = 10'000;
+
+// Replaces the kLetValue nodes that refer to the kLet whose body is `body`.
+ExpressionPtr ReplaceLetValue(const ExpressionPtr& body, const ExpressionPtr& value) {
+  return RewriteExpression(body, [&](const ExpressionPtr& node) -> ExpressionPtr {
+    if (node->kind == ExpressionKind::kLetValue) return value;
+    if (node->kind != ExpressionKind::kLet) return nullptr;
+    return ReplaceArguments(node, {ReplaceLetValue(node->arguments[0], value), node->arguments[1]});
+  });
+}
+
+// Returns the condition under which the evaluation of a `kind` continues after `operand`.
+ExpressionPtr MakeContinuationTest(ExpressionKind kind, const ExpressionPtr& operand) {
+  if (kind != ExpressionKind::kCoalesce)
+    return MakeNot(MakeBooleanTest(operand, kind != ExpressionKind::kAnd));
+  // IS NULL also holds for a record whose fields are NULL.
+  return operand->type.Is(TypeId::kRecord) ? MakeBoolConstant(true) : MakeIsNull(operand);
+}
+
+}  // namespace
+
+void PlanBuilder::AddSubqueries(Subplan& plan, ExpressionPtr& expression) {
+  if (!subquery_use_counts_.empty()) expression = AddGuardedSubqueries(plan, expression, nullptr);
+}
+
+void PlanBuilder::AddSubquery(Subplan& plan, const Subquery& subquery, const ExpressionPtr& guard) {
+  if (plan.HasColumn(subquery.result)) return;
+  // An uncorrelated subquery runs before the statement, unless that could be needless.
+  if (!GetAnalysis().NeedsApply(subquery) && (!guard || plan.site == Site::kDataNodes)) return;
+  AddCorrelatedSubquery(*this, plan, subquery, guard, [&](Subplan& left) {
+    AddApply(left, physical::ApplyKind::kLeft, guard, [&] { return BuildSubquery(subquery); });
+  });
+}
+
+// Adds the subqueries, such as an operand of BETWEEN, for which `expression` is the smallest part
+// that has all of several uses.
+void PlanBuilder::AddSharedSubqueries(Subplan& plan, const Expression& expression,
+                                      const ExpressionPtr& guard) {
+  if (expression.arguments.size() < 2 || expression.node_count > kMaxSearchedNodeCount) return;
+  std::map<ColumnId, std::vector<size_t>> argument_indexes;  // Of each use.
+  for (size_t index = 0; index < expression.arguments.size(); ++index) {
+    VisitExpression(*expression.arguments[index], [&](const Expression& part) {
+      if (part.kind == ExpressionKind::kColumn && subquery_use_counts_.contains(part.index))
+        argument_indexes[part.index].push_back(index);
+    });
+  }
+  for (const auto& [column, indexes] : argument_indexes) {
+    if (indexes.size() == subquery_use_counts_[column] && indexes.front() != indexes.back())
+      AddSubquery(plan, *GetAnalysis().FindSubquery(column), guard);
+  }
+}
+
+ExpressionPtr PlanBuilder::AddGuardedColumn(Subplan& plan, const ExpressionPtr& value,
+                                            const ExpressionPtr& guard) {
+  const ColumnId column = AddColumn("operand", value->type);
+  AddProjection(
+      plan,
+      {{column, guard ? MakeConditional(guard, value, MakeConstant({}, value->type)) : value}},
+      nullptr);
+  return MakeColumn(column, value->type);
+}
+
+ExpressionPtr PlanBuilder::AddGuardedSubqueries(Subplan& plan, const ExpressionPtr& expression,
+                                                const ExpressionPtr& guard) {
+  if (!expression->Has(Expression::kUsesColumns)) return expression;
+  if (expression->kind == ExpressionKind::kColumn) {
+    if (const Subquery* subquery = GetAnalysis().FindSubquery(expression->index))
+      AddSubquery(plan, *subquery, subquery_use_counts_[subquery->result] == 1 ? guard : nullptr);
+    return expression;
+  }
+  if (guard) AddSharedSubqueries(plan, *expression, guard);
+  if (IsConditional(*expression)) return AddConditionalSubqueries(plan, expression, guard);
+  std::vector<ExpressionPtr> arguments = expression->arguments;
+  if (expression->kind == ExpressionKind::kLet && !arguments[0]->Has(Expression::kUsesLetValue) &&
+      HasPendingApply(plan, *arguments[1])) {
+    // The guards of the body read its value.
+    const ExpressionPtr value =
+        AddGuardedColumn(plan, AddGuardedSubqueries(plan, arguments[0], guard), guard);
+    return AddGuardedSubqueries(plan, ReplaceLetValue(arguments[1], value), guard);
+  }
+  for (ExpressionPtr& argument : arguments) argument = AddGuardedSubqueries(plan, argument, guard);
+  return ReplaceArguments(expression, std::move(arguments));
+}
+
+bool PlanBuilder::HasPendingApply(const Subplan& plan, const Expression& expression) {
+  bool is_found = false;
+  VisitExpression(expression, [&](const Expression& part) {
+    const Subquery* subquery =
+        part.kind == ExpressionKind::kColumn ? GetAnalysis().FindSubquery(part.index) : nullptr;
+    is_found |=
+        subquery != nullptr && !plan.HasColumn(part.index) && GetAnalysis().NeedsApply(*subquery);
+  });
+  return is_found;
+}
+
+ExpressionPtr PlanBuilder::AddConditionalSubqueries(Subplan& plan, const ExpressionPtr& expression,
+                                                    const ExpressionPtr& guard) {
+  std::vector<ExpressionPtr> arguments = expression->arguments;
+  size_t end_index = arguments.size();  // After the last argument with a correlated subquery.
+  while (end_index > 0 && !HasPendingApply(plan, *arguments[end_index - 1])) --end_index;
+  const bool is_case = expression->kind == ExpressionKind::kCase;
+  // An uncorrelated subquery in AND or OR is usually needed, and better runs before the statement.
+  const bool guards_all = is_case || expression->kind == ExpressionKind::kCoalesce;
+  Conjuncts reached = SplitConjuncts(guard);
+  const auto make_guard = [&] {
+    return reached.empty() || reached.size() > kMaxGuardConditionCount + 1 ? guard
+                                                                           : MakeAnd(reached);
+  };
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    if (reached.size() > kMaxGuardConditionCount && index < end_index)
+      reached = {AddGuardedColumn(plan, MakeAnd(reached), nullptr)};
+    ExpressionPtr& operand = arguments[index];
+    operand =
+        AddGuardedSubqueries(plan, operand, guards_all || index < end_index ? make_guard() : guard);
+    if (index + 1 == arguments.size()) break;
+    // A guard evaluates the operand a second time.
+    const bool has_let_value = operand->Has(Expression::kUsesLetValue);
+    if (operand->Has(Expression::kVolatile | Expression::kAsync) && !has_let_value &&
+        index + 1 < end_index) {
+      operand = AddGuardedColumn(plan, operand, make_guard());
+    }
+    const bool is_repeatable =
+        !has_let_value && !operand->Has(Expression::kVolatile | Expression::kAsync);
+    if (is_case) {
+      if (is_repeatable) reached.push_back(MakeBooleanTest(operand, true));
+      ++index;
+      arguments[index] = AddGuardedSubqueries(plan, arguments[index], make_guard());
+      if (is_repeatable) reached.pop_back();
+    }
+    if (is_repeatable) reached.push_back(MakeContinuationTest(expression->kind, operand));
+  }
+  return ReplaceArguments(expression, std::move(arguments));
+}
+
+}  // namespace snapshard::sql
