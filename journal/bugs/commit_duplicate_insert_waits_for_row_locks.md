@@ -10,6 +10,8 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
 - Cause: src/datanode/request_access.cc:256 takes the kUpdate lock before it looks for a row.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: an insertion whose key is locked first looks for a committed row that the holder has not written, and reports the duplicate without a
+lock. It costs each insertion one lookup in the lock table. `TransactionTest.DuplicateInsertWaitsOnlyForWriters` also covers the cases that
+must wait.
 
 Test: `tests/regressions/commit_duplicate_insert_waits_for_row_locks.py`.

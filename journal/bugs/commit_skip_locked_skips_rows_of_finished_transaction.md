@@ -12,6 +12,9 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   (transaction_table.cc:186) releases in slices too.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a request with NOWAIT or SKIP LOCKED waits for a blocker that is being released or rolled back in slices, and for one that has finished
+in the mirror's latest snapshot but whose decision has not arrived. It then tries again. So it can wait as long as that release takes.
+`LockReleaseTest` and `TransactionTest.SkipsNoRowOfAFinishedTransactionWhoseDecisionIsLost` force the three cases. A ROLLBACK is
+acknowledged before the groups receive it, so a request through another link can still overtake that message.
 
 Test: `tests/regressions/commit_skip_locked_skips_rows_of_finished_transaction.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `storage`. Line numbers are those of th
 so the entry exceeds 64 MiB at src/replication/replicated_log.cc:177. src/datanode/request_access.cc:169 allows 32 MiB for each key.
 - Repeats: 2 of 2 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a prepare part can end between a lock and its marker, so no log entry has two copies of a large key.
+`TransactionTest.PreparesTheLockOfAKeyOfTheMaximumSize` requires the commit to succeed.
 
 Test: `tests/regressions/storage_insert_of_large_key_aborts_members.py`.

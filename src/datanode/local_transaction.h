@@ -93,6 +93,7 @@ struct LocalTransaction {
   // What the next part of the prepare starts with.
   std::optional<std::string_view> next_write_key = "";
   size_t next_acquisition_index = 0;
+  bool is_next_lock_logged = false;  // Only the lock marker of that acquisition is left.
   bool has_withdrawn_prepare = false;
   uint32_t withdrawn_part_count = 0;  // Proposed, and not applied yet.
 

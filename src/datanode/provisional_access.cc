@@ -35,6 +35,14 @@ Task<Result<LockedRow>> ProvisionalAccess::Lock(std::string_view key, LockMode m
   co_return co_await access_.Lock(key, mode, LockWaitPolicy::kFail);
 }
 
+Task<Result<LockedRow>> ProvisionalAccess::ProbeRow(std::string_view /*key*/) {
+  co_return MakeSnapshotRequiredError();
+}
+
+Task<Result<bool>> ProvisionalAccess::ProbeLock(std::string_view /*key*/, LockMode /*mode*/) {
+  co_return MakeSnapshotRequiredError();
+}
+
 Task<Result<bool>> ProvisionalAccess::Insert(std::string_view key, std::string_view value) {
   CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await access_.Insert(key, value));
   if (!is_inserted) co_return MakeSnapshotRequiredError();

@@ -18,6 +18,8 @@ class ProvisionalAccess final : public ShardAccess {
   Task<Result<std::optional<std::string_view>>> Read(std::string_view key) override;
   std::unique_ptr<RowCursor> OpenCursor(KeyRange range) override;
   Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode, LockWaitPolicy policy) override;
+  Task<Result<LockedRow>> ProbeRow(std::string_view key) override;
+  Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) override;
   Task<Result<bool>> Insert(std::string_view key, std::string_view value) override;
   Status Write(std::string_view key, std::optional<std::string_view> value) override {
     return access_.Write(key, value);

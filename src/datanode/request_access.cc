@@ -112,6 +112,23 @@ Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::st
   co_return newest;
 }
 
+Task<Result<std::optional<RowVersion>>> RequestAccess::ReadUnmodifiedLockedRow(
+    std::string_view key, std::string& buffer) {
+  TransactionTable& transactions = context_.transactions;
+  const LocalTransaction& transaction = *request_.GetTransaction();
+  const LockOwner* owner = transactions.GetLocks().FindFirstOwner(key);
+  if (owner == nullptr || IsLockedAgainstWriters(key) || transaction.writes.Find(key) != nullptr)
+    co_return std::nullopt;
+  const LocalTransaction* holder = transactions.Find(owner->transaction_id);
+  if ((holder != nullptr && (holder->owner.IsChained() || holder->writes.Find(key) != nullptr)) ||
+      !transactions.GetOverlay().ListUndecided(key).empty()) {
+    co_return std::nullopt;
+  }
+  CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
+  if (!newest.value || newest.undecided_command_id) co_return std::nullopt;
+  co_return newest;
+}
+
 Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_view key,
                                                                   LockMode mode,
                                                                   LockWaitPolicy policy,
@@ -141,6 +158,7 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
       CO_RETURN_IF_ERROR(co_await WaitForLock(key));
     }
     if (lock_request.result == LockResult::kUnavailable && level == 0) {
+      if (!is_eligible && co_await WaitForPendingRelease()) continue;
       if (policy == LockWaitPolicy::kSkip) co_return std::nullopt;
       if (!is_eligible)
         co_return MakeError(sql_state::kLockNotAvailable, "could not obtain lock on row");
@@ -207,6 +225,33 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
   co_return LockedRow{.value = value};
 }
 
+Task<Result<LockedRow>> RequestAccess::ProbeRow(std::string_view key) {
+  CO_RETURN_IF_ERROR(ReserveCapacity(key.size()));
+  std::string buffer;
+  CO_ASSIGN_OR_RETURN(const auto existing, co_await ReadUnmodifiedLockedRow(key, buffer));
+  if (existing && !IsNewerThanSnapshot(*existing, LockMode::kKeyShare))
+    co_return LockedRow{.value = CopyValue(existing->value, SwitchResultBuffer())};
+  CO_ASSIGN_OR_RETURN(const LockedRow row,
+                      co_await Lock(key, LockMode::kKeyShare, LockWaitPolicy::kWait));
+  ReleaseNewLock();
+  co_return row;
+}
+
+Task<Result<bool>> RequestAccess::ProbeLock(std::string_view key, LockMode mode) {
+  CO_RETURN_IF_ERROR(ReserveCapacity(key.size()));
+  AddWork(kRowAccessCost);
+  LocalTransaction& transaction = *request_.GetTransaction();
+  LockRequest& lock_request = transaction.lock_request;
+  lock_request.mode = mode;
+  lock_request.may_wait = lock_request.may_chain = false;
+  acquisition_count_ = transaction.owner.acquisitions.GetSize();
+  while (context_.transactions.AcquireLock(key, lock_request) == LockResult::kUnavailable) {
+    if (!co_await WaitForPendingRelease()) co_return false;
+  }
+  ReleaseNewLock();
+  co_return true;
+}
+
 bool RequestAccess::IsEligibleForChains() const {
   return request_.GetMessage().locks_first &&
          !request_.GetReadTracker().HasRecordedUnlockedRead() &&
@@ -263,6 +308,8 @@ Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view 
     while (transaction.spills->IsFull()) co_await transaction.changed.Wait();
   }
   std::string buffer;
+  CO_ASSIGN_OR_RETURN(const auto existing, co_await ReadUnmodifiedLockedRow(key, buffer));
+  if (existing) co_return false;
   CO_ASSIGN_OR_RETURN(const auto newest,
                       co_await LockNewest(key, LockMode::kUpdate, LockWaitPolicy::kWait, buffer));
   if (IsNewerThanSnapshot(*newest, LockMode::kUpdate) &&
@@ -341,6 +388,14 @@ Status RequestAccess::ReserveCapacity(size_t size) {
   Error error = MakeQueryMemoryError();
   error.hint = fmt::format("{} Or raise query_memory_mb.", kSplitHint);
   return error;
+}
+
+Task<bool> RequestAccess::WaitForPendingRelease() {
+  const data_protocol::Execute& message = request_.GetMessage();
+  // ProvisionalAccess has replaced the wait policy, and the request is repeated with its own.
+  if (message.is_snapshot_provisional && !message.locks_first) co_return false;
+  co_return co_await context_.transactions.WaitForPendingRelease(
+      request_.GetTransaction()->lock_request, context_.mirror.GetLatest());
 }
 
 Task<Status> RequestAccess::WaitForLock(std::string_view row_key) {

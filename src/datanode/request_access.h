@@ -24,6 +24,8 @@ class RequestAccess final : public ShardAccess {
   Task<Result<std::optional<std::string_view>>> Read(std::string_view key) override;
   std::unique_ptr<RowCursor> OpenCursor(KeyRange range) override;
   Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode, LockWaitPolicy policy) override;
+  Task<Result<LockedRow>> ProbeRow(std::string_view key) override;
+  Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) override;
   Task<Result<bool>> Insert(std::string_view key, std::string_view value) override;
   Status Write(std::string_view key, std::optional<std::string_view> value) override;
 
@@ -62,8 +64,12 @@ class RequestAccess final : public ShardAccess {
   Task<Result<std::optional<std::string_view>>> ReadVisible(std::string_view key,
                                                             std::string& buffer);
   // Returns the newest version that is committed, spilled or in a chain that the transaction joins.
-  // Requires: `key` is locked.
+  // Unless `key` is locked, a later commit can have superseded it.
   Task<Result<RowVersion>> ReadNewest(std::string_view key, std::string& buffer);
+  // Returns the newest committed version of `key` if it is a row that another transaction has
+  // locked, and that none has written since. It takes no lock.
+  Task<Result<std::optional<RowVersion>>> ReadUnmodifiedLockedRow(std::string_view key,
+                                                                  std::string& buffer);
   // Locks `key`, and returns the transaction's own version or else the newest committed one.
   // Returns nothing if `policy` skips the row.
   Task<Result<std::optional<RowVersion>>> LockNewest(std::string_view key, LockMode mode,
@@ -80,6 +86,8 @@ class RequestAccess final : public ShardAccess {
   Status ReserveCapacity(size_t size);
   // Whether the request leaves the order of its contended locks to the coordinator, and may chain.
   bool IsEligibleForChains() const;
+  // As in TransactionTable, for the transaction's lock request.
+  Task<bool> WaitForPendingRelease();
   Task<Status> WaitForLock(std::string_view row_key);
   // Gives up the lock that the last LockNewest() has acquired.
   void ReleaseNewLock();

@@ -122,6 +122,19 @@ LockResult TransactionTable::AcquireLock(std::string_view key, LockRequest& requ
   return locks_.Acquire(key, request);
 }
 
+Task<bool> TransactionTable::WaitForPendingRelease(const LockRequest& request,
+                                                   const Snapshot& latest_snapshot) {
+  const LockOwner& blocker = *LockTable::FindBlocker(request);
+  const LocalTransaction* transaction = Find(blocker.transaction_id);
+  if (blocker.is_releasing || (transaction != nullptr && transaction->rollback_target)) {
+    co_await cleanup_slice_finished_.Wait();
+    co_return true;
+  }
+  if (transaction == nullptr || !latest_snapshot.IsVisible(transaction->GetId())) co_return false;
+  co_await WaitForDecision(transaction->GetId());
+  co_return true;
+}
+
 void TransactionTable::RestoreWriteLocks(std::string_view key) {
   for (const RowVersion& version : overlay_.ListUndecided(key)) {
     LocalTransaction* writer = Find(version.writer_id);
@@ -257,6 +270,7 @@ void TransactionTable::WithdrawPrepare(LocalTransaction& transaction) {
   transaction.has_withdrawn_prepare = true;
   transaction.next_write_key = "";
   transaction.next_acquisition_index = 0;
+  transaction.is_next_lock_logged = false;
 }
 
 void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
@@ -270,18 +284,22 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
   size_t& index = transaction.next_acquisition_index;
   const size_t end_index =
       std::min(index + options_.lock_slice_count, owner.acquisitions.GetSize());
-  for (; index < end_index &&
-         write_bytes_.size() + lock_bytes_.size() < 2 * options_.prepare_part_size;
-       ++index) {
+  const auto is_part_full = [&] {
+    return write_bytes_.size() + lock_bytes_.size() >= 2 * options_.prepare_part_size;
+  };
+  for (; index < end_index && !is_part_full(); ++index) {
     RowLock& lock = *owner.acquisitions[index].lock;
     const LockMode mode = LockTable::FindHolder(lock, owner)->mode;
     const WriteBuffer::Write* write = transaction.writes.Find(lock.key);
-    if (write == nullptr || (mode == LockMode::kUpdate && write->row.key_writer_offset != 0)) {
+    if (!std::exchange(transaction.is_next_lock_logged, false) &&
+        (write == nullptr || (mode == LockMode::kUpdate && write->row.key_writer_offset != 0))) {
       Encoder(lock_bytes_).Write(LoggedLock{lock.key, mode});
     }
-    if (write == nullptr && !owner.acquisitions[index].previous_mode) {
-      AppendLockMarker(lock.key, mode, write_bytes_);
-    }
+    if (write != nullptr || owner.acquisitions[index].previous_mode) continue;
+    // Two copies of a key of the maximum size would exceed the size limit of a log entry.
+    transaction.is_next_lock_logged = is_part_full();
+    if (transaction.is_next_lock_logged) break;
+    AppendLockMarker(lock.key, mode, write_bytes_);
   }
   log_writer_.Append(PrepareRecord{.transaction_id = owner.transaction_id,
                                    .age_offset = owner.transaction_id - owner.age,
@@ -393,6 +411,7 @@ void TransactionTable::ReleaseLocks(std::unique_ptr<LocalTransaction> transactio
   const bool must_wait = !releasing_transactions_.empty() &&
                          transaction->owner.acquisitions.GetSize() > GetReleaseSliceCount(options_);
   if (!must_wait && ReleaseLockSlice(*transaction)) return;
+  transaction->owner.is_releasing = true;
   releasing_transactions_.push_back(std::move(transaction));
   cleanup_timer_->Start(0s);
 }
@@ -489,6 +508,7 @@ void TransactionTable::RunCleanupSlice() {
     releasing_transactions_.pop_front();
     if (!ReleaseLockSlice(*transaction)) releasing_transactions_.push_back(std::move(transaction));
   }
+  cleanup_slice_finished_.NotifyAll();
   for (size_t size = 0; size < options_.removal_slice_size && !removed_transactions_.empty();) {
     WriteSet& write_set = removed_transactions_.front()->write_set;
     size += write_set.segments.front().size();

@@ -44,6 +44,9 @@ class TransactionTable final : private GroupStateListener {
   // As LockTable::Acquire(), but also respects the writes that an earlier primary has prepared.
   // Those are only in the overlay until a request needs their lock.
   LockResult AcquireLock(std::string_view key, LockRequest& request);
+  // Follows an AcquireLock() that returned kUnavailable. If the blocker has already ended or is
+  // rolling back, waits for its release to progress and returns true: the caller tries again.
+  Task<bool> WaitForPendingRelease(const LockRequest& request, const Snapshot& latest_snapshot);
 
   // Returns null for a transaction that has no state here.
   LocalTransaction* Find(TransactionId transaction_id);
@@ -156,6 +159,7 @@ class TransactionTable final : private GroupStateListener {
   std::deque<std::unique_ptr<LocalTransaction>> releasing_transactions_;
   std::deque<std::unique_ptr<LoggedTransaction>> removed_transactions_;
   std::unique_ptr<Timer> cleanup_timer_;
+  Condition cleanup_slice_finished_{loop_};
 };
 
 }  // namespace snapshard::datanode

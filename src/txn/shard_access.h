@@ -65,8 +65,14 @@ class ShardAccess {
   // only if the row was inserted, deleted or written under kUpdate since the snapshot.
   virtual Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode,
                                        LockWaitPolicy policy) = 0;
+  // As Lock() in kKeyShare mode, but it keeps no lock, and does not wait for a transaction that has
+  // locked an existing row without writing it.
+  virtual Task<Result<LockedRow>> ProbeRow(std::string_view key) = 0;
+  // Whether Lock() under kSkip would lock `key`. It keeps no lock.
+  virtual Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) = 0;
   // Locks `key` in kUpdate mode and writes `value`, unless the key has a row in the newest
-  // committed state, visible or not, or among the transaction's writes: then it returns false.
+  // committed state, visible or not, or among the transaction's writes: then it returns false,
+  // and may not have locked `key`.
   virtual Task<Result<bool>> Insert(std::string_view key, std::string_view value) = 0;
   // Buffers a row, or a deletion for std::nullopt. Returns 54000 past the transaction size limit.
   // Requires: the transaction excludes other writers of `key`, by a lock on it or, for a

@@ -169,6 +169,41 @@ TEST_F(TransactionTest, AppliesWaitPoliciesAndTimeout) {
   EXPECT_EQ(Await(request_id, 400ms), "55P03");
 }
 
+TEST_F(TransactionTest, DuplicateInsertWaitsOnlyForWriters) {
+  TestTransaction inserter = Begin();
+  TestTransaction holder = Begin();
+  Run(holder, "lock a keyshare; lock b update; delete c; lock d update");
+  EXPECT_EQ(Run(inserter, "insert a 0; insert b 0"), "exists exists");
+  TestTransaction other_inserter = Begin();
+  const RequestId deleted_id = Send(inserter, "insert c 0");
+  const RequestId absent_id = Send(other_inserter, "insert d 0");
+  EXPECT_EQ(Await(deleted_id), "waiting");
+  EXPECT_EQ(Await(absent_id), "waiting");
+  Abort(holder);
+  EXPECT_EQ(Await(deleted_id), "exists");
+  EXPECT_EQ(Await(absent_id), "ok");
+}
+
+TEST_F(TransactionTest, SkipsNoRowOfAFinishedTransactionWhoseDecisionIsLost) {
+  TestTransaction holder = Begin();
+  Run(holder, "lock a update", {.prepares = true});
+  GetManager().Finish(holder.id, true);
+  EXPECT_EQ(RunAlone("lock a update skip"), "1");
+}
+
+TEST(LockReleaseTest, SkipsNoRowThatAwaitsItsRelease) {
+  for (const bool is_savepoint : {false, true}) {
+    TestGroup group({}, {.lock_slice_count = 1});
+    TestTransaction holder = group.GetManager().Begin();
+    TestTransaction locker = group.GetManager().Begin();
+    group.Run(locker, "read a");
+    group.Run(holder, "lock a update; load b 2000 1");
+    is_savepoint ? group.SendMessage(protocol::RollBackToCommand{holder.id, 1})
+                 : group.Abort(holder);
+    EXPECT_EQ(group.Run(locker, "lock a update skip"), "none") << "is_savepoint " << is_savepoint;
+  }
+}
+
 TEST_F(TransactionTest, RollsBackWritesAndLocksOfLaterCommands) {
   TestTransaction transaction = Begin();
   Run(transaction, "update a 5");
@@ -282,6 +317,11 @@ TEST_F(TransactionTest, LateRequestLeavesNothingBehind) {
 TEST_F(TransactionTest, RefusesOversizedRow) {
   TestTransaction transaction = Begin();
   EXPECT_EQ(Run(transaction, "insert d " + std::string(kMaxRowSize, 'x')), "54000");
+}
+
+TEST_F(TransactionTest, PreparesTheLockOfAKeyOfTheMaximumSize) {
+  const std::string key(kMaxRowSize - sizeof(StorageId), 'x');
+  EXPECT_EQ(RunAlone("lock " + key + " update"), "none");
 }
 
 TEST_F(TransactionTest, SurvivesBadMessages) {

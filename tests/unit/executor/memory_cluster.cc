@@ -62,6 +62,12 @@ std::unique_ptr<RowCursor> MemoryShard::OpenCursor(KeyRange range) {
 
 Task<Result<LockedRow>> MemoryShard::Lock(std::string_view key, LockMode, LockWaitPolicy) {
   cluster_.locked_key_count += group_.locked_keys.emplace(key).second;
+  return ProbeRow(key);
+}
+
+Task<Result<bool>> MemoryShard::ProbeLock(std::string_view, LockMode) { co_return true; }
+
+Task<Result<LockedRow>> MemoryShard::ProbeRow(std::string_view key) {
   const auto entry = group_.writes.find(key);
   co_return LockedRow{.value = Find(key, UINT32_MAX),
                       .is_written_by_current_command =
