@@ -11,6 +11,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     and Bind sets no new one because the implicit transaction is already open, although it has executed nothing.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a Flush ends an implicit transaction that has executed nothing, so the later Bind begins one that can be whole.
 
 Test: `tests/regressions/clients_asyncpg_autocommit_write_is_not_retried.py`.

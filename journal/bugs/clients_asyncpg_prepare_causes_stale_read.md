@@ -11,6 +11,7 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     Flush and no Sync, so the implicit transaction stays open, and the first execution does not renew the unused snapshot.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a Flush ends an implicit transaction that has executed nothing. Until the first query, a statement that has arrived after the snapshot was taken
+renews it (`NeedsSnapshot()`), which costs a round trip to the manager.
 
 Test: `tests/regressions/clients_asyncpg_prepare_causes_stale_read.py`.

@@ -12,6 +12,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     one that arrived while a statement could not be interrupted, such as a COMMIT.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a cancel request stays pending until ReadyForQuery or until the session waits for input, and fails the next statement.
 
 Test: `tests/regressions/clients_cancel_of_multi_statement_query_is_lost.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     The first attempt starts with Parse, and the retry with Bind.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a transaction is identified by the text and the parameter values of its first statement. A Parse without a Bind matches any values.
 
 Test: `tests/regressions/clients_client_retry_is_not_recognized.py`.

@@ -12,6 +12,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     the type from the parameter's use, which defaults to text.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: Parse resolves the OID of an enum, an enum array or a domain in the snapshot's catalog.
 
 Test: `tests/regressions/clients_declared_enum_parameter_compares_as_text.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     which the message loop takes for a session outside a transaction. It does not test is_rewound_.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a rewound session does not count as idle.
 
 Test: `tests/regressions/clients_draining_coordinator_ends_retried_transaction.py`.

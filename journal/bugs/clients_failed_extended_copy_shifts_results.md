@@ -11,6 +11,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     (src/sql/executor/execution.cc:66). If that fails, the Sync after Execute, which copy-in mode must ignore, is still unread, and is answered.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: COPY FROM waits for table locks before it sends CopyInResponse, and then at once consumes the Sync that has already arrived.
 
 Test: `tests/regressions/clients_failed_extended_copy_shifts_results.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     while other sessions hold query memory), BeginStatement() never clears is_rewound_, so the next query starts at checkpoint_statement_index_.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `RecoverFromError()` clears `is_rewound_` whenever it reports an error.
 
 Test: `tests/regressions/clients_failed_retry_skips_statements_of_next_query.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     a first retry that starts with a prepared write begins provisionally, without its age and its reservations.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a client's retry never begins provisionally. A first retry again takes three sequential round trips instead of one.
 
 Test: `tests/regressions/clients_first_client_retry_conflicts_again.py`.

@@ -12,6 +12,7 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     (src/coordinator/session/state/transaction_block.cc:144-149), and a commit without participants skips the manager's check.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a commit without participants calls `ConfirmSnapshotAndCatalog()`, which fails the attempt if the catalog has changed. The coordinator retries
+it.
 
 Test: `tests/regressions/clients_prepare_after_ddl_infers_old_column_type.py`.

@@ -12,6 +12,7 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     src/coordinator/session/protocol/extended_query.cc:34-36 parses a parameter with the loop's cached catalog, and no retry follows.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `RefreshPlan()` updates the enum types of the parameters, and their values are parsed when the execution starts. An invalid label is therefore
+reported at Execute, not at Bind.
 
 Test: `tests/regressions/clients_prepared_statement_uses_outdated_enum.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     SessionState::PreventRetry(). The retry (src/coordinator/session/protocol/session.cc:219-223) moves the counter back.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: setval(), pg_cancel_backend() and pg_terminate_backend() call `PreventRetry()`. A later conflict of that transaction gives the client 40001.
 
 Test: `tests/regressions/clients_retry_repeats_setval.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     before the CopyData that an earlier statement consumed. The rewind skips that statement, but not its input.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the checkpoint records the input position at the transaction's first statement, and a retry skips to it.
 
 Test: `tests/regressions/clients_retry_replays_copy_data_into_next_copy.py`.

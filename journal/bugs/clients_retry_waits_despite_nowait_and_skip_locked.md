@@ -11,6 +11,7 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     the wait policy and lock_timeout are. docs/clients.md documents the wait of 1 s, but no exception to these three.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the retry of a transaction with NOWAIT or SKIP LOCKED keeps its age but reserves no row, and a lock_timeout below 1 s bounds the wait for each
+reservation.
 
 Test: `tests/regressions/clients_retry_waits_despite_nowait_and_skip_locked.py`.

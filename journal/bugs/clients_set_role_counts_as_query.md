@@ -11,6 +11,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     snapshot_sharing.cc:25 test HasSnapshot() instead of IsSnapshotUnused(). LOCK TABLE and SET CONSTRAINTS take the snapshot too.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: SET TRANSACTION tests whether a query or DDL has run, not whether there is a snapshot.
 
 Test: `tests/regressions/clients_set_role_counts_as_query.py`.

@@ -12,6 +12,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     src/coordinator/session/protocol/simple_query.cc:76-89 takes that for an error of the text with extracted literals, and runs the original text.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: an interrupted statement is not prepared again from its original text.
 
 Test: `tests/regressions/clients_simple_query_loses_statement_timeout.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   counts a released read as unlocked only if required_version > 0. A predecessor that has only locked the row gives none.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: whatever makes a new snapshot necessary, a predecessor included, turns a rolled back read into an unlocked one. The transaction is retried.
 
 Test: `tests/regressions/commit_chained_lock_moves_snapshot_after_savepoint.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   The snapshot's confirmation then fails, and protocol/session.cc:236 rewinds to the missing checkpoint.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `WriteWideRow()` calls `PreventRetry()` before it flushes, as a Flush message now does too.
 
 Test: `tests/regressions/commit_contended_wide_row_crashes_coordinator.py`.

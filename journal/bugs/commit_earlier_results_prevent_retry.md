@@ -11,6 +11,6 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   and nothing flushes it at the end of a transaction. So in a long batch, one transaction per 64 KiB is not retried.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: only the output since the transaction's checkpoint counts toward its 64 KiB, so a session buffers up to twice that.
 
 Test: `tests/regressions/commit_earlier_results_prevent_retry.py`.

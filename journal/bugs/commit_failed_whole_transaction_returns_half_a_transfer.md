@@ -12,6 +12,7 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   row. ConfirmSnapshot() still assumes that all locks are held. request.cc:234 releases locks early in the same way.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `ChooseLockRelease()` allows no early release until the transaction has all its other locks, including those of requests that wait for a link. A
+failing transaction thus holds all but its last contended row until its abort.
 
 Test: `tests/regressions/commit_failed_whole_transaction_returns_half_a_transfer.py`.

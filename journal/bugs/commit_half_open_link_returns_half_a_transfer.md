@@ -12,6 +12,7 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   the snapshot before the coordinator has noticed the reset.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a primary keeps the locks of a transaction across a closed link if any of its requests had `locks_first` or a provisional snapshot. After the
+crash of a coordinator, those locks last until the manager expires its session.
 
 Test: `tests/regressions/commit_half_open_link_returns_half_a_transfer.py`.

@@ -12,6 +12,7 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   continue), and their rows are sent because the transaction no longer counts as whole.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `MakeInteractive()` awaits all locking requests before it confirms the snapshot. A response that still reports a newer version afterwards fails
+the attempt before its rows are used. Large results therefore leave only after the statements that were started early have their locks.
 
 Test: `tests/regressions/commit_large_result_exposes_half_a_transfer.py`.

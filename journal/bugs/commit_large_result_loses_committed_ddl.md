@@ -12,6 +12,7 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   the catalog of a transaction that is no longer whole, which discards its uncommitted DDL.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `MakeInteractive()` awaits all locking requests, and `TransactionBlock::ConfirmSnapshot()` never replaces a catalog with uncommitted DDL: it
+keeps it, or the attempt fails.
 
 Test: `tests/regressions/commit_large_result_loses_committed_ddl.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   an ordinary statement. The transaction stays whole after Sync has removed its checkpoint, and session.cc:236 rewinds.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a Sync within a block ends the whole state before it flushes, whatever `Lookahead` has predicted. If that fails, the Sync is answered and no
+longer dropped.
 
 Test: `tests/regressions/commit_long_begin_in_pipeline_crashes_coordinator.py`.

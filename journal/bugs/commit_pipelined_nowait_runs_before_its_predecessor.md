@@ -11,6 +11,6 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   group while the first one still waits for the holder of both rows.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a plan with NOWAIT or SKIP LOCKED overlaps no other statement, and not the read of its snapshot. That costs it a round trip.
 
 Test: `tests/regressions/commit_pipelined_nowait_runs_before_its_predecessor.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   SequenceState's current_values_ and last_sequence_id_ (src/sql/catalog/sequence_state.cc:86).
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `SequenceState` has a checkpoint, to which a retry restores the results of currval() and lastval().
 
 Test: `tests/regressions/commit_retry_leaks_currval.py`.

@@ -11,6 +11,8 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   distributed_transaction.cc:272 checks it only together with needs_new_snapshot, not with required_version.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a query that accesses no table counts as a read of the catalog. If the snapshot misses an earlier holder of a lock, the query first asks the
+manager whether the catalog has changed. The commit has the manager check the reads that preceded the lock, and those of system tables in other
+statements.
 
 Test: `tests/regressions/commit_row_locker_misses_ddl_of_previous_holder.py`.

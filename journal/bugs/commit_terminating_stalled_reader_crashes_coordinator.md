@@ -11,6 +11,6 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   Flush() (client_connection.cc:70) calls substr() beyond the end. HandleClientTimeout() takes the same path.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `ClientConnection::DiscardOutput()` keeps output of which a part has been written.
 
 Test: `tests/regressions/commit_terminating_stalled_reader_crashes_coordinator.py`.

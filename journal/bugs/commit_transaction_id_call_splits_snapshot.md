@@ -13,6 +13,7 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   unlocked read. pg_export_snapshot() calls ExposeId() too.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: these functions call `TransactionBlock::EndWhole()`, which fails the attempt if its snapshot is unconfirmed. The client has not seen the ID yet,
+so the coordinator retries with the rows still locked. That costs a second attempt.
 
 Test: `tests/regressions/commit_transaction_id_call_splits_snapshot.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 CREATE TABLE AS ... FOR UPDATE fails in the same way.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: DECLARE and EXPLAIN ANALYZE call `WaitBeforeFirstQuery()`, as other queries do.
 
 Test: `tests/regressions/ddl_cursor_as_first_query_fails_behind_ddl.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 renews an unused one only after a wait (src/coordinator/session/statement/statement_runner.cc:111-116).
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: until the first query, a statement that has arrived after the snapshot was taken renews it (`NeedsSnapshot()`), which costs a round trip to the
+manager. A transaction with its own DDL thus learns of concurrent DDL at that statement, and not only at its commit.
 
 Test: `tests/regressions/ddl_first_query_misses_commit_after_lock_table.py`.

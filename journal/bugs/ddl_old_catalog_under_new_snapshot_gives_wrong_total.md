@@ -12,6 +12,7 @@ with an error that does not abort the attempt. Line 221 restores the savepoint's
 dropped storage under the new snapshot. That snapshot does not retain the storage, so the table can also read as empty.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `ConfirmSnapshotAndCatalog()` compares the catalogs before it replaces the snapshot, and its 40001 aborts the attempt, so no savepoint revives
+it.
 
 Test: `tests/regressions/ddl_old_catalog_under_new_snapshot_gives_wrong_total.py`.

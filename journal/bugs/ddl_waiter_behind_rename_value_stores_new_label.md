@@ -11,6 +11,7 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 (src/coordinator/session/query/query_execution.cc:57-65) keeps the old rank and gives it the new label, instead of parsing again.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: enum parameters and extracted literals are parsed under the catalog of the execution, and EXECUTE binds its arguments after the wait. Only a
+label that no longer exists after the wait follows its renaming.
 
 Test: `tests/regressions/ddl_waiter_behind_rename_value_stores_new_label.py`.

@@ -12,6 +12,6 @@ has the manager check the whole catalog only if the start was provisional or a s
 accessed tables, and no view or schema. ALTER SCHEMA ... RENAME in place of the view gives 999 too.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: every commit under an unconfirmed snapshot has the manager check the whole catalog. Unrelated DDL then costs such a transaction a retry.
 
 Test: `tests/regressions/ddl_whole_transaction_sees_half_of_ddl_transaction.py`.

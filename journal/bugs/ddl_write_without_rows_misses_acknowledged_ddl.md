@@ -12,6 +12,7 @@ src/coordinator/transaction/distributed_transaction.cc:246-256 confirms the snap
 catalog's version as TransactionBlock::ConfirmSnapshot() (src/coordinator/session/state/transaction_block.cc:148) does.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a commit without participants calls `ConfirmSnapshotAndCatalog()`, which fails the attempt if the catalog has changed. The coordinator retries
+it.
 
 Test: `tests/regressions/ddl_write_without_rows_misses_acknowledged_ddl.py`.

@@ -12,6 +12,6 @@ Found by the model-run tests of the area `memory`. Line numbers are those of the
   which Decode() and cache/catalog_cache.h:21-22 then read. Many column defaults only widen the window: 4,000 suffice under AddressSanitizer.
 - Repeats: 6 of 6 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: Bind no longer reads any catalog: enum parameters are parsed when the execution starts.
 
 Test: `tests/regressions/memory_large_bind_beside_ddl_reads_freed_catalog.py`.

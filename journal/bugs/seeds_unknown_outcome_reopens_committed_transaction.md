@@ -13,6 +13,7 @@ Found by the model-run tests of the area `seeds`. Line numbers are those of the 
   an undecided predecessor on a hot row, a read of a rarely written table (used here) or a catalog read. SQL simulation seed 5818.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a transaction whose commit has failed is not rewound to fail. Its unconfirmed results are discarded, the error is sent in their place, and the
+session is idle.
 
 Test: `tests/regressions/seeds_unknown_outcome_reopens_committed_transaction.py`.

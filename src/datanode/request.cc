@@ -69,7 +69,7 @@ Status Request::JoinTransaction(uint64_t link_id) {
   }
   transaction_ = transaction;
   transaction->users.push_back(*this);
-  if (fragment_ != nullptr) transaction->is_provisional = message_.is_snapshot_provisional;
+  transaction->is_provisional |= message_.is_snapshot_provisional || message_.locks_first;
   if (message_.acquires_locks) {
     is_locking_ = true;
     ++transaction->request_count;

@@ -24,8 +24,8 @@ using RequestId = uint64_t;
 
 // The first message of a link: the term in which the manager's routing names this member as the
 // primary. The primary of exactly that term answers Opened. Any other member closes the link, as
-// does a demotion. Closing a link aborts its transactions that are not prepared, unless their
-// latest request had a provisional snapshot.
+// does a demotion. Closing a link aborts its transactions that are not prepared, unless one of
+// their requests had a provisional snapshot or `locks_first`.
 struct Open {
   Term term = 0;
   SNAPSHARD_FIELDS(term)

@@ -70,6 +70,7 @@ struct ContendedRow {
 struct ConflictHistory {
   TransactionId age = kInvalidTransactionId;  // The ID of the first attempt.
   std::vector<ContendedRow> rows;             // The latest conflict last.
+  std::chrono::milliseconds lock_timeout{0};  // Of the retry, or 0.
 };
 
 // Summed over all attempts.
@@ -89,7 +90,7 @@ class Transaction {
   virtual const std::shared_ptr<const CatalogImage>& GetCatalog() const = 0;
   virtual TransactionId GetId() const = 0;
   // Records that the client may learn the ID. The outcome is then recorded before Commit() returns
-  // even without writes, and CanRetry() is false.
+  // even without writes, and CanRetry() is false. Requires: the transaction is not whole.
   virtual void ExposeId() = 0;
 
   virtual GroupId GetGroupCount() const = 0;
@@ -105,7 +106,12 @@ class Transaction {
   // While the transaction is whole, the caller holds back all results and can retry it. Its
   // requests then wait for their locks and read the newest versions, where others would fail with
   // 40001.
-  virtual void SetWhole(bool is_whole) = 0;
+  virtual void MarkWhole() = 0;
+  // Ends that state, and fails the attempt unless IsSnapshotConfirmed(). An outstanding request
+  // that meets a newer version then fails it too.
+  virtual Status EndWhole() = 0;
+  // Waits until no request that acquires locks is outstanding. Fails if the attempt has failed.
+  virtual Task<Status> WaitForLockingRequests() = 0;
   // False for the snapshot of TransactionService::BeginProvisionally(), and after a whole
   // transaction has read a version that its snapshot does not see. Results may then reach the
   // client only after ConfirmSnapshot() or Commit() has succeeded.
@@ -114,6 +120,9 @@ class Transaction {
   // this call. Each earlier request has then failed, or has the result that it would have under the
   // new snapshot. Otherwise this fails with 40001.
   virtual Task<Status> ConfirmSnapshot() = 0;
+  // The same for a caller that has relied on the catalog. If that has changed, the attempt fails
+  // with 40001 and keeps its snapshot.
+  virtual Task<Status> ConfirmSnapshotAndCatalog() = 0;
   // Takes a second snapshot, with every commit that was recorded before this call, for integrity
   // checks that must also see rows committed since the transaction began.
   virtual Task<Status> TakeLatestSnapshot() = 0;
@@ -132,8 +141,8 @@ class Transaction {
   // Directly follows the success of one of these, and precedes the requests of each plan. The
   // commit is validated by these records, so their catalog may be older than the snapshot.
   virtual void RecordTableAccess(const TableAccess& access) = 0;
-  // A query has read a system table. If a whole transaction also reads a row version that is newer
-  // than its snapshot, it then commits only if the catalog is unchanged.
+  // A query may return what the catalog says. If the snapshot misses an earlier holder of a row
+  // lock, later queries and the commit then succeed only if the catalog is unchanged.
   virtual void RecordCatalogRead() = 0;
   // Replaces the change that Commit() applies.
   virtual void SetCatalogChange(CatalogChange change) = 0;

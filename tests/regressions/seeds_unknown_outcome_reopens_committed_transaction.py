@@ -1,6 +1,5 @@
 """A whole transaction reports 08007 at its first UPDATE instead of at COMMIT, so ROLLBACK TO succeeds for committed writes, and a transfer is paid twice.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare fault
 Promise: G19, Q1, P5

@@ -62,6 +62,7 @@ struct Attempt {
   boost::container::small_vector<Participant, 2> participants;
   // Locking requests have been outstanding on several groups at once.
   bool has_overlapping_requests = false;
+  uint32_t unsent_request_count = 0;  // Of the locking requests, which wait for a link.
   bool has_sent_final_request = false;
   bool has_failed_request = false;  // A locking one, whose command has not been rolled back.
   // The transactions whose locks it has taken over. The first ones are known to have committed.
@@ -76,6 +77,7 @@ struct Attempt {
   // The oldest snapshot under which it has read without a lock.
   std::optional<SnapshotVersion> unlocked_read_version;
   bool has_read_catalog = false;
+  SnapshotVersion catalog_checked_version = 0;  // The catalog is known to be unchanged up to it.
   // Rarely used tables that it has read while it was whole. Those reads do not count as unlocked:
   // they hold under a later snapshot if the tables stay unused.
   session_protocol::TableIds stable_table_ids;
@@ -85,6 +87,7 @@ struct Attempt {
   ContendedRow required_row;
   // It is whole, and only a new snapshot would see the earlier holders of its locks.
   bool needs_new_snapshot = false;
+  uint64_t newer_response_count = 0;  // Of the responses that have set `needs_new_snapshot`.
   // The highest command whose locking request has had a result that the client may have seen.
   CommandId last_locking_command_id = 0;
   // Such a command was rolled back. For the locks that follow, its reads count as unlocked.
@@ -94,6 +97,15 @@ struct Attempt {
     return start.shared_snapshot->snapshot.GetVersion();
   }
   bool IsSnapshotConfirmed() const { return !start.is_provisional && !needs_new_snapshot; }
+  bool HasOutstandingLockingRequest() const {
+    return unsent_request_count > 0 ||
+           std::ranges::any_of(participants, &Participant::outstanding_request_count);
+  }
+  // Whether the catalog that it has read may lack the DDL of an earlier holder of its locks.
+  bool HasUncheckedCatalogRead() const {
+    return has_read_catalog &&
+           required_version > std::max(GetSnapshotVersion(), catalog_checked_version);
+  }
   // Returns whether any of `transaction_ids` is new.
   bool AddPredecessors(std::span<const TransactionId> transaction_ids) {
     const size_t previous_count = predecessor_ids.size();

@@ -35,10 +35,11 @@ void SendProceed(const Attempt& attempt, const Participant& participant,
 }
 
 LockRelease ChooseLockRelease(const Attempt& attempt, bool has_all_other_locks) {
+  // The results of a failed transaction, too, are consistent only if it held all locks at once.
+  if (!has_all_other_locks || attempt.unsent_request_count > 0) return LockRelease::kAtDecision;
   if (!attempt.has_sent_final_request || attempt.unlocked_read_version)
     return LockRelease::kAtDecision;
-  if (attempt.has_failed_request) return LockRelease::kWithoutPrepare;
-  return has_all_other_locks ? LockRelease::kAtPrepare : LockRelease::kAtDecision;
+  return attempt.has_failed_request ? LockRelease::kWithoutPrepare : LockRelease::kAtPrepare;
 }
 
 }  // namespace

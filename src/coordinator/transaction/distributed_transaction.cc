@@ -53,6 +53,9 @@ DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster,
       probe_forwarder_(cluster.probe_forwarders, history.age, attempt_, context_),
       state_(State::kFinished) {
   attempt_.age = history.age;
+  context_.lock_timeout = history.lock_timeout.count() > 0
+                              ? std::min(history.lock_timeout, kClientRetryTimeout)
+                              : kClientRetryTimeout;
   for (const ContendedRow& row : history.rows) reservations_.AddRow(row);
 }
 
@@ -117,20 +120,31 @@ Task<Status> DistributedTransaction::WaitForPredecessors() {
   co_return Status();
 }
 
-Task<Status> DistributedTransaction::ConfirmSnapshot() {
-  // The new snapshot must follow all locks of a whole transaction.
-  while ((context_.is_whole || attempt_.needs_new_snapshot) && attempt_.fatal_status.IsOk() &&
-         std::ranges::any_of(attempt_.participants, &Participant::outstanding_request_count)) {
+Task<Status> DistributedTransaction::WaitForLockingRequests() {
+  while (attempt_.fatal_status.IsOk() && attempt_.HasOutstandingLockingRequest()) {
     co_await context_.progress.Wait();
   }
-  CO_RETURN_IF_ERROR(attempt_.fatal_status);
-  CO_RETURN_IF_ERROR(CheckReads());
-  CO_RETURN_IF_ERROR(co_await WaitForPredecessors());
-  CO_ASSIGN_OR_RETURN(auto snapshot, co_await cluster_.proxy.TakeSnapshot());
+  co_return attempt_.fatal_status;
+}
+
+Task<Status> DistributedTransaction::MoveSnapshot(bool keeps_catalog) {
+  std::shared_ptr<const SharedSnapshot> snapshot;
+  uint64_t newer_response_count = 0;
+  // The new snapshot must follow all locks of a whole transaction, and a statement that was started
+  // early can request more of them meanwhile.
+  do {
+    if (context_.is_whole) CO_RETURN_IF_ERROR(co_await WaitForLockingRequests());
+    CO_RETURN_IF_ERROR(attempt_.fatal_status);
+    CO_RETURN_IF_ERROR(CheckReads());
+    newer_response_count = attempt_.newer_response_count;
+    CO_RETURN_IF_ERROR(co_await WaitForPredecessors());
+    CO_ASSIGN_OR_RETURN(snapshot, co_await cluster_.proxy.TakeSnapshot());
+  } while (newer_response_count != attempt_.newer_response_count);
   // The provisional results hold if their locks were held until this snapshot. A primary keeps them
   // until the ID has finished or its term has ended, and the snapshot would show either.
   CO_RETURN_IF_ERROR(CheckAlive());
   CO_RETURN_IF_ERROR(CheckReads());
+  if (keeps_catalog) CO_RETURN_IF_ERROR(CheckCatalogIsUnchanged(*snapshot));
   attempt_.start = {.id = GetId(), .shared_snapshot = std::move(snapshot)};
   attempt_.needs_new_snapshot = false;
   co_return Status();
@@ -150,10 +164,17 @@ void DistributedTransaction::ImportSnapshot(Snapshot snapshot) {
   attempt_.start.shared_snapshot = std::move(imported);
 }
 
-void DistributedTransaction::SetWhole(bool is_whole) {
-  context_.is_whole = is_whole;
-  if (!attempt_.stable_table_ids.empty())
+Status DistributedTransaction::EndWhole() {
+  if (!IsSnapshotConfirmed() || !attempt_.stable_table_ids.empty())
     attempt_.RecordUnlockedRead(attempt_.GetSnapshotVersion());
+  if (!IsSnapshotConfirmed()) return CheckReads();
+  context_.is_whole = false;
+  return {};
+}
+
+Status DistributedTransaction::CheckCatalogIsUnchanged(const SharedSnapshot& snapshot) {
+  if (snapshot.catalog->version == GetCatalog()->version) return {};
+  return attempt_.fatal_status = MakeConcurrentSchemaChangeError();
 }
 
 Status DistributedTransaction::CheckReads() {
@@ -202,6 +223,12 @@ Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
 Task<Status> DistributedTransaction::WaitForTables(const TableAccessSet& accesses) {
   reservations_.Release();
   const ScopedValue is_waiting(is_waiting_for_tables_, true);
+  while (attempt_.HasUncheckedCatalogRead()) {
+    const SnapshotVersion required_version = attempt_.required_version;
+    CO_ASSIGN_OR_RETURN(const auto snapshot, co_await cluster_.proxy.TakeSnapshot());
+    CO_RETURN_IF_ERROR(CheckCatalogIsUnchanged(*snapshot));
+    attempt_.catalog_checked_version = required_version;
+  }
   Status status = co_await locks_.WaitForTables(accesses);
   context_.progress
       .NotifyAll();  // An earlier statement may be waiting, and must notice a fatal error.
@@ -244,7 +271,7 @@ Task<Status> DistributedTransaction::Commit() {
   CHECK(!attempt_.start.is_provisional || context_.is_whole);
   CO_RETURN_IF_ERROR(CheckReads());
   if (attempt_.start.is_provisional && attempt_.participants.empty()) {
-    CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
+    CO_RETURN_IF_ERROR(co_await ConfirmSnapshotAndCatalog());
   }
   if (attempt_.participants.empty() && catalog_change_ == nullptr && !is_id_exposed_ &&
       !locks_.HasExplicitLocks() && attempt_.fatal_status.IsOk()) {
@@ -269,8 +296,7 @@ Task<Status> DistributedTransaction::Commit() {
   const TimePoint decision_start_time = cluster_.loop.GetTime();
   session_protocol::Commit request = BuildCommitRequest(
       GetId(), *attempt_.start.shared_snapshot, locks_.GetTableAccesses(), catalog_change_.get());
-  request.is_provisional =
-      attempt_.start.is_provisional || (attempt_.needs_new_snapshot && attempt_.has_read_catalog);
+  request.is_provisional = !IsSnapshotConfirmed() || attempt_.HasUncheckedCatalogRead();
   request.predecessor_ids = attempt_.predecessor_ids;
   if (!IsSnapshotConfirmed()) request.read_table_ids = attempt_.stable_table_ids;
   Status status = co_await cluster_.proxy.Commit(std::move(request));
@@ -280,7 +306,8 @@ Task<Status> DistributedTransaction::Commit() {
     unknown_outcome_counter.Increment();
     // The votes have shown that the locked rows are current.
     if (attempt_.committed_predecessor_count == attempt_.predecessor_ids.size() &&
-        attempt_.stable_table_ids.empty() && !attempt_.has_read_catalog) {
+        attempt_.stable_table_ids.empty() && !attempt_.has_read_catalog &&
+        cluster_.snapshots.GetCatalog()->version == GetCatalog()->version) {
       attempt_.start.is_provisional = attempt_.needs_new_snapshot = false;
     }
   } else {
@@ -391,7 +418,6 @@ ConflictHistory DistributedTransaction::GetConflictHistory() const {
 
 Task<Status> DistributedTransaction::BeginClientRetry() {
   client_retry_counter.Increment();
-  context_.lock_timeout = kClientRetryTimeout;
   // After a failure the attempt runs without reservations.
   std::ignore = co_await reservations_.Acquire(attempt_.age);
   context_.lock_timeout = {};
@@ -407,6 +433,7 @@ Task<Status> DistributedTransaction::BeginNextAttempt() {
   }
   early_prepares_.Clear();
   attempt_ = {.start = *std::move(start), .age = attempt_.age};
+  context_.is_whole = false;
   state_ = State::kActive;
   last_command_id_ = 0;
   locks_.ReleaseAll();

@@ -29,8 +29,8 @@ class DistributedTransaction final : public Transaction {
   }
   TransactionId GetId() const override { return attempt_.start.id; }
   void ExposeId() override {
+    CHECK(!context_.is_whole);
     is_id_exposed_ = true;
-    SetWhole(false);
   }
 
   GroupId GetGroupCount() const override { return cluster_.groups.size(); }
@@ -43,16 +43,19 @@ class DistributedTransaction final : public Transaction {
   size_t GetQueuedRequestSize(GroupId group) const override {
     return cluster_.groups.at(group)->GetQueuedSize();
   }
-  void SetWhole(bool is_whole) override;
+  void MarkWhole() override { context_.is_whole = true; }
+  Status EndWhole() override;
+  Task<Status> WaitForLockingRequests() override;
   void RecordCatalogRead() override { attempt_.has_read_catalog = true; }
   bool IsSnapshotConfirmed() const override { return attempt_.IsSnapshotConfirmed(); }
-  Task<Status> ConfirmSnapshot() override;
+  Task<Status> ConfirmSnapshot() override { return MoveSnapshot(/*keeps_catalog=*/false); }
+  Task<Status> ConfirmSnapshotAndCatalog() override { return MoveSnapshot(/*keeps_catalog=*/true); }
   Task<Status> TakeLatestSnapshot() override;
   void ImportSnapshot(Snapshot snapshot) override;
   Status RollBackToCommand(CommandId command_id) override;
 
   bool CanAccessTables(const TableAccessSet& accesses) override {
-    return locks_.CanAccessTables(accesses);
+    return !attempt_.HasUncheckedCatalogRead() && locks_.CanAccessTables(accesses);
   }
   Task<Status> WaitForTables(const TableAccessSet& accesses) override;
   void RecordTableAccess(const TableAccess& access) override { locks_.RecordTableAccess(access); }
@@ -98,6 +101,9 @@ class DistributedTransaction final : public Transaction {
   Status CheckAlive();
   // Fails the attempt if a new snapshot is needed, and could change what it has read.
   Status CheckReads();
+  // Fails the attempt if `snapshot` has another catalog than its own snapshot.
+  Status CheckCatalogIsUnchanged(const SharedSnapshot& snapshot);
+  Task<Status> MoveSnapshot(bool keeps_catalog);
   void PrepareEarly(const GroupClient& client, uint64_t fragment_id);
   void HandleEarlyPrepareTimeout();
   void AdvanceRequests();

@@ -26,6 +26,8 @@ FragmentStream::FragmentStream(GroupClient& client, FragmentRequest request, Att
   const size_t size = request_.code->bytes.size() + request_.arguments.size();
   memory_charge_.SetSize(std::ssize(request_.arguments));
   if (size <= kMaxRequestSize) {
+    is_unsent_ = request_.acquires_locks;
+    if (is_unsent_) ++attempt_.unsent_request_count;
     Start();
     return;
   }
@@ -103,6 +105,7 @@ void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
   execute.prepares = participant->is_prepare_requested = request_.is_final;
   ++participant->outstanding_request_count;
   is_locking_ = true;
+  if (std::exchange(is_unsent_, false)) --attempt_.unsent_request_count;
   if (request_.is_final) context_.advance_call.Schedule();
   attempt_.has_overlapping_requests |= std::ranges::any_of(participants, [&](const auto& other) {
     return &other != participant && other.outstanding_request_count > 0;
@@ -110,6 +113,8 @@ void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
 }
 
 void FragmentStream::EndLockingRequest() {
+  if (is_unsent_ || is_locking_) context_.progress.NotifyAll();
+  if (std::exchange(is_unsent_, false)) --attempt_.unsent_request_count;
   if (!std::exchange(is_locking_, false)) return;
   --attempt_.FindParticipant(GetClient())->outstanding_request_count;
   context_.advance_call.Schedule();
@@ -132,21 +137,26 @@ bool FragmentStream::RecordStableRead() {
 }
 
 Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response) {
-  attempt_.needs_new_snapshot |= attempt_.AddPredecessors(response.predecessor_ids) && locks_first_;
+  const auto [has_unlocked_read, required_version] = response.snapshot_use;
+  const bool has_new_predecessor = attempt_.AddPredecessors(response.predecessor_ids);
+  if (locks_first_ && (has_new_predecessor || required_version > 0)) {
+    attempt_.needs_new_snapshot = true;
+    ++attempt_.newer_response_count;
+    // No later snapshot is known to give the results that were sent, or whose locks were released.
+    if (!context_.is_whole || attempt_.has_released_read)
+      attempt_.RecordUnlockedRead(attempt_.GetSnapshotVersion());
+  }
   const bool is_repeated = is_snapshot_provisional_ && !locks_first_ && !response.status.IsOk();
   if (request_.uses_latest_snapshot || is_repeated || !attempt_.fatal_status.IsOk()) return {};
   if (request_.acquires_locks) {
     attempt_.last_locking_command_id =
         std::max(attempt_.last_locking_command_id, request_.command_id);
   }
-  const auto [has_unlocked_read, required_version] = response.snapshot_use;
   if (required_version > 0 ? has_unlocked_read || attempt_.has_released_read
                            : has_unlocked_read && !RecordStableRead()) {
     attempt_.RecordUnlockedRead(shared_snapshot_->snapshot.GetVersion());
   }
-  if (locks_first_) {
-    attempt_.needs_new_snapshot |= required_version > 0;
-  } else if (required_version > attempt_.required_version) {
+  if (!locks_first_ && required_version > attempt_.required_version) {
     attempt_.required_version = required_version;
     attempt_.required_row = {request_.group, response.conflict_key};
   }
@@ -156,7 +166,8 @@ Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response
     return {};
   }
   // A statement that runs to its end locks all the rows that its next attempt needs.
-  const bool continues = locks_first_ && request_.acquires_locks && !is_snapshot_provisional_;
+  const bool continues =
+      locks_first_ && context_.is_whole && request_.acquires_locks && !is_snapshot_provisional_;
   if (continues || !attempt_.HasOutdatedRead()) return {};
   if (!locks_first_) {
     conflict_counter.Increment();

@@ -56,6 +56,7 @@ class FragmentStream final : public ResultStream, private GroupCall {
   MemoryCharge memory_charge_;     // For the arguments, `chunks_` and `partial_chunk_`.
   session_protocol::Route route_;  // Of the primary that got the request.
   Status status_;
+  bool is_unsent_ = false;   // It counts in Attempt::unsent_request_count.
   bool is_locking_ = false;  // It counts among the outstanding requests of its participant.
   bool is_fetch_due_ = false;
   bool is_resent_ = false;

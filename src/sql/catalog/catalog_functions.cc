@@ -170,6 +170,7 @@ Task<Result<Value>> GetNextValue(const FunctionCall& call) {
 
 Task<Result<Value>> SetSequenceValue(const FunctionCall& call) {
   CO_ASSIGN_OR_RETURN(const auto* sequence, OpenSequence(call, kUpdatePrivilege, "setval"));
+  CO_RETURN_IF_ERROR(co_await call.GetHost<CatalogHost>().PreventRetry());
   CO_RETURN_IF_ERROR(co_await call.GetHost<CatalogHost>().GetSequenceState().SetValue(
       *sequence, call[1].AsInteger(), call.arguments.size() == 2 || call[2].AsBool()));
   co_return call[1];

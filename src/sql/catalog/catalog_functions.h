@@ -13,6 +13,8 @@ class CatalogHost {
   virtual const AccessContext& GetAccessContext() = 0;
   virtual SequenceState& GetSequenceState() = 0;
   virtual bool IsReadOnly() = 0;
+  // Precedes an effect that outlasts a rollback, and that a retry must therefore not repeat.
+  virtual Task<Status> PreventRetry() { co_return Status(); }
 
  protected:
   ~CatalogHost() = default;

@@ -83,8 +83,9 @@ Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequ
   if (value.IsOk()) {
     block.next += step;
     ++block.statement_value_count;
-    last_sequence_id_ = sequence.id;
-    current_values_[sequence.id] = *value;
+    CurrentValues& current = GetMutableCurrentValues();
+    current.last_sequence_id = sequence.id;
+    current.values[sequence.id] = *value;
   }
   blocks_[sequence.counter_id] = block;
   co_return value;
@@ -101,13 +102,13 @@ Task<Status> SequenceState::SetValue(const SequenceDefinition& sequence, int64_t
   const uint64_t counter =
       GetDistance(sequence, sequence.origin, value) + (is_called ? GetStep(sequence) : 0);
   CO_RETURN_IF_ERROR(co_await service_.SetCounter(sequence.GetCounter(), counter));
-  if (is_called) current_values_[sequence.id] = value;
+  if (is_called) GetMutableCurrentValues().values[sequence.id] = value;
   co_return Status();
 }
 
 std::optional<int64_t> SequenceState::GetCurrentValue(ObjectId sequence_id) const {
-  const auto entry = current_values_.find(sequence_id);
-  if (entry == current_values_.end()) return std::nullopt;
+  const auto entry = current_values_.values.find(sequence_id);
+  if (entry == current_values_.values.end()) return std::nullopt;
   return entry->second;
 }
 
@@ -127,8 +128,16 @@ Task<> SequenceState::FinishStatement() {
 
 void SequenceState::Discard() {
   blocks_.clear();
-  current_values_.clear();
-  last_sequence_id_ = 0;
+  GetMutableCurrentValues() = {};
+}
+
+SequenceState::CurrentValues& SequenceState::GetMutableCurrentValues() {
+  if (!checkpoint_values_) checkpoint_values_ = current_values_;
+  return current_values_;
+}
+
+void SequenceState::RewindToCheckpoint() {
+  if (checkpoint_values_) current_values_ = *checkpoint_values_;
 }
 
 }  // namespace snapshard::sql

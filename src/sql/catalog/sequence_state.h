@@ -32,13 +32,17 @@ class SequenceState {
   Task<Result<int64_t>> ReadPosition(const SequenceDefinition& sequence);
   std::optional<int64_t> GetCurrentValue(ObjectId sequence_id) const;
   // The sequence from which a value was drawn last, or 0.
-  ObjectId GetLastSequenceId() const { return last_sequence_id_; }
+  ObjectId GetLastSequenceId() const { return current_values_.last_sequence_id; }
 
   // The session awaits FinishStatement() after any statement for which this is true.
   bool NeedsFinishStatement() const { return has_drawn_value_; }
   Task<> FinishStatement();
   // DISCARD SEQUENCES.
   void Discard();
+
+  // A retry restores the results of currval() and lastval(). The values that were drawn stay used.
+  void SetCheckpoint() { checkpoint_values_.reset(); }
+  void RewindToCheckpoint();
 
  private:
   // The counter values in [next, end).
@@ -51,10 +55,17 @@ class SequenceState {
     bool is_cache = false;  // The sequence has a CACHE above 1, so the block outlives a statement.
   };
 
+  struct CurrentValues {
+    std::map<ObjectId, int64_t> values;  // By sequence ID.
+    ObjectId last_sequence_id = 0;
+  };
+
+  CurrentValues& GetMutableCurrentValues();
+
   TransactionService& service_;
-  std::map<ObjectId, Block> blocks_;            // By counter ID.
-  std::map<ObjectId, int64_t> current_values_;  // By sequence ID.
-  ObjectId last_sequence_id_ = 0;
+  std::map<ObjectId, Block> blocks_;  // By counter ID.
+  CurrentValues current_values_;
+  std::optional<CurrentValues> checkpoint_values_;  // Empty until the first change.
   bool has_drawn_value_ = false;
 };
 

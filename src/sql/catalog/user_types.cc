@@ -36,6 +36,13 @@ Result<Type> GetValueType(const UserTypeDefinition& definition, const ast::TypeN
                      "an array of a domain is not supported");
 }
 
+std::optional<Type> FindValueType(const Catalog& catalog, ObjectId oid) {
+  if (const auto* definition = catalog.Find<UserTypeDefinition>(oid)) return definition->type;
+  const auto* element = catalog.Find<UserTypeDefinition>(oid - 1);
+  if (element == nullptr || element->is_domain) return std::nullopt;
+  return Type::ArrayOf(element->type);
+}
+
 std::string FormatUserTypeName(const Catalog& catalog, const AccessContext& access,
                                const UserTypeDefinition& definition) {
   std::string name = QuoteIdentifier(definition.name);

@@ -13,6 +13,8 @@ Result<const UserTypeDefinition*> LookUpUserType(const Catalog& catalog,
                                                  const ast::QualifiedName& name);
 // The type of the values that `name` denotes. Requires: name.name refers to `definition`.
 Result<Type> GetValueType(const UserTypeDefinition& definition, const ast::TypeName& name);
+// The same for the OID of a user type or of its array type.
+std::optional<Type> FindValueType(const Catalog& catalog, ObjectId oid);
 
 // Qualifies the name unless the search path finds it.
 std::string FormatUserTypeName(const Catalog& catalog, const AccessContext& access,

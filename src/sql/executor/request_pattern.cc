@@ -59,19 +59,32 @@ bool LocksAllScans(const PhysicalNode& node) {
   return CountUnlockedScans(node, unlocked_scan_count) && unlocked_scan_count <= 0;
 }
 
-}  // namespace
+bool WaitsForAllLocks(const PhysicalNode& node) {
+  const auto* lock = std::get_if<physical::LockKey>(&node.operation);
+  return (lock == nullptr || lock->policy == LockWaitPolicy::kWait) &&
+         std::ranges::all_of(node.children, WaitsForAllLocks);
+}
 
-bool LocksAllReads(const ExecutablePlan& plan) {
-  return plan.acquires_locks && plan.fallback == nullptr && LocksAllScans(plan.root) &&
-         std::ranges::all_of(plan.initial_steps, LocksAllScans, &InitialStep::node) &&
-         std::ranges::all_of(plan.deferred_steps, LocksAllScans, &DeferredStep::node) &&
-         std::ranges::all_of(plan.buffers, [](const BufferPlan& buffer) {
-           return !buffer.producer || LocksAllScans(*buffer.producer);
+bool TestAllRoots(const ExecutablePlan& plan, bool (*predicate)(const PhysicalNode&)) {
+  return predicate(plan.root) &&
+         std::ranges::all_of(plan.initial_steps, predicate, &InitialStep::node) &&
+         std::ranges::all_of(plan.deferred_steps, predicate, &DeferredStep::node) &&
+         std::ranges::all_of(plan.buffers, [&](const BufferPlan& buffer) {
+           return !buffer.producer || predicate(*buffer.producer);
          });
 }
 
+}  // namespace
+
+bool LocksAllReads(const ExecutablePlan& plan) {
+  return plan.acquires_locks && plan.fallback == nullptr && TestAllRoots(plan, LocksAllScans);
+}
+
+bool HasNonWaitingLock(const ExecutablePlan& plan) { return !TestAllRoots(plan, WaitsForAllLocks); }
+
 RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
-  if (!plan.initial_steps.empty() || !plan.deferred_steps.empty()) return RequestPattern::kOther;
+  if (!plan.initial_steps.empty() || !plan.deferred_steps.empty() || HasNonWaitingLock(plan))
+    return RequestPattern::kOther;
   const PhysicalNode& node = SkipProjections(plan.root);
   if (const auto* remote = std::get_if<physical::Remote>(&node.operation)) {
     return IsOrdered(remote->call) ? RequestPattern::kOrderedAtOnce : RequestPattern::kOther;

@@ -23,4 +23,7 @@ RequestPattern GetRequestPattern(const ExecutablePlan& plan);
 // current snapshot. Such a plan never uses the session. Data nodes check what it really reads.
 bool LocksAllReads(const ExecutablePlan& plan);
 
+// Whether the plan locks rows with NOWAIT or SKIP LOCKED. Its result depends on when it runs.
+bool HasNonWaitingLock(const ExecutablePlan& plan);
+
 }  // namespace snapshard::sql

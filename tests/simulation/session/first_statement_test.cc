@@ -109,7 +109,7 @@ TEST_P(FirstStatementTest, SeesWhatAnotherCoordinatorHasJustCommitted) {
 INSTANTIATE_TEST_SUITE_P(AllStatements, FirstStatementTest,
                          testing::Combine(testing::ValuesIn(kTestCases), testing::Bool()));
 
-TEST(ProvisionalRetryTest, ReservesItsRowOnlyIfThatIsLocked) {
+TEST(FirstClientRetryTest, ReservesItsRowAndDoesNotBeginProvisionally) {
   for (const bool is_locked_again : {false, true}) {
     SqlCluster cluster(/*seed=*/1);
     const auto holder = cluster.LogIn();
@@ -133,7 +133,7 @@ TEST(ProvisionalRetryTest, ReservesItsRowOnlyIfThatIsLocked) {
     ASSERT_EQ(run_attempt(/*is_locked=*/true), "error 40001;Z;");
     const int begin_count = GetEventCount(/*is_interactive=*/false);
     EXPECT_EQ(run_attempt(is_locked_again), is_locked_again ? "2;SELECT 1;Z;" : "1;SELECT 1;Z;");
-    EXPECT_EQ(GetEventCount(/*is_interactive=*/false), begin_count + 1);
+    EXPECT_EQ(GetEventCount(/*is_interactive=*/false), begin_count);
   }
 }
 

@@ -198,7 +198,9 @@ class MemoryTransaction final : public Transaction {
   Task<Status> WaitForTables(const TableAccessSet&) override { co_return {}; }
   Task<Status> AcquireTransactionLock(GlobalLockRequest) override { co_return {}; }
   void RecordTableAccess(const TableAccess&) override {}
-  void SetWhole(bool) override {}
+  void MarkWhole() override {}
+  Status EndWhole() override { return {}; }
+  Task<Status> WaitForLockingRequests() override { Panic("unexpected call"); }
   void RecordCatalogRead() override {}
   bool IsSnapshotConfirmed() const override { return true; }
   WaitTimes GetWaitTimes() const override { return {}; }
@@ -211,6 +213,7 @@ class MemoryTransaction final : public Transaction {
     Panic("unexpected call");
   }
   Task<Status> ConfirmSnapshot() override { Panic("unexpected call"); }
+  Task<Status> ConfirmSnapshotAndCatalog() override { Panic("unexpected call"); }
   Status RollBackToCommand(CommandId) override { Panic("unexpected call"); }
   void Interrupt(Status) override { Panic("unexpected call"); }
   void ClearInterrupt() override { Panic("unexpected call"); }

@@ -113,6 +113,7 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
   ASSIGN_OR_RETURN(planned->plan, sql::PlanStatement(std::move(bound.statement), *inputs.catalog));
   planned->acquires_locks = sql::AcquiresLocks(*planned->plan);
   planned->locks_all_reads = sql::LocksAllReads(*planned->plan);
+  planned->has_non_waiting_lock = sql::HasNonWaitingLock(*planned->plan);
   planned->request_pattern = sql::GetRequestPattern(*planned->plan);
   return planned;
 }

@@ -64,6 +64,16 @@ class CopyInput final : public sql::RowSource {
 
   bool IsAtEnd() const override { return is_at_end_; }
 
+  // Consumes the Sync that follows an Execute, which must get no answer even if no row is read.
+  Status SkipIgnoredMessages() {
+    const ClientConnection& connection = session_.connection;
+    for (bool has_message = true; has_message && !connection.GetInput().empty() &&
+                                  IsIgnoredMessage(connection.GetInput()[0]);) {
+      ASSIGN_OR_RETURN(has_message, ConsumeMessage());
+    }
+    return {};
+  }
+
   // Adds the line of the row with the 0-based `row_index` to the error, if it is still known.
   Status AddRowContext(const Status& status, uint64_t row_index) const {
     const auto later =
@@ -82,6 +92,10 @@ class CopyInput final : public sql::RowSource {
   static constexpr size_t kMaxLineOffsetCount = size_t{1} << 16;
   static constexpr size_t kMaxBatchByteCount = size_t{4} << 20;
   static constexpr size_t kMaxShownValueSize = 100;
+
+  static bool IsIgnoredMessage(char type) {
+    return type == pgwire::frontend::kFlush || type == pgwire::frontend::kSync;
+  }
 
   bool IsFull(const sql::RowBatch& batch) const {
     return batch.GetRowCount() >= max_batch_row_count_ || batch_byte_count_ >= kMaxBatchByteCount;
@@ -103,8 +117,7 @@ class CopyInput final : public sql::RowSource {
     } else if (message->type == pgwire::frontend::kCopyFail) {
       ASSIGN_OR_RETURN(const std::string_view reason, pgwire::DecodeText(message->body));
       return MakeError(sql_state::kQueryCanceled, "COPY from stdin failed: {}", reason);
-    } else if (message->type != pgwire::frontend::kFlush &&
-               message->type != pgwire::frontend::kSync) {
+    } else if (!IsIgnoredMessage(message->type)) {
       return MakeError(sql_state::kProtocolViolation,
                        "unexpected message type {:#04x} during COPY from stdin",
                        static_cast<uint8_t>(message->type));
@@ -178,12 +191,19 @@ Task<Result<uint64_t>> RunCopyFrom(SessionState& session, PreparedStatement& pre
                                    const CopyFormat& format, std::string_view table_name,
                                    EncodingConverter* converter) {
   CO_RETURN_IF_ERROR(co_await session.PreventRetry());
+  // An error must replace CopyInResponse, after which the client expects its Sync to be ignored.
+  const TableAccessSet& accesses = sql::GetTableAccesses(*prepared.plan->plan);
+  Transaction& transaction = session.block.GetTransaction();
+  transaction.SetLockTimeout(session.variables.GetValues().lock_timeout);
+  if (!transaction.CanAccessTables(accesses))
+    CO_RETURN_IF_ERROR(co_await transaction.WaitForTables(accesses));
   CopyInput input(session, format, prepared.plan->result->types, table_name, converter);
   CO_ASSIGN_OR_RETURN(const auto execution,
                       StartExecution(session, prepared, {.row_source = &input}));
   pgwire::WriteCopyResponse(session.connection.GetOutput(), pgwire::backend::kCopyInResponse,
                             GetValueFormat(format), format.columns.size());
   session.connection.Flush();
+  CO_RETURN_IF_ERROR(input.SkipIgnoredMessages());
   sql::RowBatch batch;
   while (!execution->IsFinished()) {
     const Status status = co_await execution->ReadBatch(batch);

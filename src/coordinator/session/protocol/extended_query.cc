@@ -10,12 +10,19 @@ namespace {
 
 namespace backend = pgwire::backend;
 
-Result<std::vector<sql::Type>> ResolveParameterTypes(std::span<const uint32_t> type_oids) {
+bool IsUserTypeOid(uint32_t oid) { return oid >= sql::kFirstUserObjectId; }
+
+// Without a `catalog`, an enum or a domain counts as unspecified.
+Result<std::vector<sql::Type>> ResolveParameterTypes(std::span<const uint32_t> type_oids,
+                                                     const sql::Catalog* catalog) {
   std::vector<sql::Type> types;
   for (const uint32_t oid : type_oids) {
-    // An enum or a domain is inferred from its use, as an unspecified type is.
-    const std::optional<sql::Type> type =
-        oid == 0 || oid >= sql::kFirstUserObjectId ? sql::Type() : sql::Type::FromOid(oid);
+    std::optional<sql::Type> type = sql::Type();
+    if (IsUserTypeOid(oid)) {
+      if (catalog != nullptr) type = sql::FindValueType(*catalog, oid).value_or(sql::Type());
+    } else if (oid != 0) {
+      type = sql::Type::FromOid(oid);
+    }
     if (!type) {
       return MakeError(sql_state::kFeatureNotSupported,
                        "the type with OID {} of parameter ${} is not supported", oid,
@@ -24,16 +31,6 @@ Result<std::vector<sql::Type>> ResolveParameterTypes(std::span<const uint32_t> t
     types.push_back(*type);
   }
   return types;
-}
-
-// An enum may have gained labels since the statement was prepared.
-sql::Type GetInputType(SessionState& session, sql::Type type) {
-  if (type.id != sql::TypeId::kEnum) [[likely]]
-    return type.WithoutModifier();
-  if (session.block.HasSnapshot()) return sql::GetCurrentType(session.GetCatalog(), type);
-  const auto catalog = session.host.GetCatalogCache().GetCatalog(
-      *session.host.GetTransactionService().GetCachedCatalog());
-  return catalog.IsOk() ? sql::GetCurrentType(**catalog, type) : type;
 }
 
 Status ParseParameters(const pgwire::BindMessage& message, SessionState& session, Portal& portal) {
@@ -47,11 +44,16 @@ Status ParseParameters(const pgwire::BindMessage& message, SessionState& session
   portal.parameters.reserve(types.size());
   const sql::SessionSettings settings = session.GetSettings();
   for (size_t index = 0; index < types.size(); ++index) {
+    const std::optional<std::string_view> bytes = message.parameters[index];
+    const pgwire::Format format = pgwire::GetColumnFormat(message.parameter_formats, index);
+    if (types[index].id == sql::TypeId::kEnum && bytes) [[unlikely]] {
+      portal.enum_inputs.push_back({index, std::string(*bytes), format});
+      portal.parameters.emplace_back();
+      continue;
+    }
     Result<sql::Value> value =
-        ParseFormattedValue(GetInputType(session, types[index]), message.parameters[index],
-                            pgwire::GetColumnFormat(message.parameter_formats, index), settings);
-    if (!value.IsOk())
-      return AddErrorContext(value.GetStatus(), fmt::format("parameter ${}", index + 1));
+        ParseFormattedValue(types[index].WithoutModifier(), bytes, format, settings);
+    if (!value.IsOk()) return AddParameterContext(value.GetStatus(), index);
     portal.parameters.push_back(*std::move(value));
   }
   return {};
@@ -90,8 +92,15 @@ Task<Status> Session::PrepareParsedText(ClientMessage& message) {
     co_return MakeError(sql_state::kSyntaxError,
                         "cannot insert multiple commands into a prepared statement");
   }
+  const sql::Catalog* catalog = nullptr;
+  if (!statements.empty() && state_.block.GetState() != TransactionBlock::State::kFailed &&
+      std::ranges::any_of(message.parse.parameter_type_oids, IsUserTypeOid)) {
+    if (state_.block.NeedsSnapshot())
+      CO_RETURN_IF_ERROR(co_await state_.block.TakeSnapshot(/*allows_provisional=*/true));
+    catalog = &state_.GetCatalog();
+  }
   CO_ASSIGN_OR_RETURN(std::vector<sql::Type> types,
-                      ResolveParameterTypes(message.parse.parameter_type_oids));
+                      ResolveParameterTypes(message.parse.parameter_type_oids, catalog));
   if (statements.empty()) {
     message.prepared =
         std::make_shared<PreparedStatement>(PreparedStatement{.parameter_types = std::move(types)});
@@ -173,6 +182,7 @@ Status Session::HandleDescribe(std::string_view body) {
 
 Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
   BeginStatement();
+  CO_RETURN_IF_ERROR(state_.CheckCanceled());
   CO_ASSIGN_OR_RETURN(const auto portal, state_.portals.Get(message.portal_name, "portal"));
   const PreparedStatement& prepared = *portal->prepared;
   if (prepared.statement == nullptr) {
@@ -275,6 +285,18 @@ Status Session::HandleClose(std::string_view body) {
   }
   pgwire::WriteEmptyMessage(GetOutput(), backend::kCloseComplete);
   return {};
+}
+
+Task<Status> Session::HandleFlush() {
+  // A driver may prepare a statement with Flush, and execute it much later. That execution begins
+  // its own transaction, which can be whole.
+  if (state_.block.GetState() == TransactionBlock::State::kImplicit &&
+      executed_statement_count_ == 0 && !state_.portals.HasUnheldPortals()) {
+    CO_RETURN_IF_ERROR(co_await state_.block.Commit());
+  }
+  CO_RETURN_IF_ERROR(co_await state_.PreventRetry());
+  state_.connection.Flush();
+  co_return Status();
 }
 
 Task<> Session::HandleSync() {

@@ -1,5 +1,7 @@
 #include "coordinator/session/protocol/session.h"
 
+#include <xxhash.h>
+
 #include "coordinator/session/protocol/startup.h"
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/views/system_views.h"
@@ -27,6 +29,17 @@ Error MakeShutdownError() {
 bool HasLongText(const ClientMessage& message) {
   return message.body.size() >= kMinPacedTextSize &&
          (message.type == frontend::kQuery || message.type == frontend::kParse);
+}
+
+uint64_t HashPrefix(std::string_view bytes, uint64_t seed = 0) {
+  constexpr size_t kMaxHashedSize = 1024;
+  return XXH3_64bits_withSeed(bytes.data(), std::min(bytes.size(), kMaxHashedSize), seed);
+}
+
+uint64_t HashParameters(const pgwire::BindMessage& bind) {
+  uint64_t hash = 0;
+  for (const auto& parameter : bind.parameters) hash = HashPrefix(parameter.value_or(""), hash);
+  return hash;
 }
 
 }  // namespace
@@ -68,16 +81,16 @@ Task<Status> Session::ServeMessages() {
   ClientConnection& connection = state_.connection;
   for (size_t message_count = 1; connection.IsOpen(); ++message_count) {
     if (state_.block.GetState() == BlockState::kIdle && state_.host.IsDraining() &&
-        GetOutput().empty() && !is_skipping_to_sync_) {
+        GetOutput().empty() && !is_skipping_to_sync_ && !is_rewound_) {
       co_return MakeShutdownError();
     }
     message_position_ = connection.GetInputPosition();
-    const std::string_view input = connection.GetInput();
     CO_ASSIGN_OR_RETURN(ClientMessage* const message, messages_.TakeMessage());
     if (message == nullptr) {
       CO_RETURN_IF_ERROR(connection.CheckInputMemory());
       if (connection.ExtendInput()) continue;
       state_.EndStatement();
+      state_.EndRequest();
       state_.StartClientTimeout();
       is_waiting_for_message_ = true;
       state_.host.GetSerialClientDetector().RecordActivity(state_.identity.process_id);
@@ -88,19 +101,26 @@ Task<Status> Session::ServeMessages() {
       message_count = 0;
       continue;
     }
-    if (connection.IsOutputFull() || connection.IsCongested()) {
-      if (Status status = co_await state_.block.MakeInteractive(); !status.IsOk()) {
-        is_skipping_to_sync_ = !co_await RecoverFromError(std::move(status));
+    const bool must_drain = connection.IsOutputFull() || connection.IsCongested();
+    const bool is_sync = message->type == frontend::kSync;
+    // Lookahead does not recognize a BEGIN in a large text, so Sync can precede the end.
+    if (state_.block.IsWhole() && (must_drain || (is_sync && state_.block.IsInBlock()))) {
+      if (Status status = co_await state_.PreventRetry(); !status.IsOk()) {
+        if (co_await RecoverFromError(std::move(status))) continue;
+        is_skipping_to_sync_ = !is_sync;
+        if (is_sync) SendReadyForQuery();
         continue;
       }
+    }
+    if (must_drain) {
       state_.EndStatement();
       CO_RETURN_IF_ERROR(co_await state_.DrainOutput());
     } else if (message_count > kMaxUnpacedStepCount || HasLongText(*message)) {
       co_await state_.host.GetLoop().GetComputationScheduler().Yield();
     }
-    if (!state_.block.HasSnapshot() && StartsStatement(message->type)) {
-      state_.block.SetFirstRequest(input);
-    }
+    if (state_.block.NeedsRequestIdentity() && StartsStatement(message->type) &&
+        message->status.IsOk())
+      IdentifyRequest(*message);
     if (message->type == frontend::kTerminate) break;
     if (is_skipping_to_sync_ && message->type != frontend::kSync) continue;
 
@@ -143,7 +163,7 @@ Task<Status> Session::ServeMessages() {
         }
         break;
       case frontend::kFlush:
-        connection.Flush();
+        status = co_await HandleFlush();
         break;
       case frontend::kFunctionCall:
         co_await RecoverFromError(MakeError(sql_state::kFeatureNotSupported,
@@ -164,12 +184,30 @@ Task<Status> Session::ServeMessages() {
   co_return Status();
 }
 
+void Session::IdentifyRequest(const ClientMessage& message) {
+  TransactionBlock::RequestIdentity identity;
+  if (message.type == frontend::kQuery) {
+    identity = {HashPrefix(message.body), 0};
+  } else if (message.type == frontend::kParse) {
+    identity.text_hash = HashPrefix(message.parse.text);
+    const ClientMessage* next = messages_.PeekMessage(0);
+    if (next != nullptr && next->type == frontend::kBind && next->status.IsOk())
+      identity.parameter_hash = HashParameters(next->bind);
+  } else if (const auto* prepared = state_.prepared_statements.Find(message.bind.statement_name);
+             prepared != nullptr && (*prepared)->statement != nullptr) {
+    identity = {HashPrefix(*(*prepared)->statement->GetText()), HashParameters(message.bind)};
+  }
+  state_.block.RecordRequest(identity);
+}
+
 void Session::BeginStatement(size_t statement_index) {
   if (state_.block.GetState() == BlockState::kIdle) {
     if (!std::exchange(is_rewound_, false)) retry_deadline_.reset();
     state_.connection.SetCheckpoint(message_position_);
     state_.prepared_statements.SetCheckpoint();
+    state_.GetSequenceState().SetCheckpoint();
     checkpoint_statement_index_ = statement_index;
+    checkpoint_statement_position_ = state_.connection.GetInputPosition();
     executed_statement_count_ = 0;
   } else if (!state_.connection.HasCheckpoint()) {
     state_.prepared_statements.RemoveCheckpoint();
@@ -185,9 +223,15 @@ bool Session::IsRestOfTransactionReceived() {
 
 // The statement is not ended, so its timeout keeps running.
 void Session::RewindToCheckpoint() {
-  state_.connection.RewindToCheckpoint();
-  state_.prepared_statements.RewindToCheckpoint();
+  UndoToCheckpoint();
+  state_.connection.RewindInput();
   is_rewound_ = true;
+}
+
+void Session::UndoToCheckpoint() {
+  state_.connection.RewindOutput();
+  state_.prepared_statements.RewindToCheckpoint();
+  state_.GetSequenceState().RewindToCheckpoint();
 }
 
 bool Session::ShouldRetry(const Status& error) {
@@ -230,14 +274,20 @@ Task<bool> Session::RecoverFromError(Status error) {
     state_.block.RecordConflict();
   }
   if (state_.block.IsWhole() && state_.connection.IsOpen()) {
-    if (state_.block.HasUnconfirmedSnapshot()) {
+    if (!state_.block.HasUnconfirmedSnapshot()) {
+      CHECK_OK(state_.block.EndWhole());
+    } else if (state_.block.IsCommitRequested()) {
+      // The transaction has ended, and may have committed. The error replaces all its results.
+      UndoToCheckpoint();
+    } else {
       // The first statement reports the error, so that the client sees none of the results.
       state_.block.RewindToFail(std::move(error));
+      state_.EndRequest();
       RewindToCheckpoint();
       co_return true;
     }
-    std::ignore = co_await state_.block.MakeInteractive();
   }
+  is_rewound_ = false;  // A retry can fail before its first statement.
   state_.SendError(error.GetError());
   state_.block.HandleError();
   state_.EndStatement();
@@ -248,6 +298,7 @@ Task<bool> Session::RecoverFromError(Status error) {
 void Session::SendReadyForQuery() {
   using pgwire::TransactionIndicator;
   state_.EndStatement();
+  state_.EndRequest();
   state_.variables.ReportChanges(GetOutput());
   const BlockState state = state_.block.GetState();
   pgwire::WriteReadyForQuery(GetOutput(),
@@ -287,6 +338,7 @@ void Session::SendCompletion(const Completion& completion) {
   } else {
     pgwire::WriteCommandComplete(GetOutput(), completion.tag);
   }
+  if (state_.block.GetState() == BlockState::kIdle) state_.connection.RemoveCheckpoint();
   ++executed_statement_count_;
   state_.EndStatement();
 }

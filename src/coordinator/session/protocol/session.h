@@ -50,6 +50,10 @@ class Session {
   bool ShouldRetry(const Status& error);
   bool IsRestOfTransactionReceived();
   void RewindToCheckpoint();
+  // Undoes what the transaction has done to the session, and discards its output.
+  void UndoToCheckpoint();
+  // Passes the statement of a Query, a Parse or a Bind to TransactionBlock::RecordRequest().
+  void IdentifyRequest(const ClientMessage& message);
   void SendReadyForQuery();
 
   Task<> HandleQuery(std::string_view body);
@@ -81,6 +85,7 @@ class Session {
   // error.
   Portal* CreateNextPortal(size_t& index, std::shared_ptr<PreparedStatement>& unnamed_statement);
   Status HandleClose(std::string_view body);
+  Task<Status> HandleFlush();
   Task<> HandleSync();
 
   Task<Result<std::shared_ptr<const ParsedText>>> ParseText(std::string_view text);
@@ -97,6 +102,8 @@ class Session {
   size_t executed_statement_count_ = 0;
   // The statement of a simple query with which the current transaction began.
   size_t checkpoint_statement_index_ = 0;
+  // The input position at that statement, which follows the COPY data of the earlier ones.
+  uint64_t checkpoint_statement_position_ = 0;
   bool is_rewound_ = false;
   std::optional<TimePoint> retry_deadline_;
   bool is_skipping_to_sync_ = false;

@@ -20,6 +20,7 @@ bool ParseLiterals(const ExtractedLiterals& literals, const sql::SessionSettings
     Result<sql::Value> value = sql::ParseText(type, literals.texts[index], settings);
     if (!value.IsOk()) return false;
     portal.parameters.push_back(*std::move(value));
+    if (type.id == sql::TypeId::kEnum) portal.enum_inputs.push_back({index, literals.texts[index]});
   }
   return true;
 }
@@ -28,6 +29,10 @@ bool ParseLiterals(const ExtractedLiterals& literals, const sql::SessionSettings
 
 Task<> Session::HandleQuery(std::string_view body) {
   size_t index = is_rewound_ ? checkpoint_statement_index_ : 0;
+  if (is_rewound_) {
+    state_.connection.ConsumeInput(checkpoint_statement_position_ -
+                                   state_.connection.GetInputPosition());
+  }
   Result<SimpleQuery> query = co_await ParseSimpleQuery(body);
   if (!query.IsOk()) {
     co_await RecoverFromError(query.GetStatus());
@@ -75,13 +80,15 @@ Task<Status> Session::PrepareSimpleStatement(const SimpleQuery& query, size_t st
     const ExtractedLiterals& literals = query.literals[statement_index];
     auto prepared =
         co_await PrepareStatement(state_, statement, literals.types, /*allows_parameters=*/true);
-    if (!state_.block.HasSnapshot()) co_return prepared.GetStatus();
+    CO_RETURN_IF_ERROR(state_.interrupter.GetReason());
+    if (state_.block.NeedsSnapshot()) co_return prepared.GetStatus();
     if (prepared.IsOk() && !(*prepared)->plan->benefits_from_literals) {
       portal.prepared = *std::move(prepared);
       if (ParseLiterals(literals, state_.GetSettings(), portal)) co_return Status();
     }
     // The statement as written gives the exact error, or does not need the parameter types.
     portal.parameters.clear();
+    portal.enum_inputs.clear();
     CO_ASSIGN_OR_RETURN(const auto original, co_await ParseText(*query.text));
     statement = original->statements[statement_index];
   }
@@ -114,6 +121,7 @@ void Session::StartSimpleStatementsEarly(SimpleQuery& query, size_t first_index)
 Task<Status> Session::RunSimpleStatement(SimpleQuery& query, size_t statement_index) {
   if (state_.connection.IsOutputFull()) CO_RETURN_IF_ERROR(co_await state_.DrainOutput());
   BeginStatement(statement_index);
+  CO_RETURN_IF_ERROR(state_.CheckCanceled());
   const Lookahead::Statements statements = query.parsed->statements;
   const std::shared_ptr<ParsedStatement>& statement = statements[statement_index];
   state_.portals.Close("");

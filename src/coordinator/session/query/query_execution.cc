@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/session/query/value_formats.h"
 #include "runtime/computation_scheduler.h"
 #include "sql/catalog/user_types.h"
 #include "sql/types/enum_type.h"
@@ -36,8 +37,10 @@ bool HasSameResult(const PlannedStatement& old_plan, const PlannedStatement& new
 // A query's parameters are parsed before it waits for DDL. Fails with 40001 if that DDL has changed
 // their inferred types or the result's, so that the transaction's retry parses the query again.
 Status CheckInferredTypes(SessionState& session, PreparedStatement& prepared) {
-  const auto inference = std::exchange(prepared.inference, std::nullopt);
+  auto inference = std::exchange(prepared.inference, std::nullopt);
   if (!inference) return {};
+  for (sql::Type& type : inference->declared_types)
+    type = sql::GetCurrentType(session.GetCatalog(), type);
   const PlanningInputs inputs{session.block.GetCatalog(), session.GetAccessContext(),
                               inference->declared_types};
   if (inference->plan->IsValidFor(inputs.catalog, inputs.access) ||
@@ -51,17 +54,6 @@ Status CheckInferredTypes(SessionState& session, PreparedStatement& prepared) {
     return {};
   }
   return MakeConcurrentSchemaChangeError();
-}
-
-// A label may have been renamed since the parameters were parsed.
-void UpdateEnumParameters(SessionState& session, std::span<const sql::Type> types,
-                          std::span<sql::Value> parameters) {
-  for (size_t index = 0; index < std::min(types.size(), parameters.size()); ++index) {
-    if (types[index].id != sql::TypeId::kEnum) [[likely]]
-      continue;
-    parameters[index] = sql::UpdateEnumLabels(
-        sql::GetCurrentType(session.GetCatalog(), types[index]), parameters[index]);
-  }
 }
 
 }  // namespace
@@ -98,7 +90,7 @@ Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
       PreparedStatement{std::move(statement), std::move(declared_types)});
   if (prepared->statement->FindQuery() == nullptr) co_return prepared;
 
-  if (!session.block.HasSnapshot()) {
+  if (session.block.NeedsSnapshot()) {
     CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot(/*allows_provisional=*/true));
     // One snapshot resumes many sessions together.
     if (prepared->statement->GetNode().text_size >= kMinPacedTextSize) {
@@ -123,6 +115,7 @@ Status RefreshPlan(SessionState& session, PreparedStatement& prepared) {
   const sql::AccessContext& access = session.GetAccessContext();
   if (prepared.plan != nullptr && prepared.plan->IsValidFor(catalog, access)) [[likely]]
     return {};
+  for (sql::Type& type : prepared.parameter_types) type = sql::GetCurrentType(*catalog, type);
   ASSIGN_OR_RETURN(auto plan,
                    prepared.statement->GetPlan({catalog, access, prepared.parameter_types}));
   if (prepared.plan != nullptr && !HasSameResult(*prepared.plan, *plan)) {
@@ -137,6 +130,25 @@ bool NeedsConfirmedSnapshot(SessionState& session, PreparedStatement& prepared) 
          (!RefreshPlan(session, prepared).IsOk() || !prepared.plan->locks_all_reads);
 }
 
+Status FinishParameters(SessionState& session, Portal& portal, PreparedStatement& prepared) {
+  RETURN_IF_ERROR(CheckInferredTypes(session, prepared));
+  for (const auto& [index, bytes, format] : portal.enum_inputs) {
+    const sql::Type type =
+        sql::GetCurrentType(session.GetCatalog(), prepared.parameter_types[index]);
+    Result<sql::Value> value = ParseFormattedValue(type, bytes, format, session.GetSettings());
+    if (!value.IsOk() && portal.catalog_before_wait != nullptr) {
+      // A label that no longer exists follows its renaming.
+      const Result<sql::Value> old_value =
+          ParseFormattedValue(sql::GetCurrentType(*portal.catalog_before_wait, type), bytes, format,
+                              session.GetSettings());
+      if (old_value.IsOk()) value = sql::UpdateEnumLabels(type, *old_value);
+    }
+    if (!value.IsOk()) return AddParameterContext(value.GetStatus(), index);
+    portal.parameters[index] = *std::move(value);
+  }
+  return {};
+}
+
 Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
                                                        PreparedStatement& prepared,
                                                        const ExecutionOptions& options) {
@@ -149,9 +161,13 @@ Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
                                  : GetCommandName(plan.command));
   }
   if (plan.acquires_locks) session.block.GetStageClock().RecordLockingStatement();
+  if (plan.has_non_waiting_lock) session.block.RecordNonWaitingLock();
   const VariableValues& variables = session.variables.GetValues();
   Transaction& transaction = session.block.GetTransaction();
   transaction.SetLockTimeout(variables.lock_timeout);
+  // A view or a function such as to_regclass() reads the catalog without any table.
+  if (!plan.acquires_locks && sql::GetTableAccesses(*plan.plan).GetAccesses().empty())
+    transaction.RecordCatalogRead();
   session.block.RecordQuery(!sql::GetTableAccesses(*plan.plan).GetAccesses().empty());
   return sql::Execution::Start(plan.plan,
                                {.transaction = transaction,
@@ -169,6 +185,9 @@ Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prep
   Transaction& transaction = session.block.GetTransaction();
   transaction.SetLockTimeout(session.variables.GetValues().lock_timeout);
   while (MustWaitBeforeFirstQuery(session, prepared)) {
+    // Only a confirmed snapshot can move to another catalog.
+    if (session.block.HasUnconfirmedSnapshot())
+      CO_RETURN_IF_ERROR(co_await session.block.ConfirmSnapshot());
     const Status status =
         co_await transaction.WaitForTables(sql::GetTableAccesses(*prepared.plan->plan));
     // A 40001 says that the snapshot is outdated, or is fatal and then fails the refresh too.
@@ -186,8 +205,7 @@ bool MustWaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared
 
 Status StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,
                   const ExecutionOptions& options) {
-  RETURN_IF_ERROR(CheckInferredTypes(session, prepared));
-  UpdateEnumParameters(session, prepared.parameter_types, portal.parameters);
+  RETURN_IF_ERROR(FinishParameters(session, portal, prepared));
   ASSIGN_OR_RETURN(auto execution, StartExecution(session, prepared, options));
   portal.rows = std::make_shared<PortalRows>(std::move(execution));
   const sql::CommandKind command = prepared.plan->command;

@@ -53,6 +53,9 @@ Status RefreshPlan(SessionState& session, PreparedStatement& prepared);
 
 // Whether TransactionBlock::ConfirmSnapshot() must precede the start of `prepared`.
 bool NeedsConfirmedSnapshot(SessionState& session, PreparedStatement& prepared);
+// Checks the inferred types and parses `portal.enum_inputs`, under the catalog of the execution,
+// which must start without a wait.
+Status FinishParameters(SessionState& session, Portal& portal, PreparedStatement& prepared);
 // Refreshes the plan and starts it.
 Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
                                                        PreparedStatement& prepared,

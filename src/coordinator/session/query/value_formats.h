@@ -46,4 +46,8 @@ inline Error AddErrorContext(const Status& status, std::string_view context) {
   return error;
 }
 
+inline Error AddParameterContext(const Status& status, size_t parameter_index) {
+  return AddErrorContext(status, fmt::format("parameter ${}", parameter_index + 1));
+}
+
 }  // namespace snapshard

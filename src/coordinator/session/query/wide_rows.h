@@ -25,6 +25,7 @@ Task<Status> WriteWideRow(SessionState& session, sql::RowView row, Write write) 
   CO_ASSIGN_OR_RETURN(std::string output,
                       co_await session.interrupter.RunInterruptibly(
                           session.host.GetBackgroundThread().Run(std::move(job))));
+  CO_RETURN_IF_ERROR(co_await session.PreventRetry());
   session.connection.Flush();
   session.connection.GetOutput() = std::move(output);
   co_return {};

@@ -92,9 +92,13 @@ void ClientConnection::SetCheckpoint(uint64_t input_position) {
   checkpoint_output_size_ = output_.size();
 }
 
-void ClientConnection::RewindToCheckpoint() {
+void ClientConnection::RewindInput() {
   CHECK(has_checkpoint_);
   read_offset_ = checkpoint_read_offset_;
+}
+
+void ClientConnection::RewindOutput() {
+  CHECK(has_checkpoint_);
   output_.resize(checkpoint_output_size_);
 }
 

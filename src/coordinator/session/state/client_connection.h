@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -38,6 +39,8 @@ class ClientConnection final : private ByteStreamHandler {
   void ConsumeInput(size_t size) { read_offset_ += size; }
   // The number of bytes consumed since the connection was opened.
   uint64_t GetInputPosition() const { return discarded_size_ + read_offset_; }
+  // The position at the end of GetInput().
+  uint64_t GetInputEndPosition() const { return discarded_size_ + input_.size(); }
   // Changes whenever views of the input become invalid.
   uint64_t GetInputGeneration() const { return input_generation_; }
   // Appends what has arrived since the last call to GetInput(). Returns false if that is nothing.
@@ -50,7 +53,16 @@ class ClientConnection final : private ByteStreamHandler {
   std::string& GetOutput() { return output_; }
   // Also removes the checkpoint.
   void Flush();
-  bool IsOutputFull() const { return output_.size() >= kOutputWindowSize; }
+  // Keeps output that DrainOutput() has begun to write, because that may end within a message.
+  void DiscardOutput() {
+    if (flushed_size_ == 0) output_.clear();
+  }
+  // The output before the checkpoint belongs to earlier transactions, and does not count.
+  bool IsOutputFull() const {
+    return output_.size() >=
+           kOutputWindowSize +
+               (has_checkpoint_ ? std::min(checkpoint_output_size_, kOutputWindowSize) : 0);
+  }
   // Whether the client reads more slowly than output is produced.
   bool IsCongested() const { return IsOpen() && stream_->GetQueuedSize() >= kOutputWindowSize; }
   // Flushes, and waits until !IsCongested().
@@ -64,8 +76,10 @@ class ClientConnection final : private ByteStreamHandler {
   }
   void RemoveCheckpoint() { has_checkpoint_ = false; }
   bool HasCheckpoint() const { return has_checkpoint_; }
-  // Restores the input and discards the output since the checkpoint. Requires: HasCheckpoint().
-  void RewindToCheckpoint();
+  // These restore the input, and discard the output, since the checkpoint. Requires:
+  // HasCheckpoint().
+  void RewindInput();
+  void RewindOutput();
 
  private:
   void HandleInput(std::string_view bytes) override;

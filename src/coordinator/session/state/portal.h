@@ -20,11 +20,20 @@ struct Portal {
   // What follows `command_tag` in CommandComplete.
   enum class TagCount : uint8_t { kNone, kSentRows, kAffectedRows };
 
+  // The input of an enum parameter. Only the catalog of the execution says what its labels mean.
+  struct EnumInput {
+    size_t parameter_index = 0;
+    std::string bytes;
+    pgwire::Format format = pgwire::Format::kText;
+  };
+
   // Whether its execution began before its turn, which has not come yet.
   bool IsStartedEarly() const { return !is_started && rows != nullptr; }
 
   std::shared_ptr<PreparedStatement> prepared;
   std::vector<sql::Value> parameters;
+  std::vector<EnumInput> enum_inputs;
+  std::shared_ptr<const sql::Catalog> catalog_before_wait;  // Null unless it has waited for DDL.
   size_t bind_message_size = 0;
   std::vector<pgwire::Format> result_formats;
   std::shared_ptr<const ResultDescription> result;  // Null if it returns no rows.
@@ -55,6 +64,7 @@ class Portals {
   bool HasNamedPortals() const { return !named_portals_.empty(); }
   // Whether a named portal belongs to the current transaction.
   bool HasUnheldNamedPortals() const;
+  bool HasUnheldPortals() const { return unnamed_portal_ != nullptr || HasUnheldNamedPortals(); }
 
   // The serial number of the next portal.
   uint64_t GetNextSerialNumber() const { return next_serial_number_; }

@@ -31,16 +31,17 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
       interrupter(host.GetLoop()),
       admission(host.GetAdmissionControl()),
       variables(VariableValues::GetDefaults()),
-      block(host, variables, roles, portals, interrupter, admission),
+      block(host, connection, variables, roles, portals, interrupter, admission),
       read_view_(read_view),
       on_close_(std::move(on_close)),
       sequences_(host.GetTransactionService()),
       statement_end_timestamp_(identity.start_timestamp),
-      statement_deadline_(host.GetLoop(),
-                          [this] {
-                            Cancel(MakeError(sql_state::kQueryCanceled,
-                                             "canceling statement due to statement timeout"));
-                          }),
+      statement_deadline_(
+          host.GetLoop(),
+          [this] {
+            InterruptStatement(MakeError(sql_state::kQueryCanceled,
+                                         "canceling statement due to statement timeout"));
+          }),
       client_deadline_(host.GetLoop(), [this] { HandleClientTimeout(); }) {
   client_deadline_.Set(kStartupTimeout);
 }
@@ -64,6 +65,7 @@ Task<Result<std::vector<sql::Row>>> SessionState::ReadVirtualTable(std::string_v
 }
 
 void SessionState::BeginStatement() {
+  is_in_request_ = true;
   if (!std::exchange(is_in_statement_, true)) {
     statement_timestamp_ = host.GetTimestamp();
     statement_deadline_.Set(variables.GetValues().statement_timeout);
@@ -93,7 +95,17 @@ void SessionState::EndStatement() {
   }
 }
 
+void SessionState::EndRequest() {
+  is_in_request_ = false;
+  cancel_reason_ = {};
+}
+
 void SessionState::Cancel(const Status& reason) {
+  if (is_in_request_) cancel_reason_ = reason;
+  InterruptStatement(reason);
+}
+
+void SessionState::InterruptStatement(const Status& reason) {
   if (!is_in_statement_) return;
   interrupter.Interrupt(reason);
   if (Transaction* transaction = block.FindTransaction()) transaction->Interrupt(reason);
@@ -102,7 +114,7 @@ void SessionState::Cancel(const Status& reason) {
 void SessionState::Terminate(const Error& reason) {
   // The buffer may hold the completion of a statement whose commit has not been recorded.
   if (block.GetState() == TransactionBlock::State::kImplicit || block.HasUnconfirmedSnapshot()) {
-    connection.GetOutput().clear();
+    connection.DiscardOutput();
   }
   pgwire::WriteDiagnostic(connection.GetOutput(), pgwire::Severity::kFatal, reason);
   Close();
@@ -143,13 +155,15 @@ Task<Status> SessionState::WaitForClient(Task<> wait) {
 }
 
 Task<Status> SessionState::PreventRetry() {
+  // The wait for the statements that were started early is subject to timeouts and cancellation.
+  if (block.IsWhole()) BeginStatement();
   CO_RETURN_IF_ERROR(co_await block.MakeInteractive());
   connection.RemoveCheckpoint();
   co_return Status();
 }
 
 Task<Status> SessionState::DrainOutput() {
-  if (block.IsWhole()) CO_RETURN_IF_ERROR(co_await block.MakeInteractive());
+  if (block.IsWhole()) CO_RETURN_IF_ERROR(co_await PreventRetry());
   co_return co_await WaitForClient(connection.DrainOutput());
 }
 

@@ -62,8 +62,12 @@ class SessionState final : public sql::FunctionHost,
   void SetStatementText(const std::shared_ptr<const std::string>& text) {
     if (text != statement_text_) statement_text_ = text;
   }
-  // Has no effect between statements.
+  // Interrupts the current statement. If that completes nevertheless, or the session is between
+  // two statements of a request, CheckCanceled() fails until EndRequest().
   void Cancel(const Status& reason);
+  Status CheckCanceled() const { return cancel_reason_; }
+  // The session has handled what the client has asked for, or has failed it.
+  void EndRequest();
   // Sends `reason` as a FATAL error and calls Close().
   void Terminate(const Error& reason);
   // Closes the connection. The session is destroyed once no commit is in progress.
@@ -75,7 +79,7 @@ class SessionState final : public sql::FunctionHost,
   // Flushes the output, and waits while the client lags behind.
   Task<Status> DrainOutput();
   // Precedes an action of an open transaction that a retry could not undo.
-  Task<Status> PreventRetry();
+  Task<Status> PreventRetry() override;
   // For start-up and COPY. The message is consumed, and valid until the next read.
   Task<Result<pgwire::Message>> ReadMessage(size_t max_body_size);
   Task<Status> WaitForInput();
@@ -103,6 +107,7 @@ class SessionState final : public sql::FunctionHost,
  private:
   Task<Status> WaitForClient(Task<> wait);
   void HandleClientTimeout();
+  void InterruptStatement(const Status& reason);
 
   ViewReader read_view_;
   Function<void()> on_close_;
@@ -113,6 +118,8 @@ class SessionState final : public sql::FunctionHost,
   int64_t statement_timestamp_ = 0;
   int64_t statement_end_timestamp_ = 0;
   bool is_in_statement_ = false;
+  bool is_in_request_ = false;
+  Status cancel_reason_;
   Deadline statement_deadline_;
   Deadline client_deadline_;
 };

@@ -13,7 +13,8 @@ std::string FormatIdentifier(int32_t process_id, TransactionId transaction_id) {
 
 }  // namespace
 
-std::string ExportSnapshot(SessionState& session) {
+Result<std::string> ExportSnapshot(SessionState& session) {
+  RETURN_IF_ERROR(session.block.EndWhole());
   Transaction& transaction = session.block.GetTransaction();
   session.block.RecordQuery(/*accesses_tables=*/true);
   transaction.ExposeId();  // A retry would take another snapshot.
@@ -22,7 +23,7 @@ std::string ExportSnapshot(SessionState& session) {
 
 Task<Status> ImportSnapshot(SessionState& session, std::string identifier) {
   TransactionBlock& block = session.block;
-  if (block.HasSnapshot() || block.HasSavepoints()) {
+  if (block.AreModesFixed()) {
     co_return MakeError(sql_state::kActiveSqlTransaction,
                         "SET TRANSACTION SNAPSHOT must be called before any query");
   }
@@ -31,7 +32,8 @@ Task<Status> ImportSnapshot(SessionState& session, std::string identifier) {
                         "SET TRANSACTION SNAPSHOT is supported only in a READ ONLY transaction");
   }
   // The own snapshot is newer, so this loop knows every primary that the imported one needs.
-  CO_RETURN_IF_ERROR(co_await block.TakeSnapshot());
+  if (block.NeedsSnapshot()) CO_RETURN_IF_ERROR(co_await block.TakeSnapshot());
+  CO_RETURN_IF_ERROR(block.EndWhole());
   int32_t process_id = 0;
   std::from_chars(identifier.data(), identifier.data() + identifier.size(), process_id);
   CO_ASSIGN_OR_RETURN(

@@ -13,7 +13,7 @@
 namespace snapshard {
 
 // Requires: session.block.HasSnapshot().
-std::string ExportSnapshot(SessionState& session);
+Result<std::string> ExportSnapshot(SessionState& session);
 Task<Status> ImportSnapshot(SessionState& session, std::string identifier);
 
 }  // namespace snapshard

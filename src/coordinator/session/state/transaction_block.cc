@@ -1,7 +1,5 @@
 #include "coordinator/session/state/transaction_block.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 #include "sql/ddl/deferred_constraints.h"
@@ -22,7 +20,7 @@ void TransactionBlock::StartChained(int64_t timestamp, Modes modes) {
 }
 
 Status TransactionBlock::SetModes(const sql::ast::TransactionModes& modes) {
-  const bool is_fixed = HasSnapshot() || HasSavepoints();
+  const bool is_fixed = AreModesFixed();
   if (modes.isolation_level) {
     ASSIGN_OR_RETURN(const IsolationLevel level, ParseIsolationLevel(*modes.isolation_level));
     if (is_fixed && level != modes_.isolation_level) {
@@ -41,30 +39,22 @@ Status TransactionBlock::SetModes(const sql::ast::TransactionModes& modes) {
   return {};
 }
 
-void TransactionBlock::SetFirstRequest(std::string_view input) {
-  // The limit keeps the cost constant in a long pipeline.
-  constexpr size_t kMaxHashedSize = 1024;
-  first_request_hash_ = XXH3_64bits(input.data(), std::min(input.size(), kMaxHashedSize));
-}
-
 void TransactionBlock::RecordConflict() {
   conflict_ =
-      std::make_unique<Conflict>(Conflict{first_request_hash_, transaction_->GetConflictHistory()});
-  if (retried_conflict_ == nullptr) return;
-  conflict_->history.age = retried_conflict_->history.age;
-  conflict_->needs_reservations = true;
+      std::make_unique<Conflict>(Conflict{first_request_, transaction_->GetConflictHistory()});
+  if (has_non_waiting_lock_) conflict_->history.rows.clear();
 }
 
 void TransactionBlock::ForgetUnrelatedConflict() {
-  if (conflict_ != nullptr && conflict_->first_request_hash != first_request_hash_)
-    conflict_.reset();
+  if (conflict_ != nullptr && !conflict_->first_request.Matches(first_request_)) conflict_.reset();
 }
 
 Task<Result<std::unique_ptr<Transaction>>> TransactionBlock::BeginTransaction() {
   TransactionService& service = host_.GetTransactionService();
-  retried_conflict_ = std::move(conflict_);
-  return retried_conflict_ == nullptr ? service.Begin()
-                                      : service.BeginClientRetry(retried_conflict_->history);
+  const std::unique_ptr<Conflict> conflict = std::move(conflict_);
+  if (conflict == nullptr) return service.Begin();
+  conflict->history.lock_timeout = variables_.GetValues().lock_timeout;
+  return service.BeginClientRetry(std::move(conflict->history));
 }
 
 Status TransactionBlock::LoadCatalog() {
@@ -76,10 +66,13 @@ Status TransactionBlock::LoadCatalog() {
 }
 
 Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
+  if (HasSnapshot()) co_return co_await ConfirmSnapshot();
   CO_RETURN_IF_ERROR(pending_error_);
+  snapshot_input_position_ = connection_.GetInputEndPosition();
   const bool is_whole = test_is_whole_();
   if (is_whole && allows_provisional && BeginProvisionally()) {
-    transaction_->SetWhole(is_whole_ = true);
+    is_whole_ = true;
+    transaction_->MarkWhole();
     co_return interrupter_.GetReason();
   }
   Status status;
@@ -103,7 +96,8 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
     DestroyTransaction();
     co_return status;
   }
-  transaction_->SetWhole(is_whole_ = is_whole);
+  is_whole_ = is_whole;
+  if (is_whole) transaction_->MarkWhole();
   for (Savepoint& savepoint : savepoints_) {
     savepoint.command_id = transaction_->StartCommand();
     savepoint.catalog = catalog_;
@@ -119,7 +113,7 @@ bool TransactionBlock::TakeProvisionalSnapshot() {
 bool TransactionBlock::BeginProvisionally() {
   if (transaction_ != nullptr || HasSavepoints()) return false;
   ForgetUnrelatedConflict();
-  if (conflict_ != nullptr && conflict_->needs_reservations) return false;
+  if (conflict_ != nullptr) return false;
   TransactionService& service = host_.GetTransactionService();
   auto catalog = host_.GetCatalogCache().GetCatalog(*service.GetCachedCatalog());
   if (!catalog.IsOk() || !roles_.CheckRolesExist(**catalog, variables_).IsOk() ||
@@ -128,33 +122,44 @@ bool TransactionBlock::BeginProvisionally() {
   transaction_ = service.BeginProvisionally();
   if (transaction_ == nullptr) return false;
   catalog_ = *std::move(catalog);
-  retried_conflict_ = std::move(conflict_);
   return true;
 }
 
-bool TransactionBlock::DiscardProvisionalRetry() {
-  if (retried_conflict_ == nullptr) return false;
-  conflict_ = std::move(retried_conflict_);
-  conflict_->needs_reservations = true;
+void TransactionBlock::DiscardProvisionalTransaction() {
+  snapshot_use_ = SnapshotUse::kNone;
   catalog_.reset();
   transaction_.reset();
-  return true;
 }
 
 Task<Status> TransactionBlock::ConfirmSnapshot() {
   const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
-  const SnapshotVersion catalog_version = transaction_->GetCatalog()->version;
-  CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(transaction_->ConfirmSnapshot()));
-  has_used_outdated_catalog_ |= is_whole_ && transaction_->GetCatalog()->version != catalog_version;
-  if (has_used_outdated_catalog_) co_return MakeConcurrentSchemaChangeError();
-  if (!is_whole_) CO_RETURN_IF_ERROR(LoadCatalog());
+  const bool keeps_catalog =
+      catalog_->HasUncommittedChange() || (is_whole_ && HasUnconfirmedSnapshot());
+  CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(
+      keeps_catalog ? transaction_->ConfirmSnapshotAndCatalog() : transaction_->ConfirmSnapshot()));
+  snapshot_input_position_ = connection_.GetInputEndPosition();
+  if (transaction_->GetCatalog()->version != catalog_->GetVersion()) {
+    if (Status status = LoadCatalog(); !status.IsOk()) {
+      transaction_->Abort();  // A savepoint would restore the previous catalog.
+      co_return status;
+    }
+    for (Savepoint& savepoint : savepoints_) savepoint.catalog = catalog_;
+  }
   co_return interrupter_.GetReason();
 }
 
 Task<Status> TransactionBlock::MakeInteractive() {
+  if (!is_whole_) co_return Status();
+  CO_RETURN_IF_ERROR(
+      co_await interrupter_.RunInterruptibly(transaction_->WaitForLockingRequests()));
   if (HasUnconfirmedSnapshot()) CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
-  if (std::exchange(is_whole_, false)) transaction_->SetWhole(false);
-  co_return Status();
+  co_return EndWhole();
+}
+
+Status TransactionBlock::EndWhole() {
+  if (is_whole_) RETURN_IF_ERROR(transaction_->EndWhole());
+  is_whole_ = false;
+  return {};
 }
 
 Status TransactionBlock::AddSavepoint(std::string name) {
@@ -173,14 +178,7 @@ Status TransactionBlock::AddSavepoint(std::string name) {
 }
 
 Task<Status> TransactionBlock::RefreshUnusedSnapshot() {
-  if (!IsSnapshotUnused()) co_return Status();
-  const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
-  CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(transaction_->ConfirmSnapshot()));
-  if (transaction_->GetCatalog()->version == catalog_->GetVersion()) co_return Status();
-  if (catalog_->HasUncommittedChange()) co_return MakeConcurrentSchemaChangeError();
-  CO_RETURN_IF_ERROR(LoadCatalog());
-  for (Savepoint& savepoint : savepoints_) savepoint.catalog = catalog_;
-  co_return Status();
+  co_return IsSnapshotUnused() ? co_await ConfirmSnapshot() : Status();
 }
 
 Task<Status> TransactionBlock::RefreshSnapshotWithinQuery() {
@@ -276,7 +274,7 @@ void TransactionBlock::ResetState(bool is_committed) {
   catalog_.reset();
   state_ = State::kIdle;
   snapshot_use_ = SnapshotUse::kNone;
-  is_whole_ = has_used_outdated_catalog_ = false;
+  is_whole_ = has_run_query_or_ddl_ = has_non_waiting_lock_ = false;
   is_commit_requested_ = false;
 }
 
@@ -288,7 +286,6 @@ void TransactionBlock::End(bool is_committed) {
 void TransactionBlock::DestroyTransaction() {
   if (transaction_ != nullptr) stage_clock_.RecordEnd();
   transaction_.reset();
-  retried_conflict_.reset();
 }
 
 }  // namespace snapshard

@@ -9,6 +9,7 @@
 
 #include "coordinator/session/host/admission_control.h"
 #include "coordinator/session/host/session_host.h"
+#include "coordinator/session/state/client_connection.h"
 #include "coordinator/session/state/interrupter.h"
 #include "coordinator/session/state/portal.h"
 #include "coordinator/session/state/stage_clock.h"
@@ -36,9 +37,22 @@ class TransactionBlock {
     bool is_read_only = false;
   };
 
-  TransactionBlock(SessionHost& host, SessionVariables& variables, const SessionRoles& roles,
-                   Portals& portals, Interrupter& interrupter, AdmissionControl::Ticket& admission)
+  // Identifies a transaction by its first statement.
+  struct RequestIdentity {
+    bool Matches(const RequestIdentity& other) const {
+      return text_hash == other.text_hash &&
+             (!parameter_hash || !other.parameter_hash || parameter_hash == other.parameter_hash);
+    }
+
+    uint64_t text_hash = 0;
+    std::optional<uint64_t> parameter_hash;  // Empty until the Bind has arrived.
+  };
+
+  TransactionBlock(SessionHost& host, const ClientConnection& connection,
+                   SessionVariables& variables, const SessionRoles& roles, Portals& portals,
+                   Interrupter& interrupter, AdmissionControl::Ticket& admission)
       : host_(host),
+        connection_(connection),
         variables_(variables),
         roles_(roles),
         portals_(portals),
@@ -67,39 +81,56 @@ class TransactionBlock {
 
   // Whether a statement has taken a snapshot. GetTransaction() and GetCatalog() require it.
   bool HasSnapshot() const { return catalog_ != nullptr; }
-  // Identifies the transaction by the client's messages from its first statement on, which
-  // `input` starts with. Requires: !HasSnapshot().
-  void SetFirstRequest(std::string_view input);
+  // Whether the next statement, or its parameters, may be part of the transaction's identity.
+  bool NeedsRequestIdentity() const { return !HasSnapshot() || !first_request_.parameter_hash; }
+  void RecordRequest(const RequestIdentity& identity) {
+    if (!HasSnapshot() || first_request_.Matches(identity)) first_request_ = identity;
+  }
+  // A statement has NOWAIT or SKIP LOCKED, so the client's retry must not wait for its rows.
+  void RecordNonWaitingLock() { has_non_waiting_lock_ = true; }
   // `is_whole` tells TakeSnapshot() whether the whole transaction has arrived and can be retried.
   void SetWholeTransactionTest(Function<bool()> is_whole) { test_is_whole_ = std::move(is_whole); }
+  // Whether there is no snapshot, or an unused one that may lack commits which were acknowledged
+  // before the client sent the current statement.
+  bool NeedsSnapshot() const {
+    return !HasSnapshot() ||
+           (IsSnapshotUnused() && connection_.GetInputPosition() > snapshot_input_position_);
+  }
   // With `allows_provisional`, the snapshot of a whole transaction may be unconfirmed.
-  // Requires: !HasSnapshot(), and kImplicit or kExplicit.
+  // Requires: NeedsSnapshot(), and kImplicit or kExplicit.
   Task<Status> TakeSnapshot(bool allows_provisional = false);
   // As TakeSnapshot(), for the first statement of an interactive transaction. If it returns true,
   // the caller calls ConfirmSnapshot() as soon as the statement has started.
   bool TakeProvisionalSnapshot();
-  // After that statement has failed. If the transaction is a client's retry, discards it and
-  // returns true; TakeSnapshot() then reserves its rows first.
-  bool DiscardProvisionalRetry();
-  // As Transaction::SetWhole(). The session must not send any output of a whole transaction.
+  // Aborts that transaction, so that TakeSnapshot() begins another one.
+  void DiscardProvisionalTransaction();
+  // As Transaction::MarkWhole(). The session must not send any output of a whole transaction.
   bool IsWhole() const { return is_whole_; }
   bool HasUnconfirmedSnapshot() const {
-    return HasSnapshot() && (!transaction_->IsSnapshotConfirmed() || has_used_outdated_catalog_);
+    return HasSnapshot() && !transaction_->IsSnapshotConfirmed();
   }
-  // Requires: HasUnconfirmedSnapshot().
+  // Replaces the snapshot and the catalog together, or neither. Requires: HasUnconfirmedSnapshot()
+  // or IsSnapshotUnused().
   Task<Status> ConfirmSnapshot();
   // The first query fixes the snapshot. Until then it is renewed after each wait for a table lock
   // or an advisory lock, so that it shows what the previous holder has committed.
   bool IsSnapshotUnused() const { return snapshot_use_ == SnapshotUse::kNone; }
+  // Whether it is too late for SET TRANSACTION.
+  bool AreModesFixed() const { return has_run_query_or_ddl_ || HasSavepoints(); }
+  void RecordDdl() { has_run_query_or_ddl_ = true; }
   void RecordQuery(bool accesses_tables) {
+    has_run_query_or_ddl_ = true;
     snapshot_use_ = IsSnapshotUnused() && !accesses_tables ? SnapshotUse::kFirstQueryWithoutTables
                                                            : SnapshotUse::kFixed;
   }
   Task<Status> RefreshUnusedSnapshot();
   // For a query that has taken an advisory lock. It counts as a query only if it accesses a table.
   Task<Status> RefreshSnapshotWithinQuery();
-  // Confirms the snapshot of a whole transaction for good, so that output can be sent.
+  // Awaits the locks of a whole transaction, confirms its snapshot and calls EndWhole().
   Task<Status> MakeInteractive();
+  // Fixes the snapshot of a whole transaction for good, so that output can be sent. If it is
+  // unconfirmed, the transaction stays whole, and fails with 40001.
+  Status EndWhole();
   Transaction& GetTransaction() { return *transaction_; }
   // Includes the transaction's own DDL.
   std::shared_ptr<const sql::Catalog>& GetCatalog() { return catalog_; }
@@ -152,10 +183,8 @@ class TransactionBlock {
   };
 
   struct Conflict {
-    uint64_t first_request_hash = 0;
+    RequestIdentity first_request;
     ConflictHistory history;
-    // A first retry usually finds its rows free, so it begins provisionally, like any transaction.
-    bool needs_reservations = false;
   };
 
   Task<Result<std::unique_ptr<Transaction>>> BeginTransaction();
@@ -171,6 +200,7 @@ class TransactionBlock {
   void DestroyTransaction();
 
   SessionHost& host_;
+  const ClientConnection& connection_;
   SessionVariables& variables_;
   const SessionRoles& roles_;
   Portals& portals_;
@@ -182,18 +212,19 @@ class TransactionBlock {
   Quota savepoint_quota_{kSavepointLimits};
   std::vector<Savepoint> savepoints_;
   std::unique_ptr<sql::PendingChecks> pending_checks_;
-  std::unique_ptr<Conflict> conflict_;          // Of the previous transaction.
-  std::unique_ptr<Conflict> retried_conflict_;  // The one that `transaction_` is the retry of.
+  std::unique_ptr<Conflict> conflict_;  // Of the previous transaction.
   Function<bool()> test_is_whole_;
   Status pending_error_;
-  uint64_t first_request_hash_ = 0;
+  RequestIdentity first_request_;
+  uint64_t snapshot_input_position_ = 0;  // The input up to it had arrived before the snapshot.
   int64_t start_timestamp_ = 0;
   State state_ = State::kIdle;
   Modes modes_;
   SnapshotUse snapshot_use_ = SnapshotUse::kNone;
   Modes initial_modes_;  // What AND CHAIN inherits from a failed block.
   bool is_whole_ = false;
-  bool has_used_outdated_catalog_ = false;
+  bool has_run_query_or_ddl_ = false;
+  bool has_non_waiting_lock_ = false;
   bool is_commit_requested_ = false;
   bool is_committing_ = false;
 };

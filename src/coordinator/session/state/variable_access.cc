@@ -84,7 +84,7 @@ Task<Status> SetVariable(SessionState& session, std::string_view name,
     co_return session.block.SetModes({.is_read_only = is_read_only});
   }
   if (text && IsPrivilegedVariable(name)) {
-    if (!session.block.HasSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
+    if (session.block.NeedsSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
     CO_RETURN_IF_ERROR(CheckPrivilegedChange(session, lower_case_name, *text));
   }
   if (lower_case_name == "session_authorization") {

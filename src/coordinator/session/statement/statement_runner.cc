@@ -62,7 +62,10 @@ Task<Result<bool>> RunProvisionally(SessionState& session, Portal& portal) {
   if (is_started && is_plan_valid() && (co_await portal.rows->Refill()).IsOk()) co_return true;
   portal.rows.reset();
   repeated_statement_counter.Increment();
-  if (block.DiscardProvisionalRetry()) co_return false;
+  if (is_started && !is_plan_valid()) {
+    block.DiscardProvisionalTransaction();  // Its commit would depend on the outdated definitions.
+    co_return false;
+  }
   CO_RETURN_IF_ERROR(block.GetTransaction().RollBackToCommand(command_id));
   co_return false;
 }
@@ -108,10 +111,11 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
     CO_ASSIGN_OR_RETURN(const bool has_result, co_await RunProvisionally(session, portal));
     if (has_result) co_return Status();
   }
-  if (!session.block.HasSnapshot()) {
+  if (session.block.NeedsSnapshot()) {
     CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot(portal.prepared->plan->locks_all_reads));
   }
   if (MustWaitBeforeFirstQuery(session, *portal.prepared)) [[unlikely]] {
+    portal.catalog_before_wait = session.block.GetCatalog();
     CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, *portal.prepared));
   }
   if (NeedsConfirmedSnapshot(session, *portal.prepared)) {

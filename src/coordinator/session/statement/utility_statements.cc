@@ -156,8 +156,7 @@ class UtilityRunner {
   }
 
   Task<Status> Run(const ast::Execute& statement) {
-    CO_ASSIGN_OR_RETURN(const auto prepared, co_await BindExecute(statement));
-    CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session_, *prepared));
+    CO_ASSIGN_OR_RETURN(const auto prepared, co_await BindExecute(statement, /*runs_query=*/true));
     // The statement may have been replaced since this portal was described.
     const auto& result = prepared->plan->result;
     if ((result == nullptr) != (portal_.result == nullptr) ||
@@ -189,14 +188,17 @@ class UtilityRunner {
       CO_RETURN_IF_ERROR(RequireBlock("DECLARE CURSOR"));
     }
     CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session_, *portal_.prepared));
     auto cursor = std::make_shared<Portal>(Portal{.prepared = portal_.prepared,
+                                                  .parameters = portal_.parameters,
+                                                  .enum_inputs = portal_.enum_inputs,
                                                   .bind_message_size = portal_.bind_message_size,
                                                   .result = portal_.prepared->plan->result,
                                                   .is_started = true,
                                                   .is_with_hold = statement.is_with_hold});
     if (statement.is_binary) cursor->result_formats = {pgwire::Format::kBinary};
     CO_RETURN_IF_ERROR(
-        StartQuery(session_, *cursor, *portal_.prepared, {.parameters = portal_.parameters}));
+        StartQuery(session_, *cursor, *portal_.prepared, {.parameters = cursor->parameters}));
     if (portal_.prepared->plan->acquires_locks) {
       if (statement.is_with_hold) {
         co_return MakeError(sql_state::kFeatureNotSupported,
@@ -258,8 +260,11 @@ class UtilityRunner {
     CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
     std::shared_ptr<PreparedStatement> prepared = portal_.prepared;
     if (const auto* execute = statement.statement->GetIf<ast::Execute>()) {
-      CO_ASSIGN_OR_RETURN(prepared, co_await BindExecute(*execute));
+      CO_ASSIGN_OR_RETURN(prepared, co_await BindExecute(*execute, is_analyzed));
+    } else if (is_analyzed) {
+      CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session_, *prepared));
     }
+    CO_RETURN_IF_ERROR(FinishParameters(session_, portal_, *prepared));
     CO_ASSIGN_OR_RETURN(const auto execution, StartExecution(session_, *prepared,
                                                              {.parameters = portal_.parameters,
                                                               .is_explained_only = !is_analyzed,
@@ -286,6 +291,7 @@ class UtilityRunner {
   Task<Status> Run(const ast::Ddl& statement) {
     if (session_.IsReadOnly()) co_return MakeReadOnlyError("DDL");
     CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    block_.RecordDdl();
     block_.GetTransaction().SetLockTimeout(session_.variables.GetValues().lock_timeout);
     const sql::AccessContext access = session_.GetAccessContext();
     const sql::EvaluationContext evaluation = session_.GetEvaluationContext();
@@ -360,7 +366,7 @@ class UtilityRunner {
 
  private:
   Task<Status> EnsureSnapshot() {
-    co_return block_.HasSnapshot() ? Status() : co_await block_.TakeSnapshot();
+    co_return block_.NeedsSnapshot() ? co_await block_.TakeSnapshot() : Status();
   }
 
   Task<Status> RunInterruptibly(Task<Status> task) {
@@ -429,13 +435,16 @@ class UtilityRunner {
   }
 
   // Replaces the portal's parameters by the arguments, and returns the statement.
-  Task<Result<std::shared_ptr<PreparedStatement>>> BindExecute(const ast::Execute& statement) {
+  Task<Result<std::shared_ptr<PreparedStatement>>> BindExecute(const ast::Execute& statement,
+                                                               bool runs_query) {
     CO_ASSIGN_OR_RETURN(auto prepared, session_.prepared_statements.Get(statement.name));
     if (prepared->statement == nullptr || !prepared->statement->GetNode().GetIf<ast::Query>()) {
       co_return MakeError(sql_state::kFeatureNotSupported,
                           "EXECUTE supports only SELECT, INSERT, UPDATE and DELETE");
     }
     CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    // The arguments are bound under the catalog that follows the wait.
+    if (runs_query) CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session_, *prepared));
     CO_ASSIGN_OR_RETURN(const std::vector<sql::ExpressionPtr> arguments,
                         sql::BindExecuteArguments(statement, prepared->parameter_types,
                                                   {.catalog = session_.GetCatalog(),
@@ -443,6 +452,7 @@ class UtilityRunner {
                                                    .allows_parameters = false}));
     const sql::EvaluationContext context = session_.GetEvaluationContext();
     portal_.parameters.clear();
+    portal_.enum_inputs.clear();
     ComputationContext computations(session_.host.GetLoop());
     for (const sql::ExpressionPtr& argument : arguments) {
       CO_ASSIGN_OR_RETURN(sql::Value value,

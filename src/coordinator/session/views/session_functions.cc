@@ -19,21 +19,24 @@ using sql::Value;
 SessionState& GetSession(const FunctionCall& call) { return call.GetHost<SessionState>(); }
 
 Result<Value> GetCurrentTransactionId(const FunctionCall& call) {
+  RETURN_IF_ERROR(GetSession(call).block.EndWhole());
   Transaction& transaction = GetSession(call).block.GetTransaction();
   transaction.ExposeId();
   return Value::FromInteger(static_cast<int64_t>(transaction.GetId()));
 }
 
 Result<Value> GetCurrentSnapshot(const FunctionCall& call) {
-  Transaction& transaction = GetSession(call).block.GetTransaction();
-  transaction.SetWhole(false);  // Later statements must keep this snapshot.
-  const Snapshot& snapshot = transaction.GetSnapshot();
+  TransactionBlock& block = GetSession(call).block;
+  RETURN_IF_ERROR(block.EndWhole());  // Later statements must keep this snapshot.
+  block.RecordQuery(/*accesses_tables=*/true);
+  const Snapshot& snapshot = block.GetTransaction().GetSnapshot();
   return Value::FromString(fmt::format("{}:{}:{}", snapshot.GetXmin(), snapshot.GetXmax(),
                                        fmt::join(snapshot.ListInFlightIds(), ",")));
 }
 
 Result<Value> ExportCurrentSnapshot(const FunctionCall& call) {
-  return Value::FromString(ExportSnapshot(GetSession(call)));
+  ASSIGN_OR_RETURN(const std::string identifier, ExportSnapshot(GetSession(call)));
+  return Value::FromString(identifier);
 }
 
 Result<Value> PlanVerification(const FunctionCall& call) {
@@ -42,6 +45,7 @@ Result<Value> PlanVerification(const FunctionCall& call) {
     return MakeError(sql_state::kInsufficientPrivilege,
                      "must be a superuser to verify the cluster");
   }
+  RETURN_IF_ERROR(session.block.EndWhole());
   Transaction& transaction = session.block.GetTransaction();
   session.block.RecordQuery(/*accesses_tables=*/true);
   transaction.ExposeId();  // A retry would take another snapshot.
@@ -121,6 +125,7 @@ template <SessionRequest::Kind kKind>
 Task<Result<Value>> SignalSession(const FunctionCall& call) {
   SessionState& session = GetSession(call);
   const auto process_id = static_cast<int32_t>(call[0].AsInteger());
+  CO_RETURN_IF_ERROR(co_await session.PreventRetry());
   CO_ASSIGN_OR_RETURN(const SessionReply reply, co_await session.QuerySessions(kKind, process_id));
   if (reply.is_denied) {
     co_return MakeError(sql_state::kInsufficientPrivilege,
