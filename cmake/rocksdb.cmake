@@ -47,6 +47,17 @@ block()
   file(CONFIGURE OUTPUT ${output_directory}/patched_log_reader.cc CONTENT "@patched_text@" @ONLY)
   list(TRANSFORM sources REPLACE "^db/log_reader" "patched_log_reader")
 
+  # An atomic flush pairs the column families with memtable IDs in the order of a hash table. Beside
+  # another flush it can then return early, and a checkpoint lacks the latest batches.
+  file(READ ${rocksdb_directory}/db/db_impl/db_impl_compaction_flush.cc original_text)
+  string(REGEX REPLACE "auto& iter : (flush_req.cfd_to_max_mem_id_to_persist)(\\) {\n +flush_memtable_ids.push_back\\(&)\\(iter.second\\)"
+         "auto* cfd : cfds\\2\\1.at(cfd)" patched_text "${original_text}")
+  if(patched_text STREQUAL original_text)
+    message(FATAL_ERROR "The patch of db_impl_compaction_flush.cc no longer applies")
+  endif()
+  file(CONFIGURE OUTPUT ${output_directory}/patched_flush.cc CONTENT "@patched_text@" @ONLY)
+  list(TRANSFORM sources REPLACE "^db/db_impl/db_impl_compaction_flush" "patched_flush")
+
   # Most of the compile time is in the headers, so a translation unit includes 12 sources. CMake's
   # UNITY_BUILD includes them by absolute path, which keeps ccache from sharing between checkouts.
   set(translation_units)

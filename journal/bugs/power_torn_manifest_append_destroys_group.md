@@ -13,6 +13,9 @@ zeros only from a record's header on, so DB::Open reports corruption, src/storag
 src/replication/log_recovery.cc:125-133 removes the log. Keeping the log does not suffice, because it is truncated. Managers use the same code.
 - Repeats: 5 of 5 runs; control 0 of 4.
 
-Fix: none yet.
+Fix: each sync of a MANIFEST also records its size in a `SYNCED_SIZE` file (src/storage/rocksdb_manifest.h). A start checks the records up to that size, and
+truncates the rest before RocksDB reads it. Accepting any invalid last record instead would take damage for a torn write. The cost is one more `fdatasync` for
+each MANIFEST sync, on a background thread. A MANIFEST that an earlier release wrote has no such file, so the first start after an upgrade has only the checks
+of RocksDB. `StoreFaultTest.TornAppendToTheManifestLosesNothing` also covers it.
 
 Test: `tests/regressions/power_torn_manifest_append_destroys_group.py`.

@@ -12,6 +12,9 @@ the damaged record for a torn tail. src/datanode/group_state.cc:336-341 accepts 
 src/replication/replicated_log.cc:269 continues after the sender's index without comparing the two, so the entries in between are never applied.
 - Repeats: 4 of 4 runs; control 0 of 3.
 
-Fix: none yet.
+Fix: the sender checks every record of the copied MANIFEST, and stops with XX001 if one is invalid. The receiver opens and verifies the whole checkpoint before
+it removes its own store, which costs one more read of the checkpoint. `Seeding` then compares the installed index with the one that the sender announced, for
+data nodes and managers alike. `StoreFaultTest.DamagedCheckpointReplacesNothing` and `ReplicatedLogTest.StopsIfACheckpointHasAnotherIndexThanItsSenderReports`
+cover the receiver.
 
 Test: `tests/regressions/storage_checkpoint_copies_damaged_manifest.py`.

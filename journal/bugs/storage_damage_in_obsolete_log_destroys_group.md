@@ -11,6 +11,7 @@ Found by the model-run tests of the area `storage`. Line numbers are those of th
 any peer has supplied it. Obsolete frames stay in the first segment and in a recyclable one, and nothing reads them while the member runs.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: if the store contains everything before a valid frame that follows damage, the log starts with that frame.
+`ReplicatedLogTest.LastCopySurvivesDamageToAFrameThatItsStateContains` also covers a second start.
 
 Test: `tests/regressions/storage_damage_in_obsolete_log_destroys_group.py`.

@@ -10,6 +10,6 @@ Found by the model-run tests of the area `storage`. Line numbers are those of th
 - Cause: src/manager/manager_store.cc:130-138 lacks the stop_node() of src/datanode/group_state.cc:326, and src/replication/seeding.cc:42 only logs the error.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `Seeding` stops the node if a checkpoint fails with 58030, 53100 or XX001, whatever its role. The script now also requires that the whole group recovers.
 
 Test: `tests/regressions/storage_damaged_manager_store_prevents_reseeding.py`.

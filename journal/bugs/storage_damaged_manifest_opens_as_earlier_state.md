@@ -12,6 +12,9 @@ succeeds and removes the files that the later records name. src/replication/log_
 index that the store had flushed, with which a start could tell this from an old disk.
 - Repeats: 4 of 4 runs; control 0 of 3.
 
-Fix: none yet.
+Fix: an invalid record below the [recorded size](power_torn_manifest_append_destroys_group.md) is damage, and is found before RocksDB opens the store and
+deletes files. The same holds for table files without `CURRENT`. The member [keeps its store and log](storage_transient_read_errors_destroy_group.md), and exits
+with XX001 if no peer has a copy. The script now requires that message. `StoreFaultTest.DamagedManifestDeletesNoTableFile` shows that a repaired MANIFEST brings
+all rows back.
 
 Test: `tests/regressions/storage_damaged_manifest_opens_as_earlier_state.py`.

@@ -13,6 +13,9 @@ delete it. The member knows that its log is damaged, but votes for the shorter l
 removed, lets the members form a new, empty group (log_recovery.cc:112).
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the salt of a segment with a damaged header is taken from its first frame, whose checksum confirms it, so nothing is lost. If that frame is damaged too,
+the member knows that it has lost an unknown number of entries, and three such members elect nobody. `founding-member` is removed once the member has applied an
+entry. The script no longer accepts a refusal. Other tests: `ReplicatedLogTest.StopsIfTheLastSegmentIsUnreadableOnEveryMember` and
+`test_founding_members_without_their_logs_do_not_become_a_new_group`.
 
 Test: `tests/regressions/storage_damaged_segment_headers_lose_commits.py`.

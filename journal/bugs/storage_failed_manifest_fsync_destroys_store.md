@@ -12,6 +12,7 @@ MANIFEST has the record that names them. The next start takes the missing file f
 and src/replication/log_recovery.cc:125-133 then removes all log segments, before any peer has supplied a copy.
 - Repeats: 4 of 4 runs; control 0 of 3.
 
-Fix: none yet.
+Fix: a record whose sync failed lies beyond the [recorded size](power_torn_manifest_append_destroys_group.md), so the next start removes it. If the sync of the
+size file fails instead, either size can survive, so the process deletes no further file of the store.
 
 Test: `tests/regressions/storage_failed_manifest_fsync_destroys_store.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `storage`. Line numbers are those of th
 reported to the sender. The same cause as storage_checkpoint_copies_damaged_manifest.py, but a check on the receiver alone does not fix this.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the sender [checks the copied MANIFEST](storage_checkpoint_copies_damaged_manifest.md), marks its store as damaged and stops. After its restart, the intact
+member seeds both others.
 
 Test: `tests/regressions/storage_primary_with_damaged_manifest_stops_reseeded_member.py`.

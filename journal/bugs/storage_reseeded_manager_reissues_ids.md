@@ -12,6 +12,6 @@ src/manager/manager_store.cc:144 loads that state, and src/replication/replicate
 without comparing it with the state's own. ManagerStore::Load (manager_store.cc:40) even accepts a checkpoint without any state.
 - Repeats: 4 of 4 runs; control 0 of 3.
 
-Fix: none yet.
+Fix: that of [the data node](storage_checkpoint_copies_damaged_manifest.md); both roles use the same code.
 
 Test: `tests/regressions/storage_reseeded_manager_reissues_ids.py`.

@@ -12,6 +12,9 @@ only through the bug of storage_unreadable_table_file_prevents_reseeding.py.
 only copy of the commits since the last flush. A member does so even if it holds the group's last copy, and never looks at store/damaged again.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a start no longer changes a damaged or unusable log; the first append from an elected primary does. A member that has lost entries exits with XX001 if none
+of the three logs is electable. Each start verifies `store/damaged` again, and uses it, as long as its replacement is empty. Keeping the files was not enough:
+the first member to return could win the election without the last commit, which only the logs of the other two hold. So if two members have lost entries, they
+vote only for a log that reaches the end of their own. `ReplicatedLogTest.KeepsItsLogUntilAnUnreadableStateReturns` forces that case.
 
 Test: `tests/regressions/storage_transient_read_errors_destroy_group.py`.

@@ -12,6 +12,7 @@ fail over.
 another flush and verification. Only a primary serves checkpoints (seeding.cc:26).
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `Seeding` stops the node if a checkpoint fails with 58030, 53100 or XX001. That is safe because [the last copy is
+kept](storage_transient_read_errors_destroy_group.md). The script now also requires that the whole group recovers.
 
 Test: `tests/regressions/storage_unreadable_table_file_prevents_reseeding.py`.

@@ -3,6 +3,7 @@
 
 #include "cli/administration_server.h"
 #include "cli/node_role.h"
+#include "cluster/data_directory.h"
 #include "cluster/machine_share.h"
 #include "common/logging.h"
 #include "datanode/data_node.h"
@@ -121,6 +122,7 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
   const NodeId node_id = node_loop.environment.node_id;
   ReplicationOptions options;
   options.is_founding_member = is_founding_member;
+  options.founding_marker_name = cluster::kFoundingMemberFileName;
   options.placement = ChoosePlacementOptions(config, node_id);
   if (node_id.role == NodeRole::kData) {
     options.second_standby_wait = std::chrono::milliseconds(config.second_standby_wait_ms);

@@ -11,7 +11,6 @@ namespace {
 
 constexpr std::string_view kLockFileName = "node.lock";
 constexpr std::string_view kIdentityFileName = "node.json";
-constexpr std::string_view kFoundingMemberFileName = "founding-member";
 
 // Unlike a file that holds a process ID, a POSIX lock names its holder and cannot be stale.
 std::optional<pid_t> FindLockHolder(const FileDescriptor& file) {

@@ -14,6 +14,8 @@ inline constexpr int kDataFormatVersion = 2;
 // Directories from this version on are readable without conversion.
 inline constexpr int kMinDataFormatVersion = 1;
 
+inline constexpr std::string_view kFoundingMemberFileName = "founding-member";
+
 // A node's data directory, locked until this object or its process ends.
 class DataDirectory {
  public:

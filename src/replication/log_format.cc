@@ -84,6 +84,12 @@ std::optional<Frame> DecodeFrame(std::string_view bytes, uint64_t salt) {
   return Frame{fields->first, std::move(fields->second), sizeof(RecordPrefix) + body->size()};
 }
 
+std::optional<uint64_t> FindFrameSalt(std::string_view bytes) {
+  uint64_t salt = 0;
+  if (bytes.size() >= sizeof(salt)) std::memcpy(&salt, bytes.data(), sizeof(salt));
+  return DecodeFrame(bytes, salt) ? std::optional(salt) : std::nullopt;
+}
+
 size_t FindFrame(std::string_view bytes, size_t offset, uint64_t salt) {
   const auto marker = std::bit_cast<std::array<char, sizeof(salt)>>(salt);
   return bytes.find(std::string_view(marker.data(), marker.size()), offset);
@@ -160,9 +166,9 @@ Result<std::unique_ptr<File>> LogDirectory::CreateSegment(
   return file;
 }
 
-Status LogDirectory::RemoveSegment(uint64_t number) const {
-  RETURN_IF_ERROR(file_system_.Remove(GetSegmentPath(number)));
-  return file_system_.SyncDirectory(path_);
+Status LogDirectory::RemoveFile(const Path& path) const {
+  RETURN_IF_ERROR(file_system_.Remove(path));
+  return file_system_.SyncDirectory(path.parent_path());
 }
 
 Path LogDirectory::GetSegmentPath(uint64_t number) const {

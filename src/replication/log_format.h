@@ -35,6 +35,8 @@ std::string EncodeFrame(uint64_t frame_number, const LogWrite& write);
 void SealFrame(std::string& frame, uint64_t salt);
 // Decodes the frame at the start of `bytes`, into which its entries then point.
 std::optional<Frame> DecodeFrame(std::string_view bytes, uint64_t salt);
+// Returns the salt of the frame at the start of `bytes`, if that frame is valid.
+std::optional<uint64_t> FindFrameSalt(std::string_view bytes);
 // Returns the offset, at least `offset`, at which a frame may start, or npos.
 size_t FindFrame(std::string_view bytes, size_t offset, uint64_t salt);
 
@@ -60,7 +62,8 @@ class LogDirectory {
   // The file of `recycled_number`, which must be large enough, is reused instead if there is one.
   Result<std::unique_ptr<File>> CreateSegment(const Segment& segment,
                                               std::optional<uint64_t> recycled_number) const;
-  Status RemoveSegment(uint64_t number) const;
+  Status RemoveSegment(uint64_t number) const { return RemoveFile(GetSegmentPath(number)); }
+  Status RemoveFile(const Path& path) const;
 
  private:
   Path GetSegmentPath(uint64_t number) const;

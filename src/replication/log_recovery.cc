@@ -12,10 +12,13 @@ namespace {
 // Rebuilds the log from the segments, which it must be given in order.
 struct LogReplay {
   Status ReplaySegment(const LogDirectory& directory, uint64_t number);
-  void ReplayFrame(const Segment& segment, const Frame& frame);
+  std::optional<uint64_t> RecoverSalt(std::string_view contents);
+  void ReplayFrames(const Segment& segment, std::string_view contents);
+  void ReplayFrame(const Segment& segment, uint64_t offset, const Frame& frame);
 
   LogIndex durable_index = 0;
-  SegmentIndex index;
+  size_t max_extent_size = 0;
+  SegmentIndex index{max_extent_size};
   RaftLog log;
   LogIndex commit_index = 0;
   uint64_t last_frame_number = 0;
@@ -23,44 +26,71 @@ struct LogReplay {
   // A frame is written only after the previous one is durable, so a valid frame after an invalid
   // one shows damage. An invalid last frame is indistinguishable from a torn write.
   bool is_damaged = false;
-  // The highest commit index in any valid frame, also after damage.
+  // The highest values in any valid frame, also after damage.
+  uint64_t known_frame_number = 0;
   LogIndex known_commit_index = 0;
+  LogPosition known_position;
 };
 
 Status LogReplay::ReplaySegment(const LogDirectory& directory, uint64_t number) {
   ASSIGN_OR_RETURN(const std::string contents, directory.ReadSegment(number));
   const Result<Segment> segment = directory.DecodeSegmentHeader(number, contents);
-  if (segment.GetStatus().HasCode(sql_state::kDataCorrupted)) {
-    is_damaged = true;
+  if (segment.IsOk()) {
+    ReplayFrames(*segment, contents);
     return {};
   }
-  RETURN_IF_ERROR(segment.GetStatus());
+  if (!segment.GetStatus().HasCode(sql_state::kDataCorrupted)) return segment.GetStatus();
+  LogWarning("{}", segment.GetStatus().GetError().message);
+  if (const std::optional<uint64_t> salt = RecoverSalt(contents)) {
+    ReplayFrames({number, *salt, contents.size()}, contents);
+  }
+  return {};
+}
 
+// For a segment with an invalid header. Returns nothing if the segment is unreadable, or is a
+// spare: one with only zeros, or only the old frames of a recycled file, after its header.
+std::optional<uint64_t> LogReplay::RecoverSalt(std::string_view contents) {
+  const std::string_view frames = contents.substr(std::min(kSegmentHeaderSize, contents.size()));
+  if (const std::optional<uint64_t> salt = FindFrameSalt(frames)) {
+    return DecodeFrame(frames, *salt)->number > known_frame_number ? salt : std::nullopt;
+  }
+  const bool is_spare = !frames.empty() && contents.find_last_not_of('\0') < kSegmentHeaderSize;
+  is_damaged = is_damaged || !is_spare;
+  return std::nullopt;
+}
+
+void LogReplay::ReplayFrames(const Segment& segment, std::string_view contents) {
   size_t expected_offset = kSegmentHeaderSize;
   size_t offset = expected_offset;
   std::string_view last_frame_bytes;
-  while ((offset = FindFrame(contents, offset, segment->salt)) != std::string_view::npos) {
-    const std::string_view bytes = std::string_view(contents).substr(offset);
-    const std::optional<Frame> frame = DecodeFrame(bytes, segment->salt);
+  while ((offset = FindFrame(contents, offset, segment.salt)) != std::string_view::npos) {
+    const std::string_view bytes = contents.substr(offset);
+    const std::optional<Frame> frame = DecodeFrame(bytes, segment.salt);
     if (!frame) {
       ++offset;
       continue;
     }
+    known_frame_number = std::max(known_frame_number, frame->number);
     known_commit_index = std::max(known_commit_index, frame->write.commit_index);
+    known_position = std::max(known_position, frame->write.GetLastPosition());
     is_damaged = is_damaged || offset != expected_offset ||
                  (!index.IsEmpty() && frame->number != last_frame_number + 1);
+    if (is_damaged && frame->write.previous.index <= durable_index) {
+      // The state machine has every earlier entry, so the log starts with this frame.
+      index = SegmentIndex(max_extent_size);
+      is_damaged = false;
+    }
     if (!is_damaged) {
-      ReplayFrame(*segment, *frame);
+      ReplayFrame(segment, offset, *frame);
       last_frame_bytes = bytes.substr(0, frame->size);
     }
     offset += frame->size;
     expected_offset = offset;
   }
   if (!last_frame_bytes.empty()) last_frame = last_frame_bytes;
-  return {};
 }
 
-void LogReplay::ReplayFrame(const Segment& segment, const Frame& frame) {
+void LogReplay::ReplayFrame(const Segment& segment, uint64_t offset, const Frame& frame) {
   const LogWrite& write = frame.write;
   if (write.is_reset || index.IsEmpty() || write.previous.index < log.GetBase().index) {
     log.Reset(write.previous);
@@ -70,7 +100,7 @@ void LogReplay::ReplayFrame(const Segment& segment, const Frame& frame) {
   for (const EntryView& entry : write.entries) log.Append(entry.term, std::string(entry.payload));
   commit_index = std::max(commit_index, write.commit_index);
   log.EvictThrough(std::min(commit_index, durable_index), 0);
-  index.AddFrame(segment, frame.size, write.previous.index, write.GetLastIndex());
+  index.AddFrame(segment, offset, frame.size, write.previous.index, write.GetLastIndex());
   last_frame_number = frame.number;
 }
 
@@ -85,16 +115,28 @@ Result<DurableState> ReadStateOrDefault(const LogDirectory& directory) {
   return DurableState{};
 }
 
-Result<std::unique_ptr<File>> ReopenLastSegment(const LogDirectory& directory,
-                                                const LogReplay& replay) {
+// After a failed flush, the page cache can hold a clean copy of a frame that the disk lacks.
+Status RewriteLastFrame(const LogDirectory& directory, const LogReplay& replay) {
   ASSIGN_OR_RETURN(auto file, directory.OpenSegment(replay.index.GetLastSegment().number));
   const uint64_t end_offset = replay.index.GetEndOffset();
-  // The valid frames after the damage must not reappear behind new ones.
-  if (replay.is_damaged) RETURN_IF_ERROR(file->Truncate(end_offset));
-  // After a failed flush, the page cache can hold a clean copy of a frame that the disk lacks.
   RETURN_IF_ERROR(file->Write(end_offset - replay.last_frame.size(), replay.last_frame));
-  RETURN_IF_ERROR(file->Sync());
-  return file;
+  return file->Sync();
+}
+
+LogTail BuildTail(const LogReplay& replay, std::vector<uint64_t> segment_numbers,
+                  const Segment& new_segment) {
+  LogTail tail{.index = replay.index,
+               .segment = new_segment,
+               .next_frame_number = replay.last_frame_number + 1,
+               .unused_segment_numbers = std::move(segment_numbers),
+               .is_segment_new = replay.index.IsEmpty()};
+  if (tail.is_segment_new) return tail;
+  tail.segment = replay.index.GetLastSegment();
+  std::erase_if(tail.unused_segment_numbers, [&](uint64_t number) {
+    return number >= replay.index.GetFirstSegment().number && number <= tail.segment.number;
+  });
+  if (replay.is_damaged) tail.damage_offset = replay.index.GetEndOffset();
+  return tail;
 }
 
 }  // namespace
@@ -104,10 +146,10 @@ Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOption
   RETURN_IF_ERROR(directory.Create());
   ASSIGN_OR_RETURN(DurableState state, ReadStateOrDefault(directory));
   ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, directory.ListSegments());
-  LogReplay replay{.durable_index = durable_index, .index = SegmentIndex(options.max_batch_size)};
+  LogReplay replay{.durable_index = durable_index, .max_extent_size = options.max_batch_size};
   for (const uint64_t number : numbers) RETURN_IF_ERROR(replay.ReplaySegment(directory, number));
 
-  state.term = std::max(state.term, replay.log.GetLast().term);
+  state.term = std::max(state.term, replay.known_position.term);
   state.required_index = std::max({state.required_index, replay.known_commit_index, durable_index,
                                    LogIndex{options.is_founding_member ? 0U : 1U}});
   for (MemberIndex index = 0; index < kMemberCount; ++index) {
@@ -122,24 +164,35 @@ Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOption
     LogWarning("the log in {} is damaged after index {}; repairing it from the peers",
                directory.GetPath().string(), replay.log.GetLast().index);
   }
-  if (replay.log.GetBase().index > durable_index) {
-    LogWarning("the log in {} starts after index {}, but the state ends at index {}; discarding it",
-               directory.GetPath().string(), replay.log.GetBase().index, durable_index);
-    replay = {.index = SegmentIndex(options.max_batch_size)};
-  }
-  for (const uint64_t number : numbers | std::views::reverse) {
-    if (!replay.index.IsEmpty() && number == replay.index.GetLastSegment().number) break;
-    RETURN_IF_ERROR(directory.RemoveSegment(number));
+  const bool is_state_behind = replay.log.GetBase().index > durable_index;
+  const bool needs_repair =
+      replay.is_damaged || is_state_behind || replay.log.GetLast().index < state.required_index;
+  const auto lost_position = needs_repair ? std::optional(replay.known_position) : std::nullopt;
+  if (is_state_behind) {
+    LogWarning(
+        "the log in {} starts after index {}, but the state ends at index {}; waiting for a copy "
+        "from the peers",
+        directory.GetPath().string(), replay.log.GetBase().index, durable_index);
+    replay = {.max_extent_size = options.max_batch_size};
   }
 
-  const Segment segment = replay.index.IsEmpty() ? Segment{1, salt, options.initial_segment_size}
-                                                 : replay.index.GetLastSegment();
-  ASSIGN_OR_RETURN(auto file, replay.index.IsEmpty()
-                                  ? directory.CreateSegment(segment, std::nullopt)
-                                  : ReopenLastSegment(directory, replay));
-  return OpenedLog{
-      {state, std::move(replay.log), replay.commit_index},
-      {std::move(replay.index), segment, std::move(file), replay.last_frame_number + 1}};
+  if (!replay.index.IsEmpty()) RETURN_IF_ERROR(RewriteLastFrame(directory, replay));
+  LogTail tail = BuildTail(replay, numbers, {1, salt, options.initial_segment_size});
+  if (!needs_repair) RETURN_IF_ERROR(PrepareLogForAppends(directory, tail));
+  return OpenedLog{{state, std::move(replay.log), replay.commit_index, lost_position},
+                   std::move(tail)};
+}
+
+Status PrepareLogForAppends(const LogDirectory& directory, LogTail& tail) {
+  for (const uint64_t number : tail.unused_segment_numbers | std::views::reverse) {
+    RETURN_IF_ERROR(directory.RemoveSegment(number));
+  }
+  ASSIGN_OR_RETURN(tail.file, tail.is_segment_new
+                                  ? directory.CreateSegment(tail.segment, std::nullopt)
+                                  : directory.OpenSegment(tail.segment.number));
+  if (!tail.damage_offset) return {};
+  RETURN_IF_ERROR(tail.file->Truncate(*tail.damage_offset));
+  return tail.file->Sync();
 }
 
 }  // namespace snapshard::replication

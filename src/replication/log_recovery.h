@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
+#include <vector>
 
 #include "replication/log_format.h"
 #include "replication/segment_index.h"
@@ -12,8 +14,13 @@ namespace snapshard::replication {
 struct LogTail {
   SegmentIndex index;
   Segment segment;
-  std::unique_ptr<File> file;
+  std::unique_ptr<File> file;  // Null before PrepareLogForAppends().
   uint64_t next_frame_number = 1;
+  // The segments that are no part of the log, in ascending order.
+  std::vector<uint64_t> unused_segment_numbers;
+  bool is_segment_new = false;
+  // The offset in `segment` from which its contents must not reappear behind new frames.
+  std::optional<uint64_t> damage_offset;
 };
 
 struct OpenedLog {
@@ -22,9 +29,13 @@ struct OpenedLog {
 };
 
 // Reads the log in `directory`, or creates it, and makes what it returns durable. The log ends
-// before its first invalid frame, and is discarded if it starts after `durable_index`, the index of
-// the state machine. `salt` is for a new segment.
+// before its first invalid frame that lies after `durable_index`, the index of the state machine,
+// and is empty if it starts after that index. In both cases the files stay as they are, and
+// `tail.file` is null. `salt` is for a new segment.
 Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOptions& options,
                           MemberIndex member_index, LogIndex durable_index, uint64_t salt);
+
+// Deletes the frames that are no part of the log, and opens `tail.file`. Does not use `tail.index`.
+Status PrepareLogForAppends(const LogDirectory& directory, LogTail& tail);
 
 }  // namespace snapshard::replication

@@ -56,6 +56,7 @@ void LogStore::Append(const LogWrite& write, Function<void()> done) {
 }
 
 Status LogStore::WritePendingFrame() {
+  if (tail_.file == nullptr) RETURN_IF_ERROR(PrepareLogForAppends(directory_, tail_));
   SealFrame(append_.frame, tail_.segment.salt);
   return tail_.file->AppendDurably(end_offset_, append_.frame);
 }
@@ -63,7 +64,7 @@ Status LogStore::WritePendingFrame() {
 void LogStore::FinishAppend() {
   PendingAppend append = std::move(append_);
   if (!CheckStatus(append.status)) return;
-  tail_.index.AddFrame(tail_.segment, append.frame.size(), append.previous_index,
+  tail_.index.AddFrame(tail_.segment, end_offset_, append.frame.size(), append.previous_index,
                        append.last_index);
   end_offset_ += append.frame.size();
   if (!spare_ && !is_preparing_spare_ && end_offset_ > tail_.segment.file_size / 2) {
@@ -102,6 +103,17 @@ void LogStore::RemoveFirstSegment() {
   } else {
     remove_segment(segment.number);
   }
+}
+
+void LogStore::RemoveFoundingMarker() {
+  if (!std::exchange(has_founding_marker_, false)) return;
+  RunBlockingCall(
+      *background_worker_,
+      [this] {
+        return directory_.RemoveFile(directory_.GetPath().parent_path() /
+                                     options_.founding_marker_name);
+      },
+      [this](const Status& status) { CheckStatus(status); });
 }
 
 void LogStore::SaveState(const DurableState& state, Function<void()> done) {

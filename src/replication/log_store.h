@@ -25,6 +25,8 @@ class LogStore {
 
   const SegmentIndex& GetIndex() const { return tail_.index; }
   void RemoveFirstSegment();
+  // Removes ReplicationOptions::founding_marker_name. Later calls have no effect.
+  void RemoveFoundingMarker();
 
  private:
   struct SpareSegment {
@@ -56,6 +58,7 @@ class LogStore {
   PendingAppend append_;
   std::optional<SpareSegment> spare_;
   bool is_preparing_spare_ = false;
+  bool has_founding_marker_ = options_.is_founding_member && !options_.founding_marker_name.empty();
   // The number of an obsolete segment whose file is kept for the next spare. It directly precedes
   // the retained segments, so it is still a valid part of the log.
   std::optional<uint64_t> recyclable_number_;

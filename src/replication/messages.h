@@ -41,8 +41,11 @@ struct EntryView {
 struct Hello {
   Generations generations{};
   bool needs_reply = false;
+  LogPosition last;
+  // The sender has found at its start that it lacks entries, and has not recovered since.
+  bool has_lost_entries = false;
 
-  SNAPSHARD_FIELDS(generations, needs_reply)
+  SNAPSHARD_FIELDS(generations, needs_reply, last, has_lost_entries)
 };
 
 // A pre-vote asks whether the sender could win the next term, and changes no state.

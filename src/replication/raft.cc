@@ -18,6 +18,7 @@ Raft::Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered,
       placement_(member_index, options.placement),
       batch_pacer_(options.max_batch_interval),
       state_(recovered.state),
+      lost_position_(recovered.lost_position),
       log_(std::move(recovered.log)),
       commit_index_(recovered.commit_index),
       flushed_index_(log_.GetLast().index),
@@ -137,7 +138,7 @@ void Raft::Send(const Peer& peer, Message::Body body) {
 }
 
 void Raft::SendHello(const Peer& peer, bool needs_reply) {
-  Send(peer, Hello{state_.generations, needs_reply});
+  Send(peer, Hello{state_.generations, needs_reply, log_.GetLast(), lost_position_.has_value()});
 }
 
 void Raft::HandleHello(Peer& peer, const Message& message, const Hello& hello) {
@@ -153,6 +154,7 @@ void Raft::HandleHello(Peer& peer, const Message& message, const Hello& hello) {
   AdoptTerm(message.term);
 
   const bool is_addressed_to_this_incarnation = message.receiver_incarnation == incarnation_;
+  if (is_addressed_to_this_incarnation) peer.last_hello = hello;
   if (is_addressed_to_this_incarnation && !std::exchange(peer.has_reported_term, true) &&
       HasLearnedTerms()) {
     return HandleTermsLearned();
@@ -190,7 +192,8 @@ void Raft::HandleTermsLearned() {
   voted_for_ = member_index_;
   // A primary answers with a heartbeat, which starts the catch-up.
   for (const Peer& peer : peers_) SendHello(peer, /*needs_reply=*/false);
-  ScheduleElection(member_index_ == 0 ? Duration::zero() : kElectionTimeout);
+  // A member that has lost entries may stop at its first campaign, after the peers have heard it.
+  ScheduleElection(member_index_ == 0 && !lost_position_ ? Duration::zero() : kElectionTimeout);
 }
 
 void Raft::AdoptTerm(Term term) {
@@ -201,6 +204,11 @@ void Raft::AdoptTerm(Term term) {
   matched_index_ = 0;
   recovery_index_.reset();
   BecomeStandby();
+}
+
+void Raft::EndRecovery() {
+  is_recovering_ = false;
+  lost_position_.reset();
 }
 
 void Raft::BecomeStandby() {

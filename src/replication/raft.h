@@ -49,6 +49,9 @@ struct LogWrite {
   std::vector<EntryView> entries;
 
   LogIndex GetLastIndex() const { return previous.index + entries.size(); }
+  LogPosition GetLastPosition() const {
+    return {entries.empty() ? previous.term : entries.back().term, GetLastIndex()};
+  }
   SNAPSHARD_FIELDS(is_reset, previous, commit_index, entries)
 };
 
@@ -56,6 +59,8 @@ struct RecoveredLog {
   DurableState state;
   RaftLog log;  // Holds the payloads after `commit_index`, at least.
   LogIndex commit_index = 0;
+  // Set if the member is known to have lost entries. Its log had reached this position, at least.
+  std::optional<LogPosition> lost_position;
 };
 
 // Executes the actions of a Raft. Views are valid only during a call, and no call may reenter it.
@@ -72,6 +77,8 @@ class RaftHost {
   virtual void FetchCheckpoint(MemberIndex source) = 0;
   // The group has a later generation of this member, which must therefore stop.
   virtual void HandleReplacement(uint32_t generation) = 0;
+  // No member has all entries that may be committed, so this one must stop.
+  virtual void HandleDataLoss(const Status& reason) = 0;
   virtual void ReportHandover(std::string_view reason) = 0;
   virtual uint64_t GenerateRandom() = 0;
 
@@ -111,6 +118,8 @@ class Raft {
   void TransferPrimary(std::optional<MemberIndex> target);
   // As in ReplicatedLog.
   void AssignPrimary(MemberIndex target);
+  // Steps down and enters `term`, if that is higher than the current one.
+  void AdoptTerm(Term term);
 
   // Both require: `index` is at most GetApplicableIndex(), and has been applied.
   void DiscardThrough(LogIndex index) { log_.DiscardThrough(index); }
@@ -160,6 +169,7 @@ class Raft {
     Incarnation incarnation = 0;
     bool is_connected = false;
     bool has_reported_term = false;
+    Hello last_hello;  // Of those that were addressed to this incarnation.
     Vote vote = Vote::kNone;
     Progress progress;
     StandbyLag lag;
@@ -180,7 +190,7 @@ class Raft {
   void SetIncarnation(Peer& peer, Incarnation incarnation);
   bool HasLearnedTerms() const;
   void HandleTermsLearned();
-  void AdoptTerm(Term term);
+  void EndRecovery();
   void BecomeStandby();
   bool CanStartFlush() const;
   void StartFlush();
@@ -190,6 +200,7 @@ class Raft {
   void HandlePrimaryLost();
   void StartCampaign(Role role);
   bool IsElectable(LogPosition last) const;
+  Status CheckForDataLoss() const;
   void HandleVoteRequest(Peer& peer, const VoteRequest& request);
   void HandleVoteReply(Peer& peer, const VoteReply& reply);
   bool HasWonElection() const;
@@ -235,6 +246,7 @@ class Raft {
   DurableState state_;
   Role role_ = Role::kStandby;
   bool is_recovering_ = true;
+  std::optional<LogPosition> lost_position_;  // As in RecoveredLog, until the recovery ends.
   bool is_stalled_ = false;
   std::optional<MemberIndex> voted_for_;
   std::optional<MemberIndex> primary_index_;

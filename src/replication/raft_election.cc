@@ -35,6 +35,7 @@ void Raft::StartCampaign(Role role) {
   // A vote takes two flushes of the term, which can be slow.
   ScheduleElection(is_pre_vote ? GenerateRetryDelay(host_) : kElectionTimeout);
   primary_index_.reset();
+  if (const Status status = CheckForDataLoss(); !status.IsOk()) return host_.HandleDataLoss(status);
   if (!IsElectable(log_.GetLast())) return;
   if (!is_pre_vote) {
     AdoptTerm(state_.term + 1);
@@ -48,7 +49,23 @@ void Raft::StartCampaign(Role role) {
 }
 
 bool Raft::IsElectable(LogPosition last) const {
+  if (lost_position_) {
+    // Two intact members have every committed entry. One may lack what the other two committed.
+    const auto intact_count = std::ranges::count_if(
+        peers_, [](const Peer& peer) { return !peer.last_hello.has_lost_entries; });
+    if (intact_count == 0 || (intact_count == 1 && last < *lost_position_)) return false;
+  }
   return last >= log_.GetLast() && last.index >= state_.required_index;
+}
+
+Status Raft::CheckForDataLoss() const {
+  const LogPosition last =
+      std::max({log_.GetLast(), peers_[0].last_hello.last, peers_[1].last_hello.last});
+  if (!lost_position_ || IsElectable(last)) return {};
+  return MakeError(sql_state::kDataCorrupted,
+                   "no member has an intact copy of the group's data: the longest usable log ends "
+                   "at index {}, but the group had reached index {} or more; the files are kept",
+                   last.index, std::max(state_.required_index, lost_position_->index));
 }
 
 void Raft::HandleVoteRequest(Peer& peer, const VoteRequest& request) {

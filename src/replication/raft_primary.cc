@@ -62,7 +62,7 @@ void Raft::HandleEntriesRead(MemberIndex receiver, Term term, LogIndex first_ind
 void Raft::BecomePrimary() {
   role_ = Role::kPrimary;
   primary_index_ = member_index_;
-  is_recovering_ = false;
+  EndRecovery();
   contact_time_ = next_probe_time_ = now_;
   for (Peer& peer : peers_) ResetProgress(peer);
   first_index_of_term_ = Propose({});

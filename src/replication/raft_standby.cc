@@ -52,7 +52,7 @@ void Raft::AppendEntries(const AppendRequest& request) {
 
 void Raft::AcknowledgeEntries(Duration flush_time) {
   const LogIndex index = std::min(flushed_index_, matched_index_);
-  if (index >= *recovery_index_) is_recovering_ = false;
+  if (index >= *recovery_index_) EndRecovery();
   Send(GetPeer(*primary_index_),
        AppendReply{index, is_recovering_, is_stalled_,
                    (now_ + primary_clock_offset_) / std::chrono::microseconds(1),

@@ -61,6 +61,7 @@ class GroupMember final : public ReplicatedLog,
   std::optional<uint16_t> GetPrimaryIndex() const override { return raft_.GetPrimaryIndex(); }
   void TransferPrimary(std::optional<uint16_t> member_index) override;
   void AssignPrimary(uint16_t member_index) override;
+  void AdvanceTerm(Term term) override;
 
  private:
   struct HeldMessage {
@@ -74,6 +75,7 @@ class GroupMember final : public ReplicatedLog,
   void ReadEntries(MemberIndex receiver, LogIndex first_index) override;
   void FetchCheckpoint(MemberIndex source) override { seeding_.Fetch(source); }
   void HandleReplacement(uint32_t generation) override;
+  void HandleDataLoss(const Status& reason) override { Stop(reason); }
   void ReportHandover(std::string_view reason) override;
   uint64_t GenerateRandom() override { return environment_.loop.GenerateRandom(); }
 
@@ -127,6 +129,7 @@ class GroupMember final : public ReplicatedLog,
   // applies at least as fast as it receives.
   size_t apply_budget_ = 0;
   std::optional<Term> promoted_term_;
+  Term min_term_ = 0;
   LogIndex synchronous_index_ = 0;  // As last reported to the state machine.
 
   std::string encoding_buffer_;
@@ -192,6 +195,11 @@ void GroupMember::TransferPrimary(std::optional<uint16_t> member_index) {
 
 void GroupMember::AssignPrimary(uint16_t member_index) {
   raft_.AssignPrimary(member_index);
+  batch_call_.Schedule();
+}
+
+void GroupMember::AdvanceTerm(Term term) {
+  min_term_ = std::max(min_term_, term);
   batch_call_.Schedule();
 }
 
@@ -334,6 +342,7 @@ bool GroupMember::HasApplicableEntries() const {
 void GroupMember::ProduceBatch() {
   if (is_stopped_) return;
   AdvanceClock();
+  raft_.AdoptTerm(min_term_);
   raft_.ProduceBatch();
   if (!raft_.IsPrimary()) Demote();
   if (promoted_term_ && raft_.GetSynchronousIndex() > synchronous_index_) {
@@ -343,6 +352,7 @@ void GroupMember::ProduceBatch() {
   if (now_ >= maintenance_deadline_ && !seeding_.IsInstalling()) {
     maintenance_deadline_ = now_ + kMaintenanceInterval;
     TruncateLog();
+    if (applied_index_ > 0) store_.RemoveFoundingMarker();
   }
   StartTimer();
 }

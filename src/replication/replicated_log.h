@@ -74,6 +74,9 @@ struct ReplicationOptions {
   // False if the data directory was found empty and the cluster is not being created. The member
   // then never helps to elect an empty log, so three lost disks do not become a new, empty group.
   bool is_founding_member = true;
+  // The file of the data directory, if any, that sets is_founding_member. It is removed once the
+  // group has formed.
+  std::string_view founding_marker_name;
   // How long GetSynchronousIndex() waits for the third copy of a committed entry. A standby that
   // takes longer is excluded until it has caught up and a backoff has passed.
   Duration second_standby_wait{};
@@ -127,6 +130,9 @@ class ReplicatedLog {
   // The same for an operator's choice, which may be this member. For that member's term, the role
   // does not return to member 0.
   virtual void AssignPrimary(uint16_t member_index) = 0;
+  // If `term` is higher than this member's, it steps down at the end of the turn, and the next
+  // election has a term above `term`.
+  virtual void AdvanceTerm(Term term) = 0;
 };
 
 }  // namespace snapshard

@@ -8,6 +8,13 @@
 #include "runtime/blocking_call.h"
 
 namespace snapshard::replication {
+namespace {
+
+bool IsDiskFailure(const Status& status) {
+  return status.HasCode(sql_state::kDiskFull) || status.HasCode(sql_state::kIoError);
+}
+
+}  // namespace
 
 Seeding::Seeding(NodeEnvironment& environment, const Raft& raft,
                  ReplicatedStateMachine& state_machine, size_t chunk_size, SeedingHandler& handler)
@@ -39,7 +46,12 @@ void Seeding::Serve(std::unique_ptr<Link> link) {
 
 void Seeding::HandleCheckpointCreated(OutgoingTransfer& transfer, const Result<LogIndex>& index) {
   transfer.is_creating = false;
-  if (!index.IsOk()) LogWarning("cannot create a checkpoint: {}", index.GetStatus().ToString());
+  const Status& status = index.GetStatus();
+  // Only a primary serves checkpoints, so an intact member must take over.
+  if (IsDiskFailure(status) || status.HasCode(sql_state::kDataCorrupted)) {
+    return handler_.Stop(status);
+  }
+  if (!status.IsOk()) LogWarning("cannot create a checkpoint: {}", status.ToString());
   // A primary's log holds every committed entry, so it tells the term of the checkpoint. That is
   // so even before the primary knows them to be committed, which may take this very transfer.
   const bool is_usable =
@@ -71,9 +83,7 @@ void Seeding::Fetch(MemberIndex source) {
 void Seeding::HandleDownload(const Status& status) {
   const IncomingTransfer transfer = *std::exchange(incoming_, std::nullopt);
   // Each further attempt would cost the primary another checkpoint, and fail again.
-  if (status.HasCode(sql_state::kDiskFull) || status.HasCode(sql_state::kIoError)) {
-    return handler_.Stop(status);
-  }
+  if (IsDiskFailure(status)) return handler_.Stop(status);
   if (!status.IsOk()) LogWarning("cannot fetch a checkpoint: {}", status.ToString());
   const LogPosition position = transfer.receiver->GetPosition();
   // Another primary may have supplied the entries meanwhile.
@@ -87,11 +97,19 @@ void Seeding::HandleDownload(const Status& status) {
   handler_.HandleInstallStarted();
   state_machine_.InstallCheckpoint(transfer.directory,
                                    lifetime_.Guard([this, position](const Status& install_status) {
-                                     if (!install_status.IsOk())
-                                       return handler_.Stop(install_status);
-                                     is_installing_ = false;
-                                     handler_.HandleInstallFinished(position);
+                                     HandleInstallation(position, install_status);
                                    }));
+}
+
+void Seeding::HandleInstallation(LogPosition position, const Status& status) {
+  if (!status.IsOk()) return handler_.Stop(status);
+  if (const LogIndex index = state_machine_.GetDurableIndex(); index != position.index) {
+    return handler_.Stop(MakeError(sql_state::kDataCorrupted,
+                                   "the received checkpoint ends at index {}; expected {}", index,
+                                   position.index));
+  }
+  is_installing_ = false;
+  handler_.HandleInstallFinished(position);
 }
 
 Path Seeding::AllocateDirectory() {

@@ -58,6 +58,7 @@ class Seeding {
   void HandleCheckpointCreated(OutgoingTransfer& transfer, const Result<LogIndex>& index);
   void EndTransfer(OutgoingTransfer& transfer);
   void HandleDownload(const Status& status);
+  void HandleInstallation(LogPosition position, const Status& status);
 
   NodeEnvironment& environment_;
   const Raft& raft_;

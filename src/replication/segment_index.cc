@@ -6,13 +6,12 @@
 
 namespace snapshard::replication {
 
-void SegmentIndex::AddFrame(const Segment& segment, uint64_t size, LogIndex previous_index,
-                            LogIndex last_index) {
+void SegmentIndex::AddFrame(const Segment& segment, uint64_t offset, uint64_t size,
+                            LogIndex previous_index, LogIndex last_index) {
   if (IsEmpty() || GetLastSegment().number != segment.number) {
     segments_.push_back({segment, previous_index});
   }
-  const uint64_t offset = GetEndOffset();
-  segments_.back().end_offset += size;
+  segments_.back().end_offset = offset + size;
 
   while (!extents_.empty() && extents_.back().first_index > previous_index) extents_.pop_back();
   if (!extents_.empty()) {

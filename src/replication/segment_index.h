@@ -23,14 +23,15 @@ class SegmentIndex {
   // An extent ends with the frame that reaches `max_extent_size` bytes.
   explicit SegmentIndex(size_t max_extent_size) : max_extent_size_(max_extent_size) {}
 
-  // Records a frame of `size` bytes that follows the previous one, or starts `segment`.
-  void AddFrame(const Segment& segment, uint64_t size, LogIndex previous_index,
+  // Records a frame of `size` bytes at `offset`. It follows the previous one, or starts `segment`.
+  void AddFrame(const Segment& segment, uint64_t offset, uint64_t size, LogIndex previous_index,
                 LogIndex last_index);
   // Requires: the entry at `index` is in a frame.
   const Extent& FindExtent(LogIndex index) const;
 
   bool IsEmpty() const { return segments_.empty(); }
   // These require !IsEmpty().
+  const Segment& GetFirstSegment() const { return segments_.front().segment; }
   const Segment& GetLastSegment() const { return segments_.back().segment; }
   uint64_t GetEndOffset() const { return segments_.back().end_offset; }
 

@@ -5,12 +5,15 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <memory>
 #include <system_error>
 
 #include "files/file_descriptor.h"
+#include "files/system_file_system.h"
 #include "storage/io_progress.h"
+#include "storage/rocksdb_manifest.h"
 
 namespace snapshard {
 namespace {
@@ -90,6 +93,30 @@ class OutputFile final : public rocksdb::FSWritableFileOwnerWrapper {
   const TableFileHooks& hooks_;
 };
 
+// Updates the size file before RocksDB learns that a sync has succeeded.
+class ManifestFile final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  ManifestFile(Path path, std::unique_ptr<FSWritableFile> file, std::atomic<bool>& has_sync_failed)
+      : FSWritableFileOwnerWrapper(std::move(file)),
+        path_(std::move(path)),
+        has_sync_failed_(has_sync_failed) {}
+
+  IOStatus Sync(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
+    if (IOStatus status = target()->Sync(options, context); !status.ok()) return status;
+    const Status status =
+        WriteSizeFile(GetSystemFileSystem(), path_, target()->GetFileSize(options, context));
+    if (status.IsOk()) return IOStatus::OK();
+    has_sync_failed_ = true;
+    const std::string& message = status.GetError().message;
+    return status.HasCode(sql_state::kDiskFull) ? IOStatus::NoSpace(message)
+                                                : IOStatus::IOError(message);
+  }
+
+ private:
+  const Path path_;
+  std::atomic<bool>& has_sync_failed_;
+};
+
 class TableFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   explicit TableFileSystem(TableFileHooks hooks)
@@ -114,12 +141,27 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            rocksdb::IODebugContext* context) override {
     IOStatus status = target()->NewWritableFile(path, options, file, context);
-    if (status.ok()) *file = std::make_unique<OutputFile>(hooks_, std::move(*file));
+    if (!status.ok()) return status;
+    *file = std::make_unique<OutputFile>(hooks_, std::move(*file));
+    if (IsManifestPath(path)) {
+      *file = std::make_unique<ManifestFile>(path, std::move(*file), has_size_file_sync_failed_);
+      // The sync of the size file counts as a file operation of its own.
+      *file = std::make_unique<OutputFile>(hooks_, std::move(*file));
+    }
     return status;
+  }
+
+  IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
+                      rocksdb::IODebugContext* context) override {
+    // A failed ingestion deletes its table files, although the next start may accept its record.
+    if (has_size_file_sync_failed_) return IOStatus::OK();
+    if (IsManifestPath(path)) std::ignore = GetSystemFileSystem().Remove(GetSizeFilePath(path));
+    return target()->DeleteFile(path, options, context);
   }
 
  private:
   const TableFileHooks hooks_;
+  std::atomic<bool> has_size_file_sync_failed_ = false;
 };
 
 }  // namespace

@@ -20,7 +20,8 @@ struct TableFileHooks {
   std::function<void()> count_background_io = [] {};
 };
 
-// Returns an environment whose table files honor PageCacheOnlyScope and IoCountingScope.
+// Returns an environment whose table files honor PageCacheOnlyScope and IoCountingScope, and which
+// maintains the size files of rocksdb_manifest.h.
 std::unique_ptr<rocksdb::Env> CreateRocksDbEnvironment(TableFileHooks hooks);
 
 // While it exists with `is_enabled`, this thread's reads of table files fail with Status::Busy()

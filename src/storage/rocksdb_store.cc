@@ -12,6 +12,7 @@
 #include "common/logging.h"
 #include "storage/io_progress.h"
 #include "storage/rocksdb_environment.h"
+#include "storage/rocksdb_manifest.h"
 #include "storage/rocksdb_settings.h"
 #include "storage/space_reclaimer.h"
 
@@ -117,22 +118,26 @@ class TableFileBatch final : public WriteBatch {
 
 class RocksDbStore final : public KeyValueStore {
  public:
-  RocksDbStore(FileSystem& file_system, Path directory, RocksDbOptions options)
-      : file_system_(file_system), directory_(std::move(directory)), options_(std::move(options)) {}
+  RocksDbStore(FileSystem& file_system, Path database_directory, RocksDbOptions options)
+      : file_system_(file_system),
+        database_directory_(std::move(database_directory)),
+        options_(std::move(options)) {}
   ~RocksDbStore() override { Close(); }
 
   Status Open() {
     RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
     RETURN_IF_ERROR(FinishInstallation());
-    if (!HasMarker(kDamageMarkerName)) {
-      const Status status = HasMarker(kReadFailureMarkerName) ? OpenAndVerify() : OpenDatabase();
+    ASSIGN_OR_RETURN(const bool is_retry, RestoreUnreplacedStore());
+    if (is_retry || !HasMarker(kDamageMarkerName)) {
+      const Status status =
+          is_retry || HasMarker(kReadFailureMarkerName) ? OpenAndVerify() : OpenDatabase();
       if (!status.HasCode(sql_state::kDataCorrupted)) return status;
       LogError("{}", status.GetError().message);
     }
     LogWarning("moving the damaged store to {}; restoring it from the peers",
                (directory_ / kDamagedName).string());
     RETURN_IF_ERROR(file_system_.Remove(directory_ / kDamagedName));
-    RETURN_IF_ERROR(file_system_.Rename(directory_ / kCurrentName, directory_ / kDamagedName));
+    RETURN_IF_ERROR(file_system_.Rename(database_directory_, directory_ / kDamagedName));
     return OpenDatabase();
   }
 
@@ -214,10 +219,14 @@ class RocksDbStore final : public KeyValueStore {
     RETURN_IF_ERROR(ConvertStatus(rocksdb::Checkpoint::Create(database_.get(), &pointer)));
     const std::unique_ptr<rocksdb::Checkpoint> checkpoint(pointer);
     RETURN_IF_ERROR(ConvertStatus(database_->VerifyChecksum()));
-    return ConvertStatus(checkpoint->CreateCheckpoint(directory));
+    RETURN_IF_ERROR(ConvertStatus(checkpoint->CreateCheckpoint(directory)));
+    const Status status = RecoverManifest(file_system_, directory);
+    if (status.HasCode(sql_state::kDataCorrupted)) CreateMarker(kDamageMarkerName);
+    return status;
   }
 
   Status InstallCheckpoint(const Path& directory) override {
+    RETURN_IF_ERROR(RocksDbStore(file_system_, directory, options_).OpenAndVerify());
     ASSIGN_OR_RETURN(const auto names, file_system_.ListDirectory(directory));
     for (const std::string& name : names) {
       ASSIGN_OR_RETURN(auto file, file_system_.OpenFile(directory / name, OpenMode::kExisting));
@@ -231,15 +240,28 @@ class RocksDbStore final : public KeyValueStore {
   }
 
  private:
+  // Moves the damaged store back if its replacement is still empty, because the failure may have
+  // been transient. Returns whether it did.
+  Result<bool> RestoreUnreplacedStore() {
+    ASSIGN_OR_RETURN(const bool is_replaced, HasTableFiles(file_system_, database_directory_));
+    if (is_replaced) return false;
+    ASSIGN_OR_RETURN(const bool has_data, HasTableFiles(file_system_, directory_ / kDamagedName));
+    if (!has_data) return false;
+    RETURN_IF_ERROR(file_system_.Remove(database_directory_));
+    RETURN_IF_ERROR(file_system_.Rename(directory_ / kDamagedName, database_directory_));
+    return true;
+  }
+
   Status OpenDatabase() {
-    RETURN_IF_ERROR(file_system_.CreateDirectories(directory_ / kCurrentName));
+    RETURN_IF_ERROR(file_system_.CreateDirectories(database_directory_));
+    RETURN_IF_ERROR(RecoverManifest(file_system_, database_directory_));
     rocksdb::Options options = BuildDatabaseOptions(options_);
     options.env = environment_.get();
     const std::vector<rocksdb::ColumnFamilyDescriptor> descriptors = {
         {rocksdb::kDefaultColumnFamilyName, options}, {"rows", options}, {"history", options}};
     rocksdb::DB* database = nullptr;
     const rocksdb::Status status =
-        rocksdb::DB::Open(options, directory_ / kCurrentName, descriptors, &families_, &database);
+        rocksdb::DB::Open(options, database_directory_, descriptors, &families_, &database);
     // The directory exists, so the missing path is a file that another one names.
     RETURN_IF_ERROR(ConvertStatus(
         status.IsPathNotFound() ? rocksdb::Status::Corruption(status.ToString()) : status));
@@ -253,7 +275,8 @@ class RocksDbStore final : public KeyValueStore {
   // A block that is unreadable again after the restart is damage.
   Status OpenAndVerify() {
     RETURN_IF_ERROR(file_system_.Remove(GetMarkerPath(kReadFailureMarkerName)));
-    LogWarning("verifying the store in {} after a failed read", directory_.string());
+    RETURN_IF_ERROR(file_system_.Remove(GetMarkerPath(kDamageMarkerName)));
+    LogInfo("verifying the store in {}", database_directory_.string());
     Status status = OpenDatabase();
     if (status.IsOk()) status = ConvertStatus(database_->VerifyChecksum());
     if (status.IsOk()) return {};
@@ -286,7 +309,7 @@ class RocksDbStore final : public KeyValueStore {
     return MakeError(sql_state::kDataCorrupted, "RocksDB: {}", status.ToString());
   }
 
-  Path GetMarkerPath(std::string_view name) const { return directory_ / kCurrentName / name; }
+  Path GetMarkerPath(std::string_view name) const { return database_directory_ / name; }
   bool HasMarker(std::string_view name) {
     return file_system_.OpenFile(GetMarkerPath(name), OpenMode::kExisting).IsOk();
   }
@@ -299,8 +322,8 @@ class RocksDbStore final : public KeyValueStore {
     ASSIGN_OR_RETURN(const auto names, file_system_.ListDirectory(directory_));
     if (std::ranges::find(names, kIncomingName) == names.end()) return {};
     RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
-    RETURN_IF_ERROR(file_system_.Remove(directory_ / kCurrentName));
-    return file_system_.Rename(directory_ / kIncomingName, directory_ / kCurrentName);
+    RETURN_IF_ERROR(file_system_.Remove(database_directory_));
+    return file_system_.Rename(directory_ / kIncomingName, database_directory_);
   }
 
   void Close() {
@@ -313,7 +336,8 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   FileSystem& file_system_;
-  const Path directory_;
+  const Path database_directory_;
+  const Path directory_ = database_directory_.parent_path();
   const RocksDbOptions options_;
   IoCounter background_io_count_ = 0;
   const std::unique_ptr<rocksdb::Env> environment_ = CreateRocksDbEnvironment({
@@ -331,7 +355,7 @@ class RocksDbStore final : public KeyValueStore {
 KeyValueStoreFactory CreateRocksDbFactory(FileSystem& file_system, RocksDbOptions options) {
   return [&file_system, options = std::move(options)](
              const Path& directory) -> Result<std::unique_ptr<KeyValueStore>> {
-    auto store = std::make_unique<RocksDbStore>(file_system, directory, options);
+    auto store = std::make_unique<RocksDbStore>(file_system, directory / kCurrentName, options);
     RETURN_IF_ERROR(store->Open());
     return store;
   };

@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import subprocess
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -156,6 +157,18 @@ def test_empty_directories_do_not_become_a_new_group(start_cluster):
     result = cluster.run("up", "--timeout", 5, check=False)
     assert result.returncode == 1
     assert not cluster.get_nodes(role="data", state="primary")
+
+
+def test_founding_members_without_their_logs_do_not_become_a_new_group(start_cluster):
+    cluster = start_cluster(groups=1, coordinators=1)
+    directories = [Path(node["data_dir"]) for node in cluster.get_nodes(role="data")]
+    wait_until(lambda: not any((path / "founding-member").exists() for path in directories))
+    cluster.run("down")
+    for directory in directories:
+        shutil.rmtree(directory / "log")
+        shutil.rmtree(directory / "store")
+    assert cluster.run("up", "--timeout", 5, check=False).returncode == 1
+    wait_until(lambda: "no member has an intact copy" in cluster.read_log("data-0-0"))
 
 
 def test_one_member_restores_a_group_whose_other_directories_are_lost(start_cluster):

@@ -1,6 +1,5 @@
 """A manager primary that finds a damaged table file while it creates a checkpoint keeps running, and a manager that lost its directory never recovers.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: rare fault
 Promise: O14, O15
@@ -31,7 +30,7 @@ def reproduce(is_control):
         storage_support.kill_node(cluster, "manager-2", empties_directory=True)
         cluster.run_command("start", "manager-2")
         if support.wait_until(lambda: cluster.get_nodes(pid=None) or not cluster.get_nodes(state="recovering")):
-            return []
+            return [] if storage_support.supervise_until_recovered(cluster) else ["the group did not recover within 30 s"]
         lines = storage_support.find_log_lines(cluster, "manager-0", "XX001")
         return [f"after 30 s manager-2 is still recovering, and manager-0 still runs after {len(lines)} failed checkpoints: {lines[-1:]}"]
 

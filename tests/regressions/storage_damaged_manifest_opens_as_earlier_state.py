@@ -1,6 +1,5 @@
 """A member whose MANIFEST has a flipped length bit or a zeroed record header reports no damage, and deletes its newer table files and its log; if no peer has an intact copy, the rows are gone.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare fault
 Promise: O14, G3
@@ -44,6 +43,8 @@ def reproduce(is_control):
             return [] if result == (row_count,) else [f"count(*) is {result[0]}; expected {row_count}"]
         violations = []
         for name in paths:
+            if not storage_support.find_log_lines(cluster, name, "no member has an intact copy"):
+                violations.append(f"the group does not serve, and {name} has not logged the reason")
             if deleted_files := table_files[name] - list_table_files(cluster, name):
                 error_count = len(storage_support.find_log_lines(cluster, name, "level=error"))
                 violations.append(f"the group does not serve, and {name} deleted {len(deleted_files)} of its {len(table_files[name])} table files; it logged {error_count} errors")

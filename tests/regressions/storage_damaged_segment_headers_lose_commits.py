@@ -1,6 +1,5 @@
 """If one bit of the last log segment's header is flipped on each member, the group restarts without that segment's commits and serves a wrong total.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare fault
 Promise: G1, G3, O14, P2
@@ -36,7 +35,9 @@ def reproduce(is_control):
         storage_support.start_stopped_nodes(cluster)
         result = storage_support.run_with_retries(cluster.urls[0], f"SELECT count(*), sum(balance) FILTER (WHERE id IN ({source_id}, {target_id})) FROM accounts", timeout_s=8)
         print(repr(result))
-        return [f"the row count and the two accounts' total are {result}; expected (600, 200)"] if isinstance(result, tuple) and result != (600, 200) else []
+        if is_control and not isinstance(result, tuple):
+            return []
+        return [f"the row count and the two accounts' total are {result}; expected (600, 200)"] if result != (600, 200) else []
 
 
 support.run_reproduction(reproduce)

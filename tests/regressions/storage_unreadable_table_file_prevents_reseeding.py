@@ -1,6 +1,5 @@
 """A primary with an unreadable table file that no query reads neither exits nor hands over, and a member that lost its directory never recovers, although the third member is intact.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: rare fault
 Promise: O14, O15
@@ -32,7 +31,9 @@ def reproduce(is_control):
         storage_support.kill_node(cluster, "data-0-2", empties_directory=True)
         cluster.run_command("start", "data-0-2")
         if support.wait_until(lambda: cluster.get_nodes(pid=None) or not cluster.get_nodes(state="recovering")):
-            return []
+            storage_support.start_stopped_nodes(cluster)
+            faults.remove_rule("data-0-0")  # It would also match a file of the same name in the new store.
+            return [] if storage_support.supervise_until_recovered(cluster) else ["the group did not recover within 30 s"]
         lines = storage_support.find_log_lines(cluster, "data-0-0", "58030")
         return [f"after 30 s data-0-2 is still recovering, and data-0-0 still runs after {len(lines)} failed reads: {lines[-1:]}"]
 

@@ -26,6 +26,36 @@ class ReplicatedLogTest : public testing::Test {
     for (uint16_t index = 0; index < kMemberCount; ++index) CHECK_OK(group_.GetNode(index).Start());
   }
 
+  void KillAll() {
+    for (SimulatedNode& node : group_.simulation.GetNodes()) node.Kill();
+  }
+
+  std::vector<std::string> ReadSegments(uint16_t member) {
+    std::vector<std::string> contents;
+    for (const Path& path : ListSegments(member)) {
+      contents.push_back(group_.GetNode(member).GetDisk().ReadFile(path));
+    }
+    return contents;
+  }
+
+  // Requires: no segment has been recycled.
+  Path FindLastUsedSegment(uint16_t member) {
+    std::vector<Path> paths = ListSegments(member);
+    std::erase_if(paths, [&](const Path& path) {
+      return group_.GetNode(member).GetDisk().ReadFile(path)[kSegmentHeaderSize] == '\0';
+    });
+    return paths.back();
+  }
+
+  void ExpectStopWithUnchangedSegments() {
+    const std::vector<std::string> expected_contents = ReadSegments(0);
+    StartAll();
+    EXPECT_FALSE(group_.Commit(1, seconds(10)));
+    EXPECT_TRUE(group_.GetNode(0).GetStopReason().HasCode(sql_state::kDataCorrupted));
+    KillAll();
+    EXPECT_TRUE(ReadSegments(0) == expected_contents);
+  }
+
   TestGroup group_;
 };
 
@@ -202,6 +232,70 @@ TEST_F(ReplicatedLogTest, ElectsNobodyWhenEveryCopyOfACommittedEntryIsDamaged) {
     EXPECT_EQ(group_.FindPrimary(), std::nullopt);
     for (SimulatedNode& node : group_.simulation.GetNodes()) node.Kill();
   }
+}
+
+TEST_F(ReplicatedLogTest, ReadsASegmentWhoseHeaderIsDamagedOnEveryMember) {
+  KillAll();
+  for (uint16_t index = 0; index < kMemberCount; ++index) {
+    for (const Path& path : ListSegments(index))
+      group_.GetNode(index).GetDisk().DamageFile(path, 10);
+  }
+  StartAll();
+  EXPECT_TRUE(group_.Commit(5) && group_.WaitUntilConverged());
+}
+
+TEST_F(ReplicatedLogTest, StopsIfTheLastSegmentIsUnreadableOnEveryMember) {
+  KillAll();
+  for (uint16_t index = 0; index < kMemberCount; ++index) {
+    const Path path = FindLastUsedSegment(index);
+    group_.GetNode(index).GetDisk().DamageFile(path, 10);
+    group_.GetNode(index).GetDisk().DamageFile(path, kSegmentHeaderSize + 10);
+  }
+  ExpectStopWithUnchangedSegments();
+  ExpectStopWithUnchangedSegments();
+}
+
+TEST_F(ReplicatedLogTest, LastCopySurvivesDamageToAFrameThatItsStateContains) {
+  group_.GetNode(2).Kill();  // The others retain the whole log for it.
+  ASSERT_TRUE(group_.Commit(300));
+  KillAll();
+  group_.GetNode(0).GetDisk().DamageFile(ListSegments(0)[1], kSegmentHeaderSize + 200);
+  group_.GetNode(1).GetDisk().Erase();
+  group_.GetNode(2).GetDisk().Erase();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    StartAll();
+    ASSERT_TRUE(group_.Commit(5) && group_.WaitUntilConverged());
+    KillAll();
+  }
+}
+
+// No frame records the commit of the last entry, and only the members without a state have it.
+TEST_F(ReplicatedLogTest, KeepsItsLogUntilAnUnreadableStateReturns) {
+  ASSERT_TRUE(group_.Commit(300) && group_.WaitUntilConverged());
+  group_.simulation.RunFor(seconds(2));
+  group_.GetNode(2).Kill();
+  group_.Propose();
+  group_.simulation.RunFor(milliseconds(100));
+  KillAll();
+  const simulation::SimulatedDisk::Image image = group_.GetNode(0).GetDisk().CreateImage();
+  group_.GetNode(0).GetDisk().RemoveFile("/data/hash");
+  group_.GetNode(1).GetDisk().RemoveFile("/data/hash");
+  ExpectStopWithUnchangedSegments();
+  group_.GetNode(0).GetDisk().RestoreImage(image);
+  StartAll();
+  EXPECT_TRUE(group_.Commit(5) && group_.WaitUntilConverged());
+}
+
+TEST_F(ReplicatedLogTest, StopsIfACheckpointHasAnotherIndexThanItsSenderReports) {
+  group_.GetNode(2).Kill();
+  ASSERT_TRUE(group_.Commit(3000, seconds(60)));
+  group_.history.are_checkpoints_outdated = true;
+  StartAll();
+  group_.simulation.RunFor(seconds(5));
+  EXPECT_TRUE(group_.GetNode(2).GetStopReason().HasCode(sql_state::kDataCorrupted));
+  group_.history.are_checkpoints_outdated = false;
+  StartAll();
+  EXPECT_TRUE(group_.WaitUntilConverged());
 }
 
 TEST_F(ReplicatedLogTest, StopsWhenItReadsADamagedEntryForAPeer) {

@@ -68,7 +68,7 @@ void HashingMember::CreateCheckpoint(const Path& directory, Function<void(Result
         RETURN_IF_ERROR(environment_.file_system.CreateDirectories(directory));
         RETURN_IF_ERROR(
             environment_.file_system.OpenFile(directory / "empty", OpenMode::kCreate).GetStatus());
-        RETURN_IF_ERROR(SaveState(directory, state));
+        RETURN_IF_ERROR(SaveState(directory, history_.are_checkpoints_outdated ? State() : state));
         return state.index;
       },
       std::move(done));

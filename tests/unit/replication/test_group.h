@@ -16,6 +16,8 @@ struct GroupHistory {
   std::vector<uint64_t> state_hashes{0};
   std::vector<Term> promoted_terms;
   int install_count = 0;
+  // Each checkpoint holds the empty state, although its creator reports the applied index.
+  bool are_checkpoints_outdated = false;
 };
 
 // A member whose replicated state is the hash of its payloads.

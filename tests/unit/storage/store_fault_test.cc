@@ -6,7 +6,9 @@
 #include <map>
 #include <random>
 
+#include "files/whole_file.h"
 #include "storage/key_range.h"
+#include "storage/rocksdb_manifest.h"
 #include "storage/row_cache.h"
 #include "unit/storage/faulty_store.h"
 
@@ -105,8 +107,8 @@ class StoreFaultTest : public testing::Test {
     CHECK_OK(store->Flush());
   }
 
-  // A damaged record length in the manifest looks like a torn write, so the store can open with a
-  // prefix of its batches. A node replays the others, starting from the index in its metadata.
+  // In a manifest without a size file, a damaged record length looks like a torn write, so the
+  // store can open with a prefix of its batches.
   Status CheckContentsOfPrefix(KeyValueStore& store) {
     ASSIGN_OR_RETURN(const auto text, store.Get(Keyspace::kMetadata, kBatchCountKey));
     const size_t batch_count = std::stoul(text.value_or("0"));
@@ -236,6 +238,58 @@ TEST_F(StoreFaultTest, StoreThatStaysUnreadableRestartsEmpty) {
     ExpectContentsAfterRestart({});
     EXPECT_TRUE(faults_.StopFailingReads());
     EXPECT_TRUE(std::filesystem::exists(faults_.GetPath() / "damaged" / "CURRENT"));
+    ExpectContentsAfterRestart(model_);  // It is readable again, and has no replacement yet.
+  }
+}
+
+TEST_F(StoreFaultTest, TornAppendToTheManifestLosesNothing) {
+  // A record of 3 bytes with a wrong checksum.
+  std::ofstream(GetManifestPath(), std::ios::app) << std::string("1234\3\0\1xyz", 10);
+  ExpectContentsAfterRestart(model_);
+}
+
+TEST_F(StoreFaultTest, DamagedManifestDeletesNoTableFile) {
+  const Path manifest_path = GetManifestPath();
+  for (const Path& path : {manifest_path, manifest_path.parent_path() / "CURRENT"}) {
+    faults_.RestoreFiles();
+    std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+    if (path != manifest_path) std::filesystem::remove(path);
+    ExpectContentsAfterRestart({});
+    std::filesystem::copy(faults_.GetDataDirectory() / "saved" / "current" / path.filename(),
+                          faults_.GetPath() / "damaged",
+                          std::filesystem::copy_options::overwrite_existing);
+    ExpectContentsAfterRestart(model_);
+  }
+}
+
+TEST_F(StoreFaultTest, ManifestOfSeveralBlocksIsValid) {
+  for (auto store = *faults_.Open(); std::filesystem::file_size(GetManifestPath()) < 1 << 20;) {
+    const std::string key(random_() % 40'000, 'k');  // The record of a file names its keys.
+    CHECK_OK(
+        store->WriteSorted([&](WriteBatch& batch) { batch.Put(Keyspace::kHistory, key, ""); }));
+  }
+  ExpectContentsAfterRestart(model_);
+}
+
+TEST_F(StoreFaultTest, DamagedCheckpointReplacesNothing) {
+  const Path directory = faults_.GetDataDirectory() / "checkpoint";
+  for (const bool damages_manifest : {false, true}) {
+    auto store = *faults_.Open();
+    std::filesystem::remove_all(directory);
+    CHECK_OK(store->CreateCheckpoint(directory));
+    const auto names = *GetSystemFileSystem().ListDirectory(directory);
+    for (const std::string& name : names) {
+      const Path path = directory / name;
+      if (damages_manifest ? !IsManifestPath(path) : path.extension() != ".sst") continue;
+      std::string contents = *ReadWholeFile(GetSystemFileSystem(), path);
+      contents[5] ^= 0x40;
+      const Path copy_path = faults_.GetDataDirectory() / "copy";  // `path` is a hard link.
+      std::ofstream(copy_path) << contents;
+      std::filesystem::rename(copy_path, path);
+    }
+    EXPECT_TRUE(store->InstallCheckpoint(directory).HasCode(sql_state::kDataCorrupted));
+    store.reset();
+    ExpectContentsAfterRestart(model_);
   }
 }
 
@@ -250,7 +304,8 @@ TEST_F(StoreFaultTest, DamageGivesAnErrorAndThenAnEmptyStore) {
       EXPECT_TRUE(CheckContents(**store, {}).IsOk());
       return;
     }
-    const Status status = CheckContentsOfPrefix(**store);
+    Status status = CheckContents(**store, model_);
+    if (status.IsOk()) status = CheckContentsOfPrefix(**store);
     if (status.IsOk()) return;
     ++read_error_count;
     EXPECT_TRUE(status.HasCode(sql_state::kDataCorrupted)) << status.ToString();
@@ -270,6 +325,7 @@ TEST_F(StoreFaultTest, TruncatedManifestKeepsTheKeyspacesConsistent) {
   constexpr size_t kMinRecordSize = 9;
   for (size_t size = 0; size < original_size && !HasFailure(); size += kMinRecordSize) {
     faults_.RestoreFiles();
+    std::filesystem::remove(GetSizeFilePath(path));
     std::filesystem::resize_file(path, size);
     EXPECT_TRUE(CheckContentsOfPrefix(**faults_.Open()).IsOk()) << size << " bytes";
   }
@@ -293,6 +349,7 @@ TEST_F(StoreFaultTest, ZeroedRecordsInTheManifestKeepTheKeyspacesConsistent) {
   for (size_t first = 0; first < offsets.size(); ++first) {
     for (size_t end = first + 1; end < offsets.size(); ++end) {
       faults_.RestoreFiles();
+      std::filesystem::remove(GetSizeFilePath(path));
       std::ofstream(path) << manifest.substr(0, offsets[first])
                           << std::string(kBlockSize - offsets[first], '\0')
                           << manifest.substr(offsets[end]);
@@ -308,6 +365,7 @@ TEST_F(StoreFaultTest, DamagedRecordTypeInTheManifestGivesAnEmptyStore) {
   // A record starts with a checksum of 4 bytes, a length of 2 bytes, and its type, which is 1.
   for (char type = 2; type < 16; ++type) {
     faults_.RestoreFiles();
+    std::filesystem::remove(GetSizeFilePath(GetManifestPath()));
     std::fstream file(GetManifestPath(), std::ios::in | std::ios::out);
     const int second_record_offset = 7 + file.seekg(4).get();
     file.seekp(second_record_offset + 6).put(type).flush();

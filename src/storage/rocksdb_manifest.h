@@ -1,0 +1,26 @@
+#pragma once
+
+// RocksDB cannot distinguish a torn append to its MANIFEST from damage to a synced record. Each
+// MANIFEST therefore has a size file, which records how many of its bytes are synced.
+
+#include <cstdint>
+
+#include "files/file_system.h"
+
+namespace snapshard {
+
+bool IsManifestPath(const Path& path);
+Path GetSizeFilePath(const Path& manifest_path);
+
+// Durably records that the first `synced_size` bytes of the MANIFEST are durable.
+Status WriteSizeFile(FileSystem& file_system, const Path& manifest_path, uint64_t synced_size);
+
+// Truncates the MANIFEST of the closed database in `directory` to its synced size. Returns XX001
+// and changes nothing if a synced record is invalid, or if there are table files but no MANIFEST.
+// A MANIFEST without a valid size file is left to RocksDB's own checks.
+Status RecoverManifest(FileSystem& file_system, const Path& directory);
+
+// Returns false if `directory` does not exist.
+Result<bool> HasTableFiles(FileSystem& file_system, const Path& directory);
+
+}  // namespace snapshard
