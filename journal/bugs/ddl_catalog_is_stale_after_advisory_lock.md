@@ -11,6 +11,8 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 tables. Name resolution and system tables have no such check. Any earlier query, even one without a table, fixes the snapshot.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: if the snapshot misses a previous holder and the catalog has changed, every plan fails with 40001. That includes queries which read no
+catalog, because a plan does not record what it has read there. A failed `try` call no longer fixes the snapshot, so that polling for a lock
+avoids the error.
 
 Test: `tests/regressions/ddl_catalog_is_stale_after_advisory_lock.py`.

@@ -11,6 +11,8 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 src/coordinator/transaction/transaction_locks.cc:140-145 reports the implicit lock of each earlier write as held.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a request keeps the queue order until another request waits for its client (`AcquireLock::obeys_queue_order`). Logged requests without
+that field keep their rule. A queued writer whose row another transaction needs gets 40001 after 1 s, as in any wait for such a lock.
+`RandomTransactionsEndWithoutATimeout` checks that no cycle goes undetected.
 
 Test: `tests/regressions/ddl_exclusive_advisory_lock_starves.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 (src/coordinator/session/state/transaction_block.cc:180) without releasing it.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the lock is counted only after the last step that can fail, and is released otherwise.
 
 Test: `tests/regressions/ddl_failed_advisory_lock_stays_held.py`.

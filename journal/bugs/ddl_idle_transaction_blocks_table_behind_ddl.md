@@ -11,6 +11,8 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 new writers and waits without limit for those that began under kAnnounced (src/coordinator/transaction/implicit_locks.cc:39-53).
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the coordinator replaces a request that has been draining for 2 s by a new one, which admits writers again. The timeout doubles each
+time, so slow writers cannot starve the DDL. Writers still wait for that long, and one that has queued at the manager, because it holds
+other locks, waits for the DDL.
 
 Test: `tests/regressions/ddl_idle_transaction_blocks_table_behind_ddl.py`.

@@ -12,6 +12,6 @@ lacks protects_all_reads, so src/manager/global_lock_table.cc:129 records no rel
 stale read too.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a lock without `protects_all_reads` no longer satisfies a request with it, so the LOCK TABLE goes to the manager.
 
 Test: `tests/regressions/ddl_lock_table_after_own_ddl_protects_no_read.py`.

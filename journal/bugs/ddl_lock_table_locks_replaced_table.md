@@ -11,6 +11,7 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 catalog and locks the dropped table's ID. Nothing compares a locked table with the current catalog.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: after its grant, LOCK TABLE resolves its names in the newest catalog too, and fails with 40001 if they denote other relations. ACCESS
+SHARE is exempt, since a query keeps the rows of its snapshot.
 
 Test: `tests/regressions/ddl_lock_table_locks_replaced_table.py`.

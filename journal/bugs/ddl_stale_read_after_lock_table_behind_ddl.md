@@ -12,6 +12,6 @@ lack that flag (src/sql/ddl/ddl_steps.cc:57), and a changed definition is not a 
 src/coordinator/transaction/transaction_locks.cc:48 checks the definition only for writes and row locks.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a change of a locked table's definition since the snapshot counts as a previous holder (`TransactionLocks::RecordChanges()`).
 
 Test: `tests/regressions/ddl_stale_read_after_lock_table_behind_ddl.py`.

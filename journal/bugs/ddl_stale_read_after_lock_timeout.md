@@ -12,6 +12,7 @@ manager grants a request while its timeout is in flight, the session never reads
 (src/coordinator/transaction/transaction_locks.cc:156), but its release overwrites that of the previous holder.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `ReleaseLock::is_unused` marks a request whose client never got the lock, and the manager records no release for it.
+`AGrantThatCrossesATimeoutHidesNoHolder` in tests/simulation/schema_change forces it.
 
 Test: `tests/regressions/ddl_stale_read_after_lock_timeout.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 call scans the queue of each of the waiter's keys: keys^2 * waiters^2 steps, in the state machine that all three managers apply.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: holders and queues are indexed by key and mode, and a release tests each waiter that it can have blocked once.
 
 Test: `tests/regressions/ddl_table_lock_release_stalls_all_managers.py`.

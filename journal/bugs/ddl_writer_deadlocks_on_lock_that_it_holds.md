@@ -11,6 +11,6 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 waits for. src/coordinator/transaction/transaction_locks.cc:111 does not treat the write's implicit lock as held.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `TransactionLocks::IsHeld()` counts an implicit lock for its own mode and the lower ones.
 
 Test: `tests/regressions/ddl_writer_deadlocks_on_lock_that_it_holds.py`.

@@ -12,6 +12,7 @@ also for a request that held nothing, and MustWait() (:157) scans all earlier co
 with a single key, in one log step that all three managers apply. Without any crash, the waiters' lock_timeout stopped the cluster for over 30 s too.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: holders and queues are indexed by key and mode. `MustWait()` looks only at the first conflicting request, and a release only at the
+waiters that it can have blocked.
 
 Test: `tests/regressions/links_coordinator_crash_with_lock_waiters_stalls_managers.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `links`. Line numbers are those of the 
 ImplicitLocks::holders_, so the next session withholds its acknowledgement for them (implicit_locks.cc:39-45).
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `ImplicitLocks::HandleSessionExpiry()` removes all holders, whose next statements fail with 40001.
 
 Test: `tests/regressions/links_expired_transaction_blocks_ddl.py`.

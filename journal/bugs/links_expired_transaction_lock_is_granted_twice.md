@@ -12,6 +12,8 @@ holder's queries succeed too, so a job that guards external work with the lock l
 answers from that set without CheckAlive() (src/coordinator/transaction/transaction_locks.cc:111-114). LOCK TABLE uses the same path.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the expiry marks each attempt that holds a lock, and its next plan or lock call fails with 40001. A call for a held lock also confirms
+the session, which costs at most one round trip per 100 ms and transaction. `ACallAfterAnUndetectedExpiryFails` in
+tests/simulation/schema_change forces it.
 
 Test: `tests/regressions/links_expired_transaction_lock_is_granted_twice.py`.

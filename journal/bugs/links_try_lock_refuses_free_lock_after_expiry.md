@@ -11,6 +11,6 @@ Found by the model-run tests of the area `links`. Line numbers are those of the 
 reports every refusal of a NOWAIT request as a lock conflict (src/coordinator/transaction/transaction_locks.cc:162-164).
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a request that was lost with the session, or whose transaction has left the in-flight list, fails the attempt with 40001.
 
 Test: `tests/regressions/links_try_lock_refuses_free_lock_after_expiry.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `links`. Line numbers are those of the 
 release as applied (src/coordinator/transaction/global_lock_client.cc:18-26, 72). Inside a transaction block, no earlier step of the call needs the manager.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a request keeps its `on_loss` until the manager has applied the release, so the connection ends with 08006. An unlock that only lowers
+a count confirms the session.
 
 Test: `tests/regressions/links_unlock_hides_lost_advisory_lock.py`.

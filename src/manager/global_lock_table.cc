@@ -1,6 +1,7 @@
 #include "manager/global_lock_table.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/functional.h"
 
@@ -20,12 +21,17 @@ const typename Map::mapped_type& FindOrDefault(const Map& map, const typename Ma
   return entry == map.end() ? kDefault : entry->second;
 }
 
-}  // namespace
-
-bool GlobalLockTable::Entry::ConflictsWith(const Entry& other) const {
-  return GetClient() != other.GetClient() &&
-         AreModesConflicting(lock.request.mode, other.lock.request.mode);
+// Returns the elements of `index` for `key` whose modes conflict with `mode`.
+template <typename LockIndex>
+auto SelectConflictingModes(const LockIndex& index, const GlobalLockKey& key, GlobalLockMode mode) {
+  return std::ranges::subrange(index.lower_bound({key, GlobalLockMode::kAccessShare}),
+                               index.upper_bound({key, GlobalLockMode::kAccessExclusive})) |
+         std::views::filter([mode](const auto& element) {
+           return AreModesConflicting(element.first.second, mode);
+         });
 }
+
+}  // namespace
 
 bool GlobalLockTable::Entry::ConflictsWithImplicitLocks() const {
   return !lock.request.keys.empty() && lock.request.keys[0].kind == GlobalLockKey::Kind::kTable &&
@@ -68,13 +74,14 @@ void GlobalLockTable::Apply(SessionId session_id, const session_protocol::LockOp
           },
           [&](const ReleaseLock& release) {
             const auto& serials = FindOrDefault(by_id_, {session_id, release.lock_id});
-            if (!serials.empty()) Release(*serials.begin(), context);
+            if (!serials.empty()) Release(*serials.begin(), context, release.is_unused);
           },
           [&](const AcknowledgeLock& acknowledgement) {
             const auto entry = entries_.find(acknowledgement.serial);
             if (entry == entries_.end() || entry->second.status.state != acknowledgement.state)
               return;
-            if (acknowledgement.is_refusal) return Refuse(acknowledgement.serial, context);
+            if (acknowledgement.is_refusal)
+              return Refuse(acknowledgement.serial, LockState::kRefused, context);
             Acknowledge(acknowledgement.serial, session_id, context);
           }},
       operation.action);
@@ -105,16 +112,15 @@ void GlobalLockTable::Acquire(Entry entry, const Context& context) {
   std::ranges::sort(entry.lock.request.keys);
   LockState& state = entry.status.state;
   if (state == LockState::kQueued && entry.lock.is_implicit) state = LockState::kGranted;
+  if (state == LockState::kQueued && MustWait(serial, entry) && IsAwaited(entry.GetClient()))
+    entry.lock.obeys_queue_order = false;
   const bool can_advance = state == LockState::kQueued && !MustWait(serial, entry);
-  if (state == LockState::kQueued && !can_advance) {
-    if (entry.lock.request.is_nowait) {
-      state = LockState::kRefused;
-    } else if (ClosesCycle(entry)) {
-      state = LockState::kDeadlocked;
-    }
-  }
+  if (state == LockState::kQueued && !can_advance && entry.lock.request.is_nowait)
+    state = LockState::kRefused;
+  const bool must_wait = state == LockState::kQueued && !can_advance;
   UpdateIndexes(serial, entries_[serial] = std::move(entry), true);
   if (can_advance) Advance(serial, context);
+  if (must_wait) ResolveDeadlocks(serial, context);
 }
 
 void GlobalLockTable::Acknowledge(LockSerial serial, SessionId session_id, const Context& context) {
@@ -122,11 +128,12 @@ void GlobalLockTable::Acknowledge(LockSerial serial, SessionId session_id, const
   if (session_ids.erase(session_id) > 0 && session_ids.empty()) Advance(serial, context);
 }
 
-void GlobalLockTable::Release(LockSerial serial, const Context& context) {
+void GlobalLockTable::Release(LockSerial serial, const Context& context, bool is_unused) {
   const Entry entry = std::move(entries_.extract(serial).mapped());
   UpdateIndexes(serial, entry, false);
   for (const GlobalLockKey& key : entry.lock.request.keys) {
-    if (entry.lock.request.protects_all_reads && entry.status.state == LockState::kGranted) {
+    if (entry.lock.request.protects_all_reads && entry.status.state == LockState::kGranted &&
+        !is_unused) {
       releases_.Add(key, entry, context.version);
     }
   }
@@ -134,50 +141,121 @@ void GlobalLockTable::Release(LockSerial serial, const Context& context) {
 }
 
 void GlobalLockTable::AdvanceQueues(const Entry& removed_entry, const Context& context) {
+  std::set<LockSerial> visited_serials;
   for (const GlobalLockKey& key : removed_entry.lock.request.keys) {
-    for (LockSerial serial = 0;;) {
-      const std::set<LockSerial>& queue = FindOrDefault(queues_, key);
-      const auto next = queue.upper_bound(serial);
-      if (next == queue.end()) break;
-      serial = *next;
-      const Entry& waiter = entries_.at(serial);
-      if (MustWait(serial, waiter)) continue;
-      Advance(serial, context);
-      if (waiter.lock.request.mode == GlobalLockMode::kAccessExclusive) break;
+    std::set<LockSerial> candidates;
+    for (const auto& [name, queue] :
+         SelectConflictingModes(queues_, key, removed_entry.lock.request.mode)) {
+      CollectCandidates(key, name.second, candidates);
     }
-  }
-}
-
-bool GlobalLockTable::MustWait(LockSerial serial, const Entry& entry) const {
-  const auto conflicts = [&](LockSerial other) { return entry.ConflictsWith(entries_.at(other)); };
-  const bool obeys_queue_order = !held_by_client_.contains(entry.GetClient());
-  return std::ranges::any_of(entry.lock.request.keys, [&](const GlobalLockKey& key) {
-    const std::set<LockSerial>& queue = FindOrDefault(queues_, key);
-    return (obeys_queue_order &&
-            std::any_of(queue.begin(), queue.lower_bound(serial), conflicts)) ||
-           std::ranges::any_of(FindOrDefault(holders_, key), conflicts);
-  });
-}
-
-bool GlobalLockTable::ClosesCycle(const Entry& entry) const {
-  if (!held_by_client_.contains(entry.GetClient())) return false;
-  std::set<Client> visited_clients;
-  for (std::vector<const Entry*> waiters = {&entry}; !waiters.empty();) {
-    const Entry& waiter = *waiters.back();
-    waiters.pop_back();
-    for (const GlobalLockKey& key : waiter.lock.request.keys) {
-      for (const LockSerial serial : FindOrDefault(holders_, key)) {
-        const Entry& holder = entries_.at(serial);
-        if (!waiter.ConflictsWith(holder)) continue;
-        if (holder.GetClient() == entry.GetClient()) return true;
-        if (!visited_clients.insert(holder.GetClient()).second) continue;
-        for (const LockSerial awaited : FindOrDefault(awaited_by_client_, holder.GetClient())) {
-          waiters.push_back(&entries_.at(awaited));
-        }
+    for (const LockSerial serial : candidates) {
+      const Entry& waiter = entries_.at(serial);
+      if (waiter.status.state == LockState::kQueued && visited_serials.insert(serial).second &&
+          !MustWait(serial, waiter)) {
+        Advance(serial, context);
       }
     }
   }
-  return false;
+}
+
+void GlobalLockTable::CollectCandidates(const GlobalLockKey& key, GlobalLockMode mode,
+                                        std::set<LockSerial>& candidates) const {
+  const auto add_all = [&](const std::set<LockSerial>& serials) {
+    candidates.insert(serials.begin(), serials.end());
+  };
+  std::optional<LockSerial> blocker = FindConflict(holders_, key, mode);
+  if (!blocker) {
+    blocker = FindConflict(queues_, key, mode);
+    const std::set<LockSerial>& queue = queues_.at({key, mode});
+    candidates.insert(queue.begin(), blocker ? queue.lower_bound(*blocker) : queue.end());
+    add_all(FindOrDefault(unordered_waiters_, {key, mode}));
+  }
+  if (blocker) add_all(FindOrDefault(awaited_by_client_, entries_.at(*blocker).GetClient()));
+}
+
+std::optional<GlobalLockTable::LockSerial> GlobalLockTable::FindConflict(
+    const LockIndex& index, const GlobalLockKey& key, GlobalLockMode mode,
+    std::optional<Client> ignored_client) const {
+  std::optional<LockSerial> first_serial;
+  for (const auto& [name, serials] : SelectConflictingModes(index, key, mode)) {
+    const auto serial = std::ranges::find_if(serials, [&](LockSerial other) {
+      return entries_.at(other).GetClient() != ignored_client;
+    });
+    if (serial != serials.end()) first_serial = std::min(first_serial.value_or(*serial), *serial);
+  }
+  return first_serial;
+}
+
+bool GlobalLockTable::MustWait(LockSerial serial, const Entry& entry) const {
+  const Client client = entry.GetClient();
+  const GlobalLockMode mode = entry.lock.request.mode;
+  const bool obeys_queue_order = entry.lock.obeys_queue_order || !held_by_client_.contains(client);
+  return std::ranges::any_of(entry.lock.request.keys, [&](const GlobalLockKey& key) {
+    return FindConflict(holders_, key, mode, client) ||
+           (obeys_queue_order &&
+            FindConflict(queues_, key, mode, client).value_or(serial) < serial);
+  });
+}
+
+bool GlobalLockTable::IsAwaited(const Client& client) const {
+  return std::ranges::any_of(FindOrDefault(held_by_client_, client), [&](LockSerial serial) {
+    const GlobalLockRequest& held = entries_.at(serial).lock.request;
+    // A conflicting holder is an announced or draining request that waits for an implicit lock.
+    return std::ranges::any_of(held.keys, [&](const GlobalLockKey& key) {
+      return FindConflict(queues_, key, held.mode, client) ||
+             FindConflict(holders_, key, held.mode, client);
+    });
+  });
+}
+
+std::set<GlobalLockTable::LockSerial> GlobalLockTable::ListRequestsOfBlockers(
+    const Entry& entry) const {
+  std::set<LockSerial> requests;
+  for (const GlobalLockKey& key : entry.lock.request.keys) {
+    for (const auto& [name, serials] :
+         SelectConflictingModes(holders_, key, entry.lock.request.mode)) {
+      for (const LockSerial serial : serials) {
+        const Client client = entries_.at(serial).GetClient();
+        if (client == entry.GetClient()) continue;
+        const std::set<LockSerial>& awaited = FindOrDefault(awaited_by_client_, client);
+        requests.insert(awaited.begin(), awaited.end());
+      }
+    }
+  }
+  return requests;
+}
+
+std::optional<GlobalLockTable::LockSerial> GlobalLockTable::FindCycleEnd(LockSerial serial) const {
+  std::set<LockSerial> visited_serials;
+  for (std::vector<LockSerial> waiters = {serial}; !waiters.empty();) {
+    const LockSerial waiter = waiters.back();
+    waiters.pop_back();
+    for (const LockSerial next : ListRequestsOfBlockers(entries_.at(waiter))) {
+      if (next == serial) return waiter;
+      if (visited_serials.insert(next).second) waiters.push_back(next);
+    }
+  }
+  return std::nullopt;
+}
+
+void GlobalLockTable::ResolveDeadlocks(LockSerial serial, const Context& context) {
+  const Entry& entry = entries_.at(serial);
+  while (entry.status.state == LockState::kQueued && held_by_client_.contains(entry.GetClient())) {
+    const std::optional<LockSerial> cycle_end = FindCycleEnd(serial);
+    if (!cycle_end) break;
+    const bool has_priority = entry.lock.request.has_deadlock_priority &&
+                              !entries_.at(*cycle_end).lock.request.has_deadlock_priority;
+    Refuse(has_priority ? *cycle_end : serial, LockState::kDeadlocked, context);
+  }
+  if (entry.status.state != LockState::kQueued) return;
+  for (const LockSerial blocker_serial : ListRequestsOfBlockers(entry)) {
+    Entry& blocker = entries_.at(blocker_serial);
+    if (blocker.status.state != LockState::kQueued || !blocker.lock.obeys_queue_order) continue;
+    UpdateIndexes(blocker_serial, blocker, false);
+    blocker.lock.obeys_queue_order = false;
+    UpdateIndexes(blocker_serial, blocker, true);
+    if (!MustWait(blocker_serial, blocker)) Advance(blocker_serial, context);
+  }
 }
 
 void GlobalLockTable::Advance(LockSerial serial, const Context& context) {
@@ -202,10 +280,10 @@ void GlobalLockTable::Advance(LockSerial serial, const Context& context) {
   UpdateIndexes(serial, entry, true);
 }
 
-void GlobalLockTable::Refuse(LockSerial serial, const Context& context) {
+void GlobalLockTable::Refuse(LockSerial serial, LockState state, const Context& context) {
   Entry& entry = entries_.at(serial);
   UpdateIndexes(serial, entry, false);
-  entry.status.state = LockState::kRefused;
+  entry.status.state = state;
   UpdateIndexes(serial, entry, true);
   AdvanceQueues(entry, context);
 }
@@ -224,8 +302,11 @@ void GlobalLockTable::UpdateIndexes(LockSerial serial, const Entry& entry, bool 
   };
   const LockState state = entry.status.state;
   for (const GlobalLockKey& key : entry.lock.request.keys) {
-    if (entry.IsHolder()) update(holders_, key);
-    if (state == LockState::kQueued) update(queues_, key);
+    const std::pair name(key, entry.lock.request.mode);
+    if (entry.IsHolder()) update(holders_, name);
+    if (state == LockState::kQueued) update(queues_, name);
+    if (state == LockState::kQueued && !entry.lock.obeys_queue_order)
+      update(unordered_waiters_, name);
   }
   if (entry.IsHolder()) update(held_by_client_, entry.GetClient());
   if (state < LockState::kGranted) update(awaited_by_client_, entry.GetClient());
@@ -248,12 +329,12 @@ bool GlobalLockTable::IsExcluded(const session_protocol::Commit& commit) const {
   const auto excludes_commit = [&](LockSerial serial) {
     const Entry& holder = entries_.at(serial);
     return holder.status.state == LockState::kGranted &&
-           holder.lock.transaction_id != commit.transaction_id &&
-           AreModesConflicting(holder.lock.request.mode, GlobalLockMode::kRowShare);
+           holder.lock.transaction_id != commit.transaction_id;
   };
   return std::ranges::any_of(commit.used_table_ids, [&](ObjectId id) {
-    return std::ranges::any_of(FindOrDefault(holders_, GlobalLockKey::ForTable(id)),
-                               excludes_commit);
+    return std::ranges::any_of(
+        SelectConflictingModes(holders_, GlobalLockKey::ForTable(id), GlobalLockMode::kRowShare),
+        [&](const auto& holders) { return std::ranges::any_of(holders.second, excludes_commit); });
   });
 }
 

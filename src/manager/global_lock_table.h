@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <optional>
 #include <set>
 #include <utility>
 
@@ -14,9 +15,9 @@ namespace snapshard::manager {
 
 // The replicated table locks and advisory locks.
 //
-// A request waits for the conflicting holders. If its client holds no lock, it also waits for the
-// conflicting requests before it. Nobody else can wait for such a client, so every deadlock
-// consists of waits for holders, and the request that closes the cycle is refused.
+// A request waits for the conflicting holders. Until a request waits for a lock of its client, it
+// also waits for the conflicting requests before it. So every deadlock consists of waits for
+// holders, and one request of the cycle is refused.
 class GlobalLockTable {
  public:
   // The rest of the manager's state, during one call.
@@ -48,6 +49,9 @@ class GlobalLockTable {
   using LockSerial = session_protocol::LockSerial;
   using LockState = session_protocol::LockState;
   using Client = std::pair<SessionId, uint32_t>;
+  template <typename Key>
+  using Index = std::map<Key, std::set<LockSerial>>;
+  using LockIndex = Index<std::pair<GlobalLockKey, GlobalLockMode>>;
 
   struct Entry {
     SessionId session_id = 0;
@@ -57,7 +61,6 @@ class GlobalLockTable {
     std::set<SessionId> unacknowledged_session_ids;
 
     Client GetClient() const { return {session_id, lock.request.client_id}; }
-    bool ConflictsWith(const Entry& other) const;
     bool ConflictsWithImplicitLocks() const;
     // An announced or draining request counts as a holder toward other requests.
     bool IsHolder() const {
@@ -89,11 +92,26 @@ class GlobalLockTable {
 
   void Acquire(Entry entry, const Context& context);
   void Acknowledge(LockSerial serial, SessionId session_id, const Context& context);
-  void Release(LockSerial serial, const Context& context);
-  void Refuse(LockSerial serial, const Context& context);
+  void Release(LockSerial serial, const Context& context, bool is_unused = false);
+  void Refuse(LockSerial serial, LockState state, const Context& context);
   void AdvanceQueues(const Entry& removed_entry, const Context& context);
+  // Adds a superset of the queued requests for `key` in `mode` that need not wait.
+  void CollectCandidates(const GlobalLockKey& key, GlobalLockMode mode,
+                         std::set<LockSerial>& candidates) const;
+  // Returns the first request of `index` that conflicts with `mode` on `key`, except those of
+  // `ignored_client`.
+  std::optional<LockSerial> FindConflict(const LockIndex& index, const GlobalLockKey& key,
+                                         GlobalLockMode mode,
+                                         std::optional<Client> ignored_client = {}) const;
   bool MustWait(LockSerial serial, const Entry& entry) const;
-  bool ClosesCycle(const Entry& entry) const;
+  // Whether a request of another client waits for a lock of `client`.
+  bool IsAwaited(const Client& client) const;
+  // Returns the waiting requests of the clients that hold a lock which conflicts with `entry`.
+  std::set<LockSerial> ListRequestsOfBlockers(const Entry& entry) const;
+  // Returns the request that waits for the client of `serial` in a cycle through `serial`.
+  std::optional<LockSerial> FindCycleEnd(LockSerial serial) const;
+  // For a new queued request: breaks its cycles, and exempts its blockers from the queue order.
+  void ResolveDeadlocks(LockSerial serial, const Context& context);
   // Moves a request that need not wait, or has all its acknowledgements, to its next state.
   void Advance(LockSerial serial, const Context& context);
   void UpdateIndexes(LockSerial serial, const Entry& entry, bool is_added);
@@ -104,10 +122,9 @@ class GlobalLockTable {
   ReleaseHistory releases_;
 
   // Derived from `entries_`.
-  template <typename Key>
-  using Index = std::map<Key, std::set<LockSerial>>;
-  Index<GlobalLockKey> holders_;
-  Index<GlobalLockKey> queues_;
+  LockIndex holders_;
+  LockIndex queues_;
+  LockIndex unordered_waiters_;  // The part of `queues_` without `obeys_queue_order`.
   Index<Client> held_by_client_;
   Index<Client> awaited_by_client_;
   Index<TransactionId> by_transaction_;

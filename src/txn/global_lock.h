@@ -57,9 +57,14 @@ struct GlobalLockRequest {
   // The client has asked for it, and may rely on it for reads of any table. A lock of DDL protects
   // only its own tables.
   bool protects_all_reads = false;
+  // If it closes a cycle, the request that waits for its client fails instead.
+  bool has_deadlock_priority = false;
+  // The requesting statement reads tables itself, so the request fails with 40001 unless the
+  // snapshot includes the previous holders' commits. Not encoded.
+  bool requires_current_snapshot = false;
 
   SNAPSHARD_FIELDS(keys, mode, client_id, is_nowait)
-  SNAPSHARD_ADDED_FIELDS(protects_all_reads)
+  SNAPSHARD_ADDED_FIELDS(protects_all_reads, has_deadlock_priority)
 };
 
 // A row of pg_locks.

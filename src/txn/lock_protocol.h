@@ -35,14 +35,21 @@ struct AcquireLock {
   SnapshotVersion snapshot_version = 0;
   // Reports an implicit lock, which is held already, for the detection of deadlocks.
   bool is_implicit = false;
+  // It waits for earlier conflicting requests although its client holds locks. The manager clears
+  // this once a request waits for that client.
+  bool obeys_queue_order = false;
 
   SNAPSHARD_FIELDS(request, transaction_id, snapshot_version, is_implicit)
+  SNAPSHARD_ADDED_FIELDS(obeys_queue_order)
 };
 
 // Removes a request in any state.
 struct ReleaseLock {
   LockOperationId lock_id = 0;
+  bool is_unused = false;  // Its client never got the lock, so it does not count as a holder.
+
   SNAPSHARD_FIELDS(lock_id)
+  SNAPSHARD_ADDED_FIELDS(is_unused)
 };
 
 struct AcknowledgeLock {

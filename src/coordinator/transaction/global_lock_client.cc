@@ -11,12 +11,19 @@ using session_protocol::LockOperationId;
 using session_protocol::LockState;
 
 GlobalLockClient::Request::Request(GlobalLockClient& client, session_protocol::AcquireLock lock)
-    : client_(client), id_(client.Send(std::move(lock))) {
+    : client_(client), client_id_(lock.request.client_id), id_(client.Send(std::move(lock))) {
   client_.requests_[id_] = this;
 }
 
+GlobalLockClient::Request::~Request() {
+  SendRelease();
+  client_.requests_.erase(id_);
+}
+
 void GlobalLockClient::Request::SendRelease() {
-  if (client_.requests_.erase(id_) > 0) client_.Send(session_protocol::ReleaseLock{id_});
+  if (!client_.requests_.contains(id_) || std::exchange(is_release_sent_, true)) return;
+  client_.pending_release_ids_[client_id_] =
+      client_.Send(session_protocol::ReleaseLock{.lock_id = id_, .is_unused = !is_used});
 }
 
 Task<> GlobalLockClient::Request::Release() {
@@ -52,6 +59,8 @@ LockOperationId GlobalLockClient::Send(decltype(LockOperation::action) action) {
 void GlobalLockClient::HandleView(session_protocol::LockView view) {
   // A new session reports 0 until its first operation.
   last_applied_id_ = std::max(last_applied_id_, view.last_operation_id);
+  std::erase_if(pending_release_ids_,
+                [&](const auto& entry) { return entry.second <= last_applied_id_; });
   statuses_ = std::move(view.statuses);
   implicit_locks_.SetTableLocks(std::move(view.table_locks), view.version);
   view_changed_.NotifyAll();
@@ -64,7 +73,19 @@ void GlobalLockClient::AddWaiter(Waiter& waiter) {
   waiter_added_.NotifyAll();
 }
 
+Task<> GlobalLockClient::WaitForLockReleases(uint32_t client_id, Duration timeout) {
+  if (!pending_release_ids_.contains(client_id)) co_return;
+  bool is_timed_out = false;
+  const auto timer = loop_.CreateTimer([&] {
+    is_timed_out = true;
+    view_changed_.NotifyAll();
+  });
+  timer->Start(timeout);
+  while (pending_release_ids_.contains(client_id) && !is_timed_out) co_await view_changed_.Wait();
+}
+
 void GlobalLockClient::HandleSessionExpiry() {
+  implicit_locks_.HandleSessionExpiry();
   while (!requests_.empty()) {
     Request& request = *requests_.extract(requests_.begin()).mapped();
     if (request.on_loss) request.on_loss();

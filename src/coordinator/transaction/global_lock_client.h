@@ -25,20 +25,24 @@ class GlobalLockClient {
    public:
     Request(GlobalLockClient& client, session_protocol::AcquireLock lock);
     Request(const Request&) = delete;
-    ~Request() override { SendRelease(); }
+    ~Request() override;
 
     Task<> Release() override;
     // kQueued until the manager has answered, and kRefused after the expiry of the session.
     session_protocol::LockStatus GetStatus() const;
 
-    // Called on that expiry, before any transaction can begin under the next session.
+    // Called on that expiry, before any transaction can begin under the next session, and also
+    // during Release().
     Function<void()> on_loss;
+    bool is_used = false;  // The client has been given the lock.
 
    private:
     void SendRelease();
 
     GlobalLockClient& client_;
+    uint32_t client_id_;
     session_protocol::LockOperationId id_;
+    bool is_release_sent_ = false;
   };
 
   static constexpr Duration kMinCheckInterval = std::chrono::milliseconds(20);
@@ -67,6 +71,8 @@ class GlobalLockClient {
   ImplicitLocks& GetImplicitLocks() { return implicit_locks_; }
   size_t GetRequestCount() const { return requests_.size(); }
   void AddWaiter(Waiter& waiter);
+  // As in TransactionService.
+  Task<> WaitForLockReleases(uint32_t client_id, Duration timeout);
 
   void HandleView(session_protocol::LockView view);
   // Requires: no operation that was sent so far reaches the next session.
@@ -86,6 +92,8 @@ class GlobalLockClient {
   session_protocol::LockOperationId last_applied_id_ = 0;
   std::map<session_protocol::LockOperationId, session_protocol::LockStatus> statuses_;
   std::map<session_protocol::LockOperationId, Request*> requests_;
+  // The last release of each client, until the manager has applied it.
+  std::map<uint32_t, session_protocol::LockOperationId> pending_release_ids_;
   Condition view_changed_;
   Waiters waiters_;
   Condition waiter_added_;

@@ -61,6 +61,7 @@ bool ImplicitLocks::IsAwaited(const Holder& holder) const {
 
 void ImplicitLocks::Release(Holder& holder) {
   holder.accesses = {};
+  holder.has_lost_locks = false;
   if (!holder.is_linked()) return;
   holders_.erase(holders_.iterator_to(holder));
   for (auto& [serial, lock] : locks_) {
@@ -68,6 +69,12 @@ void ImplicitLocks::Release(Holder& holder) {
       acknowledge_({.serial = serial, .state = lock.state});
     }
   }
+}
+
+void ImplicitLocks::HandleSessionExpiry() {
+  for (Holder& holder : holders_) holder.has_lost_locks = true;
+  holders_.clear();
+  locks_.clear();
 }
 
 }  // namespace snapshard::coordinator

@@ -19,6 +19,7 @@ class ImplicitLocks {
   struct Holder : boost::intrusive::list_base_hook<> {
     TransactionId transaction_id = kInvalidTransactionId;
     TableAccessSet accesses;
+    bool has_lost_locks = false;  // The manager session has expired while it held any lock.
   };
 
   explicit ImplicitLocks(Function<void(session_protocol::AcknowledgeLock)> acknowledge)
@@ -47,6 +48,8 @@ class ImplicitLocks {
   }
   // Clears `holder`. Requires: its commit, if there is one, has been passed to the proxy.
   void Release(Holder& holder);
+  // The manager has aborted all holders, so no later table lock waits for them.
+  void HandleSessionExpiry();
 
  private:
   struct KnownLock : session_protocol::TableLock {

@@ -202,6 +202,8 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit) {
       co_return is_deferred ? MakePredecessorError() : MakeConflictError(kSessionExpiryCause);
     }
   }
+  // The caller now releases its locks, after which a deferred commit must not be recorded.
+  if (watch) Abort(id);
   Error error = MakeError(sql_state::kTransactionResolutionUnknown,
                           "the outcome of transaction {} is unknown", id);
   error.hint = fmt::format("Run SELECT pg_xact_status('{}') on any coordinator.", id);

@@ -12,6 +12,10 @@ using session_protocol::AcquireLock;
 using session_protocol::LockState;
 
 constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
+// Far below the timeout of a manager session.
+constexpr Duration kConfirmationInterval = std::chrono::milliseconds(100);
+// It doubles with each expiry, so that overlapping slow writers cannot starve a table lock.
+constexpr Duration kFirstDrainTimeout = std::chrono::seconds(2);
 
 Histogram wait_histogram("coordinator_global_lock_wait_seconds",
                          "Time for which a statement waited for a table lock or an advisory lock.");
@@ -22,6 +26,10 @@ Error MakePossibleDeadlockError() {
           .detail =
               "The transaction blocked another one while it waited for a table lock or an "
               "advisory lock."};
+}
+
+bool IsTableLock(const GlobalLockRequest& request) {
+  return !request.keys.empty() && request.keys[0].kind == GlobalLockKey::Kind::kTable;
 }
 
 // Returns the requests for the implicit locks of `accesses`.
@@ -41,8 +49,33 @@ std::vector<GlobalLockRequest> ListImplicitLocks(const TableAccessSet& accesses,
 
 }  // namespace
 
+Error MakeOutdatedSnapshotError() {
+  return {.code = sql_state::kSerializationFailure,
+          .message =
+              "could not serialize access due to a change between the "
+              "transaction's snapshot and its lock",
+          .hint = "Take table locks and advisory locks before the transaction's first query."};
+}
+
+Status TransactionLocks::CheckLocksAreHeld() {
+  if (!holder_.has_lost_locks) return {};
+  if (attempt_.fatal_status.IsOk()) {
+    attempt_.fatal_status = MakeError(
+        sql_state::kSerializationFailure,
+        "the locks of transaction {} ended when the coordinator's manager session expired",
+        attempt_.start.id);
+  }
+  return attempt_.fatal_status;
+}
+
 Status TransactionLocks::CheckAccessesAreCurrent(const TableAccessSet& accesses) const {
   const CatalogImage& catalog = *cluster_.snapshots.GetCatalog();
+  // Any statement may read the catalog, through its names, functions or system tables.
+  if (catalog.version > attempt_.start.shared_snapshot->catalog->version &&
+      std::max(excluding_release_version_, explicit_ ? explicit_->any_change_version : 0) >
+          attempt_.GetSnapshotVersion()) {
+    return MakeOutdatedSnapshotError();
+  }
   for (const TableAccess& access : accesses.GetAccesses()) {
     // The manager would reject the commit.
     if (access.DependsOnDefinition() &&
@@ -50,37 +83,35 @@ Status TransactionLocks::CheckAccessesAreCurrent(const TableAccessSet& accesses)
       return MakeConcurrentSchemaChangeError();
     }
     if ((access.kinds & TableAccess::kRead) == 0) continue;
-    // A locking read of a changed row fails by itself.
+    // Only the data node knows whether such a statement locks all that it reads.
     SnapshotVersion change_version = access.DependsOnDefinition() ? 0 : excluding_release_version_;
     if (explicit_ != nullptr) {
       const auto table = explicit_->changed_tables.find(GlobalLockKey::ForTable(access.table_id));
       change_version = std::max({change_version, explicit_->any_change_version,
                                  table == explicit_->changed_tables.end() ? 0 : table->second});
     }
-    if (change_version <= attempt_.start.shared_snapshot->snapshot.GetVersion()) continue;
-    return Error{
-        .code = sql_state::kSerializationFailure,
-        .message =
-            "could not serialize access due to a change between the "
-            "transaction's snapshot and its lock",
-        .hint = "Take table locks and advisory locks before the transaction's first query."};
+    if (change_version > attempt_.GetSnapshotVersion()) return MakeOutdatedSnapshotError();
   }
   return {};
 }
 
 bool TransactionLocks::CanAccessTables(const TableAccessSet& accesses) {
-  return !implicit_locks_.IsBlocked(GetHolder(), accesses) &&
+  return !holder_.has_lost_locks && !implicit_locks_.IsBlocked(GetHolder(), accesses) &&
          CheckAccessesAreCurrent(accesses).IsOk();
 }
 
 Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
   const auto is_blocked = [&] { return implicit_locks_.IsBlocked(GetHolder(), accesses); };
-  if (is_blocked() && HasExplicitLocks()) {
+  CO_RETURN_IF_ERROR(CheckLocksAreHeld());
+  if (is_blocked()) reserved_locks_.clear();
+  if (is_blocked() && (HasExplicitLocks() || session_lock_client_id_)) {
     // Others may wait for this transaction at the manager, which must therefore know of this wait.
-    const uint32_t client_id = explicit_->locks.back().parameters.client_id;
+    const HeldLock* last_lock = HasExplicitLocks() ? &explicit_->locks.back() : nullptr;
+    const uint32_t client_id =
+        last_lock ? last_lock->parameters.client_id : *session_lock_client_id_;
+    const CommandId command_id = last_lock ? last_lock->command_id : 0;
     for (GlobalLockRequest& request : ListImplicitLocks(accesses, client_id)) {
-      const Status status =
-          co_await AcquireTransactionLock(std::move(request), explicit_->locks.back().command_id);
+      const Status status = co_await AcquireTransactionLock(std::move(request), command_id);
       if (status.HasCode(sql_state::kDeadlockDetected)) {
         co_return attempt_.fatal_status = MakePossibleDeadlockError();
       }
@@ -92,6 +123,7 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
       [&] { return !is_blocked() || implicit_locks_.IsAwaited(holder_); }, WaitKind::kImplicitLock);
   if (status.IsOk() && is_blocked()) status = attempt_.fatal_status = MakePossibleDeadlockError();
   if (!attempt_.fatal_status.IsOk()) blocked_accesses_ = std::make_unique<TableAccessSet>(accesses);
+  if (status.IsOk()) status = CheckLocksAreHeld();
   co_return status.IsOk() ? CheckAccessesAreCurrent(accesses) : status;
 }
 
@@ -101,19 +133,35 @@ Task<Status> TransactionLocks::WaitForBlockingTableLocks() {
     // Two transactions that write one row and then lock its table would abort each other in turn.
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % kMaxBackoff.count()));
   }
+  // The table's holder may wait for a session-level lock, and the manager does not see this wait.
+  if (session_lock_client_id_) co_return Status();
   co_return co_await WaitUntil(
       ListImplicitLocks(*accesses, 0),
       [&] { return !implicit_locks_.IsBlocked(holder_, *accesses); }, WaitKind::kAfterAbort);
 }
 
+bool TransactionLocks::IsHeld(const GlobalLockKey& key, const GlobalLockRequest& request) const {
+  const LockName name(key, request.mode);
+  if (explicit_ != nullptr && (explicit_->held_keys.contains({name, true}) ||
+                               explicit_->held_keys.contains({name, request.protects_all_reads}))) {
+    return true;
+  }
+  // Each mode up to kRowExclusive has all conflicts of the lower ones.
+  return std::ranges::any_of(holder_.accesses.GetAccesses(), [&](const TableAccess& access) {
+    return key == GlobalLockKey::ForTable(access.table_id) && access.DependsOnDefinition() &&
+           request.mode <= GetImplicitLockMode(access);
+  });
+}
+
 Task<Status> TransactionLocks::AcquireTransactionLock(GlobalLockRequest request,
                                                       CommandId command_id) {
-  std::erase_if(request.keys, [&](const GlobalLockKey& key) {
-    return explicit_ != nullptr && explicit_->held_keys.contains({key, request.mode});
-  });
-  if (request.keys.empty()) co_return Status();
+  std::erase_if(request.keys, [&](const GlobalLockKey& key) { return IsHeld(key, request); });
+  // The client may rely on its lock for work that no commit validates.
+  if (request.keys.empty() && !request.protects_all_reads) co_return CheckLocksAreHeld();
   CO_ASSIGN_OR_RETURN(auto granted_request, co_await Acquire(request, attempt_.start.id));
-  for (const GlobalLockKey& key : request.keys) explicit_->held_keys.emplace(key, request.mode);
+  if (request.keys.empty()) co_return Status();
+  for (const GlobalLockKey& key : request.keys)
+    explicit_->held_keys.emplace(LockName(key, request.mode), request.protects_all_reads);
   explicit_->locks.push_back({command_id, std::move(request), std::move(granted_request)});
   co_return Status();
 }
@@ -121,57 +169,134 @@ Task<Status> TransactionLocks::AcquireTransactionLock(GlobalLockRequest request,
 Task<Result<std::unique_ptr<SessionLock>>> TransactionLocks::AcquireSessionLock(
     GlobalLockRequest request, Function<void()> on_loss) {
   CO_ASSIGN_OR_RETURN(auto lock, co_await Acquire(std::move(request), kInvalidTransactionId));
-  lock->on_loss = std::move(on_loss);
+  if (lock != nullptr) lock->on_loss = std::move(on_loss);
   co_return std::move(lock);
 }
 
 Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acquire(
     GlobalLockRequest parameters, TransactionId transaction_id) {
+  CO_RETURN_IF_ERROR(CheckLocksAreHeld());
   CO_RETURN_IF_ERROR(attempt_.fatal_status);
-  if (cluster_.locks.GetRequestCount() >= GlobalLockClient::kMaxRequestCount) {
+  if (!parameters.keys.empty() &&
+      cluster_.locks.GetRequestCount() >= GlobalLockClient::kMaxRequestCount) {
     co_return MakeError(
         sql_state::kOutOfMemory,
         "the sessions of one event loop can have at most {} table and advisory locks",
         GlobalLockClient::kMaxRequestCount);
   }
-  const bool is_nowait = parameters.is_nowait;
-  const bool protects_all_reads = parameters.protects_all_reads;
+  const TimePoint start_time = cluster_.loop.GetTime();
+  if (parameters.keys.empty() && explicit_ != nullptr &&
+      start_time - explicit_->confirmation_time < kConfirmationInterval) {
+    co_return nullptr;
+  }
+  // Waiting with them could close a cycle with clients that lock in the same order.
+  if (!parameters.keys.empty() && !reserved_locks_.contains({parameters.keys[0], parameters.mode}))
+    reserved_locks_.clear();
   std::list<Request> reported_locks;
   for (GlobalLockRequest& lock : ListImplicitLocks(holder_.accesses, parameters.client_id)) {
-    if (is_nowait) break;
+    if (parameters.is_nowait || parameters.keys.empty()) break;
     reported_locks.emplace_back(cluster_.locks, AcquireLock{.request = std::move(lock),
                                                             .transaction_id = attempt_.start.id,
                                                             .is_implicit = true});
   }
-  auto request = std::make_unique<Request>(
-      cluster_.locks, AcquireLock{parameters, transaction_id,
-                                  attempt_.start.shared_snapshot->snapshot.GetVersion()});
-  const Status wait_status = co_await WaitUntil(
-      {parameters}, [&] { return request->GetStatus().state >= LockState::kGranted; },
-      WaitKind::kExplicitLock);
-  if (!attempt_.fatal_status.IsOk() && parameters.keys[0].kind == GlobalLockKey::Kind::kTable) {
+  AcquireLock lock{.request = parameters,
+                   .transaction_id = transaction_id,
+                   .snapshot_version = attempt_.GetSnapshotVersion(),
+                   .obeys_queue_order = true};
+  Result<std::unique_ptr<Request>> result = co_await SendRequest(std::move(lock));
+  if (!attempt_.fatal_status.IsOk() && IsTableLock(parameters)) {
     blocked_accesses_ = std::make_unique<TableAccessSet>(holder_.accesses);
     needs_backoff_ = true;
   }
-  CO_RETURN_IF_ERROR(wait_status);
+  CO_ASSIGN_OR_RETURN(auto request, std::move(result));
 
   const session_protocol::LockStatus status = request->GetStatus();
+  // The manager refuses every request of a transaction that an earlier expiry has aborted.
+  holder_.has_lost_locks |= transaction_id != kInvalidTransactionId &&
+                            cluster_.snapshots.GetLatest().IsVisible(transaction_id);
+  CO_RETURN_IF_ERROR(CheckLocksAreHeld());
   if (status.state == LockState::kDeadlocked) {
     co_return MakeError(sql_state::kDeadlockDetected, "deadlock detected");
   }
   if (status.state == LockState::kRefused) {
-    co_return is_nowait
-        ? MakeError(sql_state::kLockNotAvailable, "could not obtain lock")
-        : MakeError(sql_state::kSerializationFailure,
-                    "the lock request ended with the coordinator's manager session");
+    co_return MakeError(sql_state::kLockNotAvailable, "could not obtain lock");
   }
   if (explicit_ == nullptr) explicit_ = std::make_unique<ExplicitLocks>();
-  for (const auto& [key, version] : status.changed_keys) {
+  explicit_->confirmation_time = start_time;
+  if (parameters.requires_current_snapshot && !status.changed_keys.empty()) {
+    CO_RETURN_IF_ERROR(co_await ReserveLocks(parameters, std::move(request)));
+    co_return MakeOutdatedSnapshotError();
+  }
+  RecordChanges(parameters, status.changed_keys);
+  request->is_used = true;
+  for (const GlobalLockKey& key : parameters.keys) reserved_locks_.erase({key, parameters.mode});
+  co_return request;
+}
+
+void TransactionLocks::RecordChanges(const GlobalLockRequest& parameters,
+                                     const session_protocol::KeyVersions& changed_keys) {
+  SnapshotVersion& any_change_version = explicit_->any_change_version;
+  for (const auto& [key, version] : changed_keys) {
     SnapshotVersion& known_version =
-        !protects_all_reads ? explicit_->changed_tables[key] : explicit_->any_change_version;
+        parameters.protects_all_reads ? any_change_version : explicit_->changed_tables[key];
     known_version = std::max(known_version, version);
   }
+  if (!parameters.protects_all_reads || !IsTableLock(parameters) ||
+      !AreModesConflicting(parameters.mode, GlobalLockMode::kRowExclusive)) {
+    return;
+  }
+  // DDL on a table is a previous holder too. The reply with the grant has brought its change.
+  const CatalogImage& catalog = *cluster_.snapshots.GetCatalog();
+  for (const GlobalLockKey& key : parameters.keys) {
+    if (catalog.GetDefinitionVersion(key.value) !=
+        attempt_.start.shared_snapshot->catalog->GetDefinitionVersion(key.value)) {
+      any_change_version = std::max(any_change_version, catalog.version);
+    }
+  }
+}
+
+Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::SendRequest(
+    AcquireLock lock) {
+  std::unique_ptr<Request> request;
+  const auto replace_request = [&] {
+    request = std::make_unique<Request>(cluster_.locks, lock);
+    request->on_loss = [this] { holder_.has_lost_locks = true; };
+  };
+  replace_request();
+  // A draining request blocks new writers, and may wait for an idle one. Its replacement precedes
+  // all queued requests, and starts as kAnnounced.
+  Duration drain_timeout = kFirstDrainTimeout;
+  bool is_draining = false;
+  const auto drain_timer = cluster_.loop.CreateTimer([&] {
+    if (request->GetStatus().state != LockState::kDraining || lock.request.is_nowait) return;
+    is_draining = false;
+    drain_timeout *= 2;
+    replace_request();
+  });
+  const auto is_done = [&] {
+    const LockState state = request->GetStatus().state;
+    if (state == LockState::kDraining && !std::exchange(is_draining, true))
+      drain_timer->Start(drain_timeout);
+    return state >= LockState::kGranted;
+  };
+  CO_RETURN_IF_ERROR(co_await WaitUntil({lock.request}, is_done, WaitKind::kExplicitLock));
   co_return request;
+}
+
+Task<Status> TransactionLocks::ReserveLocks(const GlobalLockRequest& parameters,
+                                            std::unique_ptr<Request> request) {
+  const auto reserve_lock = [&](const GlobalLockRequest& lock) {
+    reserved_locks_.try_emplace({lock.keys[0], lock.mode}, cluster_.locks, AcquireLock{lock});
+  };
+  // The next attempt would otherwise wait for rows or tables while it holds later locks.
+  if (attempt_.participants.empty() &&
+      std::ranges::none_of(explicit_->locks, IsTableLock, &HeldLock::parameters)) {
+    for (const HeldLock& lock : explicit_->locks) reserve_lock(lock.parameters);
+    reserve_lock(parameters);
+  }
+  // The release must precede the abort, which would record the attempt as a holder.
+  request.reset();
+  co_return (co_await SendRequest({})).GetStatus();
 }
 
 Task<Status> TransactionLocks::WaitUntil(std::vector<GlobalLockRequest> awaited_locks,
@@ -215,17 +340,22 @@ std::vector<GlobalLockDescription> TransactionLocks::ListGlobalLocks() const {
     }
   };
   add_requests(awaited_locks_, false);
+  if (holder_.has_lost_locks) return locks;
   add_requests(ListImplicitLocks(holder_.accesses, 0), true);
   if (explicit_ == nullptr) return locks;
-  for (const auto& [key, mode] : explicit_->held_keys) locks.push_back({key, mode});
+  for (const auto& [name, protects_all_reads] : explicit_->held_keys) {
+    if (protects_all_reads || !explicit_->held_keys.contains({name, true}))
+      locks.push_back({name.first, name.second});
+  }
   return locks;
 }
 
 void TransactionLocks::RollBackToCommand(CommandId command_id) {
+  reserved_locks_.clear();
   while (HasExplicitLocks() && explicit_->locks.back().command_id >= command_id) {
     const GlobalLockRequest& parameters = explicit_->locks.back().parameters;
     for (const GlobalLockKey& key : parameters.keys)
-      explicit_->held_keys.erase({key, parameters.mode});
+      explicit_->held_keys.erase({{key, parameters.mode}, parameters.protects_all_reads});
     explicit_->locks.pop_back();
   }
 }

@@ -2,7 +2,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -10,6 +12,10 @@
 #include "coordinator/transaction/global_lock_client.h"
 
 namespace snapshard::coordinator {
+
+// The 40001 of a read whose snapshot misses the previous holder of a table lock or an advisory
+// lock.
+Error MakeOutdatedSnapshotError();
 
 // The table locks and advisory locks of one transaction, implicit ones included. The methods
 // implement those of Transaction with the same names. A wait that must end the attempt sets its
@@ -37,6 +43,7 @@ class TransactionLocks {
   Task<Status> AcquireTransactionLock(GlobalLockRequest request, CommandId command_id);
   Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest request,
                                                                 Function<void()> on_loss);
+  void RecordSessionLocks(uint32_t client_id) { session_lock_client_id_ = client_id; }
   std::vector<GlobalLockDescription> ListGlobalLocks() const;
   // Implicit locks stay.
   void RollBackToCommand(CommandId command_id);
@@ -50,6 +57,7 @@ class TransactionLocks {
   enum class WaitKind { kExplicitLock, kImplicitLock, kAfterAbort };
 
   using Request = GlobalLockClient::Request;
+  using LockName = std::pair<GlobalLockKey, GlobalLockMode>;
 
   struct HeldLock {
     CommandId command_id = 0;
@@ -58,8 +66,10 @@ class TransactionLocks {
   };
 
   struct ExplicitLocks {
-    std::vector<HeldLock> locks;  // In order of their commands.
-    std::set<std::pair<GlobalLockKey, GlobalLockMode>> held_keys;
+    std::vector<HeldLock> locks;                    // In order of their commands.
+    std::set<std::pair<LockName, bool>> held_keys;  // With their `protects_all_reads`.
+    // When the last granted request was sent. The manager session was live after that time.
+    TimePoint confirmation_time;
     session_protocol::KeyVersions changed_tables;
     SnapshotVersion any_change_version = 0;
   };
@@ -68,9 +78,22 @@ class TransactionLocks {
     holder_.transaction_id = attempt_.start.id;
     return holder_;
   }
+  // Fails the attempt if the expiry of the manager session has released any of its locks.
+  Status CheckLocksAreHeld();
   Status CheckAccessesAreCurrent(const TableAccessSet& accesses) const;
+  // Whether a lock that the attempt holds makes `request` needless for `key`.
+  bool IsHeld(const GlobalLockKey& key, const GlobalLockRequest& request) const;
+  // Without keys, it only confirms that the manager session is live, and may return null.
   Task<Result<std::unique_ptr<Request>>> Acquire(GlobalLockRequest parameters,
                                                  TransactionId transaction_id);
+  // Records the snapshot version that the reads after a granted request need.
+  void RecordChanges(const GlobalLockRequest& parameters,
+                     const session_protocol::KeyVersions& changed_keys);
+  // Returns the request once it is granted or refused.
+  Task<Result<std::unique_ptr<Request>>> SendRequest(session_protocol::AcquireLock lock);
+  // Keeps `request` and the attempt's other locks for the next attempt, whose snapshot then
+  // includes their previous holders.
+  Task<Status> ReserveLocks(const GlobalLockRequest& parameters, std::unique_ptr<Request> request);
   // Fails on an interrupt and on the lock timeout. Except for kAfterAbort, also if it may be
   // deadlocked.
   Task<Status> WaitUntil(std::vector<GlobalLockRequest> awaited_locks,
@@ -81,9 +104,10 @@ class TransactionLocks {
   Attempt& attempt_;
   WaitContext& context_;
   ImplicitLocks::Holder holder_;
-  // The greatest GetReleaseVersion() of its accesses.
   SnapshotVersion excluding_release_version_ = 0;
-  std::unique_ptr<ExplicitLocks> explicit_;  // Null until the attempt's first request.
+  std::optional<uint32_t> session_lock_client_id_;
+  std::unique_ptr<ExplicitLocks> explicit_;     // Null until the attempt's first request.
+  std::map<LockName, Request> reserved_locks_;  // Until an attempt requests another lock.
   std::unique_ptr<TableAccessSet> blocked_accesses_;
   bool needs_backoff_ = false;  // The attempt was aborted while it requested a table lock.
   std::vector<GlobalLockRequest> awaited_locks_;  // During WaitUntil().

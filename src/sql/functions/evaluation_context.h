@@ -18,7 +18,8 @@ struct EvaluationContext {
   RowView parameters;
   // A data node needs these only for an expression with Expression::kUsesSettings.
   SessionSettings settings;
-  FunctionHost* host = nullptr;  // Null on a data node.
+  FunctionHost* host = nullptr;              // Null on a data node.
+  bool is_statement_reading_tables = false;  // Set only on a coordinator.
 };
 
 }  // namespace snapshard::sql

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "pgwire/frontend_messages.h"
 #include "pgwire/message_writer.h"
 #include "simulation/environment/seeds.h"
@@ -167,6 +169,84 @@ TEST(GlobalLockTest, TheNumberOfLocksIsLimited) {
             "error 53200;Z;");
   client->RunQuery("SELECT pg_advisory_unlock_all()");
   EXPECT_EQ(cluster.LogIn()->RunQuery("SELECT pg_try_advisory_lock(9000)"), "t;SELECT 1;Z;");
+}
+
+TEST(GlobalLockTest, AGrantThatCrossesATimeoutHidesNoHolder) {
+  SqlCluster cluster(/*seed=*/1);
+  const auto holder = cluster.LogIn();
+  const auto waiter = cluster.LogIn();
+  waiter->RunQuery("CREATE TABLE t (id int); SET lock_timeout = 20");
+  for (Duration delay = 15ms; delay < 22ms; delay += 100us) {
+    holder->RunQuery("BEGIN; SELECT pg_advisory_xact_lock(1)");
+    waiter->RunQuery("BEGIN; TABLE t; SAVEPOINT before_lock");
+    waiter->SendQuery("SELECT pg_advisory_xact_lock(1)");
+    cluster.simulation.RunFor(delay);
+    holder->RunQuery("COMMIT");
+    waiter->AwaitReplies();
+    waiter->RunQuery("ROLLBACK TO before_lock; SELECT pg_advisory_xact_lock(1)");
+    ASSERT_EQ(waiter->RunQuery("TABLE t"), "error 40001;Z;");
+    waiter->RunQuery("ROLLBACK");
+  }
+}
+
+TEST(GlobalLockTest, ACallAfterAnUndetectedExpiryFails) {
+  const struct {
+    std::string_view lock, call, replies;
+  } kTestCases[] = {
+      {"SELECT pg_advisory_xact_lock(1)", "SELECT pg_try_advisory_xact_lock(1)", "error 40001;Z;"},
+      {"LOCK t", "LOCK t", "error 40001;Z;"},
+      {"SELECT pg_advisory_lock(1)", "SELECT pg_try_advisory_lock(1)", "error 08006;"},
+      {"SELECT pg_advisory_lock(1), pg_advisory_lock(1)", "SELECT pg_advisory_unlock(1)",
+       "error 08006;"},
+      {"SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock_all()", "error 08006;"},
+  };
+  for (const auto& [lock, call, replies] : kTestCases) {
+    SqlCluster cluster({.simulation = {.seed = 1, .group_count = 1}, .coordinator_count = 2});
+    const auto holder = cluster.LogIn();
+    holder->RunQuery("CREATE TABLE t (id int)");
+    holder->RunQuery(fmt::format("BEGIN; {}; TABLE t", lock));
+    cluster.deployment.GetNode(SqlCluster::kCoordinatorId).Pause();
+    cluster.simulation.RunFor(10s);
+    cluster.deployment.GetNode(SqlCluster::kCoordinatorId).Resume();
+    EXPECT_EQ(holder->RunQuery(call), replies) << call;
+  }
+}
+
+TEST(GlobalLockTest, RandomTransactionsEndWithoutATimeout) {
+  constexpr std::string_view kStatements[] = {"SELECT pg_advisory_xact_lock({})",
+                                              "SELECT pg_advisory_xact_lock_shared({})",
+                                              "LOCK t{}",
+                                              "LOCK t{} IN SHARE MODE",
+                                              "LOCK t{} IN ROW EXCLUSIVE MODE",
+                                              "LOCK t0, t{} IN ACCESS SHARE MODE",
+                                              "INSERT INTO t{} VALUES (1)"};
+  ForEachSeed(30, [&](uint64_t seed) {
+    SqlCluster cluster(seed);
+    std::mt19937_64 random(seed);
+    cluster.LogIn()->RunQuery(
+        "CREATE TABLE t0 (id int); CREATE TABLE t1 (id int); CREATE TABLE t2 (id int)");
+    struct Client {
+      std::unique_ptr<SqlClient> connection;
+      int remaining_step_count = 50;
+    } clients[8];
+    for (Client& client : clients) (client.connection = cluster.LogIn())->SendQuery("BEGIN");
+    const auto has_finished = [](const Client& client) { return client.remaining_step_count == 0; };
+    for (Duration time = 0s; time < 120s && !std::ranges::all_of(clients, has_finished);
+         time += 2ms) {
+      cluster.simulation.RunFor(2ms);
+      for (auto& [connection, remaining_step_count] : clients) {
+        if (remaining_step_count == 0 || !connection->TakeReplies().ends_with("Z;")) continue;
+        const std::string_view statement = kStatements[random() % std::size(kStatements)];
+        connection->SendQuery(--remaining_step_count % 5 == 0
+                                  ? "ROLLBACK; BEGIN"
+                                  : fmt::format(fmt::runtime(statement), random() % 3));
+      }
+    }
+    EXPECT_TRUE(std::ranges::all_of(clients, has_finished))
+        << seed << ": "
+        << cluster.LogIn()->RunQuery(
+               "SELECT concat_ws(' ', pid, relation, objid, mode, granted) FROM pg_locks");
+  });
 }
 
 }  // namespace

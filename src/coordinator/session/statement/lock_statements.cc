@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "sql/ddl/ddl.h"
 #include "sql/functions/registry.h"
 
 namespace snapshard {
@@ -45,6 +46,18 @@ Status CollectRelations(const sql::Catalog& catalog, const sql::AccessContext& a
   return {};
 }
 
+Result<std::set<GlobalLockKey>> ResolveLockKeys(const sql::Catalog& catalog,
+                                                const sql::AccessContext& access,
+                                                const sql::ast::LockTables& statement) {
+  std::set<GlobalLockKey> keys;
+  for (const sql::ast::QualifiedName& name : statement.tables) {
+    ASSIGN_OR_RETURN(const sql::Relation relation, sql::ResolveRelation(catalog, access, name));
+    RETURN_IF_ERROR(CollectRelations(catalog, access, relation,
+                                     static_cast<GlobalLockMode>(statement.mode_index), keys));
+  }
+  return keys;
+}
+
 GlobalLockKey GetAdvisoryKey(const FunctionCall& call) {
   const auto first = static_cast<uint64_t>(call[0].AsInteger());
   if (call.arguments.size() == 1) return {GlobalLockKey::Kind::kAdvisory, first};
@@ -52,10 +65,25 @@ GlobalLockKey GetAdvisoryKey(const FunctionCall& call) {
           first << 32 | static_cast<uint32_t>(call[1].AsInteger())};
 }
 
+// Fails unless the manager session, and with it each lock of `session`, is still live.
+Task<Status> ConfirmSessionLocks(SessionState& session) {
+  co_return (co_await session.block.GetTransaction().AcquireSessionLock({}, nullptr)).GetStatus();
+}
+
+Task<Status> AcquireTransactionLock(SessionState& session, GlobalLockRequest request) {
+  CO_RETURN_IF_ERROR(
+      co_await session.block.GetTransaction().AcquireTransactionLock(std::move(request)));
+  co_return co_await session.block.RefreshSnapshotWithinQuery();
+}
+
+// The lock counts only once nothing can fail any more.
 Task<Status> AcquireSessionLock(SessionState& session, GlobalLockRequest request) {
   CO_RETURN_IF_ERROR(co_await session.block.MakeInteractive());
   const std::pair name(request.keys[0], request.mode);
-  if (!session.advisory_locks.contains(name)) {
+  std::unique_ptr<SessionLock> lock;
+  if (session.advisory_locks.contains(name)) {
+    CO_RETURN_IF_ERROR(co_await ConfirmSessionLocks(session));
+  } else {
     // As in PostgreSQL, a client holds the lock for as long as it has its connection.
     auto terminate = [&session] {
       if (!session.connection.IsOpen()) return;
@@ -63,12 +91,14 @@ Task<Status> AcquireSessionLock(SessionState& session, GlobalLockRequest request
                                   "terminating connection because its advisory locks were released "
                                   "when the coordinator's manager session expired"));
     };
-    CO_ASSIGN_OR_RETURN(auto lock, co_await session.block.GetTransaction().AcquireSessionLock(
-                                       std::move(request), terminate));
-    session.advisory_locks[name].lock = std::move(lock);
+    CO_ASSIGN_OR_RETURN(lock, co_await session.block.GetTransaction().AcquireSessionLock(
+                                  std::move(request), terminate));
   }
-  ++session.advisory_locks[name].count;
+  CO_RETURN_IF_ERROR(co_await session.block.RefreshSnapshotWithinQuery());
   CO_RETURN_IF_ERROR(co_await session.PreventRetry());  // A retry would count it twice.
+  CountedSessionLock& entry =
+      session.advisory_locks.try_emplace(name, std::move(lock)).first->second;
+  ++entry.count;
   co_return Status();
 }
 
@@ -80,12 +110,16 @@ Task<Result<Value>> LockAdvisory(const FunctionCall& call) {
                             session.GetLockClientId(),
                             kIsNowait,
                             /*protects_all_reads=*/true};
-  const Status status = co_await (
-      kIsTransactional ? session.block.GetTransaction().AcquireTransactionLock(std::move(request))
-                       : AcquireSessionLock(session, std::move(request)));
-  if (kIsNowait && status.HasCode(sql_state::kLockNotAvailable)) co_return Value::FromBool(false);
+  request.requires_current_snapshot = call.context.is_statement_reading_tables;
+  const Status status =
+      co_await (kIsTransactional ? AcquireTransactionLock(session, std::move(request))
+                                 : AcquireSessionLock(session, std::move(request)));
+  if (kIsNowait && status.HasCode(sql_state::kLockNotAvailable)) {
+    // A client that polls for the lock must not fix its snapshot before the grant.
+    CO_RETURN_IF_ERROR(co_await session.block.RefreshSnapshotWithinQuery());
+    co_return Value::FromBool(false);
+  }
   CO_RETURN_IF_ERROR(status);
-  CO_RETURN_IF_ERROR(co_await session.block.RefreshSnapshotWithinQuery());
   co_return kIsNowait ? Value::FromBool(true) : Value::FromString("");
 }
 
@@ -100,6 +134,7 @@ Task<Result<Value>> UnlockAdvisory(const FunctionCall& call) {
     co_return Value::FromBool(false);
   }
   CO_RETURN_IF_ERROR(co_await session.PreventRetry());
+  if (entry->second.count > 1) CO_RETURN_IF_ERROR(co_await ConfirmSessionLocks(session));
   if (--entry->second.count == 0) {
     const auto node = session.advisory_locks.extract(entry);
     CO_RETURN_IF_ERROR(
@@ -134,16 +169,11 @@ Task<Status> RunLockTables(SessionState& session, const sql::ast::LockTables& st
   const auto mode = static_cast<GlobalLockMode>(statement.mode_index);
   Transaction& transaction = session.block.GetTransaction();
   transaction.SetLockTimeout(session.variables.GetValues().lock_timeout);
+  std::set<GlobalLockKey> keys;
   // A name may denote another table after the wait.
   for (std::shared_ptr<const sql::Catalog> catalog; catalog != session.block.GetCatalog();) {
     catalog = session.block.GetCatalog();
-    std::set<GlobalLockKey> keys;
-    for (const sql::ast::QualifiedName& name : statement.tables) {
-      CO_ASSIGN_OR_RETURN(const sql::Relation relation,
-                          sql::ResolveRelation(*catalog, session.GetAccessContext(), name));
-      CO_RETURN_IF_ERROR(
-          CollectRelations(*catalog, session.GetAccessContext(), relation, mode, keys));
-    }
+    CO_ASSIGN_OR_RETURN(keys, ResolveLockKeys(*catalog, session.GetAccessContext(), statement));
     GlobalLockRequest request{{keys.begin(), keys.end()},
                               mode,
                               session.GetLockClientId(),
@@ -152,6 +182,13 @@ Task<Status> RunLockTables(SessionState& session, const sql::ast::LockTables& st
     CO_RETURN_IF_ERROR(co_await transaction.AcquireTransactionLock(std::move(request)));
     CO_RETURN_IF_ERROR(co_await session.block.RefreshUnusedSnapshot());
   }
+  // A query keeps the rows of a replaced table, so ACCESS SHARE needs no lock on its successor.
+  if (mode == kAccessShare) co_return Status();
+  CO_ASSIGN_OR_RETURN(
+      const auto newest_catalog,
+      sql::GetNewestCatalog(session.host.GetTransactionService(), session.block.GetCatalog()));
+  const auto newest_keys = ResolveLockKeys(*newest_catalog, session.GetAccessContext(), statement);
+  if (!newest_keys.IsOk() || *newest_keys != keys) co_return MakeConcurrentSchemaChangeError();
   co_return Status();
 }
 
