@@ -12,6 +12,7 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 SET NOT NULL (src/sql/ddl/table_alteration.cc:190) and the other callers of SkipOrFail() return in the same way.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a statement without a change locks its table in SHARE UPDATE EXCLUSIVE mode, runs again on the newest catalog, and fails with 40001 if
+it has an effect there. That costs it up to three round trips to the manager.
 
 Test: `tests/regressions/ddl_conditional_ddl_under_old_catalog_has_no_effect.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 disables referential actions only for kBuilding. The key cascades while the statement's other constraint is validated.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the planner runs no action of a key with a `builder_id`, whatever its state, and raises 40001 if a row needs one.
+`AReferentialActionWaitsForTheBuild` covers each action and both outcomes.
 
 Test: `tests/regressions/ddl_failed_alter_table_cascades_deletes.py`.

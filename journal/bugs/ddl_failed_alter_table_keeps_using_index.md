@@ -11,6 +11,6 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 src/sql/ddl/constraints.cc:397-404, which has no builder_id, so FinishBuild() (src/sql/ddl/ddl_editor.cc:213) cannot undo it.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a statement with USING INDEX runs in one transaction. Writers wait while it validates any other constraint that it adds.
 
 Test: `tests/regressions/ddl_failed_alter_table_keeps_using_index.py`.

@@ -11,6 +11,8 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 check the state.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a conflict in an unfinished index raises 40001, unless a valid index has already skipped the row. Leaving the index out of the arbiters
+would give 23505, which the statement gets neither before nor after the build. `AnUnfinishedIndexDiscardsNoInsert` covers each distribution
+and both outcomes.
 
 Test: `tests/regressions/ddl_failed_unique_build_discards_inserts.py`.

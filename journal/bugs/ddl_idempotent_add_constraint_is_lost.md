@@ -11,6 +11,7 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 success without a table lock. CREATE INDEX IF NOT EXISTS has a check for this (constraints.cc:226).
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a statement without a change locks its table against other DDL, so it waits for the build. It gets 40001 if the table still has an
+unfinished build then. `DdlThatFindsAnUnfinishedConstraintWaits` in tests/simulation/schema_change forces it.
 
 Test: `tests/regressions/ddl_idempotent_add_constraint_is_lost.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 (src/sql/ddl/ddl_steps.cc:59) calls SetLockTimeout().
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `RunRowWork()` sets the lock timeout of its transaction.
 
 Test: `tests/regressions/ddl_online_build_ignores_lock_timeout.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 src/sql/planner/foreign_keys.cc:380 reports a violation. The same lines cover SET NULL, SET DEFAULT and ON UPDATE.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a row that needs an action of an unfinished key gives 40001, so an autocommit statement is retried for up to 20 s.
+`AReferentialActionWaitsForTheBuild` covers each action and both outcomes.
 
 Test: `tests/regressions/ddl_online_foreign_key_refuses_cascade.py`.

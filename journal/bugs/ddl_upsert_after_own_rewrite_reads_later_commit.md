@@ -12,6 +12,6 @@ src/coordinator/transaction/commit_request.cc:27 makes up for that only for kRea
 records ON CONFLICT as kWrite alone.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: ON CONFLICT records `kConflictSearch`, which makes a changed table consumed, as a read does.
 
 Test: `tests/regressions/ddl_upsert_after_own_rewrite_reads_later_commit.py`.

@@ -10,6 +10,7 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 - Cause: src/sql/ddl/table_alteration.cc:308-312 takes every state but kNotValid as valid, including kBuilding, and locks no table.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a statement without a change locks its table against other DDL, so it waits for the build. It gets 40001 if the constraint is still
+unfinished then. `DdlThatFindsAnUnfinishedConstraintWaits` in tests/simulation/schema_change forces it.
 
 Test: `tests/regressions/ddl_validate_succeeds_for_unfinished_constraint.py`.

@@ -12,6 +12,7 @@ Found by the model-run tests of the area `seeds`. Line numbers are those of the 
   cycle's survivor too (transaction_locks.cc:50, or the manager's commit check). Both retry within 100 ms and meet again.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the lock requests of a build's steps have `has_deadlock_priority`, so the request that waits for the build fails instead. That
+transaction would fail under either outcome of the build, which redefines its table.
 
 Test: `tests/regressions/seeds_online_build_and_migration_abort_each_other.py`.

@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -16,6 +17,7 @@ struct TableAccess {
     // It relies on rows staying present or absent: FOR UPDATE, FOR SHARE, and foreign key checks.
     kLock = 1 << 1,
     kWrite = 1 << 2,
+    kConflictSearch = 1 << 3,  // ON CONFLICT, which reads only rows that it locks.
   };
 
   ObjectId table_id = 0;
@@ -31,6 +33,11 @@ struct TableAccess {
 class TableAccessSet {
  public:
   std::span<const TableAccess> GetAccesses() const { return {accesses_.data(), accesses_.size()}; }
+  bool HasRead() const {
+    return std::ranges::any_of(accesses_, [](const TableAccess& access) {
+      return (access.kinds & TableAccess::kRead) != 0;
+    });
+  }
 
   void Add(const TableAccess& added) {
     for (TableAccess& access : accesses_) {

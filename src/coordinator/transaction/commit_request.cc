@@ -24,7 +24,8 @@ session_protocol::Commit BuildCommitRequest(TransactionId id, const SharedSnapsh
   }
   auto completed_change = std::make_shared<CatalogChange>(*change);
   for (const TableAccess& access : accesses.GetAccesses()) {
-    if ((access.kinds & TableAccess::kRead) != 0 && change->definitions.contains(access.table_id)) {
+    if ((access.kinds & (TableAccess::kRead | TableAccess::kConflictSearch)) != 0 &&
+        change->definitions.contains(access.table_id)) {
       completed_change->consumed_table_ids.push_back(access.table_id);
     }
   }

@@ -33,6 +33,13 @@ Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& conte
 
 }  // namespace
 
+Result<CatalogPointer> GetNewestCatalog(const TransactionService& service, CatalogPointer catalog) {
+  const CatalogImage& image = *service.GetCachedCatalog();
+  if (image.version == catalog->GetVersion()) return catalog;
+  if (catalog->HasUncommittedChange()) return MakeConcurrentSchemaChangeError();
+  return Catalog::Decode(image, catalog.get());
+}
+
 Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context) {
   const auto* index = std::get_if<ast::CreateIndex>(&statement.node);
   if (index != nullptr && index->is_concurrent && !context.is_only_statement) {

@@ -32,8 +32,13 @@ Status DdlEditor::Apply(const ast::Ddl& statement) {
 
 Status DdlEditor::Apply(const ast::DoBlock& block) {
   // A statement that fails can leave its editor with a part of its changes.
-  const Status trial = DdlEditor(*catalog_, options_).Apply(*block.statement);
-  return trial.HasCode(sql_state::kDuplicateObject) ? Status() : Apply(*block.statement);
+  DdlEditor trial(*catalog_, options_);
+  if (!trial.Apply(*block.statement).HasCode(sql_state::kDuplicateObject))
+    return Apply(*block.statement);
+  opened_table_ids_.merge(trial.opened_table_ids_);
+  for (const TableDefinition* table : catalog_->ListTablesWithBuilds())
+    depends_on_build_ |= opened_table_ids_.contains(table->id);
+  return {};
 }
 
 BindContext DdlEditor::GetBindContext() const {
@@ -77,11 +82,6 @@ void DdlEditor::StoreTable(TableDefinition table) {
     std::erase_if(keys, [&](const ForeignKeyDefinition& key) { return key.table_id == table.id; });
     std::ranges::copy_if(table.foreign_keys, std::back_inserter(keys),
                          [&](const auto& key) { return key.referenced_table_id == parent_id; });
-    for (ForeignKeyDefinition& key : keys) {
-      // A key that may yet fail its validation must not delete or change rows.
-      if (key.state == BuildState::kBuilding)
-        key.on_update = key.on_delete = ReferentialAction::kNoAction;
-    }
     std::ranges::sort(keys, {}, &ForeignKeyDefinition::id);
     // A needless change would abort the parent's writers.
     if (Encode(keys) != previous_keys) Store(parent_id, parent);
@@ -177,6 +177,8 @@ Result<Relation> DdlEditor::OpenRelation(const ast::QualifiedName& name,
   }
   RETURN_IF_ERROR(CheckOwner(relation.GetOwnedObject(),
                              relation.table != nullptr ? "table" : relation.GetKindName()));
+  if (relation.table != nullptr && catalog_->IsCommitted(relation.table->id))
+    opened_table_ids_.insert(relation.table->id);
   return relation;
 }
 

@@ -45,6 +45,11 @@ class DdlEditor {
   std::vector<RowWork>& GetRowWork() { return row_work_; }
   // The committed tables whose definitions the statement changes, or whose rows it scans.
   const std::set<ObjectId>& GetAffectedTableIds() const { return affected_table_ids_; }
+  // The committed tables that the statement names as its target, even if it leaves them unchanged.
+  const std::set<ObjectId>& GetOpenedTableIds() const { return opened_table_ids_; }
+  bool HasChange() const { return !replaced_definitions_.empty(); }
+  // Whether the statement has skipped work because of a constraint whose build may yet fail.
+  bool DependsOnBuild() const { return depends_on_build_; }
   std::vector<Error>& GetNotices() { return notices_; }
 
  private:
@@ -263,6 +268,8 @@ class DdlEditor {
   // Keeps the definitions that were replaced alive, so that no pointer dangles during a statement.
   std::vector<std::shared_ptr<const void>> replaced_definitions_;
   std::set<ObjectId> affected_table_ids_;
+  std::set<ObjectId> opened_table_ids_;
+  bool depends_on_build_ = false;
   Options options_;
   ObjectId next_id_;
   std::vector<RowWork> row_work_;

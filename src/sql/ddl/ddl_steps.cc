@@ -20,6 +20,19 @@ Task<Status> RunEditor(DdlEditor& editor, const ast::Ddl& statement) {
   co_return editor.Apply(statement);
 }
 
+// The manager validates only a commit with a catalog change, so a statement without one must have
+// the same result under the newest catalog.
+Task<Status> CheckStatementHasNoEffect(const ast::Ddl& statement, const DdlContext& context,
+                                       Transaction& transaction, TransactionId builder_id) {
+  CO_RETURN_IF_ERROR(co_await transaction.TakeLatestSnapshot());
+  CO_ASSIGN_OR_RETURN(const CatalogPointer catalog,
+                      GetNewestCatalog(context.service, context.catalog));
+  if (catalog == context.catalog) co_return Status();
+  const Result<DdlEditor> trial = co_await EditCatalog(statement, context, catalog, builder_id);
+  if (trial.IsOk() && !trial->HasChange() && !trial->DependsOnBuild()) co_return Status();
+  co_return MakeConcurrentSchemaChangeError();
+}
+
 }  // namespace
 
 Task<Result<ObjectId>> ReserveObjectIds(TransactionService& service, uint32_t id_count) {
@@ -53,8 +66,10 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
 }
 
 Task<Status> LockTables(const std::set<ObjectId>& table_ids, GlobalLockMode mode,
-                        Transaction& transaction, const DdlContext& context) {
-  GlobalLockRequest request{.mode = mode, .client_id = context.client_id};
+                        Transaction& transaction, const DdlContext& context,
+                        bool has_deadlock_priority) {
+  GlobalLockRequest request{
+      .mode = mode, .client_id = context.client_id, .has_deadlock_priority = has_deadlock_priority};
   for (const ObjectId id : table_ids) request.keys.push_back(GlobalLockKey::ForTable(id));
   transaction.SetLockTimeout(context.lock_timeout);
   const Status status = co_await transaction.AcquireTransactionLock(std::move(request));
@@ -66,23 +81,35 @@ Task<Status> LockTables(const std::set<ObjectId>& table_ids, GlobalLockMode mode
 Task<Result<DdlEditor>> LockAffectedTables(const ast::Ddl& statement, const DdlContext& context,
                                            Transaction& transaction, GlobalLockMode mode,
                                            TransactionId builder_id) {
-  std::set<ObjectId> locked_ids;
+  std::map<GlobalLockMode, std::set<ObjectId>> locked_ids;
   while (true) {
     const CatalogPointer catalog = context.catalog;
     CO_ASSIGN_OR_RETURN(DdlEditor trial,
                         co_await EditCatalog(statement, context, catalog, builder_id));
-    const std::set<ObjectId>& table_ids = trial.GetAffectedTableIds();
-    if (!std::ranges::includes(locked_ids, table_ids)) {
-      CO_RETURN_IF_ERROR(co_await LockTables(table_ids, mode, transaction, context));
-      locked_ids.insert(table_ids.begin(), table_ids.end());
+    // A statement without a change excludes other DDL on its table, but no writer.
+    const std::set<ObjectId>& table_ids =
+        trial.HasChange() ? trial.GetAffectedTableIds() : trial.GetOpenedTableIds();
+    const GlobalLockMode lock_mode =
+        trial.HasChange() ? mode : GlobalLockMode::kShareUpdateExclusive;
+    if (!std::ranges::includes(locked_ids[lock_mode], table_ids)) {
+      CO_RETURN_IF_ERROR(co_await LockTables(table_ids, lock_mode, transaction, context));
+      locked_ids[lock_mode].insert(table_ids.begin(), table_ids.end());
       if (context.refresh_snapshot) CO_RETURN_IF_ERROR(co_await context.refresh_snapshot());
     }
-    if (context.catalog == catalog) co_return trial;
+    if (context.catalog != catalog) continue;
+    // The build has lost its lock, so it is about to be removed, or has ended since the snapshot.
+    if (trial.DependsOnBuild()) co_return MakeConcurrentSchemaChangeError();
+    if (!trial.HasChange()) {
+      CO_RETURN_IF_ERROR(
+          co_await CheckStatementHasNoEffect(statement, context, transaction, builder_id));
+    }
+    co_return trial;
   }
 }
 
 Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
                                   const DdlContext& context) {
+  transaction.SetLockTimeout(context.lock_timeout);
   if (!work.is_user_query) {
     CO_RETURN_IF_ERROR(co_await transaction.TakeLatestSnapshot());
     // Otherwise that snapshot may have rows of a later definition.

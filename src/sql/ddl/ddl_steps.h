@@ -19,10 +19,12 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
                                     std::optional<DdlEditor> trial = {});
 
 Task<Status> LockTables(const std::set<ObjectId>& table_ids, GlobalLockMode mode,
-                        Transaction& transaction, const DdlContext& context);
+                        Transaction& transaction, const DdlContext& context,
+                        bool has_deadlock_priority = false);
 
 // Locks the tables that `statement` affects in `transaction`, and returns its trial on
-// the catalog that `context` has afterwards.
+// the catalog that `context` has afterwards. Fails with 40001 if the statement skips work because
+// of an outdated definition or an unfinished build.
 Task<Result<DdlEditor>> LockAffectedTables(const ast::Ddl& statement, const DdlContext& context,
                                            Transaction& transaction, GlobalLockMode mode,
                                            TransactionId builder_id);

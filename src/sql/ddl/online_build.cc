@@ -144,13 +144,16 @@ bool CanRunOnline(const ast::Ddl& statement) {
   if (alter == nullptr) return std::holds_alternative<ast::CreateIndex>(statement.node);
   const bool adds_key =
       AddsPrimaryKey(statement) || AddsConstraint(statement, ast::Constraint::Kind::kUnique);
-  const auto may_reference_new_key = [&](const ast::Constraint& constraint) {
-    return adds_key && constraint.referenced_table.name == alter->name.name;
+  // A failed build could not undo USING INDEX, and a foreign key cannot reference an unfinished
+  // key.
+  const auto needs_one_transaction = [&](const ast::Constraint& constraint) {
+    return !constraint.index_name.empty() ||
+           (adds_key && constraint.referenced_table.name == alter->name.name);
   };
   return std::ranges::all_of(alter->actions, [&](const ast::AlterTableAction& action) {
     return action.kind == kSetNotNull ||
            (action.kind == kAddConstraint &&
-            std::ranges::none_of(action.constraints, may_reference_new_key));
+            std::ranges::none_of(action.constraints, needs_one_transaction));
   });
 }
 
@@ -177,7 +180,9 @@ Task<Status> RunOnline(const ast::Ddl& statement, const DdlContext& context, Ddl
 
   const TransactionId builder_id = builder->GetId();
   runner.lock_tables = [&](Transaction& transaction) {
-    return LockTables(table_ids, GlobalLockMode::kAccessExclusive, transaction, context);
+    // The removal of a deadlocked build would redefine its tables, and so abort the survivor too.
+    return LockTables(table_ids, GlobalLockMode::kAccessExclusive, transaction, context,
+                      /*has_deadlock_priority=*/true);
   };
   Status status = co_await runner.Run(kMaxAttemptCount, [&](Transaction&, CatalogPointer& catalog) {
     return PublishBuild(statement, context, builder_id, catalog, result);

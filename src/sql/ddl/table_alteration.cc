@@ -303,9 +303,17 @@ Status DdlEditor::RebindExpressions(const TableDefinition& old_table, TableDefin
 
 Status DdlEditor::ValidateConstraint(TableDefinition table, const std::string& name) {
   if (!HasConstraint(table, name)) return MakeMissingConstraintError(table, name);
+  if (std::ranges::count(table.checks, name, &CheckDefinition::name) == 0 &&
+      std::ranges::count(table.foreign_keys, name, &ForeignKeyDefinition::name) == 0) {
+    return MakeError(sql_state::kWrongObjectType,
+                     R"(constraint "{}" of relation "{}" is not a foreign key or check constraint)",
+                     name, table.name);
+  }
   ObjectId member_id = 0;
   VisitConstraints(table, [&](auto& member) {
-    if (member.name != name || member.state != BuildState::kNotValid) return;
+    if (member.name != name) return;
+    depends_on_build_ |= member.builder_id != kInvalidTransactionId;
+    if (member.state != BuildState::kNotValid) return;
     member.state = BuildState::kValid;
     member_id = member.id;
   });

@@ -48,7 +48,7 @@ Status DdlEditor::CopyMembers(const ast::TableLike& like, const TableDefinition&
     }
   }
   for (const CheckDefinition& check : source.checks) {
-    if (!like.includes_checks || check.state == BuildState::kBuilding) continue;
+    if (!like.includes_checks || check.builder_id != kInvalidTransactionId) continue;
     table.checks.push_back({.id = AllocateId(),
                             .name = check.name,
                             .condition = translate(check.condition),

@@ -99,7 +99,7 @@ class TableDumper {
   }
 
   void AddConstraint(const auto& constraint, std::vector<std::string>& statements_if_valid) {
-    if (constraint.state == BuildState::kBuilding) return;
+    if (constraint.builder_id != kInvalidTransactionId) return;
     (constraint.state == BuildState::kValid ? statements_if_valid : statements_.after_data)
         .push_back(fmt::format("ALTER TABLE {} ADD {}", name_, FormatConstraint(constraint)));
     AddConstraintComment(constraint);

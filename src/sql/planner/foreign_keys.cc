@@ -55,6 +55,11 @@ bool ChangesReferences(ReferentialAction action) {
 
 }  // namespace
 
+Error MakeUnfinishedBuildError(const std::string& name) {
+  return MakeError(sql_state::kSerializationFailure,
+                   R"(could not serialize access due to the concurrent build of "{}")", name);
+}
+
 void ForeignKeyPlanner::AddEnqueueNodes(Subplan& plan, const RowChange& change) {
   for (const ForeignKeyDefinition& key : change.table->foreign_keys) {
     if (change.new_row && AffectsColumns(change, key.columns)) AddOutgoingKey(plan, change, key);
@@ -121,7 +126,8 @@ void ForeignKeyPlanner::AddIncomingKey(Subplan& plan, const RowChange& change,
   Conjuncts conditions = MakeNullTests(values, false);
   conditions.push_back(MakeChangeCondition(builder_, change, key.referenced_columns));
   Enqueue(plan, step, values, conditions);
-  if (!ChangesReferences(step.GetAction())) return;
+  // A key whose build may yet fail must not delete or change rows.
+  if (!ChangesReferences(step.GetAction()) || key.builder_id != kInvalidTransactionId) return;
   if (step.is_update) {
     std::ranges::copy(SelectColumns(*change.new_row, key.referenced_columns),
                       std::back_inserter(values));
@@ -370,6 +376,8 @@ PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
                                 {.columns = {step.columns.begin(), step.columns.end()}});
   if (checks_pending_references_) {
     builder_.AddNode(plan, MakeMissingKeyError(step));
+  } else if (ChangesReferences(action) && step.key.builder_id != kInvalidTransactionId) {
+    builder_.AddNode(plan, physical::RaiseError{.error = MakeUnfinishedBuildError(step.key.name)});
   } else if (action == ReferentialAction::kCascade || action == ReferentialAction::kSetNull) {
     // The action has changed every reference that the transaction's snapshot shows.
     Error error = MakeError(sql_state::kSerializationFailure,

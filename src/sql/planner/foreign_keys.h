@@ -79,4 +79,7 @@ class ForeignKeyPlanner {
   bool checks_pending_references_ = false;
 };
 
+// The 40001 of a write whose effect depends on whether the online build of `name` succeeds.
+Error MakeUnfinishedBuildError(const std::string& name);
+
 }  // namespace snapshard::sql

@@ -1,5 +1,6 @@
 // Builds the nodes that lock and write rows.
 
+#include "sql/planner/foreign_keys.h"
 #include "sql/planner/row_changes.h"
 
 namespace snapshard::sql {
@@ -162,8 +163,12 @@ class ConflictHandler {
     std::vector<ExpressionPtr> keys;
     std::vector<ExpressionPtr> distribution_values;
     for (const ObjectId id : conflict_.arbiter_indexes) {
-      const std::vector<ColumnId> owner = AddConflictSearch(plan, *table_.FindIndex(id));
+      const IndexDefinition& index = *table_.FindIndex(id);
+      const std::vector<ColumnId> owner = AddConflictSearch(plan, index);
       keys.push_back(analysis_.MakeReference(owner[0]));
+      if (index.state == BuildState::kBuilding) {
+        AddConditionalError(plan, MakeIsNotNull(keys.back()), MakeUnfinishedBuildError(index.name));
+      }
       distribution_values.push_back(analysis_.MakeReference(owner[1]));
       if (!change_.is_update) builder_.AddFilter(plan, {MakeIsNull(keys.back())});
     }
@@ -191,8 +196,17 @@ class ConflictHandler {
     return table_.IsReplicated() ? TypeId::kBool : table_.columns[*table_.distribution_column].type;
   }
 
+  void AddConditionalError(Subplan& plan, const ExpressionPtr& condition, Error error) {
+    builder_.AddApply(plan, ApplyKind::kLeft, condition, [&] {
+      Subplan row = builder_.MakeSingleRow();
+      builder_.AddNode(row, physical::RaiseError{.error = std::move(error)});
+      return row;
+    });
+  }
+
   // Returns the columns of the conflicting row's key and distribution value.
   std::vector<ColumnId> AddConflictSearch(Subplan& plan, const IndexDefinition& index) {
+    builder_.RecordTableAccess(table_, TableAccess::kConflictSearch);
     const std::vector<ColumnId> owner = {
         builder_.AddColumn("conflict_key", TypeId::kBytea),
         builder_.AddColumn("conflict_shard_key", GetDistributionType())};

@@ -185,12 +185,11 @@ TEST(DdlEditorTest, StartsCascadingOnlyAfterTheBuild) {
   CHECK_OK(database.Run("CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int)"));
   CHECK_OK(database.Run(
       "ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES parent ON DELETE CASCADE", 1));
-  const auto get_action = [&] {
-    return database.Find("parent").table->incoming_foreign_keys.at(0).on_delete;
-  };
-  EXPECT_EQ(get_action(), ReferentialAction::kNoAction);
+  const auto get_key = [&] { return database.Find("parent").table->incoming_foreign_keys.at(0); };
+  EXPECT_EQ(get_key().builder_id, 1);
   database.FinishBuild(1, true);
-  EXPECT_EQ(get_action(), ReferentialAction::kCascade);
+  EXPECT_EQ(get_key().builder_id, kInvalidTransactionId);
+  EXPECT_EQ(get_key().on_delete, ReferentialAction::kCascade);
 }
 
 TEST(DdlEditorTest, FormatsDefinitionsWithCurrentNames) {
