@@ -11,6 +11,7 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   src/sql/executor/write_operators.cc:193 keeps that lock until the transaction ends.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: DO NOTHING checks an existing row or index entry with `ShardAccess::ProbeRow()`, which keeps no lock and does not wait for a
+transaction that has only locked the row.
 
 Test: `tests/regressions/commit_insert_do_nothing_locks_existing_row.py`.

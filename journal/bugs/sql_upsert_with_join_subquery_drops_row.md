@@ -12,6 +12,7 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   written. src/sql/executor/write_operators.cc:226 then discards it as a second update of one row.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: above `SplitBatches`, a correlated subquery with an aggregate is not joined in batches, but runs once per row.
+`tests/sql/cases/write_order.sql` covers the other forms of subqueries too.
 
 Test: `tests/regressions/sql_upsert_with_join_subquery_drops_row.py`.

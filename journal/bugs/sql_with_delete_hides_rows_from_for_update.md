@@ -12,6 +12,9 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   command has deleted. The order also decides which of two writes of one row wins.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a modifying WITH query runs before the statement only if that reads it. The others follow it in reverse order, as in PostgreSQL. This
+changes which of two writes of one row wins, and an unread DELETE no longer frees a key for the statement's INSERT. A WITH query that is
+read still runs to its end first, where PostgreSQL interleaves it with its reader. `tests/sql/cases/write_order.sql` compares the orders
+with PostgreSQL.
 
 Test: `tests/regressions/sql_with_delete_hides_rows_from_for_update.py`.

@@ -11,7 +11,7 @@
 
 namespace snapshard::sql {
 
-// Work that precedes the root of a statement.
+// Work in the command of the root. It precedes the root, unless `follows_root` is set.
 struct InitialStep {
   PhysicalNode node;
   // Receives the only value of an uncorrelated subquery.
@@ -21,6 +21,8 @@ struct InitialStep {
   // Set if the statement may not evaluate the subquery. Receives NULL, or the encoded error of
   // its evaluation, which the expressions that read `parameter` then raise.
   std::optional<uint32_t> error_parameter;
+  // It is a WITH query that modifies a table and that the root does not read, or an input of one.
+  bool follows_root = false;
 };
 
 // Work that follows the root, for foreign keys. It runs as a command of its own whenever its queue

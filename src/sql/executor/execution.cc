@@ -76,7 +76,8 @@ class StatementExecution final : public Execution {
         for (const TableAccess& access : accesses.GetAccesses())
           transaction.RecordTableAccess(access);
       }
-      if (!plan_->initial_steps.empty()) CO_RETURN_IF_ERROR(co_await RunInitialSteps());
+      if (!plan_->initial_steps.empty())
+        CO_RETURN_IF_ERROR(co_await RunInitialSteps(/*follows_root=*/false));
       root_ = CreateOperator(plan_->root, state_);
     }
     if (stored_rows_) co_return ReadStoredRows(batch);
@@ -90,6 +91,8 @@ class StatementExecution final : public Execution {
     if (!root_->IsFinished()) co_return {};
 
     root_.reset();
+    if (!plan_->initial_steps.empty())
+      CO_RETURN_IF_ERROR(co_await RunInitialSteps(/*follows_root=*/true));
     if (!plan_->deferred_steps.empty()) CO_RETURN_IF_ERROR(co_await RunDeferredSteps());
     if (!coordinator_.pending_writes.empty())
       CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state_, 0));
@@ -110,8 +113,9 @@ class StatementExecution final : public Execution {
     }
   }
 
-  Task<Status> RunInitialSteps() {
+  Task<Status> RunInitialSteps(bool follows_root) {
     for (const InitialStep& step : plan_->initial_steps) {
+      if (step.follows_root != follows_root) continue;
       RowBuffer rows(step.node.columns.size(), state_.memory_budget_bytes);
       const Status status =
           co_await RunToEnd(step.node, [&](RowView row) { return rows.AddRow(row); });
@@ -137,7 +141,7 @@ class StatementExecution final : public Execution {
     state_.parameters.resize(plan_->statement_parameter_count);
     state_.parameters.resize(plan_->parameter_names.size());
     state_.context.parameters = state_.parameters;
-    return RunInitialSteps();
+    return RunInitialSteps(/*follows_root=*/false);
   }
 
   Task<Status> RunDeferredSteps() {

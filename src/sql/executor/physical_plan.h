@@ -294,7 +294,7 @@ struct FindConflict {
   StoredTable table;
   ObjectId index_id = 0;
   std::vector<ColumnSource> values;
-  LockMode existing_row_mode = LockMode::kKeyShare;
+  LockMode existing_row_mode = LockMode::kKeyShare;  // A lock in kKeyShare mode is not kept.
   SNAPSHARD_FIELDS(table, index_id, values, existing_row_mode)
 };
 

@@ -191,12 +191,7 @@ class FindConflictOperator final : public PerRowOperator<physical::FindConflict>
                         operation_.table.ComputeEntry(index, new_row, "", state_.context));
     if (!entry || !entry->is_unique) co_return true;
 
-    CO_ASSIGN_OR_RETURN(const auto visible_value, co_await state_.shard->Read(entry->key));
-    LockMode mode = LockMode::kUpdate;
-    if (visible_value)
-      mode = index.is_clustered ? operation_.existing_row_mode : LockMode::kKeyShare;
-    CO_ASSIGN_OR_RETURN(const LockedRow locked,
-                        co_await state_.shard->Lock(entry->key, mode, LockWaitPolicy::kWait));
+    CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(index, entry->key));
     if (!locked.value) co_return true;
 
     const std::span<Value> owner = row.last(2);
@@ -208,6 +203,19 @@ class FindConflictOperator final : public PerRowOperator<physical::FindConflict>
       CO_RETURN_IF_ERROR(ReadRow(bytes, owner.first(index.is_global ? 2 : 1)));
     }
     co_return true;
+  }
+
+  Task<Result<LockedRow>> LockEntry(const IndexDefinition& index, std::string_view key) {
+    ShardAccess& shard = *state_.shard;
+    CO_ASSIGN_OR_RETURN(const auto visible_value, co_await shard.Read(key));
+    LockMode mode = LockMode::kUpdate;
+    if (visible_value && operation_.existing_row_mode == LockMode::kKeyShare) {
+      CO_ASSIGN_OR_RETURN(const LockedRow existing, co_await shard.ProbeRow(key));
+      if (existing.value) co_return existing;
+    } else if (visible_value) {
+      mode = index.is_clustered ? operation_.existing_row_mode : LockMode::kKeyShare;
+    }
+    co_return co_await shard.Lock(key, mode, LockWaitPolicy::kWait);
   }
 };
 

@@ -49,9 +49,6 @@ PlanBuilder::~PlanBuilder() = default;
 Result<ExecutablePlan> PlanBuilder::BuildStatement() {
   BoundStatement& statement = GetAnalysis().GetStatement();
   ExecutablePlan& plan = GetPlan();
-  for (uint32_t index = 0; index < statement.common_tables.size(); ++index) {
-    if (ModifiesTable(statement.common_tables[index].plan)) PlanSharedTable(index);
-  }
   is_counting_rows_ = true;
   plan.returns_rows = !statement.output_columns.empty() || !ModifiesTable(statement.root);
   plan.returns_rows &= !std::holds_alternative<BuildIndex>(statement.root.operation);
@@ -65,13 +62,20 @@ Result<ExecutablePlan> PlanBuilder::BuildStatement() {
     plan.root = BuildEffects(statement.root);
   }
   is_counting_rows_ = false;
+  // As in PostgreSQL, the modifications that the root does not read follow it, the last one first.
+  const size_t preceding_step_count = plan.initial_steps.size();
+  for (size_t index = statement.common_tables.size(); index-- > 0;) {
+    if (ModifiesTable(statement.common_tables[index].plan)) PlanSharedTable(index);
+  }
+  const auto following_steps = std::span(plan.initial_steps).subspan(preceding_step_count);
+  for (InitialStep& step : following_steps) step.follows_root = true;
   if (foreign_key_planner_) foreign_key_planner_->BuildSteps();
   RETURN_IF_ERROR(GetStatus());
 
-  if (plan.deferred_steps.empty()) {
-    MarkLastRequests(plan.root);
-  } else {
+  if (!plan.deferred_steps.empty()) {
     MarkLastRequests(plan.deferred_steps.back().node);
+  } else {
+    MarkLastRequests(following_steps.empty() ? plan.root : plan.initial_steps.back().node);
   }
   plan.columns = std::move(statement.columns);
   return std::move(plan);

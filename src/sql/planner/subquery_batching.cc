@@ -76,6 +76,11 @@ bool SendsRequestsInEachRun(const PhysicalNode& node) {
          std::ranges::any_of(node.children, SendsRequestsInEachRun);
 }
 
+bool SplitsBatches(const PhysicalNode& node) {
+  return std::holds_alternative<physical::SplitBatches>(node.operation) ||
+         (!node.children.empty() && SplitsBatches(node.children[0]));
+}
+
 // Adds `step` as a left join of the rows that pass `guard`. Returns a column that is TRUE for a
 // match, and otherwise NULL.
 ExpressionPtr AddStep(PlanBuilder& builder, Subplan& plan, const PlanNode& step,
@@ -140,7 +145,8 @@ void AddCorrelatedSubquery(PlanBuilder& builder, Subplan& plan, const Subquery& 
                            absl::FunctionRef<void(Subplan&)> add_apply) {
   std::optional<JoinChain> chain =
       plan.row_count < kMinBatchedRowCount ? std::nullopt : MatchJoinChain(subquery, builder);
-  if (!chain) return add_apply(plan);
+  // An aggregate reads the next batch before it yields the last row of the current one.
+  if (!chain || (chain->aggregate != nullptr && SplitsBatches(plan.node))) return add_apply(plan);
   Subplan trial = MakePlaceholder(plan);
   add_apply(trial);
   if (!SendsRequestsInEachRun(trial.node.children[1])) return add_apply(plan);
