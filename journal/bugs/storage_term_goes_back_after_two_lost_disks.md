@@ -12,6 +12,8 @@ has registered. src/manager/manager_state.cc:115 ignores its registration, src/d
 src/datanode/primary.cc:99 sees the higher registered_term in each heartbeat reply without acting on it.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a primary whose heartbeat reply names a higher term, or another member for its own term, steps down and raises its term, so the next primary can register.
+The group then serves only if [it has every committed write](group_with_old_disks_serves_partial_commits.md).
+`LostStateTest.DataGroupThatHasLostOnlyATermServes` covers the equal term.
 
 Test: `tests/regressions/storage_term_goes_back_after_two_lost_disks.py`.

@@ -82,6 +82,7 @@ void GroupState::Apply(LogIndex index, std::string_view payload) {
 }
 
 void GroupState::ApplyRecord(const PrepareRecord& record) {
+  progress_.last_write_index = std::max(progress_.last_write_index, applied_index_);
   std::unique_ptr<LoggedTransaction>& transaction = prepared_[record.transaction_id];
   if (transaction == nullptr) {
     transaction = std::make_unique<LoggedTransaction>();
@@ -100,6 +101,9 @@ void GroupState::ApplyRecord(const PrepareRecord& record) {
 }
 
 void GroupState::ApplyRecord(const DecisionRecord& record) {
+  if (record.is_committed) {
+    progress_.last_commit_version = std::max(progress_.last_commit_version, record.version);
+  }
   if (applied_index_ > progress_.spill_index && bulk_loads_.IsUndecided(record.transaction_id)) {
     bulk_loads_.Decide(record.transaction_id, record.is_committed);
     if (listener_ != nullptr) listener_->HandleBulkLoadDecision();
@@ -115,6 +119,8 @@ void GroupState::ApplyRecord(const DecisionRecord& record) {
   transaction->decision_index = applied_index_;
   const bool is_stored = applied_index_ <= progress_.written_index;
   if (record.is_committed && !is_stored && !write_set.segments.empty()) {
+    progress_.committed_write_index =
+        std::max(progress_.committed_write_index, write_set.prepare_index);
     unsubmitted_size_ += transaction->size;
     committed_.push_back(std::move(transaction));
   } else {
@@ -141,6 +147,7 @@ void GroupState::ApplyRecord(const CleanupRecord& record) {
 }
 
 void GroupState::ApplyRecord(const SpillRecord& record) {
+  progress_.last_write_index = std::max(progress_.last_write_index, applied_index_);
   if (applied_index_ <= progress_.spill_index) return;
   std::optional<std::string_view> first_key;
   std::string_view last_key;
@@ -169,6 +176,16 @@ void GroupState::RemoveTransaction(std::unique_ptr<LoggedTransaction> transactio
 size_t GroupState::GetBacklogSize() const {
   if (job_sizes_.empty()) return 0;
   return std::accumulate(std::next(job_sizes_.begin()), job_sizes_.end(), unsubmitted_size_);
+}
+
+LogIndex GroupState::GetWriteIndex(TransactionId transaction_id) const {
+  const bool is_logged =
+      prepared_.contains(transaction_id) || bulk_loads_.IsUndecided(transaction_id);
+  return is_logged ? progress_.last_write_index : 0;
+}
+
+SnapshotVersion GroupState::GetKnownVersion() const {
+  return std::max(progress_.last_commit_version, progress_.retention.horizon);
 }
 
 bool GroupState::IsRetained(SnapshotVersion version) const {
@@ -321,12 +338,7 @@ void GroupState::CreateCheckpoint(const Path& directory, Function<void(Result<Lo
     ASSIGN_OR_RETURN(const Progress progress, LoadProgress());
     return progress.replay_index;
   };
-  RunBlockingCall(*worker_, create_checkpoint,
-                  [this, done = std::move(done)](Result<LogIndex> index) mutable {
-                    if (index.GetStatus().HasCode(sql_state::kDataCorrupted))
-                      return environment_.stop_node(index.GetStatus());
-                    done(std::move(index));
-                  });
+  RunBlockingCall(*worker_, create_checkpoint, std::move(done));
 }
 
 void GroupState::InstallCheckpoint(const Path& directory, Function<void(Status)> done) {

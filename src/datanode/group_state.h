@@ -75,6 +75,13 @@ class GroupState {
   const CommittedTransactions& GetCommittedTransactions() const { return committed_; }
   const Retention& GetRetention() const { return progress_.retention; }
   SnapshotVersion GetDroppedThroughVersion() const { return progress_.dropped_through_version; }
+  // The index of the last prepare or spill.
+  LogIndex GetLastWriteIndex() const { return progress_.last_write_index; }
+  // As in data_protocol::Response.
+  LogIndex GetWriteIndex(TransactionId transaction_id) const;
+  // As in group_protocol::Heartbeat.
+  LogIndex GetCommittedWriteIndex() const { return progress_.committed_write_index; }
+  SnapshotVersion GetKnownVersion() const;
 
   // Whether every row version that the snapshot sees is kept. Once false, it stays false.
   bool IsRetained(SnapshotVersion version) const;
@@ -99,9 +106,13 @@ class GroupState {
     // The row store and `bulk_loads` reflect the spills, and their decisions, up to this index.
     LogIndex spill_index = 0;
     BulkLoads bulk_loads;
+    LogIndex last_write_index = 0;
+    LogIndex committed_write_index = 0;
+    SnapshotVersion last_commit_version = 0;
 
     SNAPSHARD_FIELDS(replay_index, written_index, retention, dropped_through_version, spill_index,
                      bulk_loads)
+    SNAPSHARD_ADDED_FIELDS(last_write_index, committed_write_index, last_commit_version)
   };
 
   struct Spill {

@@ -71,7 +71,7 @@ Primary::~Primary() {
 }
 
 void Primary::AcceptLink(std::unique_ptr<Link> link) {
-  if (!transactions_.IsReady()) return;
+  if (!is_registered_ || !transactions_.IsReady()) return;
   const uint64_t link_id = ++last_link_id_;
   links_[link_id] = std::make_unique<CoordinatorLink>(context_, link_id, std::move(link),
                                                       [this, link_id] { links_.erase(link_id); });
@@ -85,12 +85,17 @@ group_protocol::Heartbeat Primary::BuildHeartbeat() const {
   return {.term = context_.term,
           .unresolved_ids = transactions_.ListUnresolvedIds(),
           .dropped_through_version = state_.GetDroppedThroughVersion(),
-          .decided_before_id = std::min(manager_xmin_, FindMinUndecidedId(state_))};
+          .decided_before_id = std::min(manager_xmin_, FindMinUndecidedId(state_)),
+          .applied_index = state_.GetAppliedIndex(),
+          .known_version = std::max(state_.GetKnownVersion(), mirror_.GetLatest().GetVersion()),
+          .committed_write_index = state_.GetCommittedWriteIndex()};
 }
 
 void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   last_reply_time_ = environment_.loop.GetTime();
   for (auto& probe : probes_) probe.reset();
+  is_registered_ = CheckRegistration(reply);
+  if (!is_registered_) return;
   manager_xmin_ = std::max(manager_xmin_, reply.xmin);
   for (const auto& [transaction_id, is_committed] : reply.finished_transactions) {
     transactions_.Decide({transaction_id, is_committed, reply.version});
@@ -100,6 +105,21 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
     StartHandover(std::nullopt, "most coordinators cannot reach it");
   }
   ProposeCleanup(std::move(reply));
+}
+
+bool Primary::CheckRegistration(const group_protocol::HeartbeatReply& reply) {
+  // Either this member is deposed, or the group has forgotten terms with the disks of two members.
+  if (reply.registered_term > context_.term || reply.is_other_member_registered) {
+    log_.AdvanceTerm(std::max(reply.registered_term, context_.term + 1));
+    return false;
+  }
+  if (reply.committed_write_index <= state_.GetLastWriteIndex()) return true;
+  environment_.stop_node(
+      MakeError(sql_state::kDataCorrupted,
+                "the group has lost committed writes: its last write has log index {}, but the "
+                "manager has committed index {}; restore the newest data directories, or a backup",
+                state_.GetLastWriteIndex(), reply.committed_write_index));
+  return false;
 }
 
 void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {

@@ -27,6 +27,8 @@ class Primary {
  private:
   group_protocol::Heartbeat BuildHeartbeat() const;
   void HandleHeartbeatReply(group_protocol::HeartbeatReply reply);
+  // Returns whether this member may serve. Otherwise it steps down or stops.
+  bool CheckRegistration(const group_protocol::HeartbeatReply& reply);
   void ProposeCleanup(group_protocol::HeartbeatReply reply);
   void RunPeriodicWork();
   bool IsBlockedByStore() const;
@@ -49,6 +51,7 @@ class Primary {
 
   HeartbeatSender heartbeat_sender_;
   TransactionId manager_xmin_ = kInvalidTransactionId;
+  bool is_registered_ = false;
   TimePoint last_reply_time_;
   TimePoint next_handover_time_;
   std::array<std::optional<ManagerProbe>, kMemberCount> probes_;

@@ -227,7 +227,10 @@ void Request::SendResponse(Response response) {
 void Request::Finish(Result<ResultChunk> result) {
   const Status status = result.GetStatus();
   Response response{.status = status, .is_fatal = !fatal_error_.IsOk()};
-  if (status.IsOk() && message_.prepares) response.vote_index = owner_.RegisterVote();
+  if (status.IsOk() && message_.prepares) {
+    response.vote_index = owner_.RegisterVote();
+    response.write_index = context_.state.GetWriteIndex(message_.transaction_id);
+  }
   if (result.IsOk()) response.chunk = *std::move(result);
   SendResponse(std::move(response));
   // No savepoint can revive such a transaction, so a contended row need not wait for its abort.

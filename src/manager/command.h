@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "common/fields.h"
@@ -29,7 +30,9 @@ struct ForgetSession {
 // Ignored unless the term is above the group's registered one.
 struct RegisterPrimary {
   Route route;
+  std::optional<uint64_t> applied_index;
   SNAPSHARD_FIELDS(route)
+  SNAPSHARD_ADDED_FIELDS(applied_index)
 };
 
 // Every group has removed the storage that was dropped up to `version`.
@@ -44,9 +47,16 @@ struct ForgetOutcomes {
   SNAPSHARD_FIELDS(end_id)
 };
 
+// `reporter` has seen a later state than the primary that proposed this. A deposed primary cannot
+// commit an entry, so the command proves that the manager group has lost committed entries.
+struct RecordStateLoss {
+  NodeId reporter;
+  SNAPSHARD_FIELDS(reporter)
+};
+
 // An entry of the manager's log is a step: one or more encoded commands, one after the other.
 using Command = std::variant<OpenSession, Batch, ExpireSession, ForgetSession, RegisterPrimary,
-                             ForgetDroppedStorage, ForgetOutcomes>;
+                             ForgetDroppedStorage, ForgetOutcomes, RecordStateLoss>;
 
 // Keeps the begins of one step within kMaxDeltaBeginCount.
 inline constexpr size_t kMaxStepCommandCount =

@@ -60,6 +60,13 @@ void Manager::Apply(LogIndex index, std::string_view payload) {
   auto commands = primary_ != nullptr ? primary_->TakeProposedCommands(index) : std::nullopt;
   if (!commands) commands = DecodeStep(payload);
   const auto opened_session_ids = store_->ApplyStep(index, *commands);
+  if (const std::optional<NodeId> reporter = GetState().GetStateLossReporter()) {
+    return environment_.stop_node(
+        MakeError(sql_state::kDataCorrupted,
+                  "the manager group has lost committed entries: {} has seen a later state; "
+                  "restore the newest data directories, or a backup",
+                  reporter->GetName()));
+  }
   if (primary_ != nullptr) primary_->HandleStepApplied(index, opened_session_ids);
 }
 

@@ -15,6 +15,14 @@ using session_protocol::SubmitBatch;
 constexpr size_t kStepSizeThreshold = size_t{1} << 20;
 static_assert(kStepSizeThreshold + session_protocol::kMaxRequestSize <= kMaxLogEntrySize);
 
+bool HasSeenLaterState(GroupId group, const Heartbeat& heartbeat, const ManagerState& state) {
+  const WriteIndexes indexes = state.GetWriteIndexes(group);
+  return heartbeat.known_version > state.GetVersion() ||
+         (indexes.untracked_index > 0 &&
+          heartbeat.committed_write_index >
+              std::max(indexes.committed_index, indexes.untracked_index));
+}
+
 }  // namespace
 
 class ManagerPrimary::Connection final : public LinkHandler {
@@ -124,6 +132,9 @@ Status ManagerPrimary::Handle(Connection& connection, SubmitBatch& submit) {
   if (submit.batch.begin_count > session_protocol::kMaxBatchBeginCount) {
     return MakeError(sql_state::kProtocolViolation, "batch of {} begins", submit.batch.begin_count);
   }
+  if (std::max(connection.sent_version, submit.known_version) > store_.GetState().GetVersion()) {
+    AddCommand(RecordStateLoss{connection.link->GetPeer()}, {});
+  }
   ++connection.pending_request_count;
   connection.session_id = submit.batch.session_id;
   connection.sent_version = std::max(connection.sent_version, submit.known_version);
@@ -145,6 +156,11 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
                      environment_.group_count);
   }
   RecordContact(peer);
+  if (HasSeenLaterState(peer.group, heartbeat, store_.GetState())) {
+    AddCommand(RecordStateLoss{peer}, {});
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     "it knows a later state of the manager");
+  }
   SnapshotVersion& dropped_through_version = dropped_through_versions_[peer.group];
   dropped_through_version = std::max(dropped_through_version, heartbeat.dropped_through_version);
   outcome_retention_.RecordHeartbeat(peer.group, heartbeat, store_.GetState());
@@ -155,7 +171,7 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
     return {};
   }
   ++connection.pending_request_count;
-  const RegisterPrimary command{{peer.group, heartbeat.term, peer.index}};
+  const RegisterPrimary command{{peer.group, heartbeat.term, peer.index}, heartbeat.applied_index};
   AddCommand(command, {connection.id, std::move(heartbeat)});
   return {};
 }
@@ -241,6 +257,8 @@ void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbea
   auto reply = BuildHeartbeatReply(peer.group, heartbeat, store_);
   if (!reply.IsOk()) return environment_.stop_node(reply.GetStatus());
   reply->xmin = xmin_;
+  const std::optional<Route> route = store_.GetState().FindRoute(peer.group);
+  reply->is_other_member_registered = route && route->member_index != peer.index;
   reply->is_unreachable =
       failure_detector_.IsUnreachable({peer.group, heartbeat.term, peer.index}, store_.GetState());
   connection.link->Send(*reply);

@@ -115,6 +115,14 @@ void ManagerState::Apply(const RegisterPrimary& command, Step& step) {
   if (command.route.term <= GetRegisteredTerm(command.route.group)) return;
   routes_[command.route.group] = {.route = command.route, .version = step.version};
   routes_version_ = step.version;
+  if (command.applied_index) {
+    write_indexes_.try_emplace(command.route.group,
+                               WriteIndexes{.untracked_index = *command.applied_index});
+  }
+}
+
+void ManagerState::Apply(const RecordStateLoss& command, Step& /*step*/) {
+  state_loss_reporter_ = command.reporter;
 }
 
 void ManagerState::Apply(const ForgetDroppedStorage& command, Step& /*step*/) {
@@ -142,8 +150,15 @@ std::optional<RejectionReason> ManagerState::DecideCommit(const Commit& commit,
   if (!Finish(id, session_id, step)) return RejectionReason::kNotInFlight;
   if (!reason && locks_.IsExcluded(commit)) reason = RejectionReason::kTableLocked;
   if (!reason) reason = catalog_.ApplyCommit(commit, step.version);
-  if (reason) RecordAbort(id, step);
+  reason ? RecordAbort(id, step) : RecordWriteIndexes(commit);
   return reason;
+}
+
+void ManagerState::RecordWriteIndexes(const Commit& commit) {
+  for (const auto& [group, index] : commit.write_indexes) {
+    uint64_t& committed_index = write_indexes_[group].committed_index;
+    committed_index = std::max(committed_index, index);
+  }
 }
 
 void ManagerState::DecideDeferredCommits(Step& step) {
@@ -217,9 +232,18 @@ Retention ManagerState::ComputeRetention() const {
   return retention;
 }
 
+WriteIndexes ManagerState::GetWriteIndexes(GroupId group) const {
+  const auto entry = write_indexes_.find(group);
+  return entry == write_indexes_.end() ? WriteIndexes() : entry->second;
+}
+
 Term ManagerState::GetRegisteredTerm(GroupId group) const {
+  return FindRoute(group).value_or(Route()).term;
+}
+
+std::optional<Route> ManagerState::FindRoute(GroupId group) const {
   const auto entry = routes_.find(group);
-  return entry == routes_.end() ? 0 : entry->second.route.term;
+  return entry == routes_.end() ? std::nullopt : std::optional(entry->second.route);
 }
 
 std::vector<Route> ManagerState::ListRoutesChangedAfter(SnapshotVersion version) const {

@@ -33,6 +33,16 @@ struct Session {
   SNAPSHARD_FIELDS(proxy, is_expired, last_sequence, recent_results, retention)
 };
 
+// Positions in the log of a data group.
+struct WriteIndexes {
+  uint64_t committed_index = 0;  // The highest in the write_indexes of a recorded commit.
+  // Commits in data format 2 have no write_indexes. Their writes lie at or below this index,
+  // which is 0 until the group has registered a primary in a later format.
+  uint64_t untracked_index = 0;
+
+  SNAPSHARD_FIELDS(committed_index, untracked_index)
+};
+
 struct StepResult {
   // For each OpenSession the new session, and 0 for the other commands.
   std::vector<SessionId> opened_session_ids;
@@ -67,15 +77,20 @@ class ManagerState {
   Retention ComputeRetention() const;
 
   Term GetRegisteredTerm(GroupId group) const;
+  std::optional<Route> FindRoute(GroupId group) const;
   std::vector<Route> ListRoutesChangedAfter(SnapshotVersion version) const;
   SnapshotVersion GetRoutesVersion() const { return routes_version_; }
+
+  WriteIndexes GetWriteIndexes(GroupId group) const;
+  // Set by RecordStateLoss, and never cleared.
+  std::optional<NodeId> GetStateLossReporter() const { return state_loss_reporter_; }
 
   const CatalogState& GetCatalog() const { return catalog_; }
   const GlobalLockTable& GetLocks() const { return locks_; }
 
   SNAPSHARD_FIELDS(version_, xmax_, in_flight_, next_session_id_, sessions_, routes_,
                    routes_version_, catalog_)
-  SNAPSHARD_ADDED_FIELDS(locks_, dependencies_)
+  SNAPSHARD_ADDED_FIELDS(locks_, dependencies_, write_indexes_, state_loss_reporter_)
 
  private:
   struct Step;
@@ -93,11 +108,13 @@ class ManagerState {
   void Apply(const RegisterPrimary& command, Step& step);
   void Apply(const ForgetDroppedStorage& command, Step& step);
   void Apply(const ForgetOutcomes& command, Step& step);
+  void Apply(const RecordStateLoss& command, Step& step);
 
   // Commits, aborts or defers the transaction. Returns nothing if it has committed.
   std::optional<session_protocol::RejectionReason> DecideCommit(
       const session_protocol::Commit& commit, SessionId session_id, Step& step);
   void DecideDeferredCommits(Step& step);
+  void RecordWriteIndexes(const session_protocol::Commit& commit);
   void RecordAbort(TransactionId transaction_id, Step& step);
   // Removes the ID from the list. Returns false unless it was in flight and owned by the session.
   bool Finish(TransactionId transaction_id, SessionId session_id, Step& step);
@@ -116,6 +133,8 @@ class ManagerState {
   CatalogState catalog_;
   GlobalLockTable locks_;
   CommitDependencies dependencies_;
+  std::map<GroupId, WriteIndexes> write_indexes_;
+  std::optional<NodeId> state_loss_reporter_;
 };
 
 }  // namespace snapshard::manager

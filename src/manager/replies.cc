@@ -44,7 +44,8 @@ Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(
       .registered_term = state.GetRegisteredTerm(group),
       .version = state.GetVersion(),
       .retention = state.ComputeRetention(),
-      .dropped_through_version = heartbeat.dropped_through_version};
+      .dropped_through_version = heartbeat.dropped_through_version,
+      .committed_write_index = state.GetWriteIndexes(group).committed_index};
 
   for (const TransactionId id : heartbeat.unresolved_ids) {
     ASSIGN_OR_RETURN(const auto outcome, store.FindOutcome(id));

@@ -23,8 +23,13 @@ struct Heartbeat {
   // The group's replicated log has the decision of each of its committed transactions below this
   // ID. At most the xmin of an earlier reply.
   TransactionId decided_before_id = kInvalidTransactionId;
+  uint64_t applied_index = 0;
+  // The manager has reached this version, and has committed the prepare at this log index.
+  SnapshotVersion known_version = 0;
+  uint64_t committed_write_index = 0;
 
-  SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id)
+  SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id, applied_index,
+                   known_version, committed_write_index)
 };
 
 struct FinishedTransaction {
@@ -53,9 +58,13 @@ struct HeartbeatReply {
   std::vector<StorageId> dropped_storage_ids;
   // Most coordinators have reported for about two seconds that they cannot reach this primary.
   bool is_unreachable = false;
+  bool is_other_member_registered = false;
+  // The recorded commits need the writes in the group's log up to this index.
+  uint64_t committed_write_index = 0;
 
   SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
-                   dropped_through_version, dropped_storage_ids, is_unreachable)
+                   dropped_through_version, dropped_storage_ids, is_unreachable,
+                   is_other_member_registered, committed_write_index)
 };
 
 }  // namespace snapshard::group_protocol

@@ -65,9 +65,11 @@ struct Commit {
   std::vector<TransactionId> predecessor_ids;  // It commits only with or after all of them.
   // It has read them without locks, and counts as having done so at its commit.
   TableIds read_table_ids;
+  // For each participant, a log index that covers the transaction's writes.
+  boost::container::small_vector<std::pair<GroupId, uint64_t>, 2> write_indexes;
 
   SNAPSHARD_FIELDS(transaction_id, base_version, used_table_ids, catalog_change)
-  SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids, read_table_ids)
+  SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids, read_table_ids, write_indexes)
 };
 
 struct CounterOperation {

@@ -1,6 +1,5 @@
 """If two managers lose their directories while the third was down, managers abort on a CHECK, and rows that were committed while all three were healthy vanish.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare fault
 Promise: O15, G1, P1, P4
@@ -53,6 +52,9 @@ def reproduce(is_control):
             result = storage_support.run_with_retries(url, "SELECT count(*), sum(balance), txid_current() FROM accounts", timeout_s=0)
         if isinstance(result, tuple) and result[:2] != (100, 1000):
             violations.append(f"count(*) and sum(balance) are {result[:2]}; expected (100, 1000)")
+        has_logged_loss = any(storage_support.find_log_lines(cluster, name, "has lost committed entries") for name in storage_support.MANAGERS)
+        if not isinstance(result, tuple) and (is_control or not has_logged_loss):
+            violations.append("the cluster does not serve, although no manager has reported a real loss")
         print("the last result:", repr(result))
         return violations
 

@@ -298,6 +298,10 @@ Task<Status> DistributedTransaction::Commit() {
       GetId(), *attempt_.start.shared_snapshot, locks_.GetTableAccesses(), catalog_change_.get());
   request.is_provisional = !IsSnapshotConfirmed() || attempt_.HasUncheckedCatalogRead();
   request.predecessor_ids = attempt_.predecessor_ids;
+  for (const Participant& participant : attempt_.participants) {
+    request.write_indexes.emplace_back(participant.client->GetRoute().group,
+                                       participant.client->GetWriteIndex());
+  }
   if (!IsSnapshotConfirmed()) request.read_table_ids = attempt_.stable_table_ids;
   Status status = co_await cluster_.proxy.Commit(std::move(request));
   context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;

@@ -72,6 +72,8 @@ class GroupClient final : private LinkHandler {
   // Counts the open links that have broken. The primary drops a link's unprepared transactions.
   uint64_t GetLinkEpoch() const { return link_epoch_; }
   CopyTracker& GetCopyTracker() { return copy_tracker_; }
+  // The highest Response::write_index so far.
+  uint64_t GetWriteIndex() const { return write_index_; }
 
   // Dropped unless the link is open.
   void Send(const data_protocol::Request& request);
@@ -99,6 +101,7 @@ class GroupClient final : private LinkHandler {
   bool is_open_ = false;
   uint64_t link_epoch_ = 0;
   CopyTracker copy_tracker_{environment_.loop};
+  uint64_t write_index_ = 0;
   TimePoint outage_start_time_;
   TimePoint unreachable_time_;
   std::unique_ptr<Timer> timer_;  // Runs while the link is not open.

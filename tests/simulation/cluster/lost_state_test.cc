@@ -1,0 +1,131 @@
+// Groups that lose committed entries on all members, which only another node can detect.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "replication/log_format.h"
+#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/environment/fault_injector.h"
+
+namespace snapshard::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+class LostStateTest : public testing::Test {
+ protected:
+  LostStateTest() {
+    simulation_.RunFor(1s);
+    for (SimulatedNode& node : simulation_.GetNodes()) {
+      old_images_[node.GetId()] = node.GetDisk().CreateImage();
+    }
+  }
+
+  std::vector<SimulatedNode*> GetMembers(NodeRole role) {
+    return {&cluster_.GetNode({role, 0, 0}), &cluster_.GetNode({role, 0, 1}),
+            &cluster_.GetNode({role, 0, 2})};
+  }
+
+  RecordedTransaction& BeginTransfer() {
+    RecordedTransaction& transaction = cluster_.Begin(0);
+    CHECK_OK(cluster_.Run(0, transaction.Execute({{OperationType::kAdd, {0, 0}, 5},
+                                                  {OperationType::kAdd, {1, 0}, -5}})));
+    return transaction;
+  }
+
+  void KillNodes(NodeRole role) {
+    for (SimulatedNode& node : simulation_.GetNodes()) {
+      if (node.GetId().role == role) node.Kill();
+    }
+  }
+
+  void StartNodes(NodeRole role) {
+    for (SimulatedNode& node : simulation_.GetNodes()) {
+      if (node.GetId().role == role) CHECK_OK(node.Start());
+    }
+  }
+
+  void RestartWithOldDisks(NodeRole role) {
+    KillNodes(role);
+    for (SimulatedNode* node : GetMembers(role)) {
+      node->GetDisk().RestoreImage(old_images_[node->GetId()]);
+    }
+    StartNodes(role);
+  }
+
+  // Each election lengthens the log, which must not hide the loss.
+  void ExpectStopAfterEachStart(NodeRole role) {
+    for (int start_count = 0; start_count < 10; ++start_count) {
+      StartNodes(role);
+      simulation_.RunFor(5s);
+      ASSERT_TRUE(std::ranges::any_of(GetMembers(role),
+                                      [](SimulatedNode* node) {
+                                        return !node->IsRunning() && node->GetStopReason().HasCode(
+                                                                         sql_state::kDataCorrupted);
+                                      }))
+          << "start " << start_count;
+    }
+  }
+
+  SimulatedCluster cluster_{{.replication = {}}};  // Each log has one segment.
+  Simulation& simulation_ = cluster_.simulation;
+  std::map<NodeId, SimulatedDisk::Image> old_images_;
+};
+
+TEST_F(LostStateTest, DataGroupWithThreeOldDisksStops) {
+  CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
+  RestartWithOldDisks(NodeRole::kData);
+  ExpectStopAfterEachStart(NodeRole::kData);
+}
+
+TEST_F(LostStateTest, DataGroupWithThreeDamagedCopiesOfItsLastFrameStops) {
+  CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
+  for (SimulatedNode& node : simulation_.GetNodes()) node.Kill();
+  for (SimulatedNode* node : GetMembers(NodeRole::kData)) {
+    const Path path = "/data/log/000000000001.segment";
+    const std::string contents = node->GetDisk().ReadFile(path);
+    const std::string salt = contents.substr(replication::kSegmentHeaderSize, sizeof(uint64_t));
+    node->GetDisk().DamageFile(path, contents.rfind(salt) + salt.size());
+  }
+  StartNodes(NodeRole::kManager);
+  StartNodes(NodeRole::kCoordinator);
+  ExpectStopAfterEachStart(NodeRole::kData);
+}
+
+TEST_F(LostStateTest, ManagersWithOldDisksStopIfACoordinatorKnowsALaterVersion) {
+  CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
+  KillNodes(NodeRole::kData);
+  RestartWithOldDisks(NodeRole::kManager);
+  ExpectStopAfterEachStart(NodeRole::kManager);
+}
+
+TEST_F(LostStateTest, ManagersWithOldDisksStopEvenIfTheirVersionHasCaughtUp) {
+  CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
+  simulation_.RunFor(1s);
+  KillNodes(NodeRole::kData);
+  KillNodes(NodeRole::kCoordinator);
+  RestartWithOldDisks(NodeRole::kManager);
+  StartNodes(NodeRole::kCoordinator);
+  for (int count = 0; count < 50; ++count) {
+    CHECK_OK(cluster_.Run(0, cluster_.Begin(0).Commit()));
+    simulation_.RunFor(500ms);
+  }
+  StartNodes(NodeRole::kData);
+  ExpectStopAfterEachStart(NodeRole::kManager);
+}
+
+// After one handover, the group repeats the registered term with another primary.
+TEST_F(LostStateTest, DataGroupThatHasLostOnlyATermServes) {
+  const std::vector<SimulatedNode*> members = GetMembers(NodeRole::kData);
+  members[2]->Kill();
+  ASSERT_TRUE(RequestPromotion(cluster_.deployment, members[1]->GetId()));
+  simulation_.RunFor(1s);
+  KillNodes(NodeRole::kData);
+  members[0]->GetDisk().Erase();
+  members[1]->GetDisk().Erase();
+  StartNodes(NodeRole::kData);
+  EXPECT_THAT(cluster_.Finish(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace snapshard::simulation
