@@ -11,6 +11,7 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   key check locks only the replica beside the child row (foreign_keys.cc:270).
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: FOR UPDATE SKIP LOCKED on a replicated table first probes the lock on every replica, which costs one more round trip. It still waits
+for a foreign key check that locks the row between the probe and the lock: skipping then would keep the row locked on the other replicas.
 
 Test: `tests/regressions/commit_skip_locked_waits_on_replicated_table.py`.

@@ -12,6 +12,11 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   reference a deleted row before the next level of a cascade. NO ACTION has the same defect.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: actions and the checks of RESTRICT and NO ACTION run once for each modification that queued keys, first in, first out, and within a
+modification in the order in which the keys were created. That is the order of PostgreSQL's triggers, except that one key handles all rows
+of a modification before the next key does. That matters if a row references two different deleted rows, through a cascading and a
+restricting key: PostgreSQL follows the one that it deletes first, and Snapshard the older key. A check that follows an action costs one
+more snapshot. `tests/sql/cases/referential_action_order.sql` compares the orders with PostgreSQL. Of 600 statements on 120 random schemas,
+one differed from PostgreSQL, in that way.
 
 Test: `tests/regressions/sql_cascade_bypasses_on_delete_restrict.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   (100,1)->(100,100) in one command, so the second misses the row; BuildKeyLock (line 254) checks a key that no row has any more.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: as in [sql_cascade_bypasses_on_delete_restrict](sql_cascade_bypasses_on_delete_restrict.md). If an action of the statement can change
+the referencing table, a missing key or a MATCH FULL violation is an error only if a row still has it.
 
 Test: `tests/regressions/sql_cascade_checks_intermediate_keys.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   creation, not of the changes. An earlier UPDATE in the statement makes all update cascades precede the delete cascade.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: as in [sql_cascade_bypasses_on_delete_restrict](sql_cascade_bypasses_on_delete_restrict.md). Each WITH query is a modification of its
+own.
 
 Test: `tests/regressions/sql_cascade_deletes_child_of_other_parent.py`.

@@ -12,6 +12,7 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   misses the transfer. The checks pass because another route now has the key (0,2).
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: as in [sql_cascade_bypasses_on_delete_restrict](sql_cascade_bypasses_on_delete_restrict.md). The input of an action comes from one
+modification, so it never has two changes of one row.
 
 Test: `tests/regressions/sql_cascade_moves_child_to_wrong_parent.py`.

@@ -25,12 +25,16 @@ struct InitialStep {
   bool follows_root = false;
 };
 
-// Work that follows the root, for foreign keys. It runs as a command of its own whenever its queue
-// has rows and the queues of all earlier steps are empty.
+// Work that follows the root, for foreign keys. Each run is a command of its own.
+//
+// An ordered step runs once for each modification that has filled its queue, in the order of those
+// modifications, as PostgreSQL fires its triggers. Any other step runs when no ordered one is
+// pending, its queue has rows, and the queues of all earlier steps are empty.
 struct DeferredStep {
   PhysicalNode node;
   uint32_t queue_buffer = 0;  // Enqueue nodes append to it.
   uint32_t input_buffer = 0;  // The queue's rows move here, where `node` reads them.
+  bool is_ordered = false;
   // It scans tables, so the writes that were sent earlier must have finished.
   bool reads_rows = false;
   bool uses_latest_snapshot = false;

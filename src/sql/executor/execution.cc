@@ -1,5 +1,8 @@
 #include "sql/executor/execution.h"
 
+#include <list>
+
+#include "common/scoped_value.h"
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/explain.h"
 
@@ -65,6 +68,11 @@ class StatementExecution final : public Execution {
   std::vector<std::string> Explain() override { return ExplainPlan(state_); }
 
  private:
+  struct StepRun {
+    const DeferredStep* step;
+    RowBuffer rows;
+  };
+
   Task<Status> ComputeBatch(RowBatch& batch, size_t row_count_hint) {
     if (!std::exchange(is_started_, true)) {
       if (!is_row_work_) {
@@ -91,6 +99,7 @@ class StatementExecution final : public Execution {
     if (!root_->IsFinished()) co_return {};
 
     root_.reset();
+    ScheduleOrderedSteps();
     if (!plan_->initial_steps.empty())
       CO_RETURN_IF_ERROR(co_await RunInitialSteps(/*follows_root=*/true));
     if (!plan_->deferred_steps.empty()) CO_RETURN_IF_ERROR(co_await RunDeferredSteps());
@@ -129,6 +138,7 @@ class StatementExecution final : public Execution {
         state_.parameters[*step.parameter] = row[0];
       } else {
         state_.GetBuffer(step.buffer).rows = std::move(rows);
+        ScheduleOrderedSteps();
       }
     }
     co_return {};
@@ -144,30 +154,44 @@ class StatementExecution final : public Execution {
     return RunInitialSteps(/*follows_root=*/false);
   }
 
+  // Moves the queue of `step` to a new run. Returns false if it is empty.
+  bool ScheduleStep(const DeferredStep& step) {
+    RowBuffer& queue = state_.GetBuffer(step.queue_buffer).rows;
+    if (queue.GetRowCount() == 0) return false;
+    step_runs_.push_back({&step, std::exchange(queue, {})});
+    return true;
+  }
+
+  // Follows each modification.
+  void ScheduleOrderedSteps() {
+    for (const DeferredStep& step : plan_->deferred_steps) {
+      if (step.is_ordered) ScheduleStep(step);
+    }
+  }
+
   Task<Status> RunDeferredSteps() {
-    const auto has_rows = [this](const DeferredStep& step) {
-      return state_.GetBuffer(step.queue_buffer).rows.GetRowCount() > 0;
-    };
-    const std::vector<DeferredStep>& steps = plan_->deferred_steps;
-    for (auto step = std::ranges::find_if(steps, has_rows); step != steps.end();
-         step = std::ranges::find_if(steps, has_rows)) {
+    const auto schedule_step = [this](const DeferredStep& step) { return ScheduleStep(step); };
+    while (!step_runs_.empty() || std::ranges::any_of(plan_->deferred_steps, schedule_step)) {
+      auto [step, rows] = std::move(step_runs_.front());
+      step_runs_.pop_front();
       if (step->deferrable_check && pending_checks_ != nullptr &&
           pending_checks_->IsDeferred(*step->deferrable_check)) {
-        RowBuffer rows = std::exchange(state_.GetBuffer(step->queue_buffer).rows, {});
         CO_RETURN_IF_ERROR(
             pending_checks_->AddRows(*step->deferrable_check, rows, state_.memory_budget_bytes));
         continue;
       }
       if (step->reads_rows) CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state_, 0));
-      // Steps that use it come after all others that write, so one snapshot serves them all.
+      // Steps that use it take no lock, so one snapshot serves consecutive ones.
       if (step->uses_latest_snapshot && !coordinator_.uses_latest_snapshot) {
         CO_RETURN_IF_ERROR(co_await coordinator_.transaction.TakeLatestSnapshot());
       }
       coordinator_.uses_latest_snapshot = step->uses_latest_snapshot;
       coordinator_.command_id = coordinator_.transaction.StartCommand();
-      state_.GetBuffer(step->input_buffer).rows =
-          std::exchange(state_.GetBuffer(step->queue_buffer).rows, {});
+      state_.GetBuffer(step->input_buffer).rows = std::move(rows);
+      const ScopedValue is_last_statement(coordinator_.is_last_statement,
+                                          coordinator_.is_last_statement && step_runs_.empty());
       CO_RETURN_IF_ERROR(co_await RunToEnd(step->node, [](RowView) { return Status(); }));
+      ScheduleOrderedSteps();
     }
     co_return {};
   }
@@ -197,6 +221,7 @@ class StatementExecution final : public Execution {
   CoordinatorState coordinator_;
   ExecutionState state_;
   OperatorPtr root_;
+  std::list<StepRun> step_runs_;  // In the order in which they run.
   PendingChecks* pending_checks_ = nullptr;
   bool is_row_work_;
   bool is_started_ = false;

@@ -211,7 +211,9 @@ class NodeDescriber : NodeFormatter {
   std::string operator()(const LockKey& lock) const {
     constexpr std::string_view kModes[] = {"KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"};
     constexpr std::string_view kPolicies[] = {"", " NOWAIT", " SKIP LOCKED"};
-    return fmt::format("Lock on {}: FOR {}{}", lock.table_name, kModes[static_cast<int>(lock.mode)],
+    return fmt::format("{} on {}: FOR {}{}",
+                       lock.action == LockAction::kLock ? "Lock" : "Lock Probe", lock.table_name,
+                       kModes[static_cast<int>(lock.mode)],
                        kPolicies[static_cast<int>(lock.policy)]);
   }
 

@@ -105,7 +105,8 @@ class NodeValidator {
   }
 
   bool operator()(const physical::LockKey& lock) const {
-    return lock.mode <= LockMode::kUpdate && AddsColumns(lock.columns.GetColumnCount());
+    return lock.mode <= LockMode::kUpdate && lock.action <= physical::LockAction::kProbeLock &&
+           AddsColumns(lock.columns.GetColumnCount());
   }
 
   bool operator()(const physical::FindConflict& find) const {

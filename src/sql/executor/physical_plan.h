@@ -272,6 +272,13 @@ struct ComputeKey {
   SNAPSHARD_FIELDS(storage_id, parts)
 };
 
+enum class LockAction : uint8_t {
+  kLock,
+  // These keep no lock.
+  kProbeRow,   // Reads the row with ShardAccess::ProbeRow().
+  kProbeLock,  // Yields only the rows whose lock is unavailable, and adds no column.
+};
+
 // Locks an encoded key, and adds `columns` of its row. It drops a row that is missing or skipped.
 struct LockKey {
   Position key;
@@ -284,8 +291,9 @@ struct LockKey {
   // The conflict action reads a WITH query that writes. That failure is then 0A000, because
   // PostgreSQL would run the query later and skip the row.
   bool reads_modifying_query = false;
+  LockAction action = LockAction::kLock;
   SNAPSHARD_FIELDS(key, mode, policy, columns, table_name, yields_missing_rows, is_conflict_target,
-                   reads_modifying_query)
+                   reads_modifying_query, action)
 };
 
 // Locks the key that a new row has in a unique index. Adds the row key and the distribution value

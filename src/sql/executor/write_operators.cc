@@ -145,8 +145,16 @@ class LockKeyOperator final : public PerRowOperator<physical::LockKey> {
 
  private:
   Task<Result<bool>> HandleRow(std::span<Value> row) override {
-    const Result<LockedRow> locked = co_await state_.shard->Lock(
-        row[operation_.key].AsString(), operation_.mode, operation_.policy);
+    ShardAccess& shard = *state_.shard;
+    const std::string_view key = row[operation_.key].AsString();
+    if (operation_.action == physical::LockAction::kProbeLock) {
+      CO_ASSIGN_OR_RETURN(const bool is_available, co_await shard.ProbeLock(key, operation_.mode));
+      co_return !is_available;
+    }
+    Task<Result<LockedRow>> access = operation_.action == physical::LockAction::kProbeRow
+                                         ? shard.ProbeRow(key)
+                                         : shard.Lock(key, operation_.mode, operation_.policy);
+    const Result<LockedRow> locked = co_await access;
     if (operation_.policy == LockWaitPolicy::kFail &&
         locked.GetStatus().HasCode(sql_state::kLockNotAvailable)) {
       co_return MakeError(sql_state::kLockNotAvailable,
@@ -246,13 +254,15 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
       CO_RETURN_IF_ERROR(PrepareNewRow(row, old_key));
     }
 
-    if (has_old_row && has_new_row && key_ == old_key) {
+    const bool keeps_row_key = has_old_row && has_new_row && key_ == old_key;
+    if (operation_.kind == WriteKind::kUpdate &&
+        (!keeps_row_key || (has_entries && ChangesReferenceableKey()))) {
+      CO_ASSIGN_OR_RETURN(std::ignore,
+                          co_await shard.Lock(old_key, LockMode::kUpdate, LockWaitPolicy::kWait));
+    }
+    if (keeps_row_key) {
       CO_RETURN_IF_ERROR(shard.Write(key_, value_));
     } else {
-      if (operation_.kind == WriteKind::kUpdate) {
-        CO_ASSIGN_OR_RETURN(std::ignore,
-                            co_await shard.Lock(old_key, LockMode::kUpdate, LockWaitPolicy::kWait));
-      }
       if (has_old_row) CO_RETURN_IF_ERROR(shard.Write(old_key, std::nullopt));
       if (has_new_row) {
         CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await shard.Insert(key_, value_));
@@ -270,6 +280,20 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     return std::ranges::any_of(operation_.values, [&](const ColumnSource& value) {
       return value.table_column == column && CompareValues(input[value.source], row_[*column]) != 0;
     });
+  }
+
+  // Whether `old_row_` and `row_` differ in a unique key that a foreign key could reference.
+  bool ChangesReferenceableKey() const {
+    const auto is_column = [](const IndexKey& key) { return key.GetColumn().has_value(); };
+    const auto is_changed = [&](const IndexKey& key) {
+      return CompareValues(old_row_[*key.GetColumn()], row_[*key.GetColumn()]) != 0;
+    };
+    return std::ranges::any_of(operation_.table.GetDefinition().indexes,
+                               [&](const IndexDefinition& index) {
+                                 return index.is_unique && !index.predicate &&
+                                        std::ranges::all_of(index.keys, is_column) &&
+                                        std::ranges::any_of(index.keys, is_changed);
+                               });
   }
 
   Status PrepareNewRow(RowView input, std::string_view old_key) {

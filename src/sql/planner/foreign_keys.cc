@@ -160,7 +160,7 @@ void ForeignKeyPlanner::Enqueue(Subplan& plan, Step step, const std::vector<Colu
 
 PhysicalNode ForeignKeyPlanner::BuildPendingCheckRoot(ForeignKeyDefinition key, bool is_removal) {
   checks_pending_references_ = !is_removal;
-  key.on_delete = is_removal ? ReferentialAction::kNoAction : ReferentialAction::kRestrict;
+  key.on_delete = ReferentialAction::kNoAction;
   const Step step{.kind = is_removal ? StepKind::kRemovalCheck : GetNewKeyStepKind(key),
                   .key = key,
                   .child = catalog_.GetTable(key.table_id),
@@ -179,14 +179,21 @@ PhysicalNode ForeignKeyPlanner::BuildPendingCheckRoot(ForeignKeyDefinition key, 
 }
 
 void ForeignKeyPlanner::BuildSteps() {
-  // Building an action can add steps.
+  // Building a step can add steps, and the checks depend on the complete set of actions.
+  for (size_t index = 0; index < steps_.size(); ++index) {
+    Step& step = steps_[index];
+    if (step.kind == StepKind::kAction) step.result.node = BuildAction(step);
+  }
   for (size_t index = 0; index < steps_.size(); ++index) {
     Step& step = steps_[index];
     builder_.RecordTableAccess(*step.parent, TableAccess::kLock);
     builder_.RecordTableAccess(*step.child, TableAccess::kLock);
-    step.result.reads_rows = step.kind == StepKind::kAction || step.kind >= StepKind::kRemovalCheck;
-    step.result.uses_latest_snapshot = step.kind >= StepKind::kRemovalCheck;
+    const bool is_action = step.kind == StepKind::kAction;
     const bool is_removal = step.kind == StepKind::kRemovalCheck;
+    step.result.is_ordered = is_action || (is_removal && !ChangesReferences(step.GetAction()));
+    step.result.uses_latest_snapshot = step.kind >= StepKind::kMissingKeyCheck;
+    step.result.reads_rows =
+        is_action || step.kind == StepKind::kNullCheck || step.result.uses_latest_snapshot;
     if (step.key.is_deferrable && (is_removal ? step.GetAction() == ReferentialAction::kNoAction
                                               : step.kind == GetNewKeyStepKind(step.key))) {
       step.result.deferrable_check = {step.key.table_id, step.key.id, is_removal,
@@ -194,7 +201,6 @@ void ForeignKeyPlanner::BuildSteps() {
     }
     switch (step.kind) {
       case StepKind::kAction:
-        step.result.node = BuildAction(step);
         break;
       case StepKind::kNullCheck:
         step.result.node = BuildNullCheck(step);
@@ -206,14 +212,25 @@ void ForeignKeyPlanner::BuildSteps() {
       case StepKind::kUniqueKeyLock:
         step.result.node = BuildKeyLock(step);
         break;
+      case StepKind::kMissingKeyCheck:
       case StepKind::kRemovalCheck:
         step.result.node = BuildRemovalCheck(step);
         break;
     }
   }
-  std::ranges::sort(
-      steps_, {}, [](const Step& step) { return std::pair(step.kind, step.result.queue_buffer); });
+  // PostgreSQL fires the triggers of a row in the order in which their keys were created.
+  std::ranges::sort(steps_, {}, [](const Step& step) {
+    const DeferredStep& result = step.result;
+    return std::tuple(!result.is_ordered, result.is_ordered ? step.key.id : 0, step.kind,
+                      result.queue_buffer);
+  });
   for (Step& step : steps_) builder_.GetPlan().deferred_steps.push_back(std::move(step.result));
+}
+
+bool ForeignKeyPlanner::CanChangeQueuedRows(const Step& step) const {
+  return checks_pending_references_ || std::ranges::any_of(steps_, [&](const Step& other) {
+           return other.kind == StepKind::kAction && other.child->id == step.child->id;
+         });
 }
 
 PlanNode ForeignKeyPlanner::MakeQueueScan(const Step& step) {
@@ -250,10 +267,18 @@ physical::RaiseError ForeignKeyPlanner::MakeMissingKeyError(const Step& step) {
 }
 
 PhysicalNode ForeignKeyPlanner::BuildNullCheck(const Step& step) {
-  Subplan plan = builder_.Build(MakeQueueScan(step), {});
+  PlanNode rows = MakeQueueScan(step);
+  if (CanChangeQueuedRows(step)) {
+    const TableReference child = MakeTableReference(step.child);
+    const std::vector<ColumnId> values = SelectColumns({child.columns}, step.key.columns);
+    rows = MakeFilter({MakeOr(MakeNullTests(values, false)), MakeOr(MakeNullTests(values, true))},
+                      MakeNode(TableScan{child}));
+  }
+  Subplan plan = builder_.Build(rows, {});
   physical::RaiseError raise{.error = MakeReferenceViolation(*step.child, step.key)};
   raise.error.detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
   builder_.AddNode(plan, std::move(raise));
+  builder_.Gather(plan);
   return std::move(plan.node);
 }
 
@@ -281,7 +306,8 @@ PhysicalNode ForeignKeyPlanner::BuildKeyLock(const Step& step) {
 
   Subplan plan = builder_.Build(MakeQueueScan(step), {});
   builder_.AddNode(plan, physical::Distinct{MakePositions(step.columns)});
-  const bool has_next_step = checks_pending_references_ || is_unique_key;
+  if (!is_unique_key && !index.is_clustered) AddReferencedRowLock(plan, step, key, route);
+  const bool has_next_step = CanChangeQueuedRows(step) || is_unique_key;
   const auto kind = has_next_step ? physical::ApplyKind::kSemi : physical::ApplyKind::kEffect;
   RunOnGroups(builder_, plan, route, nullptr, kind, [&](Subplan& row) {
     const ColumnId key_column = builder_.AddColumn("referenced_key", TypeId::kBytea);
@@ -295,13 +321,47 @@ PhysicalNode ForeignKeyPlanner::BuildKeyLock(const Step& step) {
   });
   if (has_next_step) {
     Enqueue(plan,
-            {.kind = is_unique_key ? StepKind::kDuplicateCheck : StepKind::kRemovalCheck,
+            {.kind = is_unique_key ? StepKind::kDuplicateCheck : StepKind::kMissingKeyCheck,
              .key = step.key,
              .child = step.child,
              .parent = step.parent},
             step.columns, {});
   }
   return std::move(plan.node);
+}
+
+// A writer locks the row before the entry, so the entry stays unlocked until the row is locked.
+void ForeignKeyPlanner::AddReferencedRowLock(Subplan& plan, const Step& step,
+                                             const physical::ComputeKey& key, Route route) {
+  const TableDefinition& parent = *step.parent;
+  const bool is_global = parent.FindIndex(step.key.referenced_index_id)->is_global;
+  std::vector<ColumnId> owner = {builder_.AddColumn("row_key", TypeId::kBytea)};
+  std::vector<StoredColumn> entry_columns = {{.position = 0}};
+  if (is_global) {
+    const ColumnDefinition& distribution = parent.columns[*parent.distribution_column];
+    owner.push_back(builder_.AddColumn(distribution.name, distribution.type));
+    entry_columns.push_back({.position = 1});
+  }
+  const auto add_entry_probe = [&](Subplan& row) {
+    const ColumnId key_column = builder_.AddColumn("referenced_key", TypeId::kBytea);
+    builder_.AddNode(row, key, {key_column});
+    builder_.AddNode(row,
+                     physical::LockKey{.key = key_column,
+                                       .mode = LockMode::kKeyShare,
+                                       .columns = ColumnReader(entry_columns),
+                                       .table_name = parent.name,
+                                       .action = physical::LockAction::kProbeRow},
+                     owner);
+  };
+  RunOnGroups(builder_, plan, route, nullptr, physical::ApplyKind::kLeft, add_entry_probe, owner);
+  const StatementAnalysis& analysis = builder_.GetAnalysis();
+  if (is_global) route.key = analysis.MakeReference(owner[1]);
+  RunOnGroups(builder_, plan, route, MakeIsNotNull(analysis.MakeReference(owner[0])),
+              physical::ApplyKind::kLeft, [&](Subplan& row) {
+                builder_.AddNode(row, physical::LockKey{.key = owner[0],
+                                                        .mode = LockMode::kKeyShare,
+                                                        .table_name = parent.name});
+              });
 }
 
 PhysicalNode ForeignKeyPlanner::BuildDuplicateCheck(const Step& step) {
@@ -367,14 +427,14 @@ PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
   const ReferentialAction action = step.GetAction();
   PlanNode keys = MakeQueueScan(step);
   // The statement can have given the key to another row.
-  if (action != ReferentialAction::kRestrict) {
+  if (step.kind == StepKind::kRemovalCheck && action != ReferentialAction::kRestrict) {
     keys = MakeKeyJoin(step, JoinKind::kAnti, std::move(keys), MakeTableReference(step.parent),
                        step.key.referenced_columns);
   }
   Subplan plan = builder_.Build(MakeKeyJoin(step, JoinKind::kInner, std::move(keys),
                                             MakeTableReference(step.child), step.key.columns),
                                 {.columns = {step.columns.begin(), step.columns.end()}});
-  if (checks_pending_references_) {
+  if (step.kind == StepKind::kMissingKeyCheck) {
     builder_.AddNode(plan, MakeMissingKeyError(step));
   } else if (ChangesReferences(action) && step.key.builder_id != kInvalidTransactionId) {
     builder_.AddNode(plan, physical::RaiseError{.error = MakeUnfinishedBuildError(step.key.name)});

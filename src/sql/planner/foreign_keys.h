@@ -14,6 +14,9 @@ namespace snapshard::sql {
 // key, and then searches for references under the latest snapshot: a transaction that added one has
 // released its lock by then, so it has committed and is visible, or has aborted. A new unique key
 // is locked, and then searched for, in the same way.
+//
+// Actions, and the checks of RESTRICT and NO ACTION, are ordered steps. One modification changes a
+// row at most once, so no key in the input of an action results from another one in that input.
 class ForeignKeyPlanner {
  public:
   ForeignKeyPlanner(PlanBuilder& builder, const Catalog& catalog)
@@ -27,12 +30,13 @@ class ForeignKeyPlanner {
   void BuildSteps();
 
  private:
-  // In the order in which they run.
+  // The steps that are not ordered run in this order.
   enum class StepKind : uint8_t {
     kAction,
     kNullCheck,
     kReferenceCheck,
     kUniqueKeyLock,
+    kMissingKeyCheck,  // Of the keys that kReferenceCheck has not found: does a row still have one?
     kRemovalCheck,
     kDuplicateCheck
   };
@@ -58,12 +62,19 @@ class ForeignKeyPlanner {
   std::shared_ptr<const TableDefinition> GetTable(ObjectId id, const RowChange& change) const;
   std::vector<ExpressionPtr> MakeNullTests(std::span<const ColumnId> columns, bool is_null) const;
 
+  // Whether the referencing rows can change between the queuing of a check and its run.
+  bool CanChangeQueuedRows(const Step& step) const;
+
   static physical::RaiseError MakeMissingKeyError(const Step& step);
   PhysicalNode BuildNullCheck(const Step& step);
   // For kReferenceCheck and kUniqueKeyLock.
   PhysicalNode BuildKeyLock(const Step& step);
+  // Locks the row to which the entry `key` of a secondary index belongs, if there is one.
+  void AddReferencedRowLock(Subplan& plan, const Step& step, const physical::ComputeKey& key,
+                            Route route);
   PhysicalNode BuildDuplicateCheck(const Step& step);
   PhysicalNode BuildAction(const Step& step);
+  // For kRemovalCheck and kMissingKeyCheck.
   PhysicalNode BuildRemovalCheck(const Step& step);
   std::vector<Assignment> MakeAssignments(const Step& step, const TableReference& child);
   PlanNode MakeQueueScan(const Step& step);
@@ -75,7 +86,6 @@ class ForeignKeyPlanner {
   PlanBuilder& builder_;
   const Catalog& catalog_;
   std::deque<Step> steps_;
-  // The referencing rows may have changed since, so a missing key is not yet a violation.
   bool checks_pending_references_ = false;
 };
 

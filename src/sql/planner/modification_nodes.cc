@@ -7,6 +7,7 @@ namespace snapshard::sql {
 namespace {
 
 using physical::ApplyKind;
+using physical::LockAction;
 
 // Returns the scanned row of `target`, and adds the columns that locate it to `columns`.
 RowImage RequestTargetRow(PlanBuilder& builder, const TableReference& target, ColumnSet& columns) {
@@ -412,19 +413,28 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
     const LockRows::Target& target = operation.targets[index];
     const TableDefinition& table = *target.table.table;
     builder.RecordTableAccess(table, TableAccess::kLock);
-    const auto add_lock = [&](const Route& route, LockWaitPolicy policy) {
-      RunOnGroups(builder, plan, route, nullptr, ApplyKind::kSemi, [&](Subplan& input) {
+    const auto add_lock = [&](const Route& route, LockWaitPolicy policy,
+                              LockAction action = LockAction::kLock) {
+      const ApplyKind kind = action == LockAction::kLock ? ApplyKind::kSemi : ApplyKind::kAnti;
+      RunOnGroups(builder, plan, route, nullptr, kind, [&](Subplan& input) {
         builder.AddNode(input, physical::LockKey{.key = *rows[index].key,
                                                  .mode = target.mode,
                                                  .policy = policy,
-                                                 .table_name = table.name});
+                                                 .table_name = table.name,
+                                                 .action = action});
       });
     };
+    const bool skips_replicated_rows =
+        table.IsReplicated() && target.policy == LockWaitPolicy::kSkip;
+    // A foreign key check locks a single replica, in a mode that conflicts only with kUpdate.
+    if (skips_replicated_rows && target.mode == LockMode::kUpdate) {
+      builder.Gather(plan);
+      add_lock({.kind = RouteKind::kAllGroups}, target.policy, LockAction::kProbeLock);
+    }
     // One replica decides between competing lockers, and the others exclude foreign key checks.
     if (table.IsReplicated()) add_lock({.kind = RouteKind::kFirstReplica}, target.policy);
-    const bool has_decided = table.IsReplicated() && target.policy == LockWaitPolicy::kSkip;
     add_lock(GetRowRoute(builder, table, rows[index]),
-             has_decided ? LockWaitPolicy::kWait : target.policy);
+             skips_replicated_rows ? LockWaitPolicy::kWait : target.policy);
   }
   return plan;
 }
