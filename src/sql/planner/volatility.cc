@@ -27,7 +27,7 @@ class SubqueryIsolator {
     }
 
     bool is_volatile = false;  // Another run with equal outer columns can give another result.
-    bool is_stateful = false;  // A run can change or read the state of the session.
+    bool is_stateful = false;  // A run can lock rows, or use the state of the session.
   };
 
   Effects MarkExpression(ExpressionPtr& expression) {
@@ -52,6 +52,7 @@ class SubqueryIsolator {
     Effects effects;
     VisitNodes(root, [&](PlanNode& node) {
       VisitExpressions(node, [&](ExpressionPtr& entry) { effects.Add(MarkExpression(entry)); });
+      effects.is_stateful |= std::holds_alternative<LockRows>(node.operation);
       if (auto* scan = std::get_if<CommonTableScan>(&node.operation)) {
         const Effects table_effects = MarkTable(scan->index);
         scan->is_volatile = table_effects.is_volatile;
@@ -76,9 +77,10 @@ class SubqueryIsolator {
     const auto entry = subquery_effects_.find(subquery.result);
     if (entry != subquery_effects_.end()) return entry->second;
     Effects effects = MarkTree(subquery.plan);
-    if (effects.is_volatile) {
-      effects.is_volatile = !analysis_.GetOuterColumns(subquery.plan).empty();
-      MoveIntoTable(subquery, effects.is_volatile);
+    if (effects.is_volatile || effects.is_stateful) {
+      const bool is_correlated = !analysis_.GetOuterColumns(subquery.plan).empty();
+      effects.is_volatile &= is_correlated;
+      if (effects.is_volatile || !is_correlated) MoveIntoTable(subquery, effects.is_volatile);
     }
     if (subquery.value) effects.Add(MarkExpression(subquery.value));
     subquery.is_lazy =
