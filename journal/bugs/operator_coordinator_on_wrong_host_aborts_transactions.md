@@ -11,6 +11,6 @@ Found by the model-run tests of the area `operator`. Line numbers are those of t
 process_incarnation for a restart and ends the other process's sessions; both processes register again, without end.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the same as for `operator_member_on_wrong_host_loses_commits`: peers accept only the process at the configured address.
 
 Test: `tests/regressions/operator_coordinator_on_wrong_host_aborts_transactions.py`.

@@ -13,6 +13,7 @@ Neither the link handshake nor the manager's session compares it, so src/cli/nod
 data nodes store rows of buckets that they do not own.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: both sides of every handshake compare the number of groups. The node logs the two numbers and never becomes ready. It does not exit, because it
+cannot tell which side is wrong.
 
 Test: `tests/regressions/operator_coordinator_with_other_group_count_misroutes_rows.py`.

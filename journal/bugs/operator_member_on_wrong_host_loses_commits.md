@@ -13,6 +13,10 @@ names `listen_host` is 0.0.0.0, so the bind succeeds. src/replication/peer_link.
 copies recover and vote: the group has four voters and a quorum of two. `up --host` and the systemd unit have the same mistake.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: each process has a random incarnation, which it states in the handshake. A node accepts a socket only from the incarnation that answers at the
+peer's configured address, and connects to that address when it meets a new one. The copy is therefore refused however it was started. `cluster start`
+also fails, and ends its process, if another process answers for the node. Comparing `host` with the machine's addresses was rejected, because it
+fails behind NAT and passes on a cloned machine. The cost is one more connection and two round trips per pair of processes. The script also starts the
+copy as systemd does.
 
 Test: `tests/regressions/operator_member_on_wrong_host_loses_commits.py`.

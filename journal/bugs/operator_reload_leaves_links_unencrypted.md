@@ -11,6 +11,7 @@ Found by the model-run tests of the area `operator`. Line numbers are those of t
 hosts live until a node stops. The acceptor never requires encryption either: it follows the connector's flag.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: twice a second, a node closes the unencrypted sockets that it has connected, if its configuration requires encryption. Channels continue on new
+trunks. An acceptor still follows the connector, because refusing it would split the cluster until the last host has reloaded.
 
 Test: `tests/regressions/operator_reload_leaves_links_unencrypted.py`.

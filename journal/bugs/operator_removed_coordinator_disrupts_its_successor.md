@@ -11,6 +11,8 @@ Found by the model-run tests of the area `operator`. Line numbers are those of t
 in which it is coordinator-1, so a check of the host would not help. src/manager/manager_state.cc:48 lets each process end the other's sessions.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: coordinators have generations. `remove-coordinator` raises `next_coordinator_generation` in cluster.toml, and `add-coordinator` assigns it. Peers
+refuse a lower generation, and the removed coordinator exits. The check of the address alone would not suffice: a member on the returning machine has
+the old configuration too, and would relay for it.
 
 Test: `tests/regressions/operator_removed_coordinator_disrupts_its_successor.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `operator`. Line numbers are those of t
 hosts and operators only, and does not say where to run the command. `stop` and `remove-coordinator` use the same check.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: if `metrics_port` gives no answer, the commands try a handshake on `port`. For a lost machine that takes up to 2.5 s more.
 
 Test: `tests/regressions/operator_replace_member_accepts_running_primary.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `operator`. Line numbers are those of t
 the new generation only from the new member's Hello (src/replication/raft.cc:150), so until step 3 of the procedure they accept the old one.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: every handshake compares the generations with the current configuration, and open links repeat that twice a second. A node exits when an
+authenticated peer expects a higher generation of it.
 
 Test: `tests/regressions/operator_replaced_member_rejoins.py`.

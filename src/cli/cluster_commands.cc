@@ -102,12 +102,6 @@ Status WaitAndReport(const ClusterOptions& options, const Config& config) {
   return {};
 }
 
-Status CheckIsDown(const Config& config, NodeId node_id) {
-  if (QueryStatus(config, {node_id}).at(node_id).state == cluster::NodeState::kDown) return {};
-  return MakeError(sql_state::kObjectInUse, "{} is running on {}: stop it there first",
-                   node_id.GetName(), config.nodes.at(node_id).host);
-}
-
 Status PublishConfig(const Config& config) {
   RETURN_IF_ERROR(SaveConfig(config));
   RETURN_IF_ERROR(SignalNodes(config, config.GetNodes(), SIGHUP).GetStatus());

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "cli/node_link_policy.h"
 #include "cli/shared_config.h"
 #include "net/system_event_loop.h"
 #include "routing/trunk_pool.h"
@@ -11,7 +12,8 @@ namespace snapshard::cli {
 
 // An event loop of a node, with links over sockets to the addresses of `config`.
 struct NetworkLoop {
-  NetworkLoop(const SharedConfig& config, const LinkCredentials& credentials);
+  NetworkLoop(const SharedConfig& config, const NodeLinkPolicy& policy,
+              const LinkCredentials& credentials);
 
   std::unique_ptr<SystemEventLoop> loop = SystemEventLoop::Create(/*defers_acknowledgements=*/true);
   StreamNetwork direct_network;

@@ -41,6 +41,11 @@ Gauge ready_gauge("node_is_ready", "1 if the node has recovered and is not shutt
   _exit(exit_status);
 }
 
+[[noreturn]] void StopAfterError(const Status& reason) {
+  LogError("stopping: {}", reason.ToString());
+  ExitProcess(EXIT_FAILURE);
+}
+
 // Every later thread inherits these settings.
 sigset_t PrepareThreads() {
   pthread_attr_t attributes;
@@ -64,9 +69,9 @@ class NodeProcess {
     ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(*config));
     const bool is_coordinator = node_id_.role == NodeRole::kCoordinator;
     loops_.resize(is_coordinator ? ChooseEventLoopCount(*config, node_id_) : 1);
-    const LinkCredentials credentials{config->cluster_id, node_id_, cluster_key};
-    for (auto& loop : loops_) loop = std::make_unique<NodeLoop>(config_, credentials);
-    relay_.emplace(relay_loop_.emplace(config_, credentials).routing_environment);
+    const LinkCredentials credentials{config->cluster_id, node_id_, cluster_key, &link_policy_};
+    for (auto& loop : loops_) loop = std::make_unique<NodeLoop>(config_, link_policy_, credentials);
+    relay_.emplace(relay_loop_.emplace(config_, link_policy_, credentials).routing_environment);
     if (directory.IsNew() && !is_coordinator) {
       LogWarning(
           "the data directory is empty, so this member copies its group's state; the members of a "
@@ -184,6 +189,7 @@ class NodeProcess {
 
   SharedConfig config_;
   NodeId node_id_;
+  NodeLinkPolicy link_policy_{config_, node_id_, StopAfterError};
   std::vector<std::unique_ptr<NodeLoop>> loops_;
   std::optional<NetworkLoop> relay_loop_;
   std::optional<routing::Relay> relay_;
@@ -197,8 +203,9 @@ class NodeProcess {
 
 }  // namespace
 
-NodeLoop::NodeLoop(const SharedConfig& config, const LinkCredentials& credentials)
-    : NetworkLoop(config, credentials),
+NodeLoop::NodeLoop(const SharedConfig& config, const NodeLinkPolicy& policy,
+                   const LinkCredentials& credentials)
+    : NetworkLoop(config, policy, credentials),
       network(routing_environment, credentials),
       environment{.loop = *loop,
                   .network = network,
@@ -207,10 +214,7 @@ NodeLoop::NodeLoop(const SharedConfig& config, const LinkCredentials& credential
                   .cluster_id = config.Get()->cluster_id,
                   .group_count = config.Get()->GetGroupCount(),
                   .data_directory = config.Get()->GetDataDirectory(credentials.node_id),
-                  .stop_node = [](const Status& reason) {
-                    LogError("stopping: {}", reason.ToString());
-                    ExitProcess(EXIT_FAILURE);
-                  }} {}
+                  .stop_node = StopAfterError} {}
 
 Status RunNode(const Path& config_file, const std::string& name, const Path& log_file) {
   const sigset_t signals = PrepareThreads();

@@ -13,7 +13,8 @@ namespace snapshard::cli {
 
 // One thread of a node's role.
 struct NodeLoop : NetworkLoop {
-  NodeLoop(const SharedConfig& config, const LinkCredentials& credentials);
+  NodeLoop(const SharedConfig& config, const NodeLinkPolicy& policy,
+           const LinkCredentials& credentials);
 
   routing::RoutingNetwork network;
   NodeEnvironment environment;

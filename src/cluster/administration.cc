@@ -121,6 +121,18 @@ Status SwitchPrimary(const Config& config, NodeId target) {
   return status;
 }
 
+Status CheckIsDown(const Config& config, NodeId node_id) {
+  if (QueryStatus(config, {node_id}).at(node_id).state == NodeState::kDown) {
+    // A firewall can close metrics_port to this host, but `port` is open between all hosts.
+    ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(config));
+    const auto loop = SystemEventLoop::Create();
+    AdministrationClient client(*loop, config, cluster_key, node_id);
+    if (!RunUntilDone(*loop, client.IsNodeListening())) return {};
+  }
+  return MakeError(sql_state::kObjectInUse, "{} is running on {}: stop it there first",
+                   node_id.GetName(), config.nodes.at(node_id).host);
+}
+
 std::vector<NodeId> PlanRebalance(const Config& config, const ClusterStatus& status) {
   return Rebalancer(config, status).Run();
 }
@@ -141,7 +153,8 @@ Status ReplaceMember(Config& config, NodeId member, const std::string& host, uin
 Result<NodeId> AddCoordinator(Config& config, const std::string& host, uint16_t first_port) {
   NodeId node_id = {.role = NodeRole::kCoordinator};
   while (config.nodes.contains(node_id)) ++node_id.index;
-  ASSIGN_OR_RETURN(const NodeConfig node, PlaceNode(config, node_id.role, host, first_port));
+  ASSIGN_OR_RETURN(NodeConfig node, PlaceNode(config, node_id.role, host, first_port));
+  node.generation = config.next_coordinator_generation;
   config.nodes[node_id] = node;
   return node_id;
 }
@@ -154,6 +167,8 @@ Status RemoveCoordinator(Config& config, NodeId coordinator) {
     return MakeError(sql_state::kObjectNotInPrerequisiteState, "{} is the only coordinator",
                      coordinator.GetName());
   }
+  config.next_coordinator_generation =
+      std::max(config.next_coordinator_generation, config.nodes.at(coordinator).generation + 1);
   config.nodes.erase(coordinator);
   return {};
 }

@@ -23,4 +23,7 @@ Status ReplaceMember(Config& config, NodeId member, const std::string& host, uin
 Result<NodeId> AddCoordinator(Config& config, const std::string& host, uint16_t first_port);
 Status RemoveCoordinator(Config& config, NodeId coordinator);
 
+// Fails if the node answers on its metrics_port or on its port.
+Status CheckIsDown(const Config& config, NodeId node_id);
+
 }  // namespace snapshard::cluster

@@ -27,6 +27,13 @@ Task<Result<std::string>> AdministrationClient::SendRequest(AdministrationReques
   co_return std::move(reply_->bytes);
 }
 
+Task<bool> AdministrationClient::IsNodeListening() {
+  link_ = network_.Connect(member_, Service::kIdentity, *this);
+  for (reply_.reset(); !reply_;) co_await replied_.Wait();
+  co_return reply_->status.IsOk() ||
+      reply_->status.HasCode(sql_state::kInvalidAuthorizationSpecification);
+}
+
 void AdministrationClient::HandleMessage(std::string_view message) {
   Result<AdministrationReply> reply = Decode<AdministrationReply>(message);
   if (!reply.IsOk()) return HandleClose(reply.GetStatus());

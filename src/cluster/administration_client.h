@@ -42,6 +42,8 @@ class AdministrationClient final : private LinkHandler {
 
   // Returns AdministrationReply::bytes. Requires: no other request is outstanding.
   Task<Result<std::string>> SendRequest(AdministrationRequest request, Duration timeout);
+  // Whether the node, which may be a coordinator, answers a handshake. Requires the same.
+  Task<bool> IsNodeListening();
 
  private:
   void HandleMessage(std::string_view message) override;

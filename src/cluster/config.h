@@ -24,7 +24,7 @@ struct NodeConfig {
   uint16_t port = 0;  // For the links between nodes.
   uint16_t metrics_port = 0;
   uint16_t sql_port = 0;    // 0 unless the node is a coordinator.
-  uint32_t generation = 0;  // Incremented when the member's machine is replaced.
+  uint32_t generation = 0;  // Exceeds that of each earlier node with the same name.
 
   Address GetLinkAddress() const { return {host, port}; }
   Address GetMetricsAddress() const { return {host, metrics_port}; }
@@ -37,6 +37,7 @@ struct NodeConfig {
 struct Config {
   uint64_t cluster_id = 0;
   std::string listen_host;
+  uint32_t next_coordinator_generation = 0;  // Exceeds the generation of each removed coordinator.
 
   // Relative to the directory of `file`, unless they are absolute.
   std::string data_directory = "data";

@@ -16,6 +16,7 @@ namespace {
 
 constexpr int64_t kMaxDurationMs = 86'400'000;
 constexpr int64_t kMaxPort = 65535;
+constexpr int64_t kMaxGeneration = std::numeric_limits<uint32_t>::max();
 
 // Calls visit(key, member) or visit(key, member, min, max) for each optional top-level key.
 void VisitSettings(auto& config, auto visit) {
@@ -123,9 +124,8 @@ Result<NodeConfig> ReadNode(NodeId node_id, const toml::table& table) {
   if (node_id.role == NodeRole::kCoordinator) {
     reader.Require("sql_port");
     reader.Read("sql_port", node.sql_port, 1, kMaxPort);
-  } else {
-    reader.Read("generation", node.generation, 0, std::numeric_limits<uint32_t>::max());
   }
+  reader.Read("generation", node.generation, 0, kMaxGeneration);
   RETURN_IF_ERROR(reader.Finish());
   return node;
 }
@@ -214,6 +214,7 @@ Result<Config> ParseConfig(std::string_view text, const Path& file) {
 
   Config config = {.file = file};
   ReadClusterId(reader, config);
+  reader.Read("next_coordinator_generation", config.next_coordinator_generation, 0, kMaxGeneration);
   VisitSettings(config, [&](auto&&... arguments) { reader.Read(arguments...); });
   if (!config.listen_host.empty() && !IsValidHost(config.listen_host)) {
     reader.Fail("listen_host", "must be a host name or an IP address");
@@ -232,6 +233,9 @@ Result<Config> ParseConfig(std::string_view text, const Path& file) {
 std::string FormatConfig(const Config& config) {
   std::string text = fmt::format("format_version = {}\ncluster_id = \"{:016x}\"\n\n",
                                  kConfigFormatVersion, config.cluster_id);
+  if (config.next_coordinator_generation != 0) {
+    text += fmt::format("next_coordinator_generation = {}\n", config.next_coordinator_generation);
+  }
   VisitSettings(config, Overloaded{[&](std::string_view key, const std::string& value) {
                                      if (value.empty()) return;
                                      text += fmt::format("{} = {}\n", key, QuoteString(value));

@@ -53,6 +53,9 @@ class Startup {
       for (const NodeId node_id : pending_nodes_) RETURN_IF_ERROR(EnsureRunning(node_id));
       std::this_thread::sleep_for(kPollInterval);
       const ClusterStatus status = QueryStatus(config_, pending_nodes_);
+      for (const auto& [node_id, node_status] : status) {
+        RETURN_IF_ERROR(CheckAnsweringProcess(node_id, node_status));
+      }
       std::erase_if(pending_nodes_,
                     [&](NodeId id) { return status.at(id).state != NodeState::kDown; });
     }
@@ -65,7 +68,7 @@ class Startup {
     return {};
   }
 
-  bool HasNodeExited() const { return has_node_exited_; }
+  bool HasNodeFailed() const { return has_node_failed_; }
 
  private:
   // Runs in every round, because a process that was just killed holds its lock a little longer.
@@ -73,7 +76,7 @@ class Startup {
     const Path log_file = config_.GetLogFile(node_id);
     if (const auto entry = processes_.find(node_id); entry != processes_.end()) {
       if (!entry->second.WaitForExit(Duration::zero())) return {};
-      has_node_exited_ = true;
+      has_node_failed_ = true;
       return MakeError(sql_state::kIoError, "{} exited; the end of {} is:\n{}", node_id.GetName(),
                        log_file.string(), ReadLastLine(log_file));
     }
@@ -86,6 +89,17 @@ class Startup {
     return {};
   }
 
+  Status CheckAnsweringProcess(NodeId node_id, const NodeStatus& status) {
+    if (status.state == NodeState::kDown || !processes_.contains(node_id) ||
+        status.pid == processes_.at(node_id).GetPid() ||
+        status.pid == FindNodeProcess(config_, node_id)) {
+      return {};
+    }
+    has_node_failed_ = true;
+    return MakeError(sql_state::kObjectInUse, "{} already runs on {} as process {}",
+                     node_id.GetName(), config_.nodes.at(node_id).host, status.pid.value_or(0));
+  }
+
   Error MakeTimeoutError(NodeId node_id) const {
     return MakeError(sql_state::kCannotConnectNow, "{} runs but does not answer on {}; see {}",
                      node_id.GetName(), config_.nodes.at(node_id).GetMetricsAddress().ToString(),
@@ -95,7 +109,7 @@ class Startup {
   const Config& config_;
   std::vector<NodeId> pending_nodes_;
   std::map<NodeId, Process> processes_;
-  bool has_node_exited_ = false;
+  bool has_node_failed_ = false;
 };
 
 Status CheckReadiness(const Config& config, bool needs_all_members) {
@@ -138,7 +152,7 @@ Status PrepareNodes(const Config& config, const std::vector<NodeId>& node_ids) {
 Status StartNodes(const Config& config, const std::vector<NodeId>& node_ids) {
   Startup startup(config, node_ids);
   Status status = startup.Run();
-  if (startup.HasNodeExited()) RETURN_IF_ERROR(startup.KillStartedNodes());
+  if (startup.HasNodeFailed()) RETURN_IF_ERROR(startup.KillStartedNodes());
   return status;
 }
 

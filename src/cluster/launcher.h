@@ -16,8 +16,8 @@ Status CheckPorts(const Config& config, const std::vector<NodeId>& node_ids);
 // Creates the data directories of a new cluster's nodes.
 Status PrepareNodes(const Config& config, const std::vector<NodeId>& node_ids);
 
-// Starts those of `node_ids` that are not running, and returns when all answer. If one exits, it
-// stops the others that it started, and returns the node's last log line.
+// Starts those of `node_ids` that are not running, and returns when all answer. If one exits, or
+// another process answers for it, it stops the nodes that it started and returns the reason.
 Status StartNodes(const Config& config, const std::vector<NodeId>& node_ids);
 
 // Returns when every group has a primary that every coordinator reaches, and with

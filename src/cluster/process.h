@@ -23,6 +23,7 @@ class Process {
   // Returns nothing if the process has ended.
   static Result<std::optional<Process>> Find(pid_t pid);
 
+  pid_t GetPid() const { return pid_; }
   Status SendSignal(int signal_number) const;
   // Returns true once it has exited, and so has released its ports and locks.
   bool WaitForExit(Duration timeout) const;

@@ -26,9 +26,9 @@ Result<Hello> CheckHello(const LinkCredentials& credentials, std::string_view fr
 }
 
 LinkSecrets DeriveLinkSecrets(const LinkCredentials& credentials, const Hello& hello,
-                              std::string_view acceptor_nonce) {
+                              std::string_view encoded_reply) {
   const auto derive = [&](std::string_view label) {
-    return ComputeHmac(credentials.cluster_key, Encode(std::tie(label, hello, acceptor_nonce)));
+    return ComputeHmac(credentials.cluster_key, Encode(std::tie(label, hello, encoded_reply)));
   };
   return {.acceptor_proof = derive("acceptor"),
           .connector_proof = derive("connector"),

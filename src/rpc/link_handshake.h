@@ -4,8 +4,8 @@
 //
 //   connector: Hello    acceptor: Challenge    both start TLS if is_encrypted    connector: proof
 //
-// Each proof and the TLS key is an HMAC, under the cluster key, of the Hello and the acceptor's
-// nonce. None is therefore of use on another connection, to another node or for another service.
+// Each proof and the TLS key is an HMAC, under the cluster key, of the Hello and the HelloReply.
+// None is therefore of use on another connection, to another node or for another service.
 
 #include <cstdint>
 #include <string>
@@ -14,17 +14,19 @@
 #include "common/fields.h"
 #include "common/node_id.h"
 #include "common/status.h"
+#include "rpc/link_policy.h"
 #include "rpc/network.h"
 
 namespace snapshard {
 
 // The version of the framing and of every service's messages.
-inline constexpr uint32_t kNodeProtocolVersion = 2;
+inline constexpr uint32_t kNodeProtocolVersion = 3;
 
 struct LinkCredentials {
   uint64_t cluster_id = 0;
   NodeId node_id;
   std::string cluster_key;
+  LinkPolicy* policy = nullptr;  // Null outside a node. It outlives the links.
 };
 
 struct Hello {
@@ -35,17 +37,26 @@ struct Hello {
   Service service = Service::kReplication;
   bool is_encrypted = false;
   std::string nonce;
+  ProcessDescription process;
 
-  SNAPSHARD_FIELDS(protocol_version, cluster_id, sender, receiver, service, is_encrypted, nonce)
+  SNAPSHARD_FIELDS(protocol_version, cluster_id, sender, receiver, service, is_encrypted, nonce,
+                   process)
+};
+
+struct HelloReply {
+  std::string nonce;
+  ProcessDescription process;
+
+  SNAPSHARD_FIELDS(nonce, process)
 };
 
 // Has this encoding in every version.
 struct Challenge {
   std::string refusal;  // Empty unless the acceptor refuses the Hello.
-  std::string nonce;
+  std::string reply;    // An encoded HelloReply.
   std::string proof;
 
-  SNAPSHARD_FIELDS(refusal, nonce, proof)
+  SNAPSHARD_FIELDS(refusal, reply, proof)
 };
 
 struct LinkSecrets {
@@ -60,7 +71,7 @@ std::string GenerateNonce();
 Result<Hello> CheckHello(const LinkCredentials& credentials, std::string_view frame);
 
 LinkSecrets DeriveLinkSecrets(const LinkCredentials& credentials, const Hello& hello,
-                              std::string_view acceptor_nonce);
+                              std::string_view encoded_reply);
 
 // Returns an error unless `proof` equals `expected_proof`.
 Status CheckProof(std::string_view proof, std::string_view expected_proof);

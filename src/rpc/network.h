@@ -26,6 +26,7 @@ enum class Service : uint8_t {
   kChannel,         // A trunk to the node at the end of its circuits (src/routing).
   kRelay,           // A trunk from a node to a relay.
   kPeerRelay,       // A trunk between two relays.
+  kIdentity,        // Asks which process listens at a node's address. Closes with OK on an answer.
 };
 
 inline constexpr size_t kMaxLinkMessageSize = size_t{256} << 20;

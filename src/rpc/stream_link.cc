@@ -45,11 +45,16 @@ void StreamLink::SendHello(NodeId peer, Service service, bool is_encrypted) {
             .sender = network_.credentials_.node_id,
             .receiver = peer,
             .service = service,
-            .is_encrypted = is_encrypted,
+            .is_encrypted = is_encrypted && service != Service::kIdentity,
             .nonce = GenerateNonce()};
-  if (service == Service::kRelay || service == Service::kPeerRelay) {
-    static_assert(kHeartbeatSize % 256 == kRelayLinkFirstByte);  // A Hello is shorter than that.
+  is_connector_ = true;
+  if (const LinkPolicy* policy = FindPolicy()) hello_.process = policy->DescribeProcess(peer);
+  if (service == Service::kRelay || service == Service::kPeerRelay ||
+      service == Service::kIdentity) {
+    static_assert(kHeartbeatSize % 256 == kRelayLinkFirstByte);
     stream_->Write(FrameHeader(kHeartbeatSize).GetBytes());
+  } else if (Encode(hello_).size() % 256 == kRelayLinkFirstByte) {
+    hello_.nonce.push_back(0);  // Changes the first byte of the frame.
   }
   WriteFrame(Encode(hello_));
   state_ = State::kAwaitingChallenge;
@@ -81,15 +86,41 @@ void StreamLink::HandleInterval() {
                                  "connection with {}: {} bytes of output are queued",
                                  stream_->GetPeerAddress(), queued_size));
   }
-  if (!std::exchange(has_sent_in_interval_, false) && state_ == State::kOpen) {
+  if (state_ != State::kOpen) return;
+  if (const Status status = CheckPolicy(); !status.IsOk()) return HandleClose(status);
+  if (!std::exchange(has_sent_in_interval_, false)) {
     stream_->Write(FrameHeader(kHeartbeatSize).GetBytes());
   }
+}
+
+LinkPolicy* StreamLink::FindPolicy() const {
+  return hello_.service == Service::kAdministration ? nullptr : network_.credentials_.policy;
+}
+
+Status StreamLink::CheckPolicy() const {
+  LinkPolicy* const policy = FindPolicy();
+  if (policy == nullptr) return {};
+  RETURN_IF_ERROR(policy->CheckPeer(peer_, peer_process_));
+  if (FindSocket() == nullptr) return {};  // Each trunk of a channel's route has the other checks.
+  if (const auto incarnation = policy->FindListeningIncarnation(peer_);
+      incarnation && *incarnation != peer_process_.incarnation) {
+    return MakeError(sql_state::kConfigFileError,
+                     "another process answers at the configured address of {}", peer_.GetName());
+  }
+  if (is_connector_ && !hello_.is_encrypted && policy->RequiresEncryption(peer_)) {
+    return MakeError(sql_state::kConnectionFailure, "encrypt_node_links has been enabled");
+  }
+  return {};
 }
 
 void StreamLink::HandleInput(std::string_view bytes) {
   if (state_ == State::kOpen) silent_interval_count_ = 0;
   const Lifetime::Token token = lifetime_.GetToken();
   while (!bytes.empty()) {
+    if (state_ == State::kAwaitingIdentity) [[unlikely]] {
+      identity_query_.deferred_input.append(bytes);
+      return;
+    }
     const State previous_state = state_;
     ConsumeFrame(bytes);
     if (!token.IsAlive() || state_ == State::kClosed) return;
@@ -132,17 +163,45 @@ bool StreamLink::FillPartialFrame(std::string_view& bytes, size_t size) {
 void StreamLink::HandleFrame(std::string_view frame) {
   if (state_ == State::kOpen) [[likely]]
     return handler_->HandleMessage(frame);
-  Status status;
-  if (state_ == State::kAwaitingHello) {
-    status = HandleHello(frame);
-  } else if (state_ == State::kAwaitingChallenge) {
-    status = HandleChallenge(frame);
-  } else if (status = CheckProof(frame, expected_proof_); status.IsOk()) {
-    state_ = State::kOpen;
-    silent_interval_count_ = 0;
-    return network_.Accept(*this, hello_.service);
+  if (state_ == State::kAwaitingProof) return HandleProof(frame);
+  const Status status = is_connector_ ? HandleChallenge(frame) : HandleHello(frame);
+  if (!status.IsOk()) return Refuse(status);
+  if (hello_.service == Service::kIdentity) HandleClose({});
+}
+
+void StreamLink::HandleProof(std::string_view frame) {
+  LinkPolicy* const policy = FindPolicy();
+  Status status = CheckProof(frame, expected_proof_);
+  if (status.IsOk() && policy != nullptr) status = policy->CheckPeer(peer_, peer_process_);
+  if (!status.IsOk()) return Refuse(status);
+  if (policy == nullptr || FindSocket() == nullptr ||
+      policy->FindListeningIncarnation(peer_) == peer_process_.incarnation) {
+    return Accept();
   }
-  if (!status.IsOk()) Refuse(status);
+  state_ = State::kAwaitingIdentity;
+  FindSocket()->SetInputPaused(true);
+  identity_query_.link = network_.Connect(peer_, Service::kIdentity, identity_query_);
+}
+
+void StreamLink::HandleIdentity(const Status& query_status) {
+  if (!query_status.IsOk()) {
+    return Refuse(MakeError(sql_state::kConnectionFailure,
+                            "{} does not answer at its configured address: {}", peer_.GetName(),
+                            query_status.GetError().message));
+  }
+  if (const Status status = CheckPolicy(); !status.IsOk()) return Refuse(status);
+  identity_query_.link.reset();
+  FindSocket()->SetInputPaused(false);
+  const std::string input = std::exchange(identity_query_.deferred_input, {});
+  const Lifetime::Token token = lifetime_.GetToken();
+  Accept();
+  if (token.IsAlive()) HandleInput(input);
+}
+
+void StreamLink::Accept() {
+  state_ = State::kOpen;
+  silent_interval_count_ = 0;
+  network_.Accept(*this, hello_.service);
 }
 
 Status StreamLink::HandleHello(std::string_view frame) {
@@ -153,10 +212,13 @@ Status StreamLink::HandleHello(std::string_view frame) {
   }
   hello_ = *std::move(hello);
   peer_ = hello_.sender;
-  const std::string nonce = GenerateNonce();
-  const LinkSecrets secrets = DeriveLinkSecrets(network_.credentials_, hello_, nonce);
+  peer_process_ = hello_.process;
+  HelloReply reply{.nonce = GenerateNonce()};
+  if (const LinkPolicy* policy = FindPolicy()) reply.process = policy->DescribeProcess(peer_);
+  const std::string encoded_reply = Encode(reply);
+  const LinkSecrets secrets = DeriveLinkSecrets(network_.credentials_, hello_, encoded_reply);
   expected_proof_ = secrets.connector_proof;
-  WriteFrame(Encode(Challenge{.nonce = nonce, .proof = secrets.acceptor_proof}));
+  WriteFrame(Encode(Challenge{.reply = encoded_reply, .proof = secrets.acceptor_proof}));
   RETURN_IF_ERROR(StartTlsIfRequested(TlsRole::kServer, secrets));
   state_ = State::kAwaitingProof;
   return {};
@@ -168,8 +230,16 @@ Status StreamLink::HandleChallenge(std::string_view frame) {
     return MakeError(sql_state::kConnectionFailure, "the peer refused the link: {}",
                      challenge.refusal);
   }
-  const LinkSecrets secrets = DeriveLinkSecrets(network_.credentials_, hello_, challenge.nonce);
+  const LinkSecrets secrets = DeriveLinkSecrets(network_.credentials_, hello_, challenge.reply);
   RETURN_IF_ERROR(CheckProof(challenge.proof, secrets.acceptor_proof));
+  if (LinkPolicy* const policy = FindPolicy()) {
+    ASSIGN_OR_RETURN(HelloReply reply, Decode<HelloReply>(challenge.reply));
+    peer_process_ = std::move(reply.process);
+    RETURN_IF_ERROR(policy->CheckPeer(peer_, peer_process_));
+    if (FindSocket() != nullptr)
+      policy->RecordListeningIncarnation(peer_, peer_process_.incarnation);
+  }
+  if (hello_.service == Service::kIdentity) return {};
   RETURN_IF_ERROR(StartTlsIfRequested(TlsRole::kClient, secrets));
   WriteFrame(secrets.connector_proof);
   stream_->Write(std::exchange(early_output_, {}));
@@ -180,7 +250,7 @@ Status StreamLink::HandleChallenge(std::string_view frame) {
 
 Status StreamLink::StartTlsIfRequested(TlsRole role, const LinkSecrets& secrets) {
   if (!hello_.is_encrypted) return {};
-  auto* const socket = dynamic_cast<ByteStream*>(stream_.get());
+  ByteStream* const socket = FindSocket();
   if (socket == nullptr) return MakeError(sql_state::kProtocolViolation, "TLS requires a socket");
   socket->StartTls(TlsContext::CreateWithSharedKey(role, secrets.tls_key));
   return {};
@@ -195,6 +265,7 @@ void StreamLink::HandleClose(const Status& reason) {
   state_ = State::kClosed;
   unlink();
   stream_.reset();
+  identity_query_.link.reset();
   if (handler_ != nullptr) {
     handler_->HandleClose(reason);
   } else {

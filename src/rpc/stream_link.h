@@ -31,7 +31,25 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   void SetHandler(LinkHandler& handler) override { handler_ = &handler; }
 
  private:
-  enum class State : uint8_t { kAwaitingHello, kAwaitingChallenge, kAwaitingProof, kOpen, kClosed };
+  enum class State : uint8_t {
+    kAwaitingHello,
+    kAwaitingChallenge,
+    kAwaitingProof,
+    kAwaitingIdentity,
+    kOpen,
+    kClosed
+  };
+
+  // The acceptor's link of Service::kIdentity to the configured address of the connector.
+  struct IdentityQuery final : LinkHandler {
+    explicit IdentityQuery(StreamLink& owner) : owner(owner) {}
+    void HandleMessage(std::string_view /*message*/) override {}
+    void HandleClose(const Status& reason) override { owner.HandleIdentity(reason); }
+
+    StreamLink& owner;
+    std::unique_ptr<Link> link;
+    std::string deferred_input;  // What has followed the connector's proof in the same read.
+  };
 
   void HandleInput(std::string_view bytes) override;
   void HandleDrain() override {}
@@ -40,7 +58,16 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   // These may destroy the link.
   void ConsumeFrame(std::string_view& bytes);
   void HandleFrame(std::string_view frame);
+  void HandleProof(std::string_view frame);
+  void HandleIdentity(const Status& query_status);
+  void Accept();
   void Refuse(const Status& reason);
+
+  // Returns null if the peer is not subject to a policy.
+  LinkPolicy* FindPolicy() const;
+  // Returns null if the stream is a channel.
+  ByteStream* FindSocket() const { return dynamic_cast<ByteStream*>(stream_.get()); }
+  Status CheckPolicy() const;
 
   // Moves bytes to partial_frame_ until it holds `size`. Returns whether it does.
   bool FillPartialFrame(std::string_view& bytes, size_t size);
@@ -56,10 +83,13 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   NodeId peer_;
   State state_ = State::kAwaitingHello;
   Hello hello_;
+  ProcessDescription peer_process_;
+  IdentityQuery identity_query_{*this};
   std::string expected_proof_;
   std::string early_output_;  // The frames that were sent before the handshake ended.
   std::string partial_frame_;
   int silent_interval_count_ = 0;
+  bool is_connector_ = false;
   bool has_sent_in_interval_ = false;
 };
 

@@ -1,6 +1,5 @@
 """`cluster start coordinator-0` on another host exits with 0, and the transactions of the real coordinator-0 then fail for as long as the copy runs.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: operator action
 Promise: P5, O3 (`start` is for "one node of this machine")
@@ -22,7 +21,9 @@ def reproduce(is_control):
         url = operator_support.install_cluster(hosts, "--hosts host1,host2,host3 --groups 1 --coordinators 1")[0]
         operator_support.run_statements(url, ["CREATE TABLE payments (id int)"])
         if not is_control:
-            print("start on host4: exit status", hosts[3].run_command("start", "coordinator-0", check=False).returncode)
+            if hosts[3].run_command("start", "coordinator-0", check=False).returncode == 0:
+                return ["start on host4 exited with 0"]
+            hosts[3].start_node_process("coordinator-0")
         time.sleep(11)
         outcome_counts = operator_support.count_transaction_outcomes(url, "INSERT INTO payments VALUES (1)")
         return [f"outcomes of 10 transactions, 11 s after the start: {dict(outcome_counts)}"] if outcome_counts["committed"] < 8 else []

@@ -1,6 +1,5 @@
 """After tables for a further group were appended to cluster.toml, a new coordinator joins the cluster, misses existing rows and commits duplicate primary keys.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: operator action
 Promise: D10, G1, O7 (docs/configuration.md: the number of groups "cannot change")
@@ -24,9 +23,10 @@ def reproduce(is_control):
             operator_support.append_group(cluster.directory, group=2)
         for command in (["reload"], ["add-coordinator", "--host", "127.0.0.1"], ["start", "coordinator-1"]):
             print(*command, "exit status:", cluster.run_command(*command, check=False).returncode)
-        if not cluster.get_nodes(name="coordinator-1", state="up"):
-            return []
         new_url = cluster.run_command("url").stdout.split()[1]
+        if isinstance(outcome := operator_support.fetch_outcome(new_url, "SELECT 1"), str):
+            is_refused = "is configured with 2 data groups, and coordinator-1 with 3" in (cluster.directory / "logs/coordinator-1.log").read_text()
+            return [] if is_refused else [f"the log of coordinator-1 does not explain this error: {outcome}"]
         violations = []
         for account_id in range(1, 9):
             if operator_support.fetch_outcome(new_url, f"SET statement_timeout = 2000; SELECT id FROM accounts WHERE id = {account_id}") == []:

@@ -1,6 +1,5 @@
 """`cluster start NAME` on a host that is not the member's starts a second copy of it and exits with 0; one partition then gives the group two primaries, and acknowledged commits are lost.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: operator action
 Promise: P1, G1, O3 (`start` is for "one node of this machine")
@@ -43,7 +42,9 @@ def reproduce(is_control):
         connection = support.connect(url, options="-c statement_timeout=5000")
         connection.execute("CREATE TABLE payments (id int PRIMARY KEY)")
         if not is_control:
-            print("start on host4: exit status", hosts[3].run_command("start", "data-0-1", check=False).returncode)
+            if hosts[3].run_command("start", "data-0-1", check=False).returncode == 0:
+                return ["start on host4 exited with 0"]
+            hosts[3].start_node_process("data-0-1")
         time.sleep(8)
         print_states(hosts)
         for host in hosts:

@@ -1,6 +1,5 @@
 """After `encrypt_node_links = true` and a successful `cluster reload` on every host, rows still cross the network in plain text.
 
-Open: see the known issues in README.md.
 Severity: security
 Trigger: operator action
 Promise: O6, S2
@@ -29,8 +28,7 @@ def reproduce(is_control):
         connection.execute("CREATE TABLE cards (id int, number text)")
         for host in hosts:
             operator_support.write_settings(host.directory, encrypt_node_links=True)
-            if host.run_command("reload", check=False).returncode != 0:
-                return []
+            host.run_command("reload")
         time.sleep(20)
         capture_socket = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_ALL))
         capture_socket.bind((hosts[1].name, 0))  # The bridge's interface to host2.

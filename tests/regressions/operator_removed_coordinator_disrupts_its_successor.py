@@ -1,6 +1,5 @@
 """A lost coordinator is removed and another is added, as documented. When the lost machine boots again, every transaction on the new coordinator fails.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: ordinary fault
 Promise: O12, P5
@@ -35,6 +34,8 @@ def reproduce(is_control):
         if not is_control:
             old_host.run_command("up", "--host", old_host.name, check=False)  # As its systemd unit does at boot.
         time.sleep(11)
+        if old_host.list_pids():
+            return ["the removed coordinator still runs"]
         outcome_counts = operator_support.count_transaction_outcomes(new_host.run_command("url").stdout.split()[1], "INSERT INTO payments VALUES (1)")
         return [f"outcomes of 10 transactions on the new coordinator: {outcome_counts}"] if outcome_counts["committed"] < 8 else []
 

@@ -99,6 +99,10 @@ class Host:
     def run_command(self, subcommand, *options, check=True):
         return self.run_program(support.arguments.binary, "cluster", subcommand, "--dir", self.directory, *options, check=check)
 
+    def start_node_process(self, name):
+        """Starts the node as its systemd unit does, without the checks of `cluster start`."""
+        self.run_program("sh", "-c", '"$@" >/dev/null 2>&1 &', "sh", support.arguments.binary, "node", "--config", self.directory / "cluster.toml", "--name", name)
+
     def read_nodes(self):
         return tomllib.loads((self.directory / "cluster.toml").read_text())["nodes"]
 

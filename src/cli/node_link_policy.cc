@@ -1,0 +1,83 @@
+#include "cli/node_link_policy.h"
+
+#include "crypto/crypto.h"
+
+namespace snapshard::cli {
+
+NodeLinkPolicy::NodeLinkPolicy(const SharedConfig& config, NodeId node_id,
+                               Function<void(const Status&)> stop_node)
+    : config_(config), node_id_(node_id), stop_node_(std::move(stop_node)) {
+  const cluster::NodeConfig node = GetPeerConfig(node_id);
+  process_ = {.incarnation = GenerateSecureInteger(),
+              .group_count = config.Get()->GetGroupCount(),
+              .generation = node.generation,
+              .host = node.host,
+              .port = node.port};
+}
+
+cluster::NodeConfig NodeLinkPolicy::GetPeerConfig(NodeId peer) const {
+  const auto config = config_.Get();
+  const auto entry = config->nodes.find(peer);
+  const bool is_configured = entry != config->nodes.end();
+  cluster::NodeConfig node =
+      is_configured ? entry->second
+                    : cluster::NodeConfig{.generation = config->next_coordinator_generation};
+  const std::lock_guard lock(mutex_);
+  const auto newer = newer_nodes_.find(peer);
+  if (newer == newer_nodes_.end() || newer->second.generation < node.generation ||
+      (is_configured && newer->second.generation == node.generation)) {
+    return node;
+  }
+  return newer->second;
+}
+
+ProcessDescription NodeLinkPolicy::DescribeProcess(NodeId peer) const {
+  ProcessDescription process = process_;
+  process.peer_generation = GetPeerConfig(peer).generation;
+  return process;
+}
+
+Status NodeLinkPolicy::CheckPeer(NodeId peer, const ProcessDescription& process) {
+  if (process.group_count != process_.group_count) {
+    return MakeError(sql_state::kConfigFileError,
+                     "{} is configured with {} data groups, and {} with {}", peer.GetName(),
+                     process.group_count, node_id_.GetName(), process_.group_count);
+  }
+  const auto check_generation = [](NodeId node_id, uint32_t generation, uint32_t min) -> Status {
+    if (generation >= min) return {};
+    return MakeError(sql_state::kConfigFileError,
+                     "{} has been replaced or removed: it has generation {}; expected {}",
+                     node_id.GetName(), generation, min);
+  };
+  if (Status status = check_generation(node_id_, process_.generation, process.peer_generation);
+      !status.IsOk()) {
+    stop_node_(status);
+    return status;
+  }
+  const cluster::NodeConfig node = GetPeerConfig(peer);
+  if (process.generation > node.generation || node.host.empty()) {
+    const std::lock_guard lock(mutex_);
+    newer_nodes_[peer] = {
+        .host = process.host, .port = process.port, .generation = process.generation};
+  }
+  return check_generation(peer, process.generation, node.generation);
+}
+
+bool NodeLinkPolicy::RequiresEncryption(NodeId peer) const {
+  return config_.Get()->encrypt_node_links && !IsOnSameHost(peer);
+}
+
+std::optional<uint64_t> NodeLinkPolicy::FindListeningIncarnation(NodeId peer) const {
+  const std::pair key(peer, GetLinkAddress(peer));
+  const std::lock_guard lock(mutex_);
+  const auto entry = listening_incarnations_.find(key);
+  return entry == listening_incarnations_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void NodeLinkPolicy::RecordListeningIncarnation(NodeId peer, uint64_t incarnation) {
+  const std::pair key(peer, GetLinkAddress(peer));
+  const std::lock_guard lock(mutex_);
+  listening_incarnations_[key] = incarnation;
+}
+
+}  // namespace snapshard::cli

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <utility>
+
+#include "cli/shared_config.h"
+#include "common/functional.h"
+#include "rpc/link_policy.h"
+
+namespace snapshard::cli {
+
+// Decides from a node's configuration which peers it admits, and at which addresses they listen.
+class NodeLinkPolicy final : public LinkPolicy {
+ public:
+  // Calls `stop_node`, on any thread, when a peer reports that this node has been replaced.
+  NodeLinkPolicy(const SharedConfig& config, NodeId node_id,
+                 Function<void(const Status&)> stop_node);
+
+  // Returns an empty address for an unknown node.
+  Address GetLinkAddress(NodeId peer) const { return GetPeerConfig(peer).GetLinkAddress(); }
+  bool IsOnSameHost(NodeId peer) const { return GetPeerConfig(peer).host == process_.host; }
+
+  ProcessDescription DescribeProcess(NodeId peer) const override;
+  Status CheckPeer(NodeId peer, const ProcessDescription& process) override;
+  bool RequiresEncryption(NodeId peer) const override;
+  std::optional<uint64_t> FindListeningIncarnation(NodeId peer) const override;
+  void RecordListeningIncarnation(NodeId peer, uint64_t incarnation) override;
+
+ private:
+  cluster::NodeConfig GetPeerConfig(NodeId peer) const;
+
+  const SharedConfig& config_;
+  const NodeId node_id_;
+  ProcessDescription process_;  // As of the start: a reload does not change it.
+  Function<void(const Status&)> stop_node_;
+
+  mutable std::mutex mutex_;
+  // Nodes that were added or replaced after this node's configuration was written.
+  std::map<NodeId, cluster::NodeConfig> newer_nodes_;
+  std::map<std::pair<NodeId, Address>, uint64_t> listening_incarnations_;
+};
+
+}  // namespace snapshard::cli

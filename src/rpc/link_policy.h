@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "common/fields.h"
+#include "common/node_id.h"
+#include "common/status.h"
+
+namespace snapshard {
+
+// What each side of a handshake states about its process and its configuration.
+struct ProcessDescription {
+  uint64_t incarnation = 0;  // Random for each process.
+  GroupId group_count = 0;
+  uint32_t generation = 0;
+  uint32_t peer_generation = 0;  // The lowest generation that it accepts from the other side.
+  std::string host;
+  uint16_t port = 0;
+
+  SNAPSHARD_FIELDS(incarnation, group_count, generation, peer_generation, host, port)
+};
+
+// A node's rules for peers that have proved the cluster key. All its loops share it. Thread-safe.
+class LinkPolicy {
+ public:
+  virtual ProcessDescription DescribeProcess(NodeId peer) const = 0;
+  // Fails unless the configuration admits the peer. Called in the handshake, and then periodically.
+  virtual Status CheckPeer(NodeId peer, const ProcessDescription& process) = 0;
+  // Whether a socket that this node connects to `peer` must be encrypted.
+  virtual bool RequiresEncryption(NodeId peer) const = 0;
+
+  // The incarnation that has last answered on a socket that this node connected to `peer`.
+  virtual std::optional<uint64_t> FindListeningIncarnation(NodeId peer) const = 0;
+  virtual void RecordListeningIncarnation(NodeId peer, uint64_t incarnation) = 0;
+
+ protected:
+  ~LinkPolicy() = default;
+};
+
+}  // namespace snapshard
