@@ -1,6 +1,7 @@
 #include "cli/node_link_policy.h"
 
 #include "crypto/crypto.h"
+#include "sql/types/time_zone_database.h"
 
 namespace snapshard::cli {
 
@@ -12,7 +13,8 @@ NodeLinkPolicy::NodeLinkPolicy(const SharedConfig& config, NodeId node_id,
               .group_count = config.Get()->GetGroupCount(),
               .generation = node.generation,
               .host = node.host,
-              .port = node.port};
+              .port = node.port,
+              .time_zone_version = sql::GetTimeZoneDatabase().version};
 }
 
 cluster::NodeConfig NodeLinkPolicy::GetPeerConfig(NodeId peer) const {
@@ -34,6 +36,7 @@ cluster::NodeConfig NodeLinkPolicy::GetPeerConfig(NodeId peer) const {
 ProcessDescription NodeLinkPolicy::DescribeProcess(NodeId peer) const {
   ProcessDescription process = process_;
   process.peer_generation = GetPeerConfig(peer).generation;
+  process.time_zone_version = sql::GetTimeZoneDatabase().version;
   return process;
 }
 
@@ -78,6 +81,18 @@ void NodeLinkPolicy::RecordListeningIncarnation(NodeId peer, uint64_t incarnatio
   const std::pair key(peer, GetLinkAddress(peer));
   const std::lock_guard lock(mutex_);
   listening_incarnations_[key] = incarnation;
+}
+
+std::optional<std::string> NodeLinkPolicy::BuildTimeZoneUpdate(std::string& peer_version) const {
+  const sql::TimeZoneDatabase& database = sql::GetTimeZoneDatabase();
+  if (database.version <= peer_version) return std::nullopt;
+  return sql::EncodeTimeZoneUpdate(database, std::exchange(peer_version, database.version));
+}
+
+Status NodeLinkPolicy::ApplyTimeZoneUpdate(std::string_view update, std::string& peer_version) {
+  ASSIGN_OR_RETURN(const std::string version, sql::ApplyTimeZoneUpdate(update));
+  if (version > peer_version) peer_version = version;
+  return {};
 }
 
 }  // namespace snapshard::cli

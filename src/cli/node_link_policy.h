@@ -26,6 +26,8 @@ class NodeLinkPolicy final : public LinkPolicy {
   bool RequiresEncryption(NodeId peer) const override;
   std::optional<uint64_t> FindListeningIncarnation(NodeId peer) const override;
   void RecordListeningIncarnation(NodeId peer, uint64_t incarnation) override;
+  std::optional<std::string> BuildTimeZoneUpdate(std::string& peer_version) const override;
+  Status ApplyTimeZoneUpdate(std::string_view update, std::string& peer_version) override;
 
  private:
   cluster::NodeConfig GetPeerConfig(NodeId peer) const;

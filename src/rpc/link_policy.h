@@ -18,8 +18,10 @@ struct ProcessDescription {
   uint32_t peer_generation = 0;  // The lowest generation that it accepts from the other side.
   std::string host;
   uint16_t port = 0;
+  std::string time_zone_version;
 
-  SNAPSHARD_FIELDS(incarnation, group_count, generation, peer_generation, host, port)
+  SNAPSHARD_FIELDS(incarnation, group_count, generation, peer_generation, host, port,
+                   time_zone_version)
 };
 
 // A node's rules for peers that have proved the cluster key. All its loops share it. Thread-safe.
@@ -34,6 +36,11 @@ class LinkPolicy {
   // The incarnation that has last answered on a socket that this node connected to `peer`.
   virtual std::optional<uint64_t> FindListeningIncarnation(NodeId peer) const = 0;
   virtual void RecordListeningIncarnation(NodeId peer, uint64_t incarnation) = 0;
+
+  // If this process has later time zone rules than `peer_version`, returns them and raises it.
+  virtual std::optional<std::string> BuildTimeZoneUpdate(std::string& peer_version) const = 0;
+  // Applies the peer's result of BuildTimeZoneUpdate(), and raises `peer_version`.
+  virtual Status ApplyTimeZoneUpdate(std::string_view update, std::string& peer_version) = 0;
 
  protected:
   ~LinkPolicy() = default;

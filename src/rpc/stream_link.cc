@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kHeaderSize = 4;
 constexpr uint32_t kHeartbeatSize = 0xffffffff;
+constexpr uint32_t kTimeZoneMarkerSize = 0xfffffffe;
 // All that an unauthenticated peer can make a link buffer.
 constexpr size_t kMaxHandshakeFrameSize = 512;
 // Senders control their own flow. This only protects the process from one that fails to.
@@ -63,10 +64,25 @@ void StreamLink::SendHello(NodeId peer, Service service, bool is_encrypted) {
 void StreamLink::SendBytes(std::string_view message) {
   CHECK_LE(message.size(), kMaxLinkMessageSize);
   if (state_ == State::kOpen) [[likely]] {
+    WriteTimeZoneUpdate();
     WriteFrame(message);
   } else if (state_ != State::kClosed) {
     early_output_.append(FrameHeader(message.size()).GetBytes()).append(message);
   }
+}
+
+void StreamLink::WriteTimeZoneUpdate() {
+  const LinkPolicy* const policy = FindPolicy();
+  if (policy == nullptr) return;
+  if (const auto update = policy->BuildTimeZoneUpdate(peer_process_.time_zone_version)) {
+    stream_->Write(FrameHeader(kTimeZoneMarkerSize).GetBytes());
+    WriteFrame(*update);
+  }
+}
+
+void StreamLink::HandleTimeZoneUpdate(std::string_view frame) {
+  const Status status = FindPolicy()->ApplyTimeZoneUpdate(frame, peer_process_.time_zone_version);
+  if (!status.IsOk()) Refuse(status);
 }
 
 void StreamLink::WriteFrame(std::string_view frame) {
@@ -88,6 +104,7 @@ void StreamLink::HandleInterval() {
   }
   if (state_ != State::kOpen) return;
   if (const Status status = CheckPolicy(); !status.IsOk()) return HandleClose(status);
+  WriteTimeZoneUpdate();
   if (!std::exchange(has_sent_in_interval_, false)) {
     stream_->Write(FrameHeader(kHeartbeatSize).GetBytes());
   }
@@ -136,18 +153,24 @@ void StreamLink::ConsumeFrame(std::string_view& bytes) {
   const bool is_header_in_place = partial_frame_.empty() && bytes.size() >= kHeaderSize;
   if (!is_header_in_place && !FillPartialFrame(bytes, kHeaderSize)) return;
   const uint32_t size_field = ReadFrameSize(is_header_in_place ? bytes : partial_frame_);
-  const bool is_heartbeat = size_field == kHeartbeatSize;
-  const size_t size = is_heartbeat ? 0 : size_field;
+  const bool is_marker = size_field == kHeartbeatSize || size_field == kTimeZoneMarkerSize;
+  if (size_field == kTimeZoneMarkerSize) {
+    if (state_ != State::kOpen || FindPolicy() == nullptr) {
+      return Refuse(MakeError(sql_state::kProtocolViolation, "unexpected time zone update"));
+    }
+    is_time_zone_update_expected_ = true;
+  }
+  const size_t size = is_marker ? 0 : size_field;
   if (size > (state_ == State::kOpen ? kMaxLinkMessageSize : kMaxHandshakeFrameSize)) {
     return Refuse(MakeError(sql_state::kProtocolViolation, "invalid frame size {}", size));
   }
   if (is_header_in_place && bytes.size() >= kHeaderSize + size) [[likely]] {
     const std::string_view frame = bytes.substr(kHeaderSize, size);
     bytes.remove_prefix(kHeaderSize + size);
-    if (!is_heartbeat) HandleFrame(frame);
+    if (!is_marker) HandleFrame(frame);
   } else if (FillPartialFrame(bytes, kHeaderSize + size)) {
     const std::string frame = std::exchange(partial_frame_, {});
-    if (!is_heartbeat) HandleFrame(std::string_view(frame).substr(kHeaderSize));
+    if (!is_marker) HandleFrame(std::string_view(frame).substr(kHeaderSize));
   }
 }
 
@@ -161,6 +184,7 @@ bool StreamLink::FillPartialFrame(std::string_view& bytes, size_t size) {
 }
 
 void StreamLink::HandleFrame(std::string_view frame) {
+  if (std::exchange(is_time_zone_update_expected_, false)) return HandleTimeZoneUpdate(frame);
   if (state_ == State::kOpen) [[likely]]
     return handler_->HandleMessage(frame);
   if (state_ == State::kAwaitingProof) return HandleProof(frame);
@@ -242,6 +266,7 @@ Status StreamLink::HandleChallenge(std::string_view frame) {
   if (hello_.service == Service::kIdentity) return {};
   RETURN_IF_ERROR(StartTlsIfRequested(TlsRole::kClient, secrets));
   WriteFrame(secrets.connector_proof);
+  WriteTimeZoneUpdate();
   stream_->Write(std::exchange(early_output_, {}));
   state_ = State::kOpen;
   silent_interval_count_ = 0;

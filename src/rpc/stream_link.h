@@ -13,7 +13,8 @@
 namespace snapshard {
 
 // A link of a StreamNetwork. A frame is a 32-bit little-endian size and that many bytes. The size
-// 0xffffffff, without bytes, is a heartbeat.
+// 0xffffffff, without bytes, is a heartbeat. The size 0xfffffffe, without bytes, marks the next
+// frame as an update of the time zone rules.
 class StreamLink final : public Link, public StreamNetwork::LinkHook, private ByteStreamHandler {
  public:
   // Acts as the acceptor unless SendHello() is called at once.
@@ -58,6 +59,7 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   // These may destroy the link.
   void ConsumeFrame(std::string_view& bytes);
   void HandleFrame(std::string_view frame);
+  void HandleTimeZoneUpdate(std::string_view frame);
   void HandleProof(std::string_view frame);
   void HandleIdentity(const Status& query_status);
   void Accept();
@@ -74,6 +76,7 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   Status HandleHello(std::string_view frame);
   Status HandleChallenge(std::string_view frame);
   Status StartTlsIfRequested(TlsRole role, const LinkSecrets& secrets);
+  void WriteTimeZoneUpdate();
   void WriteFrame(std::string_view frame);
 
   StreamNetwork& network_;
@@ -90,6 +93,7 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   std::string partial_frame_;
   int silent_interval_count_ = 0;
   bool is_connector_ = false;
+  bool is_time_zone_update_expected_ = false;
   bool has_sent_in_interval_ = false;
 };
 

@@ -2,22 +2,35 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <absl/time/internal/cctz/include/cctz/zone_info_source.h>
 #include <absl/time/time.h>
 
+#include <atomic>
 #include <charconv>
 #include <cmath>
-#include <fstream>
 #include <map>
 #include <mutex>
-#include <sstream>
 
 #include "sql/types/datetime.h"
 #include "sql/types/text.h"
 #include "sql/types/time_zone_abbreviations.h"
+#include "sql/types/time_zone_database.h"
 
 namespace snapshard::sql {
 
+// One zone in one version of the database.
 struct TimeZone::Rules {
+  // Returns null if the latest database has no such zone.
+  static const Rules* FindLatest(const std::string& lowercase_name);
+
+  // A session's handle can be older than the database.
+  const absl::TimeZone& GetLatestZone() const {
+    if (database == &GetTimeZoneDatabase()) return zone;
+    const Rules* const latest = FindLatest(absl::AsciiStrToLower(name));
+    return latest == nullptr ? zone : latest->zone;
+  }
+
+  const TimeZoneDatabase* database = nullptr;
   std::string name;
   std::once_flag load_flag;
   absl::TimeZone zone;
@@ -26,20 +39,33 @@ struct TimeZone::Rules {
 
 namespace {
 
-// The zones and links of the time zone database. Only these names reach Abseil, which would open
-// any path.
-std::vector<std::string> ReadZoneNames() {
-  std::vector<std::string> names;
-  std::ifstream file("/usr/share/zoneinfo/tzdata.zi");
-  for (std::string line; std::getline(file, line);) {
-    if (!line.starts_with("Z ") && !line.starts_with("L ")) continue;
-    std::istringstream fields(line.substr(2));
-    std::string name;
-    fields >> name;
-    if (line[0] == 'L') fields >> name;
-    names.push_back(name);
+using absl::time_internal::cctz::ZoneInfoSource;
+
+class MemoryZoneSource final : public ZoneInfoSource {
+ public:
+  explicit MemoryZoneSource(std::string_view file) : unread_bytes_(file) {}
+
+  size_t Read(void* buffer, size_t size) override {
+    size = unread_bytes_.copy(static_cast<char*>(buffer), size);
+    unread_bytes_.remove_prefix(size);
+    return size;
   }
-  return names;
+  int Skip(size_t size) override {
+    unread_bytes_.remove_prefix(std::min(size, unread_bytes_.size()));
+    return 0;
+  }
+
+ private:
+  std::string_view unread_bytes_;
+};
+
+// Abseil calls OpenZoneSource() on the thread of absl::LoadTimeZone(), and passes it only the name.
+thread_local std::string_view loading_zone_file;
+
+std::unique_ptr<ZoneInfoSource> OpenZoneSource(
+    const std::string& /*name*/,
+    const std::function<std::unique_ptr<ZoneInfoSource>(const std::string&)>& /*fallback*/) {
+  return std::make_unique<MemoryZoneSource>(std::exchange(loading_zone_file, {}));
 }
 
 absl::Time ToAbslTime(int64_t timestamp) {
@@ -95,27 +121,46 @@ std::optional<int32_t> ParseFixedOffset(std::string_view name) {
 
 }  // namespace
 
+const TimeZone::Rules* TimeZone::Rules::FindLatest(const std::string& lowercase_name) {
+  using Tables = std::map<const TimeZoneDatabase*, std::map<std::string, Rules>>;
+  static auto* const tables = new Tables;
+  static std::mutex tables_mutex;
+  static std::atomic<Tables::value_type*> cached_table;
+
+  const TimeZoneDatabase& database = GetTimeZoneDatabase();
+  Tables::value_type* table = cached_table;
+  if (table == nullptr || table->first != &database) {
+    const std::lock_guard lock(tables_mutex);
+    table = &*tables->try_emplace(&database).first;
+    if (table->second.empty()) {
+      for (const auto& [name, file] : database.files) {
+        Rules& rules = table->second[absl::AsciiStrToLower(name)];
+        rules.database = &database;
+        rules.name = name;
+      }
+    }
+    cached_table = table;
+  }
+  const auto entry = table->second.find(lowercase_name);
+  if (entry == table->second.end()) return nullptr;
+  Rules& rules = entry->second;
+  std::call_once(rules.load_flag, [&] {
+    loading_zone_file = database.files.at(rules.name);
+    // Abseil caches each zone under the name that it is given.
+    rules.is_loaded = absl::LoadTimeZone(database.version + "/" + rules.name, &rules.zone);
+  });
+  return rules.is_loaded ? &rules : nullptr;
+}
+
 Result<TimeZone> TimeZone::Load(std::string_view name) {
   const std::string lowercase_name = absl::AsciiStrToLower(std::string(name));
   if (lowercase_name == "utc") return TimeZone();
   if (const auto offset = ParseFixedOffset(name); offset) {
     return FromOffset(*offset);
   }
-  static auto* const rules_by_name = [] {
-    auto* table = new std::map<std::string, Rules>;
-    for (const std::string& zone_name : ReadZoneNames()) {
-      (*table)[absl::AsciiStrToLower(zone_name)].name = zone_name;
-    }
-    return table;
-  }();
-  if (const auto found = rules_by_name->find(lowercase_name); found != rules_by_name->end()) {
-    Rules& rules = found->second;
-    std::call_once(rules.load_flag,
-                   [&] { rules.is_loaded = absl::LoadTimeZone(rules.name, &rules.zone); });
-    TimeZone zone;
-    zone.rules_ = &rules;
-    if (rules.is_loaded) return zone;
-  }
+  TimeZone zone;
+  zone.rules_ = Rules::FindLatest(lowercase_name);
+  if (zone.rules_ != nullptr) return zone;
   return MakeError(sql_state::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
 }
 
@@ -165,28 +210,29 @@ std::string TimeZone::GetName() const {
 int32_t TimeZone::GetOffsetAtInstant(int64_t timestamp) const {
   if (rules_ == nullptr) return fixed_offset_;
   const absl::Time time = ToAbslTime(timestamp);
-  return FindAbbreviationOffset(rules_->zone, abbreviation_, time)
-      .value_or(rules_->zone.At(time).offset);
+  const absl::TimeZone& zone = rules_->GetLatestZone();
+  return FindAbbreviationOffset(zone, abbreviation_, time).value_or(zone.At(time).offset);
 }
 
 int32_t TimeZone::GetOffsetAtLocalTime(int64_t local_timestamp) const {
   if (rules_ == nullptr) return fixed_offset_;
   const absl::Time local_time = ToAbslTime(local_timestamp);
-  const auto instants = rules_->zone.At(absl::ToCivilSecond(local_time, absl::UTCTimeZone()));
+  const absl::TimeZone& zone = rules_->GetLatestZone();
+  const auto instants = zone.At(absl::ToCivilSecond(local_time, absl::UTCTimeZone()));
   const absl::Time time = std::max(instants.pre, instants.post);
-  return FindAbbreviationOffset(rules_->zone, abbreviation_, time)
+  return FindAbbreviationOffset(zone, abbreviation_, time)
       .value_or(absl::ToInt64Seconds(local_time - time));
 }
 
 std::string TimeZone::GetAbbreviation(int64_t timestamp) const {
-  if (rules_ != nullptr) return rules_->zone.At(ToAbslTime(timestamp)).zone_abbr;
+  if (rules_ != nullptr) return rules_->GetLatestZone().At(ToAbslTime(timestamp)).zone_abbr;
   return fixed_offset_ == 0 ? "UTC" : FormatUtcOffset(fixed_offset_);
 }
 
 bool TimeZone::RequiresDate() const {
   absl::TimeZone::CivilTransition transition;
   return rules_ != nullptr && abbreviation_ == nullptr &&
-         rules_->zone.NextTransition(absl::InfinitePast(), &transition);
+         rules_->GetLatestZone().NextTransition(absl::InfinitePast(), &transition);
 }
 
 void TimeZone::EncodeTo(Encoder& encoder) const {
@@ -203,3 +249,7 @@ void TimeZone::DecodeFrom(Decoder& decoder) {
 }
 
 }  // namespace snapshard::sql
+
+// Overrides Abseil's weak definition, which opens the machine's files.
+absl::time_internal::cctz_extension::ZoneInfoSourceFactory
+    absl::time_internal::cctz_extension::zone_info_source_factory = snapshard::sql::OpenZoneSource;
