@@ -11,6 +11,8 @@ Found by the model-run tests of the area `operator`. Line numbers are those of t
 Line 82 also accepts AuthenticationOk without any exchange. `restore`, `bench` and `cluster verify` share this code; `verify` has no option for a root certificate.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the client uses SCRAM-SHA-256-PLUS over TLS, and reports a missing offer to the server, as libpq does. The URL also takes libpq's
+`channel_binding`. As in libpq, only `require` or `sslrootcert` refuses a false server that asks for no password. tests/cluster/test_security.py
+covers the parameter.
 
 Test: `tests/regressions/operator_backup_login_lacks_channel_binding.py`.

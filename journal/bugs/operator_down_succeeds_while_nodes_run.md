@@ -12,6 +12,7 @@ writes. An operator who then copies the directories copies those of running node
 src/cli/cluster_commands.cc:180 lacks the CheckIsDown of line 193, although `status` shows the PIDs. `reload` skips the same nodes.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `down` and `reload` also look for each node's Unix-domain socket, and fail with its process ID if the node answers but does not hold the lock of
+the configured directory.
 
 Test: `tests/regressions/operator_down_succeeds_while_nodes_run.py`.

@@ -11,6 +11,7 @@ file, such as the address of a replaced member, is ignored too.
 - Cause: src/cli/cluster_commands.cc:224 and :113 send SIGHUP and do not ask for its result; /status does not report the loaded configuration.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `/status` reports the number of reloads and the last one's error. `reload` and the commands that rewrite the file wait for each local node's
+result, and fail with its reason, or if it does not answer.
 
 Test: `tests/regressions/operator_reload_succeeds_when_nodes_refuse.py`.

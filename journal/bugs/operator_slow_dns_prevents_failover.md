@@ -11,6 +11,7 @@ Found by the model-run tests of the area `operator`. Line numbers are those of t
 2 to 2.5 s includes that lookup, so each attempt is closed before its answer arrives, and the answer is discarded.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a process connects to the last known addresses of a name, and refreshes them in the background. A node resolves all hosts when it starts or
+reloads. After an address has changed, one attempt goes to the old one, which can cost 2.5 s.
 
 Test: `tests/regressions/operator_slow_dns_prevents_failover.py`.

@@ -10,6 +10,7 @@ Found by the model-run tests of the area `operator`. Line numbers are those of t
 - Cause: src/cluster/launcher.cc:109 requires every coordinator to reach all groups; src/cli/cluster_commands.cc:239 waits for the same.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `wait` and `rebalance` ignore a coordinator that is down while another one serves. `wait --all` still needs every node, because a rolling restart
+must not proceed without the restarted coordinator.
 
 Test: `tests/regressions/operator_stopped_coordinator_blocks_commands.py`.

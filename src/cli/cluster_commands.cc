@@ -102,9 +102,15 @@ Status WaitAndReport(const ClusterOptions& options, const Config& config) {
   return {};
 }
 
-Status PublishConfig(const Config& config) {
+Status PublishConfig(const Config& config, NodeId changed_node) {
   RETURN_IF_ERROR(SaveConfig(config));
-  RETURN_IF_ERROR(SignalNodes(config, config.GetNodes(), SIGHUP).GetStatus());
+  std::vector<NodeId> node_ids = config.GetNodes();
+  std::erase(node_ids, changed_node);
+  if (const auto result = ReloadLocalNodes(config, node_ids); !result.IsOk()) {
+    return MakeError(result.GetStatus().GetError().code, "the change of {} is saved in {}, but {}",
+                     changed_node.GetName(), config.file.string(),
+                     result.GetStatus().GetError().message);
+  }
   if (!SelectLocalNodes(config, "").IsOk()) {
     fmt::print("Copy {} to every host, and run `snapshard cluster reload` there.\n",
                config.file.string());
@@ -113,7 +119,7 @@ Status PublishConfig(const Config& config) {
 }
 
 Status PublishNewNode(const Config& config, NodeId node_id) {
-  RETURN_IF_ERROR(PublishConfig(config));
+  RETURN_IF_ERROR(PublishConfig(config, node_id));
   fmt::print("Start the node on {} with `snapshard cluster start {}`.\n",
              config.nodes.at(node_id).host, node_id.GetName());
   return {};
@@ -217,7 +223,7 @@ Status VerifyCluster(const ClusterOptions& options) {
 
 Status ReloadNodes(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
-  ASSIGN_OR_RETURN(const size_t node_count, SignalNodes(config, config.GetNodes(), SIGHUP));
+  ASSIGN_OR_RETURN(const size_t node_count, ReloadLocalNodes(config, config.GetNodes()));
   fmt::print("Sent SIGHUP to {} nodes\n", node_count);
   return {};
 }
@@ -261,7 +267,7 @@ Status RemoveCoordinator(const ClusterOptions& options) {
   Config new_config = config;
   RETURN_IF_ERROR(cluster::RemoveCoordinator(new_config, node_id));
   RETURN_IF_ERROR(StopNode(options));
-  return PublishConfig(new_config);
+  return PublishConfig(new_config, node_id);
 }
 
 }  // namespace snapshard::cli

@@ -47,6 +47,7 @@ Result<SessionServerOptions> BuildSessionOptions(const SharedConfig& shared_conf
   ASSIGN_OR_RETURN(options.tls_context,
                    TlsContext::CreateServer(config->ResolvePath(config->certificate_file),
                                             config->ResolvePath(config->private_key_file)));
+  RETURN_IF_ERROR(cluster::CheckSecretFileMode(config->ResolvePath(config->private_key_file)));
   options.allows_busy_polling = true;
   options.requires_tls = config->require_client_tls;
   return options;

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <set>
 #include <thread>
 
 #include "cli/node_role.h"
@@ -18,6 +19,7 @@
 #include "common/metrics.h"
 #include "common/query_memory.h"
 #include "files/system_file_system.h"
+#include "net/host_cache.h"
 #include "routing/relay.h"
 #include "runtime/thread_worker.h"
 #include "sql/executor/spill_file.h"
@@ -97,11 +99,12 @@ class NodeProcess {
       SetThreadName("relay");
       relay_loop_->loop->Run();
     }).detach();
+    StartResolvingHosts();
     while (true) {
       int signal_number = 0;
       sigwait(&signals, &signal_number);
       if (signal_number == SIGHUP) {
-        ReloadConfig();
+        HandleReloadSignal();
       } else if (signal_number == SIGTERM) {
         GetLoop().Post([this] { Drain(); });
       } else {
@@ -145,6 +148,8 @@ class NodeProcess {
   cluster::HttpResponse Respond(std::string_view path) {
     cluster::NodeStatus status = role_->GetStatus();
     status.pid = getpid();
+    status.reload_count = reload_count_;
+    status.reload_error = reload_error_;
     status.is_ready &= drain_timer_ == nullptr;
     if (path == "/ready") {
       return status.is_ready ? cluster::HttpResponse{.body = "ready\n"}
@@ -173,18 +178,40 @@ class NodeProcess {
     role_->Drain([this] { GetLoop().Stop(); });
   }
 
-  void ReloadConfig() {
+  void HandleReloadSignal() {
+    const Status status = ReloadConfig();
+    const std::string error = status.IsOk() ? "" : status.GetError().message;
+    if (!status.IsOk()) LogError("the configuration was not reloaded: {}", error);
+    GetLoop().Post([this, error] {
+      ++reload_count_;
+      reload_error_ = error;
+    });
+  }
+
+  Status ReloadConfig() {
     const auto current = config_.Get();
-    Result<Config> config = cluster::LoadConfig(current->file);
-    if (!config.IsOk()) {
-      LogError("the configuration was not reloaded: {}", config.GetStatus().GetError().message);
-    } else if (config->cluster_id != current->cluster_id ||
-               config->GetGroupCount() != current->GetGroupCount()) {
-      LogError("the configuration was not reloaded: cluster_id and the groups cannot change");
-    } else {
-      config_.Set(*std::move(config));
-      LogInfo("reloaded the configuration");
+    ASSIGN_OR_RETURN(Config config, cluster::LoadConfig(current->file));
+    if (config.cluster_id != current->cluster_id ||
+        config.GetGroupCount() != current->GetGroupCount()) {
+      return MakeError(sql_state::kConfigFileError, "cluster_id and the groups cannot change");
     }
+    config_.Set(std::move(config));
+    LogInfo("reloaded the configuration");
+    StartResolvingHosts();
+    return {};
+  }
+
+  // A failover can need the first connection to a host while the name server is down.
+  void StartResolvingHosts() const {
+    std::set<std::string> hosts;
+    const auto config = config_.Get();
+    for (const auto& [node_id, node] : config->nodes) {
+      if (!IsIpAddress(node.host)) hosts.insert(node.host);
+    }
+    if (hosts.empty()) return;
+    std::thread([hosts] {
+      for (const std::string& host : hosts) std::ignore = ResolveHost(host);
+    }).detach();
   }
 
   SharedConfig config_;
@@ -199,6 +226,8 @@ class NodeProcess {
   std::unique_ptr<Listener> local_link_listener_;
   std::unique_ptr<Listener> http_listener_;
   std::unique_ptr<Timer> drain_timer_;  // Null until SIGTERM.
+  uint64_t reload_count_ = 0;
+  std::string reload_error_;
 };
 
 }  // namespace

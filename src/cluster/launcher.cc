@@ -1,5 +1,6 @@
 #include "cluster/launcher.h"
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <map>
@@ -19,6 +20,7 @@ using std::chrono::steady_clock;
 constexpr Duration kPollInterval = std::chrono::milliseconds(25);
 // Includes opening a large store and scanning its log.
 constexpr Duration kStartTimeout = std::chrono::seconds(120);
+constexpr Duration kReloadTimeout = std::chrono::seconds(10);
 constexpr Duration kExitTimeout = std::chrono::seconds(10);
 
 std::string ReadLastLine(const Path& path) {
@@ -114,8 +116,12 @@ class Startup {
 
 Status CheckReadiness(const Config& config, bool needs_all_members) {
   const ClusterStatus cluster_status = QueryStatus(config, config.GetNodes());
+  const bool has_coordinator = std::ranges::any_of(
+      cluster_status, [](const auto& entry) { return entry.second.reaches_all_groups; });
   for (const auto& [node_id, status] : cluster_status) {
     const bool is_member = node_id.role != NodeRole::kCoordinator;
+    if (!is_member && status.state == NodeState::kDown && has_coordinator && !needs_all_members)
+      continue;
     if (is_member && !FindPrimary(cluster_status, node_id)) {
       return MakeError(sql_state::kCannotConnectNow, "the group of {} has no primary",
                        node_id.GetName());
@@ -126,6 +132,38 @@ Status CheckReadiness(const Config& config, bool needs_all_members) {
     }
   }
   return {};
+}
+
+// Fails if a node runs on this machine, but FindProcesses() cannot find it.
+Status CheckProcessesAreKnown(const Config& config) {
+  std::vector<NodeId> node_ids = config.GetNodes();
+  std::erase_if(node_ids, [&](NodeId node_id) {
+    return !HasLocalListener(config.nodes.at(node_id).GetLinkAddress()) ||
+           FindNodeProcess(config, node_id);
+  });
+  for (const auto& [node_id, status] : QueryStatus(config, node_ids)) {
+    if (status.state == NodeState::kDown) continue;
+    return MakeError(sql_state::kObjectInUse,
+                     "{} runs as process {}, but {} is not its data directory or is not readable",
+                     node_id.GetName(), status.pid.value_or(0),
+                     config.GetDataDirectory(node_id).string());
+  }
+  return {};
+}
+
+Status CheckReload(const Config& config, NodeId node_id, const NodeStatus& previous_status) {
+  NodeStatus status;
+  // A node that does not answer may be starting or paused, and handles the signal afterwards.
+  const bool is_down = previous_status.state == NodeState::kDown;
+  RETURN_IF_ERROR(PollUntilOk(is_down ? Duration::zero() : kReloadTimeout, [&]() -> Status {
+    if (!is_down) status = QueryStatus(config, {node_id}).at(node_id);
+    if (status.reload_count > previous_status.reload_count) return {};
+    return MakeError(sql_state::kCannotConnectNow, "{} has not confirmed the reload; see its log",
+                     node_id.GetName());
+  }));
+  if (status.reload_error.empty()) return {};
+  return MakeError(sql_state::kConfigFileError, "{} keeps its previous configuration: {}",
+                   node_id.GetName(), status.reload_error);
 }
 
 }  // namespace
@@ -184,13 +222,19 @@ Status StopNodes(const Config& config, const std::vector<NodeId>& node_ids, int 
 
 Status StopAllNodes(const Config& config) {
   RETURN_IF_ERROR(StopNodes(config, config.GetNodes(NodeRole::kCoordinator), SIGTERM));
-  return StopNodes(config, config.GetNodes(), SIGINT);
+  RETURN_IF_ERROR(StopNodes(config, config.GetNodes(), SIGINT));
+  return CheckProcessesAreKnown(config);
 }
 
-Result<size_t> SignalNodes(const Config& config, const std::vector<NodeId>& node_ids,
-                           int signal_number) {
+Result<size_t> ReloadLocalNodes(const Config& config, std::vector<NodeId> node_ids) {
+  std::erase_if(node_ids, [&](NodeId node_id) { return !FindNodeProcess(config, node_id); });
+  const ClusterStatus previous_status = QueryStatus(config, node_ids);
   ASSIGN_OR_RETURN(const std::vector<Process> processes, FindProcesses(config, node_ids));
-  for (const Process& process : processes) RETURN_IF_ERROR(process.SendSignal(signal_number));
+  for (const Process& process : processes) RETURN_IF_ERROR(process.SendSignal(SIGHUP));
+  for (const auto& [node_id, status] : previous_status) {
+    RETURN_IF_ERROR(CheckReload(config, node_id, status));
+  }
+  RETURN_IF_ERROR(CheckProcessesAreKnown(config));
   return processes.size();
 }
 

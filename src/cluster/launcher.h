@@ -20,8 +20,8 @@ Status PrepareNodes(const Config& config, const std::vector<NodeId>& node_ids);
 // another process answers for it, it stops the nodes that it started and returns the reason.
 Status StartNodes(const Config& config, const std::vector<NodeId>& node_ids);
 
-// Returns when every group has a primary that every coordinator reaches, and with
-// `needs_all_members` when each member has recovered too.
+// Returns when every group has a primary that every running coordinator reaches. One coordinator
+// must run. With `needs_all_members` all must, and each member must have recovered.
 Status WaitUntilServing(const Config& config, Duration timeout, bool needs_all_members);
 
 // Sends `signal_number`, and SIGKILL to a node that is still running after the drain timeout.
@@ -30,9 +30,9 @@ Status StopNodes(const Config& config, const std::vector<NodeId>& node_ids, int 
 // Drains the coordinators, then stops the other nodes without handovers.
 Status StopAllNodes(const Config& config);
 
-// Sends `signal_number` to those of `node_ids` that run on this machine, and returns their number.
-Result<size_t> SignalNodes(const Config& config, const std::vector<NodeId>& node_ids,
-                           int signal_number);
+// Sends SIGHUP to those of `node_ids` that run on this machine, and returns their number once each
+// has accepted the configuration.
+Result<size_t> ReloadLocalNodes(const Config& config, std::vector<NodeId> node_ids);
 
 // Calls `check` until it returns OK, and returns its last error after `timeout`.
 Status PollUntilOk(Duration timeout, Function<Status()> check);

@@ -31,7 +31,11 @@ NodeStatus ParseNodeStatus(uint64_t cluster_id, NodeId node_id, std::string_view
   return {.state = static_cast<NodeState>(state - kStateNames.begin()),
           .pid = fields["pid"].to_number<pid_t>(error),
           .is_ready = fields["is_ready"] == true,
-          .reaches_all_groups = fields["reaches_all_groups"] == true};
+          .reaches_all_groups = fields["reaches_all_groups"] == true,
+          .reload_count = fields["reload_count"].to_number<uint64_t>(error),
+          .reload_error = fields["reload_error"].is_string()
+                              ? fields["reload_error"].get_string().c_str()
+                              : ""};
 }
 
 }  // namespace
@@ -44,7 +48,9 @@ std::string FormatNodeStatus(uint64_t cluster_id, NodeId node_id, const NodeStat
                                        {"state", GetStateName(status.state)},
                                        {"pid", status.pid.value_or(0)},
                                        {"is_ready", status.is_ready},
-                                       {"reaches_all_groups", status.reaches_all_groups}}) +
+                                       {"reaches_all_groups", status.reaches_all_groups},
+                                       {"reload_count", status.reload_count},
+                                       {"reload_error", status.reload_error}}) +
          "\n";
 }
 

@@ -26,6 +26,8 @@ struct NodeStatus {
   // failed data group must not make a load balancer drop every coordinator.
   bool is_ready = false;
   bool reaches_all_groups = false;  // Of a coordinator.
+  uint64_t reload_count = 0;        // The handled SIGHUP signals.
+  std::string reload_error;         // Empty unless the last reload has failed.
 };
 
 using ClusterStatus = std::map<NodeId, NodeStatus>;

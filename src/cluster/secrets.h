@@ -17,4 +17,7 @@ Result<std::string> ReadPassword(const Config& config);
 // Returns a libpq URL for the superuser.
 std::string FormatUrl(const NodeConfig& coordinator, std::string_view password);
 
+// Fails if every user can access the file.
+Status CheckSecretFileMode(const Path& path);
+
 }  // namespace snapshard::cluster

@@ -27,8 +27,10 @@ Error MakeLoadError(std::string_view description, const Path& path) {
                    path.string(), TakeOpenSslError());
 }
 
+}  // namespace
+
 // RFC 5929: the certificate's hash under its signature's digest, or SHA-256 for MD5 and SHA-1.
-std::string ComputeChannelBinding(X509& certificate) {
+std::string TlsContext::ComputeChannelBinding(X509& certificate) {
   int digest_id = NID_undef;
   X509_get_signature_info(&certificate, &digest_id, nullptr, nullptr, nullptr);
   if (digest_id == NID_md5 || digest_id == NID_sha1) digest_id = NID_sha256;
@@ -39,8 +41,6 @@ std::string ComputeChannelBinding(X509& certificate) {
   CHECK_EQ(X509_digest(&certificate, digest, hash.data(), &size), 1);
   return {hash.begin(), hash.begin() + size};
 }
-
-}  // namespace
 
 Result<TlsContext> TlsContext::CreateServer(const Path& certificate_file, const Path& key_file) {
   TlsContext result(TlsRole::kServer, CreateContext(TLS1_2_VERSION));

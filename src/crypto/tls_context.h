@@ -7,6 +7,7 @@
 #include "files/file_system.h"
 
 struct ssl_ctx_st;
+struct x509_st;
 
 namespace snapshard {
 
@@ -35,6 +36,8 @@ class TlsContext {
 
   TlsContext(TlsRole role, std::shared_ptr<ssl_ctx_st> context)
       : role_(role), context_(std::move(context)) {}
+
+  static std::string ComputeChannelBinding(x509_st& certificate);
 
   TlsRole role_;
   std::shared_ptr<ssl_ctx_st> context_;

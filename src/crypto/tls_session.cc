@@ -104,6 +104,11 @@ bool TlsSession::Encrypt(std::string_view plaintext) {
   return SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size) == 1;
 }
 
+std::string TlsSession::GetPeerChannelBinding() const {
+  X509* const certificate = SSL_get0_peer_certificate(ssl_.get());
+  return certificate == nullptr ? "" : TlsContext::ComputeChannelBinding(*certificate);
+}
+
 void TlsSession::Close() {
   if (SSL_is_init_finished(ssl_.get()) == 1) SSL_shutdown(ssl_.get());
 }

@@ -29,6 +29,8 @@ class TlsSession {
 
   // Whether Decrypt() may sign and exchange keys as a server, which can take milliseconds.
   bool IsInCertificateHandshake() const;
+  // The tls-server-end-point data of the peer's certificate. Empty if there is none.
+  std::string GetPeerChannelBinding() const;
   // Replaces the constructor's `output`.
   void SetOutput(std::string& output) { output_ = &output; }
 

@@ -6,6 +6,8 @@
 #include <cctype>
 #include <charconv>
 
+#include "net/socket_address.h"
+
 namespace snapshard {
 
 bool IsValidHost(std::string_view host) {
@@ -50,6 +52,11 @@ Result<Address> Address::Parse(std::string_view text) {
 std::string Address::ToString() const {
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
                                              : fmt::format("[{}]:{}", host, port);
+}
+
+bool HasLocalListener(const Address& address) {
+  SocketAddress local = SocketAddress::CreateLocal(address);
+  return connect(local.CreateSocket().Get(), local.GetPointer(), local.size) == 0;
 }
 
 }  // namespace snapshard

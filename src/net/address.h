@@ -27,4 +27,7 @@ struct Address {
   auto operator<=>(const Address&) const = default;
 };
 
+// Whether a process of this network namespace has called ListenLocally(address).
+bool HasLocalListener(const Address& address);
+
 }  // namespace snapshard

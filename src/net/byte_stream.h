@@ -51,6 +51,8 @@ class ByteStream : public LinkStream {
   // are queued until the handshake ends, and its failure is reported to HandleClose(). A caller
   // must refuse input that it has received but not consumed, since that was not encrypted.
   virtual void StartTls(const TlsContext& context) = 0;
+  // For a client after the TLS handshake: the server's tls-server-end-point data, or nothing.
+  virtual std::string GetPeerChannelBinding() const { return {}; }
 };
 
 }  // namespace snapshard

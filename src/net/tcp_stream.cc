@@ -8,6 +8,7 @@
 
 #include "crypto/tls_session.h"
 #include "net/epoll_event_loop.h"
+#include "net/host_cache.h"
 #include "net/socket_address.h"
 #include "net/socket_reader.h"
 #include "runtime/blocking_call.h"
@@ -69,10 +70,19 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   void Connect(const Address& address) {
     peer_address_ = address.ToString();
     if (address.host.empty()) return Close("the peer has no address");
-    if (IsIpAddress(address.host)) return ConnectToAny(SocketAddress::Resolve(address));
+    if (IsIpAddress(address.host)) return ConnectToAny({address.host}, address.port);
+    const CachedHost cached = FindCachedHost(address.host);
+    const bool is_cached = !cached.ip_addresses.empty();
+    if (is_cached) ConnectToAny(cached.ip_addresses, address.port);
+    if (is_cached && cached.refresh_token == nullptr) return;
     RunBlockingCall(
-        loop_.GetResolver(), [address] { return SocketAddress::Resolve(address); },
-        lifetime_.Guard([this](const auto& addresses) { ConnectToAny(addresses); }));
+        loop_.GetResolver(),
+        [host = address.host, token = cached.refresh_token] { return ResolveHost(host); },
+        lifetime_.Guard([this, is_cached, port = address.port](const auto& result) {
+          if (is_cached) return;
+          result.IsOk() ? ConnectToAny(*result, port)
+                        : Close(result.GetStatus().GetError().message);
+        }));
   }
 
   void ConnectLocally(const Address& address) {
@@ -124,15 +134,22 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
     ScheduleOutput();
   }
 
+  std::string GetPeerChannelBinding() const override {
+    return tls_ ? tls_->GetPeerChannelBinding() : "";
+  }
+
  private:
   enum class State : uint8_t { kConnecting, kOpen, kClosed };
 
   void Post(auto callback) { loop_.Post(lifetime_.Guard(callback)); }
 
-  void ConnectToAny(const Result<std::vector<SocketAddress>>& addresses) {
-    if (!addresses.IsOk()) return Close(addresses.GetStatus().GetError().message);
-    untried_addresses_.assign(addresses->rbegin(), addresses->rend());
-    ConnectToNext(0);
+  void ConnectToAny(const std::vector<std::string>& ip_addresses, uint16_t port) {
+    for (const std::string& ip_address : ip_addresses) {
+      const auto addresses = SocketAddress::Resolve({ip_address, port});
+      if (addresses.IsOk())
+        untried_addresses_.insert(untried_addresses_.begin(), addresses->front());
+    }
+    ConnectToNext(EADDRNOTAVAIL);
   }
 
   void ConnectToNext(int last_error) {

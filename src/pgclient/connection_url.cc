@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::array<std::string_view, 5> kSslModeNames = {"disable", "prefer", "require",
                                                            "verify-ca", "verify-full"};
+constexpr std::array<std::string_view, 3> kChannelBindingModeNames = {"disable", "prefer",
+                                                                      "require"};
 
 Error MakeUrlError(std::string_view reason) {
   return MakeError(sql_state::kInvalidParameterValue, "invalid connection URL: {}", reason);
@@ -37,6 +39,18 @@ Result<std::string> DecodePercentEscapes(std::string_view text) {
   return decoded;
 }
 
+template <typename Mode>
+Status ParseMode(std::string_view name, std::string_view value, const auto& mode_names,
+                 Mode& mode) {
+  const auto* mode_name = std::ranges::find(mode_names, value);
+  if (mode_name == mode_names.end()) {
+    return MakeUrlError(
+        fmt::format("{} \"{}\" is not one of {}", name, value, fmt::join(mode_names, ", ")));
+  }
+  mode = static_cast<Mode>(mode_name - mode_names.begin());
+  return {};
+}
+
 Status SetParameter(ConnectionUrl& url, std::string_view name, std::string value) {
   if (name == "user") {
     url.user = std::move(value);
@@ -47,12 +61,9 @@ Status SetParameter(ConnectionUrl& url, std::string_view name, std::string value
   } else if (name == "sslrootcert") {
     url.root_certificate_file = std::move(value);
   } else if (name == "sslmode") {
-    const auto* mode = std::ranges::find(kSslModeNames, value);
-    if (mode == kSslModeNames.end()) {
-      return MakeUrlError(
-          fmt::format("sslmode \"{}\" is not one of {}", value, fmt::join(kSslModeNames, ", ")));
-    }
-    url.ssl_mode = static_cast<SslMode>(mode - kSslModeNames.begin());
+    return ParseMode(name, value, kSslModeNames, url.ssl_mode);
+  } else if (name == "channel_binding") {
+    return ParseMode(name, value, kChannelBindingModeNames, url.channel_binding_mode);
   } else {
     return MakeUrlError(fmt::format("parameter \"{}\" is not supported", name));
   }

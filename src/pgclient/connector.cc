@@ -79,6 +79,18 @@ Result<TlsContext> Connector::CreateTlsContext() const {
 Task<Status> Connector::Authenticate(Connection& connection) {
   CO_ASSIGN_OR_RETURN(const AuthenticationRequest request,
                       ParseAuthenticationRequest(co_await connection.ReadMessage()));
+  const std::string channel_binding =
+      url_.channel_binding_mode == ChannelBindingMode::kDisable || !connection.IsOpen()
+          ? ""
+          : connection.stream_->GetPeerChannelBinding();
+  const bool is_plus_offered =
+      request.code == AuthenticationCode::kSasl &&
+      request.payload.find(pgwire::kScramPlusMechanism) != std::string_view::npos;
+  if (url_.channel_binding_mode == ChannelBindingMode::kRequire &&
+      (channel_binding.empty() || !is_plus_offered)) {
+    co_return MakeError(sql_state::kInvalidAuthorizationSpecification,
+                        "channel_binding is require, but the server does not offer it");
+  }
   if (request.code == AuthenticationCode::kOk) co_return Status();
   if (request.code != AuthenticationCode::kSasl) {
     co_return MakeError(sql_state::kFeatureNotSupported,
@@ -87,8 +99,9 @@ Task<Status> Connector::Authenticate(Connection& connection) {
   }
   CO_ASSIGN_OR_RETURN(url_.password, LookUpPassword(url_));
   pgwire::ScramClient scram(url_.password, scram_key_cache_);
+  const std::string_view mechanism = scram.SelectMechanism(is_plus_offered, channel_binding);
   MessageWriter(connection.output_, pgwire::frontend::kPassword)
-      .WriteString(pgwire::kScramMechanism)
+      .WriteString(mechanism)
       .WriteValue(scram.GetClientFirst());
   connection.FlushOutput();
   CO_ASSIGN_OR_RETURN(

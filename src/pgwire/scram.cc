@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kKeySize = SHA256_DIGEST_LENGTH;
 constexpr uint32_t kMaxIterationCount = 10'000'000;
 constexpr std::string_view kNoBindingHeader = "n,,";
+constexpr std::string_view kNoOfferHeader = "y,,";
+constexpr std::string_view kBindingHeader = "p=tls-server-end-point,,";
 
 const unsigned char* GetBytes(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
@@ -116,9 +118,9 @@ Result<std::string> ScramServer::HandleClientFirst(std::string_view mechanism,
   if (!is_bound && mechanism != kScramMechanism) return MakeMalformedError("mechanism not offered");
   // "y" means that the client could bind but saw no offer. If there was one, it was removed in
   // transit.
-  const std::string_view header = is_bound ? "p=tls-server-end-point,,"
+  const std::string_view header = is_bound ? kBindingHeader
                                   : channel_binding_.empty() && message.starts_with('y')
-                                      ? "y,,"
+                                      ? kNoOfferHeader
                                       : kNoBindingHeader;
   if (!message.starts_with(header)) {
     return MakeMalformedError(fmt::format(R"(expected the header "{}")", header));
@@ -156,8 +158,16 @@ Result<std::string> ScramServer::HandleClientFinal(std::string_view message) {
   return "v=" + EncodeBase64(ComputeHmac(verifier_.server_key, transcript_));
 }
 
+std::string_view ScramClient::SelectMechanism(bool is_plus_offered, std::string channel_binding) {
+  if (channel_binding.empty()) return kScramMechanism;
+  header_ = is_plus_offered ? kBindingHeader : kNoOfferHeader;
+  if (!is_plus_offered) return kScramMechanism;
+  channel_binding_ = std::move(channel_binding);
+  return kScramPlusMechanism;
+}
+
 std::string ScramClient::GetClientFirst() const {
-  return fmt::format("{}n=,r={}", kNoBindingHeader, nonce_);
+  return fmt::format("{}n=,r={}", header_, nonce_);
 }
 
 Result<std::string> ScramClient::HandleServerFirst(std::string_view message) {
@@ -169,9 +179,10 @@ Result<std::string> ScramClient::HandleServerFirst(std::string_view message) {
   const uint32_t iteration_count = ParseIterationCount(iterations);
   if (iteration_count == 0) return MakeMalformedError("invalid iteration count");
 
-  const std::string reply = fmt::format("c={},r={}", EncodeBase64(kNoBindingHeader), nonce);
+  const std::string reply =
+      fmt::format("c={},r={}", EncodeBase64(std::string(header_) + channel_binding_), nonce);
   const std::string transcript =
-      fmt::format("{},{},{}", GetClientFirst().substr(kNoBindingHeader.size()), message, reply);
+      fmt::format("{},{},{}", GetClientFirst().substr(header_.size()), message, reply);
   if (key_cache_.salt != salt || key_cache_.iteration_count != iteration_count) {
     key_cache_ = {std::string(salt), iteration_count,
                   ComputeSaltedPassword(password_, DecodeBase64(salt), iteration_count)};

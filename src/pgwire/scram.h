@@ -72,13 +72,16 @@ struct ScramKeyCache {
   std::string salted_password;
 };
 
-// The client's side of one exchange, without channel binding.
+// The client's side of one exchange.
 class ScramClient {
  public:
   // `key_cache` outlives the client.
   ScramClient(std::string password, ScramKeyCache& key_cache)
       : password_(std::move(password)), key_cache_(key_cache) {}
 
+  // Returns the mechanism to request. `channel_binding` is the server's tls-server-end-point data,
+  // or empty. Without this call the exchange is not bound.
+  std::string_view SelectMechanism(bool is_plus_offered, std::string channel_binding);
   std::string GetClientFirst() const;
   // Returns the client-final message.
   Result<std::string> HandleServerFirst(std::string_view message);
@@ -89,6 +92,8 @@ class ScramClient {
   std::string password_;
   ScramKeyCache& key_cache_;
   std::string nonce_ = ScramServer::GenerateNonce();
+  std::string_view header_ = "n,,";
+  std::string channel_binding_;
   std::string expected_server_final_;
 };
 

@@ -56,6 +56,8 @@ class Link {
   virtual void SendBytes(std::string_view message) = 0;
   // The bytes that a message sent now would wait behind on this node.
   virtual size_t GetQueuedSize() const { return 0; }
+  // The bytes that have arrived of an incomplete message.
+  virtual size_t GetPartialInputSize() const { return 0; }
   virtual NodeId GetPeer() const = 0;
   virtual void SetHandler(LinkHandler& handler) = 0;
 

@@ -28,6 +28,7 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   size_t GetQueuedSize() const override {
     return stream_ == nullptr ? 0 : stream_->GetQueuedSize() + early_output_.size();
   }
+  size_t GetPartialInputSize() const override { return partial_frame_.size(); }
   NodeId GetPeer() const override { return peer_; }
   void SetHandler(LinkHandler& handler) override { handler_ = &handler; }
 

@@ -110,3 +110,8 @@ def test_coordinators_are_added_and_removed_without_a_restart(start_cluster):
     cluster.run("remove-coordinator", "coordinator-0")
     assert [node["name"] for node in cluster.get_nodes(role="coordinator")] == ["coordinator-1"]
     assert read_totals(cluster.connect()) == expected_totals
+
+    # The successor has a higher generation, and finds the data directory of the removed one.
+    cluster.run("add-coordinator", "--host", "127.0.0.1")
+    cluster.run("start", "coordinator-0")
+    assert read_totals(cluster.connect()) == expected_totals

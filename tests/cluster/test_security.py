@@ -122,6 +122,22 @@ def test_backup_and_restore_read_the_password_as_libpq_does(start_cluster, tmp_p
     run_snapshard("restore", "--url", url, tmp_path / "backup")
 
 
+def test_init_keeps_a_key_that_has_no_certificate(tmp_path):
+    (tmp_path / "server.key").write_text("key")
+    result = run_snapshard("cluster", "init", "--dir", tmp_path, "--hosts", "a,b,c", check=False)
+    assert "has no certificate" in result.stderr
+    assert (tmp_path / "server.key").read_text() == "key"
+
+
+def test_a_backup_can_require_channel_binding(start_cluster, tmp_path):
+    url = start_cluster(groups=1, coordinators=1).run("url").stdout.strip()
+    url += "?channel_binding=require"
+    result = run_snapshard("backup", "--url", url + "&sslmode=disable", tmp_path / "unbound",
+                           check=False)
+    assert "the server does not offer it" in result.stderr
+    run_snapshard("backup", "--url", url, tmp_path / "bound")
+
+
 def test_a_node_with_another_cluster_key_is_refused(start_cluster):
     cluster = start_cluster(groups=1, coordinators=1)
     cluster.run("stop", "coordinator-0")
