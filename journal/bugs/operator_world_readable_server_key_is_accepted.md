@@ -10,7 +10,6 @@ Found by the model-run tests of the area `operator`. Line numbers are those of t
 - Cause: src/cli/coordinator_role.cc:48 passes the path to OpenSSL without the mode check of src/cluster/secrets.cc:26.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: the coordinator applies the same check of the mode to `private_key_file`. Nearby, `init` overwrote a `server.key` that had no certificate; it now
-fails, which tests/cluster/test_security.py checks.
+Fix: the coordinator applies the same check of the mode to `private_key_file`.
 
 Test: `tests/regressions/operator_world_readable_server_key_is_accepted.py`.

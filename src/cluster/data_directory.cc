@@ -31,10 +31,12 @@ Result<FileDescriptor> LockDirectory(const Path& path) {
 }
 
 boost::json::object MakeIdentity(const Config& config, NodeId node_id) {
+  // A coordinator stores nothing, so it can use the directory of a removed one.
+  const bool is_member = node_id.role != NodeRole::kCoordinator;
   return {{"format_version", kDataFormatVersion},
           {"cluster_id", fmt::format("{:016x}", config.cluster_id)},
           {"node", node_id.GetName()},
-          {"generation", config.nodes.at(node_id).generation},
+          {"generation", is_member ? config.nodes.at(node_id).generation : 0},
           {"group_count", config.GetGroupCount()}};
 }
 

@@ -58,10 +58,11 @@ class Startup {
       for (const auto& [node_id, node_status] : status) {
         RETURN_IF_ERROR(CheckAnsweringProcess(node_id, node_status));
       }
-      std::erase_if(pending_nodes_,
-                    [&](NodeId id) { return status.at(id).state != NodeState::kDown; });
+      std::erase_if(pending_nodes_, [&](NodeId id) {
+        return status.at(id).state != NodeState::kDown || exit_errors_.contains(id);
+      });
     }
-    return {};
+    return exit_errors_.empty() ? Status() : exit_errors_.begin()->second;
   }
 
   Status KillStartedNodes() {
@@ -70,7 +71,7 @@ class Startup {
     return {};
   }
 
-  bool HasNodeFailed() const { return has_node_failed_; }
+  bool HasAddressConflict() const { return has_address_conflict_; }
 
  private:
   // Runs in every round, because a process that was just killed holds its lock a little longer.
@@ -78,9 +79,11 @@ class Startup {
     const Path log_file = config_.GetLogFile(node_id);
     if (const auto entry = processes_.find(node_id); entry != processes_.end()) {
       if (!entry->second.WaitForExit(Duration::zero())) return {};
-      has_node_failed_ = true;
-      return MakeError(sql_state::kIoError, "{} exited; the end of {} is:\n{}", node_id.GetName(),
-                       log_file.string(), ReadLastLine(log_file));
+      exit_errors_[node_id] =
+          MakeError(sql_state::kIoError, "{} exited; the end of {} is:\n{}", node_id.GetName(),
+                    log_file.string(), ReadLastLine(log_file));
+      has_address_conflict_ = !CheckPorts(config_, {node_id}).IsOk();
+      return has_address_conflict_ ? exit_errors_[node_id] : Status();
     }
     if (FindNodeProcess(config_, node_id)) return {};
     ASSIGN_OR_RETURN(Process process,
@@ -97,7 +100,7 @@ class Startup {
         status.pid == FindNodeProcess(config_, node_id)) {
       return {};
     }
-    has_node_failed_ = true;
+    has_address_conflict_ = true;
     return MakeError(sql_state::kObjectInUse, "{} already runs on {} as process {}",
                      node_id.GetName(), config_.nodes.at(node_id).host, status.pid.value_or(0));
   }
@@ -111,7 +114,9 @@ class Startup {
   const Config& config_;
   std::vector<NodeId> pending_nodes_;
   std::map<NodeId, Process> processes_;
-  bool has_node_failed_ = false;
+  std::map<NodeId, Status> exit_errors_;
+  // Another cluster has the ports, or this is not the machine of the nodes.
+  bool has_address_conflict_ = false;
 };
 
 Status CheckReadiness(const Config& config, bool needs_all_members) {
@@ -190,7 +195,7 @@ Status PrepareNodes(const Config& config, const std::vector<NodeId>& node_ids) {
 Status StartNodes(const Config& config, const std::vector<NodeId>& node_ids) {
   Startup startup(config, node_ids);
   Status status = startup.Run();
-  if (startup.HasNodeFailed()) RETURN_IF_ERROR(startup.KillStartedNodes());
+  if (startup.HasAddressConflict()) RETURN_IF_ERROR(startup.KillStartedNodes());
   return status;
 }
 

@@ -16,8 +16,9 @@ Status CheckPorts(const Config& config, const std::vector<NodeId>& node_ids);
 // Creates the data directories of a new cluster's nodes.
 Status PrepareNodes(const Config& config, const std::vector<NodeId>& node_ids);
 
-// Starts those of `node_ids` that are not running, and returns when all answer. If one exits, or
-// another process answers for it, it stops the nodes that it started and returns the reason.
+// Starts those of `node_ids` that are not running, and returns when each answers or has exited. An
+// exit is an error. If a node's address is not available to it, the started nodes are stopped
+// again.
 Status StartNodes(const Config& config, const std::vector<NodeId>& node_ids);
 
 // Returns when every group has a primary that every running coordinator reaches. One coordinator

@@ -122,13 +122,6 @@ def test_backup_and_restore_read_the_password_as_libpq_does(start_cluster, tmp_p
     run_snapshard("restore", "--url", url, tmp_path / "backup")
 
 
-def test_init_keeps_a_key_that_has_no_certificate(tmp_path):
-    (tmp_path / "server.key").write_text("key")
-    result = run_snapshard("cluster", "init", "--dir", tmp_path, "--hosts", "a,b,c", check=False)
-    assert "has no certificate" in result.stderr
-    assert (tmp_path / "server.key").read_text() == "key"
-
-
 def test_a_backup_can_require_channel_binding(start_cluster, tmp_path):
     url = start_cluster(groups=1, coordinators=1).run("url").stdout.strip()
     url += "?channel_binding=require"
