@@ -204,6 +204,7 @@ bool IsUniformWithinGroups(const Expression& conjunct) {
     return GetColumn(argument) || !argument->Has(Expression::kUsesColumns);
   };
   if ((conjunct.kind == kComparison || conjunct.kind == kAny) &&
+      conjunct.function.definition == nullptr &&
       std::ranges::all_of(conjunct.arguments, is_operand)) {
     return true;
   }
