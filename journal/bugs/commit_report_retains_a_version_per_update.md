@@ -11,6 +11,9 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   for non-unique index entries that were inserted after it and for a READ ONLY report, which cannot need the marker.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the deletion of a non-unique local index entry leaves no marker, because every writer of the entry detects its conflicts on the row.
+The log marks such a deletion with a key writer offset of 1; earlier releases wrote 0 for every deletion. A deleted row or unique key still
+leaves one marker, which a writer with an old snapshot needs, so a queue table keeps one for each row that has passed through it during the
+report.
 
 Test: `tests/regressions/commit_report_retains_a_version_per_update.py`.

@@ -12,6 +12,6 @@ Found by the model-run tests of the area `storage`. Line numbers are those of th
 prepares once 256 MiB have queued. The history sweep has the same limit.
 - Repeats: 2 of 2 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a slice of either sweep also ends after 1 MiB of keys and values.
 
 Test: `tests/regressions/storage_sweep_slice_blocks_bulk_inserts.py`.

@@ -24,6 +24,9 @@ class ProvisionalAccess final : public ShardAccess {
   Status Write(std::string_view key, std::optional<std::string_view> value) override {
     return access_.Write(key, value);
   }
+  Status DeleteUnlockedEntry(std::string_view key) override {
+    return access_.DeleteUnlockedEntry(key);
+  }
 
   // Fails if the result so far may depend on the snapshot.
   Status CheckResult() const;

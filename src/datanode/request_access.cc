@@ -343,11 +343,12 @@ bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) con
          !acquisitions.GetLast().previous_mode;
 }
 
-Status RequestAccess::Write(std::string_view key, OptionalValue value) {
+Status RequestAccess::BufferWrite(RowWrite write) {
+  const std::string_view key = write.key;
+  const OptionalValue value = write.value;
   RETURN_IF_ERROR(CheckRowSize(key, value.value_or("")));
   RETURN_IF_ERROR(ReserveCapacity(key.size() + value.value_or("").size()));
   LocalTransaction& transaction = *request_.GetTransaction();
-  RowWrite write{key, value};
   const LockHolder* holder = context_.transactions.GetLocks().FindHolder(key, transaction.owner);
   if (holder != nullptr) {
     write.predecessor = holder->predecessor;

@@ -27,7 +27,12 @@ class RequestAccess final : public ShardAccess {
   Task<Result<LockedRow>> ProbeRow(std::string_view key) override;
   Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) override;
   Task<Result<bool>> Insert(std::string_view key, std::string_view value) override;
-  Status Write(std::string_view key, std::optional<std::string_view> value) override;
+  Status Write(std::string_view key, std::optional<std::string_view> value) override {
+    return BufferWrite({key, value});
+  }
+  Status DeleteUnlockedEntry(std::string_view key) override {
+    return BufferWrite({.key = key, .key_writer_offset = RowWrite::kUnlockedEntryOffset});
+  }
 
   // The finished but undecided writers of index entries that Write() has deleted. An index build
   // locks no row, and commits are stored in the order of their decisions, so the request must await
@@ -82,6 +87,7 @@ class RequestAccess final : public ShardAccess {
   // Reports the committed holders of `key`, in a conflicting mode, that the snapshot misses.
   Task<Status> CheckLockMarkers(std::string_view key, LockMode mode);
 
+  Status BufferWrite(RowWrite write);
   // Fails unless the transaction may hold one more lock or write, of `size` bytes.
   Status ReserveCapacity(size_t size);
   // Whether the request leaves the order of its contended locks to the coordinator, and may chain.

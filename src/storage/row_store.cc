@@ -10,7 +10,9 @@
 namespace snapshard {
 namespace {
 
+// The limits of a slice of a sweep, for which spills wait.
 constexpr size_t kSweepKeyCount = 20'000;
+constexpr size_t kSweepSize = size_t{1} << 20;
 constexpr size_t kRowCountIncrement = 16;
 
 // An element of a value in Keyspace::kHistory, which is a sequence of them. One without a writer
@@ -130,10 +132,12 @@ class VisibilityFilter {
 Status SweepSlice(KeyValueStore& store, Keyspace keyspace, KeyRange& range, ScanVisitor sweep_key) {
   KeyRange swept_range = range;
   size_t key_count = 0;
+  size_t size = 0;
   RETURN_IF_ERROR(store.Scan(keyspace, range, ReadMode::kSequential,
                              [&](std::string_view key, std::string_view value) {
                                if (!sweep_key(key, value)) return false;
-                               if (++key_count < kSweepKeyCount) return true;
+                               size += key.size() + value.size();
+                               if (++key_count < kSweepKeyCount && size < kSweepSize) return true;
                                TruncateAfter(swept_range, key);
                                return false;
                              }));
@@ -300,12 +304,13 @@ Status RowStore::AddSupersededVersions(std::span<const CommittedWrite> writes,
   }
   const SupersededVersion deletion{kInvalidTransactionId, previous.writer_id,
                                    writes.back().GetWriteSet().commit_version};
-  if (!previous.value && IsPinned(deletion, pinned_snapshots)) Encoder(history).Write(deletion);
+  if (writes.back().write.NeedsDeletionMarker() && IsPinned(deletion, pinned_snapshots))
+    Encoder(history).Write(deletion);
   if (history.empty()) return {};
 
   ASSIGN_OR_RETURN(const auto earlier_history, store_.Get(Keyspace::kHistory, key));
   VisitRecords<SupersededVersion>(earlier_history.value_or(""), [&](const auto& version) {
-    if (version.value) Encoder(history).Write(version);
+    if (version.value && IsPinned(version, pinned_snapshots)) Encoder(history).Write(version);
   });
   batch.Put(Keyspace::kHistory, key, history);
   return {};

@@ -32,6 +32,12 @@ struct RowWrite {
   static constexpr uint64_t kUnknownPredecessor = 0;
   static constexpr uint64_t kNoPredecessor = 1;  // Higher values are this plus the distance of IDs.
 
+  // The key_writer_offset of a deletion by ShardAccess::DeleteUnlockedEntry().
+  static constexpr int64_t kUnlockedEntryOffset = 1;
+
+  // Whether it is a deletion that a writer with an older snapshot must detect.
+  bool NeedsDeletionMarker() const { return !value && key_writer_offset != kUnlockedEntryOffset; }
+
   static uint64_t EncodePredecessor(TransactionId writer_id, const RowVersion& previous) {
     if (previous.undecided_command_id) return kUnknownPredecessor;
     if (!previous.value) return kNoPredecessor;

@@ -78,6 +78,9 @@ class ShardAccess {
   // Requires: the transaction excludes other writers of `key`, by a lock on it or, for a
   // non-unique index entry, on its row.
   virtual Status Write(std::string_view key, std::optional<std::string_view> value) = 0;
+  // As Write() of a deletion, for an index entry whose writers all lock its row and detect their
+  // conflicts there. So no trace of the deletion is kept for old snapshots that miss the entry.
+  virtual Status DeleteUnlockedEntry(std::string_view key) { return Write(key, std::nullopt); }
 
  protected:
   ~ShardAccess() = default;

@@ -33,13 +33,13 @@ class EntryWriter {
 
   Task<Status> Delete(const IndexEntry& entry) const {
     // A backfill does not lock rows, and the lock of a global entry's row is on another group.
-    if (entry.is_unique || index_.is_global || index_.state != BuildState::kValid) {
-      CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(entry, LockWaitPolicy::kWait));
-      // A command changes no row that it has written, so this entry belongs to another row.
-      if (locked.is_written_by_current_command) co_return {};
-      // During a build, the key can belong to a duplicate of a row that has no entry yet.
-      if (locked.value && !HaveSameRowKey(*locked.value, entry.value)) co_return {};
-    }
+    if (!entry.is_unique && !index_.is_global && index_.state == BuildState::kValid)
+      co_return shard_.DeleteUnlockedEntry(entry.key);
+    CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(entry, LockWaitPolicy::kWait));
+    // A command changes no row that it has written, so this entry belongs to another row.
+    if (locked.is_written_by_current_command) co_return {};
+    // During a build, the key can belong to a duplicate of a row that has no entry yet.
+    if (locked.value && !HaveSameRowKey(*locked.value, entry.value)) co_return {};
     co_return shard_.Write(entry.key, std::nullopt);
   }
 
