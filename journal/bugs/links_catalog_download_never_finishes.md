@@ -12,6 +12,6 @@ sessions of the restarted one stay alive and never acknowledge the table lock. E
 (src/rpc/primary_link.cc:55-64). Each timeout discards the partial reply, sends KeepSession and requests the whole catalog again.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the reply timeout starts again while part of a large message arrives or leaves.
 
 Test: `tests/regressions/links_catalog_download_never_finishes.py`.

@@ -14,6 +14,8 @@ stalled (src/routing/channel.cc:74-77). Each then moves and resends its whole wi
 a second later. A slow channel never reaches the bulk threshold (:22). The queue grows with groups * event loops; here there are 24 channels.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a channel's window is 8 KiB plus what was acknowledged in the last 0.1 to 0.2 s, so the queues hold a fraction of a second. A burst on an idle
+channel between hosts needs one round trip for each doubling: five for 256 KiB. Links with round trips over 0.15 s get much less throughput, and a
+network with under 30 KB/s per busy channel can still stall.
 
 Test: `tests/regressions/links_reports_on_slow_link_lose_connections.py`.

@@ -12,6 +12,8 @@ sessions expire, clients get 08007 and 57P03, and primaries hand over 20 times. 
 loop (src/routing/channel.cc:148-181). Each probe opens a TLS trunk, whose handshake and heartbeats displace the packets of the working trunks.
 - Repeats: 3 of 3 runs (2 of 3 with 500 packets/s); control 0 of 2.
 
-Fix: none yet.
+Fix: all channels of a loop share three forwarders for 2 s, and the other probes of a search may open 12 connections per loop, then two a second. If
+many channels stall together and few hosts can forward, finding one can take longer. `RoutingTest.StalledChannelsOpenFewConnections` counts the
+connections without depending on timing.
 
 Test: `tests/regressions/links_route_search_stops_rate_limited_host.py`.

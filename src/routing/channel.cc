@@ -61,11 +61,13 @@ void Channel::AcceptCircuit(const Select& select, std::unique_ptr<Circuit> circu
 void Channel::Tick() {
   window_.RequestAcknowledgement();
   SendSegments();
+  acknowledged_size_at_previous_tick_ =
+      std::exchange(acknowledged_size_at_tick_, window_.GetAcknowledgedSize());
   if (!search_timer_) return;
 
-  const uint64_t acknowledged_size = window_.GetAcknowledgedSize() - acknowledged_size_at_tick_;
+  const uint64_t acknowledged_size =
+      acknowledged_size_at_tick_ - acknowledged_size_at_previous_tick_;
   const uint64_t received_size = window_.GetReceivedSize() - received_size_at_tick_;
-  acknowledged_size_at_tick_ += acknowledged_size;
   received_size_at_tick_ += received_size;
   const bool was_bulk = remaining_bulk_tick_count_ > 0;
   remaining_bulk_tick_count_ = acknowledged_size + received_size >= kBulkSizePerTick
@@ -147,7 +149,8 @@ void Channel::ReportClose(std::string_view reason) {
 
 void Channel::Search() {
   for (Route& route : network_.GetRoutes(peer_)) {
-    if (!IsProgressing() || IsPreferredToCurrentRoute(route.kind)) StartProbe(std::move(route));
+    if (!IsProgressing() || IsPreferredToCurrentRoute(route.kind))
+      StartLimitedProbe(std::move(route));
   }
   if (!IsProgressing()) {
     ProbeForwardedRoutes();
@@ -164,6 +167,13 @@ void Channel::StartProbe(Route route) {
   probes_.push_back({std::move(route), std::move(circuit)});
 }
 
+void Channel::StartLimitedProbe(Route route) {
+  if (route.kind < RouteKind::kDirect ||
+      network_.AdmitProbe({route.relays, peer_}, /*is_urgent=*/!IsProgressing())) {
+    StartProbe(std::move(route));
+  }
+}
+
 // After the last route, which is the direct one, it probes that again.
 void Channel::ProbeRouteAfter(RouteKind kind) {
   std::vector<Route> routes = network_.GetRoutes(peer_);
@@ -174,9 +184,16 @@ void Channel::ProbeRouteAfter(RouteKind kind) {
 void Channel::ProbeForwardedRoutes() {
   if (!allows_forwarding_) return;
   const RoutingEnvironment& environment = network_.environment_;
-  for (Route& route : environment.get_topology()->GetForwardedRoutes(
-           environment.node_id, peer_, environment.loop.GenerateRandom())) {
+  const auto topology = environment.get_topology();
+  for (Route& route :
+       topology->GetForwardedRoutes(environment.node_id, peer_, network_.GetSharedForwarderSeed(),
+                                    /*includes_members=*/false)) {
     StartProbe(std::move(route));
+  }
+  for (Route& route :
+       topology->GetForwardedRoutes(environment.node_id, peer_, environment.loop.GenerateRandom(),
+                                    /*includes_members=*/true)) {
+    StartLimitedProbe(std::move(route));
   }
 }
 
@@ -209,7 +226,12 @@ void Channel::UseCircuit(Route route, std::unique_ptr<Circuit> circuit) {
 
 void Channel::SendSegments() {
   if (!circuit_) return;
-  const size_t size = route_.kind == RouteKind::kDirect ? kDirectWindowSize : kSharedWindowSize;
+  // What the route has delivered in the last one to two ticks bounds the time that the window waits
+  // in the queues of a slow network.
+  const size_t size =
+      std::min<uint64_t>(SlidingWindow::kMinWindowSize + window_.GetAcknowledgedSize() -
+                             acknowledged_size_at_previous_tick_,
+                         route_.kind == RouteKind::kDirect ? kDirectWindowSize : kSharedWindowSize);
   while (const std::optional<Segment> segment = window_.TakeSegment(size)) Send(*segment);
 }
 

@@ -53,6 +53,7 @@ class Channel final : public LinkStream, private CircuitHandler {
   void HandleOpened(const Circuit& circuit);
   void Search();
   void StartProbe(Route route);
+  void StartLimitedProbe(Route route);
   void ProbeRouteAfter(RouteKind kind);
   void ProbeForwardedRoutes();
   std::optional<Probe> TakeProbe(const Circuit& circuit);
@@ -79,6 +80,7 @@ class Channel final : public LinkStream, private CircuitHandler {
   std::unique_ptr<Timer> search_timer_;  // Null at the acceptor.
   bool allows_forwarding_ = false;
   uint64_t acknowledged_size_at_tick_ = 0;
+  uint64_t acknowledged_size_at_previous_tick_ = 0;
   uint64_t received_size_at_tick_ = 0;
   int stalled_tick_count_ = 0;
   int remaining_bulk_tick_count_ = 0;

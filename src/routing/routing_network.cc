@@ -7,6 +7,9 @@ namespace snapshard::routing {
 namespace {
 
 constexpr Duration kForwardingAttemptInterval = std::chrono::milliseconds(500);
+constexpr Duration kProbeConnectionInterval = std::chrono::milliseconds(500);
+constexpr int kProbeBurstCount = 12;
+constexpr Duration kSharedForwarderInterval = std::chrono::seconds(2);
 
 Gauge forwarded_peer_gauge("node_forwarded_peers",
                            "Nodes that are reached only through a third host, per event loop.");
@@ -76,6 +79,24 @@ bool RoutingNetwork::TakeForwardingAttempt(NodeId peer) {
   if (now < next_time) return false;
   next_time = now + kForwardingAttemptInterval;
   return true;
+}
+
+bool RoutingNetwork::AdmitProbe(const Destination& destination, bool is_urgent) {
+  if (trunks_.HasTrunk(destination)) return true;
+  const TimePoint now = environment_.loop.GetTime();
+  const TimePoint refill_time = std::max(probe_refill_time_, now) + kProbeConnectionInterval;
+  if (refill_time - now > kProbeConnectionInterval * kProbeBurstCount / (is_urgent ? 1 : 2))
+    return false;
+  probe_refill_time_ = refill_time;
+  return true;
+}
+
+uint64_t RoutingNetwork::GetSharedForwarderSeed() {
+  if (const TimePoint now = environment_.loop.GetTime(); now >= next_seed_time_) {
+    next_seed_time_ = now + kSharedForwarderInterval;
+    shared_forwarder_seed_ = environment_.loop.GenerateRandom();
+  }
+  return shared_forwarder_seed_;
 }
 
 void RoutingNetwork::AcceptCircuit(std::unique_ptr<Circuit> circuit) {

@@ -30,6 +30,11 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   std::vector<Route> GetRoutes(NodeId peer) const;
   // True at most once per interval for each peer.
   bool TakeForwardingAttempt(NodeId peer);
+  // Limits the rate of the connections that probes open. Half of a burst is reserved for urgent
+  // ones.
+  bool AdmitProbe(const Destination& destination, bool is_urgent);
+  // Selects the forwarders that all channels probe for a while, over the same few trunks.
+  uint64_t GetSharedForwarderSeed();
 
   // For incoming circuits that no channel has selected.
   void AcceptCircuit(std::unique_ptr<Circuit> circuit);
@@ -44,6 +49,9 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   bool is_ticking_ = false;
   std::map<NodeId, NodeId> forwarders_;  // By peer, as of the last tick.
   std::map<NodeId, TimePoint> next_forwarding_times_;
+  TimePoint probe_refill_time_;  // When a whole burst is available again.
+  uint64_t shared_forwarder_seed_ = 0;
+  TimePoint next_seed_time_;
   std::string encoding_buffer_;
   StreamNetwork channel_links_;
 };

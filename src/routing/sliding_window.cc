@@ -34,7 +34,7 @@ std::optional<std::string_view> SlidingWindow::Receive(const Segment& segment) {
   const std::string_view bytes =
       segment.bytes.substr(std::min(received_size_ - segment.offset, segment.bytes.size()));
   received_size_ += bytes.size();
-  must_acknowledge_ |= received_size_ - reported_size_ >= kMaxSegmentSize;
+  must_acknowledge_ |= received_size_ - reported_size_ >= kMinWindowSize;
   return bytes;
 }
 

@@ -14,10 +14,12 @@ namespace snapshard::routing {
 class SlidingWindow {
  public:
   static constexpr size_t kMaxSegmentSize = size_t{32} << 10;
+  // A receiver acknowledges this much input at once.
+  static constexpr size_t kMinWindowSize = size_t{8} << 10;
 
   void Append(std::string_view bytes) { output_.append(bytes); }
   // Returns the next segment to send, which is valid until the next call of any method. At most
-  // `window_size` bytes are unacknowledged. Requires: window_size >= kMaxSegmentSize.
+  // `window_size` bytes are unacknowledged. Requires: window_size >= kMinWindowSize.
   std::optional<Segment> TakeSegment(size_t window_size);
   // Returns the bytes that were not received before, or nothing if `segment` is invalid.
   std::optional<std::string_view> Receive(const Segment& segment);

@@ -44,8 +44,8 @@ std::vector<Route> Topology::GetRoutes(NodeId source, NodeId destination) const 
   return routes;
 }
 
-std::vector<Route> Topology::GetForwardedRoutes(NodeId source, NodeId destination,
-                                                uint64_t random) const {
+std::vector<Route> Topology::GetForwardedRoutes(NodeId source, NodeId destination, uint64_t random,
+                                                bool includes_members) const {
   std::vector<Route> routes;
   const auto add_forwarder = [&](NodeId forwarder) {
     Route route{RouteKind::kForwarded, {forwarder}};
@@ -55,7 +55,7 @@ std::vector<Route> Topology::GetForwardedRoutes(NodeId source, NodeId destinatio
     }
   };
   for (NodeId member : {destination, source}) {
-    if (member.role == NodeRole::kCoordinator) continue;
+    if (!includes_members || member.role == NodeRole::kCoordinator) continue;
     for (member.index = 0; member.index < kMemberCount; ++member.index) add_forwarder(member);
   }
   const size_t route_count = routes.size() + kRandomForwarderCount;

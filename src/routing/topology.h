@@ -36,9 +36,10 @@ class Topology {
 
   // Returns distinct routes in the order of preference; the last one is direct.
   std::vector<Route> GetRoutes(NodeId source, NodeId destination) const;
-  // Returns the routes through the other members of both nodes' groups, and through a few further
-  // nodes that `random` selects.
-  std::vector<Route> GetForwardedRoutes(NodeId source, NodeId destination, uint64_t random) const;
+  // Returns the routes through a few nodes that `random` selects. With `includes_members`, those
+  // through the other members of both nodes' groups come first.
+  std::vector<Route> GetForwardedRoutes(NodeId source, NodeId destination, uint64_t random,
+                                        bool includes_members) const;
 
  private:
   std::map<NodeId, size_t> host_indexes_;

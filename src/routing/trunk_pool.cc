@@ -31,12 +31,14 @@ TrunkPool::TrunkPool(const RoutingEnvironment& environment, bool is_relay,
   usage_timer_->Start(kUsageCheckInterval);
 }
 
+TrunkPool::Key TrunkPool::GetKey(const Destination& destination) const {
+  if (destination.relays.empty()) return {destination.node, Service::kChannel};
+  return {destination.relays.front(), is_relay_ ? Service::kPeerRelay : Service::kRelay};
+}
+
 std::unique_ptr<Circuit> TrunkPool::OpenCircuit(Destination destination, CircuitHandler& handler) {
-  Key key(destination.node, Service::kChannel);
-  if (!destination.relays.empty()) {
-    key = {destination.relays.front(), is_relay_ ? Service::kPeerRelay : Service::kRelay};
-    destination.relays.erase(destination.relays.begin());
-  }
+  const Key key = GetKey(destination);
+  if (!destination.relays.empty()) destination.relays.erase(destination.relays.begin());
   Entry*& entry = next_hops_[key];
   if (entry == nullptr) {
     entry = &entries_.emplace_back(*this, key, /*is_outgoing=*/true);

@@ -28,6 +28,10 @@ class TrunkPool final : private TrunkHandler {
 
   // Returns at once. A failure is reported as a reset.
   std::unique_ptr<Circuit> OpenCircuit(Destination destination, CircuitHandler& handler);
+  // Whether OpenCircuit() would need no new connection.
+  bool HasTrunk(const Destination& destination) const {
+    return next_hops_.contains(GetKey(destination));
+  }
 
  private:
   using Key = std::pair<NodeId, Service>;
@@ -41,6 +45,7 @@ class TrunkPool final : private TrunkHandler {
     Trunk trunk;
   };
 
+  Key GetKey(const Destination& destination) const;
   void AcceptTrunk(Service service, std::unique_ptr<Link> link);
   void CloseUnusedTrunks();
   void HandleCircuit(std::unique_ptr<Circuit> circuit, Destination destination) override;

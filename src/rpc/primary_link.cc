@@ -10,8 +10,9 @@ namespace {
 constexpr Duration kRotationDelayStep = std::chrono::milliseconds(10);
 constexpr Duration kMaxRotationDelay = std::chrono::milliseconds(150);
 constexpr Duration kInitialReplyTimeout = std::chrono::milliseconds(250);
-// A member that has answered on this connection is more likely slow than lost.
-constexpr Duration kEstablishedReplyTimeout = std::chrono::seconds(1);
+// A member that has answered on this connection is more likely slow than lost. This exceeds the
+// election timeout, before which a silent member has no successor.
+constexpr Duration kEstablishedReplyTimeout = std::chrono::milliseconds(1500);
 
 }  // namespace
 
@@ -22,11 +23,7 @@ PrimaryLink::PrimaryLink(EventLoop& loop, Network& network, NodeId first_member,
       service_(service),
       handler_(handler),
       connect_timer_(loop.CreateTimer([this] { Connect(); })),
-      reply_timer_(loop.CreateTimer([this] {
-        ++timeout_count_;
-        handler_.HandleReplyTimeout();
-        Reconnect();
-      })) {
+      reply_timer_(loop.CreateTimer([this] { HandleReplyTimer(); })) {
   connect_timer_->Start(Duration::zero());
 }
 
@@ -49,12 +46,21 @@ void PrimaryLink::Connect() {
   handler_.HandleOpen();
 }
 
+void PrimaryLink::HandleReplyTimer() {
+  if (transfer_monitor_.PollProgress(*link_)) return reply_timer_->Start(kEstablishedReplyTimeout);
+  ++timeout_count_;
+  handler_.HandleReplyTimeout();
+  Reconnect();
+}
+
 // Every fourth consecutive timeout doubles the next one, so that a slow primary is still heard.
 void PrimaryLink::ExpectReply() {
   if (!link_ || std::exchange(is_reply_expected_, true)) return;
+  transfer_monitor_.PollProgress(*link_);  // Earlier progress does not count.
   reply_timer_->Start(has_received_message_
                           ? kEstablishedReplyTimeout
-                          : kInitialReplyTimeout * (1 << std::min(timeout_count_ / 4, 3)));
+                          : std::min(kInitialReplyTimeout * (1 << std::min(timeout_count_ / 4, 3)),
+                                     kEstablishedReplyTimeout));
 }
 
 void PrimaryLink::HandleMessage(std::string_view message) {

@@ -6,6 +6,7 @@
 
 #include "common/node_id.h"
 #include "rpc/network.h"
+#include "rpc/transfer_monitor.h"
 #include "runtime/event_loop.h"
 
 namespace snapshard {
@@ -50,7 +51,8 @@ class PrimaryLink final : private LinkHandler {
     Send(message);
     ExpectReply();
   }
-  // Starts that timeout, unless it is running. Any message stops it.
+  // Starts that timeout, unless it is running. Any message stops it. It starts again while a large
+  // message is in transit.
   void ExpectReply();
 
   // Abandons the current member without HandleClose().
@@ -58,6 +60,7 @@ class PrimaryLink final : private LinkHandler {
 
  private:
   void Connect();
+  void HandleReplyTimer();
   void HandleMessage(std::string_view message) override;
   void HandleClose(const Status& reason) override;
 
@@ -68,6 +71,7 @@ class PrimaryLink final : private LinkHandler {
   std::unique_ptr<Timer> connect_timer_;
   std::unique_ptr<Timer> reply_timer_;
   std::unique_ptr<Link> link_;
+  TransferMonitor transfer_monitor_;
   bool has_received_message_ = false;  // On the current connection.
   bool is_reply_expected_ = false;
   int timeout_count_ = 0;       // Since the last message.

@@ -13,6 +13,7 @@ class NodeNetwork::ObservedLink final : public Link {
     owner_.network_.ObserveMessage({owner_.environment_.node_id, GetPeer(), service_, message});
   }
   size_t GetQueuedSize() const override { return link_->GetQueuedSize(); }
+  size_t GetPartialInputSize() const override { return link_->GetPartialInputSize(); }
   NodeId GetPeer() const override { return link_->GetPeer(); }
   void SetHandler(LinkHandler& handler) override { link_->SetHandler(handler); }
 

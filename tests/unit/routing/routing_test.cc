@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "routing/routing_network.h"
 #include "routing/write_pacer.h"
 #include "simulation/environment/deployment.h"
 #include "simulation/environment/seeds.h"
@@ -171,6 +172,46 @@ TEST(RoutingTest, ForwardsThroughAThirdHostOnlyDuringAPartition) {
     EXPECT_FALSE(is_forwarded(9, 10) || is_forwarded(10, 9));
     EXPECT_TRUE(network.UsesRelayOf(0));
   }
+}
+
+// Counts connections, none of which is ever answered.
+struct SilentNetwork final : Network {
+  struct SilentLink final : Link {
+    void SendBytes(std::string_view /*message*/) override {}
+    NodeId GetPeer() const override { return {}; }
+    void SetHandler(LinkHandler& /*handler*/) override {}
+  };
+
+  std::unique_ptr<Link> Connect(NodeId, Service, LinkHandler&) override {
+    ++connection_count;
+    return std::make_unique<SilentLink>();
+  }
+  void Listen(Service, Function<void(std::unique_ptr<Link>)>) override {}
+
+  int connection_count = 0;
+};
+
+TEST(RoutingTest, StalledChannelsOpenFewConnections) {
+  constexpr GroupId kGroupCount = 64;
+  TestNetwork network;
+  const NodeEnvironment& environment = network.GetNode(0).GetEnvironment();
+  std::map<NodeId, std::string> hosts = {{environment.node_id, "coordinator"}};
+  for (GroupId group = 0; group < kGroupCount; ++group) {
+    for (uint16_t index = 0; index < kMemberCount; ++index) {
+      hosts[{NodeRole::kData, group, index}] = std::to_string((group + index) % 24);
+    }
+  }
+  const auto topology = std::make_shared<const Topology>(hosts);
+  SilentNetwork sockets;
+  RoutingNetwork links({environment.loop, sockets, environment.node_id, [&] { return topology; }},
+                       {});
+  std::list<Endpoint> endpoints;
+  for (GroupId group = 0; group < kGroupCount; ++group) {
+    Endpoint& endpoint = endpoints.emplace_back();
+    endpoint.link = links.Connect({NodeRole::kData, group}, Service::kData, endpoint);
+  }
+  network.simulation.RunFor(2s);
+  EXPECT_LE(sockets.connection_count, 25);
 }
 
 TEST(RoutingTest, DoesNotForwardReplication) {
