@@ -12,6 +12,8 @@ requires two votes of recovered members or all three, the restarted member recov
 src/routing/routing_network.cc:34 never forwards the third member's vote.
 - Repeats: 4 of 4 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a restarted member has heard from both peers before it votes. If the third member was recovered then, its log held whatever the two had committed together.
+A vote for a log that is at least as current therefore counts as that of a recovered member, and nothing has to be forwarded.
+`ReplicatedLogTest.ElectsAPrimaryWithARestartedMemberThatAloneReachesBothPeers` covers the progress, and `RaftRandomTest` the safety.
 
 Test: `tests/regressions/history_restart_under_partial_partition_stops_group.py`.

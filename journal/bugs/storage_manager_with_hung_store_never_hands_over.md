@@ -11,6 +11,7 @@ Found by the model-run tests of the area `storage`. Line numbers are those of th
 monitors. Reads also queue behind a hung Save() there. Only data nodes have the rule of src/datanode/primary.cc:129.
 - Repeats: 2 of 2 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the manager uses the `MonitoredWorker` and the timeouts of the data nodes. A primary hands over if a read of an outcome waits and its store has completed
+no file operation for 4 s, and chooses no stalled standby. The log of a manager whose store stays hung is still not truncated.
 
 Test: `tests/regressions/storage_manager_with_hung_store_never_hands_over.py`.

@@ -12,6 +12,7 @@ src/replication/raft_election.cc:36 gives the campaign a fixed 1.4 s, which incl
 raft_election.cc:73 discards the vote that arrives later. There is no backoff. The manager group uses the same code.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: votes and pre-votes are counted separately, and a vote for the current term still counts during the next pre-vote. A longer timeout would only move the
+limit. `SlowDiskTest.ElectsAPrimaryAtAnyFlushTime` covers flushes of up to 3 s.
 
 Test: `tests/regressions/storage_slow_fsync_prevents_every_election.py`.

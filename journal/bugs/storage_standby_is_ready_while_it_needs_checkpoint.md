@@ -11,6 +11,7 @@ Found by the model-run tests of the area `storage`. Line numbers are those of th
 (src/replication/raft_standby.cc:37) stays `standby`, with /ready 200, while the checkpoint is created and copied.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a standby reports `recovering` from the request to fetch a checkpoint until it has flushed what the primary had logged at the installation. Its vote is
+unchanged. A standby that catches up from the retained log alone still reports `standby`.
 
 Test: `tests/regressions/storage_standby_is_ready_while_it_needs_checkpoint.py`.

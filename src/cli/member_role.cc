@@ -55,6 +55,7 @@ class MemberRole final : public Role {
       : environment_(environment), store_factory_(CreateStoreFactory(environment, cache_size)) {}
 
   Status Open(const ReplicationOptions& options) {
+    RETURN_IF_ERROR(ReplicatedLog::RemoveTransfers(environment_));
     if (environment_.node_id.role == NodeRole::kManager) {
       ASSIGN_OR_RETURN(manager_, Manager::Open(environment_, options, store_factory_));
     } else {

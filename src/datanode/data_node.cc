@@ -13,9 +13,6 @@ namespace snapshard {
 namespace datanode {
 namespace {
 
-// Shorter than the primary's timeout, so that a stall of all members causes no handover.
-constexpr Duration kStandbyStallTime = std::chrono::seconds(1);
-
 // A standby reports 0 for each.
 Gauge prepared_gauge("data_prepared_transactions", "Prepared transactions without a decision.");
 Gauge prepared_age_gauge("data_oldest_prepared_age_seconds",
@@ -75,6 +72,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   }
   bool IsStalled() const override { return state_->GetWriteBackStallTime() >= kStandbyStallTime; }
   LogIndex GetDurableIndex() const override { return state_->GetDurableIndex(); }
+  LogIndex GetRequiredIndex() const override { return state_->GetRequiredIndex(); }
   void RequestFlush() override { state_->RequestFlush(); }
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override {
     state_->CreateCheckpoint(directory, std::move(done));

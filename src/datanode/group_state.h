@@ -9,10 +9,10 @@
 
 #include "common/hash_map.h"
 #include "datanode/log_record.h"
-#include "datanode/monitored_worker.h"
 #include "replication/replicated_log.h"
 #include "rpc/node_environment.h"
 #include "storage/key_value_store.h"
+#include "storage/monitored_worker.h"
 #include "storage/row_store.h"
 
 namespace snapshard::datanode {
@@ -55,6 +55,8 @@ class GroupState {
   // As in ReplicatedStateMachine.
   void Apply(LogIndex index, std::string_view payload);
   LogIndex GetDurableIndex() const { return durable_index_; }
+  // No other stored index exceeds spill_index.
+  LogIndex GetRequiredIndex() const { return progress_.spill_index; }
   void RequestFlush();
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done);
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done);

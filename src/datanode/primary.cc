@@ -16,8 +16,6 @@ constexpr int kScanThreadCount = 2;
 // The standbys are asked whether they reach the manager after this time without a reply.
 constexpr Duration kProbeDelay = 750ms;
 constexpr Duration kHandoverInterval = 2s;
-// A handover aborts the open transactions, and one sync of a busy disk can take seconds.
-constexpr Duration kStoreStallTimeout = 4s;
 // Bounds the mirror while the horizon does not advance.
 constexpr SnapshotVersion kMaxMirroredVersionCount = 100'000;
 

@@ -34,6 +34,7 @@ class Manager final : private ReplicatedStateMachine {
   void Apply(LogIndex index, std::string_view payload) override;
   void HandlePromotion(Term term) override;
   void HandleDemotion() override;
+  bool IsStalled() const override { return store_->GetStallTime() >= kStandbyStallTime; }
   LogIndex GetDurableIndex() const override { return store_->GetDurableIndex(); }
   void RequestFlush() override { store_->RequestFlush(); }
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override;

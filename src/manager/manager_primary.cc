@@ -292,6 +292,8 @@ void ManagerPrimary::Tick() {
   }
   if (const auto standby_index = failure_detector_.FindBetterConnectedStandby()) {
     log_.TransferPrimary(standby_index);
+  } else if (store_.IsLoadingOutcomes() && store_.GetStallTime() >= kStoreStallTimeout) {
+    log_.TransferPrimary(std::nullopt);
   }
 }
 

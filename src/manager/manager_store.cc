@@ -33,7 +33,9 @@ ManagerStore::ManagerStore(NodeEnvironment& environment, std::unique_ptr<KeyValu
     : environment_(environment),
       deltas_(kRetainedDeltaSize),
       store_(std::move(store)),
-      worker_(environment.loop.CreateWorker({.name = "store"})) {}
+      worker_(std::make_unique<MonitoredWorker>(environment.loop, WorkerOptions{"store"}, [this] {
+        return store_->GetBackgroundIoCount();
+      })) {}
 
 Status ManagerStore::Load() {
   ASSIGN_OR_RETURN(const auto bytes, store_->Get(Keyspace::kMetadata, kStateKey));

@@ -9,6 +9,7 @@
 #include "replication/replicated_log.h"
 #include "rpc/node_environment.h"
 #include "storage/key_value_store.h"
+#include "storage/monitored_worker.h"
 #include "txn/delta.h"
 
 namespace snapshard::manager {
@@ -29,6 +30,8 @@ class ManagerStore {
   TransactionId GetFirstRetainedId() const { return first_retained_id_; }
   // Never waits for the disk. Instead it returns nothing, and reads the outcome for a later call.
   Result<std::optional<TransactionOutcome>> FindOutcome(TransactionId transaction_id);
+  bool IsLoadingOutcomes() const { return !loading_ids_.empty(); }
+  Duration GetStallTime() const { return worker_->GetStallTime(); }
 
   // Returns StepResult::opened_session_ids.
   std::vector<SessionId> ApplyStep(LogIndex index, std::span<const Command> commands);
@@ -59,7 +62,8 @@ class ManagerStore {
   int running_save_count_ = 0;
   Status save_status_;
   std::unique_ptr<KeyValueStore> store_;
-  std::unique_ptr<Worker> worker_;  // Last, so that its jobs end before store_ is destroyed.
+  std::unique_ptr<MonitoredWorker>
+      worker_;  // Last, so that its jobs end before store_ is destroyed.
 };
 
 }  // namespace snapshard::manager

@@ -142,7 +142,8 @@ LogTail BuildTail(const LogReplay& replay, std::vector<uint64_t> segment_numbers
 }  // namespace
 
 Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOptions& options,
-                          MemberIndex member_index, LogIndex durable_index, uint64_t salt) {
+                          MemberIndex member_index, LogIndex durable_index, LogIndex required_index,
+                          uint64_t salt) {
   RETURN_IF_ERROR(directory.Create());
   ASSIGN_OR_RETURN(DurableState state, ReadStateOrDefault(directory));
   ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, directory.ListSegments());
@@ -150,7 +151,7 @@ Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOption
   for (const uint64_t number : numbers) RETURN_IF_ERROR(replay.ReplaySegment(directory, number));
 
   state.term = std::max(state.term, replay.known_position.term);
-  state.required_index = std::max({state.required_index, replay.known_commit_index, durable_index,
+  state.required_index = std::max({state.required_index, replay.known_commit_index, required_index,
                                    LogIndex{options.is_founding_member ? 0U : 1U}});
   for (MemberIndex index = 0; index < kMemberCount; ++index) {
     state.generations[index] =

@@ -31,9 +31,11 @@ struct OpenedLog {
 // Reads the log in `directory`, or creates it, and makes what it returns durable. The log ends
 // before its first invalid frame that lies after `durable_index`, the index of the state machine,
 // and is empty if it starts after that index. In both cases the files stay as they are, and
-// `tail.file` is null. `salt` is for a new segment.
+// `tail.file` is null. `required_index` is that of the state machine, and `salt` is for a new
+// segment.
 Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOptions& options,
-                          MemberIndex member_index, LogIndex durable_index, uint64_t salt);
+                          MemberIndex member_index, LogIndex durable_index, LogIndex required_index,
+                          uint64_t salt);
 
 // Deletes the frames that are no part of the log, and opens `tail.file`. Does not use `tail.index`.
 Status PrepareLogForAppends(const LogDirectory& directory, LogTail& tail);

@@ -42,10 +42,11 @@ struct Hello {
   Generations generations{};
   bool needs_reply = false;
   LogPosition last;
+  bool is_recovering = true;
   // The sender has found at its start that it lacks entries, and has not recovered since.
   bool has_lost_entries = false;
 
-  SNAPSHARD_FIELDS(generations, needs_reply, last, has_lost_entries)
+  SNAPSHARD_FIELDS(generations, needs_reply, last, is_recovering, has_lost_entries)
 };
 
 // A pre-vote asks whether the sender could win the next term, and changes no state.

@@ -106,7 +106,8 @@ void Raft::HandleLogFlushed() {
   }
 }
 
-void Raft::HandleCheckpointInstalled(LogPosition position) {
+void Raft::HandleCheckpointInstalled(LogPosition position, LogIndex required_index) {
+  state_.required_index = std::max(state_.required_index, required_index);
   CHECK_GE(position.index, log_.GetBase().index);
   // Entries after a matching position may have been acknowledged, so they have to stay.
   if (!log_.Contains(position)) {
@@ -138,7 +139,8 @@ void Raft::Send(const Peer& peer, Message::Body body) {
 }
 
 void Raft::SendHello(const Peer& peer, bool needs_reply) {
-  Send(peer, Hello{state_.generations, needs_reply, log_.GetLast(), lost_position_.has_value()});
+  Send(peer, Hello{state_.generations, needs_reply, log_.GetLast(), is_recovering_,
+                   lost_position_.has_value()});
 }
 
 void Raft::HandleHello(Peer& peer, const Message& message, const Hello& hello) {
@@ -178,7 +180,7 @@ void Raft::RecordGenerations(const Generations& generations) {
 
 void Raft::SetIncarnation(Peer& peer, Incarnation incarnation) {
   if (std::exchange(peer.incarnation, incarnation) == incarnation) return;
-  peer.vote = Vote::kNone;
+  peer.vote = peer.pre_vote = Vote::kNone;
   if (primary_index_ == peer.index) HandlePrimaryLost();
   if (!IsPrimary()) return;
   ResetProgress(peer);
@@ -214,6 +216,7 @@ void Raft::EndRecovery() {
 void Raft::BecomeStandby() {
   if (IsPrimary()) ScheduleElection(kElectionTimeout);
   role_ = Role::kStandby;
+  is_awaiting_votes_ = false;
   primary_index_.reset();
   unwritten_size_ = 0;
   flush_lag_start_time_.reset();

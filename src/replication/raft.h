@@ -109,8 +109,9 @@ class Raft {
   // `term` is the term in which the read was requested.
   void HandleEntriesRead(MemberIndex receiver, Term term, LogIndex first_index,
                          std::vector<EntryView> entries);
-  // The state machine now holds the committed state at `position`.
-  void HandleCheckpointInstalled(LogPosition position);
+  // The state machine now holds the committed state at `position`, and effects of the entries up to
+  // `required_index`.
+  void HandleCheckpointInstalled(LogPosition position, LogIndex required_index);
 
   // Requires: IsPrimary().
   LogIndex Propose(std::string payload);
@@ -127,6 +128,8 @@ class Raft {
 
   bool IsPrimary() const { return role_ == Role::kPrimary; }
   bool IsRecovering() const { return is_recovering_; }
+  // Whether this standby needs a checkpoint, or the entries that were logged during its transfer.
+  bool IsCatchingUp() const { return catch_up_index_.has_value(); }
   Term GetTerm() const { return state_.term; }
   const Generations& GetGenerations() const { return state_.generations; }
   std::optional<MemberIndex> GetPrimaryIndex() const { return primary_index_; }
@@ -170,6 +173,7 @@ class Raft {
     bool is_connected = false;
     bool has_reported_term = false;
     Hello last_hello;  // Of those that were addressed to this incarnation.
+    Vote pre_vote = Vote::kNone;
     Vote vote = Vote::kNone;
     Progress progress;
     StandbyLag lag;
@@ -203,7 +207,8 @@ class Raft {
   Status CheckForDataLoss() const;
   void HandleVoteRequest(Peer& peer, const VoteRequest& request);
   void HandleVoteReply(Peer& peer, const VoteReply& reply);
-  bool HasWonElection() const;
+  bool CanVoteAsRecovered(const Peer& candidate, LogPosition last) const;
+  bool HasWonElection(Vote Peer::* vote) const;
 
   // raft_primary.cc
   void BecomePrimary();
@@ -249,6 +254,9 @@ class Raft {
   std::optional<LogPosition> lost_position_;  // As in RecoveredLog, until the recovery ends.
   bool is_stalled_ = false;
   std::optional<MemberIndex> voted_for_;
+  // This member has requested votes in its term. They count even during its next pre-vote, because
+  // slow disks can delay them beyond any timeout.
+  bool is_awaiting_votes_ = false;
   std::optional<MemberIndex> primary_index_;
   // When a standby last heard from its primary, or a primary from any standby.
   Duration contact_time_{};
@@ -270,6 +278,8 @@ class Raft {
   LogIndex matched_index_ = 0;
   // Of a standby, within one term: recovery ends when this index has been flushed.
   std::optional<LogIndex> recovery_index_;
+  // Of a standby: the primary's last index when it last asked this member to fetch a checkpoint.
+  std::optional<LogIndex> catch_up_index_;
   // Of a standby: the last request's send_time, less the time of its arrival.
   Duration primary_clock_offset_{};
   std::optional<Duration> standby_probe_time_;  // Of a standby, to the other standby.

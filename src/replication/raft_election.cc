@@ -40,10 +40,11 @@ void Raft::StartCampaign(Role role) {
   if (!is_pre_vote) {
     AdoptTerm(state_.term + 1);
     voted_for_ = member_index_;
+    is_awaiting_votes_ = true;
   }
   role_ = role;
   for (Peer& peer : peers_) {
-    peer.vote = Vote::kNone;
+    (is_pre_vote ? peer.pre_vote : peer.vote) = Vote::kNone;
     Send(peer, VoteRequest{is_pre_vote, log_.GetLast()});
   }
 }
@@ -83,25 +84,33 @@ void Raft::HandleVoteRequest(Peer& peer, const VoteRequest& request) {
       ScheduleElection(kElectionTimeout);
     }
   }
-  Send(peer, VoteReply{request.is_pre_vote, is_granted, is_recovering_});
+  Send(peer, VoteReply{request.is_pre_vote, is_granted, !CanVoteAsRecovered(peer, request.last)});
+}
+
+// Whatever an earlier incarnation has committed with the third member was in that member's log when
+// it greeted this incarnation, unless it was recovering itself.
+bool Raft::CanVoteAsRecovered(const Peer& candidate, LogPosition last) const {
+  const Hello& hello = peers_[&candidate == peers_.data() ? 1 : 0].last_hello;
+  return !is_recovering_ || (!hello.is_recovering && last >= hello.last);
 }
 
 void Raft::HandleVoteReply(Peer& peer, const VoteReply& reply) {
-  if (role_ != (reply.is_pre_vote ? Role::kPreCandidate : Role::kCandidate)) return;
+  if (reply.is_pre_vote ? role_ != Role::kPreCandidate : !is_awaiting_votes_) return;
   if (!reply.is_granted) {
     if (!reply.is_pre_vote) ScheduleElection(GenerateRetryDelay(host_));
     return;
   }
-  peer.vote = reply.is_recovering ? Vote::kGrantedWhileRecovering : Vote::kGranted;
-  if (!HasWonElection()) return;
+  const auto vote = reply.is_pre_vote ? &Peer::pre_vote : &Peer::vote;
+  peer.*vote = reply.is_recovering ? Vote::kGrantedWhileRecovering : Vote::kGranted;
+  if (!HasWonElection(vote)) return;
   if (reply.is_pre_vote) return StartCampaign(Role::kCandidate);
   BecomePrimary();
 }
 
-bool Raft::HasWonElection() const {
-  const bool is_unanimous = std::ranges::count(peers_, Vote::kNone, &Peer::vote) == 0;
+bool Raft::HasWonElection(Vote Peer::* vote) const {
+  const bool is_unanimous = std::ranges::count(peers_, Vote::kNone, vote) == 0;
   const auto recovered_vote_count =
-      std::ranges::count(peers_, Vote::kGranted, &Peer::vote) + (is_recovering_ ? 0 : 1);
+      std::ranges::count(peers_, Vote::kGranted, vote) + (is_recovering_ ? 0 : 1);
   return is_unanimous || recovered_vote_count >= 2;
 }
 

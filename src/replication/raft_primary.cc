@@ -62,6 +62,8 @@ void Raft::HandleEntriesRead(MemberIndex receiver, Term term, LogIndex first_ind
 void Raft::BecomePrimary() {
   role_ = Role::kPrimary;
   primary_index_ = member_index_;
+  is_awaiting_votes_ = false;
+  catch_up_index_.reset();
   EndRecovery();
   contact_time_ = next_probe_time_ = now_;
   for (Peer& peer : peers_) ResetProgress(peer);

@@ -8,6 +8,7 @@ namespace snapshard::replication {
 void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   CHECK(!IsPrimary());
   role_ = Role::kStandby;
+  is_awaiting_votes_ = false;
   primary_index_ = peer.index;
   placement_.RecordPrimary(now_, peer.index);
   contact_time_ = now_;
@@ -16,6 +17,7 @@ void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   // An earlier incarnation can have acknowledged entries that are not committed yet, but none
   // beyond the primary's last index.
   if (!recovery_index_) recovery_index_ = request.last_index;
+  if (catch_up_index_) catch_up_index_ = std::min(*catch_up_index_, request.last_index);
 
   // The entries up to the base are committed, so every primary has the same ones.
   if (request.previous.index >= log_.GetBase().index && !log_.Contains(request.previous)) {
@@ -34,7 +36,9 @@ void Raft::RejectAppend(const Peer& peer, const AppendRequest& request) {
   const LogPosition hint =
       index >= log_.GetBase().index ? log_.GetPosition(index) : LogPosition{state_.term, index};
   Send(peer, AppendRejection{request.probe_number, hint});
-  if (request.needs_checkpoint) host_.FetchCheckpoint(peer.index);
+  if (!request.needs_checkpoint) return;
+  catch_up_index_ = request.last_index;
+  host_.FetchCheckpoint(peer.index);
 }
 
 void Raft::AppendEntries(const AppendRequest& request) {
@@ -53,6 +57,7 @@ void Raft::AppendEntries(const AppendRequest& request) {
 void Raft::AcknowledgeEntries(Duration flush_time) {
   const LogIndex index = std::min(flushed_index_, matched_index_);
   if (index >= *recovery_index_) EndRecovery();
+  if (index >= catch_up_index_) catch_up_index_.reset();
   Send(GetPeer(*primary_index_),
        AppendReply{index, is_recovering_, is_stalled_,
                    (now_ + primary_clock_offset_) / std::chrono::microseconds(1),

@@ -184,8 +184,9 @@ LogIndex GroupMember::Propose(std::string payload) {
 
 MemberState GroupMember::GetState() const {
   if (promoted_term_) return MemberState::kPrimary;
-  return raft_.IsRecovering() || seeding_.IsInstalling() ? MemberState::kRecovering
-                                                         : MemberState::kStandby;
+  return raft_.IsRecovering() || raft_.IsCatchingUp() || seeding_.IsInstalling()
+             ? MemberState::kRecovering
+             : MemberState::kStandby;
 }
 
 void GroupMember::TransferPrimary(std::optional<uint16_t> member_index) {
@@ -275,7 +276,7 @@ void GroupMember::HandleInstallStarted() {
 
 void GroupMember::HandleInstallFinished(LogPosition position) {
   applied_index_ = position.index;
-  raft_.HandleCheckpointInstalled(position);
+  raft_.HandleCheckpointInstalled(position, state_machine_.GetRequiredIndex());
   // The state machine is calling, so it is updated in a later turn.
   batch_call_.Schedule();
 }
@@ -405,17 +406,22 @@ void GroupMember::Stop(const Status& reason) {
 
 namespace snapshard {
 
+Status ReplicatedLog::RemoveTransfers(NodeEnvironment& environment) {
+  const Path transfer_directory = replication::Seeding::GetRootDirectory(environment);
+  RETURN_IF_ERROR(environment.file_system.Remove(transfer_directory));
+  return environment.file_system.CreateDirectories(transfer_directory);
+}
+
 Result<std::unique_ptr<ReplicatedLog>> ReplicatedLog::Open(NodeEnvironment& environment,
                                                            const ReplicationOptions& options,
                                                            ReplicatedStateMachine& state_machine) {
+  RETURN_IF_ERROR(RemoveTransfers(environment));
   const LogIndex durable_index = state_machine.GetDurableIndex();
   ASSIGN_OR_RETURN(replication::OpenedLog opened,
                    replication::OpenLog(replication::LogDirectory(environment), options,
                                         environment.node_id.index, durable_index,
+                                        state_machine.GetRequiredIndex(),
                                         environment.loop.GenerateRandom() | 1));
-  const Path transfer_directory = replication::Seeding::GetRootDirectory(environment);
-  RETURN_IF_ERROR(environment.file_system.Remove(transfer_directory));
-  RETURN_IF_ERROR(environment.file_system.CreateDirectories(transfer_directory));
   return std::make_unique<replication::GroupMember>(environment, options, state_machine,
                                                     std::move(opened), durable_index);
 }

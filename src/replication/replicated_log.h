@@ -44,6 +44,9 @@ class ReplicatedStateMachine {
 
   // The state up to this index survives a power loss, so the log may be truncated up to it.
   virtual LogIndex GetDurableIndex() const = 0;
+  // The state has effects of the entries up to this index, so it is valid only with a log that
+  // reaches it. Called after a start and after InstallCheckpoint().
+  virtual LogIndex GetRequiredIndex() const { return GetDurableIndex(); }
   // The retained log is long: advance GetDurableIndex() soon.
   virtual void RequestFlush() = 0;
   // Writes a copy of the state as files in the new directory `directory`, and reports its index,
@@ -103,10 +106,13 @@ struct ReplicationOptions {
 class ReplicatedLog {
  public:
   // Opens the log under environment.data_directory and joins the group of environment.node_id.
-  // `state_machine` must outlive the result, and receives only GetDurableIndex() during this call.
+  // `state_machine` must outlive the result, and is only asked for its indexes during this call.
   static Result<std::unique_ptr<ReplicatedLog>> Open(NodeEnvironment& environment,
                                                      const ReplicationOptions& options,
                                                      ReplicatedStateMachine& state_machine);
+  // Removes the checkpoints of an earlier process, as Open() does. They may fill the disk, so a
+  // member calls this before it opens its store.
+  static Status RemoveTransfers(NodeEnvironment& environment);
 
   virtual ~ReplicatedLog() = default;
 

@@ -122,3 +122,31 @@ def test_a_full_log_file_is_rotated(start_cluster):
     cluster.run("start", "coordinator-0")
     assert LOG_RECORD.match(cluster.read_log("coordinator-0"))
     assert (cluster.directory / "logs/coordinator-0.1.log").exists()
+
+
+def test_a_node_survives_a_failed_log_rotation(start_cluster):
+    cluster = start_cluster(groups=1, coordinators=1)
+    directory = cluster.directory / "logs"
+    cluster.run("stop", "coordinator-0")
+    (directory / "coordinator-0.log").write_text("x" * ((16 << 20) - 3000))
+    cluster.run("start", "coordinator-0")
+    process_id = cluster.get_node("coordinator-0")["pid"]
+    old_directory = directory.rename(cluster.directory / "old-logs")
+    directory.touch()
+    configuration = cluster.config_file.read_text()
+
+    def log_invalid_key(key, log_directory):
+        temporary_path = cluster.directory / "invalid.toml"
+        temporary_path.write_text(f"{key} = 1\n{configuration}")
+        temporary_path.rename(cluster.config_file)
+        os.kill(process_id, signal.SIGHUP)
+        path = log_directory / "coordinator-0.log"
+        return path.read_text() if path.exists() else ""
+
+    try:
+        wait_until(lambda: "Not a directory" in log_invalid_key("k" * 4000, old_directory))
+        wait_until(lambda: "short_key" in log_invalid_key("short_key", old_directory))
+        directory.unlink()
+        wait_until(lambda: "later_key" in log_invalid_key("later_key", directory))
+    finally:
+        cluster.config_file.write_text(configuration)

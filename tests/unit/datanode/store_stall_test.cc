@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "datanode/monitored_worker.h"
+#include "storage/monitored_worker.h"
 #include "unit/datanode/test_group.h"
 
 namespace snapshard::datanode {

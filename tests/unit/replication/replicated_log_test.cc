@@ -130,6 +130,28 @@ TEST(SlowDiskTest, PrimaryHandsOverOnlyIfAStandbyIsMuchFaster) {
   }
 }
 
+TEST(SlowDiskTest, ElectsAPrimaryAtAnyFlushTime) {
+  for (const int flush_delay_ms : {400, 1000, 3000}) {
+    TestGroup group({}, {});
+    ASSERT_TRUE(group.Commit(5) && group.WaitUntilConverged());
+    const milliseconds flush_delay(flush_delay_ms);
+    for (SimulatedNode& node : group.simulation.GetNodes()) {
+      node.GetDisk().SetExtraFlushDelay(flush_delay);
+    }
+    group.GetNode(0).Kill();
+    EXPECT_TRUE(group.Commit(1, seconds(1) + 8 * flush_delay)) << flush_delay_ms;
+  }
+}
+
+TEST_F(ReplicatedLogTest, ElectsAPrimaryWithARestartedMemberThatAloneReachesBothPeers) {
+  group_.simulation.Partition(group_.GetNode(0), group_.GetNode(1));
+  ASSERT_TRUE(group_.Commit(20));
+  group_.GetNode(2).Kill();
+  group_.simulation.RunFor(seconds(3));
+  StartAll();
+  EXPECT_TRUE(group_.Commit(5, seconds(5)));
+}
+
 TEST(SlowDiskTest, PrimaryHandsOverIfItsDiskStallsMostOfTheTime) {
   for (const auto& [period, expected_primary] :
        {std::pair(milliseconds(520), 1), std::pair(milliseconds(2000), 0)}) {

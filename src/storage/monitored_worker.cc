@@ -1,8 +1,8 @@
-#include "datanode/monitored_worker.h"
+#include "storage/monitored_worker.h"
 
 #include <utility>
 
-namespace snapshard::datanode {
+namespace snapshard {
 namespace {
 
 constexpr Duration kInterval = std::chrono::milliseconds(250);
@@ -46,4 +46,4 @@ void MonitoredWorker::HandleInterval() {
   timer_->Start(kInterval);
 }
 
-}  // namespace snapshard::datanode
+}  // namespace snapshard

@@ -7,7 +7,12 @@
 #include "runtime/event_loop.h"
 #include "storage/io_progress.h"
 
-namespace snapshard::datanode {
+namespace snapshard {
+
+// A handover can abort open transactions, and one sync of a busy disk can take seconds.
+inline constexpr Duration kStoreStallTimeout = std::chrono::seconds(4);
+// Shorter than the primary's timeout, so that a stall of all members causes no handover.
+inline constexpr Duration kStandbyStallTime = std::chrono::seconds(1);
 
 // A Worker that knows for how long its oldest unfinished job has made no progress. Progress is a
 // file operation that the job completes, or a change in the result of `get_awaited_io_count`.
@@ -41,4 +46,4 @@ class MonitoredWorker final : public Worker {
   std::unique_ptr<Worker> worker_;
 };
 
-}  // namespace snapshard::datanode
+}  // namespace snapshard
