@@ -11,6 +11,6 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 omits session-level locks, so ClosesCycle() (src/manager/global_lock_table.cc:162) lacks that edge.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a writer with session-level locks reports its wait to the manager too (`Transaction::RecordSessionLocks()`).
 
 Test: `tests/regressions/ddl_advisory_and_table_lock_deadlock_is_undetected.py`.

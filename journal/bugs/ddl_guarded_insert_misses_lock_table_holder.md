@@ -11,6 +11,7 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 TableAccessSet::Add() (src/txn/table_access.h:42) merges the unlocked scan and the INSERT into one access.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the planner marks each scan that does not find rows to write or lock as `kPlainRead`, and the check includes the statement's own
+implicit locks. A first attempt used the data nodes' report of unlocked reads; that also failed a plain DELETE, which PostgreSQL runs.
 
 Test: `tests/regressions/ddl_guarded_insert_misses_lock_table_holder.py`.

@@ -11,6 +11,8 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 lock sets (src/coordinator/transaction/transaction_locks.cc:169-173) is checked neither by its later scans nor by the commit.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: in a statement that reads a table, the lock call fails with 40001 if the snapshot misses a previous holder. A server-side retry keeps
+the lock, so it cannot starve (`AStatementThatLocksAndReadsKeepsItsQueuePosition`). A statement that only reads its lock key from a table
+fails too.
 
 Test: `tests/regressions/ddl_read_in_locking_statement_misses_holder.py`.

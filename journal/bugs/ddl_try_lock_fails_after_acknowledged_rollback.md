@@ -11,6 +11,8 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 once, so the request of another event loop can reach the manager first.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: ROLLBACK, ROLLBACK TO, a failed statement and an online build wait until the manager has applied their releases. That costs one round
+trip if they held a lock. The wait ends after 5 s, or 0.5 s for an error, so a longer outage of the manager can still cause such a refusal.
+`ALockIsFreeOnceItsRollbackIsAcknowledged` forces the order.
 
 Test: `tests/regressions/ddl_try_lock_fails_after_acknowledged_rollback.py`.

@@ -18,6 +18,7 @@ struct TableAccess {
     kLock = 1 << 1,
     kWrite = 1 << 2,
     kConflictSearch = 1 << 3,  // ON CONFLICT, which reads only rows that it locks.
+    kPlainRead = 1 << 4,       // With kRead: a scan that finds no rows to write or lock.
   };
 
   ObjectId table_id = 0;

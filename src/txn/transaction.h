@@ -151,9 +151,12 @@ class Transaction {
   // with 55P03 for NOWAIT or the lock timeout, and with 40P01 or 40001 to end a deadlock.
   virtual Task<Status> AcquireTransactionLock(GlobalLockRequest request) = 0;
   // The same for a lock that lasts until the result is destroyed. If the manager releases it
-  // earlier, `on_loss` is called before a later transaction of this loop can begin.
+  // earlier, `on_loss` is called before a later transaction of this loop can begin. A request
+  // without keys only confirms that this has not happened to the loop's locks.
   virtual Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(
       GlobalLockRequest request, Function<void()> on_loss) = 0;
+  // The client `client_id` holds session-level locks, so its waits for tables can be deadlocked.
+  virtual void RecordSessionLocks(uint32_t /*client_id*/) {}
   // Those that it holds, except session locks, and those that it waits for.
   virtual std::vector<GlobalLockDescription> ListGlobalLocks() const = 0;
 
@@ -188,6 +191,9 @@ class Transaction {
 // The counter from which catalog objects and storage get their IDs.
 inline constexpr CounterReference kObjectIdCounter{.counter_id = 0};
 
+// For TransactionService::WaitForLockReleases(). It covers a failover of the manager.
+inline constexpr std::chrono::seconds kLockReleaseTimeout{5};
+
 // The cluster, as the sessions of one event loop see it. Destroying a returned task is safe. Calls
 // fail with 57P03 when the manager stays unreachable.
 class TransactionService {
@@ -206,6 +212,11 @@ class TransactionService {
   // The newest catalog that this loop has received, which may be outdated.
   virtual const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const = 0;
   virtual Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) = 0;
+  // Returns once the manager has applied the lock releases of `client_id`, or after `timeout`.
+  virtual Task<> WaitForLockReleases(uint32_t /*client_id*/,
+                                     std::chrono::milliseconds /*timeout*/) {
+    co_return;
+  }
   // Fails at once if the group has no reachable primary.
   virtual Task<Result<GroupActivity>> GetGroupActivity(GroupId group) = 0;
 

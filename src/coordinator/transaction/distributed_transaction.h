@@ -62,6 +62,7 @@ class DistributedTransaction final : public Transaction {
   Task<Status> AcquireTransactionLock(GlobalLockRequest request) override;
   Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest request,
                                                                 Function<void()> on_loss) override;
+  void RecordSessionLocks(uint32_t client_id) override { locks_.RecordSessionLocks(client_id); }
   std::vector<GlobalLockDescription> ListGlobalLocks() const override {
     return locks_.ListGlobalLocks();
   }

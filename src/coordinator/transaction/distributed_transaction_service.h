@@ -35,6 +35,9 @@ class DistributedTransactionService final : public TransactionService,
     return snapshots_.GetCatalog();
   }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
+  Task<> WaitForLockReleases(uint32_t client_id, std::chrono::milliseconds timeout) override {
+    return locks_.WaitForLockReleases(client_id, timeout);
+  }
   Task<Result<GroupActivity>> GetGroupActivity(GroupId group) override;
   Task<Result<uint64_t>> AdvanceCounter(CounterReference counter, uint64_t amount) override;
   Task<Status> SetCounter(CounterReference counter, uint64_t value,

@@ -28,6 +28,14 @@ Error MakePossibleDeadlockError() {
               "advisory lock."};
 }
 
+Error MakeOutdatedSnapshotError() {
+  return {.code = sql_state::kSerializationFailure,
+          .message =
+              "could not serialize access due to a change between the "
+              "transaction's snapshot and its lock",
+          .hint = "Take table locks and advisory locks before the transaction's first query."};
+}
+
 bool IsTableLock(const GlobalLockRequest& request) {
   return !request.keys.empty() && request.keys[0].kind == GlobalLockKey::Kind::kTable;
 }
@@ -49,14 +57,6 @@ std::vector<GlobalLockRequest> ListImplicitLocks(const TableAccessSet& accesses,
 
 }  // namespace
 
-Error MakeOutdatedSnapshotError() {
-  return {.code = sql_state::kSerializationFailure,
-          .message =
-              "could not serialize access due to a change between the "
-              "transaction's snapshot and its lock",
-          .hint = "Take table locks and advisory locks before the transaction's first query."};
-}
-
 Status TransactionLocks::CheckLocksAreHeld() {
   if (!holder_.has_lost_locks) return {};
   if (attempt_.fatal_status.IsOk()) {
@@ -70,9 +70,12 @@ Status TransactionLocks::CheckLocksAreHeld() {
 
 Status TransactionLocks::CheckAccessesAreCurrent(const TableAccessSet& accesses) const {
   const CatalogImage& catalog = *cluster_.snapshots.GetCatalog();
+  SnapshotVersion release_version = excluding_release_version_;
+  for (const TableAccess& access : accesses.GetAccesses())
+    release_version = std::max(release_version, implicit_locks_.GetReleaseVersion(access));
   // Any statement may read the catalog, through its names, functions or system tables.
   if (catalog.version > attempt_.start.shared_snapshot->catalog->version &&
-      std::max(excluding_release_version_, explicit_ ? explicit_->any_change_version : 0) >
+      std::max(release_version, explicit_ ? explicit_->any_change_version : 0) >
           attempt_.GetSnapshotVersion()) {
     return MakeOutdatedSnapshotError();
   }
@@ -83,8 +86,9 @@ Status TransactionLocks::CheckAccessesAreCurrent(const TableAccessSet& accesses)
       return MakeConcurrentSchemaChangeError();
     }
     if ((access.kinds & TableAccess::kRead) == 0) continue;
-    // Only the data node knows whether such a statement locks all that it reads.
-    SnapshotVersion change_version = access.DependsOnDefinition() ? 0 : excluding_release_version_;
+    // A locking read of a changed row fails by itself.
+    SnapshotVersion change_version =
+        (access.kinds & TableAccess::kPlainRead) != 0 ? release_version : 0;
     if (explicit_ != nullptr) {
       const auto table = explicit_->changed_tables.find(GlobalLockKey::ForTable(access.table_id));
       change_version = std::max({change_version, explicit_->any_change_version,

@@ -13,10 +13,6 @@
 
 namespace snapshard::coordinator {
 
-// The 40001 of a read whose snapshot misses the previous holder of a table lock or an advisory
-// lock.
-Error MakeOutdatedSnapshotError();
-
 // The table locks and advisory locks of one transaction, implicit ones included. The methods
 // implement those of Transaction with the same names. A wait that must end the attempt sets its
 // `fatal_status`.

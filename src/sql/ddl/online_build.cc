@@ -26,17 +26,21 @@ bool AddsPrimaryKey(const ast::Ddl& statement) {
 }
 
 // Excludes no writer during the row work. The commit fails instead if one has used the tables
-// meanwhile.
+// meanwhile, and `is_table_used` is then set.
 Task<Status> ApplyOptimistically(const ast::Ddl& statement, const DdlContext& context,
                                  Transaction& transaction, CatalogPointer& catalog,
-                                 DdlResult& result) {
+                                 DdlResult& result, bool& is_table_used) {
   CO_ASSIGN_OR_RETURN(DdlEditor trial,
                       co_await EditCatalog(statement, context, catalog, kInvalidTransactionId));
   const std::set<ObjectId> table_ids = trial.GetAffectedTableIds();
   CO_RETURN_IF_ERROR(
       co_await ApplyStatement(statement, context, std::move(trial), transaction, catalog, result));
-  CO_RETURN_IF_ERROR(
-      co_await LockTables(table_ids, GlobalLockMode::kAccessExclusive, transaction, context));
+  const Status status =
+      co_await LockTables(table_ids, GlobalLockMode::kAccessExclusive, transaction, context);
+  TableAccessSet reads;
+  for (const ObjectId id : table_ids) reads.Add({id, TableAccess::kRead});
+  is_table_used |= !status.IsOk() || !transaction.CanAccessTables(reads);
+  CO_RETURN_IF_ERROR(status);
   const auto completed_catalog = std::make_shared<Catalog>(*catalog);
   catalog = completed_catalog;
   co_return completed_catalog->Apply({.consumed_table_ids = {table_ids.begin(), table_ids.end()}});
@@ -171,11 +175,13 @@ Task<Status> RunOnline(const ast::Ddl& statement, const DdlContext& context, Ddl
   StepRunner runner(context.service, context.catalog, context.run_interruptibly);
   if (AddsPrimaryKey(statement)) {
     // Storing the rows in key order is better, but only possible while nobody writes to the table.
+    bool is_table_used = false;
     const Status status = co_await runner.Run(
         kMaxRewriteAttemptCount, [&](Transaction& transaction, CatalogPointer& catalog) {
-          return ApplyOptimistically(statement, context, transaction, catalog, result);
+          return ApplyOptimistically(statement, context, transaction, catalog, result,
+                                     is_table_used);
         });
-    if (!status.HasCode(sql_state::kSerializationFailure)) co_return status;
+    if (!status.HasCode(sql_state::kSerializationFailure) || !is_table_used) co_return status;
   }
 
   const TransactionId builder_id = builder->GetId();

@@ -28,6 +28,7 @@ class ForeignKeyPlanner {
   PhysicalNode BuildPendingCheckRoot(ForeignKeyDefinition key, bool is_removal);
   // Plans a step for each queue, including the queues that referential actions fill.
   void BuildSteps();
+  bool IsBuildingSteps() const { return is_building_steps_; }
 
  private:
   // The steps that are not ordered run in this order.
@@ -87,6 +88,7 @@ class ForeignKeyPlanner {
   const Catalog& catalog_;
   std::deque<Step> steps_;
   bool checks_pending_references_ = false;
+  bool is_building_steps_ = false;
 };
 
 // The 40001 of a write whose effect depends on whether the online build of `name` succeeds.

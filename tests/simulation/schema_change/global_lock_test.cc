@@ -249,5 +249,40 @@ TEST(GlobalLockTest, RandomTransactionsEndWithoutATimeout) {
   });
 }
 
+TEST(GlobalLockTest, AStatementThatLocksAndReadsKeepsItsQueuePosition) {
+  constexpr std::string_view kInsertion =
+      "WITH locked AS MATERIALIZED (SELECT pg_advisory_xact_lock(1)) "
+      "INSERT INTO t SELECT (SELECT count(*) FROM t) FROM locked RETURNING id";
+  SqlCluster cluster(/*seed=*/1);
+  const auto holder = cluster.LogIn();
+  holder->RunQuery("CREATE TABLE t (id int)");
+  holder->RunQuery(fmt::format("BEGIN; {}", kInsertion));
+  std::vector<std::unique_ptr<SqlClient>> waiters(10);
+  for (auto& waiter : waiters) {
+    (waiter = cluster.LogIn())->SendQuery(kInsertion);
+    cluster.simulation.RunFor(20ms);
+  }
+  holder->RunQuery("COMMIT");
+  for (int row_count = 0; const auto& waiter : waiters)
+    EXPECT_EQ(waiter->AwaitReplies(), fmt::format("{};INSERT 0 1;Z;", ++row_count));
+}
+
+TEST(GlobalLockTest, ALockIsFreeOnceItsRollbackIsAcknowledged) {
+  for (const std::string_view rollback : {"ROLLBACK", "ROLLBACK TO before_lock", "SELECT 1 / 0"}) {
+    SqlCluster cluster({.simulation = {.seed = 1, .group_count = 1}, .coordinator_count = 2});
+    const auto holder = cluster.LogIn();
+    const auto other = cluster.LogIn(GetCoordinatorId(1));
+    holder->RunQuery("BEGIN; SAVEPOINT before_lock; SELECT pg_advisory_xact_lock(1)");
+    SimulatedNode& manager = *cluster.deployment.FindPrimary({NodeRole::kManager});
+    manager.Pause();
+    holder->SendQuery(rollback);
+    cluster.simulation.RunFor(200ms);
+    EXPECT_EQ(holder->TakeReplies(), "") << rollback;
+    manager.Resume();
+    holder->AwaitReplies();
+    EXPECT_EQ(other->RunQuery("SELECT pg_try_advisory_xact_lock(1)"), "t;SELECT 1;Z;");
+  }
+}
+
 }  // namespace
 }  // namespace snapshard::simulation

@@ -15,10 +15,17 @@ using BlockState = TransactionBlock::State;
 
 // Longer than any failover.
 constexpr Duration kMaxRetryDuration = std::chrono::seconds(20);
+// The error may be a timeout, so it does not wait for a failover of the manager.
+constexpr std::chrono::milliseconds kErrorLockReleaseTimeout{500};
 
 bool StartsStatement(char message_type) {
   return message_type == frontend::kQuery || message_type == frontend::kParse ||
          message_type == frontend::kBind;
+}
+
+bool MayDependOnCatalog(const Status& error) {
+  const std::string_view code = error.GetError().code.GetText();
+  return code.starts_with("42") || code.starts_with("3F") || code.starts_with("22");
 }
 
 Error MakeShutdownError() {
@@ -260,6 +267,12 @@ Task<bool> Session::RecoverFromError(Status error) {
     if (Status status = co_await state_.block.ConfirmSnapshot(); !status.IsOk())
       error = std::move(status);
   }
+  // A name or a label may be missing only because the snapshot precedes a lock's previous holder.
+  if (MayDependOnCatalog(error) && state_.block.HasSnapshot() &&
+      !state_.block.IsCommitRequested() && !state_.block.GetTransaction().CanAccessTables({})) {
+    if (Status status = co_await state_.block.GetTransaction().WaitForTables({}); !status.IsOk())
+      error = std::move(status);
+  }
   if (ShouldRetry(error)) {
     if (state_.interrupter.GetReason().IsOk()) {
       state_.block.Rewind();
@@ -290,6 +303,8 @@ Task<bool> Session::RecoverFromError(Status error) {
   is_rewound_ = false;  // A retry can fail before its first statement.
   state_.SendError(error.GetError());
   state_.block.HandleError();
+  co_await state_.host.GetTransactionService().WaitForLockReleases(state_.GetLockClientId(),
+                                                                   kErrorLockReleaseTimeout);
   state_.EndStatement();
   state_.connection.Flush();
   co_return false;

@@ -56,6 +56,12 @@ Status CheckInferredTypes(SessionState& session, PreparedStatement& prepared) {
   return MakeConcurrentSchemaChangeError();
 }
 
+void ConfigureLockWaits(SessionState& session) {
+  Transaction& transaction = session.block.GetTransaction();
+  transaction.SetLockTimeout(session.variables.GetValues().lock_timeout);
+  if (!session.advisory_locks.empty()) transaction.RecordSessionLocks(session.GetLockClientId());
+}
+
 }  // namespace
 
 bool IsLargeStatement(const ParsedStatement& statement) {
@@ -164,7 +170,7 @@ Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
   if (plan.has_non_waiting_lock) session.block.RecordNonWaitingLock();
   const VariableValues& variables = session.variables.GetValues();
   Transaction& transaction = session.block.GetTransaction();
-  transaction.SetLockTimeout(variables.lock_timeout);
+  ConfigureLockWaits(session);
   // A view or a function such as to_regclass() reads the catalog without any table.
   if (!plan.acquires_locks && sql::GetTableAccesses(*plan.plan).GetAccesses().empty())
     transaction.RecordCatalogRead();
@@ -183,7 +189,7 @@ Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
 
 Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared) {
   Transaction& transaction = session.block.GetTransaction();
-  transaction.SetLockTimeout(session.variables.GetValues().lock_timeout);
+  ConfigureLockWaits(session);
   while (MustWaitBeforeFirstQuery(session, prepared)) {
     // Only a confirmed snapshot can move to another catalog.
     if (session.block.HasUnconfirmedSnapshot())

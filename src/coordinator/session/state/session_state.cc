@@ -68,6 +68,7 @@ void SessionState::BeginStatement() {
   is_in_request_ = true;
   if (!std::exchange(is_in_statement_, true)) {
     statement_timestamp_ = host.GetTimestamp();
+    statement_lock_counts.clear();
     statement_deadline_.Set(variables.GetValues().statement_timeout);
     if (block.HasSnapshot()) admission.Acquire();
   }

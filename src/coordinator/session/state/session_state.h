@@ -102,6 +102,8 @@ class SessionState final : public sql::FunctionHost,
   PreparedStatements prepared_statements;
   Portals portals;
   SessionLocks advisory_locks;
+  // The part of their counts that the running statement has added.
+  std::map<SessionLocks::key_type, uint64_t> statement_lock_counts;
   TransactionBlock block;
 
  private:

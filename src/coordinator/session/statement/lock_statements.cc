@@ -99,7 +99,17 @@ Task<Status> AcquireSessionLock(SessionState& session, GlobalLockRequest request
   CountedSessionLock& entry =
       session.advisory_locks.try_emplace(name, std::move(lock)).first->second;
   ++entry.count;
+  ++session.statement_lock_counts[name];
   co_return Status();
+}
+
+// A client repeats a statement after 40001, and has not learned which keys it has locked.
+void UndoStatementLocks(SessionState& session) {
+  for (const auto& [name, count] : std::exchange(session.statement_lock_counts, {})) {
+    CountedSessionLock& entry = session.advisory_locks.at(name);
+    entry.count -= count;
+    if (entry.count == 0) session.advisory_locks.erase(name);
+  }
 }
 
 template <GlobalLockMode kMode, bool kIsTransactional, bool kIsNowait>
@@ -119,6 +129,7 @@ Task<Result<Value>> LockAdvisory(const FunctionCall& call) {
     CO_RETURN_IF_ERROR(co_await session.block.RefreshSnapshotWithinQuery());
     co_return Value::FromBool(false);
   }
+  if (status.HasCode(sql_state::kSerializationFailure)) UndoStatementLocks(session);
   CO_RETURN_IF_ERROR(status);
   co_return kIsNowait ? Value::FromBool(true) : Value::FromString("");
 }
@@ -135,6 +146,10 @@ Task<Result<Value>> UnlockAdvisory(const FunctionCall& call) {
   }
   CO_RETURN_IF_ERROR(co_await session.PreventRetry());
   if (entry->second.count > 1) CO_RETURN_IF_ERROR(co_await ConfirmSessionLocks(session));
+  if (const auto added = session.statement_lock_counts.find(entry->first);
+      added != session.statement_lock_counts.end() && --added->second == 0) {
+    session.statement_lock_counts.erase(added);
+  }
   if (--entry->second.count == 0) {
     const auto node = session.advisory_locks.extract(entry);
     CO_RETURN_IF_ERROR(
@@ -195,6 +210,7 @@ Task<Status> RunLockTables(SessionState& session, const sql::ast::LockTables& st
 Task<Status> UnlockAllAdvisoryLocks(SessionState& session) {
   if (session.advisory_locks.empty()) co_return Status();
   CO_RETURN_IF_ERROR(co_await session.PreventRetry());
+  session.statement_lock_counts.clear();
   co_return co_await session.interrupter.RunInterruptibly(
       ReleaseSessionLocks(std::exchange(session.advisory_locks, {})));
 }

@@ -54,7 +54,9 @@ class UtilityRunner {
     using Kind = ast::TransactionControl::Kind;
     if (control.kind == Kind::kBegin || control.kind == Kind::kStart) co_return RunBegin(control);
     if (control.kind != Kind::kCommit && control.kind != Kind::kRollback) {
-      co_return RunSavepointStatement(control);
+      CO_RETURN_IF_ERROR(RunSavepointStatement(control));
+      co_await WaitForLockReleases();
+      co_return Status();
     }
     const bool commits = control.kind == Kind::kCommit && block_.GetState() != BlockState::kFailed;
     portal_.command_tag = commits ? "COMMIT" : "ROLLBACK";
@@ -67,6 +69,7 @@ class UtilityRunner {
       CO_RETURN_IF_ERROR(co_await block_.Commit());
     } else {
       block_.RollBack();
+      co_await WaitForLockReleases();
     }
     if (control.is_chained) {
       // The checkpoint precedes the transaction that has just ended, which must not run again.
@@ -365,6 +368,12 @@ class UtilityRunner {
   }
 
  private:
+  // After the completion of a rollback, another session must find its locks free.
+  Task<> WaitForLockReleases() {
+    return session_.host.GetTransactionService().WaitForLockReleases(session_.GetLockClientId(),
+                                                                     kLockReleaseTimeout);
+  }
+
   Task<Status> EnsureSnapshot() {
     co_return block_.NeedsSnapshot() ? co_await block_.TakeSnapshot() : Status();
   }
