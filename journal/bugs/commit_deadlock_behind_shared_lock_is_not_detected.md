@@ -12,6 +12,8 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   deadlock_detector.cc:72 never probes the other holders. A foreign key check is enough to take the shared lock.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: once a wait has lasted 50 ms, its probes follow every conflicting holder. A primary follows at most 50,000 additional holders per
+second, so with tens of thousands of pairs of waiters and shared holders a cycle can still stay hidden until that contention ends.
+`TransactionTest.EarlierHoldersOfSharedLocksDoNotHideADeadlock` has 100 unrelated holders on both rows.
 
 Test: `tests/regressions/commit_deadlock_behind_shared_lock_is_not_detected.py`.

@@ -255,7 +255,7 @@ Status CoordinatorLink::Handle(const protocol::ReleaseRows& message) {
 
 Status CoordinatorLink::Handle(const protocol::GetActivity& message) {
   GroupActivity activity = context_.transactions.CollectActivity();
-  activity.lock_waits = context_.deadlock_detector.ListWaits();
+  context_.deadlock_detector.CollectWaits(activity);
   SendReply(
       protocol::Response{.request_id = message.request_id, .chunk = {.bytes = Encode(activity)}});
   return {};

@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include <algorithm>
+#include <set>
 
 #include "common/metrics.h"
 
@@ -17,6 +18,9 @@ constexpr Duration kMinProbeInterval = 10ms;
 constexpr Duration kMaxProbeInterval = 100ms;
 // A transaction with more locks meets many cycles in turn, so its first probe is not delayed.
 constexpr size_t kMaxLockCountForDelay = 256;
+constexpr Duration kMinWaitTimeForAllBlockers = 50ms;
+// Bounds the probes between thousands of waiters and thousands of shared holders.
+constexpr size_t kMaxExtraBlockerCountPerSecond = 50'000;
 
 Counter probe_counter("data_deadlock_probes_total", "Deadlock probes that were sent or forwarded.");
 Counter deadlock_counter("data_deadlocks_total", "Lock requests that failed to end a deadlock.");
@@ -36,43 +40,71 @@ DeadlockDetector::Watch::Watch(DeadlockDetector& detector, LockRequest& request,
       entry_(detector.watches_.emplace(request.owner->age, this)),
       start_time_(detector.loop_.GetTime()),
       first_probe_id_(detector.last_probe_id_ + 1),
-      timer_(detector.loop_.CreateTimer([this] { StartProbe(); })) {
+      timer_(detector.loop_.CreateTimer([this] { StartProbes(); })) {
   timer_->Start(request.owner->acquisitions.GetSize() > kMaxLockCountForDelay ? 0s
                                                                               : kMinProbeInterval);
 }
 
-Probe::Wait DeadlockDetector::Watch::DescribeWait() const {
-  return {request_.owner->age, detector_.group_, LockTable::FindBlocker(request_)->age};
+bool DeadlockDetector::Watch::ConfirmWait() {
+  if (request_.is_linked()) LockTable::GrantIfUnblocked(request_);
+  return request_.is_linked();
 }
 
-void DeadlockDetector::Watch::StartProbe() {
-  if (!request_.is_linked()) return;
+std::vector<const LockOwner*> DeadlockDetector::Watch::SelectBlockers() {
+  const TimePoint now = detector_.loop_.GetTime();
+  if (now >= detector_.count_reset_time_) {
+    detector_.extra_blocker_count_ = 0;
+    detector_.count_reset_time_ = now + 1s;
+  }
+  if (now - start_time_ < kMinWaitTimeForAllBlockers ||
+      detector_.extra_blocker_count_ >= kMaxExtraBlockerCountPerSecond) {
+    return {LockTable::FindBlocker(request_)};
+  }
+  std::vector<const LockOwner*> blockers = LockTable::ListBlockers(request_);
+  detector_.extra_blocker_count_ += blockers.size() - 1;
+  return blockers;
+}
+
+Probe::Wait DeadlockDetector::Watch::DescribeWait(const LockOwner& blocker) const {
+  return {request_.owner->age, detector_.group_, blocker.age};
+}
+
+void DeadlockDetector::Watch::StartProbes() {
+  if (!ConfirmWait()) return;
   const Duration wait_time = detector_.loop_.GetTime() - start_time_;
   timer_->Start(std::clamp(wait_time / 4, kMinProbeInterval, kMaxProbeInterval));
-  const Probe::Wait wait = DescribeWait();
-  ForwardProbe({.initiator = wait, .probe_id = ++detector_.last_probe_id_, .victim = wait});
+  const uint64_t probe_id = ++detector_.last_probe_id_;
+  for (const LockOwner* blocker : SelectBlockers()) {
+    const Probe::Wait wait = DescribeWait(*blocker);
+    ForwardProbe({.initiator = wait, .probe_id = probe_id, .victim = wait}, *blocker);
+  }
 }
 
 void DeadlockDetector::Watch::HandleProbe(Probe probe) {
-  if (!request_.is_linked()) return;
-  const Probe::Wait wait = DescribeWait();
-  if (wait.age == probe.initiator.age) {
-    if (probe.has_found_cycle || wait != probe.initiator || probe.probe_id < first_probe_id_)
+  if (!ConfirmWait()) return;
+  const std::vector<const LockOwner*> blockers = SelectBlockers();
+  const auto has_wait = [&](const Probe::Wait& wait) {
+    return std::ranges::any_of(
+        blockers, [&](const LockOwner* blocker) { return DescribeWait(*blocker) == wait; });
+  };
+  if (request_.owner->age == probe.initiator.age) {
+    if (probe.has_found_cycle || !has_wait(probe.initiator) || probe.probe_id < first_probe_id_)
       return;
     probe.has_found_cycle = true;
     probe.probe_id = ++detector_.last_probe_id_;
-  } else if (!probe.has_found_cycle) {
-    if (wait.age > probe.victim.age) probe.victim = wait;
-  } else if (wait == probe.victim) {
+  } else if (probe.has_found_cycle && has_wait(probe.victim)) {
     deadlock_counter.Increment();
     return request_.Complete(probe.has_reordered_locks ? LockResult::kDeadlockAfterReordering
                                                        : LockResult::kDeadlock);
   }
-  ForwardProbe(probe);
+  const bool becomes_victim = !probe.has_found_cycle && request_.owner->age > probe.victim.age;
+  for (const LockOwner* blocker : blockers) {
+    if (becomes_victim) probe.victim = DescribeWait(*blocker);
+    ForwardProbe(probe, *blocker);
+  }
 }
 
-void DeadlockDetector::Watch::ForwardProbe(Probe probe) const {
-  const LockOwner& blocker = *LockTable::FindBlocker(request_);
+void DeadlockDetector::Watch::ForwardProbe(Probe probe, const LockOwner& blocker) const {
   // A blocker of the same age is an aborted earlier attempt, or a batch that the owner is spilling.
   if (blocker.age < probe.initiator.age || blocker.age == request_.owner->age) return;
   probe.target_age = blocker.age;
@@ -86,15 +118,22 @@ void DeadlockDetector::HandleProbe(const Probe& probe) {
   for (auto entry = begin; entry != end; ++entry) entry->second->HandleProbe(probe);
 }
 
-std::vector<GroupActivity::LockWait> DeadlockDetector::ListWaits() const {
-  std::vector<GroupActivity::LockWait> waits;
+void DeadlockDetector::CollectWaits(GroupActivity& activity) {
+  // The requests of a queue have the same blockers, apart from each one's own lock. So two of them
+  // cover all.
+  std::map<std::pair<const RowLock*, uint8_t>, int> request_counts;
+  std::set<TransactionId> blocker_ids;
   for (const auto& [age, watch] : watches_) {
+    if (!watch->ConfirmWait()) continue;
     const LockRequest& request = watch->request_;
-    if (!request.is_linked()) continue;
-    waits.push_back({GetDisplayedId(*request.owner),
-                     GetDisplayedId(*LockTable::FindBlocker(request)), watch->storage_id_});
+    activity.lock_waits.push_back({GetDisplayedId(*request.owner),
+                                   GetDisplayedId(*LockTable::FindBlocker(request)),
+                                   watch->storage_id_});
+    if (++request_counts[{request.lock, request.queue_index}] > 2) continue;
+    for (const LockOwner* blocker : LockTable::ListBlockers(request))
+      blocker_ids.insert(GetDisplayedId(*blocker));
   }
-  return waits;
+  activity.blocker_ids.assign(blocker_ids.begin(), blocker_ids.end());
 }
 
 }  // namespace snapshard::datanode

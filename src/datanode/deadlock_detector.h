@@ -18,6 +18,8 @@ namespace snapshard::datanode {
 // coordinator, which forwards it to the groups on which it waits, and so on. A probe never goes to
 // a transaction that is older than its initiator. So the oldest member of a cycle finds it, and a
 // queue in order of age sends nothing. The request of the youngest member fails.
+//
+// A probe follows the earliest holder of a shared lock, and all of them once the wait has lasted.
 class DeadlockDetector {
  public:
   // Sends the probes of a waiting request. The request outlives it.
@@ -31,10 +33,13 @@ class DeadlockDetector {
    private:
     friend class DeadlockDetector;
 
-    data_protocol::Probe::Wait DescribeWait() const;
-    void StartProbe();
+    // Returns whether the request still waits, after granting it if it has no blocker.
+    bool ConfirmWait();
+    std::vector<const LockOwner*> SelectBlockers();
+    data_protocol::Probe::Wait DescribeWait(const LockOwner& blocker) const;
+    void StartProbes();
     void HandleProbe(data_protocol::Probe probe);
-    void ForwardProbe(data_protocol::Probe probe) const;
+    void ForwardProbe(data_protocol::Probe probe, const LockOwner& blocker) const;
 
     DeadlockDetector& detector_;
     LockRequest& request_;
@@ -52,13 +57,16 @@ class DeadlockDetector {
       : loop_(loop), group_(group), send_probe_(std::move(send_probe)) {}
 
   void HandleProbe(const data_protocol::Probe& probe);
-  std::vector<GroupActivity::LockWait> ListWaits() const;
+  // Fills `lock_waits` and `blocker_ids`.
+  void CollectWaits(GroupActivity& activity);
 
  private:
   EventLoop& loop_;
   const GroupId group_;
   ProbeSender send_probe_;
   uint64_t last_probe_id_ = 0;
+  size_t extra_blocker_count_ = 0;  // Those that probes have followed besides a wait's first one.
+  TimePoint count_reset_time_;
   std::multimap<TransactionId, Watch*> watches_;  // By age.
 };
 

@@ -91,10 +91,8 @@ auto FindNextQueue(const LockRequest& request) {
                                            });
 }
 
-// Returns the earliest arrival among the first `candidate_count` conflicting holders, or null.
-const LockOwner* FindConflictingOwner(const LockRequest& request, bool skips_chain,
-                                      size_t candidate_count = 1) {
-  const LockOwner* earliest = nullptr;
+// Calls `visit` with the owner of each conflicting holder, until it returns false.
+void VisitConflictingOwners(const LockRequest& request, bool skips_chain, auto visit) {
   const auto& holders = request.lock->holders;
   for (auto holder = holders.begin();
        holder != holders.end() && AreConflicting(holder->mode, request.mode);) {
@@ -106,11 +104,20 @@ const LockOwner* FindConflictingOwner(const LockRequest& request, bool skips_cha
                (owner->is_reservation && owner->age == request.owner->age)) {
       ++holder;
     } else {
-      if (earliest == nullptr || owner->arrival_index < earliest->arrival_index) earliest = owner;
-      if (--candidate_count == 0) break;
+      if (!visit(owner)) return;
       ++holder;
     }
   }
+}
+
+// Returns the earliest arrival among the first `candidate_count` conflicting holders, or null.
+const LockOwner* FindConflictingOwner(const LockRequest& request, bool skips_chain,
+                                      size_t candidate_count = 1) {
+  const LockOwner* earliest = nullptr;
+  VisitConflictingOwners(request, skips_chain, [&](const LockOwner* owner) {
+    if (earliest == nullptr || owner->arrival_index < earliest->arrival_index) earliest = owner;
+    return --candidate_count > 0;
+  });
   return earliest;
 }
 
@@ -245,6 +252,22 @@ const LockOwner* LockTable::FindBlocker(const LockRequest& request) {
   const LockOwner* owner =
       FindConflictingOwner(request, /*skips_chain=*/true, kMaxBlockerCandidateCount);
   return owner != nullptr ? owner : FindConflictingOwner(request, /*skips_chain=*/false);
+}
+
+std::vector<const LockOwner*> LockTable::ListBlockers(const LockRequest& request) {
+  std::vector<const LockOwner*> blockers;
+  VisitConflictingOwners(request, /*skips_chain=*/true, [&](const LockOwner* owner) {
+    blockers.push_back(owner);
+    return true;
+  });
+  if (blockers.empty()) blockers.push_back(FindBlocker(request));
+  return blockers;
+}
+
+void LockTable::GrantIfUnblocked(LockRequest& request) {
+  if (FindConflictingOwner(request, /*skips_chain=*/false) != nullptr) return;
+  GrantLock(*request.lock, *request.owner, request.mode);
+  request.Complete(LockResult::kGranted);
 }
 
 bool LockTable::ExcludesWriters(std::string_view key, const LockOwner& owner) const {

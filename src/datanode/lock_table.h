@@ -141,6 +141,11 @@ class LockTable {
   // It prefers the earliest arrival, so that a deadlock victim that keeps returning to a shared
   // lock does not hide a cycle through another holder.
   static const LockOwner* FindBlocker(const LockRequest& request);
+  // Returns all such holders outside the chain, or else FindBlocker(). Requires: that is not null.
+  static std::vector<const LockOwner*> ListBlockers(const LockRequest& request);
+  // Grants a waiting request that has no blocker. A request can be left so, behind a blocked one,
+  // if the row is reserved for its age while it waits.
+  static void GrantIfUnblocked(LockRequest& request);
   // Whether `owner` holds `key` in LockMode::kShare or a stronger mode.
   bool ExcludesWriters(std::string_view key, const LockOwner& owner) const;
   // Returns null if nobody holds `key`.

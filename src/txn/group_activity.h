@@ -26,8 +26,9 @@ struct GroupActivity {
 
   std::vector<LockWait> lock_waits;  // Each waiter, and the first holder that blocks it.
   std::vector<PreparedTransaction> prepared_transactions;
+  std::vector<TransactionId> blocker_ids;  // Every holder that blocks a waiter.
 
-  SNAPSHARD_FIELDS(lock_waits, prepared_transactions)
+  SNAPSHARD_FIELDS(lock_waits, prepared_transactions, blocker_ids)
 };
 
 }  // namespace snapshard

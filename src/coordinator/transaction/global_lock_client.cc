@@ -111,7 +111,7 @@ Task<> GlobalLockClient::DetectBlockedRowsPeriodically() {
     for (const GroupId group : groups) {
       const Result<GroupActivity> activity = co_await service_.GetGroupActivity(group);
       if (!activity.IsOk()) continue;  // Its locks are lost with its primary.
-      for (const auto& wait : activity->lock_waits) blocking_ids.insert(wait.holder_id);
+      blocking_ids.insert(activity->blocker_ids.begin(), activity->blocker_ids.end());
     }
     for (Waiter& waiter : waiters_) {
       if (!is_due(waiter)) continue;

@@ -157,6 +157,36 @@ TEST_F(TransactionTest, LaterHolderOfASharedLockDoesNotHideADeadlock) {
   EXPECT_EQ(Await(Send(younger, "update b 8"), 150ms), "40P01 b");
 }
 
+TEST_F(TransactionTest, EarlierHoldersOfSharedLocksDoNotHideADeadlock) {
+  TestTransaction older = Begin();
+  for (int count = 0; count < 100; ++count) {
+    TestTransaction unrelated = Begin();
+    Run(unrelated, "lock a share; lock b share");
+  }
+  TestTransaction younger = Begin();
+  Run(older, "lock b share");
+  Run(younger, "lock a share");
+  const RequestId survivor_id = Send(older, "update a 8");
+  EXPECT_EQ(Await(Send(younger, "update b 8"), 150ms), "40P01 b");
+  EXPECT_EQ(Await(survivor_id), "waiting");
+}
+
+TEST_F(TransactionTest, RetryGetsTheRowThatIsReservedWhileItQueuesBehindAnother) {
+  TestTransaction older = Begin();
+  TestTransaction retry = Begin();
+  TestTransaction writer = Begin();
+  TestTransaction sharer = Begin();
+  Run(writer, "lock a nokey");
+  Run(sharer, "lock a keyshare");
+  const RequestId older_id = Send(older, "lock a update");
+  const RequestId retry_id = Send(retry, "lock a update");
+  EXPECT_EQ(Await(SendReserveRow(retry.id, "a")), "waiting");
+  Abort(writer);
+  Abort(sharer);
+  EXPECT_EQ(Await(retry_id), "1");
+  EXPECT_EQ(Await(older_id), "waiting");
+}
+
 TEST_F(TransactionTest, AppliesWaitPoliciesAndTimeout) {
   TestTransaction waiter = Begin();
   TestTransaction holder = Begin();
