@@ -15,6 +15,7 @@ import support
 
 HOST = "127.0.0.1"
 PROXY_PORT_OFFSET = 100
+HEARTBEAT_HEADER = b"\xff" * 4  # Precedes the first frame of an identity link.
 SERVICES = ["replication", "checkpoint", "session", "heartbeat", "data", "coordinator",
             "administration", "witness"]
 
@@ -93,7 +94,9 @@ class LinkProxy:
         self.tasks.add(asyncio.current_task())
         with contextlib.suppress(OSError, asyncio.IncompleteReadError):
             header = await reader.readexactly(4)
-            frame = await reader.readexactly(int.from_bytes(header, "little"))
+            if header == HEARTBEAT_HEADER:
+                header += await reader.readexactly(4)
+            frame = await reader.readexactly(int.from_bytes(header[-4:], "little"))
             connector, acceptor, service = decode_hello(frame)
             port = writer.get_extra_info("sockname")[1] - PROXY_PORT_OFFSET
             node_reader, node_writer = await asyncio.open_connection(HOST, port)
