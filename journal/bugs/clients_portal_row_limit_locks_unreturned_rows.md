@@ -11,6 +11,9 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     also a SELECT with a locking clause.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: The coordinator locks the rows of SKIP LOCKED as its consumer asks for them, and a portal passes its row limit on. A resumed
+portal locks under a new command ID, so a later savepoint owns those locks. Cost: SKIP LOCKED over several rows of one group takes
+a second round trip. A locking clause without SKIP LOCKED still locks all rows at the first Execute, as DECLARE does, because on-
+demand locking would add a round trip to every transfer that locks its two accounts.
 
 Test: `tests/regressions/clients_portal_row_limit_locks_unreturned_rows.py`.

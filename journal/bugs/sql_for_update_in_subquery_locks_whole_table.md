@@ -11,6 +11,7 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   reach modification_nodes.cc:391, so the shards lock all rows at once.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: Conditions of an outer query move below the locking clause, and SKIP LOCKED locks on demand. A WITH query without SKIP LOCKED
+still locks all its rows under an outer LIMIT.
 
 Test: `tests/regressions/sql_for_update_in_subquery_locks_whole_table.py`.

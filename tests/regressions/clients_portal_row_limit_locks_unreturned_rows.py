@@ -1,6 +1,5 @@
 """asyncpg's fetchrow() of SELECT ... FOR UPDATE SKIP LOCKED returns one row but locks all, so a second worker finds an empty queue.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: C1, G24, Q1
@@ -25,12 +24,26 @@ async def claim_jobs(cluster, is_control):
     job_ids = []
     for worker in workers:
         await worker.execute("BEGIN")
-        try:
-            row = await worker.fetchrow(query)
-        except asyncpg.FeatureNotSupportedError:
-            return []
+        row = await worker.fetchrow(query)
         job_ids.append(row and row["id"])
-    return [] if job_ids == [1, 2] else [f"the workers got the jobs {job_ids}, expected [1, 2]"]
+    if job_ids != [1, 2]:
+        return [f"the workers got the jobs {job_ids}, expected [1, 2]"]
+    if is_control:
+        return []
+
+    # A resumed portal's locks belong to the savepoint within which it was resumed.
+    for worker in workers:
+        await worker.execute("ROLLBACK; SELECT count(*) FROM jobs")
+    first_free_ids = []
+    async with workers[0].transaction():
+        cursor = await workers[0].cursor(query)
+        for step in [lambda: cursor.fetch(2), lambda: workers[0].execute("SAVEPOINT later"), lambda: cursor.fetch(3),
+                     lambda: workers[0].execute("ROLLBACK TO later; SELECT count(*) FROM jobs")]:
+            await step()
+            await workers[1].execute("BEGIN")
+            first_free_ids.append(await workers[1].fetchval(query))
+            await workers[1].execute("ROLLBACK; SELECT count(*) FROM jobs")  # The scan follows the release on each link.
+    return [] if first_free_ids == [3, 3, 6, 3] else [f"the first free jobs were {first_free_ids}, expected [3, 3, 6, 3]"]
 
 
 def reproduce(is_control):

@@ -39,6 +39,8 @@ struct CoordinatorState {
   std::optional<GroupId> only_group;
 
   CommandId command_id = 0;
+  // Replaces it in the locking requests of a resumed portal, which can follow a later savepoint.
+  std::optional<CommandId> lock_command_id;
   bool uses_latest_snapshot = false;
   uint64_t row_id_count = 0;
   std::list<PendingWrite> pending_writes;  // Oldest first.

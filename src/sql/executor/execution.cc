@@ -56,9 +56,15 @@ class StatementExecution final : public Execution {
   }
 
   Task<Status> ReadRows(RowBatch& batch, uint64_t needed_row_count) override {
-    return coordinator_.transaction.RunComputation(ComputeBatch(
-        batch, plan_->acquires_locks ? kBatchRowCount
-                                     : std::min<uint64_t>(needed_row_count, kBatchRowCount)));
+    withholds_rows_ =
+        plan_->acquires_locks && (!plan_->can_lock_on_demand || needed_row_count > INT32_MAX);
+    if (plan_->can_lock_on_demand) {
+      coordinator_.is_last_statement &= withholds_rows_;
+      if (root_) coordinator_.lock_command_id = coordinator_.transaction.StartCommand();
+    }
+    const size_t row_count_hint =
+        withholds_rows_ ? kBatchRowCount : std::min<uint64_t>(needed_row_count, kBatchRowCount);
+    return coordinator_.transaction.RunComputation(ComputeBatch(batch, row_count_hint));
   }
 
   bool IsFinished() const override { return is_finished_; }
@@ -95,7 +101,7 @@ class StatementExecution final : public Execution {
       CO_RETURN_IF_ERROR(co_await root_->Produce(batch, row_count_hint));
       state_.AddWork(batch.GetRowCount() + 1);
       if (!plan_->returns_rows) batch.Reset(0);
-      if (plan_->acquires_locks) CO_RETURN_IF_ERROR(StoreRows(batch));
+      if (withholds_rows_) CO_RETURN_IF_ERROR(StoreRows(batch));
     } while (batch.IsEmpty() && !root_->IsFinished());
     if (!root_->IsFinished()) co_return {};
 
@@ -226,6 +232,7 @@ class StatementExecution final : public Execution {
   PendingChecks* pending_checks_ = nullptr;
   bool is_row_work_;
   bool is_started_ = false;
+  bool withholds_rows_ = false;
   bool is_finished_ = false;
   std::optional<RowBuffer> stored_rows_;
   size_t next_stored_row_ = 0;

@@ -81,9 +81,9 @@ class Execution {
   // Replaces `batch` with the next rows, whose columns are BoundStatement::output_columns. Leaves
   // it empty only if IsFinished() afterwards. Data nodes produce rows only as fast as they are
   // read. A plan that acquires locks does all of its work in the first call, so it can be abandoned
-  // later. Requires: !IsFinished(), and no earlier error.
-  // The coordinator evaluates the select list and volatile conditions for at most
-  // `needed_row_count` rows, which is positive.
+  // later, unless it has `can_lock_on_demand` and `needed_row_count` is a row limit. Requires:
+  // !IsFinished(), and no earlier error. The coordinator evaluates the select list and volatile
+  // conditions for at most `needed_row_count` rows, which is positive.
   virtual Task<Status> ReadRows(RowBatch& batch, uint64_t needed_row_count) = 0;
   Task<Status> ReadBatch(RowBatch& batch) { return ReadRows(batch, UINT64_MAX); }
   // Whether all rows have been returned. It can become true with the last rows.

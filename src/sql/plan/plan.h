@@ -217,6 +217,10 @@ struct LockRows {
     LockWaitPolicy policy = LockWaitPolicy::kWait;
   };
   std::vector<Target> targets;
+
+  bool SkipsLockedRows() const {
+    return std::ranges::count(targets, LockWaitPolicy::kSkip, &Target::policy) > 0;
+  }
 };
 
 // In the next three nodes, values are already cast to the column's type and modifier, and defaults

@@ -402,8 +402,10 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
     if (target.policy == LockWaitPolicy::kSkip) child_request.limit.reset();
   }
   Subplan plan = builder.Build(node.children[0], child_request);
-  // Under a LIMIT, only the coordinator knows which rows are needed.
-  if (request.preference.has_limit && !plan.IsOnOneNode()) {
+  // Under a LIMIT, only the coordinator knows which rows are needed. The consumer of a queue can
+  // also stop through a row limit, or a LIMIT outside the WITH query.
+  if ((request.preference.has_limit && !plan.IsOnOneNode()) ||
+      (operation.SkipsLockedRows() && plan.row_count > 1)) {
     builder.KeepColumns(plan, child_request.columns);
     if (child_request.limit)
       builder.AddNode(plan, physical::Limit{.limit = *child_request.limit, .is_partial = true});

@@ -24,6 +24,19 @@ Status CheckSubqueryCount(StatementAnalysis& analysis) {
                    kMaxAppliedSubqueryCount);
 }
 
+// Whether the only locks are those of a SKIP LOCKED clause of the outermost query.
+bool CanLockOnDemand(const BoundStatement& statement) {
+  const PlanNode* node = &statement.root;
+  while (std::holds_alternative<Project>(node->operation) ||
+         std::holds_alternative<Limit>(node->operation)) {
+    node = &node->children[0];
+  }
+  const auto* locks = std::get_if<LockRows>(&node->operation);
+  return locks != nullptr && locks->SkipsLockedRows() && !HasSideEffects(node->children[0]) &&
+         std::ranges::none_of(statement.subqueries, HasSideEffects, &Subquery::plan) &&
+         std::ranges::none_of(statement.common_tables, HasSideEffects, &CommonTable::plan);
+}
+
 Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catalog) {
   StatementAnalysis analysis(statement);
   RETURN_IF_ERROR(CheckSubqueryCount(analysis));
@@ -41,6 +54,7 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
   const bool runs_row_by_row = HasDependentCalls(statement);
   ASSIGN_OR_RETURN(ExecutablePlan plan, PlanBuilder(analysis, catalog).BuildStatement());
   plan.runs_row_by_row = runs_row_by_row;
+  plan.can_lock_on_demand = CanLockOnDemand(statement);
   return plan;
 }
 

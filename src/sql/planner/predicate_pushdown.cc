@@ -49,6 +49,9 @@ class NodePusher {
 
   void operator()(const Sort&) { PushIntoChild(0, std::exchange(conjuncts_, {}), order_columns_); }
 
+  // A condition of an outer query restricts the rows that a subquery locks.
+  void operator()(const LockRows&) { PushIntoChild(0, std::exchange(conjuncts_, {})); }
+
   void operator()(const Limit&) {
     ColumnSet order_columns;
     if (const auto* sort = std::get_if<Sort>(&node_.children[0].operation)) {
