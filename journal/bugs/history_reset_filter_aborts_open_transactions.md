@@ -11,6 +11,8 @@ Found by the model-run tests of the area `history`. Line numbers are those of th
 and never probes the forwarded routes. The data node and the coordinator then discard the link's transactions.
 - Repeats: 4 of 4 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: after a refused direct probe, both ends of a channel probe the forwarders, and close it only when those are refused too, or after 0.3 s. Only a
+failed attempt suppresses the next ones. A link learns of a crash a few round trips later, or 0.3 s later if a forwarder is silent; replication links
+are not delayed.
 
 Test: `tests/regressions/history_reset_filter_aborts_open_transactions.py`.

@@ -12,6 +12,7 @@ only one new link per peer and 0.5 s tries the forwarders (src/routing/channel.c
 SET TRANSACTION SNAPSHOT and pg_stat_activity use the same path.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the same as for `history_reset_filter_aborts_open_transactions`: a refused direct probe no longer closes a channel before the forwarders have
+been probed.
 
 Test: `tests/regressions/links_cancel_is_lost_under_partial_partition.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `links`. Line numbers are those of the 
 The immediate failure of that probe counts as a crash of the peer, and closes the link (:137). The acceptor does the same (:126).
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the same as for `history_reset_filter_aborts_open_transactions`: a refused direct probe no longer closes a channel before the forwarders have
+been probed.
 
 Test: `tests/regressions/links_forwarder_restart_aborts_open_transactions.py`.

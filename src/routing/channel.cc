@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 // How long a probe may stay unanswered before all other routes are probed too.
 constexpr Duration kProbeTimeout = 100ms;
+constexpr Duration kRefusalTimeout = 300ms;
 constexpr Duration kSearchInterval = 500ms;
 constexpr Duration kImprovementInterval = 1s;
 // A route without an acknowledgement for this long is replaced well before an election timeout.
@@ -53,6 +54,7 @@ void Channel::Connect(bool allows_forwarding) {
 void Channel::AcceptCircuit(const Select& select, std::unique_ptr<Circuit> circuit) {
   if (select.generation <= generation_) return;
   generation_ = select.generation;
+  allows_forwarding_ = select.allows_forwarding;
   circuit->SetHandler(*this);
   probes_.clear();
   UseCircuit(select.route, std::move(circuit));
@@ -108,19 +110,19 @@ void Channel::HandleSegment(const Segment& segment) {
 }
 
 void Channel::HandleOpened(const Circuit& circuit) {
-  if (!search_timer_) return;
+  if (!search_timer_) return refusal_timer_.reset();  // The connector will select a route.
   std::optional<Probe> probe = TakeProbe(circuit);
   if (!probe || (IsProgressing() && !IsPreferredToCurrentRoute(probe->route.kind))) return;
   if (generation_ > 0) route_change_counter.Increment();
   previous_circuit_ = std::move(circuit_);
   UseCircuit(std::move(probe->route), std::move(probe->circuit));
-  Send(Select{id_, ++generation_, network_.environment_.node_id, route_});
+  Send(Select{id_, ++generation_, network_.environment_.node_id, route_, allows_forwarding_});
   probes_.remove_if([&](Probe& other) { return !IsPreferredToCurrentRoute(other.route.kind); });
   search_timer_->Start(kImprovementInterval);
 }
 
-// A reset does not say whether a relay or the peer has failed. A refused direct probe does, so the
-// acceptor sends one too.
+// A reset does not say whether a relay or the peer has failed. Refused probes do, so the
+// acceptor sends them too.
 void Channel::HandleReset(Circuit& circuit) {
   if (&circuit == previous_circuit_.get()) return previous_circuit_.reset();
   if (&circuit != circuit_.get()) return HandleProbeFailure(TakeProbe(circuit)->route.kind);
@@ -135,11 +137,21 @@ void Channel::HandleProbeFailure(RouteKind kind) {
   if (kind < RouteKind::kDirect) return ProbeRouteAfter(kind);
   if (kind == RouteKind::kDirect) {
     // The peer has most likely crashed, which the link's owner must learn at once. But a router or
-    // a firewall can also refuse, so an occasional new channel asks the forwarders.
-    if (!network_.TakeForwardingAttempt(peer_) || generation_ > 0) return ReportClose("refused");
+    // a firewall can also refuse, so the forwarders get a short time to reach it.
+    if (!allows_forwarding_ || network_.HasForwardingFailed(peer_)) return ReportClose("refused");
+    if (!refusal_timer_) {
+      refusal_timer_ =
+          network_.environment_.loop.CreateTimer([this] { ReportForwardingFailure(); });
+      refusal_timer_->Start(kRefusalTimeout);
+    }
     ProbeForwardedRoutes();
   }
-  if (probes_.empty()) ReportClose("refused");
+  if (probes_.empty()) ReportForwardingFailure();
+}
+
+void Channel::ReportForwardingFailure() {
+  network_.RecordForwardingFailure(peer_);
+  ReportClose("refused");
 }
 
 void Channel::ReportClose(std::string_view reason) {
@@ -220,6 +232,7 @@ void Channel::UseCircuit(Route route, std::unique_ptr<Circuit> circuit) {
   route_ = std::move(route);
   circuit_ = std::move(circuit);
   stalled_tick_count_ = 0;
+  refusal_timer_.reset();
   window_.Rewind();
   send_call_.Schedule();
 }

@@ -45,9 +45,10 @@ class Channel final : public LinkStream, private CircuitHandler {
 
   void HandlePayload(Circuit& circuit, std::string_view payload) override;
   void HandleReset(Circuit& circuit) override;
-  // These three may destroy the channel.
+  // These four may destroy the channel.
   void HandleSegment(const Segment& segment);
   void HandleProbeFailure(RouteKind kind);
+  void ReportForwardingFailure();
   void ReportClose(std::string_view reason);
 
   void HandleOpened(const Circuit& circuit);
@@ -77,7 +78,8 @@ class Channel final : public LinkStream, private CircuitHandler {
   std::unique_ptr<Circuit> previous_circuit_;
   std::list<Probe> probes_;
 
-  std::unique_ptr<Timer> search_timer_;  // Null at the acceptor.
+  std::unique_ptr<Timer> search_timer_;   // Null at the acceptor.
+  std::unique_ptr<Timer> refusal_timer_;  // Set from a refused direct probe until an answer.
   bool allows_forwarding_ = false;
   uint64_t acknowledged_size_at_tick_ = 0;
   uint64_t acknowledged_size_at_previous_tick_ = 0;

@@ -32,8 +32,9 @@ struct Select {
   uint64_t generation = 0;
   NodeId connector;
   Route route;
+  bool allows_forwarding = false;
 
-  SNAPSHARD_FIELDS(channel_id, generation, connector, route)
+  SNAPSHARD_FIELDS(channel_id, generation, connector, route, allows_forwarding)
 };
 
 struct Close {};

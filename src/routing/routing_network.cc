@@ -73,12 +73,13 @@ std::vector<Route> RoutingNetwork::GetRoutes(NodeId peer) const {
   return environment_.get_topology()->GetRoutes(environment_.node_id, peer);
 }
 
-bool RoutingNetwork::TakeForwardingAttempt(NodeId peer) {
-  const TimePoint now = environment_.loop.GetTime();
-  TimePoint& next_time = next_forwarding_times_.try_emplace(peer, now).first->second;
-  if (now < next_time) return false;
-  next_time = now + kForwardingAttemptInterval;
-  return true;
+bool RoutingNetwork::HasForwardingFailed(NodeId peer) const {
+  const auto entry = next_forwarding_times_.find(peer);
+  return entry != next_forwarding_times_.end() && environment_.loop.GetTime() < entry->second;
+}
+
+void RoutingNetwork::RecordForwardingFailure(NodeId peer) {
+  next_forwarding_times_[peer] = environment_.loop.GetTime() + kForwardingAttemptInterval;
 }
 
 bool RoutingNetwork::AdmitProbe(const Destination& destination, bool is_urgent) {

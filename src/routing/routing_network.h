@@ -28,8 +28,9 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   void Register(uint64_t channel_id, Channel& channel);
   void Tick();
   std::vector<Route> GetRoutes(NodeId peer) const;
-  // True at most once per interval for each peer.
-  bool TakeForwardingAttempt(NodeId peer);
+  // True for a short interval after RecordForwardingFailure().
+  bool HasForwardingFailed(NodeId peer) const;
+  void RecordForwardingFailure(NodeId peer);
   // Limits the rate of the connections that probes open. Half of a burst is reserved for urgent
   // ones.
   bool AdmitProbe(const Destination& destination, bool is_urgent);
