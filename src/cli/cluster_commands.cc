@@ -35,7 +35,7 @@ Result<Config> BuildConfig(const ClusterOptions& options, std::vector<std::strin
   if (!options.data_directory.empty()) config.data_directory = options.data_directory;
   for (const auto& [node_id, node] : config.nodes) {
     // On Debian a machine resolves its own name to a loopback address.
-    if (!IsIpAddress(node.host) && !IsLoopbackHost(node.host)) config.listen_host = "0.0.0.0";
+    if (!IsIpAddress(node.host) && !IsLoopbackHost(node.host)) config.listen_host = "::";
   }
   return config;
 }

@@ -42,7 +42,13 @@ Address SocketAddress::ToAddress() {
   std::array<char, NI_MAXSERV> port{};
   getnameinfo(GetPointer(), size, host.data(), host.size(), port.data(), port.size(),
               NI_NUMERICHOST | NI_NUMERICSERV);
-  return {host.data(), static_cast<uint16_t>(std::strtoul(port.data(), nullptr, 10))};
+  // A listener on "::" reports an IPv4 peer with this prefix.
+  constexpr std::string_view kMappedPrefix = "::ffff:";
+  std::string ip_address = host.data();
+  if (ip_address.starts_with(kMappedPrefix) && ip_address.find('.') != std::string::npos) {
+    ip_address.erase(0, kMappedPrefix.size());
+  }
+  return {ip_address, static_cast<uint16_t>(std::strtoul(port.data(), nullptr, 10))};
 }
 
 FileDescriptor SocketAddress::CreateSocket() const {

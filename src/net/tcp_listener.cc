@@ -1,3 +1,5 @@
+#include <netinet/in.h>
+
 #include "common/logging.h"
 #include "net/epoll_event_loop.h"
 #include "net/socket_address.h"
@@ -62,6 +64,9 @@ Result<std::unique_ptr<Listener>> CreateListener(EpollEventLoop& loop, SocketAdd
                                                  std::string description,
                                                  Function<void(AcceptedSocket)> accept) {
   FileDescriptor socket = local.CreateSocket();
+  if (socket.Get() >= 0 && local.storage.ss_family == AF_INET6) {
+    SetSocketOption(socket.Get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);  // "::" then includes IPv4.
+  }
   if (socket.Get() < 0 || bind(socket.Get(), local.GetPointer(), local.size) != 0 ||
       listen(socket.Get(), kBacklog) != 0) {
     const std::string reason = std::generic_category().message(errno);
@@ -76,6 +81,9 @@ Result<std::unique_ptr<Listener>> CreateListener(EpollEventLoop& loop, SocketAdd
 Result<std::unique_ptr<Listener>> EpollEventLoop::Listen(const Address& address,
                                                          Function<void(AcceptedSocket)> accept) {
   ASSIGN_OR_RETURN(const std::vector<SocketAddress> candidates, SocketAddress::Resolve(address));
+  if (address.host == "::" && candidates.front().CreateSocket().Get() < 0) {
+    return Listen({"0.0.0.0", address.port}, std::move(accept));  // The kernel has no IPv6.
+  }
   return CreateListener(*this, candidates.front(), address.ToString(), std::move(accept));
 }
 
