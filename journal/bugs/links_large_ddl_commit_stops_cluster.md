@@ -12,6 +12,7 @@ timeout the proxy sends the batch again (manager_proxy.cc:304-310), and the mana
 already proposed or applied (src/manager/manager_primary.cc:136). The copies saturate its link, and cause the next timeouts and elections.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the proxy no longer times out while its batch is in transit or waits for the log, so it sends no copies. A batch that is resent after a real
+failure is still logged again.
 
 Test: `tests/regressions/links_large_ddl_commit_stops_cluster.py`.

@@ -12,6 +12,7 @@ here, which widens the time window; it also happened with 28 ms. Such pauses als
 a session after 2 s without a request (src/manager/failure_detector.cc:10). A proxy that has just moved on to the paused standby is too late.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: for 3 s after a pause of its own, a primary gives sessions the time to search for it, and a proxy waits at most 1.5 s for one member. The script
+depends on timing, and passed once without the fix; `FailureDetectorTest.ProxiesGetTimeToReturnAfterAPauseOfThePrimary` forces both outcomes.
 
 Test: `tests/regressions/links_manager_pause_expires_healthy_sessions.py`.

@@ -13,6 +13,7 @@ that makes no progress never expires. The commit stays behind 8 unanswered batch
 The reply never arrives because of the timeout that links_catalog_download_never_finishes.py describes.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: neither end takes a large message in transit for silence, so the reply arrives. A session also expires after 20 s without a new batch, a transfer
+or a wait for the log, which `FailureDetectorTest.SessionExpiresIfItOnlyRepeatsItsRequests` forces.
 
 Test: `tests/regressions/links_session_without_progress_never_expires.py`.

@@ -12,6 +12,8 @@ new link needs several round trips within at most 2 s (src/rpc/primary_link.cc:1
 It takes 9 to 12 s, and is disabled for 15 s, 60 s, 240 s and so on in successive primaries (src/replication/primary_placement.cc:170-174).
 - Repeats: 3 of 3 runs (5 of their 9 faults); control 0 of 1.
 
-Fix: none yet.
+Fix: a manager primary hands over after three consecutive ticks that are 0.5 s apart or more. A proxy keeps an established link for 1.5 s, and the
+primary sends it a message every 0.5 s while its batch waits for the log. The longer timeout alone left outages of 16 and 27 s; with all three they
+took 2.6 to 3.7 s. A primary that no coordinator reaches is left 0.5 s later.
 
 Test: `tests/regressions/links_throttled_manager_primary_stops_cluster.py`.

@@ -14,6 +14,8 @@ constexpr int64_t kInheritedSessionTicks = 3s / kTickInterval;
 // A coordinator that reaches a standby is alive, and this primary may be the one that is cut off.
 // Its sessions last long enough for a handover.
 constexpr int64_t kRedirectedSessionExtraTicks = 4s / kTickInterval;
+// A proxy that gets no replies repeats its batches. Its unknown outcomes must settle within 30 s.
+constexpr int64_t kStuckSessionTicks = 20s / kTickInterval;
 constexpr int64_t kPinGraceTicks = 60s / kTickInterval;
 constexpr int64_t kRecentContactTicks = 1s / kTickInterval;
 // A node that rotates through the members spends up to 2 s on an unreachable primary.
@@ -24,6 +26,11 @@ constexpr int64_t kRepeatedRedirectTicks = 500ms / kTickInterval;
 constexpr int64_t kHandoverTicks = 500ms / kTickInterval;
 // A coordinator that was cut off itself needs up to one link timeout to reconnect to the groups.
 constexpr int64_t kReconnectTicks = 2500ms / kTickInterval;
+
+constexpr auto kLateTickDelay = 500ms;
+constexpr int64_t kThrottledTickCount = 3;
+// After this long, proxies may have left to search for another primary.
+constexpr auto kLongPauseDelay = 1400ms;
 
 // The members of a data group count as one node, because the standbys also probe the manager.
 NodeId GetCountedNode(NodeId node) {
@@ -43,6 +50,11 @@ void FailureDetector::RecordSessionActivity(SessionId session_id) {
   health.expiry_tick = tick_ + kSilentSessionTicks;
   const TickCount gap = tick_ - std::exchange(health.last_activity_tick, tick_).value_or(tick_);
   health.connected_tick_count = gap > kRecentContactTicks ? 0 : health.connected_tick_count + gap;
+}
+
+void FailureDetector::RecordSessionWait(SessionId session_id) {
+  RecordSessionActivity(session_id);
+  GetSessionHealth(session_id).stuck_tick_count = 0;
 }
 
 void FailureDetector::RecordSessionDisconnect(SessionId session_id) {
@@ -70,6 +82,13 @@ void FailureDetector::RecordRedirectedNodes(uint16_t standby_index, std::span<co
   }
 }
 
+void FailureDetector::RecordTickDelay(std::chrono::nanoseconds delay) {
+  late_tick_count_ = delay >= kLateTickDelay ? late_tick_count_ + 1 : 0;
+  if (delay >= kLongPauseDelay) pause_grace_end_tick_ = tick_ + kInheritedSessionTicks;
+}
+
+bool FailureDetector::IsThrottled() const { return late_tick_count_ >= kThrottledTickCount; }
+
 std::vector<Command> FailureDetector::Tick(const ManagerState& state) {
   ++tick_;
   std::erase_if(sessions_, [&](auto& entry) { return !state.GetSessions().contains(entry.first); });
@@ -85,13 +104,19 @@ std::vector<Command> FailureDetector::Tick(const ManagerState& state) {
 
   std::vector<Command> commands;
   for (const auto& [session_id, session] : state.GetSessions()) {
-    const TickCount overdue_tick_count = tick_ - GetSessionHealth(session_id).expiry_tick;
+    SessionHealth& health = GetSessionHealth(session_id);
+    const bool is_stuck =
+        std::exchange(health.last_sequence, session.last_sequence) == session.last_sequence;
+    health.stuck_tick_count = is_stuck ? health.stuck_tick_count + 1 : 0;
+    const TickCount overdue_tick_count = tick_ - health.expiry_tick;
     const NodeId node{.role = NodeRole::kCoordinator, .index = session.proxy.coordinator_index};
     const bool is_redirected = std::ranges::any_of(standbys_, [&](const StandbyHealth& standby) {
       return standby.redirected_nodes.contains(node);
     });
+    const bool may_be_searching = is_redirected || tick_ < pause_grace_end_tick_;
     if (!session.is_expired &&
-        overdue_tick_count > (is_redirected ? kRedirectedSessionExtraTicks : 0)) {
+        (health.stuck_tick_count > kStuckSessionTicks ||
+         overdue_tick_count > (may_be_searching ? kRedirectedSessionExtraTicks : 0))) {
       commands.emplace_back(ExpireSession{session_id});
     } else if (overdue_tick_count > kPinGraceTicks) {
       commands.emplace_back(ForgetSession{session_id});

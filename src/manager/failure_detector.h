@@ -23,11 +23,15 @@ class FailureDetector {
  public:
   // A proxy has sent a request, or has been sent a reply.
   void RecordSessionActivity(SessionId session_id);
+  // A proxy waits for the log, or a large message is in transit. That is activity and progress.
+  void RecordSessionWait(SessionId session_id);
   // A live proxy reconnects at once, so the session expires sooner.
   void RecordSessionDisconnect(SessionId session_id);
   void RecordUnreachableRoutes(SessionId session_id, std::vector<Route> routes);
   void RecordContact(NodeId node);
   void RecordRedirectedNodes(uint16_t standby_index, std::span<const NodeId> nodes);
+  // The time since the previous tick, which reveals a pause of this primary.
+  void RecordTickDelay(std::chrono::nanoseconds delay);
 
   // Advances by kTickInterval. Returns the expiries that are due.
   std::vector<Command> Tick(const ManagerState& state);
@@ -37,6 +41,8 @@ class FailureDetector {
   // Returns a standby that, for some time, more coordinators or more groups have been reaching
   // instead of this primary.
   std::optional<uint16_t> FindBetterConnectedStandby() const;
+  // Whether this primary is paused again and again, each time too briefly for an election.
+  bool IsThrottled() const;
 
  private:
   using TickCount = int64_t;
@@ -45,6 +51,8 @@ class FailureDetector {
     TickCount expiry_tick = 0;
     std::optional<TickCount> last_activity_tick;
     TickCount connected_tick_count = 0;  // The duration of the activity since its last gap.
+    uint64_t last_sequence = 0;
+    TickCount stuck_tick_count = 0;  // Since the last progress.
     std::vector<Route> unreachable_routes;
   };
 
@@ -62,6 +70,8 @@ class FailureDetector {
   bool IsBetterConnected(const StandbyHealth& standby, NodeRole role) const;
 
   TickCount tick_ = 0;
+  TickCount pause_grace_end_tick_ = 0;
+  TickCount late_tick_count_ = 0;  // Consecutive ones.
   std::map<SessionId, SessionHealth> sessions_;
   std::map<NodeId, TickCount> contacts_;
   std::array<StandbyHealth, kMemberCount> standbys_;

@@ -4,6 +4,7 @@
 
 #include "common/logging.h"
 #include "manager/replies.h"
+#include "rpc/transfer_monitor.h"
 
 namespace snapshard::manager {
 namespace {
@@ -12,6 +13,7 @@ using group_protocol::Heartbeat;
 using session_protocol::ReportRedirectedNodes;
 using session_protocol::SubmitBatch;
 
+constexpr Duration kKeepAliveInterval = std::chrono::milliseconds(500);
 constexpr size_t kStepSizeThreshold = size_t{1} << 20;
 static_assert(kStepSizeThreshold + session_protocol::kMaxRequestSize <= kMaxLogEntrySize);
 
@@ -39,6 +41,9 @@ class ManagerPrimary::Connection final : public LinkHandler {
   int pending_request_count = 0;
   SnapshotVersion sent_version = 0;
   std::pair<SessionId, uint64_t> sent_lock_revision;  // Of the last LockView.
+  TimePoint next_keep_alive_time;
+  TimePoint next_poll_time;
+  TransferMonitor transfer_monitor;
 
  private:
   void HandleMessage(std::string_view message) override {
@@ -211,6 +216,7 @@ void ManagerPrimary::HandleStepApplied(LogIndex index,
     if (entry == connections_.end()) continue;
     Connection& connection = *entry->second;
     --connection.pending_request_count;
+    connection.next_keep_alive_time = last_tick_time_ + kKeepAliveInterval;
     const auto send_session_id = [&](const OpenSession& /*request*/) {
       connection.session_id = opened_session_ids[request_index];
       connection.link->Send(
@@ -264,13 +270,27 @@ void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbea
   connection.link->Send(*reply);
 }
 
-void ManagerPrimary::Tick() {
-  for (const auto& [id, connection] : connections_) {
-    // A proxy that waits for a slow log is not silent.
-    if (connection->pending_request_count == 0 || connection->session_id == 0) continue;
-    failure_detector_.RecordSessionActivity(connection->session_id);
-    RecordContact(connection->link->GetPeer());
+void ManagerPrimary::KeepConnectionAlive(Connection& connection) {
+  if (connection.session_id == 0) return;
+  bool is_waiting = connection.pending_request_count > 0;
+  if (is_waiting && last_tick_time_ >= connection.next_keep_alive_time) {
+    // Any message restarts the proxy's reply timeout.
+    connection.next_keep_alive_time = last_tick_time_ + kKeepAliveInterval;
+    connection.link->Send(session_protocol::Reply(session_protocol::StateChanged{}));
   }
+  if (last_tick_time_ >= connection.next_poll_time) {
+    connection.next_poll_time = last_tick_time_ + kKeepAliveInterval;
+    is_waiting |= connection.transfer_monitor.PollProgress(*connection.link);
+  }
+  if (!is_waiting) return;
+  failure_detector_.RecordSessionWait(connection.session_id);
+  RecordContact(connection.link->GetPeer());
+}
+
+void ManagerPrimary::Tick() {
+  const TimePoint now = environment_.loop.GetTime();
+  failure_detector_.RecordTickDelay(now - std::exchange(last_tick_time_, now));
+  for (const auto& [id, connection] : connections_) KeepConnectionAlive(*connection);
   const ManagerState& state = store_.GetState();
   for (const Command& command : failure_detector_.Tick(state)) {
     if (const auto* expiry = std::get_if<ExpireSession>(&command)) {
@@ -292,7 +312,8 @@ void ManagerPrimary::Tick() {
   }
   if (const auto standby_index = failure_detector_.FindBetterConnectedStandby()) {
     log_.TransferPrimary(standby_index);
-  } else if (store_.IsLoadingOutcomes() && store_.GetStallTime() >= kStoreStallTimeout) {
+  } else if (failure_detector_.IsThrottled() ||
+             (store_.IsLoadingOutcomes() && store_.GetStallTime() >= kStoreStallTimeout)) {
     log_.TransferPrimary(std::nullopt);
   }
 }

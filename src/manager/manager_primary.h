@@ -61,6 +61,8 @@ class ManagerPrimary {
   // A node that reaches this primary only through a standby counts for that standby.
   void RecordContact(NodeId node);
   void CloseConnection(Connection& connection);
+  // Keeps both ends from taking a slow log or a slow transfer for silence.
+  void KeepConnectionAlive(Connection& connection);
 
   void AddCommand(Command command, PendingRequest request);
   void ProposeStep();
@@ -73,6 +75,7 @@ class ManagerPrimary {
   ReplicatedLog& log_;
   ManagerStore& store_;
   FailureDetector failure_detector_;
+  TimePoint last_tick_time_ = environment_.loop.GetTime();
   OutcomeRetention outcome_retention_;
   TransactionId xmin_ = kInvalidTransactionId;  // As of the last tick.
   ConnectionId next_connection_id_ = 1;

@@ -83,5 +83,30 @@ TEST_F(FailureDetectorTest, ProbesOfDataStandbysDoNotOutvoteTheirPrimary) {
   EXPECT_TRUE(RunTicks(2s, redirect_standbys));
 }
 
+TEST_F(FailureDetectorTest, SessionExpiresIfItOnlyRepeatsItsRequests) {
+  const SessionId stuck_id = OpenProxySession(0);
+  const SessionId active_id = OpenProxySession(1);
+  std::map<SessionId, std::chrono::milliseconds> expiry_times;
+  for (uint64_t tick = 1; tick < 400; ++tick) {
+    for (const SessionId id : {stuck_id, active_id}) detector_.RecordSessionActivity(id);
+    std::vector<Command> commands = detector_.Tick(state_);
+    for (const Command& command : commands) {
+      expiry_times.emplace(std::get<ExpireSession>(command).session_id, tick * kTickInterval);
+    }
+    commands.emplace_back(Batch{.session_id = active_id, .sequence = tick});
+    state_.ApplyStep(commands);
+  }
+  EXPECT_EQ(expiry_times, (decltype(expiry_times){{stuck_id, 20100ms}}));
+}
+
+TEST_F(FailureDetectorTest, ProxiesGetTimeToReturnAfterAPauseOfThePrimary) {
+  for (const bool was_paused : {false, true}) {
+    detector_.RecordSessionActivity(OpenProxySession(0));
+    if (was_paused) detector_.RecordTickDelay(10s);
+    RunTicks(2500ms, [] {});
+    EXPECT_EQ(detector_.Tick(state_).empty(), was_paused);
+  }
+}
+
 }  // namespace
 }  // namespace snapshard::manager
