@@ -10,6 +10,7 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 - Cause: src/sql/ddl/table_alteration.cc:220-223 applies USING without checking column.is_generated.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `SetColumnType()` refuses `USING` on a generated column with 42611, as PostgreSQL does.
+`tests/sql/cases/type_changes.sql` compares the SQLSTATE.
 
 Test: `tests/regressions/ddl_generated_column_keeps_using_value.py`.

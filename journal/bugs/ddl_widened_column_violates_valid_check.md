@@ -10,6 +10,7 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 - Cause: src/sql/ddl/table_alteration.cc:229 binds the checks again, and lines 241-244 validate none of them unless the table is rewritten.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `StoreWidenedTable()` validates each check that reads a column whose type has changed. Such a change now scans
+the table under its lock, as in PostgreSQL. `tests/sql/cases/type_changes.sql` has further cases.
 
 Test: `tests/regressions/ddl_widened_column_violates_valid_check.py`.

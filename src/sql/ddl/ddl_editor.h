@@ -165,14 +165,16 @@ class DdlEditor {
                      const ast::AlterTableAction& action);
   Status AddColumn(TableDefinition table, const ast::AlterTableAction& action);
   Status SetNotNull(TableDefinition table, ColumnPosition position);
-  Status SetColumnType(TableDefinition table, ColumnPosition position,
+  // `actions` extend from the statement's first type change to its last.
+  Status SetColumnTypes(ObjectId table_id, std::span<const ast::AlterTableAction> actions);
+  Status SetColumnType(TableDefinition& table, ColumnPosition position,
                        const ast::AlterTableAction& action);
+  void StoreWidenedTable(const TableDefinition& old_table, const TableDefinition& table);
   Result<ExpressionPtr> ConvertToNewType(ExpressionPtr value, const ColumnDefinition& column,
                                          std::string_view description) const;
   Status RecheckForeignKeys(const TableDefinition& table, ColumnPosition position,
                             bool changes_values);
-  Status RebindExpressions(const TableDefinition& old_table, TableDefinition& table,
-                           ColumnPosition position) const;
+  Status RebindExpressions(const TableDefinition& old_table, TableDefinition& table) const;
   Status ValidateConstraint(TableDefinition table, const std::string& name);
   Status SetOwner(const Relation& relation, const std::string& owner);
 

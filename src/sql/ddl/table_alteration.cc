@@ -13,6 +13,8 @@ namespace {
 
 using ActionKind = ast::AlterTableAction::Kind;
 
+constexpr SqlState kInvalidColumnDefinition("42611");
+
 // Whether every stored value of `source` is a valid value of `target` as it is.
 bool IsWidening(Type source, Type target) {
   using enum TypeId;
@@ -26,6 +28,16 @@ bool IsWidening(Type source, Type target) {
          (target.id == kText || target.id == kVarchar) && (is_unbounded || is_longer);
 }
 
+// Whether `expression`, which may be null, was bound when a column of `table` had another type.
+bool UsesRetypedColumn(const ExpressionPtr& expression, const TableDefinition& table) {
+  if (expression == nullptr) return false;
+  bool is_found = false;
+  VisitExpression(*expression, [&](const Expression& node) {
+    is_found |= node.kind == ExpressionKind::kColumn && node.type != table.columns[node.index].type;
+  });
+  return is_found;
+}
+
 bool IsInComputedIndex(const TableDefinition& table, ColumnPosition position) {
   return std::ranges::any_of(table.indexes, [&](const IndexDefinition& index) {
     return UsesColumn(index.predicate, position) ||
@@ -33,6 +45,20 @@ bool IsInComputedIndex(const TableDefinition& table, ColumnPosition position) {
              return !key.GetColumn() && UsesColumn(key.expression, position);
            });
   });
+}
+
+// Whether `action` drops something that none of the conversions in `values` needs.
+bool PrecedesTypeChanges(const ast::AlterTableAction& action, const TableDefinition& table,
+                         const std::map<ColumnPosition, ExpressionPtr>& values) {
+  using enum ActionKind;
+  if (const auto position = table.FindColumn(action.name); position && action.kind == kDropColumn) {
+    return std::ranges::none_of(values, [&](const auto& entry) {
+      return entry.first == *position || UsesColumn(entry.second, *position);
+    });
+  }
+  return action.kind == kDropConstraint || action.kind == kDropNotNull ||
+         action.kind == kDropIdentity ||
+         (action.kind == kSetDefault && action.column.default_value == nullptr);
 }
 
 Status CheckPlainColumn(const TableDefinition& table, const ColumnDefinition& column) {
@@ -50,19 +76,26 @@ Status DdlEditor::Apply(const ast::AlterTable& statement) {
       OpenRelation(statement.name, is_any_kind ? std::nullopt : std::optional(statement.kind),
                    statement.has_if_exists));
   if (!relation.Exists()) return {};
-  for (const ast::AlterTableAction& action : statement.actions) {
-    if (action.kind == ActionKind::kSetOwner && relation.index == nullptr) {
-      RETURN_IF_ERROR(SetOwner(catalog_->FindRelation(relation.GetId()), action.name));
-    } else if (relation.IsTable()) {
-      RETURN_IF_ERROR(ApplyAction(relation.GetId(), action));
-    } else {
+  for (std::span actions = statement.actions; !actions.empty();) {
+    const ast::AlterTableAction& action = actions.front();
+    if (!relation.IsTable() && (action.kind != ActionKind::kSetOwner || relation.index != nullptr))
       return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a table", relation.GetName());
+    size_t action_count = 1;
+    if (action.kind == ActionKind::kSetType) {
+      action_count = actions.size();
+      while (actions[action_count - 1].kind != ActionKind::kSetType) --action_count;
+      RETURN_IF_ERROR(SetColumnTypes(relation.GetId(), actions.first(action_count)));
+    } else {
+      RETURN_IF_ERROR(ApplyAction(relation.GetId(), action));
     }
+    actions = actions.subspan(action_count);
   }
   return {};
 }
 
 Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& action) {
+  if (action.kind == ActionKind::kSetOwner)
+    return SetOwner(catalog_->FindRelation(table_id), action.name);
   TableDefinition table = CopyTable(table_id);
   if (action.kind == ActionKind::kAddColumn) return AddColumn(std::move(table), action);
   if (action.kind == ActionKind::kAddConstraint)
@@ -89,8 +122,6 @@ Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& ac
     return {};
   }
   if (action.kind == ActionKind::kSetNotNull) return SetNotNull(std::move(table), *position);
-  if (action.kind == ActionKind::kSetType)
-    return SetColumnType(std::move(table), *position, action);
   return AlterColumn(std::move(table), *position, action);
 }
 
@@ -203,10 +234,60 @@ Status DdlEditor::SetNotNull(TableDefinition table, ColumnPosition position) {
   return {};
 }
 
-Status DdlEditor::SetColumnType(TableDefinition table, ColumnPosition position,
+// As in PostgreSQL, all conversions read the old row, and only the new row must satisfy the
+// constraints. So the actions between two type changes run before or after all of them.
+Status DdlEditor::SetColumnTypes(ObjectId table_id,
+                                 std::span<const ast::AlterTableAction> actions) {
+  auto old_table = catalog_->GetTable(table_id);
+  std::map<ColumnPosition, const ast::AlterTableAction*> changes;
+  std::map<ColumnPosition, ExpressionPtr> values;
+  for (const ast::AlterTableAction& action : actions) {
+    if (action.kind != ActionKind::kSetType) continue;
+    ASSIGN_OR_RETURN(const ColumnPosition position, ResolveColumn(*old_table, action.name));
+    if (!changes.emplace(position, &action).second) {
+      return MakeError(sql_state::kFeatureNotSupported, "cannot alter type of column \"{}\" twice",
+                       action.name);
+    }
+    ASSIGN_OR_RETURN(values[position], action.conversion == nullptr
+                                           ? MakeColumn(position, old_table->columns[position].type)
+                                           : BindRowExpression(*old_table, *action.conversion,
+                                                               StoredExpressionKind::kConversion));
+  }
+  std::vector<const ast::AlterTableAction*> later_actions;
+  for (const ast::AlterTableAction& action : actions) {
+    if (PrecedesTypeChanges(action, *old_table, values)) {
+      RETURN_IF_ERROR(ApplyAction(table_id, action));
+    } else if (action.kind != ActionKind::kSetType) {
+      later_actions.push_back(&action);
+    }
+  }
+
+  old_table = catalog_->GetTable(table_id);
+  TableDefinition table = *old_table;
+  bool needs_rewrite = false;
+  const auto changes_values = [&](ColumnPosition position) {
+    return changes[position]->conversion != nullptr ||
+           !IsWidening(old_table->columns[position].type, table.columns[position].type);
+  };
+  for (auto& [position, value] : values) {
+    RETURN_IF_ERROR(SetColumnType(table, position, *changes[position]));
+    ASSIGN_OR_RETURN(value, ConvertToNewType(value, table.columns[position], "column"));
+    needs_rewrite |= changes_values(position) || IsInComputedIndex(table, position);
+  }
+  RETURN_IF_ERROR(RebindExpressions(*old_table, table));
+  if (needs_rewrite) {
+    RewriteTable(table, values);
+  } else {
+    StoreWidenedTable(*old_table, table);
+  }
+  for (const auto& [position, value] : values)
+    RETURN_IF_ERROR(RecheckForeignKeys(table, position, changes_values(position)));
+  for (const auto* action : later_actions) RETURN_IF_ERROR(ApplyAction(table_id, *action));
+  return {};
+}
+
+Status DdlEditor::SetColumnType(TableDefinition& table, ColumnPosition position,
                                 const ast::AlterTableAction& action) {
-  const auto old_table = catalog_->GetTable(table.id);
-  const Type old_type = old_table->columns[position].type;
   const bool is_generation_input = std::ranges::any_of(
       table.columns, [&](const auto& other) { return UsesColumn(other.default_value, position); });
   if (is_generation_input || !ListDependentViews(table.id, position).empty()) {
@@ -214,35 +295,36 @@ Status DdlEditor::SetColumnType(TableDefinition table, ColumnPosition position,
                      is_generation_input ? "generated column" : "view or rule");
   }
   ColumnDefinition& column = table.columns[position];
+  if (column.is_generated && action.conversion != nullptr) {
+    return MakeError(kInvalidColumnDefinition,
+                     "cannot specify USING when altering type of generated column \"{}\"",
+                     column.name);
+  }
   RETURN_IF_ERROR(ResolveColumnType(action.column.type, column));
   RETURN_IF_ERROR(CheckColumnType(column.name, column.type));
-  ExpressionPtr value = MakeColumn(position, old_type);
-  if (action.conversion != nullptr) {
-    ASSIGN_OR_RETURN(value, BindRowExpression(*old_table, *action.conversion,
-                                              StoredExpressionKind::kConversion));
-  }
-  ASSIGN_OR_RETURN(value, ConvertToNewType(std::move(value), column, "column"));
   if (column.default_value != nullptr) {
     ASSIGN_OR_RETURN(column.default_value,
                      ConvertToNewType(column.GetWrittenDefault(), column, "default for column"));
   }
-  RETURN_IF_ERROR(RebindExpressions(*old_table, table, position));
-  if (column.identity != IdentityKind::kNone) {
-    for (const ObjectId id : ListOwnedSequences(table.id, position)) {
-      SequenceDefinition sequence = *catalog_->Find<SequenceDefinition>(id);
-      RETURN_IF_ERROR(ApplySequenceOptions(sequence, {.type = action.column.type}, false));
-      Store(id, sequence);
-    }
+  if (column.identity == IdentityKind::kNone) return {};
+  for (const ObjectId id : ListOwnedSequences(table.id, position)) {
+    SequenceDefinition sequence = *catalog_->Find<SequenceDefinition>(id);
+    RETURN_IF_ERROR(ApplySequenceOptions(sequence, {.type = action.column.type}, false));
+    Store(id, sequence);
   }
+  return {};
+}
 
-  const bool changes_values = action.conversion != nullptr || !IsWidening(old_type, column.type);
-  if (changes_values || IsInComputedIndex(table, position)) {
-    RewriteTable(table, {{position, value}});
-  } else {
-    StoreTable(table);
-    if (column.domain_id != 0) AddRowWork(PlanDomainValidation(CopyCatalog(), table.id));
+// The values stay, but an operator can have another result for the new type.
+void DdlEditor::StoreWidenedTable(const TableDefinition& old_table, const TableDefinition& table) {
+  StoreTable(table);
+  if (!std::ranges::equal(old_table.columns, table.columns, {}, &ColumnDefinition::domain_id,
+                          &ColumnDefinition::domain_id))
+    AddRowWork(PlanDomainValidation(CopyCatalog(), table.id));
+  for (const CheckDefinition& check : table.checks) {
+    if (check.state != BuildState::kNotValid && UsesRetypedColumn(check.condition, table))
+      AddValidation(table.id, check.id);
   }
-  return RecheckForeignKeys(table, position, changes_values);
 }
 
 Result<ExpressionPtr> DdlEditor::ConvertToNewType(ExpressionPtr value,
@@ -272,10 +354,10 @@ Status DdlEditor::RecheckForeignKeys(const TableDefinition& table, ColumnPositio
 }
 
 // Operators are resolved by type, so each expression that reads the column goes through SQL text.
-Status DdlEditor::RebindExpressions(const TableDefinition& old_table, TableDefinition& table,
-                                    ColumnPosition position) const {
+Status DdlEditor::RebindExpressions(const TableDefinition& old_table,
+                                    TableDefinition& table) const {
   const auto rebind = [&](ExpressionPtr& expression, StoredExpressionKind kind) -> Status {
-    if (!UsesColumn(expression, position)) return {};
+    if (!UsesRetypedColumn(expression, table)) return {};
     ASSIGN_OR_RETURN(const auto statement,
                      ReparseExpression(expression, old_table, GetBindContext()));
     ASSIGN_OR_RETURN(expression, BindRowExpression(table, GetReparsedExpression(*statement), kind));
