@@ -11,6 +11,7 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 src/sql/ddl/table_alteration.cc:173-191 allocates one more ID, and the CHECK at src/sql/ddl/ddl_steps.cc:51 fails.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `EditCatalog()` discards a run that has used more IDs than it had reserved, and repeats it with that many.
+The count grows with each repetition and is bounded by the statement.
 
 Test: `tests/regressions/ddl_default_with_object_id_aborts_coordinator.py`.

@@ -61,7 +61,9 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
   }
   DdlEditor editor(*catalog, options);
   CO_RETURN_IF_ERROR(co_await context.transaction.RunComputation(RunEditor(editor, statement)));
-  CHECK(!trial || editor.GetUsedIdCount() == id_count);
+  // A default that reads the OID of a new object can make the count depend on the IDs.
+  if (trial && editor.GetUsedIdCount() > id_count)
+    co_return co_await EditCatalog(statement, context, catalog, builder_id, std::move(editor));
   co_return editor;
 }
 
