@@ -11,6 +11,7 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     ResetAll() and EndTransaction() discard.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `SessionVariables` keeps the names outside the transactional state: up to 1,000 names of up to 256 bytes.
+`tests/sql/cases/session_variables.sql` has further cases.
 
 Test: `tests/regressions/clients_custom_parameter_vanishes.py`.

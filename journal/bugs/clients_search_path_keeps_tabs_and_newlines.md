@@ -10,6 +10,7 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
 - Cause: src/coordinator/session/variables/variable_definitions.cc:151 skips only the space character, so other white space becomes part of the name.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `SplitIdentifiers()` skips all white space around a name, truncates it to 63 bytes, and refuses a malformed list with 22023.
+`tests/sql/cases/session_variables.sql` compares it with PostgreSQL.
 
 Test: `tests/regressions/clients_search_path_keeps_tabs_and_newlines.py`.

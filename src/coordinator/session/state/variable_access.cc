@@ -49,7 +49,7 @@ Result<std::string_view> GetVariable(const SessionState& session, std::string_vi
     return kEffectiveIsolationName;
   }
   if (lower_case_name == kReadOnlyName) return modes.is_read_only ? "on" : "off";
-  return session.variables.GetValues().GetText(name);
+  return session.variables.GetText(name);
 }
 
 std::vector<std::pair<std::string_view, std::string_view>> ListVariables(

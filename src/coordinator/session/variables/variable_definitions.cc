@@ -8,6 +8,7 @@
 #include <limits>
 
 #include "coordinator/session/variables/variables.h"
+#include "sql/types/text.h"
 
 namespace snapshard {
 namespace {
@@ -136,23 +137,26 @@ Result<std::string> ParseClientEncoding(const Definition& definition, std::strin
 // Splits a comma-separated list of identifiers, which are in lower case unless they are quoted.
 Result<std::vector<std::string>> SplitIdentifiers(const Definition& definition,
                                                   std::string_view text) {
-  std::vector<std::string> names(1);
-  bool is_in_quotes = false;
-  for (size_t index = 0; index < text.size(); ++index) {
-    const char byte = text[index];
-    if (is_in_quotes && text.substr(index).starts_with("\"\"")) {
-      names.back().push_back(text[++index]);
-    } else if (byte == '"') {
-      is_in_quotes = !is_in_quotes;
-    } else if (is_in_quotes) {
-      names.back().push_back(byte);
-    } else if (byte == ',') {
-      names.emplace_back();
-    } else if (byte != ' ') {
-      names.back().append(ToLowerCase(text.substr(index, 1)));
+  std::vector<std::string> names;
+  std::string_view rest = sql::TrimWhitespace(text);
+  if (rest.empty()) return names;
+  do {
+    sql::ConsumeWhile(rest, sql::IsSpace);
+    std::string& name = names.emplace_back();
+    if (!rest.starts_with('"')) {
+      name = ToLowerCase(
+          sql::ConsumeWhile(rest, [](char byte) { return byte != ',' && !sql::IsSpace(byte); }));
+      if (name.empty()) return MakeInvalidValueError(definition, text);
     }
-  }
-  if (is_in_quotes) return MakeInvalidValueError(definition, text);
+    while (sql::ConsumeByte(rest, '"')) {
+      name += sql::ConsumeWhile(rest, [](char byte) { return byte != '"'; });
+      if (!sql::ConsumeByte(rest, '"')) return MakeInvalidValueError(definition, text);
+      if (rest.starts_with('"')) name += '"';
+    }
+    name.resize(sql::TruncateUtf8(name, sql::kMaxNameSize).size());
+    sql::ConsumeWhile(rest, sql::IsSpace);
+  } while (sql::ConsumeByte(rest, ','));
+  if (!rest.empty()) return MakeInvalidValueError(definition, text);
   std::erase(names, "");
   return names;
 }

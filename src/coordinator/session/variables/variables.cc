@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxVariableCount = 1000;
 constexpr size_t kMaxVariableSize = size_t{64} << 10;
+constexpr size_t kMaxRetainedNameSize = 256;  // Bounds `custom_names_`, which has no memory charge.
 constexpr std::array<std::string_view, 3> kIsolationLevelNames = {
     "read uncommitted", "read committed", "repeatable read"};
 
@@ -112,6 +113,12 @@ Status VariableValues::SetText(std::string_view name, std::string_view text) {
   return {};
 }
 
+Result<std::string_view> SessionVariables::GetText(std::string_view name) const {
+  Result<std::string_view> text = state_.current->GetText(name);
+  if (!text.IsOk() && custom_names_.contains(ToLowerCase(name))) return std::string_view();
+  return text;
+}
+
 Status SessionVariables::Set(std::string_view name, std::optional<std::string_view> text,
                              bool is_local) {
   if (!text) {
@@ -125,6 +132,9 @@ Status SessionVariables::Set(std::string_view name, std::optional<std::string_vi
   }
   const bool has_local_changes = state_.current != state_.after_commit;
   ASSIGN_OR_RETURN(state_.current, CopyWithText(*state_.current, name, *text));
+  if (IsCustomName(name) && name.size() <= kMaxRetainedNameSize &&
+      custom_names_.size() < kMaxVariableCount)
+    custom_names_.insert(ToLowerCase(name));
   if (is_local) return {};
   if (has_local_changes) {
     ASSIGN_OR_RETURN(state_.after_commit, CopyWithText(*state_.after_commit, name, *text));

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -87,6 +88,8 @@ class SessionVariables {
   const State& GetState() const { return state_; }
   void RestoreState(State state) { state_ = std::move(state); }
 
+  // As GetValues().GetText(), but a custom variable that has ever been set stays defined.
+  Result<std::string_view> GetText(std::string_view name) const;
   // std::nullopt as `text` restores the initial value.
   Status Set(std::string_view name, std::optional<std::string_view> text, bool is_local);
   // Keeps the role, as PostgreSQL does.
@@ -101,6 +104,7 @@ class SessionVariables {
   std::shared_ptr<const VariableValues> committed_;
   std::shared_ptr<const VariableValues> reported_;
   State state_;
+  std::set<std::string> custom_names_;  // In lower case.
 };
 
 }  // namespace snapshard
