@@ -11,6 +11,7 @@ Found by the model-run tests of the area `frameworks`. Line numbers are those of
   PostgreSQL reads "4." as one token and refuses it. (It does read "4.3.2024", without spaces, as 3 April.)
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a date of three numbers that has `-`, `/` or `.` must have only that character between them. This also refuses the
+Danish `4/3-2024` and `4/3 2024`. `tests/sql/cases/datetimes.sql` compares the combinations with PostgreSQL.
 
 Test: `tests/regressions/frameworks_csv_date_swaps_day_and_month.py`.

@@ -5,6 +5,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cmath>
 
@@ -219,9 +220,19 @@ class DateTimeParser {
     return {};
   }
 
+  // Forms such as "4. 3. 2024" and "4/3-2024" come from locales that put the day first.
+  // Requires: three `date_fields_`.
+  bool HasMixedSeparators() const {
+    const std::string_view date(date_fields_[0].end(), date_fields_[2].begin());
+    const size_t index = date.find_first_of("-/.");
+    return index != std::string_view::npos && std::ranges::any_of(date, [&](char byte) {
+             return byte != date[index] && !IsDigit(byte);
+           });
+  }
+
   Result<int64_t> ResolveDate() const {
     if (date_ && date_fields_.empty() && month_ == 0) return *date_;
-    if (date_ || !HasDate()) return MakeFormatError();
+    if (date_ || !HasDate() || (month_ == 0 && HasMixedSeparators())) return MakeFormatError();
     const std::string_view year = is_year_first_ ? date_fields_.front() : date_fields_.back();
     const auto* month_and_day = date_fields_.data() + (is_year_first_ ? 1 : 0);
     CivilDate civil{.year = ParseField(year),
