@@ -11,6 +11,6 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   literal is parsed with them (src/sql/expression/coercion.cc:123).
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `BindRecordColumn()` parses the text with the column's interval fields. `tests/sql/cases/json.sql` has further cases.
 
 Test: `tests/regressions/sql_json_to_record_ignores_interval_fields.py`.

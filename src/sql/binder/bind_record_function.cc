@@ -78,6 +78,8 @@ Result<ExpressionPtr> StatementBinder::BindRecordColumn(const ExpressionPtr& obj
                    resolver_.ResolveScalarCall(
                        is_json ? kNonNullMemberFunction : "->>",
                        {object, MakeConstant(Value::FromString(column.name), TypeId::kText)}));
+  if (type.Is(TypeId::kInterval))
+    return MakeCall({FindOverloads(kIntervalInputFunction)[0], {TypeId::kText}, type}, {member});
   // An explicit cast would truncate a string that is too long for the column.
   ASSIGN_OR_RETURN(ExpressionPtr value, resolver_.Coerce(std::move(member), type.WithoutModifier(),
                                                          CoercionContext::kExplicit));

@@ -203,6 +203,10 @@ std::optional<int64_t> ParseJsonIndex(std::string_view text) {
 }
 
 void AddJsonAccessors(FunctionSet& set) {
+  set.Add(kIntervalInputFunction, {TypeId::kText}, TypeId::kInterval,
+          [](std::string_view text, const FunctionCall& call) {
+            return ParseText(call.result_type, text, call.GetSettings());
+          });
   for (const TypeId type : {kJson, kJsonb}) {
     const std::string prefix = Type(type).ToString();
     AddVariants<false>(set, type, prefix);

@@ -11,6 +11,8 @@ namespace snapshard::sql {
 inline constexpr std::string_view kRecordScanPrefix = "scan:";
 // Like "->" with a key, but returns NULL for a JSON null.
 inline constexpr std::string_view kNonNullMemberFunction = "json:member";
+// Parses text with the interval fields of its result type, which give a bare number its unit.
+inline constexpr std::string_view kIntervalInputFunction = "json:interval";
 
 // Reads a step of a path as an array index.
 std::optional<int64_t> ParseJsonIndex(std::string_view text);

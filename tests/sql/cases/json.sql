@@ -38,3 +38,8 @@ SELECT '{"a": 1}'::json, '{"a":1}'::jsonb;
 SELECT (repeat('[', 201) || repeat(']', 201))::${types};
 -- expect: 0A000
 SELECT jsonb_path_query('{}', '$');
+
+-- The fields of an interval column give a bare number its unit.
+-- let interval_column: interval ; interval day ; interval year ; interval hour to minute ; interval minute to second(1) ; interval(0)
+SELECT * FROM jsonb_to_recordset('[{"t": "30"}, {"t": 1.55}, {"t": "1:30"}, {"t": "2 days 03:04:05.67"}, {}]') AS r (t ${interval_column});
+SELECT * FROM json_to_record('{"t": "30"}') AS r (t ${interval_column});
