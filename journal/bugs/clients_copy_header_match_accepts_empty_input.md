@@ -10,6 +10,7 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
 - Cause: src/pgwire/copy_reader.cc:134-135 returns at the end of the data without testing whether the header was read.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `ReadTextualRow()` fails with 22P04 if the data ends, or has its end marker, before the header.
+`tests/sql/cases/application_habits.sql` has both cases.
 
 Test: `tests/regressions/clients_copy_header_match_accepts_empty_input.py`.

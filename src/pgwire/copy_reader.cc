@@ -132,6 +132,9 @@ Result<bool> CopyReader::ReadRow() {
 Result<bool> CopyReader::ReadTextualRow() {
   std::string_view line;
   ASSIGN_OR_RETURN(const bool has_line, ReadLine(line));
+  const bool is_at_end = has_line ? line == kEndMarker : has_all_data_;
+  if (is_at_end && !has_read_prologue_ && format_.header == CopyFormat::Header::kMatch)
+    return MakeFormatError("missing header line: expected {} fields", format_.columns.size());
   if (!has_line) return false;
   const bool is_first_line = !std::exchange(has_read_prologue_, true);
   if (line == kEndMarker) {

@@ -63,3 +63,9 @@ SELECT xmid FROM payments;
 SELECT btrim(1, 2);
 SELECT uuid_generate_v4();
 SELECT * FROM pg_absent;
+
+CREATE TABLE reloaded_rates (currency text, rate numeric);
+COPY reloaded_rates FROM STDIN (FORMAT csv, HEADER match);
+COPY reloaded_rates FROM STDIN (FORMAT csv, HEADER);
+-- input: \.
+COPY reloaded_rates FROM STDIN (HEADER match);
