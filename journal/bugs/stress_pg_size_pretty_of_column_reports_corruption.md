@@ -11,6 +11,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   casts and others without is_coordinator_only, so the planner puts them into fragments. Data nodes never register them.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `RegisterFunctions()` and `RegisterCast()` mark every definition as coordinator-only, and `pg_size_pretty` is built in,
+with the same ID. `tests/sql/cases/application_habits.sql` compares the results.
 
 Test: `tests/regressions/stress_pg_size_pretty_of_column_reports_corruption.py`.

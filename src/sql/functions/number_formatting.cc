@@ -326,9 +326,20 @@ Result<Value> ScanNumber(std::string_view text, std::string_view template_text) 
   return NumberScanner(format, text).Scan();
 }
 
+std::string FormatByteCount(int64_t count) {
+  static constexpr std::string_view kUnits[] = {"bytes", "kB", "MB", "GB", "TB", "PB"};
+  if (count > -10240 && count < 10240) return fmt::format("{} bytes", count);
+  // `halves` keeps one more bit than the unit, for rounding.
+  int64_t halves = count / 512;
+  size_t unit = 1;
+  for (; std::abs(halves) >= 20479 && unit + 1 < std::size(kUnits); ++unit) halves /= 1024;
+  return fmt::format("{} {}", (halves + (halves < 0 ? -1 : 1)) / 2, kUnits[unit]);
+}
+
 }  // namespace
 
 void AddNumberFormatting(FunctionSet& set) {
+  set.Add<FormatByteCount>("pg_size_pretty", {kInt8}, kText);
   set.Add<FormatNumber>("to_char", {kNumeric, kText}, kText);
   set.Add<FormatFloat<6>>("to_char", {kFloat4, kText}, kText);
   set.Add<FormatFloat<15>>("to_char", {kFloat8, kText}, kText);

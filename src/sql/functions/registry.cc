@@ -149,12 +149,16 @@ class Registry {
 void RegisterFunctions(std::vector<FunctionDefinition> definitions) {
   Registry& registry = Registry::GetInstance();
   const std::unique_lock lock(registry.GetMutex());
-  for (FunctionDefinition& definition : definitions) registry.AddFunction(std::move(definition));
+  for (FunctionDefinition& definition : definitions) {
+    definition.is_coordinator_only = true;
+    registry.AddFunction(std::move(definition));
+  }
 }
 
 void RegisterCast(CoercionContext context, FunctionDefinition definition) {
   Registry& registry = Registry::GetInstance();
   const std::unique_lock lock(registry.GetMutex());
+  definition.is_coordinator_only = true;
   registry.AddCast(context, std::move(definition));
 }
 

@@ -12,7 +12,8 @@
 namespace snapshard::sql {
 
 // Add to the built-in definitions. A higher layer calls them before it binds or decodes an
-// expression that uses its functions. Registering a signature again has no effect.
+// expression that uses its functions. Registering a signature again has no effect. Data nodes
+// lack these definitions, so each becomes `is_coordinator_only`.
 void RegisterFunctions(std::vector<FunctionDefinition> definitions);
 // `definition` converts its one argument to its result_type; its name is ignored. The catalog
 // registers the casts from text and from oid to each reg* type, which return kNamedOid values.

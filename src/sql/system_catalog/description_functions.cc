@@ -219,16 +219,6 @@ Value ReturnNull() { return {}; }
 
 Result<std::unique_ptr<RowGenerator>> ListNothing() { return MakeListGenerator({}); }
 
-std::string FormatByteCount(int64_t count) {
-  static constexpr std::string_view kUnits[] = {"bytes", "kB", "MB", "GB", "TB", "PB"};
-  if (count > -10240 && count < 10240) return fmt::format("{} bytes", count);
-  // `halves` keeps one more bit than the unit, for rounding.
-  int64_t halves = count / 512;
-  size_t unit = 1;
-  for (; std::abs(halves) >= 20479 && unit + 1 < std::size(kUnits); ++unit) halves /= 1024;
-  return fmt::format("{} {}", (halves + (halves < 0 ? -1 : 1)) / 2, kUnits[unit]);
-}
-
 // array_in is the only function that has an OID.
 Value ConvertOidToFunction(int64_t id, const FunctionCall& call) {
   if (id != kArrayInputFunctionId)
@@ -323,7 +313,6 @@ void AddFormatters(FunctionSet& set) {
           [](int64_t id) { return std::string_view(id == kUtf8EncodingId ? "UTF8" : ""); });
   set.AddSetReturning<ListOptions>("pg_options_to_table", {Type::ArrayOf(kText)}, kRecord)
       .SetColumns({{"option_name", kText}, {"option_value", kText}});
-  set.Add<FormatByteCount>("pg_size_pretty", {kInt8}, kText);
 }
 
 // psql's queries name these. No such object exists, and PostgreSQL too returns NULL for a missing
@@ -356,10 +345,7 @@ void RegisterDescriptionFunctions() {
   AddCatalogReaders(readers);
   std::vector<FunctionDefinition> definitions(readers.GetFunctions().begin(),
                                               readers.GetFunctions().end());
-  for (FunctionDefinition& definition : definitions) {
-    definition.volatility = Volatility::kStable;
-    definition.is_coordinator_only = true;
-  }
+  for (FunctionDefinition& definition : definitions) definition.volatility = Volatility::kStable;
   FunctionSet others;
   AddFormatters(others);
   AddFunctionsOfAbsentObjects(others);

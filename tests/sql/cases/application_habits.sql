@@ -69,3 +69,10 @@ COPY reloaded_rates FROM STDIN (FORMAT csv, HEADER match);
 COPY reloaded_rates FROM STDIN (FORMAT csv, HEADER);
 -- input: \.
 COPY reloaded_rates FROM STDIN (HEADER match);
+
+-- Functions of the system catalog, applied to the columns of a table.
+CREATE TABLE documents (id int PRIMARY KEY, byte_count bigint, options text[], size_text text GENERATED ALWAYS AS (pg_size_pretty(byte_count)) STORED);
+INSERT INTO documents VALUES (6, 100000, '{a=1}');
+UPDATE documents SET byte_count = byte_count * 1000;
+SELECT pg_size_pretty(byte_count), size_text, pg_encoding_to_char(id), (id - 6)::oid::regproc, pg_get_ruledef(id) FROM documents;
+SELECT option_name FROM documents, pg_options_to_table(options) WHERE pg_encoding_to_char(id) = 'UTF8';
