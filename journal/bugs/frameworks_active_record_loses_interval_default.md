@@ -11,6 +11,7 @@ Found by the model-run tests of the area `frameworks`. Line numbers are those of
   IntervalStyle to iso_8601, but pg_get_expr() returns '7 days'::interval instead of 'P7D'::interval, which its ISO 8601 parser turns into nil.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the system catalog prints constants with the session's `IntervalStyle` and `TimeZone`, in defaults, checks and indexes.
+`tests/sql/cases/framework_statements.sql` compares them with PostgreSQL.
 
 Test: `tests/regressions/frameworks_active_record_loses_interval_default.py`.

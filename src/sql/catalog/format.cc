@@ -63,7 +63,8 @@ bool UsesAllColumns(const ViewReference& reference) {
 }  // namespace
 
 std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& access,
-                                   const TableDefinition& table, const ExpressionPtr& expression) {
+                                   const TableDefinition& table, const ExpressionPtr& expression,
+                                   const SessionSettings& settings) {
   const ExpressionPtr renamed = RewriteExpression(expression, [&](const ExpressionPtr& node) {
     if (!IsObjectConstant(*node)) return ExpressionPtr();
     const auto id = static_cast<ObjectId>(node->value.AsInteger());
@@ -75,7 +76,8 @@ std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& 
       [&](uint32_t position) {
         // Only UserTypeDefinition::MakeValueTable() has no ID.
         return table.id == 0 ? "VALUE" : QuoteIdentifier(table.columns[position].name);
-      });
+      },
+      settings);
 }
 
 std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,

@@ -11,7 +11,8 @@ namespace snapshard::sql {
 // As pg_get_expr(), for a check, an index key, an index predicate or a GetWrittenDefault() of
 // `table`.
 std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& access,
-                                   const TableDefinition& table, const ExpressionPtr& expression);
+                                   const TableDefinition& table, const ExpressionPtr& expression,
+                                   const SessionSettings& settings = {});
 
 // In a view, a whole-row reference to `(SELECT columns FROM relation "whole row")` denotes the row
 // of the relation, with the columns that the select list omits. FormatViewQuery() prints this form.

@@ -155,6 +155,7 @@ ExpressionPtr SubstituteLetValue(const ExpressionPtr& body, const Value& value);
 
 // SQL text in the style of EXPLAIN and pg_get_expr(): "((balance + 1) > 0)".
 std::string FormatExpression(const Expression& expression,
-                             absl::FunctionRef<std::string(uint32_t index)> format_column);
+                             absl::FunctionRef<std::string(uint32_t index)> format_column,
+                             const SessionSettings& settings = {});
 
 }  // namespace snapshard::sql

@@ -12,10 +12,10 @@ namespace {
 
 using enum ExpressionKind;
 
-std::string FormatConstant(const Value& value, Type type) {
+std::string FormatConstant(const Value& value, Type type, const SessionSettings& settings) {
   if (value.IsNull()) return fmt::format("NULL::{}", type.ToSql());
   if (type.Is(TypeId::kBool)) return value.AsBool() ? "true" : "false";
-  std::string text = FormatValue(type, value);
+  std::string text = FormatValue(type, value, settings);
   const bool is_literal_of_type =
       type.Is(TypeId::kInt4) || (type.Is(TypeId::kNumeric) && text.find('.') != std::string::npos);
   if (is_literal_of_type && IsDigit(text[0])) return text;
@@ -108,8 +108,8 @@ bool IsSymmetricRangeTest(const Expression& body) {
 
 class Formatter {
  public:
-  explicit Formatter(absl::FunctionRef<std::string(uint32_t)> format_column)
-      : format_column_(format_column) {}
+  Formatter(absl::FunctionRef<std::string(uint32_t)> format_column, const SessionSettings& settings)
+      : format_column_(format_column), settings_(settings) {}
 
   std::string Format(const Expression& node) const {
     if (node.kind == kLet) return FormatLet(node);
@@ -169,7 +169,7 @@ class Formatter {
                                  : std::string(GetOperatorName(node.comparison));
     switch (node.kind) {
       case kConstant:
-        return FormatConstant(node.value, node.type);
+        return FormatConstant(node.value, node.type, settings_);
       case kColumn:
         return format_column_(node.index);
       case kParameter:
@@ -212,13 +212,15 @@ class Formatter {
   }
 
   absl::FunctionRef<std::string(uint32_t)> format_column_;
+  const SessionSettings& settings_;
 };
 
 }  // namespace
 
 std::string FormatExpression(const Expression& expression,
-                             absl::FunctionRef<std::string(uint32_t index)> format_column) {
-  return Formatter(format_column).Format(expression);
+                             absl::FunctionRef<std::string(uint32_t index)> format_column,
+                             const SessionSettings& settings) {
+  return Formatter(format_column, settings).Format(expression);
 }
 
 }  // namespace snapshard::sql

@@ -58,7 +58,7 @@ std::string_view RemoveOuterParentheses(std::string_view text) {
 }
 
 std::string DefinitionFormatter::FormatCondition(const ExpressionPtr& condition) const {
-  const std::string text = FormatStoredExpression(catalog_, access_, table_, condition);
+  const std::string text = FormatStoredExpression(catalog_, access_, table_, condition, settings_);
   return std::string(is_pretty_ ? RemoveOuterParentheses(text) : text);
 }
 

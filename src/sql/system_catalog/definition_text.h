@@ -16,8 +16,13 @@ class DefinitionFormatter {
   // Pretty text omits the outer parentheses of a condition, and the schema of an index's table if
   // the search path finds it.
   DefinitionFormatter(const Catalog& catalog, const AccessContext& access,
-                      const TableDefinition& table, bool is_pretty)
-      : catalog_(catalog), access_(access), table_(table), is_pretty_(is_pretty) {}
+                      const TableDefinition& table, bool is_pretty,
+                      const SessionSettings& settings = {})
+      : catalog_(catalog),
+        access_(access),
+        table_(table),
+        is_pretty_(is_pretty),
+        settings_(settings) {}
 
   // A CREATE INDEX statement.
   std::string FormatIndex(const IndexDefinition& index) const;
@@ -37,6 +42,7 @@ class DefinitionFormatter {
   const AccessContext& access_;
   const TableDefinition& table_;
   bool is_pretty_;
+  SessionSettings settings_;
 };
 
 }  // namespace snapshard::sql

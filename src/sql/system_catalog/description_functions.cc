@@ -28,7 +28,8 @@ Relation FindRelation(const FunctionCall& call, int64_t id) {
 
 DefinitionFormatter MakeFormatter(const FunctionCall& call, const TableDefinition& table,
                                   bool is_pretty) {
-  return {GetHost(call).GetCatalog(), GetHost(call).GetAccessContext(), table, is_pretty};
+  return {GetHost(call).GetCatalog(), GetHost(call).GetAccessContext(), table, is_pretty,
+          call.GetSettings()};
 }
 
 OptionalText FormatTypeName(const Value& oid, const Value& modifier, const FunctionCall& call) {

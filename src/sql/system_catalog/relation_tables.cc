@@ -88,8 +88,9 @@ Value FormatColumnOptions(const Relation& relation, ColumnPosition position) {
 Value FormatTree(const RowWriter& writer, const TableDefinition& table,
                  const ExpressionPtr& expression) {
   if (expression == nullptr) return {};
-  return Value::FromString(FormatStoredExpression(
-      writer.GetCatalog(), writer.GetHost().GetAccessContext(), table, expression));
+  return Value::FromString(FormatStoredExpression(writer.GetCatalog(),
+                                                  writer.GetHost().GetAccessContext(), table,
+                                                  expression, writer.GetSettings()));
 }
 
 Value ListColumnNumbers(const std::vector<ColumnPosition>& positions) {

@@ -89,10 +89,11 @@ void RegisterSystemCatalog() {
   std::call_once(flag, RegisterDefinitions);
 }
 
-Result<std::vector<Row>> ReadSystemTable(SystemCatalogHost& host, std::string_view name) {
+Result<std::vector<Row>> ReadSystemTable(SystemCatalogHost& host, const SessionSettings& settings,
+                                         std::string_view name) {
   for (const TableLayout& layout : GetLayouts()) {
     if (layout.table->name != name) continue;
-    RowWriter writer(host, layout.columns, layout.defaults);
+    RowWriter writer(host, settings, layout.columns, layout.defaults);
     if (layout.table->write_rows != nullptr) layout.table->write_rows(writer);
     return writer.TakeRows();
   }

@@ -24,6 +24,7 @@ class SystemCatalogHost : public CatalogHost {
 void RegisterSystemCatalog();
 
 // Fails with XX000 unless RegisterSystemCatalog() has registered a table of this name.
-Result<std::vector<Row>> ReadSystemTable(SystemCatalogHost& host, std::string_view name);
+Result<std::vector<Row>> ReadSystemTable(SystemCatalogHost& host, const SessionSettings& settings,
+                                         std::string_view name);
 
 }  // namespace snapshard::sql

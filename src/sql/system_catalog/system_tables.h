@@ -42,10 +42,12 @@ struct Cell {
 // Collects the rows of one system table.
 class RowWriter {
  public:
-  RowWriter(SystemCatalogHost& host, std::span<const NamedColumn> columns, const Row& defaults)
-      : host_(host), columns_(columns), defaults_(defaults) {}
+  RowWriter(SystemCatalogHost& host, const SessionSettings& settings,
+            std::span<const NamedColumn> columns, const Row& defaults)
+      : host_(host), settings_(settings), columns_(columns), defaults_(defaults) {}
 
   SystemCatalogHost& GetHost() const { return host_; }
+  const SessionSettings& GetSettings() const { return settings_; }
   const Catalog& GetCatalog() const { return host_.GetCatalog(); }
 
   // The other columns get their defaults. Requires: the table has each named column.
@@ -54,6 +56,7 @@ class RowWriter {
 
  private:
   SystemCatalogHost& host_;
+  const SessionSettings& settings_;
   std::span<const NamedColumn> columns_;
   const Row& defaults_;
   std::vector<Row> rows_;

@@ -10,8 +10,9 @@ namespace {
 Value FormatDomainExpression(const RowWriter& writer, const TableDefinition& table,
                              const ExpressionPtr& expression) {
   if (expression == nullptr) return {};
-  return Value::FromString(FormatStoredExpression(
-      writer.GetCatalog(), writer.GetHost().GetAccessContext(), table, expression));
+  return Value::FromString(FormatStoredExpression(writer.GetCatalog(),
+                                                  writer.GetHost().GetAccessContext(), table,
+                                                  expression, writer.GetSettings()));
 }
 
 // Also for a built-in type, in the form of an enum's definition.

@@ -39,3 +39,14 @@ INSERT INTO terms VALUES (7) RETURNING *;
 DO $$ BEGIN NULL; END $$;
 ALTER SCHEMA missing_schema OWNER TO CURRENT_USER;
 ALTER SCHEMA public OWNER TO missing_role;
+
+-- The constants of a stored expression are printed with the session's settings.
+CREATE TABLE timed_holds (id int, term interval DEFAULT 'P7D' CHECK (term < '1 year'), ends_at timestamptz DEFAULT '2024-01-01 00:00+00');
+CREATE INDEX timed_holds_term ON timed_holds (id) WHERE term > '90 minutes';
+SET IntervalStyle = iso_8601;
+SET TimeZone = 'Asia/Tokyo';
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'timed_holds'::regclass;
+SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'timed_holds'::regclass;
+SELECT pg_get_indexdef('timed_holds_term'::regclass, 0, true);
+RESET IntervalStyle;
+SET TimeZone = 'UTC';

@@ -150,7 +150,7 @@ void RegisterSystemViews() {
 Task<Result<Rows>> ReadSystemView(SessionState& session, std::string_view name) {
   const auto view = std::ranges::find(GetSystemViews(), name, &SystemView::name);
   if (view != GetSystemViews().end()) co_return co_await view->read_rows(session);
-  co_return sql::ReadSystemTable(session, name);
+  co_return sql::ReadSystemTable(session, session.GetSettings(), name);
 }
 
 }  // namespace snapshard
