@@ -12,6 +12,7 @@ Found by the model-run tests of the area `frameworks`. Line numbers are those of
   (src/sql/system_catalog/system_views.cc:85) and attcollation is the default (relation_tables.cc:250), so TypeORM always finds a difference.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a column stores its declared collation. The system catalog shows it, and `LIKE`, backups and `pg_dump` keep it. A column
+from an earlier release has none until `ALTER COLUMN ... TYPE ... COLLATE`. `tests/sql/cases/framework_statements.sql` has further cases.
 
 Test: `tests/regressions/frameworks_typeorm_drops_column_with_collation.py`.

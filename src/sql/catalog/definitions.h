@@ -76,13 +76,14 @@ struct ColumnDefinition {
   std::string comment;
   ObjectId domain_id = 0;           // If it is set, `type` is the domain's base type.
   bool has_domain_default = false;  // `default_value` is a copy of the domain's.
+  std::string collation;            // As declared, or empty. Every collation sorts bytewise.
 
   // `default_value` without its conversion to `type`, or null.
   ExpressionPtr GetWrittenDefault() const;
 
   SNAPSHARD_FIELDS(name, type, is_not_null, is_dropped, identity, default_value, is_generated,
                    missing_value, comment)
-  SNAPSHARD_ADDED_FIELDS(domain_id, has_domain_default)
+  SNAPSHARD_ADDED_FIELDS(domain_id, has_domain_default, collation)
 };
 
 // Writers maintain and enforce an index or a constraint in every state. Queries rely on it only in
@@ -238,8 +239,10 @@ struct TableDefinition : OwnedObject {
 struct NamedColumn {
   std::string name;
   Type type;
+  ObjectId domain_id = 0;  // As in ColumnDefinition.
 
   SNAPSHARD_FIELDS(name, type)
+  SNAPSHARD_ADDED_FIELDS(domain_id)
 };
 
 // What a relation name in a view's query meant when the view was created. It keeps the meaning of

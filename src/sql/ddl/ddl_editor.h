@@ -248,8 +248,8 @@ class DdlEditor {
   Status SetDomainDefault(UserTypeDefinition& domain, const ast::Expression* value) const;
   // Also updates the tables that have columns of it.
   void StoreDomain(const UserTypeDefinition& domain, bool validates_rows);
-  // Sets the `type` and `domain_id` of `column`.
-  Status ResolveColumnType(const ast::TypeName& name, ColumnDefinition& column) const;
+  // Sets the `type`, `domain_id` and `collation` of `column`.
+  Status ResolveColumnType(const ast::ColumnDefinition& node, ColumnDefinition& column) const;
   // Derives `domain_checks`, and the defaults that the columns take from their domains.
   void ApplyDomains(TableDefinition& table) const;
 

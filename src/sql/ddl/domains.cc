@@ -74,7 +74,9 @@ void DdlEditor::StoreDomain(const UserTypeDefinition& domain, bool validates_row
   }
 }
 
-Status DdlEditor::ResolveColumnType(const ast::TypeName& name, ColumnDefinition& column) const {
+Status DdlEditor::ResolveColumnType(const ast::ColumnDefinition& node,
+                                    ColumnDefinition& column) const {
+  const ast::TypeName& name = node.type;
   ASSIGN_OR_RETURN(const UserTypeDefinition* type,
                    LookUpUserType(*catalog_, options_.access, name.name));
   ASSIGN_OR_RETURN(column.type, type != nullptr
@@ -82,7 +84,11 @@ Status DdlEditor::ResolveColumnType(const ast::TypeName& name, ColumnDefinition&
                                     : ResolveTypeName(*catalog_, options_.access, name));
   column.domain_id = type != nullptr && type->is_domain ? type->id : 0;
   if (std::exchange(column.has_domain_default, false)) column.default_value = nullptr;
-  return {};
+  column.collation = node.collation;
+  if (node.collation.empty() || column.type.GetElementType().GetCategory() == TypeCategory::kString)
+    return {};
+  return MakeError(sql_state::kDatatypeMismatch, "collations are not supported by type {}",
+                   column.type.ToString());
 }
 
 void DdlEditor::ApplyDomains(TableDefinition& table) const {

@@ -300,7 +300,7 @@ Status DdlEditor::SetColumnType(TableDefinition& table, ColumnPosition position,
                      "cannot specify USING when altering type of generated column \"{}\"",
                      column.name);
   }
-  RETURN_IF_ERROR(ResolveColumnType(action.column.type, column));
+  RETURN_IF_ERROR(ResolveColumnType(action.column, column));
   RETURN_IF_ERROR(CheckColumnType(column.name, column.type));
   if (column.default_value != nullptr) {
     ASSIGN_OR_RETURN(column.default_value,

@@ -60,9 +60,10 @@ Status DdlEditor::DeclareColumn(TableDefinition& table, const ast::ColumnDefinit
                      column.name.name, table.name);
   }
   ColumnDefinition typed{.type = serial_type.value_or(Type())};
-  if (!serial_type) RETURN_IF_ERROR(ResolveColumnType(column.type, typed));
+  if (!serial_type) RETURN_IF_ERROR(ResolveColumnType(column, typed));
   RETURN_IF_ERROR(AppendColumn(table, column.name.name, typed.type));
   table.columns.back().domain_id = typed.domain_id;
+  table.columns.back().collation = typed.collation;
   table.columns.back().is_not_null = column.is_not_null || serial_type;
   table.columns.back().is_generated = column.generation != nullptr;
   return {};

@@ -19,6 +19,7 @@ Result<const TableDefinition*> DdlEditor::CopyColumns(const ast::TableLike& like
     if (column.is_dropped) continue;
     RETURN_IF_ERROR(AppendColumn(table, column.name, column.type));
     table.columns.back().domain_id = column.domain_id;
+    table.columns.back().collation = column.collation;
     table.columns.back().is_not_null = column.is_not_null;
     table.columns.back().is_generated = column.is_generated && like.includes_generation;
     if (like.includes_comments) table.columns.back().comment = column.comment;

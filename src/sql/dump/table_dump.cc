@@ -47,6 +47,7 @@ class TableDumper {
     const std::string type = FormatUserTypeOid(catalog_, access_, column.domain_id)
                                  .value_or(QualifyType(catalog_, access_, column.type).ToSql());
     std::string text = fmt::format("{} {}{}", name, type, column.is_not_null ? " NOT NULL" : "");
+    if (!column.collation.empty()) text += " COLLATE " + QuoteIdentifier(column.collation);
     if (column.identity != IdentityKind::kNone) {
       text += FormatIdentity(position);
     } else if (column.is_generated) {

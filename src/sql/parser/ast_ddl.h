@@ -82,6 +82,7 @@ struct ColumnDefinition {
   ExpressionPointer default_value;
   ExpressionPointer generation;  // GENERATED ALWAYS AS (generation) STORED.
   std::optional<Identity> identity;
+  std::string collation;  // Empty without COLLATE.
 };
 
 struct Distribution {

@@ -201,7 +201,8 @@ ast::ColumnDefinition TreeConverter::ConvertColumn(const ColumnDef& node,
   ast::ColumnDefinition column{.name = {ToText(node.colname), ToPosition(node.location)},
                                .type = ConvertTypeName(*node.typeName)};
   RefuseIf(node.fdwoptions != nullptr, "OPTIONS", node.location);
-  if (node.collClause != nullptr) ConvertCollation(node.collClause->collname, node.location);
+  if (node.collClause != nullptr)
+    column.collation = ConvertCollation(node.collClause->collname, node.location);
   bool is_nullable = false;
   int default_count = 0;
   ConstrType last_type = CONSTR_NULL;

@@ -12,6 +12,13 @@ constexpr ObjectId kDefaultTablespaceId = 1663;
 constexpr ObjectId kDefaultCollationId = 100;
 constexpr ObjectId kCCollationId = 950;
 
+struct Collation {
+  ObjectId id;
+  std::string_view name;
+};
+constexpr Collation kCollations[] = {
+    {kDefaultCollationId, "default"}, {kCCollationId, "C"}, {951, "POSIX"}, {962, "ucs_basic"}};
+
 std::string FormatPrivilegeLetters(PrivilegeMask privileges) {
   static constexpr std::pair<Privilege, char> kLetters[] = {
       {kInsertPrivilege, 'a'},  {kSelectPrivilege, 'r'},   {kUpdatePrivilege, 'w'},
@@ -47,7 +54,11 @@ Value FormatAccessList(SystemCatalogHost& host, const OwnedObject& object,
   return Value::FromArray(std::move(items));
 }
 
-ObjectId GetCollationId(Type type) {
+bool IsCollationId(int64_t id) { return std::ranges::count(kCollations, id, &Collation::id) > 0; }
+
+ObjectId GetCollationId(Type type, std::string_view name) {
+  const auto* collation = std::ranges::find(kCollations, name, &Collation::name);
+  if (collation != std::end(kCollations)) return collation->id;
   if (type.GetDefinition().category != TypeCategory::kString) return 0;
   return type.id == TypeId::kName ? kCCollationId : kDefaultCollationId;
 }
@@ -58,9 +69,15 @@ void WriteAccessMethods(RowWriter& writer) {
 }
 
 void WriteCollations(RowWriter& writer) {
-  writer.AddRow({{"oid", kDefaultCollationId}, {"collname", "default"}, {"collprovider", "d"}});
-  writer.AddRow(
-      {{"oid", kCCollationId}, {"collname", "C"}, {"collcollate", "C"}, {"collctype", "C"}});
+  for (const auto& [id, name] : kCollations) {
+    const Value locale =
+        id == kDefaultCollationId ? Value() : Value::FromString(name == "POSIX" ? name : "C");
+    writer.AddRow({{"oid", id},
+                   {"collname", name},
+                   {"collprovider", locale.IsNull() ? "d" : "c"},
+                   {"collcollate", locale},
+                   {"collctype", locale}});
+  }
 }
 
 void WriteDatabases(RowWriter& writer) {

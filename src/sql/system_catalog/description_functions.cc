@@ -276,7 +276,7 @@ Result<std::unique_ptr<RowGenerator>> ListOptions(const Array& options) {
 }
 
 std::optional<bool> IsCollationVisible(int64_t id) {
-  if (id == GetCollationId(kText) || id == GetCollationId(kName)) return true;
+  if (IsCollationId(id)) return true;
   return std::nullopt;
 }
 

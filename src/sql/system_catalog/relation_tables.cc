@@ -61,9 +61,10 @@ std::vector<ColumnDefinition> ListColumns(const Relation& relation) {
             {"is_called", TypeId::kBool, true}};
   }
   std::vector<ColumnDefinition> columns;
-  for (const auto& [name, type] :
+  for (const auto& [name, type, domain_id] :
        relation.view != nullptr ? relation.view->columns : relation.virtual_table->columns) {
-    if (relation.view != nullptr || name != kTableOidColumn) columns.push_back({name, type});
+    if (relation.view != nullptr || name != kTableOidColumn)
+      columns.push_back({.name = name, .type = type, .domain_id = domain_id});
   }
   return columns;
 }
@@ -248,7 +249,7 @@ void WriteAttributes(RowWriter& writer) {
                                                                       : "d"},
            {"attgenerated", column.is_generated ? "s" : ""},
            {"attisdropped", column.is_dropped},
-           {"attcollation", GetCollationId(column.type)},
+           {"attcollation", GetCollationId(column.type, column.collation)},
            {"attoptions", FormatColumnOptions(relation, number - 1)}});
     }
   }

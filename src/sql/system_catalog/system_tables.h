@@ -78,7 +78,9 @@ ObjectId GetRoleId(const Catalog& catalog, std::string_view name);
 // An aclitem[], which is NULL while an object that a user created has no grants.
 Value FormatAccessList(SystemCatalogHost& host, const OwnedObject& object,
                        PrivilegeMask owner_privileges);
-ObjectId GetCollationId(Type type);
+// An empty `name` stands for the default collation of `type`.
+ObjectId GetCollationId(Type type, std::string_view name = "");
+bool IsCollationId(int64_t id);
 
 // A row of pg_attrdef. `id` is unique among those of one Catalog.
 struct ColumnDefault {

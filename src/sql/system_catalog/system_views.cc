@@ -82,7 +82,7 @@ constexpr SystemViewDefinition kViews[] = {
               CASE WHEN t.typname = 'date' THEN 0
                    WHEN t.typcategory IN ('D', 'T') THEN least(m.typmod & 65535, 6) END
                 AS datetime_precision,
-              NULL::name AS collation_name, CASE WHEN dt.typtype = 'd' THEN dt.typname END
+              co.collname AS collation_name, CASE WHEN dt.typtype = 'd' THEN dt.typname END
                 AS domain_name,
               current_database() AS udt_catalog, tn.nspname AS udt_schema,
               t.typname AS udt_name,
@@ -98,6 +98,7 @@ constexpr SystemViewDefinition kViews[] = {
        JOIN pg_namespace tn ON tn.oid = t.typnamespace
        CROSS JOIN LATERAL (SELECT greatest(a.atttypmod, dt.typtypmod) AS typmod) m
        LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
+       LEFT JOIN pg_collation co ON co.oid = a.attcollation AND co.collname <> 'default'
        WHERE r.relkind IN ('r', 'v'))"},
     {kInformationSchemaId, "table_constraints", R"(
        SELECT current_database() AS constraint_catalog, r.nspname AS constraint_schema,

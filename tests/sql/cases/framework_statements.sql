@@ -50,3 +50,11 @@ SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'timed_hold
 SELECT pg_get_indexdef('timed_holds_term'::regclass, 0, true);
 RESET IntervalStyle;
 SET TimeZone = 'UTC';
+
+-- A column keeps its declared collation.
+CREATE TABLE collated (id int, a varchar(34) COLLATE "C", b text COLLATE "POSIX", c text[] COLLATE ucs_basic, d text COLLATE "default", e name);
+CREATE TABLE collated_copy (LIKE collated);
+ALTER TABLE collated_copy ALTER a TYPE text, ALTER d TYPE text COLLATE "C", ADD f char(2) COLLATE pg_catalog."C";
+ALTER TABLE collated_copy ADD g int COLLATE "C";
+SELECT table_name::text, column_name::text, collation_name::text FROM information_schema.columns
+  WHERE table_name LIKE 'collated%' AND table_schema = current_schema;
