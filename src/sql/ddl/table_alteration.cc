@@ -321,7 +321,7 @@ void DdlEditor::StoreWidenedTable(const TableDefinition& old_table, const TableD
   if (!std::ranges::equal(old_table.columns, table.columns, {}, &ColumnDefinition::domain_id,
                           &ColumnDefinition::domain_id))
     AddRowWork(PlanDomainValidation(CopyCatalog(), table.id));
-  for (const CheckDefinition& check : table.checks) {
+  for (const CheckDefinition& check : old_table.checks) {
     if (check.state != BuildState::kNotValid && UsesRetypedColumn(check.condition, table))
       AddValidation(table.id, check.id);
   }
