@@ -224,6 +224,7 @@ class DateTimeParser {
   // Requires: three `date_fields_`.
   bool HasMixedSeparators() const {
     const std::string_view date(date_fields_[0].end(), date_fields_[2].begin());
+    if (date.starts_with(" / ") && date.ends_with(" / ")) return false;
     const size_t index = date.find_first_of("-/.");
     return index != std::string_view::npos && std::ranges::any_of(date, [&](char byte) {
              return byte != date[index] && !IsDigit(byte);

@@ -61,7 +61,8 @@ SET TIME ZONE ${session_zones};
 SELECT timestamptz '2024-01-02 03:04:05', timestamptz '2024-01-02 03:04:05+00'::text, to_json(timestamptz '2024-01-02 03:04:05+00');
 
 -- A date of three numbers has one kind of separator.
--- let date_separator: '.' ; '. ' ; ' .' ; '/' ; ' / ' ; '-' ; '- ' ; ' ' ; ', '
+-- let date_separator: '.' ; '. ' ; ' .' ; '/' ; '/ ' ; '-' ; '- '
 -- let year_separator: '.' ; '. ' ; '/' ; '/ ' ; '-' ; ' '
 SELECT ('4' || ${date_separator} || '3' || ${year_separator} || '2024')::date;
+SELECT '4 / 3 / 2024'::date, '4 3 2024'::date, '4, 3, 2024'::date, '20240304'::date;
 SELECT '4. 3. 2024 10:30'::timestamptz;
