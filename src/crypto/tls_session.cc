@@ -3,16 +3,19 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
 #include <array>
 
 #include "crypto/crypto.h"
 
 namespace snapshard {
 
-TlsSession::TlsSession(const TlsContext& context, std::string& output, uint64_t max_records_per_key)
+TlsSession::TlsSession(const TlsContext& context, std::string& output, uint64_t max_records_per_key,
+                       uint64_t max_bytes_per_key)
     : shared_key_(context.shared_key_),
       output_(&output),
       max_records_per_key_(max_records_per_key),
+      max_bytes_per_key_(max_bytes_per_key),
       ssl_(SSL_new(context.context_.get()), SSL_free) {
   CHECK(ssl_ != nullptr);
   BIO* bio = CreateBio();
@@ -78,7 +81,19 @@ bool TlsSession::IsInCertificateHandshake() const {
          SSL_is_server(ssl_.get()) == 1;
 }
 
+bool TlsSession::CloseIfKeyIsExhausted() {
+  if (SSL_version(ssl_.get()) != TLS1_2_VERSION) return false;
+  BIO* const bio = SSL_get_rbio(ssl_.get());
+  if (std::max(BIO_number_read(bio), BIO_number_written(bio)) < max_bytes_per_key_) return false;
+  if ((SSL_get_shutdown(ssl_.get()) & SSL_SENT_SHUTDOWN) == 0) Close();
+  return true;
+}
+
 Status TlsSession::Decrypt(std::string_view ciphertext, std::string& plaintext) {
+  if (CloseIfKeyIsExhausted()) {
+    return MakeError(sql_state::kConnectionFailure,
+                     "TLS: the TLS 1.2 key has reached its usage limit");
+  }
   input_ = ciphertext;
   ERR_clear_error();  // SSL_get_error() requires it.
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
@@ -93,7 +108,7 @@ Status TlsSession::Decrypt(std::string_view ciphertext, std::string& plaintext) 
 }
 
 bool TlsSession::Encrypt(std::string_view plaintext) {
-  if (SSL_is_init_finished(ssl_.get()) != 1) return false;
+  if (SSL_is_init_finished(ssl_.get()) != 1 || CloseIfKeyIsExhausted()) return false;
   if (key_record_count_ >= max_records_per_key_ && SSL_version(ssl_.get()) == TLS1_3_VERSION) {
     // The write below sends the KeyUpdate first.
     CHECK_EQ(SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED), 1);

@@ -6,6 +6,8 @@
 
 #include <charconv>
 
+#include "pgwire/saslprep.h"
+
 namespace snapshard::pgwire {
 namespace {
 
@@ -25,8 +27,9 @@ unsigned char* GetMutableBytes(std::string& text) {
 
 std::string ComputeSaltedPassword(std::string_view password, std::string_view salt,
                                   uint32_t iteration_count) {
+  const std::string normalized = NormalizePassword(password);
   std::string key(kKeySize, 0);
-  CHECK(PKCS5_PBKDF2_HMAC(password.data(), password.size(), GetBytes(salt), salt.size(),
+  CHECK(PKCS5_PBKDF2_HMAC(normalized.data(), normalized.size(), GetBytes(salt), salt.size(),
                           iteration_count, EVP_sha256(), key.size(), GetMutableBytes(key)) == 1);
   return key;
 }

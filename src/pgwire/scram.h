@@ -1,7 +1,6 @@
 #pragma once
 
-// SCRAM-SHA-256 (RFC 5802, RFC 7677). Passwords are used as given, without
-// SASLprep, which changes no ASCII password.
+// SCRAM-SHA-256 (RFC 5802, RFC 7677). Both sides apply NormalizePassword().
 
 #include <cstdint>
 #include <optional>

@@ -81,7 +81,8 @@ class Connection {
 
   std::string server_input;
   std::string server_output;
-  TlsSession server{CreateServerContext(), server_output, /*max_records_per_key=*/4};
+  TlsSession server{CreateServerContext(), server_output, /*max_records_per_key=*/4,
+                    /*max_bytes_per_key=*/1'000'000};
 
  private:
   std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_{SSL_CTX_new(TLS_method()), SSL_CTX_free};
@@ -142,6 +143,26 @@ TEST(TlsSessionTest, ReplacesItsKeyAfterTheRecordLimit) {
     for (int count = 0; count < 10; ++count)
       connection.ExpectEcho(std::string(test_case.write_size, 'x'), 1000);
     EXPECT_EQ(update_count, test_case.expected_update_count) << test_case.write_size;
+  }
+}
+
+TEST(TlsSessionTest, EndsOnlyATls12SessionAtTheByteLimitOfEitherKey) {
+  const std::string plaintext(1'000'000, 'x');
+  for (const int version : {TLS1_2_VERSION, TLS1_3_VERSION}) {
+    for (const bool is_sent_by_server : {false, true}) {
+      Connection connection([&](SSL* ssl) { SSL_set_max_proto_version(ssl, version); });
+      const auto send_to_server = [&](std::string_view text) {
+        return connection.server.Decrypt(connection.EncryptAtClient(text), connection.server_input)
+            .IsOk();
+      };
+      ASSERT_TRUE(is_sent_by_server ? connection.server.Encrypt(plaintext)
+                                    : send_to_server(plaintext));
+      const bool stays_open = version == TLS1_3_VERSION;
+      EXPECT_EQ(connection.server.Encrypt("x"), stays_open);
+      EXPECT_EQ(send_to_server("x"), stays_open);
+      connection.ReadAtClient();
+      EXPECT_EQ(SSL_get_shutdown(connection.GetClient()), stays_open ? 0 : SSL_RECEIVED_SHUTDOWN);
+    }
   }
 }
 
