@@ -10,6 +10,6 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
 - Cause: src/sql/ddl/row_work.cc:92 puts the values in `detail` instead of `row_detail`, so the check of session_state.cc:117 is skipped.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: The values travel in `row_detail`, with the referencing table as `row_table_id`. A NULL in a MATCH FULL key is printed as `null`.
 
 Test: `tests/regressions/stress_foreign_key_validation_discloses_values.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   GetOwnedObject() on an empty Relation, before the ownership check of line 198, so a role without privileges reaches it too.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `ResolveGrantObjects()` takes only the objects that are relations. The schema of `tests/cluster/test_privileges.py` now has an enum and a domain,
+which covers REVOKE too.
 
 Test: `tests/regressions/stress_grant_on_all_tables_aborts_coordinator.py`.

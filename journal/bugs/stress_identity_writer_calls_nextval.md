@@ -10,6 +10,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
 - Cause: src/sql/catalog/catalog_functions.cc:151-164 skips the privilege check for every call, not only for the column's default.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `nextval()` always checks the privilege. `MakeDefaultValue()` gives a write an internal function without the check for the default of an identity
+column. Stored definitions are unchanged. `tests/cluster/test_privileges.py` has more cases.
 
 Test: `tests/regressions/stress_identity_writer_calls_nextval.py`.

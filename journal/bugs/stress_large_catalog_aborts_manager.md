@@ -11,6 +11,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   src/rpc/stream_link.cc:59 asserts its size. Only the change of one transaction is limited (16 MiB), not the total.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `DdlEditor::Apply()` fails with 54000 if a statement grows the catalog beyond 128 MiB. A larger catalog of an earlier release can still shrink.
+One above 256 MiB still cannot be sent. The script now also requires that the first 120 MB commit, and that the restarted coordinator runs DDL.
 
 Test: `tests/regressions/stress_large_catalog_aborts_manager.py`.

@@ -10,6 +10,6 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
 - Cause: src/sql/ddl/objects.cc:146-153 checks only ownership, not CheckSuperuser() as line 58 does; "$user" is first in search_path.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: Only a superuser renames a schema, since only a superuser has the CREATE privilege on the database.
 
 Test: `tests/regressions/stress_schema_rename_captures_search_path.py`.

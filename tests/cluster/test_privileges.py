@@ -13,6 +13,8 @@ CREATE SCHEMA private;
 CREATE TABLE private.secrets (id int);
 CREATE TABLE accounts (id int PRIMARY KEY, balance int);
 CREATE TABLE entries (id int GENERATED ALWAYS AS IDENTITY, number serial);
+CREATE TYPE state AS ENUM ('open');
+CREATE DOMAIN amount AS int;
 CREATE VIEW totals AS SELECT count(*) FROM accounts, private.secrets;
 """
 DENIED = "42501"
@@ -62,6 +64,16 @@ STEPS = [
     ("teller", "DELETE FROM accounts WHERE (SELECT id = 1)", DENIED),
     ("teller", "INSERT INTO entries (number) VALUES (1)", None),
     ("teller", "INSERT INTO entries DEFAULT VALUES", DENIED),
+    ("teller", "INSERT INTO entries VALUES (DEFAULT, 1), (DEFAULT, 2)", None),
+    ("teller", "UPDATE entries SET id = DEFAULT", None),
+    ("teller", "SELECT nextval('entries_id_seq')", DENIED),
+    ("teller", "INSERT INTO entries (number) VALUES (nextval('entries_id_seq'))", DENIED),
+    # No query can name an internal function.
+    ("teller", """SELECT "(identity nextval)"('entries_id_seq')""", "42883"),
+    ("teller", """SELECT * FROM pg_catalog."(identity nextval)"('entries_id_seq')""", "42883"),
+    ("teller", """SELECT "(unwrap result)"(1, '')""", "42883"),
+    ("teller", 'SELECT "update labels"(1)', "42883"),
+    ("teller", """SELECT "json:member"('{}'::json, 'a')""", "42883"),
     (None, "GRANT USAGE ON ALL SEQUENCES IN SCHEMA public TO teller", None),
     ("teller", "INSERT INTO entries DEFAULT VALUES", None),
     (None, "GRANT CREATE ON SCHEMA public TO teller", None),

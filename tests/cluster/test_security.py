@@ -102,6 +102,32 @@ def test_a_session_of_a_dropped_role_gets_nothing_of_a_new_role_with_its_name(cl
     assert new_session.execute("SELECT amount FROM salaries").fetchall() == [(6,)]
 
 
+def test_a_dropped_role_that_a_savepoint_restores_creates_no_view(cluster, connection):
+    connection.execute("CREATE TABLE requests (id int);"
+                       "GRANT ALL ON requests TO PUBLIC; CREATE SCHEMA shared;"
+                       "GRANT ALL ON SCHEMA shared TO PUBLIC; CREATE ROLE interns;"
+                       "CREATE USER intern PASSWORD 'intern' IN ROLE interns")
+    intern = cluster.connect(user="intern", password="intern")
+    intern.execute("BEGIN; SET ROLE interns; SAVEPOINT s; RESET ROLE")
+    connection.execute("DROP ROLE interns")
+    intern.execute("LOCK TABLE requests; ROLLBACK TO s")  # The lock renews the catalog.
+    with pytest.raises(psycopg.errors.UndefinedObject, match='role "interns" was dropped'):
+        intern.execute("CREATE VIEW shared.requests AS TABLE public.requests; COMMIT")
+
+
+def test_passwords_are_normalized_as_libpq_does(cluster, connection):
+    connection.execute("CREATE USER traveler")
+    passwords = [
+        "no\u00a0break", "soft\u00adhyphen", "zero\u200bwidth", "\u00e9", "e\u0301", "\u2168\ufb01",
+        "a\u0302\u0323", "a\u0305\u0301", "\u1112\u1161\u11ab", "\ud558\u11ab", "\uff76\uff9e",
+        "\u0958", "\u0301a", "\u05d0\u00a0\u05d1",
+        # SASLprep fails on these, so they are used unchanged.
+        "\u00ad", "\u00a0\u0007", "\u00a0\U0001f600", "\u05d0\u00a0a", "\u05d0\u00a0", "a\u0340"]
+    for password in passwords:
+        connection.execute(f"ALTER USER traveler PASSWORD '{password}'")
+        cluster.connect(user="traveler", password=password).close()
+
+
 def test_backup_and_restore_read_the_password_as_libpq_does(start_cluster, tmp_path, monkeypatch):
     cluster = start_cluster(groups=1, coordinators=1)
     password = cluster.connect().info.password

@@ -1,6 +1,5 @@
 """Once all definitions together exceed 256 MiB, the start of a coordinator aborts the manager primary.
 
-Open: see the known issues in README.md.
 Severity: crash
 Trigger: ordinary fault
 Promise: P5, L4, L14
@@ -29,7 +28,9 @@ def reproduce(is_control):
         connection = support.connect(cluster.urls[0])
         for index in range(4 if is_control else 18):
             stress_support.try_execute(connection, f"CREATE TABLE table_{index} (id int)")
-            stress_support.try_execute(connection, f"COMMENT ON TABLE table_{index} IS '{'x' * COMMENT_SIZE}'")
+            error = stress_support.try_execute(connection, f"COMMENT ON TABLE table_{index} IS '{'x' * COMMENT_SIZE}'")
+            if error and (index < 8 or error.sqlstate != "54000"):
+                return [f"COMMENT {index} failed with {error.sqlstate}: {error}"]
             time.sleep(0.5)
         cluster.send_signal(cluster.get_nodes(name="coordinator-0")[0], signal.SIGKILL)
         time.sleep(0.5)
@@ -37,7 +38,10 @@ def reproduce(is_control):
         time.sleep(0.5)
         cluster.watchdog.add_process("coordinator-0", cluster.get_nodes(name="coordinator-0")[0]["pid"])
         time.sleep(10)
-        return stress_support.find_exited_nodes(cluster, ignored_names={standby["name"]})
+        violations = stress_support.find_exited_nodes(cluster, ignored_names={standby["name"]})
+        if not violations:
+            support.connect(cluster.urls[0]).execute(f"DROP TABLE table_0; COMMENT ON SCHEMA public IS '{'x' * COMMENT_SIZE}'")
+        return violations
 
 
 support.run_reproduction(reproduce)

@@ -70,6 +70,12 @@ bool IsHypotheticalSetCall(const ast::FunctionCall& node) {
          std::ranges::count(kNames, node.name.name) > 0;
 }
 
+// The planner's own functions, such as "(unwrap result)", trust their arguments. The text of a
+// sequence's row calls "sequence position", which checks its argument and the privilege.
+bool IsInternalFunctionName(std::string_view name) {
+  return name.find_first_of("( :") != std::string_view::npos && name != "sequence position";
+}
+
 // `date(x)` and the like are casts unless a function has that name.
 std::optional<Type> FindCastFunctionType(const ast::FunctionCall& node) {
   if (node.arguments.size() != 1 || !FindOverloads(node.name.name).empty()) return std::nullopt;
@@ -123,6 +129,10 @@ Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
   const std::string& schema = node.name.schema;
   if (!schema.empty() && catalog_.FindSchema(schema) == nullptr) {
     return MakeError(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", schema);
+  }
+  if (IsInternalFunctionName(node.name.name)) {
+    return MakeError(sql_state::kUndefinedFunction, "function \"{}\" does not exist",
+                     node.name.name);
   }
   const bool is_built_in =
       schema.empty() || schema == "pg_catalog" || schema == "information_schema";

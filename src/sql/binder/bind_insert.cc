@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/catalog_functions.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/implication.h"
 
@@ -150,7 +151,9 @@ Status StatementBinder::BindInsertRows(Scope& scope, const ast::Insert& node,
     // invalid one leaves no gap.
     const size_t index = source.columns.size();
     const auto is_default = [&](const Expressions& cells) {
-      return cells[index] == column.default_value;
+      return column.identity == IdentityKind::kNone
+                 ? cells[index] == column.default_value
+                 : AreEqual(cells[index], MakeDefaultValue(column));
     };
     if ((!has_stateful_call || column.is_generated) &&
         std::ranges::all_of(source.rows, is_default)) {

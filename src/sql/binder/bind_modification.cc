@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/catalog_functions.h"
 
 namespace snapshard::sql {
 
@@ -23,10 +24,7 @@ ExpressionResult CoerceToColumn(ExpressionResolver& resolver, ExpressionPtr valu
 ExpressionResult StatementBinder::PrepareStoredValue(const ExpressionPtr& value,
                                                      const ColumnDefinition& column,
                                                      ast::Position position) {
-  if (value == nullptr) {
-    const bool has_default = column.default_value != nullptr && !column.is_generated;
-    return has_default ? column.default_value : MakeConstant(Value(), column.type);
-  }
+  if (value == nullptr) return MakeDefaultValue(column);
   ExpressionResult result = CoerceToColumn(resolver_, RefreshParameter(value), column);
   if (result.IsOk()) return result;
   return AddPosition(result.GetStatus(), position);

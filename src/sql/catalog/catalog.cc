@@ -13,6 +13,8 @@
 namespace snapshard::sql {
 namespace {
 
+constexpr size_t kDefinitionOverhead = 32;  // Its ID, version and size in a CatalogDelta.
+
 std::string EncodeBuiltInSchema(ObjectId id, std::string name) {
   return Encode(
       CatalogObject(SchemaDefinition{{.id = id,
@@ -170,7 +172,9 @@ Status Catalog::AddEntry(ObjectId id, std::string_view bytes) {
     }
   }
   std::vector<ObjectId> referenced_ids = ListReferencedIds(object);
-  auto entry = std::make_shared<const Entry>(Entry{std::move(object), std::move(referenced_ids)});
+  auto entry = std::make_shared<const Entry>(
+      Entry{std::move(object), std::move(referenced_ids), bytes.size() + kDefinitionOverhead});
+  encoded_size_ += entry->encoded_size;
   UpdateIndexes(id, *entry, true);
   entries_.Set(id, std::move(entry));
   return {};
@@ -180,6 +184,7 @@ void Catalog::RemoveEntry(ObjectId id) {
   const auto* entry = entries_.Find(id);
   if (entry == nullptr) return;
   UpdateIndexes(id, **entry, false);
+  encoded_size_ -= (*entry)->encoded_size;
   entries_.Erase(id);
 }
 

@@ -83,6 +83,8 @@ class Catalog {
   // CatalogImage::version. It identifies the contents only if !HasUncommittedChange().
   SnapshotVersion GetVersion() const { return image_.version; }
   bool HasUncommittedChange() const;
+  // The bytes of all definitions, with an upper bound on their overhead in a message.
+  size_t GetEncodedSize() const { return encoded_size_; }
   // Whether the object existed before the uncommitted change.
   bool IsCommitted(ObjectId id) const { return image_.GetDefinitionVersion(id) != 0; }
   // For Transaction::SetCatalogChange(). To roll DDL back to a savepoint, keep the earlier Catalog.
@@ -131,6 +133,7 @@ class Catalog {
   struct Entry {
     CatalogObject object;
     std::vector<ObjectId> referenced_ids;  // The objects of which it is a dependent.
+    size_t encoded_size = 0;
   };
 
   // Requires: there is no object `id`.
@@ -145,6 +148,7 @@ class Catalog {
   PersistentSet<ObjectId> consumed_table_ids_;
 
   PersistentMap<ObjectId, std::shared_ptr<const Entry>> entries_;
+  size_t encoded_size_ = 0;
   // The views and pointers point into `entries_`.
   PersistentMap<std::string_view, const SchemaDefinition*> schemas_;
   PersistentMap<std::string_view, const RoleDefinition*> roles_;

@@ -146,23 +146,10 @@ Result<const SequenceDefinition*> OpenSequence(const FunctionCall& call, Privile
   return relation.sequence;
 }
 
-// The sequence of an identity column needs no privilege of its own for a role that may write to the
-// table.
-bool IsIdentityWriter(CatalogHost& host, const Value& sequence_id) {
-  const Catalog& catalog = host.GetCatalog();
-  const auto* sequence = catalog.Find<SequenceDefinition>(sequence_id.AsInteger());
-  const auto* table = sequence ? catalog.Find<TableDefinition>(sequence->owning_table_id) : nullptr;
-  return table != nullptr &&
-         table->columns[sequence->owning_column].identity != IdentityKind::kNone &&
-         HasPrivilege(catalog, host.GetAccessContext(), *table,
-                      kInsertPrivilege | kUpdatePrivilege);
-}
-
+template <PrivilegeMask kPrivileges>
 Task<Result<Value>> GetNextValue(const FunctionCall& call) {
   auto& host = call.GetHost<CatalogHost>();
-  const PrivilegeMask privileges =
-      IsIdentityWriter(host, call[0]) ? 0 : kUsagePrivilege | kUpdatePrivilege;
-  CO_ASSIGN_OR_RETURN(const auto* sequence, OpenSequence(call, privileges, "nextval"));
+  CO_ASSIGN_OR_RETURN(const auto* sequence, OpenSequence(call, kPrivileges, "nextval"));
   CO_ASSIGN_OR_RETURN(const int64_t value,
                       co_await host.GetSequenceState().GetNextValue(*sequence));
   co_return Value::FromInteger(value);
@@ -281,7 +268,10 @@ void RegisterDefinitions() {
   using enum TypeId;
   constexpr Volatility kVolatile = Volatility::kVolatile;
   std::vector<FunctionDefinition> functions = {
-      DefineFunction("nextval", {kRegclass}, kInt8, &GetNextValue, kVolatile),
+      DefineFunction("nextval", {kRegclass}, kInt8,
+                     &GetNextValue < kUsagePrivilege | kUpdatePrivilege >, kVolatile),
+      DefineFunction(std::string(kNextIdentityFunctionName), {kRegclass}, kInt8, &GetNextValue<0>,
+                     kVolatile),
       DefineFunction("currval", {kRegclass}, kInt8, &GetCurrentValue, kVolatile),
       DefineFunction("lastval", {}, kInt8, &GetLastValue, kVolatile),
       DefineFunction("setval", {kRegclass, kInt8}, kInt8, &SetSequenceValue, kVolatile),
@@ -361,6 +351,18 @@ ExpressionPtr MakeRecordField(ExpressionPtr record, size_t index, Type type) {
   return MakeCall(
       {FindOverloads(kRecordFieldFunction).front(), {TypeId::kRecord, TypeId::kInt4}, type},
       {std::move(record), MakeConstant(Value::FromInteger(index), TypeId::kInt4)});
+}
+
+ExpressionPtr MakeDefaultValue(const ColumnDefinition& column) {
+  if (column.default_value == nullptr || column.is_generated)
+    return MakeConstant(Value(), column.type);
+  if (column.identity == IdentityKind::kNone) return column.default_value;
+  const ExpressionPtr stored_call = column.GetWrittenDefault();
+  const ExpressionPtr call = MakeCall(
+      {FindOverloads(kNextIdentityFunctionName).front(), {TypeId::kRegclass}, TypeId::kInt8},
+      stored_call->arguments);
+  return stored_call == column.default_value ? call
+                                             : ReplaceArguments(column.default_value, {call});
 }
 
 void RegisterCatalogFunctions() {

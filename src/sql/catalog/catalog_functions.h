@@ -41,6 +41,12 @@ std::optional<std::string> TranslateObjectName(TypeId type, std::string_view nam
 // Returns the field at `index` of `record`, which has type `type`.
 ExpressionPtr MakeRecordField(ExpressionPtr record, size_t index, Type type);
 
+// nextval() without its privilege check. No query can name it, and no definition stores it.
+inline constexpr std::string_view kNextIdentityFunctionName = "(identity nextval)";
+
+// The value of DEFAULT in a write. That of an identity column needs no privilege on the sequence.
+ExpressionPtr MakeDefaultValue(const ColumnDefinition& column);
+
 // Registers the sequence functions, current_schema, current_schemas, and the conversions to
 // regclass, regtype, regnamespace and regrole. Idempotent and thread-safe. Catalog::Decode() calls
 // it.

@@ -11,6 +11,9 @@ namespace snapshard::sql {
 namespace {
 
 constexpr size_t kObjectCost = 10'000;  // For AddWork(): to store or drop one definition.
+// The manager sends the whole catalog to a new coordinator in one message, of at most 256 MiB. It
+// rejects a change of any but the newest catalog, so concurrent DDL cannot exceed the limit either.
+constexpr size_t kMaxCatalogSize = size_t{128} << 20;
 
 // Shortens the longer part first, as PostgreSQL does.
 std::string JoinName(std::string_view table, std::string_view detail, std::string_view suffix) {
@@ -27,7 +30,19 @@ std::string JoinName(std::string_view table, std::string_view detail, std::strin
 }  // namespace
 
 Status DdlEditor::Apply(const ast::Ddl& statement) {
-  return std::visit([&](const auto& node) { return Apply(node); }, statement.node);
+  // An object of a role that is not in the catalog would count as the administrator's.
+  const AccessContext& access = options_.access;
+  if (!access.is_administrator && catalog_->FindRole(access.role) == nullptr) {
+    return MakeError(sql_state::kUndefinedObject, R"(the current role "{}" was dropped)",
+                     access.role);
+  }
+  const size_t max_size = std::max(kMaxCatalogSize, catalog_->GetEncodedSize());
+  RETURN_IF_ERROR(std::visit([&](const auto& node) { return Apply(node); }, statement.node));
+  if (catalog_->GetEncodedSize() <= max_size) return {};
+  return MakeError(
+      sql_state::kProgramLimitExceeded,
+      "the definitions of all objects would take {} bytes, above the limit of {} bytes",
+      catalog_->GetEncodedSize(), kMaxCatalogSize);
 }
 
 Status DdlEditor::Apply(const ast::DoBlock& block) {

@@ -146,6 +146,8 @@ Status DdlEditor::RenameObject(const ast::Rename& statement) {
   if (object.kind == ObjectKind::kSchema) {
     ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveSchema(object.relation.name));
     RETURN_IF_ERROR(CheckOwner(*schema, "schema"));
+    // The new name could be in another role's search path.
+    RETURN_IF_ERROR(CheckSuperuser("rename schema"));
     RETURN_IF_ERROR(CheckNewSchemaName(statement.new_name));
     SchemaDefinition renamed = *schema;
     renamed.name = statement.new_name;

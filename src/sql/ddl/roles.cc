@@ -176,9 +176,9 @@ Result<std::vector<ObjectId>> DdlEditor::ResolveGrantObjects(
       continue;
     }
     for (const OwnedObject* object : ListOwnedObjects(*catalog_)) {
-      const bool is_sequence = catalog_->Find<SequenceDefinition>(object->id) != nullptr;
-      if (object->schema_id == schema->id && is_sequence == is_for_sequences)
-        ids.push_back(object->id);
+      const Relation relation = catalog_->FindRelation(object->id);
+      if (object->schema_id != schema->id || !relation.Exists()) continue;
+      if ((relation.sequence != nullptr) == is_for_sequences) ids.push_back(object->id);
     }
   }
   return ids;

@@ -82,17 +82,20 @@ void PlanForeignKey(const TableReference& child, const ForeignKeyDefinition& key
     for (size_t index = 0; index < row.size(); ++index) {
       const ColumnDefinition& column = table->columns[key.columns[index]];
       names.push_back(column.name);
-      values.push_back(FormatValue(column.type, row[index], settings));
+      values.push_back(row[index].IsNull() ? "null"
+                                           : FormatValue(column.type, row[index], settings));
     }
     return Error{
         .code = sql_state::kForeignKeyViolation,
         .message =
             fmt::format("insert or update on table \"{}\" violates foreign key constraint \"{}\"",
                         table->name, key.name),
-        .detail = fmt::format("Key ({})=({}) is not present in table \"{}\".",
-                              fmt::join(names, ", "), fmt::join(values, ", "), parent_name),
+        .detail = fmt::format("Key is not present in table \"{}\".", parent_name),
         .table_name = table->name,
-        .constraint_name = key.name};
+        .constraint_name = key.name,
+        .row_detail = fmt::format("Key ({})=({}) is not present in table \"{}\".",
+                                  fmt::join(names, ", "), fmt::join(values, ", "), parent_name),
+        .row_table_id = table->id};
   };
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "sql/catalog/catalog_functions.h"
 #include "sql/expression/resolver.h"
 #include "sql/planner/deferrable_keys.h"
 
@@ -390,7 +391,7 @@ std::vector<Assignment> ForeignKeyPlanner::MakeAssignments(const Step& step,
     const ColumnDefinition& column = columns[step.key.columns[index]];
     ExpressionPtr value = MakeConstant({}, column.type);
     if (step.GetAction() == ReferentialAction::kSetDefault && column.default_value)
-      value = column.default_value;
+      value = MakeDefaultValue(column);
     if (step.GetAction() == ReferentialAction::kCascade) {
       const Result<ExpressionPtr> converted = ExpressionResolver().Coerce(
           builder_.GetAnalysis().MakeReference(step.columns[key_size + index]), column.type,

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "sql/catalog/catalog_functions.h"
 #include "sql/planner/analysis.h"
 
 namespace snapshard::sql {
@@ -129,6 +130,7 @@ bool HasDependentCalls(const BoundStatement& statement) {
     VisitNodes(subquery.plan, add_node);
     add_names(subquery.value);
   }
+  if (names.contains(kNextIdentityFunctionName)) names.insert("nextval");
   const bool reads_sequence = names.contains("currval") || names.contains("lastval");
   const bool reads_setting = names.contains("current_setting") ||
                              names.contains("current_schema") || names.contains("current_schemas");
