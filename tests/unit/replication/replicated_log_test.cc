@@ -147,6 +147,7 @@ TEST_F(ReplicatedLogTest, ElectsAPrimaryWithARestartedMemberThatAloneReachesBoth
   group_.simulation.Partition(group_.GetNode(0), group_.GetNode(1));
   ASSERT_TRUE(group_.Commit(20));
   group_.GetNode(2).Kill();
+  group_.Propose();  // Member 0 then votes for no other log.
   group_.simulation.RunFor(seconds(3));
   StartAll();
   EXPECT_TRUE(group_.Commit(5, seconds(5)));
