@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "common/scoped_value.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/expression/resolver.h"
 #include "sql/planner/deferrable_keys.h"
@@ -180,6 +181,7 @@ PhysicalNode ForeignKeyPlanner::BuildPendingCheckRoot(ForeignKeyDefinition key, 
 }
 
 void ForeignKeyPlanner::BuildSteps() {
+  const ScopedValue is_building(is_building_steps_, true);
   // Building a step can add steps, and the checks depend on the complete set of actions.
   for (size_t index = 0; index < steps_.size(); ++index) {
     Step& step = steps_[index];
