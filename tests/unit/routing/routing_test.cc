@@ -201,7 +201,7 @@ TEST(RoutingTest, StalledChannelsOpenFewConnections) {
       hosts[{NodeRole::kData, group, index}] = std::to_string((group + index) % 24);
     }
   }
-  const auto topology = std::make_shared<const Topology>(hosts);
+  auto topology = std::make_shared<const Topology>(hosts);
   SilentNetwork sockets;
   RoutingNetwork links({environment.loop, sockets, environment.node_id, [&] { return topology; }},
                        {});
