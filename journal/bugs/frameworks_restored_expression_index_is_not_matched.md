@@ -12,6 +12,7 @@ Found by the model-run tests of the area `frameworks`. Line numbers are those of
   The same 42P10 follows the restore of a key (a || b), or of a predicate with LIKE or lower(), on varchar columns.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `IsSameKey()` ignores casts that keep the value at every depth, and serves lookups, predicates and `ON CONFLICT`. Existing
+indexes need no change.
 
 Test: `tests/regressions/frameworks_restored_expression_index_is_not_matched.py`.

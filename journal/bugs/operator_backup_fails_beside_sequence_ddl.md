@@ -12,6 +12,7 @@ has the same effect. With 100 serial columns, 3 of 10 backups failed.
 sequence was altered or dropped after the snapshot. src/backup/backup.cc:95 repeats only the import of the snapshot, and not ReadSchema (line 102).
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: all counters are read concurrently, before the schema is formatted, and only the removal of a counter fails the read. The
+backup then takes a new snapshot.
 
 Test: `tests/regressions/operator_backup_fails_beside_sequence_ddl.py`.

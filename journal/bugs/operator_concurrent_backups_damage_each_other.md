@@ -11,6 +11,7 @@ Found by the model-run tests of the area `operator`. Line numbers are those of t
 complete, and both processes then write the same file names, each from its own snapshot.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a backup creates `manifest.json` with `O_EXCL` before any other file, so the second one is refused. The script now also fails
+if one backup replaces the other.
 
 Test: `tests/regressions/operator_concurrent_backups_damage_each_other.py`.

@@ -11,6 +11,8 @@ Found by the model-run tests of the area `operator`. Line numbers are those of t
 and ALTER TABLE checks neither the dependent views' printed text (src/sql/catalog/format.cc:96) nor the size of the printed table.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `snapshard_backup_steps` has the error of each statement. The backup saves everything, names those statements and exits with
+1; a restore omits them. The rows of a table whose definition exceeds 16 MiB stay in the files. The dump also no longer runs in a
+task that a timeout destroys while it is preempted.
 
 Test: `tests/regressions/operator_ddl_makes_every_backup_fail.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `operator`. Line numbers are those of t
 src/sql/ddl/table_creation.cc:141 keeps it when the primary key is dropped. src/sql/system_catalog/relation_tables.cc:78 has the same test for pg_dump.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a backup and `pg_dump` state the distribution whenever `CREATE TABLE` would choose another one. The restored table then
+counts as explicitly distributed.
 
 Test: `tests/regressions/operator_restore_changes_distribution_column.py`.

@@ -3,9 +3,12 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <boost/json.hpp>
+#include <fcntl.h>
+#include <unistd.h>
 #include <zstd.h>
 
 #include <algorithm>
+#include <system_error>
 
 #include "cluster/files.h"
 #include "crypto/crypto.h"
@@ -74,7 +77,18 @@ Result<Manifest> ParseManifest(const Path& path, std::string_view text) try {
 Status ArchiveWriter::CreateDirectory() const {
   RETURN_IF_ERROR(cluster::CreatePrivateDirectories(directory_));
   ASSIGN_OR_RETURN(const auto names, GetSystemFileSystem().ListDirectory(directory_));
-  if (names.empty() || names == std::vector<std::string>{"lost+found"}) return {};
+  if (names.empty() || names == std::vector<std::string>{"lost+found"}) {
+    // Only one of several concurrent backups creates this file. Finish() replaces it.
+    const Path path = directory_ / kManifestFileName;
+    if (const int file = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0600); file >= 0) {
+      close(file);
+      return {};
+    }
+    if (const int error_number = errno; error_number != EEXIST) {
+      return MakeError(sql_state::kIoError, "could not create \"{}\": {}", path.string(),
+                       std::generic_category().message(error_number));
+    }
+  }
   return MakeError(sql_state::kDuplicateObject, "directory \"{}\" is not empty",
                    directory_.string());
 }

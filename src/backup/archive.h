@@ -36,7 +36,7 @@ class ArchiveWriter {
  public:
   explicit ArchiveWriter(Path directory) : directory_(std::move(directory)) {}
 
-  // Refuses a directory that is not empty.
+  // Refuses a directory that is not empty, and otherwise makes it so for any other backup.
   Status CreateDirectory() const;
   Status WriteChunk(Chunk chunk, std::string_view rows);
   // Adds the written chunks to `manifest`. The backup is complete and durable on return.

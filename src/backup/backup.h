@@ -14,7 +14,8 @@ struct Options {
   size_t job_count = 8;
 };
 
-// Writes the schema and all rows of one snapshot into a new or empty directory.
+// Writes the schema and all rows of one snapshot into a new or empty directory. If a restore would
+// omit a definition, it completes the backup and then fails.
 Status BackUp(const Options& options);
 
 // Loads a backup into an empty cluster. Changes nothing unless every file is intact.

@@ -1,9 +1,13 @@
 #include "backup/client.h"
 
+#include <thread>
+
 namespace snapshard::backup {
 namespace {
 
 constexpr Duration kConnectTimeout = std::chrono::seconds(30);
+constexpr int kMaxAttemptCount = 10;
+constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -45,6 +49,17 @@ Result<std::vector<Client>> ConnectJobs(const Options& options, Duration timeout
     clients.push_back(std::move(client));
   }
   return clients;
+}
+
+Status RunWithRetries(const std::function<Status()>& run) {
+  for (int attempt = 1;; ++attempt) {
+    Status status = run();
+    const bool is_retryable = status.HasCode(sql_state::kSerializationFailure) ||
+                              status.HasCode(sql_state::kDeadlockDetected) ||
+                              status.HasCode(sql_state::kCannotConnectNow);
+    if (!is_retryable || attempt == kMaxAttemptCount) return status;
+    std::this_thread::sleep_for(kRetryDelay);
+  }
 }
 
 }  // namespace snapshard::backup

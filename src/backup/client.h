@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -27,5 +28,8 @@ class Client {
 };
 
 Result<std::vector<Client>> ConnectJobs(const Options& options, Duration timeout);
+
+// Repeats `run` after the errors of a failover or a deadlock that prove that it has not committed.
+Status RunWithRetries(const std::function<Status()>& run);
 
 }  // namespace snapshard::backup

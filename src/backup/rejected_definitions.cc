@@ -2,23 +2,36 @@
 
 #include <absl/strings/str_replace.h>
 
+#include <algorithm>
+
 namespace snapshard::backup {
 namespace {
 
-// Each returns the statements that drop and create the member {1} of the table of a COPY target
-// {0}.
-constexpr std::string_view kCheckQuery = R"(
-    SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname),
-           format('ALTER TABLE %s ADD CONSTRAINT %I %s NOT VALID', conrelid::regclass, conname,
-                  pg_get_constraintdef(oid))
-    FROM pg_catalog.pg_constraint WHERE conrelid = ({0}) AND conname = {1} AND contype = 'c')";
-constexpr std::string_view kIndexQuery = R"(
-    SELECT format('DROP INDEX %s', oid::regclass), pg_get_indexdef(oid)
-    FROM pg_catalog.pg_index JOIN pg_catalog.pg_class ON oid = indexrelid
-    WHERE indrelid = ({0}) AND relname = {1} AND (indexprs IS NOT NULL OR indpred IS NOT NULL))";
-constexpr std::string_view kTableQuery = R"(
-    SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-    WHERE starts_with({}, format('%I.%I ', nspname, relname)))";
+// Lists what can reject a row for the COPY target {0}: a statement that drops it, and one that
+// creates it again. A generated column has a description instead, and comes last. Dropping a
+// primary key rewrites the table, so it is listed only if it has the name {1}.
+constexpr std::string_view kDefinitionQuery = R"(
+    WITH t AS (
+      SELECT c.oid AS id, format('%I.%I', nspname, relname) AS name
+      FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+      WHERE starts_with({0}, format('%I.%I ', nspname, relname))),
+    constraints AS (
+      SELECT c.oid, conname, conindid, 'TABLE ' || name AS owner
+      FROM t JOIN pg_catalog.pg_constraint c ON conrelid = id
+      WHERE contype <> 'p' OR conname = {1}
+      UNION SELECT c.oid, conname, conindid, format('DOMAIN %s', contypid::regtype)
+      FROM t JOIN pg_catalog.pg_attribute ON attrelid = id
+      JOIN pg_catalog.pg_constraint c ON contypid = atttypid)
+    SELECT format('ALTER %s DROP CONSTRAINT %I', owner, conname),
+           format('ALTER %s ADD CONSTRAINT %I %s', owner, conname, pg_get_constraintdef(oid)), ''
+    FROM constraints
+    UNION ALL SELECT format('DROP INDEX %s', indexrelid::regclass), pg_get_indexdef(indexrelid), ''
+    FROM t JOIN pg_catalog.pg_index ON indrelid = id
+    WHERE NOT indisprimary AND indexrelid NOT IN (SELECT conindid FROM constraints)
+    UNION ALL SELECT format('ALTER TABLE %s DROP COLUMN %I CASCADE', name, attname), '',
+           format('generated column %s.%I and all that depends on it', name, attname)
+    FROM t JOIN pg_catalog.pg_attribute ON attrelid = id WHERE attgenerated = 's'
+    ORDER BY 3, 1)";
 
 std::string QuoteLiteral(const std::string& text) {
   return "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'";
@@ -26,45 +39,103 @@ std::string QuoteLiteral(const std::string& text) {
 
 }  // namespace
 
-bool RejectedDefinitions::OmitStatement(const std::string& statement, const Error& error) {
-  const std::string_view error_class(error.code.characters.data(), 2);
-  const bool is_omitted = statement.starts_with("CREATE VIEW ")
-                              ? error_class == "0A" || error_class == "22" || error_class == "42"
-                              : omitted_count_ > 0 && error.code == sql_state::kUndefinedTable;
-  if (is_omitted) RecordOmission(statement, error);
-  return is_omitted;
+bool IsRejection(const Status& status) {
+  static constexpr std::string_view kErrorClasses[] = {"0A", "0L", "22", "23",
+                                                       "2B", "3F", "42", "54"};
+  if (status.IsOk()) return false;
+  return status.HasCode(sql_state::kObjectNotInPrerequisiteState) ||
+         std::ranges::count(kErrorClasses, status.GetError().code.GetText().substr(0, 2)) > 0;
 }
 
-Status RejectedDefinitions::DropViolatedDefinition(Client& client, const Chunk& chunk,
-                                                   const Error& error) {
-  const bool is_check = error.code == sql_state::kCheckViolation;
-  const std::string query =
-      fmt::format(fmt::runtime(is_check ? kCheckQuery : kIndexQuery),
-                  fmt::format(kTableQuery, QuoteLiteral(chunk.copy_target + " ")),
-                  QuoteLiteral(error.constraint_name));
-  ASSIGN_OR_RETURN(const auto rows, client.ReadRows(query, 2));
-  if (rows.empty()) return error;
-  const std::string& creation = rows[0][1];
-  if (is_check) {
-    fmt::print(stderr, "restore: some rows violate this check: {}\n", creation);
-    check_statements_.push_back(creation);
-  } else {
-    RecordOmission(creation, error);
+std::string DescribeStatement(std::string_view statement) {
+  constexpr size_t kMaxSize = 10'000;
+  if (statement.starts_with("CREATE ROLE "))
+    statement = statement.substr(0, statement.find(" PASSWORD "));
+  return fmt::format("{}{}", statement.substr(0, kMaxSize),
+                     statement.size() > kMaxSize ? "..." : "");
+}
+
+Status RejectedDefinitions::RunStatements(const std::vector<std::string>& statements) {
+  const auto run_statement = [&](const std::string& statement) {
+    return RunWithRetries([&] { return client_.Query(statement).GetStatus(); });
+  };
+  for (const std::string& statement : statements) {
+    const Status status = run_statement(statement);
+    if (!IsRejection(status)) {
+      RETURN_IF_ERROR(status);
+      continue;
+    }
+    const bool adds_constraint =
+        statement.starts_with("ALTER ") && statement.find(" ADD CONSTRAINT ") != std::string::npos;
+    Status unvalidated = adds_constraint ? run_statement(statement + " NOT VALID") : status;
+    if (IsRejection(unvalidated)) {
+      RecordOmission(statement, status.GetError());
+    } else if (!unvalidated.IsOk()) {
+      return unvalidated;
+    } else if (status.HasCode(sql_state::kForeignKeyViolation)) {
+      RecordOmission("the validation of " + statement, status.GetError());
+    } else {
+      // A check can depend on the time or the session, so the source's rows may violate it too.
+      fmt::print(stderr, "restore: some rows violate this check: {} NOT VALID\n",
+                 DescribeStatement(statement));
+    }
   }
-  return client.Query(rows[0][0]).GetStatus();
+  return {};
+}
+
+Result<bool> RejectedDefinitions::DropViolatedDefinition(const Chunk& chunk, const Error& error,
+                                                         const std::function<Status()>& copy_row) {
+  ASSIGN_OR_RETURN(
+      const auto definitions,
+      client_.ReadRows(fmt::format(kDefinitionQuery, QuoteLiteral(chunk.copy_target + " "),
+                                   QuoteLiteral(error.constraint_name)),
+                       3));
+  // An error of an expression names no definition, so they are dropped until the outcome changes.
+  std::string removals = "BEGIN";
+  for (const std::vector<std::string>& definition : definitions) {
+    removals += ";" + definition[0];
+    const Status status = RunWithRetries([&]() -> Status {
+      Status outcome = client_.Query(removals).GetStatus();
+      if (outcome.IsOk()) outcome = copy_row();
+      RETURN_IF_ERROR(client_.Query("ROLLBACK").GetStatus());
+      return outcome;
+    });
+    if (status.HasCode(error.code) && status.GetError().message == error.message) continue;
+    if (!IsRejection(status)) RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(RunWithRetries([&] { return client_.Query(definition[0]).GetStatus(); }));
+    if (definition[1].empty()) {
+      RecordOmission(definition[2], error);
+    } else {
+      dropped_statements_.push_back(definition[1]);
+    }
+    return true;
+  }
+  return false;
+}
+
+void RejectedDefinitions::RecordOmittedRows(const Chunk& chunk, size_t first_line, size_t row_count,
+                                            const Error& error) {
+  fmt::print(stderr, "restore: omitted {} rows of {}, from line {} of {}: {}\n", row_count,
+             chunk.copy_target, first_line, chunk.file_name, error.message);
+  omitted_row_count_ += row_count;
 }
 
 Status RejectedDefinitions::GetStatus() const {
-  if (omitted_count_ == 0) return {};
+  if (omitted_row_count_ > 0) {
+    return MakeError(sql_state::kInvalidObjectDefinition,
+                     "the {} rows and {} statements above were omitted; the rest was restored",
+                     omitted_row_count_, omitted_statement_count_);
+  }
+  if (omitted_statement_count_ == 0) return {};
   return MakeError(sql_state::kInvalidObjectDefinition,
                    "all rows were restored, but the {} statements above were omitted; correct and "
                    "run them",
-                   omitted_count_);
+                   omitted_statement_count_);
 }
 
-void RejectedDefinitions::RecordOmission(const std::string& statement, const Error& error) {
-  fmt::print(stderr, "restore: omitted {}: {}\n", statement, error.message);
-  ++omitted_count_;
+void RejectedDefinitions::RecordOmission(std::string_view statement, const Error& error) {
+  fmt::print(stderr, "restore: omitted {}: {}\n", DescribeStatement(statement), error.message);
+  ++omitted_statement_count_;
 }
 
 }  // namespace snapshard::backup

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "backup/archive.h"
@@ -8,26 +10,38 @@
 
 namespace snapshard::backup {
 
-// The definitions of a backup that this release evaluates differently from the one that accepted
-// them. None of them may keep a restore from loading the rows.
+// Whether the server has refused the statement for its own contents, so that it has had no effect.
+// False for success, and for a failure of the connection or the cluster.
+bool IsRejection(const Status& status);
+// Returns `statement` for a message: shortened, and without a password verifier.
+std::string DescribeStatement(std::string_view statement);
+
+// The definitions of a backup that this release refuses, or that its rows no longer satisfy. None
+// of them may keep a restore from loading the rows.
 class RejectedDefinitions {
  public:
-  // Returns whether the restore continues without `statement`, which has failed with `error`: it
-  // creates a view, or refers to an omitted object.
-  bool OmitStatement(const std::string& statement, const Error& error);
-  // Drops the check, or the unique index with an expression, that a row of `chunk` has violated.
-  // Returns `error` if it names neither.
-  Status DropViolatedDefinition(Client& client, const Chunk& chunk, const Error& error);
-  // These add the dropped checks as NOT VALID.
-  const std::vector<std::string>& GetCheckStatements() const { return check_statements_; }
-  // Fails if a statement was omitted.
+  explicit RejectedDefinitions(Client& client) : client_(client) {}
+
+  // Omits the statements that are rejected, except for a constraint that can be NOT VALID.
+  Status RunStatements(const std::vector<std::string>& statements);
+  // Drops the definition because of which `copy_row`, which loads a row of `chunk` on the client,
+  // has failed with `error`. Returns false if there is none.
+  Result<bool> DropViolatedDefinition(const Chunk& chunk, const Error& error,
+                                      const std::function<Status()>& copy_row);
+  // These recreate the dropped definitions.
+  const std::vector<std::string>& GetDroppedStatements() const { return dropped_statements_; }
+  void RecordOmittedRows(const Chunk& chunk, size_t first_line, size_t row_count,
+                         const Error& error);
+  // Fails if anything was omitted.
   Status GetStatus() const;
 
  private:
-  void RecordOmission(const std::string& statement, const Error& error);
+  void RecordOmission(std::string_view statement, const Error& error);
 
-  std::vector<std::string> check_statements_;
-  size_t omitted_count_ = 0;
+  Client& client_;
+  std::vector<std::string> dropped_statements_;
+  size_t omitted_statement_count_ = 0;
+  size_t omitted_row_count_ = 0;
 };
 
 }  // namespace snapshard::backup

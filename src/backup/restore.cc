@@ -1,4 +1,4 @@
-#include <thread>
+#include <algorithm>
 
 #include "backup/archive.h"
 #include "backup/backup.h"
@@ -12,19 +12,6 @@ namespace {
 // The server is silent while it validates a foreign key.
 constexpr Duration kTimeout = std::chrono::hours(24);
 constexpr size_t kCopyMessageSize = size_t{64} << 10;
-constexpr int kMaxAttemptCount = 10;
-constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
-
-// Repeats `run` after the errors of a failover that prove that it has not committed.
-Status RunWithRetries(Function<Result<uint64_t>()> run) {
-  for (int attempt = 1;; ++attempt) {
-    Status status = run().GetStatus();
-    const bool is_retryable = status.HasCode(sql_state::kSerializationFailure) ||
-                              status.HasCode(sql_state::kCannotConnectNow);
-    if (!is_retryable || attempt == kMaxAttemptCount) return status;
-    std::this_thread::sleep_for(kRetryDelay);
-  }
-}
 
 Status AddContext(const Status& status, std::string_view context) {
   if (status.IsOk()) return {};
@@ -33,29 +20,43 @@ Status AddContext(const Status& status, std::string_view context) {
   return error;
 }
 
-Status RunStatements(Client& client, const std::vector<std::string>& statements,
-                     RejectedDefinitions& rejected) {
-  for (const std::string& statement : statements) {
-    const Status status = RunWithRetries([&] { return client.Query(statement); });
-    if (status.IsOk() || rejected.OmitStatement(statement, status.GetError())) continue;
-    return AddContext(status, statement.substr(0, statement.find(" PASSWORD ")));
-  }
-  return {};
+// Whether a COPY has had no effect, and may succeed for a part of its rows.
+bool IsRowFailure(const Status& status) {
+  return IsRejection(status) || status.HasCode(sql_state::kOutOfMemory);
 }
 
-Status LoadChunk(Client& client, const ArchiveReader& reader, const Chunk& chunk) {
-  ASSIGN_OR_RETURN(const std::string rows, reader.ReadChunk(chunk));
-  const auto copy_rows = [&] {
-    std::string_view unsent_rows = rows;
-    const auto produce_data = [&](std::string& data) {
-      data.append(unsent_rows.substr(0, kCopyMessageSize));
-      unsent_rows.remove_prefix(data.size());
-      return Status();
-    };
-    return client.Query(fmt::format("COPY {} FROM STDIN", chunk.copy_target),
-                        {.produce_copy_data = produce_data});
+Status CopyRows(Client& client, const Chunk& chunk, std::string_view rows) {
+  const auto produce_data = [&](std::string& data) {
+    data.append(rows.substr(0, kCopyMessageSize));
+    rows.remove_prefix(data.size());
+    return Status();
   };
-  return AddContext(RunWithRetries(copy_rows), chunk.file_name);
+  const std::string sql = fmt::format("COPY {} FROM STDIN", chunk.copy_target);
+  return client.Query(sql, {.produce_copy_data = produce_data}).GetStatus();
+}
+
+// Loads `rows`, which start at `first_line` of `chunk`, in halves until a failure is that of one
+// row.
+Status LoadByBisection(Client& client, const Chunk& chunk, std::string_view rows, size_t first_line,
+                       RejectedDefinitions& rejected) {
+  const auto copy_rows = [&] { return CopyRows(client, chunk, rows); };
+  Status status = RunWithRetries(copy_rows);
+  if (!IsRowFailure(status)) return status;
+  const size_t row_count = std::ranges::count(rows, '\n');
+  const bool is_table_missing =
+      status.HasCode(sql_state::kUndefinedTable) || status.HasCode(sql_state::kInvalidSchemaName);
+  if (row_count > 1 && !is_table_missing) {
+    size_t size = 0;
+    for (size_t index = 0; index < row_count / 2; ++index) size = rows.find('\n', size) + 1;
+    RETURN_IF_ERROR(LoadByBisection(client, chunk, rows.substr(0, size), first_line, rejected));
+    return LoadByBisection(client, chunk, rows.substr(size), first_line + row_count / 2, rejected);
+  }
+  if (!IsRejection(status)) return status;
+  ASSIGN_OR_RETURN(const bool is_dropped,
+                   rejected.DropViolatedDefinition(chunk, status.GetError(), copy_rows));
+  if (is_dropped) return LoadByBisection(client, chunk, rows, first_line, rejected);
+  rejected.RecordOmittedRows(chunk, first_line, row_count, status.GetError());
+  return {};
 }
 
 Status ProcessChunks(std::string_view activity, size_t job_count, const std::vector<Chunk>& chunks,
@@ -77,26 +78,27 @@ Status CheckClusterIsEmpty(Client& client) {
                    "the cluster is not empty: it has schemas, relations, roles or grants");
 }
 
-// Leaves in `chunks` those that violated a definition, which it drops.
+// Leaves in `chunks` those that may have failed because of a definition that it has dropped since.
 Status LoadChunks(std::vector<Client>& clients, const ArchiveReader& reader,
                   std::vector<Chunk>& chunks, RejectedDefinitions& rejected) {
   std::mutex mutex;
-  // By COPY target and constraint name.
-  std::map<std::pair<std::string, std::string>, std::pair<Chunk, Error>> violations;
-  const auto load_chunk = [&](size_t job_index, const Chunk& chunk) {
-    Status status = LoadChunk(clients[job_index], reader, chunk);
-    if (!status.HasCode(sql_state::kCheckViolation) && !status.HasCode(sql_state::kUniqueViolation))
-      return status;
+  const auto load_chunk = [&](size_t job_index, const Chunk& chunk) -> Status {
+    ASSIGN_OR_RETURN(const std::string rows, reader.ReadChunk(chunk));
+    const Status status = RunWithRetries([&] { return CopyRows(clients[job_index], chunk, rows); });
+    if (!IsRowFailure(status)) return AddContext(status, chunk.file_name);
     const std::scoped_lock lock(mutex);
     chunks.push_back(chunk);
-    violations.try_emplace({chunk.copy_target, status.GetError().constraint_name}, chunk,
-                           status.GetError());
-    return Status();
+    return {};
   };
   RETURN_IF_ERROR(ProcessChunks("restore", clients.size(), std::exchange(chunks, {}), load_chunk));
-  for (const auto& [key, violation] : violations) {
+  const size_t dropped_count = rejected.GetDroppedStatements().size();
+  while (!chunks.empty() && rejected.GetDroppedStatements().size() == dropped_count) {
+    const Chunk& chunk = chunks.back();
+    ASSIGN_OR_RETURN(const std::string rows, reader.ReadChunk(chunk));
     RETURN_IF_ERROR(
-        rejected.DropViolatedDefinition(clients.front(), violation.first, violation.second));
+        AddContext(LoadByBisection(clients.front(), chunk, rows, 1, rejected), chunk.file_name));
+    chunks.pop_back();
+    fmt::print(stderr, "restore: {} failed parts remain\n", chunks.size());
   }
   return {};
 }
@@ -104,13 +106,13 @@ Status LoadChunks(std::vector<Client>& clients, const ArchiveReader& reader,
 Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader,
                   RejectedDefinitions& rejected) {
   const Manifest& manifest = reader.GetManifest();
-  RETURN_IF_ERROR(RunStatements(clients.front(), manifest.statements_before_data, rejected));
+  RETURN_IF_ERROR(rejected.RunStatements(manifest.statements_before_data));
   for (std::vector<Chunk> chunks = manifest.chunks; !chunks.empty();) {
     RETURN_IF_ERROR(LoadChunks(clients, reader, chunks, rejected));
   }
-  RETURN_IF_ERROR(RunStatements(clients.front(), rejected.GetCheckStatements(), rejected));
+  RETURN_IF_ERROR(rejected.RunStatements(rejected.GetDroppedStatements()));
   fmt::print(stderr, "restore: foreign keys, sequences and roles\n");
-  return RunStatements(clients.front(), manifest.statements_after_data, rejected);
+  return rejected.RunStatements(manifest.statements_after_data);
 }
 
 }  // namespace
@@ -122,7 +124,7 @@ Status Restore(const Options& options) {
   RETURN_IF_ERROR(ProcessChunks(
       "verify", clients.size(), reader.GetManifest().chunks,
       [&](size_t, const Chunk& chunk) { return reader.ReadChunk(chunk).GetStatus(); }));
-  RejectedDefinitions rejected;
+  RejectedDefinitions rejected(clients.front());
   RETURN_IF_ERROR(AddContext(LoadBackup(clients, reader, rejected),
                              "the restore is incomplete; repeat it on a new cluster"));
   RETURN_IF_ERROR(rejected.GetStatus());

@@ -77,6 +77,23 @@ Task<Status> AddGroup(VerificationState& state, GroupId group) {
   co_return Status();
 }
 
+// A report has `violation_text` between the number of violations and the example.
+Task<Status> CheckConstraints(VerificationState& state, Session& session,
+                              std::span<const sql::VerificationPlan::Constraint> constraints,
+                              std::string_view violation_text) {
+  for (const auto& [description, query] : constraints) {
+    const auto values = co_await ReadRow(*session.connection, query, 2);
+    if (!values.IsOk()) {
+      state.ReportProblem(description + " could not be checked");
+      co_return values.GetStatus();
+    }
+    if (values->front() == "0") continue;
+    state.ReportProblem(fmt::format("{}: {} {} ({})", description, values->front(), violation_text,
+                                    absl::Utf8SafeCHexEscape(values->back())));
+  }
+  co_return Status();
+}
+
 Task<Status> RunChecks(VerificationState& state, Session& session, GroupId group_count) {
   CO_RETURN_IF_ERROR(co_await RunConcurrently(state.loop, group_count, [&](size_t group) {
     return AddGroup(state, static_cast<GroupId>(group));
@@ -87,18 +104,13 @@ Task<Status> RunChecks(VerificationState& state, Session& session, GroupId group
   }
   for (const std::string& description : session.plan.stale_indexes)
     state.ReportProblem(description + ": its rebuild after an upgrade has not finished");
-  for (const auto& [description, query] : session.plan.foreign_keys) {
-    const auto values = co_await ReadRow(*session.connection, query, 2);
-    if (!values.IsOk()) {
-      state.ReportProblem(description + " could not be checked");
-      co_return values.GetStatus();
-    }
-    if (values->front() == "0") continue;
-    state.ReportProblem(fmt::format("{}: {} rows reference no row\n  missing: key ({})",
-                                    description, values->front(),
-                                    absl::Utf8SafeCHexEscape(values->back())));
-  }
-  co_return Status();
+  CO_RETURN_IF_ERROR(co_await CheckConstraints(state, session, session.plan.deferrable_keys,
+                                               "keys are duplicated\n  example: key"));
+  CO_RETURN_IF_ERROR(
+      co_await CheckConstraints(state, session, session.plan.enum_columns,
+                                "rows have a label that the enum lacks\n  example: value"));
+  co_return co_await CheckConstraints(state, session, session.plan.foreign_keys,
+                                      "rows reference no row\n  missing: key");
 }
 
 }  // namespace

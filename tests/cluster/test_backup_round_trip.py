@@ -190,12 +190,16 @@ def test_object_names_that_do_not_resolve_are_restored(start_cluster, tmp_path):
     pytest.param("CREATE VIEW w AS SELECT 1 AS a; CREATE VIEW v AS TABLE w; "
                  "CREATE OR REPLACE VIEW w AS TABLE v", id="cycle"),
     pytest.param(f"CREATE TABLE t (a int); CREATE VIEW v AS SELECT {'NOT ' * 495}"
-                 "EXISTS (SELECT a FROM t); ALTER TABLE t ADD b int", id="depth"),
+                 "EXISTS (SELECT a FROM t); ALTER TABLE t RENAME a TO b", id="depth"),
 ])
 def test_a_backup_names_a_view_that_a_restore_could_not_create(start_cluster, tmp_path, statements):
     cluster = start_cluster(groups=1, coordinators=1)
-    cluster.connect().execute(statements)
+    cluster.connect().execute(f"CREATE TABLE accounts AS SELECT 7 AS id; {statements}")
     result = run_snapshard("backup", "--url", cluster.get_urls()[0], tmp_path, check=False)
     assert result.returncode != 0
-    assert "a restore would fail at view public.v" in result.stderr
-    assert not (tmp_path / "SHA256SUMS").exists()
+    assert "a restore would fail at CREATE VIEW public.v" in result.stderr
+    target = start_cluster(groups=1, coordinators=1)
+    result = run_snapshard("restore", "--url", target.get_urls()[0], tmp_path, check=False)
+    assert result.returncode != 0
+    assert "omitted CREATE VIEW public.v" in result.stderr
+    assert target.connect().execute("TABLE accounts").fetchall() == [(7,)]

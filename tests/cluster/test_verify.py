@@ -32,6 +32,12 @@ CREATE TABLE rates (id int PRIMARY KEY, rate text) DISTRIBUTE BY REPLICATION;
 INSERT INTO rates VALUES (9, 'rate-old');
 CREATE TABLE wrong_key (name text PRIMARY KEY);
 INSERT INTO wrong_key VALUES ('key-old');
+CREATE TYPE color AS ENUM ('label-old', 'element-old', 'red');
+CREATE TABLE painted (id int PRIMARY KEY, color color, colors color[]);
+INSERT INTO painted VALUES (1, 'label-old', NULL), (2, NULL, '{red,element-old}'),
+    (3, 'red', '{red,NULL}');
+CREATE TABLE seats (id int PRIMARY KEY, seat text CONSTRAINT seating UNIQUE DEFERRABLE);
+INSERT INTO seats VALUES (1, 'seat-one'), (2, 'seat-two'), (3, NULL), (4, NULL);
 CREATE TABLE intact (id int PRIMARY KEY, code text UNIQUE);
 INSERT INTO intact SELECT g, g FROM generate_series(1, 100) g;
 """
@@ -62,6 +68,14 @@ DAMAGES = [
     ("key-old=key-new", "data-*",
      r"table public.wrong_key: group \d has invalid rows \(1 found, 0 expected\)"
      r"\n  unexpected: row \(name=key-new\) \[it has the stored key .*key-old"),
+    ("label-old=label-new", "data-*",
+     r"column color of table public.painted: 1 rows have a label that the enum lacks"
+     r"\n  example: value \(label-new\)"),
+    ("element-old=element-new", "data-*", r"column colors of table public.painted: 1 rows"),
+    ("seat-two=seat-one", "data-*",
+     r"(?s)index seating of table public.seats: the entries differ.*"
+     r"unique constraint seating of table public.seats: 1 keys are duplicated"
+     r"\n  example: key \(seat-one\)"),
 ]
 
 
@@ -99,7 +113,8 @@ def test_names_planted_damage(damage_report, expected):
 
 def test_fails_only_the_damaged_checks(damage_report):
     assert damage_report.returncode != 0
-    assert f"{len(DAMAGES)} checks failed" in damage_report.stderr, damage_report.stdout
+    # The duplicate of a deferrable key also differs from its index entry.
+    assert f"{len(DAMAGES) + 1} checks failed" in damage_report.stderr, damage_report.stdout
 
 
 def test_accepts_a_cluster_under_load(cluster, connection):

@@ -1,6 +1,5 @@
 """Two backups that start together into one directory can both pass its emptiness check; both exit with 0 and SHA256SUMS exists, but the backup is damaged.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: operator action
 Promise: O18, O17
@@ -46,7 +45,7 @@ def reproduce(is_control):
                 if 0 in exit_statuses and check.returncode != 0:
                     violations.append(f"exit statuses {exit_statuses}: {operator_support.get_last_line(check.stderr)}")
                 elif not is_control and len(start_times) == 2:
-                    print(f"attempt {attempt}: both backups exited with 0, and one overwrote the other")
+                    violations.append(f"attempt {attempt}: both backups exited with 0, and one overwrote the other")
         finally:
             stop_event.set()
         return violations

@@ -6,6 +6,7 @@
 #include "sql/catalog/catalog_functions.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/implication.h"
+#include "sql/functions/registry.h"
 
 namespace snapshard::sql {
 namespace {
@@ -54,8 +55,23 @@ Status AddDistinctPosition(const TableDefinition& table, ColumnPosition position
 
 // Whether every element of `subset` equals one of `superset`.
 bool IsSubset(std::span<const ExpressionPtr> subset, std::span<const ExpressionPtr> superset) {
-  return std::ranges::all_of(
-      subset, [&](const ExpressionPtr& element) { return ContainsKey(superset, element); });
+  return std::ranges::all_of(subset, [&](const ExpressionPtr& element) {
+    return std::ranges::any_of(superset, [&](const auto& key) { return IsSameKey(key, element); });
+  });
+}
+
+// Equal text can have other casts in an index than in a statement: an index ignores IntervalStyle,
+// and format 1 converted dates and "char" otherwise. The result is only for comparison.
+ExpressionPtr NormalizeCasts(const ExpressionPtr& expression) {
+  Expression node = *expression;
+  for (ExpressionPtr& argument : node.arguments) argument = NormalizeCasts(argument);
+  if (node.kind == ExpressionKind::kCast) {
+    const Type source = expression->arguments[0]->type;
+    if (source.Is(TypeId::kChar) && node.type.Is(TypeId::kText)) return node.arguments[0];
+    if (const auto cast = FindCast(source, node.type); cast && node.function.definition != nullptr)
+      node.function.definition = cast->function;
+  }
+  return MakeExpression(std::move(node));
 }
 
 Result<std::vector<ObjectId>> CheckArbiters(const TableDefinition& table,
@@ -269,6 +285,7 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
                      element.expression != nullptr
                          ? BindExpression(scope, *element.expression)
                          : Bind(scope, ast::ColumnReference{.names = {element.column}}));
+    keys.back() = NormalizeCasts(keys.back());
   }
   ASSIGN_OR_RETURN(const ExpressionPtr predicate,
                    BindCondition(scope, {"index predicates", 0}, node.target_predicate));
@@ -277,12 +294,13 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
     if (!(index.is_unique || index.is_deferrable) || index.state != BuildState::kValid) continue;
     Expressions index_keys;
     for (const IndexKey& key : index.keys) {
-      index_keys.push_back(SubstituteColumns(key.expression, columns));
+      index_keys.push_back(NormalizeCasts(SubstituteColumns(key.expression, columns)));
     }
     const bool is_predicate_implied =
         index.predicate == nullptr ||
-        ImpliesPredicate(SplitConjuncts(predicate ? FoldConstants(predicate) : nullptr),
-                         FoldConstants(SubstituteColumns(index.predicate, columns)));
+        ImpliesPredicate(
+            SplitConjuncts(predicate ? NormalizeCasts(FoldConstants(predicate)) : nullptr),
+            NormalizeCasts(FoldConstants(SubstituteColumns(index.predicate, columns))));
     if (is_predicate_implied && IsSubset(keys, index_keys) && IsSubset(index_keys, keys)) {
       arbiters.push_back(index.id);
     }

@@ -4,6 +4,7 @@
 
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
+#include "sql/catalog/format.h"
 
 namespace snapshard::sql {
 
@@ -24,7 +25,15 @@ ExpressionResult CoerceToColumn(ExpressionResolver& resolver, ExpressionPtr valu
 ExpressionResult StatementBinder::PrepareStoredValue(const ExpressionPtr& value,
                                                      const ColumnDefinition& column,
                                                      ast::Position position) {
-  if (value == nullptr) return MakeDefaultValue(column);
+  if (value == nullptr) {
+    return RewriteExpression(MakeDefaultValue(column), [&](const ExpressionPtr& node) {
+      // A sequence function reads only the OID, and BindInsertRows() compares its call by address.
+      if (node->Has(Expression::kAsync) && node->arguments.size() == 1 &&
+          IsObjectConstant(*node->arguments[0]))
+        return node;
+      return IsObjectConstant(*node) ? UpdateObjectNames(catalog_, *access_, node) : nullptr;
+    });
+  }
   ExpressionResult result = CoerceToColumn(resolver_, RefreshParameter(value), column);
   if (result.IsOk()) return result;
   return AddPosition(result.GetStatus(), position);

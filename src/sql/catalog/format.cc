@@ -19,6 +19,8 @@ std::string FormatObjectName(const Catalog& catalog, const AccessContext& access
     const bool is_unfinished =
         relation.index != nullptr && relation.index->state == BuildState::kBuilding;
     if (relation.Exists() && !is_unfinished) return FormatRelationName(catalog, access, relation);
+  } else if (type.Is(TypeId::kRegtype)) {
+    if (auto name = FormatUserTypeOid(catalog, access, id)) return *std::move(name);
   } else if (type.Is(TypeId::kRegnamespace)) {
     if (const auto* schema = catalog.Find<SchemaDefinition>(id))
       return QuoteIdentifier(schema->name);
@@ -65,12 +67,7 @@ bool UsesAllColumns(const ViewReference& reference) {
 std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& access,
                                    const TableDefinition& table, const ExpressionPtr& expression,
                                    const SessionSettings& settings) {
-  const ExpressionPtr renamed = RewriteExpression(expression, [&](const ExpressionPtr& node) {
-    if (!IsObjectConstant(*node)) return ExpressionPtr();
-    const auto id = static_cast<ObjectId>(node->value.AsInteger());
-    return MakeConstant(Value::FromNamedOid(id, FormatObjectName(catalog, access, node->type, id)),
-                        node->type);
-  });
+  const ExpressionPtr renamed = UpdateObjectNames(catalog, access, expression);
   return FormatExpression(
       *ReplaceEnumTypes(renamed, [&](Type type) { return QualifyType(catalog, access, type); }),
       [&](uint32_t position) {
@@ -109,10 +106,39 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
   return ReplaceRelationNames(view.query_text, replacements);
 }
 
+bool NeedsDistributionClause(const TableDefinition& table) {
+  if (table.is_distribution_explicit) return true;
+  if (const auto* key = table.FindPrimaryKey(); key != nullptr && key->state == BuildState::kValid)
+    return table.distribution_column != key->keys[0].GetColumn();
+  const auto first = std::ranges::find_if(table.columns, [](const ColumnDefinition& column) {
+    return !column.is_dropped && column.type.IsComparable();
+  });
+  return first != table.columns.end() && table.distribution_column != first - table.columns.begin();
+}
+
+bool IsIdentitySequence(const Catalog& catalog, const SequenceDefinition& sequence) {
+  const auto* table = catalog.Find<TableDefinition>(sequence.owning_table_id);
+  if (table == nullptr) return false;
+  const ColumnDefinition& column = table->columns[sequence.owning_column];
+  return column.identity != IdentityKind::kNone &&
+         std::ranges::count(ListNamedRelations(column.default_value), sequence.id) > 0;
+}
+
+ExpressionPtr UpdateObjectNames(const Catalog& catalog, const AccessContext& access,
+                                const ExpressionPtr& expression) {
+  return RewriteExpression(expression, [&](const ExpressionPtr& node) {
+    if (!IsObjectConstant(*node)) return ExpressionPtr();
+    const auto id = static_cast<ObjectId>(node->value.AsInteger());
+    return MakeConstant(Value::FromNamedOid(id, FormatObjectName(catalog, access, node->type, id)),
+                        node->type);
+  });
+}
+
 bool IsObjectConstant(const Expression& node) {
-  return node.kind == ExpressionKind::kConstant && !node.value.IsNull() &&
-         (node.type.Is(TypeId::kRegclass) || node.type.Is(TypeId::kRegnamespace) ||
-          node.type.Is(TypeId::kRegrole));
+  if (node.kind != ExpressionKind::kConstant || node.value.IsNull()) return false;
+  if (node.type.Is(TypeId::kRegtype)) return node.value.AsInteger() >= kFirstUserObjectId;
+  return node.type.Is(TypeId::kRegclass) || node.type.Is(TypeId::kRegnamespace) ||
+         node.type.Is(TypeId::kRegrole);
 }
 
 bool UsesColumn(const ExpressionPtr& expression, ColumnPosition position) {

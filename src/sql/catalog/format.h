@@ -23,7 +23,16 @@ inline constexpr std::string_view kWholeRowAlias = "whole row";
 std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
                             const ViewDefinition& view);
 
-// Whether `node` is a constant that holds the OID of a relation, a schema or a role.
+// Whether DISTRIBUTE BY was written, or CREATE TABLE would now choose another distribution.
+bool NeedsDistributionClause(const TableDefinition& table);
+// False for any other sequence that an identity column owns, such as that of a former serial
+// column.
+bool IsIdentitySequence(const Catalog& catalog, const SequenceDefinition& sequence);
+
+// Gives each object constant its object's current name.
+ExpressionPtr UpdateObjectNames(const Catalog& catalog, const AccessContext& access,
+                                const ExpressionPtr& expression);
+// Whether `node` is a constant that holds the OID of a relation, a user type, a schema or a role.
 bool IsObjectConstant(const Expression& node);
 
 // In these, `expression` may be null.

@@ -36,7 +36,8 @@ Status DdlEditor::Apply(const ast::AlterDomain& statement) {
         MakeError(sql_state::kUndefinedObject, R"(constraint "{}" of domain "{}" does not exist)",
                   action.name, domain.name));
   }
-  StoreDomain(domain, action.kind == kAddConstraint || action.kind == kSetNotNull);
+  StoreDomain(domain, (action.kind == kAddConstraint && !action.constraints[0].is_not_valid) ||
+                          action.kind == kSetNotNull);
   return {};
 }
 
@@ -54,10 +55,9 @@ Status DdlEditor::AddDomainCheck(UserTypeDefinition& domain, const ast::Constrai
     return MakeErrorAt(constraint.position, sql_state::kSyntaxError,
                        "key constraints are not possible for domains");
   }
-  if (constraint.is_not_valid)
-    return MakeError(sql_state::kFeatureNotSupported, "NOT VALID on a domain is not supported");
   const TableDefinition table = domain.MakeValueTable();
   CheckDefinition check{.id = AllocateId()};
+  if (constraint.is_not_valid) check.state = BuildState::kNotValid;
   ASSIGN_OR_RETURN(check.name, GetConstraintName(table, constraint, "", "check"));
   ASSIGN_OR_RETURN(check.condition,
                    BindRowExpression(table, *constraint.check, StoredExpressionKind::kCheck));

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "sql/catalog/format.h"
+#include "sql/ddl/ddl_editor.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/tokens.h"
@@ -27,8 +28,10 @@ std::string DescribeUnsupportedNode(const Expression& node, StoredExpressionKind
   // It has the field names of the time of binding, which SQL cannot express after ALTER TABLE.
   if (node.kind == ExpressionKind::kRow && !node.value.IsNull()) return "a whole-row reference";
   // A restore assigns other OIDs, which changes the result for existing rows. A default affects
-  // none.
-  if (kind == StoredExpressionKind::kDefault || !IsObjectConstant(node)) return "";
+  // none. Released backups have regtype literals in every kind of expression.
+  if (kind == StoredExpressionKind::kDefault || !IsObjectConstant(node) ||
+      node.type.Is(TypeId::kRegtype))
+    return "";
   return fmt::format("a {} literal", node.type.ToString());
 }
 
@@ -79,6 +82,19 @@ Result<ast::StatementPointer> ParsePrintedStatement(std::string_view text) {
     return RemovePosition(rejected->error);
   }
   return statements->front();
+}
+
+RestoreSimulator::RestoreSimulator(const std::string& administrator)
+    : access_{.role = administrator, .is_administrator = true}, catalog_(*Catalog::Decode({})) {}
+
+Status RestoreSimulator::ApplyStatement(std::string_view text) {
+  ASSIGN_OR_RETURN(const auto statement, ParsePrintedStatement(text));
+  const EvaluationContext evaluation;
+  DdlEditor editor(*catalog_, {access_, evaluation, next_id_});
+  RETURN_IF_ERROR(editor.Apply(*statement->GetIf<ast::Ddl>()));
+  next_id_ += editor.GetUsedIdCount();
+  catalog_ = editor.GetCatalog();
+  return {};
 }
 
 Result<ast::StatementPointer> ReparseExpression(const ExpressionPtr& expression,

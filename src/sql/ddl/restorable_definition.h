@@ -12,6 +12,20 @@ namespace snapshard::sql {
 // Parses `text`, which is one printed statement. An error has no position.
 Result<ast::StatementPointer> ParsePrintedStatement(std::string_view text);
 
+// Applies the DDL of a restore to a private catalog that is initially empty.
+class RestoreSimulator {
+ public:
+  explicit RestoreSimulator(const std::string& administrator);
+
+  // A statement that fails has no effect.
+  Status ApplyStatement(std::string_view text);
+
+ private:
+  AccessContext access_;
+  std::shared_ptr<const Catalog> catalog_;
+  ObjectId next_id_ = kFirstUserObjectId;
+};
+
 // Prints `expression`, which is stored in `table`, and parses the text.
 Result<ast::StatementPointer> ReparseExpression(const ExpressionPtr& expression,
                                                 const TableDefinition& table,

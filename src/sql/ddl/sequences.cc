@@ -1,5 +1,6 @@
 #include <limits>
 
+#include "sql/catalog/format.h"
 #include "sql/catalog/sequence_state.h"
 #include "sql/ddl/ddl_editor.h"
 
@@ -91,8 +92,7 @@ Status DdlEditor::ApplySequenceOptions(SequenceDefinition& sequence,
 }
 
 Status DdlEditor::SetSequenceOwner(SequenceDefinition& sequence, const ast::NameList& names) const {
-  if (const auto table = catalog_->GetTable(sequence.owning_table_id);
-      table != nullptr && table->columns[sequence.owning_column].identity != IdentityKind::kNone) {
+  if (IsIdentitySequence(*catalog_, sequence)) {
     return MakeError(sql_state::kFeatureNotSupported,
                      "cannot change ownership of identity sequence");
   }

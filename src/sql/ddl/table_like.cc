@@ -1,5 +1,6 @@
 // CREATE TABLE (LIKE source).
 
+#include "sql/catalog/format.h"
 #include "sql/ddl/ddl_editor.h"
 
 namespace snapshard::sql {
@@ -81,7 +82,7 @@ Status DdlEditor::CopyIdentity(const TableDefinition& source, ColumnPosition pos
   const ColumnDefinition& column = source.columns[position];
   if (column.identity == IdentityKind::kNone) return {};
   const auto& sequence =
-      *catalog_->Find<SequenceDefinition>(ListOwnedSequences(source.id, position).front());
+      *catalog_->Find<SequenceDefinition>(ListNamedRelations(column.default_value).front());
   const ast::Identity identity{.is_always = column.identity == IdentityKind::kAlways,
                                .options = {.increment = sequence.increment,
                                            .minimum = sequence.minimum,

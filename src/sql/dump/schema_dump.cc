@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "common/codec.h"
+#include "runtime/concurrent_tasks.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/sequence_state.h"
 #include "sql/ddl/restorable_definition.h"
@@ -11,7 +11,6 @@
 #include "sql/dump/type_dump.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
-#include "sql/types/text.h"
 
 namespace snapshard::sql {
 namespace {
@@ -24,19 +23,19 @@ std::string FormatPrivileges(PrivilegeMask privileges) {
   return fmt::to_string(fmt::join(names, ", "));
 }
 
-Error MakeRestoreError(std::string_view description, const Status& status) {
-  return MakeError(status.GetError().code, "a restore would fail at {}: {}", description,
-                   status.GetError().message);
+bool StoresSequenceValue(const ColumnDefinition& column, ObjectId sequence_id) {
+  using enum TypeId;
+  const ExpressionPtr value = column.GetWrittenDefault();
+  return (column.type.Is(kInt2) || column.type.Is(kInt4) || column.type.Is(kInt8)) &&
+         ListNamedRelations(value) == std::vector{sequence_id} &&
+         value->kind == ExpressionKind::kCall && value->function.definition->name == "nextval";
 }
 
-// DDL checks each expression, but a CREATE TABLE that combines them can exceed kMaxSqlTextSize.
-Status CheckStatements(const std::vector<std::string>& statements) {
-  constexpr size_t kPrefixSize = 200;  // Includes the qualified name of the object.
-  for (const std::string& statement : statements) {
-    const Status status = ParsePrintedStatement(statement).GetStatus();
-    if (!status.IsOk()) return MakeRestoreError(TruncateUtf8(statement, kPrefixSize), status);
-  }
-  return {};
+// The tree is balanced, so that no number of `queries` exceeds the limit on nesting.
+std::string FormatUnion(std::span<const std::string> queries) {
+  if (queries.size() == 1) return queries.front();
+  return fmt::format("({}) UNION ALL ({})", FormatUnion(queries.first(queries.size() / 2)),
+                     FormatUnion(queries.subspan(queries.size() / 2)));
 }
 
 class SchemaDumper {
@@ -79,10 +78,13 @@ class SchemaDumper {
     // A domain may use an enum that was created after it.
     std::ranges::sort(types, {},
                       [](const auto* type) { return std::pair(type->is_domain, type->id); });
+    std::vector<std::string> expressions;  // They can name any type.
     for (const UserTypeDefinition* type : types) {
-      before_.push_back(FormatTypeCreation(catalog_, *type));
+      DumpType(catalog_, *type,
+               {.creation = before_, .expressions = expressions, .after_data = after_});
       AddAttributes("TYPE", FormatName(*type), *type);
     }
+    std::ranges::move(expressions, std::back_inserter(before_));
   }
 
   void AddRelations() {
@@ -113,40 +115,58 @@ class SchemaDumper {
                                                  (sequence.increment > 0 ? counter : -counter));
     after_.push_back(fmt::format("SELECT setval({}, '{}', {})", QuoteLiteral(name),
                                  last_value.value_or(next_value), last_value.has_value()));
+    setval_queries_[after_.back()] =
+        FormatSetvalQuery(sequence, last_value.value_or(next_value), last_value.has_value());
     OwnedObject object = sequence;
     if (table != nullptr) object.owner.clear();  // It follows its table's.
     AddAttributes("SEQUENCE", name, object);
   }
 
-  // A change of the relations that a view reads can make it cyclic, ambiguous or too deep.
-  Status CheckViews() const {
-    Catalog restored_catalog = catalog_;
-    const AccessContext access{.is_administrator = true};
-    const SessionSettings settings;
-    for (const ViewDefinition* view : ordered_views_) {
-      Result<ViewDefinition> restored_view =
-          RebindView(*view, {.catalog = restored_catalog, .access = access, .settings = &settings});
-      if (!restored_view.IsOk()) {
-        return MakeRestoreError("view " + FormatName(*view), restored_view.GetStatus());
-      }
-      restored_view->owner.clear();  // The administrator owns it until the rows are loaded.
-      RETURN_IF_ERROR(restored_catalog.Apply(
-          {.definitions = {{view->id, Encode(CatalogObject(*restored_view))}}}));
-    }
-    return {};
-  }
-
-  SchemaDump Finish() && {
+  SchemaDump Finish(const std::string& administrator) && {
     for (const RoleDefinition* role : catalog_.List<RoleDefinition>()) {
       if (role->can_login)
         after_.push_back(fmt::format("ALTER ROLE {} LOGIN", QuoteIdentifier(role->name)));
     }
-    return {std::move(before_), std::move(after_)};
+    RestoreSimulator simulator(administrator);
+    const auto describe_statements = [&](std::vector<std::string>& texts) {
+      std::vector<DumpedStatement> statements;
+      for (std::string& text : texts) {
+        DumpedStatement& statement = statements.emplace_back(DumpedStatement{std::move(text)});
+        if (const auto query = setval_queries_.find(statement.sql);
+            query != setval_queries_.end()) {
+          statement.setval_query = query->second;
+        } else if (const Status status = simulator.ApplyStatement(statement.sql); !status.IsOk()) {
+          statement.error = status.GetError().message;
+        }
+      }
+      return statements;
+    };
+    return {describe_statements(before_), describe_statements(after_)};
   }
 
  private:
   std::string FormatName(const OwnedObject& object) const {
     return FormatQualifiedName(catalog_, object);
+  }
+
+  std::string FormatSetvalQuery(const SequenceDefinition& sequence, int64_t value,
+                                bool is_called) const {
+    const bool is_ascending = sequence.increment > 0;
+    std::vector<std::string> scans;
+    for (const auto* table : catalog_.ListDependents<TableDefinition>(sequence.id)) {
+      for (const ColumnDefinition& column : table->columns) {
+        if (!StoresSequenceValue(column, sequence.id)) continue;
+        scans.push_back(
+            fmt::format("SELECT {0} FROM {1} WHERE {0} {2}{3} {4} AND {0} BETWEEN {5} AND {6}",
+                        QuoteIdentifier(column.name), FormatName(*table), is_ascending ? ">" : "<",
+                        is_called ? "" : "=", value, sequence.minimum, sequence.maximum));
+      }
+    }
+    if (scans.empty() || sequence.is_cyclic) return "";
+    return fmt::format(
+        "SELECT format('SELECT setval(%L, %L, true)', {}::text, {}(v)) FROM ({}) s (v) HAVING "
+        "count(*) > 0",
+        QuoteLiteral(FormatName(sequence)), is_ascending ? "max" : "min", FormatUnion(scans));
   }
 
   // In a new cluster, every role may use the schema "public".
@@ -171,7 +191,6 @@ class SchemaDumper {
                                   FormatColumnList(names),
                                   FormatViewQuery(catalog_, {.search_path = {}}, view)));
     AddAttributes("VIEW", FormatName(view), view);
-    ordered_views_.push_back(&view);
   }
 
   void AddAttributes(std::string_view kind, const std::string& name, const OwnedObject& object) {
@@ -192,27 +211,43 @@ class SchemaDumper {
   std::vector<std::string> before_;
   std::vector<std::string> after_;
   std::set<ObjectId> dumped_view_ids_;
-  std::vector<const ViewDefinition*> ordered_views_;  // In order of creation by a restore.
+  std::map<std::string, std::string> setval_queries_;  // By statement.
 };
+
+// Without an owner in the reference, only the removal of the counter affects the read.
+Task<Status> ReadCounter(const Catalog& catalog, TransactionService& service, ObjectId counter_id,
+                         uint64_t& value) {
+  CO_ASSIGN_OR_RETURN(value, co_await service.AdvanceCounter({counter_id}, 0));
+  if (!catalog.IsCommitted(counter_id) ||
+      service.GetCachedCatalog()->GetDefinitionVersion(counter_id) != 0)
+    co_return Status();
+  co_return MakeError(sql_state::kSerializationFailure,
+                      "a sequence was restarted or dropped after the snapshot was taken");
+}
 
 }  // namespace
 
-Task<Result<SchemaDump>> DumpSchema(const Catalog& catalog, TransactionService& service) {
+Task<Result<SequenceCounters>> ReadSequenceCounters(const Catalog& catalog,
+                                                    TransactionService& service, EventLoop& loop) {
+  const auto sequences = catalog.List<SequenceDefinition>();
+  SequenceCounters counters;
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(loop, sequences.size(), [&](size_t index) {
+    return ReadCounter(catalog, service, sequences[index]->counter_id,
+                       counters[sequences[index]->id]);
+  }));
+  co_return counters;
+}
+
+SchemaDump DumpSchema(const Catalog& catalog, const SequenceCounters& counters,
+                      const std::string& administrator) {
   SchemaDumper dumper(catalog);
   dumper.AddRoles();
   dumper.AddSchemas();
   dumper.AddTypes();
   dumper.AddRelations();
-  CO_RETURN_IF_ERROR(dumper.CheckViews());
-  for (const SequenceDefinition* sequence : catalog.List<SequenceDefinition>()) {
-    CO_ASSIGN_OR_RETURN(const uint64_t counter,
-                        co_await service.AdvanceCounter(sequence->GetCounter(), 0));
-    dumper.AddSequenceState(*sequence, counter);
-  }
-  SchemaDump dump = std::move(dumper).Finish();
-  CO_RETURN_IF_ERROR(CheckStatements(dump.statements_before_data));
-  CO_RETURN_IF_ERROR(CheckStatements(dump.statements_after_data));
-  co_return dump;
+  for (const SequenceDefinition* sequence : catalog.List<SequenceDefinition>())
+    dumper.AddSequenceState(*sequence, counters.at(sequence->id));
+  return std::move(dumper).Finish(administrator);
 }
 
 std::string FormatQualifiedName(const Catalog& catalog, const OwnedObject& object) {

@@ -61,14 +61,14 @@ class TableDumper {
   }
 
   std::string FormatIdentity(ColumnPosition position) const {
-    for (const SequenceDefinition* sequence : catalog_.List<SequenceDefinition>()) {
-      if (sequence->owning_table_id != table_.id || sequence->owning_column != position ||
-          !IsIdentitySequence(catalog_, *sequence))
-        continue;
+    for (const SequenceDefinition* sequence :
+         catalog_.ListDependents<SequenceDefinition>(table_.id)) {
+      if (sequence->owning_column != position || !IsIdentitySequence(catalog_, *sequence)) continue;
       const bool is_always = table_.columns[position].identity == IdentityKind::kAlways;
-      return fmt::format(
-          " GENERATED {} AS IDENTITY (SEQUENCE NAME {} {})", is_always ? "ALWAYS" : "BY DEFAULT",
-          FormatQualifiedName(catalog_, *sequence), FormatSequenceOptions(*sequence));
+      return fmt::format(" GENERATED {} AS IDENTITY (SEQUENCE NAME {} AS {} {})",
+                         is_always ? "ALWAYS" : "BY DEFAULT",
+                         FormatQualifiedName(catalog_, *sequence), sequence->type.ToString(),
+                         FormatSequenceOptions(*sequence));
     }
     Panic(fmt::format("identity column {} of table {} has no sequence", position, table_.id));
   }
@@ -107,8 +107,8 @@ class TableDumper {
   }
 
   std::string FormatDistribution() const {
+    if (!NeedsDistributionClause(table_)) return "";
     if (table_.IsReplicated()) return " DISTRIBUTE BY REPLICATION";
-    if (!table_.is_distribution_explicit) return "";
     return fmt::format(" DISTRIBUTE BY HASH ({})",
                        QuoteIdentifier(table_.columns[*table_.distribution_column].name));
   }
@@ -126,14 +126,6 @@ class TableDumper {
 
 void DumpTable(const Catalog& catalog, const TableDefinition& table, TableStatements statements) {
   TableDumper(catalog, table, statements).Run();
-}
-
-bool IsIdentitySequence(const Catalog& catalog, const SequenceDefinition& sequence) {
-  const auto* table = catalog.Find<TableDefinition>(sequence.owning_table_id);
-  if (table == nullptr) return false;
-  const ColumnDefinition& column = table->columns[sequence.owning_column];
-  return column.identity != IdentityKind::kNone &&
-         std::ranges::count(ListNamedRelations(column.default_value), sequence.id) > 0;
 }
 
 std::string FormatSequenceOptions(const SequenceDefinition& sequence) {

@@ -19,7 +19,6 @@ struct TableStatements {
 // owner or grants.
 void DumpTable(const Catalog& catalog, const TableDefinition& table, TableStatements statements);
 
-bool IsIdentitySequence(const Catalog& catalog, const SequenceDefinition& sequence);
 // Without the type and the owning column.
 std::string FormatSequenceOptions(const SequenceDefinition& sequence);
 // Returns " (a, b)", or nothing for no names.

@@ -10,7 +10,7 @@
 
 namespace snapshard::sql {
 
-std::string FormatTypeCreation(const Catalog& catalog, const UserTypeDefinition& type) {
+void DumpType(const Catalog& catalog, const UserTypeDefinition& type, TableStatements statements) {
   const AccessContext access{.search_path = {}};
   const std::string name = FormatUserTypeName(catalog, access, type);
   if (!type.is_domain) {
@@ -18,20 +18,27 @@ std::string FormatTypeCreation(const Catalog& catalog, const UserTypeDefinition&
     labels.reserve(type.type.enum_type->labels.size());
     for (const EnumLabel& label : type.type.enum_type->labels)
       labels.push_back(QuoteLiteral(label.text));
-    return fmt::format("CREATE TYPE {} AS ENUM ({})", name, fmt::join(labels, ", "));
+    statements.creation.push_back(
+        fmt::format("CREATE TYPE {} AS ENUM ({})", name, fmt::join(labels, ", ")));
+    return;
   }
-  std::string text =
-      fmt::format("CREATE DOMAIN {} AS {}{}", name, QualifyType(catalog, access, type.type).ToSql(),
-                  type.is_not_null ? " NOT NULL" : "");
+  statements.creation.push_back(fmt::format("CREATE DOMAIN {} AS {}{}", name,
+                                            QualifyType(catalog, access, type.type).ToSql(),
+                                            type.is_not_null ? " NOT NULL" : ""));
   const TableDefinition table = type.MakeValueTable();
   for (const CheckDefinition& check : type.checks) {
-    text += fmt::format(" CONSTRAINT {} CHECK ({})", QuoteIdentifier(check.name),
-                        FormatStoredExpression(catalog, access, table, check.condition));
+    const bool is_valid = check.state == BuildState::kValid;
+    (is_valid ? statements.expressions : statements.after_data)
+        .push_back(fmt::format("ALTER DOMAIN {} ADD CONSTRAINT {} CHECK ({}){}", name,
+                               QuoteIdentifier(check.name),
+                               FormatStoredExpression(catalog, access, table, check.condition),
+                               is_valid ? "" : " NOT VALID"));
   }
   if (const ExpressionPtr value = table.columns[0].GetWrittenDefault()) {
-    text += fmt::format(" DEFAULT ({})", FormatStoredExpression(catalog, access, table, value));
+    statements.expressions.push_back(
+        fmt::format("ALTER DOMAIN {} SET DEFAULT ({})", name,
+                    FormatStoredExpression(catalog, access, table, value)));
   }
-  return text;
 }
 
 }  // namespace snapshard::sql

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <string>
-
-#include "sql/catalog/catalog.h"
+#include "sql/dump/table_dump.h"
 
 namespace snapshard::sql {
 
-// Returns CREATE TYPE or CREATE DOMAIN.
-std::string FormatTypeCreation(const Catalog& catalog, const UserTypeDefinition& type);
+// Dumps an enum or a domain, but not its comment or owner.
+void DumpType(const Catalog& catalog, const UserTypeDefinition& type, TableStatements statements);
 
 }  // namespace snapshard::sql

@@ -17,18 +17,19 @@ struct VerificationPlan {
     SNAPSHARD_FIELDS(qualified_name, stored_table)
   };
 
-  struct ForeignKey {
+  struct Constraint {
     std::string description;
-    // Returns one row: the number of rows that violate the constraint, and the key of one of them.
-    std::string query;
+    std::string query;  // Returns one row: the number of violations, and an example.
     SNAPSHARD_FIELDS(description, query)
   };
 
   Snapshot snapshot;
   std::vector<Table> tables;
-  std::vector<ForeignKey> foreign_keys;    // The validated ones.
+  std::vector<Constraint> deferrable_keys;  // Their indexes can hold duplicates.
+  std::vector<Constraint> enum_columns;
+  std::vector<Constraint> foreign_keys;    // The validated ones.
   std::vector<std::string> stale_indexes;  // Descriptions of those that await a rebuild.
-  SNAPSHARD_FIELDS(snapshot, tables, foreign_keys, stale_indexes)
+  SNAPSHARD_FIELDS(snapshot, tables, deferrable_keys, enum_columns, foreign_keys, stale_indexes)
 };
 
 // `catalog` is that of `snapshot`.

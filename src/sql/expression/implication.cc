@@ -82,7 +82,7 @@ ExpressionPtr ExpandList(const ExpressionPtr& node) {
 }
 
 bool Implies(ExpressionPtr condition, ExpressionPtr predicate, int& step_count) {
-  if (*condition == *predicate) return true;
+  if (IsSameKey(condition, predicate)) return true;
   if (++step_count > kMaxStepCount) return false;
   condition = ExpandList(condition);
   predicate = ExpandList(predicate);
@@ -105,15 +105,19 @@ bool Implies(ExpressionPtr condition, ExpressionPtr predicate, int& step_count) 
 bool IsSameKey(const ExpressionPtr& left, const ExpressionPtr& right) {
   const Expression& first = *SkipRelabeling(left);
   const Expression& second = *SkipRelabeling(right);
-  return first.kind == kColumn ? second.kind == kColumn && first.index == second.index
-                               : first == second;
+  if (first.kind != second.kind || first.index != second.index) return false;
+  return first.kind == kColumn || &first == &second ||
+         (std::tie(first.comparison, first.is_explicit, first.type, first.value, first.function) ==
+              std::tie(second.comparison, second.is_explicit, second.type, second.value,
+                       second.function) &&
+          std::ranges::equal(first.arguments, second.arguments, IsSameKey));
 }
 
 bool ImpliesPredicate(std::span<const ExpressionPtr> conjuncts, const ExpressionPtr& predicate) {
   const ExpressionPtr condition = MakeAnd({conjuncts.begin(), conjuncts.end()});
   int step_count = 0;
   return std::ranges::all_of(SplitConjuncts(predicate), [&](const ExpressionPtr& part) {
-    const auto is_same = [&](const ExpressionPtr& conjunct) { return *conjunct == *part; };
+    const auto is_same = [&](const ExpressionPtr& conjunct) { return IsSameKey(conjunct, part); };
     return std::ranges::any_of(conjuncts, is_same) || Implies(condition, part, step_count);
   });
 }

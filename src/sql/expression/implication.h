@@ -8,7 +8,7 @@
 
 namespace snapshard::sql {
 
-// Structural equality, ignoring casts at the root that keep the key.
+// Structural equality, ignoring casts that keep the key.
 bool IsSameKey(const ExpressionPtr& left, const ExpressionPtr& right);
 
 // Returns true only if `predicate` is TRUE for every row for which all of `conjuncts` are. It

@@ -83,7 +83,7 @@ void AddViewReferences(RowWriter& writer, const ViewDefinition& view) {
 void AddOwningColumn(RowWriter& writer, const SequenceDefinition& sequence) {
   const auto* table = writer.GetCatalog().Find<TableDefinition>(sequence.owning_table_id);
   if (table == nullptr) return;
-  const bool is_identity = table->columns[sequence.owning_column].identity != IdentityKind::kNone;
+  const bool is_identity = IsIdentitySequence(writer.GetCatalog(), sequence);
   AddDependency(writer, {kClassTableId, sequence.id},
                 {kClassTableId, table->id, sequence.owning_column + 1},
                 is_identity ? kInternal : kAutomatic);

@@ -76,7 +76,7 @@ bool HasDefault(const ColumnDefinition& column) {
 
 // pg_dump copies the options of a column into an ALTER TABLE statement verbatim.
 Value FormatColumnOptions(const Relation& relation, ColumnPosition position) {
-  if (!relation.IsTable() || !relation.table->is_distribution_explicit) return {};
+  if (!relation.IsTable() || !NeedsDistributionClause(*relation.table)) return {};
   const TableDefinition& table = *relation.table;
   const auto first_column = std::ranges::find(table.columns, false, &ColumnDefinition::is_dropped);
   if (position != table.distribution_column.value_or(first_column - table.columns.begin()))

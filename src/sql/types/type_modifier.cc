@@ -207,10 +207,12 @@ Result<Value> ApplyModifier(Type type, Value value, bool is_explicit) {
       return ApplyPrecision(type.modifier, value.AsNumeric());
     case TypeId::kTime:
     case TypeId::kTimestamp:
-    case TypeId::kTimestampTz:
+    case TypeId::kTimestampTz: {
       if (!IsFiniteTimestamp(value.AsInteger())) return value;
-      return Value::FromInteger(
-          static_cast<int64_t>(RoundMicroseconds(value.AsInteger(), type.modifier)));
+      ASSIGN_OR_RETURN(const int64_t rounded,
+                       MakeTimestamp(RoundMicroseconds(value.AsInteger(), type.modifier)));
+      return Value::FromInteger(rounded);
+    }
     case TypeId::kInterval:
       return ApplyIntervalFields(type.modifier, value.AsInterval());
     default:

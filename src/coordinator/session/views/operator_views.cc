@@ -150,21 +150,30 @@ Task<Result<Rows>> ReadBackupSteps(SessionState& session) {
     co_return MakeError(sql_state::kInsufficientPrivilege,
                         "must be a superuser to dump the schema");
   }
-  CO_ASSIGN_OR_RETURN(const sql::SchemaDump dump,
-                      co_await session.interrupter.RunInterruptibly(
-                          DumpSchema(catalog, session.host.GetTransactionService())));
+  CO_ASSIGN_OR_RETURN(const sql::SequenceCounters counters,
+                      co_await session.interrupter.RunInterruptibly(ReadSequenceCounters(
+                          catalog, session.host.GetTransactionService(), session.host.GetLoop())));
+  // It can be preempted, so it must not be in a task that an interrupt destroys.
+  const sql::SchemaDump dump =
+      DumpSchema(catalog, counters, std::string(session.GetAdministratorName()));
   Rows rows;
-  const auto add_row = [&](std::string_view phase, std::string_view text, Value shard_count) {
-    rows.push_back({Value::FromInteger(static_cast<int64_t>(rows.size() + 1)),
-                    Value::FromString(phase), Value::FromString(text), std::move(shard_count)});
+  const auto make_text = [](const std::string& text) {
+    return text.empty() ? Value() : Value::FromString(text);
   };
-  for (const std::string& statement : dump.statements_before_data) add_row("before", statement, {});
+  const auto add_row = [&](std::string_view phase, const sql::DumpedStatement& statement,
+                           Value shard_count) {
+    rows.push_back({Value::FromInteger(static_cast<int64_t>(rows.size() + 1)),
+                    Value::FromString(phase), Value::FromString(statement.sql),
+                    std::move(shard_count), make_text(statement.error),
+                    make_text(statement.setval_query)});
+  };
+  for (const auto& statement : dump.statements_before_data) add_row("before", statement, {});
   for (const sql::TableDefinition* table : catalog.List<sql::TableDefinition>()) {
     const GroupId count =
         table->IsReplicated() ? 1 : session.block.GetTransaction().GetGroupCount();
-    add_row("data", FormatCopyTarget(catalog, *table), Value::FromInteger(count));
+    add_row("data", {FormatCopyTarget(catalog, *table)}, Value::FromInteger(count));
   }
-  for (const std::string& statement : dump.statements_after_data) add_row("after", statement, {});
+  for (const auto& statement : dump.statements_after_data) add_row("after", statement, {});
   co_return rows;
 }
 
@@ -208,7 +217,9 @@ std::vector<SystemView> DefineOperatorViews() {
        {{"step", TypeId::kInt4},
         {"phase", TypeId::kText},
         {"sql", TypeId::kText},
-        {"shard_count", TypeId::kInt4}},
+        {"shard_count", TypeId::kInt4},
+        {"error", TypeId::kText},
+        {"setval_query", TypeId::kText}},
        ReadBackupSteps},
   };
 }

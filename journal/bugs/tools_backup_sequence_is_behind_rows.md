@@ -1,0 +1,19 @@
+# A setval() just after a backup's snapshot leaves the restored sequence behind the restored rows
+
+Found by the model-run tests of the area `tools`. Line numbers are those of the tested commit.
+
+- Severity: promise
+- Trigger: plain use
+- Promise: O18 ("its sequences are ahead of its rows")
+- Expected: the backup fails, or nextval() in the restored cluster is above every restored ID.
+- Got: both commands exit with 0, and the next INSERT fails with 23505. pg_dump has the same race.
+- Cause: src/sql/dump/schema_dump.cc:209 reads the current counters, after the snapshot, and setval()
+moves a counter back without a change of the catalog.
+- Repeats: 3 of 3 runs; control 0 of 1.
+
+Fix: the backup searches the snapshot for values beyond each position, in the integer columns whose default is `nextval()`, and
+saves the last one. Doing so always would move a sequence that is deliberately behind a reserved ID, so the position stays if a
+second snapshot gives the same result. A `setval()` that hits both reads in the same way, other uses of a sequence, and `pg_dump`
+(as in PostgreSQL) are not covered. Cost: one query per sequence, which scans a column that has no index.
+
+Test: `tests/regressions/tools_backup_sequence_is_behind_rows.py`.
