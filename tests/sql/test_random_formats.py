@@ -92,9 +92,33 @@ def generate_interval(generator):
     return f"interval '{text}' {generator.choice(fields)}"
 
 
+def generate_pattern(generator, depth=0):
+    def generate_part():
+        if generator.random() < 0.06:
+            return generator.choice(["^", "$", r"\y", r"\Y", r"\A", r"\Z"])
+        atom = generator.choice(["a", "b", "ab", ".", "[aé]", "[^a]", "A"])
+        if generator.random() < [0.6, 0.2, 0][depth]:
+            opening = generator.choice(["(", "(", "(?:"])
+            atom = f"{opening}{generate_pattern(generator, depth + 1)})"
+        return atom + generator.choice([""] * 6 + ["*", "+", "?", "{2}", "{0,2}", "{1,3}", "{2,}"])
+
+    return "|".join(
+        "".join(generate_part() for _ in range(generator.randint(1, 3)))
+        for _ in range(generator.choice([1, 2, 3] if depth else [1, 1, 1, 2]))
+    )
+
+
+def generate_regexp_match(generator):
+    pattern = generate_pattern(generator)
+    flags = generator.choice(["", "", "i", "n"])
+    texts = ["".join(generator.choices("aaaaabbbé \n", k=size)) for size in range(1, 9)]
+    return ", ".join(f"regexp_match('{text}', '{pattern}', '{flags}')" for text in texts)
+
+
 @pytest.mark.parametrize(
     "generate_call",
-    [generate_to_char, generate_to_number, generate_to_timestamp, generate_interval],
+    [generate_to_char, generate_to_number, generate_to_timestamp, generate_interval,
+     generate_regexp_match],
 )
 def test_random_calls(generate_call, cluster, postgresql_url):
     generator = random.Random(0)

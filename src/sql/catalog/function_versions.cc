@@ -43,12 +43,25 @@ bool HasChangedInVersion1(const Expression& node) {
   return is_named({"^", "make_timestamptz", "pow", "power", "to_date", "to_number"});
 }
 
+bool HasChangedInVersion2(const Expression& node) {
+  static const LazyRE2 kAmbiguousGroups = {R"((?s)\(.*\||\|.*\(|\)[*+?{])"};
+  static constexpr std::string_view kNames[] = {"regexp_match", "regexp_replace", "regexp_substr",
+                                                "substring"};
+  return node.function.definition != nullptr &&
+         std::ranges::count(kNames, node.function.definition->name) > 0 &&
+         GetValueKind(node.arguments[1]->type) != ValueKind::kInteger &&
+         MayMatch(*node.arguments[1], *kAmbiguousGroups);
+}
+
 }  // namespace
 
 bool UsesChangedFunction(const IndexDefinition& index) {
   if (index.function_version >= kFunctionVersion) return false;
   bool is_found = false;
-  const auto visit_node = [&](const Expression& node) { is_found |= HasChangedInVersion1(node); };
+  const auto visit_node = [&](const Expression& node) {
+    is_found |=
+        (index.function_version < 1 && HasChangedInVersion1(node)) || HasChangedInVersion2(node);
+  };
   for (const IndexKey& key : index.keys) VisitExpression(*key.expression, visit_node);
   if (index.predicate != nullptr) VisitExpression(*index.predicate, visit_node);
   return is_found;

@@ -162,11 +162,14 @@ class PatternTranslator {
   bool HasGreedyOperator() const { return has_greedy_; }
   bool HasLazyQuantifier() const { return has_lazy_; }
   bool HasWordBoundary() const { return has_word_boundary_; }
+  const std::vector<PatternToken>& GetTokens() const { return tokens_; }
 
   Result<std::string> Translate() {
     if (rest_.starts_with("(?i)")) output_ += Take(4);
     while (!rest_.empty()) {
-      const bool adds_padding = is_padded_ && StartsWithCharacter();
+      const size_t token_offset = output_.size();
+      const bool is_character = StartsWithCharacter();
+      const bool adds_padding = is_padded_ && is_character;
       if (adds_padding) output_.append("(?:\\C").append(PaddedText::kMarkerPattern);
       if (ConsumeByte(rest_, '\\')) {
         RETURN_IF_ERROR(TranslateEscape(/*is_in_class=*/false));
@@ -180,6 +183,7 @@ class PatternTranslator {
         TranslateOperator();
       }
       if (adds_padding) output_ += "\\C)";
+      tokens_.push_back({output_.substr(token_offset), is_character});
     }
     return std::move(output_);
   }
@@ -282,6 +286,7 @@ class PatternTranslator {
   bool is_multiline_;
   bool ignores_case_;
   std::string output_;
+  std::vector<PatternToken> tokens_;
   bool has_greedy_ = false;
   bool has_lazy_ = false;
   bool has_word_boundary_ = false;
@@ -321,10 +326,17 @@ Result<std::shared_ptr<const RegularExpression>> RegularExpression::Compile(stri
   if (translator.HasWordBoundary()) {
     ASSIGN_OR_RETURN(padded, PatternTranslator(pattern, options, /*is_padded=*/true).Translate());
   }
-  auto compile = [translated = std::move(translated), padded = std::move(padded), options, is_large,
+  std::vector<PatternToken> tokens;
+  if (!translator.HasLazyQuantifier() && CaptureResolver::IsNeeded(translator.GetTokens()))
+    tokens = translator.GetTokens();
+  if (pattern.starts_with("(?i)")) options.set_case_sensitive(false);
+  auto compile = [translated = std::move(translated), tokens = std::move(tokens),
+                  padded = std::move(padded), options, is_large,
                   is_mixed = translator.HasLazyQuantifier() && translator.HasGreedyOperator()] {
     auto result = std::make_shared<RegularExpression>(translated, options, is_mixed);
     if (padded) result->padded_program_ = std::make_unique<RE2>(*padded, options);
+    if (!tokens.empty() && result->program_.ok())
+      result->capture_resolver_ = std::make_unique<CaptureResolver>(tokens, options);
     // Otherwise the first match compiles the reverse program, on the loop.
     if (is_large) result->program_.ReverseProgramSize();
     return result;
@@ -372,6 +384,8 @@ Result<std::vector<RegularExpression::Match>> RegularExpression::FindMatches(
     AddWork(text.size() - offset);  // The search for the longest match may have read all of it.
     Match& match = matches.emplace_back();
     for (const re2::StringPiece group : groups) match.emplace_back(group.data(), group.size());
+    if (capture_resolver_ != nullptr)
+      RETURN_IF_ERROR(capture_resolver_->ResolveGroups(text, match));
     offset = match[0].end() - text.begin();
     if (!match[0].empty()) continue;
     if (offset == text.size()) break;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "sql/functions/capture_resolver.h"
 
 namespace snapshard::sql {
 
@@ -35,7 +36,8 @@ class RegularExpression {
 
   RE2 program_;
   bool has_mixed_greediness_;
-  std::unique_ptr<RE2> padded_program_;  // Null if the pattern has no word boundary.
+  std::unique_ptr<RE2> padded_program_;                // Null if the pattern has no word boundary.
+  std::unique_ptr<CaptureResolver> capture_resolver_;  // Null if RE2's groups are right.
 };
 
 }  // namespace snapshard::sql
