@@ -11,6 +11,6 @@ Found by the model-run tests of the area `memory`. Line numbers are those of the
   reuses the subquery that was bound for the select list, where aggregates are allowed, is a guess.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `ContainsAggregate()` also finds the aggregates that the subqueries of a key use. `tests/sql/cases/query_levels.sql` has further cases.
 
 Test: `tests/regressions/memory_outer_aggregate_in_group_by_is_internal_error.py`.

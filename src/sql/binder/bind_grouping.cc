@@ -43,11 +43,12 @@ struct GroupingItem {
 };
 
 // Two outputs with equal expressions are two keys if GROUP BY names both, because a grouping set
-// can have one without the other. Gives each later one an expression that equals no other, and
-// returns whether there is one.
-bool SeparateEqualKeys(std::vector<GroupingItem>& items, NamedExpressions& outputs) {
+// can have one without the other, and volatile ones have different values. Gives each later one an
+// expression that equals no other, and returns whether there is one.
+bool SeparateEqualKeys(std::vector<GroupingItem>& items, NamedExpressions& outputs, bool has_sets) {
   bool has_equal_keys = false;
   for (GroupingItem& item : items) {
+    if (!has_sets && !item.key->Has(Expression::kVolatile)) continue;
     const auto precedes = [&](const GroupingItem& other) {
       return other.output_index < item.output_index && AreEqual(other.key, item.key);
     };
@@ -61,6 +62,24 @@ bool SeparateEqualKeys(std::vector<GroupingItem>& items, NamedExpressions& outpu
 
 }  // namespace
 
+bool StatementBinder::ContainsAggregate(const ExpressionPtr& expression, int level) const {
+  const auto is_aggregate = [&](ColumnId id) {
+    return columns_[id].kind == ColumnKind::kAggregate && columns_[id].level == level;
+  };
+  HashSet<ColumnId> ids;
+  CollectColumns(expression, ids);
+  return std::ranges::any_of(ids, [&](ColumnId id) {
+    const ColumnInfo& info = columns_[id];
+    if (info.kind != ColumnKind::kSubquery) return is_aggregate(id);
+    const ExpressionPtr& value =
+        statement_.subqueries[info.index].value;  // It holds the left operand of IN.
+    return (value != nullptr && ContainsAggregate(value, level)) ||
+           std::ranges::any_of(references_.begin() + info.first_reference,
+                               references_.begin() + info.end_reference, is_aggregate,
+                               &ColumnUse::column);
+  });
+}
+
 Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
                                     NamedExpressions& outputs, SelectClauses& clauses) {
   std::vector<GroupingItem> items;
@@ -68,7 +87,7 @@ Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
                            {"GROUP BY", Clause::kSubqueries | Clause::kSetReturningFunctions});
   for (const ast::ExpressionPointer& node : select.group_by) {
     ASSIGN_OR_RETURN(ExpressionPtr key, BindKey(scope, *node, outputs));
-    if (ContainsKind(key, ColumnKind::kAggregate, scope.level)) {
+    if (ContainsAggregate(key, scope.level)) {
       return MakeErrorAt(node->position, sql_state::kGroupingError,
                          "aggregate functions are not allowed in GROUP BY");
     }
@@ -85,7 +104,7 @@ Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
     if (output != outputs.end()) key = output->expression;
     items.push_back({std::move(key), static_cast<size_t>(output - outputs.begin())});
   }
-  if (!select.grouping_sets.empty() && SeparateEqualKeys(items, outputs) &&
+  if (SeparateEqualKeys(items, outputs, !select.grouping_sets.empty()) &&
       !scope.grouping_masks.empty()) {
     return MakeError(sql_state::kFeatureNotSupported,
                      "GROUPING with two equal keys in the select list is not supported");

@@ -239,6 +239,8 @@ class StatementBinder {
                                 const ast::Expression& node);
 
   // bind_grouping.cc
+  // Also looks into the subqueries of `expression`.
+  bool ContainsAggregate(const ExpressionPtr& expression, int level) const;
   Status BindGroupBy(Scope& scope, const ast::Select& select, NamedExpressions& outputs,
                      SelectClauses& clauses);
   Status AddGrouping(Scope& scope, SelectClauses& clauses, BoundQuery& output);

@@ -100,3 +100,9 @@ SELECT x, count(*) OVER (ORDER BY x ${direction} RANGE BETWEEN ${offset} ${side}
 SELECT x, count(*) OVER (ORDER BY x ${direction} RANGE BETWEEN ${distance} ${side} AND ${distance} ${side}) FROM unnest('{-9223372036854775808,-1,0,9223372036854775806,9223372036854775807,NULL}'::int8[]) x;
 SELECT x, count(*) OVER (ORDER BY x ${direction} RANGE BETWEEN '2 hours' ${side} AND '3 hours' ${side}) FROM unnest('{00:30,03:00,21:00,23:30}'::time[]) x;
 SELECT x, count(*) OVER (ORDER BY x RANGE BETWEEN 1e308 PRECEDING AND 1e308 FOLLOWING) FROM unnest('{-1e308,0,1e308}'::float8[]) x;
+
+-- A key may not have an aggregate of its level in a subquery. Equal volatile keys are separate.
+-- let aggregate_key: (SELECT max(x)) ; 1 + (SELECT (SELECT max(x))) ; EXISTS (SELECT max(x)) ; (SELECT max(y + x) FROM generate_series(1, 2) y)
+SELECT ${aggregate_key}, count(*) FROM generate_series(1, 2) x GROUP BY 1;
+SELECT max(x) IN (SELECT 1) FROM generate_series(1, 2) x GROUP BY 1;
+SELECT count(*) FROM (SELECT random() AS x, random() AS y FROM generate_series(1, 2) GROUP BY 1, 2) drawn WHERE x = y;
