@@ -35,6 +35,22 @@ Status SetColumns(CommonTableEntry& entry, const NamedExpressions& columns) {
   return {};
 }
 
+// A chain of set operations nests to the left, so a cell passes through each later common type.
+Status CoerceFromLeft(ExpressionResolver& resolver, std::span<ExpressionPtr> cells,
+                      std::string_view construct) {
+  Type common;
+  for (size_t index = 0; index + 1 < cells.size(); ++index) {
+    if (common.Is(TypeId::kUnknown) && cells[index]->type.Is(TypeId::kUnknown)) continue;
+    const Type types[] = {common, cells[index]->type.WithoutModifier()};
+    ASSIGN_OR_RETURN(common, SelectCommonType(types, construct));
+    for (size_t earlier = common == types[0] ? index : 0; earlier <= index; ++earlier) {
+      ASSIGN_OR_RETURN(cells[earlier],
+                       resolver.Coerce(cells[earlier], common, CoercionContext::kImplicit));
+    }
+  }
+  return resolver.CoerceToCommonType(cells, construct).GetStatus();
+}
+
 }  // namespace
 
 Status StatementBinder::BindWith(Scope& scope, const ast::Query& query) {
@@ -233,7 +249,7 @@ Status StatementBinder::CombineOperands(Scope& scope, const ast::SetOperation& o
     for (size_t index = 0; index < cells.size(); ++index) {
       cells[index] = RefreshParameter(operands[index].columns[column].expression);
     }
-    RETURN_IF_ERROR(AddPosition(resolver_.CoerceToCommonType(cells, name).GetStatus(), position));
+    RETURN_IF_ERROR(AddPosition(CoerceFromLeft(resolver_, cells, name), position));
     if (operation.kind != ast::SetOperation::Kind::kUnion || !operation.is_all) {
       RETURN_IF_ERROR(PrepareKey(cells[0], false, position).GetStatus());
     }

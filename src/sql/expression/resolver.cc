@@ -71,6 +71,18 @@ Result<std::vector<ExpressionPtr>> GetComparedOperands(const Expression& compari
   return MakeError(sql_state::kFeatureNotSupported, "comparison of nested rows is not supported");
 }
 
+bool SharesInListType(const Expression& item, Type left_type) {
+  using enum TypeId;
+  const auto widen = [](Type type) -> Type {
+    return type.Is(kInt2) || type.Is(kInt4) ? Type(kInt8)
+           : type.Is(kVarchar)              ? Type(kText)
+                                            : type.WithoutModifier();
+  };
+  if (!item.Has(Expression::kUsesColumns) || left_type.Is(kUnknown)) return true;
+  // A single numeric constant is compared with a real as double precision.
+  return !left_type.Is(kFloat4) && widen(item.type) == widen(left_type);
+}
+
 }  // namespace
 
 bool IsNullLiteral(const ExpressionPtr& expression) {
@@ -212,13 +224,24 @@ Result<ExpressionPtr> ExpressionResolver::ResolveIn(ExpressionPtr left,
                                                     bool is_negated) {
   const std::string_view name = is_negated ? "<>" : "=";
   if (list.size() == 1) return ResolveOperator(name, std::move(left), list[0]);
-  std::vector<Type> types = GetTypes(list);
-  types.insert(types.begin(), left->type);
+  // As in PostgreSQL, only the items that read no column are converted to a common type. The others
+  // join the array if that changes no comparison.
+  std::vector<Type> types = {left->type};
+  for (const ExpressionPtr& item : list) {
+    if (SharesInListType(*item, left->type)) types.push_back(item->type);
+  }
   const Result<Type> common = SelectCommonType(types, "IN");
-  if (common.IsOk() && !common->is_array && !common->Is(TypeId::kRecord) &&
+  if (types.size() > 2 && common.IsOk() && !common->is_array && !common->Is(TypeId::kRecord) &&
       std::ranges::all_of(types, [&](Type type) { return CanCoerce(type, *common, kImplicit); })) {
-    ASSIGN_OR_RETURN(ExpressionPtr array, ResolveArray(std::move(list), common->WithoutModifier()));
-    return ResolveQuantified(name, is_negated, std::move(left), std::move(array));
+    if (types.size() > list.size()) {
+      ASSIGN_OR_RETURN(ExpressionPtr array,
+                       ResolveArray(std::move(list), common->WithoutModifier()));
+      return ResolveQuantified(name, is_negated, std::move(left), std::move(array));
+    }
+    for (ExpressionPtr& item : list) {
+      if (!SharesInListType(*item, left->type)) continue;
+      ASSIGN_OR_RETURN(item, Coerce(item, common->WithoutModifier(), kImplicit));
+    }
   }
   const SharedOperand operand(std::move(left));
   for (ExpressionPtr& item : list) {

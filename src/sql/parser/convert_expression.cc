@@ -294,6 +294,7 @@ void TreeConverter::ConvertIndirection(const A_Indirection& node, ast::Expressio
   const int step_count = list_length(node.indirection);
   depth_ += step_count;
   ast::ExpressionPointer result = ConvertExpression(node.arg);
+  const ast::Expression* const operand = result.get();
   for (const Node* step : GetElements(node.indirection)) {
     RefuseIf(step->type == T_A_Star, "expansion of a composite value with .*");
     if (HasFailed()) break;
@@ -301,6 +302,8 @@ void TreeConverter::ConvertIndirection(const A_Indirection& node, ast::Expressio
     outer->position = result->position;
     if (step->type == T_A_Indices) {
       const auto& indices = CastNode<A_Indices>(step);
+      const auto* previous = result.get() == operand ? nullptr : result->GetIf<ast::Subscript>();
+      RefuseIf(previous != nullptr && previous->is_slice, "a slice with several dimensions");
       outer->node =
           ast::Subscript{std::move(result), indices.is_slice,
                          ConvertExpression(indices.is_slice ? indices.lidx : indices.uidx),

@@ -34,3 +34,7 @@ SELECT ${multidimensional};
 
 -- let series: 1, 3 ; 3, 1 ; 5, 1, -2 ; 1, 2, 0 ; 1, NULL ; 9223372036854775806, 9223372036854775807 ; 0.5, 2 ; 1, 2, 0.25
 SELECT * FROM generate_series(${series});
+
+-- expect: 0A000
+SELECT (ARRAY[1, 2, 3])[2:3][1];
+SELECT ((ARRAY[1, 2, 3])[2:3])[1], ((ARRAY[1, 2, 3])[2:3])[1:1];

@@ -43,3 +43,12 @@ SELECT $1 < now(), $2 LIKE 'x%';
 SELECT ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(1)))))))))));
 -- expect: 54001
 SELECT ((((((((((((((((((((((((((((((((((((((((((((((((true, 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2))), 1) IN ((true, 1), (false, 2)));
+
+-- An item of IN that reads a column does not determine the type of the others.
+-- let mixed_list: '0.1', wide ; 0.1, 0.2, wide ; 0.1, wide ; exact, 5, 6 ; exact, narrow + 1 ; 0.1, narrow + 1::real
+SELECT narrow IN (${mixed_list}) FROM (VALUES (0.1::real, 7::float8, 0.1), (7, 7, 1)) v (narrow, wide, exact);
+-- A chain of set operations converts from left to right.
+-- let chain_operand: 0.1 ; '0.1' ; 16777217 ; NULL
+SELECT 0.1::real UNION ALL SELECT ${chain_operand} UNION ALL SELECT 0.1::float8;
+SELECT ${chain_operand} UNION SELECT 0.1::real UNION SELECT 0.1::float8 UNION SELECT 0.3;
+SELECT 'a'::varchar(3) UNION ALL SELECT 'b'::varchar(3) UNION ALL SELECT 'c'::varchar(3);
