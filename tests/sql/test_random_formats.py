@@ -96,7 +96,7 @@ def generate_pattern(generator, depth=0):
     def generate_part():
         if generator.random() < 0.06:
             return generator.choice(["^", "$", r"\y", r"\Y", r"\A", r"\Z"])
-        atom = generator.choice(["a", "b", "ab", ".", "[aé]", "[^a]", "A"])
+        atom = generator.choice(["a", "b", "ab", ".", "[a€]", "[^a]", "A"])
         if generator.random() < [0.6, 0.2, 0][depth]:
             opening = generator.choice(["(", "(", "(?:"])
             atom = f"{opening}{generate_pattern(generator, depth + 1)})"
@@ -111,7 +111,7 @@ def generate_pattern(generator, depth=0):
 def generate_regexp_match(generator):
     pattern = generate_pattern(generator)
     flags = generator.choice(["", "", "i", "n"])
-    texts = ["".join(generator.choices("aaaaabbbé \n", k=size)) for size in range(1, 9)]
+    texts = ["".join(generator.choices("aaaaabbb€ \n", k=size)) for size in range(1, 9)]
     return ", ".join(f"regexp_match('{text}', '{pattern}', '{flags}')" for text in texts)
 
 

@@ -78,3 +78,8 @@ SELECT '5:9:10'::pg_snapshot;
 SELECT 'ab'::bytea ${bytea_match};
 SELECT 'ab'::bytea LIKE 'a%'::text;
 SELECT 'ab'::bytea ILIKE 'a%';
+
+-- Each group takes the longest text with which the rest matches.
+-- let ambiguous_pattern: '^(EUR|EURO)(.*)$' ; '(?i)(eur|euro)(\w*)' ; '(E|EURO\d+)\Y(é|\w+)' ; '(\w?(?:UR)?)(.*)' ; '()|(x)' ; '([(|]|\(|{|E|EU)+(R?)'
+SELECT regexp_match('EURO12é x', ${ambiguous_pattern}), regexp_replace('EURO12 EURO3', ${ambiguous_pattern}, '<\2>', 'g');
+SELECT length((regexp_match('a,' || repeat('ab', 50000), '^(.*)(,|;)(a|b|ab)*$'))[3]);
