@@ -47,8 +47,11 @@ bool HasChangedInVersion2(const Expression& node) {
   static const LazyRE2 kAmbiguousGroups = {R"((?s)\(.*\||\|.*\(|\)[*+?{])"};
   static constexpr std::string_view kNames[] = {"regexp_match", "regexp_replace", "regexp_substr",
                                                 "substring"};
-  return node.function.definition != nullptr &&
-         std::ranges::count(kNames, node.function.definition->name) > 0 &&
+  static const LazyRE2 kQuarter = {"[Qq]"};
+  if (node.function.definition == nullptr) return false;
+  if (node.function.definition->name == "to_char")
+    return node.arguments[0]->type.Is(TypeId::kInterval) && MayMatch(*node.arguments[1], *kQuarter);
+  return std::ranges::count(kNames, node.function.definition->name) > 0 &&
          GetValueKind(node.arguments[1]->type) != ValueKind::kInteger &&
          MayMatch(*node.arguments[1], *kAmbiguousGroups);
 }

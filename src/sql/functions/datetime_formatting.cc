@@ -146,6 +146,7 @@ Result<Value> FormatFields(const Fields& fields, std::string_view template_text)
   if (template_text.empty()) return Value();
   std::string text;
   for (const TemplateItem& item : ParseDatetimeTemplate(template_text)) {
+    if (item.field == kQuarter && fields.civil.month == 0) continue;
     if (item.field == kLiteral) {
       text += item.text;
     } else if (item.field == kMeridiem) {
