@@ -134,6 +134,10 @@ void ForeignKeyPlanner::AddIncomingKey(Subplan& plan, const RowChange& change,
     std::ranges::copy(SelectColumns(*change.new_row, key.referenced_columns),
                       std::back_inserter(values));
   }
+  if (step.is_update && key.on_update == ReferentialAction::kCascade) {
+    conditions.back() = MakeOr(
+        {conditions.back(), MakeTextChangeCondition(builder_, change, key.referenced_columns)});
+  }
   step.kind = StepKind::kAction;
   Enqueue(plan, std::move(step), values, std::move(conditions));
 }

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "sql/expression/resolver.h"
 #include "sql/planner/foreign_keys.h"
 
 namespace snapshard::sql {
@@ -168,6 +169,23 @@ ExpressionPtr MakeChangeCondition(const PlanBuilder& builder, const RowChange& c
   for (const ColumnPosition position : positions) {
     if (std::ranges::count(change.assigned_positions, position) == 0) continue;
     alternatives.push_back(MakeDifference(builder, change, position));
+  }
+  return MakeOr(std::move(alternatives));
+}
+
+ExpressionPtr MakeTextChangeCondition(const PlanBuilder& builder, const RowChange& change,
+                                      std::span<const ColumnPosition> positions) {
+  using enum TypeId;
+  std::vector<ExpressionPtr> alternatives;
+  for (const ColumnPosition position : positions) {
+    const TypeId type = change.table->columns[position].type.id;
+    if (std::ranges::count(change.assigned_positions, position) == 0 ||
+        std::ranges::count(std::array{kNumeric, kFloat4, kFloat8, kInterval, kJsonb}, type) == 0)
+      continue;
+    Expression difference = *MakeDifference(builder, change, position);
+    for (ExpressionPtr& value : difference.arguments)
+      value = *ExpressionResolver().Coerce(value, kText, CoercionContext::kExplicit);
+    alternatives.push_back(MakeExpression(std::move(difference)));
   }
   return MakeOr(std::move(alternatives));
 }

@@ -65,5 +65,8 @@ bool AffectsColumns(const RowChange& change, std::span<const ColumnPosition> pos
 // Returns the condition under which a row's values at `positions` appear, disappear or change.
 ExpressionPtr MakeChangeCondition(const PlanBuilder& builder, const RowChange& change,
                                   std::span<const ColumnPosition> positions);
+// Holds if an update replaces a value with an equal one that prints differently: 1.0 with 1.00.
+ExpressionPtr MakeTextChangeCondition(const PlanBuilder& builder, const RowChange& change,
+                                      std::span<const ColumnPosition> positions);
 
 }  // namespace snapshard::sql

@@ -61,3 +61,14 @@ delete from parent where id = 2;
 insert into plain values (2);
 rollback;
 select * from parent;
+
+-- A cascade also copies an equal value that prints differently.
+CREATE TABLE scaled_rates (rate numeric PRIMARY KEY, term interval UNIQUE, base_rate numeric REFERENCES scaled_rates ON UPDATE CASCADE);
+CREATE TABLE scaled_loans (id int PRIMARY KEY, rate numeric REFERENCES scaled_rates ON UPDATE CASCADE,
+  term interval REFERENCES scaled_rates (term) ON UPDATE CASCADE, first_rate numeric REFERENCES scaled_rates);
+INSERT INTO scaled_rates VALUES (1.0, '30 days', 1.0), (2.0, '1 day', 1.0);
+INSERT INTO scaled_loans VALUES (1, 1.0, '30 days', 1.0), (2, 2, '24 hours', 2);
+UPDATE scaled_rates SET rate = 1.000, term = '1 month' WHERE rate = 1;
+UPDATE scaled_rates SET rate = rate, term = term;
+TABLE scaled_rates;
+TABLE scaled_loans;
