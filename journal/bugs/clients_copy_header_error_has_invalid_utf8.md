@@ -11,6 +11,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     (src/coordinator/session/copy/copy_statement.cc:105).
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `WriteDiagnostic()` writes each zero byte and each byte of invalid UTF-8 as `\xNN`, in every field of every error and notice.
 
 Test: `tests/regressions/clients_copy_header_error_has_invalid_utf8.py`.

@@ -1,5 +1,7 @@
 #include "pgwire/backend_messages.h"
 
+#include <boost/locale/utf.hpp>
+
 #include <algorithm>
 #include <array>
 
@@ -10,6 +12,24 @@ namespace {
 
 size_t CountUtf8Characters(std::string_view text) {
   return std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
+}
+
+// An error can quote input that was never validated.
+std::string EscapeInvalidBytes(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  std::string escaped;
+  while (!text.empty()) {
+    const char* end = text.begin();
+    const utf::code_point character = utf::utf_traits<char>::decode(end, text.end());
+    if (character != 0 && utf::is_valid_codepoint(character)) {
+      escaped.append(text.begin(), end);
+      text = {end, text.end()};
+    } else {
+      escaped += fmt::format("\\x{:02x}", static_cast<uint8_t>(text[0]));
+      text.remove_prefix(1);
+    }
+  }
+  return escaped;
 }
 
 }  // namespace
@@ -93,7 +113,7 @@ void WriteDiagnostic(std::string& output, Severity severity, const Error& error,
   constexpr std::array<std::string_view, 4> kNames = {"NOTICE", "WARNING", "ERROR", "FATAL"};
   MessageWriter writer(output, severity >= Severity::kError ? 'E' : 'N');
   const auto write_field = [&](char code, std::string_view text) {
-    if (!text.empty()) writer.WriteInteger<char>(code).WriteString(text);
+    if (!text.empty()) writer.WriteInteger<char>(code).WriteString(EscapeInvalidBytes(text));
   };
   write_field('S', kNames[static_cast<size_t>(severity)]);
   write_field('V', kNames[static_cast<size_t>(severity)]);
