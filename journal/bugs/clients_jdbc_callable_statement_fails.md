@@ -11,6 +11,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     src/sql/binder/bind_function.cc keeps it (a guess at the file).
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `BindArguments()` removes the parameters of type void, as PostgreSQL does.
 
 Test: `tests/regressions/clients_jdbc_callable_statement_fails.py`.

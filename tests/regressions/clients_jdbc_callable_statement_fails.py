@@ -1,6 +1,5 @@
 """JDBC's CallableStatement cannot call a supported function: {? = call upper(?)} fails with 42883.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: C1, Q1, Q2
@@ -22,7 +21,7 @@ QUERY = """ResultSet rows = connection.createStatement().executeQuery("SELECT up
 def reproduce(is_control):
     with support.start_cluster(coordinator_count=1) as cluster:
         output = clients_support.run_jdbc_code(cluster.urls[0], QUERY if is_control else CALL)
-        return [] if output == "EUR" or output.startswith("SQLSTATE 0A000") else [output]
+        return [] if output == "EUR" else [output]
 
 
 support.run_reproduction(reproduce)

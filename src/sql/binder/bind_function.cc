@@ -110,6 +110,12 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FunctionCall& no
 Result<StatementBinder::Expressions> StatementBinder::BindArguments(Scope& scope,
                                                                     const ast::FunctionCall& node) {
   ASSIGN_OR_RETURN(Expressions arguments, BindList(scope, node.arguments));
+  // JDBC passes the OUT parameter of a call as an argument of type void.
+  if (node.argument_names.empty() && !node.is_within_group) {
+    std::erase_if(arguments, [](const ExpressionPtr& argument) {
+      return argument->kind == ExpressionKind::kParameter && argument->type.Is(TypeId::kVoid);
+    });
+  }
   if (node.is_within_group) {
     for (const ast::SortItem& item : node.order_by) {
       ASSIGN_OR_RETURN(arguments.emplace_back(), BindExpression(scope, *item.expression));
