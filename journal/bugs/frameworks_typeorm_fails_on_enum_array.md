@@ -12,6 +12,6 @@ Found by the model-run tests of the area `frameworks`. Line numbers are those of
   (src/sql/catalog/user_types.cc, LookUpUserType; regtype input at catalog_functions.cc:79) does not resolve that name.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the input of `regtype` resolves `_name` to the array type of the enum `name`.
 
 Test: `tests/regressions/frameworks_typeorm_fails_on_enum_array.py`.

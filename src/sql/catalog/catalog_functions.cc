@@ -85,6 +85,13 @@ Result<uint32_t> FindObjectId(CatalogHost& host, TypeId type, std::string_view t
     name.name.position = 0;
     ASSIGN_OR_RETURN(const auto* definition,
                      LookUpUserType(host.GetCatalog(), host.GetAccessContext(), name.name));
+    // pg_type names the array type of an enum with a leading underscore.
+    if (definition == nullptr && name.name.name.starts_with('_') && !name.is_array) {
+      ASSIGN_OR_RETURN(const auto* element,
+                       LookUpUserType(host.GetCatalog(), host.GetAccessContext(),
+                                      {name.name.schema, name.name.name.substr(1)}));
+      if (element != nullptr && !element->is_domain) return Type::ArrayOf(element->type).GetOid();
+    }
     ASSIGN_OR_RETURN(const Type found,
                      definition ? GetValueType(*definition, name) : ResolveTypeName(name));
     return definition != nullptr && definition->is_domain ? definition->id : found.GetOid();
