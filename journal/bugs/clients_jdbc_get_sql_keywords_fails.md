@@ -10,6 +10,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
 - Cause: src/sql/system_catalog has no pg_get_keywords().
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `pg_get_keywords()` returns the `word` and `catcode` of each keyword of the parser.
 
 Test: `tests/regressions/clients_jdbc_get_sql_keywords_fails.py`.

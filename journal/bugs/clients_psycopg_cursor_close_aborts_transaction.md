@@ -10,6 +10,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
 - Cause: src/sql/system_catalog has no pg_cursors, which psycopg's ServerCursor.close() queries if the cursor has no result.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `pg_cursors` lists the `name` and `is_holdable` of the session's named portals.
 
 Test: `tests/regressions/clients_psycopg_cursor_close_aborts_transaction.py`.

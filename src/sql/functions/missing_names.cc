@@ -75,7 +75,7 @@ constexpr Overload kOverloads[] = {{"age", 1, kXid},
 
 constexpr std::string_view kCatalogRelationNames =
     "pg_aggregate pg_authid pg_available_extension_versions pg_available_extensions "
-    "pg_backend_memory_contexts pg_config pg_cursors pg_file_settings pg_group pg_hba_file_rules "
+    "pg_backend_memory_contexts pg_config pg_file_settings pg_group pg_hba_file_rules "
     "pg_ident_file_mappings pg_largeobject pg_parameter_acl pg_policies "
     "pg_prepared_statements pg_prepared_xacts pg_publication_tables pg_replication_origin "
     "pg_replication_origin_status pg_replication_slots pg_rules pg_seclabel pg_shadow pg_shdepend "

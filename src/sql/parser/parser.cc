@@ -134,6 +134,15 @@ Result<std::vector<ast::StatementPointer>> ParseStatements(std::string_view text
   return ParseStandardText(terminated_text, clauses);
 }
 
+std::vector<Keyword> ListKeywords() {
+  std::vector<Keyword> keywords;
+  keywords.reserve(ScanKeywords.num_keywords);
+  for (int index = 0; index < ScanKeywords.num_keywords; ++index)
+    keywords.push_back(
+        {GetScanKeyword(index, &ScanKeywords), "UCTR"[ScanKeywordCategories[index]]});
+  return keywords;
+}
+
 std::string QuoteIdentifier(std::string_view name) {
   const std::string terminated_name(name);
   const MemoryContext memory = pg_query_enter_memory_context();

@@ -31,4 +31,10 @@ Result<std::vector<ast::StatementPointer>> ParseStatements(std::string_view text
 // Returns `name`, in double quotes if it would not parse as that identifier without them.
 std::string QuoteIdentifier(std::string_view name);
 
+struct Keyword {
+  std::string_view word;
+  char category = 0;  // As the catcode of pg_get_keywords().
+};
+std::vector<Keyword> ListKeywords();
+
 }  // namespace snapshard::sql

@@ -18,6 +18,7 @@
 extern "C" {
 #include <pg_query/pg_query_internal.h>
 #include <nodes/parsenodes.h>
+#include <common/keywords.h>
 }
 // clang-format on
 

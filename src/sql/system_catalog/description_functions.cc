@@ -275,6 +275,15 @@ Result<std::unique_ptr<RowGenerator>> ListOptions(const Array& options) {
   return MakeListGenerator(std::move(values));
 }
 
+Result<std::unique_ptr<RowGenerator>> ListKeywordRows() {
+  Row values;
+  for (const auto& [word, category] : ListKeywords()) {
+    values.push_back(Value::FromString(word));
+    values.push_back(Value::FromString(std::string_view(&category, 1)));
+  }
+  return MakeListGenerator(std::move(values));
+}
+
 std::optional<bool> IsCollationVisible(int64_t id) {
   if (IsCollationId(id)) return true;
   return std::nullopt;
@@ -314,6 +323,8 @@ void AddFormatters(FunctionSet& set) {
           [](int64_t id) { return std::string_view(id == kUtf8EncodingId ? "UTF8" : ""); });
   set.AddSetReturning<ListOptions>("pg_options_to_table", {Type::ArrayOf(kText)}, kRecord)
       .SetColumns({{"option_name", kText}, {"option_value", kText}});
+  set.AddSetReturning<ListKeywordRows>("pg_get_keywords", {}, kRecord)
+      .SetColumns({{"word", kText}, {"catcode", kChar}});
 }
 
 // psql's queries name these. No such object exists, and PostgreSQL too returns NULL for a missing

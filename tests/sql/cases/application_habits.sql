@@ -76,3 +76,12 @@ INSERT INTO documents VALUES (6, 100000, '{a=1}');
 UPDATE documents SET byte_count = byte_count * 1000;
 SELECT pg_size_pretty(byte_count), size_text, pg_encoding_to_char(id), (id - 6)::oid::regproc, pg_get_ruledef(id) FROM documents;
 SELECT option_name FROM documents, pg_options_to_table(options) WHERE pg_encoding_to_char(id) = 'UTF8';
+
+BEGIN;
+DECLARE listed CURSOR FOR SELECT 1;
+DECLARE held CURSOR WITH HOLD FOR SELECT 1;
+SELECT name, is_holdable FROM pg_cursors WHERE name <> '';
+COMMIT;
+SELECT name FROM pg_catalog.pg_cursors WHERE name <> '';
+CLOSE held;
+SELECT word, catcode FROM pg_get_keywords();

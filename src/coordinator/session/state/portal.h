@@ -61,6 +61,7 @@ class Portals {
   Status Add(std::string_view name, std::shared_ptr<Portal> portal);
   void Close(std::string_view name);
   void CloseNamedPortals();
+  const auto& GetNamedPortals() const { return named_portals_; }
   bool HasNamedPortals() const { return !named_portals_.empty(); }
   // Whether a named portal belongs to the current transaction.
   bool HasUnheldNamedPortals() const;

@@ -89,6 +89,13 @@ Task<Result<Rows>> ReadSettings(SessionState& session) {
   co_return rows;
 }
 
+Task<Result<Rows>> ReadCursors(SessionState& session) {
+  Rows rows;
+  for (const auto& [name, portal] : session.portals.GetNamedPortals())
+    rows.push_back({Value::FromString(name), Value::FromBool(portal->is_with_hold)});
+  co_return rows;
+}
+
 std::vector<SystemView> DefineSystemViews() {
   std::vector<SystemView> views = {
       {12200,
@@ -122,6 +129,7 @@ std::vector<SystemView> DefineSystemViews() {
         {"granted", TypeId::kBool}},
        ReadLocks},
       {12201, "pg_settings", {{"name", TypeId::kText}, {"setting", TypeId::kText}}, ReadSettings},
+      {12291, "pg_cursors", {{"name", TypeId::kText}, {"is_holdable", TypeId::kBool}}, ReadCursors},
   };
   std::ranges::move(DefineOperatorViews(), std::back_inserter(views));
   return views;
