@@ -11,6 +11,7 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     an explicit cast, which truncates.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a parameter that is cast to a domain, or declared with one, keeps the domain's type modifier, which Bind and EXECUTE apply as an assignment does.
+A literal is still truncated, as in PostgreSQL.
 
 Test: `tests/regressions/clients_parameter_cast_to_domain_truncates.py`.

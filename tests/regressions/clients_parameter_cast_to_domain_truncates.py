@@ -1,6 +1,5 @@
 """A parameter that is cast to a domain over varchar(n) is silently truncated and stored, where PostgreSQL refuses it.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: plain use
 Promise: Q1, D17
@@ -23,7 +22,7 @@ def reproduce(is_control):
         cast = "" if is_control else "::account_number"
         try:
             payee = support.fetch_value(connection, f"INSERT INTO payments VALUES (1, %s{cast}) RETURNING payee", ["1234567890"])
-        except (psycopg.errors.StringDataRightTruncation, psycopg.errors.FeatureNotSupported):
+        except psycopg.errors.StringDataRightTruncation:
             return []
         return [f"the payee 1234567890 was stored as {payee}"]
 

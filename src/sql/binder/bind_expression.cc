@@ -309,7 +309,11 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
     ASSIGN_OR_RETURN(operand, BindExpression(scope, *node.operand));
   }
   const bool is_literal = operand->type.Is(TypeId::kUnknown);
-  ExpressionResult result = resolver_.Coerce(std::move(operand), type, CoercionContext::kExplicit);
+  ExpressionResult result = resolver_.Coerce(operand, type, CoercionContext::kExplicit);
+  if (user_type != nullptr && is_literal && operand->kind == ExpressionKind::kParameter) {
+    // The parameter has the domain's type, so its input must fit without a cast.
+    statement_.parameter_types[operand->index].modifier = type.modifier;
+  }
   if (result.IsOk()) result = ResolveObjectName(*result);
   if (result.IsOk() && user_type != nullptr) result = ApplyDomainConstraints(*user_type, *result);
   if (result.IsOk() || !is_literal) return result;

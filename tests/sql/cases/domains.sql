@@ -64,3 +64,14 @@ drop domain money_amount cascade;
 drop type kind cascade;
 select * from invoices;
 select * from totals;
+
+-- A parameter gets the domain's type, so only a literal or a typed value is truncated.
+create domain short_code as varchar(3);
+-- parameters: ["abcde"]
+select $1::text::short_code::text;
+select 1 where 'abc' = 'abcde'::short_code;
+prepare inferred_code as select $1::short_code::text;
+execute inferred_code('abc');
+create table forces_new_plans (id int primary key);
+execute inferred_code('abc  ');
+execute inferred_code('abcde');

@@ -51,8 +51,7 @@ Status ParseParameters(const pgwire::BindMessage& message, SessionState& session
       portal.parameters.emplace_back();
       continue;
     }
-    Result<sql::Value> value =
-        ParseFormattedValue(types[index].WithoutModifier(), bytes, format, settings);
+    Result<sql::Value> value = ParseFormattedValue(types[index], bytes, format, settings);
     if (!value.IsOk()) return AddParameterContext(value.GetStatus(), index);
     portal.parameters.push_back(*std::move(value));
   }

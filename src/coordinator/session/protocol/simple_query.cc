@@ -13,7 +13,7 @@ bool ParseLiterals(const ExtractedLiterals& literals, const sql::SessionSettings
                    Portal& portal) {
   portal.parameters.reserve(literals.texts.size());
   for (size_t index = 0; index < literals.texts.size(); ++index) {
-    const sql::Type type = portal.prepared->parameter_types[index].WithoutModifier();
+    const sql::Type type = portal.prepared->parameter_types[index];
     // Unlike a parameter, a literal is read with the fields of its type, as in `interval day`.
     if (type.Is(sql::TypeId::kInterval) && sql::DependsOnIntervalFields(literals.texts[index]))
       return false;
