@@ -12,6 +12,6 @@ the group succeeds in between.
 returns a row. It stays if that request is canceled (here by statement_timeout under a savepoint; presumably also by LIMIT or EXISTS).
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `PrimaryLosses` counts the losses of each command separately.
 
 Test: `tests/regressions/history_earlier_failover_aborts_later_statement.py`.

@@ -12,6 +12,8 @@ src/coordinator/transaction/fragment_stream.cc:245 counts that planned handover 
 no row that would reset the count (line 215), so primary_losses.h:18 stops the resending.
 - Repeats: 4 of 5 runs (2 of 2 since the report was lengthened); control 0 of 2.
 
-Fix: none yet.
+Fix: a primary that hands over or steps down says so on its links, and does not count as lost. A loss is also forgotten after 30 s, so a report
+survives any number of failures that are further apart. A statement that itself crashes a primary after more than 30 s is therefore repeated until it
+is canceled.
 
 Test: `tests/regressions/history_one_crash_aborts_long_report.py`.

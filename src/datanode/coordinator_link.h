@@ -23,6 +23,9 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   void SendReply(const data_protocol::Reply& reply) override;
   // Sends a CopyNotice if `index` covers a vote that no earlier one has covered.
   void HandleSynchronousIndex(LogIndex index);
+  void AnnounceDemotion() {
+    if (is_open_) SendReply(data_protocol::Demoted{});
+  }
 
  private:
   struct Reservation {

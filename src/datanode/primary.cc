@@ -63,6 +63,7 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
 }
 
 Primary::~Primary() {
+  for (const auto& [link_id, link] : links_) link->AnnounceDemotion();
   links_.clear();
   scan_worker_.reset();
   read_worker_.reset();

@@ -278,7 +278,10 @@ struct CopyNotice {
   SNAPSHARD_FIELDS(synchronous_index)
 };
 
-using Reply =
-    std::variant<Response, SnapshotMiss, Opened, CopyNotice, Probe, RowContended, FragmentFinished>;
+// The last message of a primary that hands over or steps down.
+struct Demoted {};
+
+using Reply = std::variant<Response, SnapshotMiss, Opened, CopyNotice, Probe, RowContended,
+                           FragmentFinished, Demoted>;
 
 }  // namespace snapshard::data_protocol

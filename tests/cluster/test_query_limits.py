@@ -3,7 +3,7 @@
 import contextlib
 import hashlib
 import os
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import psycopg
@@ -233,6 +233,21 @@ def test_a_statement_is_not_repeated_after_two_primaries_were_lost(start_cluster
         kill_primary_during_statement()
         kill_primary_during_statement()
         with pytest.raises(psycopg.errors.SerializationFailure):
+            result.result()
+
+
+def test_a_read_is_repeated_after_every_handover(start_cluster):
+    cluster = start_cluster(groups=1, coordinators=1)
+    connection = cluster.connect(options="-c statement_timeout=120s")
+    connection.execute("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)")
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(connection.execute, f"SELECT {ENDLESS_COUNT} FROM t WHERE id = 1")
+        for _ in range(4):
+            member_index = int(cluster.wait_for_primary(0)["name"][-1])
+            assert not wait([result], timeout=0.5).done, result.exception()
+            cluster.run("switchover", f"data-0-{(member_index + 1) % 3}")
+        connection.cancel()
+        with pytest.raises(psycopg.errors.QueryCanceled):
             result.result()
 
 

@@ -389,7 +389,7 @@ void DistributedTransaction::SendDecision(data_protocol::Decide decision) {
 
 bool DistributedTransaction::CanRetry(const Status& error) const {
   return IsConflict(error) && !is_id_exposed_ && state_ != State::kDeciding &&
-         !context_.primary_losses.IsRepeated();
+         !context_.primary_losses.GetRepeatedCommandId();
 }
 
 Task<Status> DistributedTransaction::Retry() {

@@ -253,9 +253,12 @@ void FragmentStream::HandleFailure(const Status& status) {
   const Participant* waiter = attempt_.FindParticipant(GetClient());
   const bool was_waiting =
       waiter != nullptr && (waiter->contention_level > 0 || waiter->has_finished_fragments);
-  if (is_link_lost && was_running && !was_waiting) context_.primary_losses.RecordLoss(route_);
+  if (is_link_lost && was_running && !was_waiting && !GetClient().HasSteppedDown(route_.term)) {
+    context_.primary_losses.RecordLoss(request_.command_id, route_, GetClient().GetTime());
+  }
   const bool holds_state = attempt_.FindParticipant(GetClient()) != nullptr;
-  if (!is_link_lost || holds_state || context_.primary_losses.IsRepeated()) {
+  if (!is_link_lost || holds_state ||
+      context_.primary_losses.GetRepeatedCommandId() == request_.command_id) {
     return Fail(status, /*is_fatal=*/holds_state);
   }
   partial_chunk_ = std::string();

@@ -184,6 +184,7 @@ void GroupClient::HandleMessage(std::string_view message) {
                    if (auto* call = find_call(notice.request_id)) call->HandleFragmentFinished();
                  },
                  [&](data_protocol::Opened opened) { HandleOpened(opened); },
+                 [&](data_protocol::Demoted) { demoted_term_ = route_.term; },
                  [&](data_protocol::CopyNotice notice) {
                    copy_tracker_.RecordCopies(notice.synchronous_index);
                  },

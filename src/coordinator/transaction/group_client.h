@@ -71,6 +71,9 @@ class GroupClient final : private LinkHandler {
   bool IsUnreachable() const;
   // Counts the open links that have broken. The primary drops a link's unprepared transactions.
   uint64_t GetLinkEpoch() const { return link_epoch_; }
+  // Whether the primary of `term` has reported its demotion, and so has neither crashed nor hung.
+  bool HasSteppedDown(Term term) const { return demoted_term_ == term; }
+  TimePoint GetTime() const { return environment_.loop.GetTime(); }
   CopyTracker& GetCopyTracker() { return copy_tracker_; }
   // The highest Response::write_index so far.
   uint64_t GetWriteIndex() const { return write_index_; }
@@ -100,6 +103,7 @@ class GroupClient final : private LinkHandler {
   std::unique_ptr<Link> link_;
   bool is_open_ = false;
   uint64_t link_epoch_ = 0;
+  Term demoted_term_ = 0;
   CopyTracker copy_tracker_{environment_.loop};
   uint64_t write_index_ = 0;
   TimePoint outage_start_time_;

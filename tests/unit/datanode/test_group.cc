@@ -255,7 +255,7 @@ void TestGroup::HandleMessage(std::string_view bytes) {
                           SendMessage(protocol::AddSnapshot{requests_[miss.request_id].snapshot});
                         },
                         [](protocol::CopyNotice) {}, [](const protocol::RowContended&) {},
-                        [](const protocol::FragmentFinished&) {},
+                        [](const protocol::FragmentFinished&) {}, [](protocol::Demoted) {},
                         [&](const protocol::Probe& probe) { SendMessage(probe); },
                         [&](const protocol::Opened&) { is_opened_ = true; }},
              *Decode<protocol::Reply>(bytes));
