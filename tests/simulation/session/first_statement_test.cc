@@ -109,6 +109,20 @@ TEST_P(FirstStatementTest, SeesWhatAnotherCoordinatorHasJustCommitted) {
 INSTANTIATE_TEST_SUITE_P(AllStatements, FirstStatementTest,
                          testing::Combine(testing::ValuesIn(kTestCases), testing::Bool()));
 
+TEST(FirstQueryTest, SeesTheCommitsThatFollowedAnEarlierStatement) {
+  for (const char* statement :
+       {"LOCK TABLE jobs", "SET CONSTRAINTS ALL DEFERRED", "SET LOCAL ROLE NONE", "ANALYZE jobs",
+        "PREPARE first AS TABLE jobs", "SELECT pg_advisory_xact_lock(1)"}) {
+    SqlCluster cluster(/*seed=*/1);
+    const auto reader = cluster.LogIn();
+    const auto writer = cluster.LogIn();
+    writer->RunQuery("CREATE TABLE jobs (id int)");
+    reader->RunQuery(fmt::format("BEGIN; {}", statement));
+    writer->RunQuery("CREATE TABLE payments (id int); INSERT INTO payments VALUES (1)");
+    EXPECT_EQ(reader->RunQuery("TABLE payments"), "1;SELECT 1;Z;") << statement;
+  }
+}
+
 TEST(FirstClientRetryTest, ReservesItsRowAndDoesNotBeginProvisionally) {
   for (const bool is_locked_again : {false, true}) {
     SqlCluster cluster(/*seed=*/1);

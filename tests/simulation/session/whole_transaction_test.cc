@@ -163,6 +163,57 @@ TEST_F(WholeTransactionTest, LargeResultIsSentOnlyUnderAConfirmedSnapshot) {
   EXPECT_EQ(replies, std::string(100000, 'x') + ";UPDATE 1;8;UPDATE 1;Z;");
 }
 
+TEST_F(WholeTransactionTest, LargeResultAwaitsTheStatementsThatStartedEarly) {
+  constexpr std::string_view kLargeRead =
+      "SELECT repeat('x', 100000) FROM accounts WHERE id = 1 FOR UPDATE";
+  EXPECT_TRUE(
+      RunBehind(FormatAddition(2, 1), fmt::format("{}; {}", kLargeRead, FormatAddition(2, 1)))
+          .ends_with("x;SELECT 1;102;UPDATE 1;Z;"));
+}
+
+TEST_F(WholeTransactionTest, FunctionThatFixesAnOutdatedSnapshotCausesARetry) {
+  int expected_total = 200;
+  for (const char* function : {"txid_current", "pg_current_snapshot", "pg_export_snapshot"}) {
+    expected_total += 2;
+    EXPECT_EQ(
+        RunBehind(
+            "UPDATE accounts SET balance = balance + 1",
+            fmt::format("WITH locked AS MATERIALIZED (SELECT id, balance, {}()::text AS label "
+                        "FROM (SELECT * FROM accounts WHERE id = 1 FOR UPDATE) AS account) "
+                        "SELECT balance + (SELECT balance FROM accounts WHERE id = 3 - locked.id), "
+                        "label IS NULL FROM locked",
+                        function)),
+        fmt::format("{} f;SELECT 1;Z;", expected_total));
+  }
+}
+
+TEST_F(WholeTransactionTest, RetryRestoresTheLastSequenceValue) {
+  RunSuccessfully(*client_, "CREATE SEQUENCE attempts; SELECT nextval('attempts')");
+  EXPECT_EQ(RunBehind(FormatAddition(1, 1),
+                      "SELECT lastval(); SELECT nextval('attempts'), count(*) FROM accounts;" +
+                          FormatAddition(1, 1)),
+            "1;SELECT 1;3 2;SELECT 1;102;UPDATE 1;Z;");
+}
+
+TEST_F(WholeTransactionTest, EffectThatOutlastsARollbackPreventsTheRetry) {
+  RunSuccessfully(*client_, "CREATE SEQUENCE numbers");
+  for (const char* call :
+       {"setval('numbers', 5)", "pg_cancel_backend(0)", "pg_terminate_backend(0)"}) {
+    const std::string replies =
+        RunBehind(FormatAddition(1, 1), fmt::format("SELECT {}; {}", call, FormatAddition(1, 1)));
+    EXPECT_TRUE(replies.ends_with("SELECT 1;error 40001;Z;")) << call << ": " << replies;
+  }
+}
+
+TEST_F(WholeTransactionTest, WaiterUsesTheViewOfThePreviousHolder) {
+  RunSuccessfully(*client_, "CREATE VIEW fees AS SELECT 1 AS fee");
+  EXPECT_EQ(
+      RunBehind(
+          "CREATE OR REPLACE VIEW fees AS SELECT 10 AS fee;" + FormatAddition(1, 900),
+          "UPDATE accounts SET balance = balance - (TABLE fees) WHERE id = 1 RETURNING balance"),
+      "990;UPDATE 1;Z;");
+}
+
 TEST_F(WholeTransactionTest, WaiterIsRetriedAfterTwoFailovers) {
   const NodeId member_id = FindPrimaryOfAccount(1).GetId();
   for (int round = 0; round < 2; ++round) {
