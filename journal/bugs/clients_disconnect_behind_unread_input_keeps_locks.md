@@ -11,6 +11,7 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     does not report the peer's FIN.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a paused stream watches for EPOLLRDHUP, and the session ends on it. If the client's kernel still has unsent input, its FIN waits behind that, and
+only a reset or TCP keepalive ends the session.
 
 Test: `tests/regressions/clients_disconnect_behind_unread_input_keeps_locks.py`.

@@ -18,6 +18,8 @@ class ByteStreamHandler {
   // The output queue is empty again after the socket had refused output, or after GetQueuedSize()
   // had reached ByteStream::kDrainThreshold.
   virtual void HandleDrain() = 0;
+  // The peer has stopped sending while input is paused. Its remaining input can still be read.
+  virtual void HandlePeerShutdown() {}
   // The last callback.
   virtual void HandleClose(const Status& reason) = 0;
 

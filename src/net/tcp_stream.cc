@@ -195,9 +195,16 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   void HandleEvents(uint32_t events) override {
     if (state_ == State::kConnecting) return FinishConnecting();
     if ((events & EPOLLOUT) != 0) loop_.Schedule(TurnPhase::kOutput, *this);
+    if ((events & EPOLLRDHUP) != 0) {
+      WatchEvents(GetWatchedEvents() & ~EPOLLRDHUP);
+      return handler_->HandlePeerShutdown();
+    }
     if ((events & EPOLLIN) == 0) return;
+    if (IsReading()) return ReadInput();
     // Only input that arrives during a pause makes the pause cost system calls.
-    IsReading() ? ReadInput() : WatchEvents(GetWatchedEvents() & ~EPOLLIN);
+    const uint32_t shutdown_event =
+        is_input_paused_ && handler_ != nullptr ? uint32_t{EPOLLRDHUP} : 0;
+    WatchEvents((GetWatchedEvents() & ~EPOLLIN) | shutdown_event);
   }
 
   bool IsReading() const {
@@ -206,7 +213,7 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   }
 
   void WatchInput() {
-    if (IsReading()) WatchEvents(GetWatchedEvents() | EPOLLIN);
+    if (IsReading()) WatchEvents((GetWatchedEvents() & ~EPOLLRDHUP) | EPOLLIN);
   }
 
   // Reads once per turn, so that a fast sender cannot starve the other streams.

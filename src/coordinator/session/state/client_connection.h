@@ -84,6 +84,7 @@ class ClientConnection final : private ByteStreamHandler {
  private:
   void HandleInput(std::string_view bytes) override;
   void HandleDrain() override { has_event_.NotifyAll(); }
+  void HandlePeerShutdown() override { HandleClose({}); }
   void HandleClose(const Status& reason) override;
 
   std::unique_ptr<ByteStream> stream_;
