@@ -38,6 +38,11 @@ Error MakeConflictError(std::string_view cause) {
   return MakeError(sql_state::kSerializationFailure, "could not serialize access due to {}", cause);
 }
 
+// Replaces an assignment by an addition of 0.
+void WithdrawAssignment(session_protocol::CounterOperation& operation) {
+  if (operation.is_assignment) operation = {.counter_id = operation.counter_id};
+}
+
 }  // namespace
 
 Error MakePredecessorError() {
@@ -241,6 +246,10 @@ Task<Result<uint64_t>> ManagerProxy::UpdateCounter(session_protocol::CounterOper
   BatchAwaiter batch(loop_, AddItem(kItemSize));
   const size_t index = batch->request.batch.counter_operations.size();
   batch->request.batch.counter_operations.push_back(operation);
+  // After a timeout or a cancellation, the assignment must not be sent, or sent again.
+  const absl::Cleanup withdraw = [&] {
+    WithdrawAssignment(batch->request.batch.counter_operations[index]);
+  };
   RequestBatch();
   CO_RETURN_IF_ERROR(co_await batch.Wait());
   if (batch->request.batch.counter_operations[index].is_assignment != operation.is_assignment) {
@@ -364,7 +373,7 @@ void ManagerProxy::HandleSessionExpired() {
   // for all but assignments: a second one could move a counter back below values that are in use.
   for (const auto& batch : outstanding_batches_) {
     for (auto& operation : batch->request.batch.counter_operations) {
-      if (operation.is_assignment) operation = {.counter_id = operation.counter_id};
+      WithdrawAssignment(operation);
     }
   }
   for (const auto* batches : {&outstanding_batches_, &unsent_batches_}) {
