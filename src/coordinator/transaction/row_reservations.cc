@@ -3,9 +3,13 @@
 #include <algorithm>
 
 #include "common/scoped_value.h"
-#include "coordinator/transaction/control_call.h"
 
 namespace snapshard::coordinator {
+namespace {
+
+constexpr Duration kManagerCheckInterval = std::chrono::milliseconds(500);
+
+}  // namespace
 
 void RowReservations::AddRow(ContendedRow row) {
   std::erase(rows_, row);
@@ -16,6 +20,18 @@ void RowReservations::AddRow(ContendedRow row) {
 void RowReservations::AddGroup(TransactionId age, GroupClient& client) {
   age_ = age;
   if (std::ranges::count(clients_, &client) == 0) clients_.push_back(&client);
+  if (manager_check_timer_ != nullptr) return;
+  manager_check_timer_ = cluster_.loop.CreateTimer([this] { ReleaseIfManagerIsUnreachable(); });
+  manager_check_timer_->Start(kManagerCheckInterval);
+}
+
+void RowReservations::ReleaseIfManagerIsUnreachable() {
+  if (cluster_.proxy.IsConnected()) return manager_check_timer_->Start(kManagerCheckInterval);
+  if (pending_call_ != nullptr) {
+    pending_call_->Complete(
+        MakeError(sql_state::kSerializationFailure, "the transaction manager is unreachable"));
+  }
+  Release();
 }
 
 Task<Status> RowReservations::Acquire(TransactionId age) {
@@ -33,7 +49,7 @@ Task<Status> RowReservations::Acquire(TransactionId age) {
       AddRow(rows_[index]);  // The wait for the first row cannot be part of a cycle.
       index = 0;
     } else if (status.HasCode(sql_state::kSerializationFailure)) {
-      break;  // A link has broken. The next attempt finds out what holds the rows.
+      break;  // A peer is unreachable. The next attempt finds out what holds the rows.
     } else {
       co_return status;
     }
@@ -47,6 +63,7 @@ void RowReservations::Release() {
   }
   clients_.clear();
   release_timer_.reset();
+  manager_check_timer_.reset();
 }
 
 void RowReservations::ReleaseAfter(Duration delay) {
@@ -56,6 +73,7 @@ void RowReservations::ReleaseAfter(Duration delay) {
 
 Task<Status> RowReservations::ReserveRow(GroupClient& client, data_protocol::ReserveRow message) {
   ControlCall call(client, message, context_);
+  const ScopedValue pending_call(pending_call_, &call);
   const ScopedValue reserving_client(context_.reserving_client, &client);
   const auto timer = cluster_.loop.CreateTimer([&] {
     call.Complete(

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "coordinator/transaction/attempt.h"
+#include "coordinator/transaction/control_call.h"
 
 namespace snapshard::coordinator {
 
@@ -36,6 +37,8 @@ class RowReservations {
 
  private:
   Task<Status> ReserveRow(GroupClient& client, data_protocol::ReserveRow message);
+  // The expiry of a manager session frees its locks, but not its reservations.
+  void ReleaseIfManagerIsUnreachable();
 
   const ClusterAccess& cluster_;
   WaitContext& context_;
@@ -43,6 +46,8 @@ class RowReservations {
   std::vector<ContendedRow> rows_;
   std::vector<GroupClient*> clients_;  // The groups on which rows may be reserved.
   std::unique_ptr<Timer> release_timer_;
+  std::unique_ptr<Timer> manager_check_timer_;  // Null while `clients_` is empty.
+  ControlCall* pending_call_ = nullptr;
 };
 
 }  // namespace snapshard::coordinator
