@@ -221,7 +221,7 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
   // If Sync is next, a failed commit replaces the completion instead of following it.
   if (state_.block.GetState() == TransactionBlock::State::kImplicit &&
       IsSyncNext(state_.connection)) {
-    CO_RETURN_IF_ERROR(co_await state_.block.Commit());
+    CO_RETURN_IF_ERROR(co_await CommitImplicitTransaction());
   }
   SendCompletion(*completion);
   co_return Status();
@@ -286,12 +286,20 @@ Status Session::HandleClose(std::string_view body) {
   return {};
 }
 
+Task<Status> Session::CommitImplicitTransaction() {
+  CO_RETURN_IF_ERROR(co_await state_.block.Commit());
+  // The commit reads the cursors WITH HOLD, which can draw sequence values.
+  sql::SequenceState& sequences = state_.GetSequenceState();
+  if (sequences.NeedsFinishStatement()) co_await sequences.FinishStatement();
+  co_return Status();
+}
+
 Task<Status> Session::HandleFlush() {
   // A driver may prepare a statement with Flush, and execute it much later. That execution begins
   // its own transaction, which can be whole.
   if (state_.block.GetState() == TransactionBlock::State::kImplicit &&
       executed_statement_count_ == 0 && !state_.portals.HasUnheldPortals()) {
-    CO_RETURN_IF_ERROR(co_await state_.block.Commit());
+    CO_RETURN_IF_ERROR(co_await CommitImplicitTransaction());
   }
   CO_RETURN_IF_ERROR(co_await state_.PreventRetry());
   state_.connection.Flush();
@@ -300,7 +308,7 @@ Task<Status> Session::HandleFlush() {
 
 Task<> Session::HandleSync() {
   state_.BeginStatement();
-  Status status = co_await state_.block.Commit();
+  Status status = co_await CommitImplicitTransaction();
   if (status.IsOk() || !co_await RecoverFromError(std::move(status))) SendReadyForQuery();
 }
 

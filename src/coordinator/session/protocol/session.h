@@ -89,6 +89,7 @@ class Session {
   Task<> HandleSync();
 
   Task<Result<std::shared_ptr<const ParsedText>>> ParseText(std::string_view text);
+  Task<Status> CommitImplicitTransaction();
   bool CanMarkLastStatement() const;
   void SendCompletion(const Completion& completion);
   std::string& GetOutput() { return state_.connection.GetOutput(); }

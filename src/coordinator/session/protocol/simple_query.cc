@@ -152,7 +152,7 @@ Task<Status> Session::RunSimpleStatement(SimpleQuery& query, size_t statement_in
   portal.rows.reset();
   if (statement_index + 1 == statements.size() &&
       state_.block.GetState() == TransactionBlock::State::kImplicit) {
-    CO_RETURN_IF_ERROR(co_await state_.block.Commit());
+    CO_RETURN_IF_ERROR(co_await CommitImplicitTransaction());
   }
   SendCompletion(*completion);
   co_return Status();
