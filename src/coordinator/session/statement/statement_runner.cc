@@ -75,6 +75,19 @@ bool IsCommit(const ast::Statement& statement) {
   return control != nullptr && control->kind == ast::TransactionControl::Kind::kCommit;
 }
 
+// Returns the portal that `statement` reads with FETCH or MOVE, if no Execute has started its
+// query.
+std::shared_ptr<Portal> FindUnstartedCursor(const SessionState& session,
+                                            const ast::Statement& statement) {
+  const auto* fetch = statement.GetIf<ast::Fetch>();
+  if (fetch == nullptr || fetch->direction == ast::Fetch::Direction::kBackward ||
+      fetch->row_count <= 0)
+    return nullptr;
+  const auto cursor = session.portals.Get(fetch->cursor_name, "cursor");
+  if (!cursor.IsOk() || (*cursor)->is_started || (*cursor)->result == nullptr) return nullptr;
+  return (*cursor)->prepared->statement->GetNode().GetIf<ast::Query>() ? *cursor : nullptr;
+}
+
 Completion GetCompletion(const Portal& portal, uint64_t sent_row_count) {
   switch (portal.tag_count) {
     case Portal::TagCount::kSentRows:
@@ -102,6 +115,9 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
     if (session.block.HasUnconfirmedSnapshot() &&
         !IsCommit(portal.prepared->statement->GetNode())) {
       CO_RETURN_IF_ERROR(co_await session.block.ConfirmSnapshot());
+    }
+    if (const auto cursor = FindUnstartedCursor(session, portal.prepared->statement->GetNode())) {
+      CO_RETURN_IF_ERROR(co_await StartPortal(session, *cursor, {}));
     }
     co_return co_await RunUtilityStatement(session, portal, position);
   }
