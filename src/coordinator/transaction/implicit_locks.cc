@@ -59,6 +59,16 @@ bool ImplicitLocks::IsAwaited(const Holder& holder) const {
       locks_, [&](const auto& entry) { return entry.second.awaited_holders.contains(&holder); });
 }
 
+bool ImplicitLocks::HasConflictingLock(const GlobalLockRequest& request) const {
+  return std::ranges::any_of(locks_, [&](const auto& entry) {
+    const GlobalLockRequest& other = entry.second.request;
+    return AreModesConflicting(request.mode, other.mode) &&
+           std::ranges::any_of(request.keys, [&](const GlobalLockKey& key) {
+             return std::ranges::binary_search(other.keys, key);
+           });
+  });
+}
+
 void ImplicitLocks::Release(Holder& holder) {
   holder.accesses = {};
   holder.has_lost_locks = false;

@@ -133,9 +133,13 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
 
 Task<Status> TransactionLocks::WaitForBlockingTableLocks() {
   const std::unique_ptr<TableAccessSet> accesses = std::move(blocked_accesses_);
-  if (std::exchange(needs_backoff_, false)) {
-    // Two transactions that write one row and then lock its table would abort each other in turn.
+  // Transactions that write one row and then lock its table would abort each other in turn, so
+  // this one does not queue for the row again while the others request the table.
+  for (const auto request = std::move(aborted_request_); request != nullptr;) {
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % kMaxBackoff.count()));
+    const auto is_free = [&] { return !implicit_locks_.HasConflictingLock(*request); };
+    if (is_free() || session_lock_client_id_) break;
+    CO_RETURN_IF_ERROR(co_await WaitUntil({*request}, is_free, WaitKind::kAfterAbort));
   }
   // The table's holder may wait for a session-level lock, and the manager does not see this wait.
   if (session_lock_client_id_) co_return Status();
@@ -210,7 +214,7 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
   Result<std::unique_ptr<Request>> result = co_await SendRequest(std::move(lock));
   if (!attempt_.fatal_status.IsOk() && IsTableLock(parameters)) {
     blocked_accesses_ = std::make_unique<TableAccessSet>(holder_.accesses);
-    needs_backoff_ = true;
+    aborted_request_ = std::make_unique<GlobalLockRequest>(parameters);
   }
   CO_ASSIGN_OR_RETURN(auto request, std::move(result));
 

@@ -105,7 +105,8 @@ class TransactionLocks {
   std::unique_ptr<ExplicitLocks> explicit_;     // Null until the attempt's first request.
   std::map<LockName, Request> reserved_locks_;  // Until an attempt requests another lock.
   std::unique_ptr<TableAccessSet> blocked_accesses_;
-  bool needs_backoff_ = false;  // The attempt was aborted while it requested a table lock.
+  // The table lock that the attempt was requesting when it was aborted.
+  std::unique_ptr<GlobalLockRequest> aborted_request_;
   std::vector<GlobalLockRequest> awaited_locks_;  // During WaitUntil().
 };
 

@@ -109,6 +109,19 @@ TEST(GlobalLockTest, TwoWritersOfOneRowBothLockItsTable) {
   });
 }
 
+TEST(GlobalLockTest, FourWritersOfOneRowAllLockItsTable) {
+  ForEachSeed(10, [](uint64_t seed) {
+    SqlCluster cluster(seed);
+    std::unique_ptr<SqlClient> clients[4];
+    for (auto& client : clients) client = cluster.LogIn();
+    clients[0]->RunQuery("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)");
+    for (const auto& client : clients)
+      client->SendQuery("UPDATE t SET n = n + 1 WHERE id = 1; LOCK t");
+    for (const auto& client : clients)
+      EXPECT_EQ(client->AwaitReplies(), "UPDATE 1;LOCK TABLE;Z;") << seed;
+  });
+}
+
 TEST(GlobalLockTest, LocksAndWaitsSurviveAManagerFailover) {
   ForEachSeed(20, [](uint64_t seed) {
     SqlCluster cluster(seed);
