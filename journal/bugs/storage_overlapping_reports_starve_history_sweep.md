@@ -11,6 +11,7 @@ Found by the model-run tests of the area `storage`. Line numbers are those of th
 closer together than one pass. src/storage/row_store.cc:306-309 copies a key's unpinned versions with each update, which makes every job, and so each pass, slower.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a released snapshot schedules another sweep instead of restarting the current one, and an update drops the unpinned versions of its
+key.
 
 Test: `tests/regressions/storage_overlapping_reports_starve_history_sweep.py`.

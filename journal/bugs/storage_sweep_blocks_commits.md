@@ -12,6 +12,8 @@ Both standbys then withhold their acknowledgements (src/datanode/data_node.cc:74
 would make the commit writable cannot commit. From 256 MiB on, the primary's prepares wait for the horizon in the same way (src/datanode/request.cc:128).
 - Repeats: 2 of 2 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: commits that were already waiting for the horizon when the running job started are no backlog. So a large commit delays writes by at
+most one slice of a sweep. Ignoring all commits above the horizon was wrong: `BacklogTest.StandbyWithAHungStoreStopsAcknowledging` showed
+that a hung standby then had no memory bound.
 
 Test: `tests/regressions/storage_sweep_blocks_commits.py`.

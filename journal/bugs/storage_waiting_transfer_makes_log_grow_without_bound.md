@@ -12,6 +12,9 @@ src/datanode/group_state.cc:268-271 keeps the durable index below the oldest pre
 From the code, a restart would also hold that whole log in memory (src/replication/log_recovery.cc:72).
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a prepare that stays undecided from one flush to the next is copied into the store's progress record, and the replay index passes it.
+That covers prepares of one part, which is about 256 KiB, up to 1 MiB in total. A larger one still retains the log until its decision.
+`GroupStateTest` covers later parts, withdrawals and commits across restarts. The random simulation rarely reaches this path; with every
+prepare copied at its first flush, it passed 3,000 seeds.
 
 Test: `tests/regressions/storage_waiting_transfer_makes_log_grow_without_bound.py`.

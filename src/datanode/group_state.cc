@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::string_view kStoreDirectoryName = "store";
 constexpr std::string_view kProgressKey = "progress";
+// Of all stored prepares, which each job writes again.
+constexpr size_t kMaxStoredPrepareSize = size_t{1} << 20;
 
 bool ContainsVersion(const std::vector<PinnedSnapshot>& snapshots, SnapshotVersion version) {
   return std::ranges::binary_search(snapshots, version, {}, &PinnedSnapshot::version);
@@ -21,6 +23,17 @@ bool ReleasesPinnedSnapshot(const Retention& current, const Retention& next) {
   return std::ranges::any_of(current.pinned_snapshots, [&](const PinnedSnapshot& snapshot) {
     return !ContainsVersion(next.pinned_snapshots, snapshot.version);
   });
+}
+
+// Requires: the prepare has one part.
+std::string EncodePrepare(const LoggedTransaction& transaction) {
+  const WriteSet& write_set = transaction.write_set;
+  return Encode(PrepareRecord{
+      .transaction_id = write_set.transaction_id,
+      .age_offset = write_set.transaction_id - transaction.age,
+      .writes = write_set.segments.empty() ? std::string_view() : write_set.segments.front(),
+      .locks = transaction.locks,
+      .predecessor_ids = transaction.predecessor_ids});
 }
 
 }  // namespace
@@ -62,11 +75,16 @@ Result<GroupState::Progress> GroupState::LoadProgress() const {
 void GroupState::ResetTo(Progress progress) {
   progress_ = std::move(progress);
   shared_horizon_ = progress_.retention.horizon;
-  applied_index_ = durable_index_ = progress_.replay_index;
   bulk_loads_.ImportLoads(progress_.bulk_loads);
   prepared_.clear();
   committed_.clear();
-  unsubmitted_size_ = 0;
+  for (const StoredPrepare& prepare : progress_.prepares) {
+    applied_index_ = prepare.index;
+    VisitRecords<PrepareRecord>(prepare.record, [&](const auto& record) { ApplyRecord(record); });
+    prepared_.at(prepare.transaction_id)->first_needed_index = LoggedTransaction::kNoIndex;
+  }
+  applied_index_ = durable_index_ = progress_.replay_index;
+  unsubmitted_size_ = unwritable_size_ = 0;
   dropped_storage_ids_.clear();
   // An interrupted sweep is not recorded, so every start repeats it.
   history_sweep_range_ = GetFullRange();
@@ -78,6 +96,7 @@ void GroupState::Apply(LogIndex index, std::string_view payload) {
   VisitRecords<LogRecord>(payload, [&](const LogRecord& record) {
     std::visit([&](const auto& alternative) { ApplyRecord(alternative); }, record);
   });
+  if (unwritable_size_ > 0 && CountWritableCommits() > 0) unwritable_size_ = 0;
   StartWriteBack();
 }
 
@@ -92,6 +111,8 @@ void GroupState::ApplyRecord(const PrepareRecord& record) {
     transaction->predecessor_ids = record.predecessor_ids;
     transaction->age = record.transaction_id - record.age_offset;
   }
+  transaction->first_needed_index = std::min(transaction->first_needed_index, applied_index_);
+  ++transaction->part_count;
   transaction->size += record.writes.size() + record.locks.size();
   transaction->locks.append(record.locks);
   std::string_view segment;
@@ -117,6 +138,7 @@ void GroupState::ApplyRecord(const DecisionRecord& record) {
       record.is_committed ? TransactionOutcome::kCommitted : TransactionOutcome::kAborted;
   write_set.commit_version = record.version;
   transaction->decision_index = applied_index_;
+  transaction->first_needed_index = std::min(transaction->first_needed_index, applied_index_);
   const bool is_stored = applied_index_ <= progress_.written_index;
   if (record.is_committed && !is_stored && !write_set.segments.empty()) {
     progress_.committed_write_index =
@@ -137,7 +159,7 @@ void GroupState::ApplyRecord(const CleanupRecord& record) {
       retention.pinned_snapshots.push_back(snapshot);
     }
   }
-  if (ReleasesPinnedSnapshot(progress_.retention, retention)) history_sweep_range_ = GetFullRange();
+  if (ReleasesPinnedSnapshot(progress_.retention, retention)) needs_history_sweep_ = true;
   progress_.retention = std::move(retention);
   shared_horizon_ = progress_.retention.horizon;
   if (record.dropped_through_version > progress_.dropped_through_version) {
@@ -175,7 +197,8 @@ void GroupState::RemoveTransaction(std::unique_ptr<LoggedTransaction> transactio
 
 size_t GroupState::GetBacklogSize() const {
   if (job_sizes_.empty()) return 0;
-  return std::accumulate(std::next(job_sizes_.begin()), job_sizes_.end(), unsubmitted_size_);
+  return std::accumulate(std::next(job_sizes_.begin()), job_sizes_.end(),
+                         unsubmitted_size_ - unwritable_size_);
 }
 
 LogIndex GroupState::GetWriteIndex(TransactionId transaction_id) const {
@@ -242,13 +265,14 @@ bool GroupState::HasWork() const {
   if (!spills_.empty()) return true;
   return job_sizes_.empty() &&
          (CountWritableCommits() > 0 || !dropped_storage_ids_.empty() || is_flush_requested_ ||
-          !IsEmpty(history_sweep_range_) || bulk_loads_.FindSweep());
+          !IsEmpty(history_sweep_range_) || needs_history_sweep_ || bulk_loads_.FindSweep());
 }
 
 void GroupState::StartWriteBack() {
   if (!HasWork()) return;
   auto job = std::make_shared<WriteBackJob>();
   TakeWritableCommits(*job);
+  AdvanceReplayIndex(is_flush_requested_);
   progress_.spill_index = std::max(progress_.spill_index, applied_index_);
   progress_.bulk_loads = bulk_loads_.ExportLoads();
   job->progress = progress_;
@@ -258,6 +282,9 @@ void GroupState::StartWriteBack() {
   for (const Spill& spill : job->spills) job->size += spill.rows.size();
   job_sizes_.push_back(job->size);
   if (job_sizes_.size() == 1) {
+    // A sweep that restarted at each release of a snapshot might never reach the last keys.
+    if (IsEmpty(history_sweep_range_) && std::exchange(needs_history_sweep_, false))
+      history_sweep_range_ = GetFullRange();
     job->history_sweep_range = std::exchange(history_sweep_range_, {});
     job->spill_sweep = bulk_loads_.FindSweep();
   }
@@ -278,14 +305,65 @@ void GroupState::TakeWritableCommits(WriteBackJob& job) {
     job.write_sets.push_back(&transaction.write_set);
     progress_.written_index = transaction.decision_index;
   }
-  LogIndex first_needed_index = applied_index_ + 1;
-  for (const auto& transaction : committed_ | std::views::drop(submitted_commit_count_)) {
-    first_needed_index = std::min(first_needed_index, transaction->write_set.prepare_index);
+  unwritable_size_ = unsubmitted_size_;
+}
+
+void GroupState::AdvanceReplayIndex(bool is_flush) {
+  std::vector<LoggedTransaction*> selected;
+  if (is_flush) {
+    selected = SelectPreparesToStore();
+    last_flush_index_ = applied_index_;
   }
+  for (LoggedTransaction* transaction : selected)
+    transaction->first_needed_index = LoggedTransaction::kNoIndex;
+
+  LogIndex replay_index = applied_index_;
+  HashSet<TransactionId> stored_ids;
+  const auto add_transaction = [&](const LoggedTransaction& transaction) {
+    replay_index = std::min(replay_index, transaction.first_needed_index - 1);
+    if (transaction.write_set.prepare_index <= progress_.replay_index)
+      stored_ids.insert(transaction.write_set.transaction_id);
+  };
+  for (const auto& transaction : committed_ | std::views::drop(submitted_commit_count_))
+    add_transaction(*transaction);
   for (const auto& [transaction_id, transaction] : prepared_) {
-    first_needed_index = std::min(first_needed_index, transaction->write_set.prepare_index);
+    add_transaction(*transaction);
   }
-  progress_.replay_index = first_needed_index - 1;
+  CHECK_GE(replay_index, progress_.replay_index);
+  progress_.replay_index = replay_index;
+  std::erase_if(progress_.prepares, [&](const StoredPrepare& prepare) {
+    return !stored_ids.contains(prepare.transaction_id);
+  });
+
+  for (LoggedTransaction* transaction : selected) {
+    const WriteSet& write_set = transaction->write_set;
+    if (write_set.prepare_index > replay_index) {
+      transaction->first_needed_index = write_set.prepare_index;
+    } else {
+      progress_.prepares.push_back(
+          {write_set.transaction_id, write_set.prepare_index, EncodePrepare(*transaction)});
+    }
+  }
+}
+
+std::vector<LoggedTransaction*> GroupState::SelectPreparesToStore() const {
+  std::vector<LoggedTransaction*> selected;
+  for (const auto& [id, transaction] : prepared_) {
+    const LogIndex index = transaction->write_set.prepare_index;
+    if (transaction->part_count == 1 && index > progress_.replay_index &&
+        index <= last_flush_index_)
+      selected.push_back(transaction.get());
+  }
+  std::ranges::sort(selected, {}, [](const LoggedTransaction* transaction) {
+    return transaction->write_set.prepare_number;
+  });
+  size_t size = 0;
+  for (const StoredPrepare& prepare : progress_.prepares) size += prepare.record.size();
+  std::erase_if(selected, [&](const LoggedTransaction* transaction) {
+    size += transaction->size;
+    return size > kMaxStoredPrepareSize;
+  });
+  return selected;
 }
 
 Status GroupState::RunWriteBack(WriteBackJob& job) const {

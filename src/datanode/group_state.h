@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <limits>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -25,6 +26,11 @@ struct LoggedTransaction {
   std::string locks;                        // Encoded LoggedLocks.
   size_t size = sizeof(LoggedTransaction);  // Approximate bytes of memory.
   LogIndex decision_index = 0;              // 0 until its decision is applied.
+  // The first of its records that only the log has, or kNoIndex.
+  LogIndex first_needed_index = kNoIndex;
+  uint32_t part_count = 0;
+
+  static constexpr LogIndex kNoIndex = std::numeric_limits<LogIndex>::max();
 };
 
 // Lets a primary index what the log adds and removes.
@@ -67,6 +73,7 @@ class GroupState {
   LogIndex GetAppliedIndex() const { return applied_index_; }
   const RowStore& GetRowStore() const { return row_store_; }
   // The bytes of commits and spills that queue behind the running job, or 0 if the worker is idle.
+  // Commits that precede the job and wait for the horizon do not count: they need a new entry.
   size_t GetBacklogSize() const;
   Duration GetWriteBackStallTime() const { return worker_->GetStallTime(); }
   const BulkLoadTable& GetBulkLoads() const { return bulk_loads_; }
@@ -97,9 +104,19 @@ class GroupState {
   bool WouldFreeVersions(const CleanupRecord& record) const;
 
  private:
+  // A copy of a PrepareRecord, so that a transaction that stays prepared does not retain the log.
+  struct StoredPrepare {
+    TransactionId transaction_id = kInvalidTransactionId;
+    LogIndex index = 0;
+    std::string record;
+
+    SNAPSHARD_FIELDS(transaction_id, index, record)
+  };
+
   // Stored atomically with the rows.
   struct Progress {
-    // Replaying the log after this index rebuilds every transaction that is not in the row store.
+    // Replaying `prepares`, and the log after this index, rebuilds every transaction that is not in
+    // the row store.
     LogIndex replay_index = 0;
     // The row store has the commits whose decisions were logged up to this index.
     LogIndex written_index = 0;
@@ -111,10 +128,11 @@ class GroupState {
     LogIndex last_write_index = 0;
     LogIndex committed_write_index = 0;
     SnapshotVersion last_commit_version = 0;
+    std::vector<StoredPrepare> prepares;  // In log order. No index exceeds replay_index.
 
     SNAPSHARD_FIELDS(replay_index, written_index, retention, dropped_through_version, spill_index,
                      bulk_loads)
-    SNAPSHARD_ADDED_FIELDS(last_write_index, committed_write_index, last_commit_version)
+    SNAPSHARD_ADDED_FIELDS(last_write_index, committed_write_index, last_commit_version, prepares)
   };
 
   struct Spill {
@@ -141,6 +159,9 @@ class GroupState {
   bool HasWork() const;
   void StartWriteBack();
   void TakeWritableCommits(WriteBackJob& job);
+  void AdvanceReplayIndex(bool is_flush);
+  // Returns, in log order, the small transactions that were prepared before the last flush.
+  std::vector<LoggedTransaction*> SelectPreparesToStore() const;
   Status RunWriteBack(WriteBackJob& job) const;
   Status RunSweeps(WriteBackJob& job) const;
   void FinishWriteBack(WriteBackJob& job);
@@ -160,12 +181,16 @@ class GroupState {
   CommittedTransactions committed_;
   size_t submitted_commit_count_ = 0;  // The prefix of committed_ that jobs are writing.
   size_t unsubmitted_size_ = 0;
+  // The part of unsubmitted_size_ that the last job left above the horizon, until that passes any.
+  size_t unwritable_size_ = 0;
+  LogIndex last_flush_index_ = 0;  // The applied index at the start of the last flush.
   std::deque<TransactionId> pending_spill_ids_;  // One for each record, in log order.
 
   // Work for the next job.
   std::vector<StorageId> dropped_storage_ids_;
   std::vector<Spill> spills_;
   KeyRange history_sweep_range_;
+  bool needs_history_sweep_ = false;  // Of all keys, once the current sweep has ended.
   bool is_flush_requested_ = false;
 
   std::deque<size_t> job_sizes_;  // In bytes, oldest first. A job that has failed stays forever.

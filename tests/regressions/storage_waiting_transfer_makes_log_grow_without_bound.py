@@ -1,6 +1,5 @@
 """While one cross-shard UPDATE waits for a row lock on one group, the log of another group is never truncated, and grows with every write.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: L23, G6

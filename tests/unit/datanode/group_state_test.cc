@@ -79,6 +79,37 @@ TEST_F(GroupStateTest, DurableIndexStopsBeforeTheOldestUnstoredPrepare) {
   EXPECT_EQ(GetStoredWriter("b"), 2);
 }
 
+TEST_F(GroupStateTest, PrepareThatOutlivesAFlushMovesToTheStore) {
+  Append(EncodePrepare(1, "a") + EncodePrepare(2, "b") + EncodePrepare(3, "c"));
+  GetState().RequestFlush();
+  Append("");
+  FlushAndReplay();
+  EXPECT_EQ(GetState().GetDurableIndex(), 2);
+  EXPECT_EQ(GetState().GetPreparedTransactions().size(), 3);
+
+  // Transaction 2 gets a second part, and transaction 3 withdraws its prepare for another one.
+  Append(EncodePrepare(2, "d") + Encode(LogRecord(DecisionRecord{3})) + EncodePrepare(3, "e"));
+  Append(EncodeCommit(1, 1) + EncodeCommit(2, 1) + EncodeCommit(3, 1));
+  FlushAndReplay();
+  EXPECT_EQ(GetState().GetDurableIndex(), 2);
+  Append(EncodeCleanup({.horizon = 1}));
+  FlushAndReplay();
+  EXPECT_EQ(GetState().GetDurableIndex(), 5);
+  EXPECT_TRUE(GetState().GetPreparedTransactions().empty());
+  for (const auto& [key, writer_id] : {std::pair{"a", 1}, {"b", 2}, {"c", 0}, {"d", 2}, {"e", 3}})
+    EXPECT_EQ(GetStoredWriter(key), writer_id) << key;
+}
+
+TEST_F(GroupStateTest, ReplayIncludesTheUnstoredCommitOfAStoredPrepare) {
+  Append(EncodePrepare(1, "a"));
+  GetState().RequestFlush();
+  FlushAndReplay();
+  Append(EncodeCommit(1, 1));
+  FlushAndReplay();
+  EXPECT_EQ(GetState().GetDurableIndex(), 1);
+  EXPECT_EQ(GetState().GetCommittedTransactions().size(), 1);
+}
+
 TEST_F(GroupStateTest, ReplayDoesNotRepeatAStoredCommit) {
   Append(EncodePrepare(1, "other"));  // Holds the durable index back.
   Append(EncodePrepare(2, "a") + EncodeCommit(2, 1));
