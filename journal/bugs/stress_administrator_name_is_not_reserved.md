@@ -12,6 +12,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   (lines 72, 97, 191). Ownership and grants are compared by name.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: The editor gets the administrator's name, and `ResolveRole()` knows it for every role. Another superuser can drop a second role of that name that
+an earlier release created; no test covers that.
 
 Test: `tests/regressions/stress_administrator_name_is_not_reserved.py`.

@@ -10,6 +10,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
 - Cause: src/sql/ddl/table_alteration.cc:325 replaces `owner` and keeps grants[old owner]. objects.cc:74 does the same for schemas.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `TransferOwnership()` moves the former owner's entry to the new owner, for relations, schemas and types. `tests/cluster/test_privileges.py` has
+more cases, which also run on PostgreSQL.
 
 Test: `tests/regressions/stress_former_owner_keeps_privileges.py`.

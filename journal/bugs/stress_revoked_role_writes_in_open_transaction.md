@@ -11,6 +11,8 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   rejects a commit only if a table's definition changed. A change of a role (roles.cc:102,153) changes none.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: A statement that locks or writes records its effective roles, and the commit lists them in `read_table_ids`, whose definitions the manager
+already validates. Any change of such a role, a new password included, therefore fails its open writing transactions with 40001. Reads keep the
+privileges of the snapshot, and so does USAGE on a schema. `tests/cluster/test_security.py` covers an indirect membership, NOSUPERUSER and DROP ROLE.
 
 Test: `tests/regressions/stress_revoked_role_writes_in_open_transaction.py`.

@@ -10,6 +10,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
 - Cause: src/sql/ddl/removal.cc:65 uses OpenRelation(), which accepts only the relation's owner (ddl_editor.cc:178).
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: In a DROP, `CheckOwner()` also accepts the owner of the object's schema, for relations, indexes and types. `tests/cluster/test_privileges.py` has
+more cases, which also run on PostgreSQL.
 
 Test: `tests/regressions/stress_schema_owner_cannot_drop_table.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   resolves to the current role. GRANT, REVOKE, OWNER TO and AUTHORIZATION use the same conversion.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: The parser gives SESSION_USER a name of its own, which `ResolveRole()` maps to the login role. `tests/cluster/test_privileges.py` has more cases,
+which also run on PostgreSQL.
 
 Test: `tests/regressions/stress_session_user_means_current_role.py`.

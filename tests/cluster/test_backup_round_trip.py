@@ -23,7 +23,8 @@ LITERALS = {name: f"{quote(value)}::{type_name}" for name, (type_name, value) in
 LONG_SUM = " + ".join(["$n"] * 400)
 TYPES_WITHOUT_ORDER = {"json", "pg_snapshot"}
 DEFINITION_QUERIES = [
-    "SELECT nspname, pg_get_userbyid(nspowner) FROM pg_namespace",
+    "SELECT nspname, pg_get_userbyid(nspowner), nspacl::text FROM pg_namespace",
+    "SELECT relname, relacl::text FROM pg_class WHERE relacl IS NOT NULL",
     "SELECT phase, sql FROM snapshard_backup_steps "
     "WHERE sql NOT LIKE 'SELECT setval%' AND sql !~ 'normalized_[0-9]'",
     # Unlike the steps, this does not depend on the code that prints the backup.

@@ -18,6 +18,14 @@ CREATE DOMAIN amount AS int;
 CREATE VIEW totals AS SELECT count(*) FROM accounts, private.secrets;
 """
 DENIED = "42501"
+
+
+def check_access_list(table, items):
+    """Returns a query that fails unless the access list of `table` consists of `items`."""
+    return (f"SELECT 1 / count(*) FROM pg_class "
+            f"WHERE relname = '{table}' AND relacl::text = '{{{items}}}'")
+
+
 # The role (None for the administrator), its statement, and the SQLSTATE if it fails.
 STEPS = [
     ("finance", "SELECT count(*) FROM accounts", DENIED),
@@ -92,6 +100,40 @@ STEPS = [
         "REVOKE ALL ON ALL TABLES IN SCHEMA public, private FROM readers; DROP ROLE readers",
         None,
     ),
+    # An owner can lack privileges, and a change of owner moves the others.
+    ("teller", "GRANT ALL ON notes TO teller; REVOKE UPDATE, DELETE ON notes FROM teller", None),
+    ("teller", "INSERT INTO notes DEFAULT VALUES", None),
+    ("teller", "DELETE FROM notes", DENIED),
+    (None, check_access_list("notes", "teller=arDxt/teller,finance=arwdDxt/teller"), None),
+    (None, "REVOKE DELETE ON notes FROM finance; ALTER TABLE notes OWNER TO finance", None),
+    (None, check_access_list("notes", "finance=arwDxt/finance"), None),
+    ("teller", "TABLE notes", DENIED),
+    ("finance", "DELETE FROM notes", DENIED),
+    ("finance", "REVOKE ALL ON notes FROM CURRENT_USER", None),
+    ("finance", "SELECT 1 / count(*) FROM information_schema.tables WHERE table_name = 'notes'",
+     None),
+    ("finance", "GRANT DELETE ON notes TO finance; DELETE FROM notes", None),
+    (None, "ALTER SEQUENCE notes_id_seq OWNER TO teller", "0A000"),
+    (None, "ALTER SEQUENCE notes_id_seq OWNER TO finance", None),
+    (None, "ALTER SCHEMA private OWNER TO finance; GRANT ALL ON SCHEMA private TO finance", None),
+    (None, "ALTER SCHEMA private OWNER TO teller", None),
+    ("finance", "CREATE TABLE private.other (id int)", DENIED),
+    # The owner of a schema may drop its contents, but not alter them.
+    (None, "CREATE INDEX by_id ON private.secrets (id); CREATE DOMAIN private.code int", None),
+    ("teller", "ALTER TABLE private.secrets DROP id", DENIED),
+    ("teller", "ALTER SCHEMA private RENAME TO finance", DENIED),
+    ("teller", "DROP INDEX private.by_id; DROP DOMAIN private.code", None),
+    ("teller", "DROP TABLE private.secrets CASCADE", None),
+    # A new owner needs CREATE on the schema.
+    (None, "GRANT finance TO teller; ALTER TYPE state OWNER TO teller", None),
+    ("teller", "ALTER TYPE state OWNER TO finance", DENIED),
+    (None, "GRANT CREATE ON SCHEMA public TO finance", None),
+    ("teller", "ALTER TYPE state OWNER TO finance", None),
+    # SESSION_USER is the login role.
+    ("teller", "SET LOCAL ROLE finance; GRANT SELECT ON notes TO SESSION_USER", None),
+    (None, check_access_list("notes", "finance=d/finance,teller=r/finance"), None),
+    (None, "CREATE ROLE deputy SUPERUSER; GRANT deputy TO teller", None),
+    ("teller", "SET LOCAL ROLE deputy; DROP ROLE teller", "55006"),
 ]
 
 

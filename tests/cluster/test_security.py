@@ -115,6 +115,24 @@ def test_a_dropped_role_that_a_savepoint_restores_creates_no_view(cluster, conne
         intern.execute("CREATE VIEW shared.requests AS TABLE public.requests; COMMIT")
 
 
+def test_an_open_transaction_commits_no_write_with_a_lost_privilege(cluster, connection):
+    connection.execute("CREATE TABLE orders (id int); CREATE ROLE sales; CREATE ROLE staff;"
+                       "GRANT ALL ON orders TO sales; CREATE USER agent PASSWORD 'a' IN ROLE staff")
+    agent = cluster.connect(1, user="agent", password="a")
+    for grant, revocation in [("GRANT sales TO staff", "REVOKE sales FROM staff"),
+                              ("ALTER USER agent SUPERUSER", "ALTER USER agent NOSUPERUSER"),
+                              ("GRANT sales TO agent", "DROP USER agent")]:
+        connection.execute(grant)
+        agent.execute("BEGIN; INSERT INTO orders VALUES (1)")
+        connection.execute("CREATE ROLE unrelated IN ROLE sales; DROP ROLE unrelated")
+        agent.execute("COMMIT")
+        agent.execute("BEGIN; SELECT 1")
+        connection.execute(revocation)
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            agent.execute("INSERT INTO orders VALUES (2); COMMIT")
+    assert connection.execute("TABLE orders").fetchall() == [(1,)] * 3
+
+
 def test_passwords_are_normalized_as_libpq_does(cluster, connection):
     connection.execute("CREATE USER traveler")
     passwords = [

@@ -10,6 +10,8 @@ session_protocol::Commit BuildCommitRequest(TransactionId id, const SharedSnapsh
   session_protocol::Commit commit{.transaction_id = id,
                                   .base_version = snapshot.snapshot.GetVersion()};
   for (const TableAccess& access : accesses.GetAccesses()) {
+    // No commit uses a role as a table, so the manager checks only its definition.
+    if (access.kinds == TableAccess::kRole) commit.read_table_ids.push_back(access.table_id);
     if (!access.DependsOnDefinition()) continue;
     commit.used_table_ids.push_back(access.table_id);
     if (snapshot.catalog->HasChangedSince(access.table_id, access.catalog_version)) {

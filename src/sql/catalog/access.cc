@@ -1,25 +1,13 @@
 #include "sql/catalog/access.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "sql/catalog/user_types.h"
 #include "sql/parser/parser.h"
 
 namespace snapshard::sql {
 namespace {
-
-// The role itself, and every role from which it inherits.
-std::vector<std::string_view> ListEffectiveRoles(const Catalog& catalog, std::string_view role) {
-  std::vector<std::string_view> roles = {role};
-  for (size_t index = 0; index < roles.size(); ++index) {
-    const RoleDefinition* definition = catalog.FindRole(roles[index]);
-    if (definition == nullptr) continue;
-    for (const std::string& parent : definition->parent_roles) {
-      if (std::ranges::count(roles, parent) == 0) roles.emplace_back(parent);
-    }
-  }
-  return roles;
-}
 
 const SchemaDefinition* FindSearchSchema(const Catalog& catalog, const AccessContext& access,
                                          const std::string& entry) {
@@ -51,8 +39,21 @@ bool IsSuperuser(const Catalog& catalog, const AccessContext& access) {
   return role != nullptr && role->is_superuser;
 }
 
+std::set<std::string_view> ListEffectiveRoles(const Catalog& catalog, std::string_view role) {
+  std::set<std::string_view> roles = {role};
+  for (std::vector<std::string_view> pending = {role}; !pending.empty();) {
+    const RoleDefinition* definition = catalog.FindRole(pending.back());
+    pending.pop_back();
+    if (definition == nullptr) continue;
+    for (const std::string& parent : definition->parent_roles) {
+      if (roles.insert(parent).second) pending.emplace_back(parent);
+    }
+  }
+  return roles;
+}
+
 bool InheritsFrom(const Catalog& catalog, std::string_view member, std::string_view role) {
-  return std::ranges::count(ListEffectiveRoles(catalog, member), role) > 0;
+  return ListEffectiveRoles(catalog, member).contains(role);
 }
 
 bool HasRole(const Catalog& catalog, const AccessContext& access, std::string_view role) {
@@ -61,10 +62,13 @@ bool HasRole(const Catalog& catalog, const AccessContext& access, std::string_vi
 
 bool HasPrivilege(const Catalog& catalog, const AccessContext& access, const OwnedObject& object,
                   PrivilegeMask privileges) {
-  if (HasRole(catalog, access, object.owner)) return true;
+  if (IsSuperuser(catalog, access)) return true;
+  const std::set<std::string_view> roles = ListEffectiveRoles(catalog, access.role);
+  if (roles.contains(object.owner) && (privileges & ~GetRevokedOwnerPrivileges(object)) != 0)
+    return true;
   return std::ranges::any_of(object.grants, [&](const auto& grant) {
     return (grant.second & privileges) != 0 &&
-           (grant.first == kPublicRole || HasRole(catalog, access, grant.first));
+           (grant.first == kPublicRole || roles.contains(grant.first));
   });
 }
 
@@ -73,6 +77,29 @@ Status CheckPrivilege(const Catalog& catalog, const AccessContext& access,
   if (HasPrivilege(catalog, access, object, privileges)) return {};
   return MakeError(sql_state::kInsufficientPrivilege, "permission denied for {} {}", kind,
                    object.name);
+}
+
+PrivilegeMask GetRevokedOwnerPrivileges(const OwnedObject& object) {
+  const auto entry = object.grants.find(kRevokedFromOwner);
+  return entry == object.grants.end() ? 0 : entry->second;
+}
+
+void UpdateGrants(OwnedObject& object, const std::string& grantee, PrivilegeMask privileges,
+                  bool is_grant) {
+  const auto update_entry = [&](const std::string& key, bool is_added) {
+    PrivilegeMask& mask = object.grants[key];
+    mask = is_added ? mask | privileges : mask & ~privileges;
+    if (mask == 0) object.grants.erase(key);
+  };
+  update_entry(grantee, is_grant);
+  if (grantee == object.owner) update_entry(kRevokedFromOwner, !is_grant);
+}
+
+void TransferOwnership(OwnedObject& object, const std::string& owner) {
+  if (owner == object.owner) return;
+  const auto former_grant = object.grants.extract(std::exchange(object.owner, owner));
+  UpdateGrants(object, owner, object.grants[owner] | (former_grant ? former_grant.mapped() : 0),
+               /*is_grant=*/true);
 }
 
 std::vector<const SchemaDefinition*> GetSearchSchemas(const Catalog& catalog,

@@ -2,6 +2,7 @@
 
 // Name resolution and privilege checks.
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,6 +24,8 @@ struct AccessContext {
 };
 
 bool IsSuperuser(const Catalog& catalog, const AccessContext& access);
+// The role itself, and every role from which it inherits.
+std::set<std::string_view> ListEffectiveRoles(const Catalog& catalog, std::string_view role);
 // Whether `member` is `role` or inherits from it.
 bool InheritsFrom(const Catalog& catalog, std::string_view member, std::string_view role);
 // Whether the role is `role`, inherits from it, or is a superuser.
@@ -33,6 +36,14 @@ bool HasPrivilege(const Catalog& catalog, const AccessContext& access, const Own
 // Fails with 42501 unless HasPrivilege(). `kind` is "table", "schema" and so on.
 Status CheckPrivilege(const Catalog& catalog, const AccessContext& access,
                       const OwnedObject& object, PrivilegeMask privileges, std::string_view kind);
+
+// The privileges that were revoked from the owner, which has all others.
+PrivilegeMask GetRevokedOwnerPrivileges(const OwnedObject& object);
+// Applies a GRANT or a REVOKE.
+void UpdateGrants(OwnedObject& object, const std::string& grantee, PrivilegeMask privileges,
+                  bool is_grant);
+// Also moves all privileges of the former owner to `owner`.
+void TransferOwnership(OwnedObject& object, const std::string& owner);
 
 // The schemas of the search path that exist and that the role may use, without the implicit
 // pg_catalog. The first one is current_schema().

@@ -42,6 +42,8 @@ inline constexpr std::array<std::string_view, 9> kPrivilegeNames = {
 
 // The grantee that stands for every role.
 inline constexpr std::string_view kPublicRole = "public";
+// The key of OwnedObject::grants for the privileges that the owner lacks. No role has this name.
+inline constexpr const char* kRevokedFromOwner = "";
 
 // What schemas, tables, views and sequences have in common. An ObjectId is also the object's OID.
 struct OwnedObject {
@@ -49,7 +51,7 @@ struct OwnedObject {
   ObjectId schema_id = 0;  // 0 for a schema.
   std::string name;
   std::string owner;
-  std::map<std::string, PrivilegeMask> grants;  // By role name. The owner has every privilege.
+  std::map<std::string, PrivilegeMask> grants;  // By role name, and kRevokedFromOwner.
   std::string comment;
 
   SNAPSHARD_FIELDS(id, schema_id, name, owner, grants, comment)

@@ -36,6 +36,8 @@ struct DdlContext {
   // Follows the wait for table locks. Renews the snapshot and `catalog` unless a query has used
   // them.
   std::function<Task<Status>()> refresh_snapshot;
+  std::string_view session_user;
+  std::string_view administrator_name;
 };
 
 struct DdlResult {

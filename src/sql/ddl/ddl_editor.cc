@@ -132,6 +132,9 @@ Status DdlEditor::CheckOwner(const OwnedObject& object, std::string_view kind) c
                      "permission denied: \"{}\" is a system catalog", object.name);
   }
   if (HasRole(*catalog_, options_.access, object.owner)) return {};
+  const auto* schema = catalog_->Find<SchemaDefinition>(object.schema_id);
+  if (is_drop_statement_ && schema != nullptr && HasRole(*catalog_, options_.access, schema->owner))
+    return {};
   return MakeError(sql_state::kInsufficientPrivilege, "must be owner of {} {}", kind, object.name);
 }
 

@@ -25,6 +25,8 @@ class DdlEditor {
     // If it is set, new indexes and constraints are left in BuildState::kBuilding for that builder,
     // and cause no row work.
     TransactionId builder_id = kInvalidTransactionId;
+    std::string_view session_user;
+    std::string_view administrator_name;
     uint64_t sequence_counter = 0;  // For ALTER SEQUENCE: the current value of its counter.
   };
 
@@ -75,6 +77,7 @@ class DdlEditor {
   void AddNotice(SqlState code, std::string message);
   // Turns `error` into a notice if `is_skipped`, as IF [NOT] EXISTS does.
   Status SkipOrFail(bool is_skipped, Error error);
+  // In a DROP, the owner of the object's schema passes too.
   Status CheckOwner(const OwnedObject& object, std::string_view kind) const;
   Result<const SchemaDefinition*> ResolveSchema(const std::string& name) const;
   // Returns the header of a new relation, or nothing if it exists and `has_if_not_exists`.
@@ -259,10 +262,12 @@ class DdlEditor {
   Status Apply(const ast::GrantPrivileges& statement);
   Status Apply(const ast::GrantRoles& statement);
   Status CheckSuperuser(std::string_view action) const;
-  // An empty `name` is the current role.
+  // An empty `name` is the current role, and ast::kSessionUser the login role.
   Result<std::string> ResolveRole(const std::string& name) const;
   // Also requires that the current role is a member of it.
   Result<std::string> ResolveOwner(const std::string& name) const;
+  // Checks that the role `name` may become the owner of `object`, and makes it the owner.
+  Status ChangeOwner(OwnedObject& object, const std::string& name) const;
   Result<RoleDefinition> CopyRole(const std::string& name) const;
   Result<std::vector<ObjectId>> ResolveGrantObjects(const ast::GrantPrivileges& statement) const;
 
@@ -279,6 +284,7 @@ class DdlEditor {
   ObjectId new_table_id_ = 0;  // The table being created, which has no rows.
   // While constraints are added for it: a new column that has its missing value in every row.
   std::optional<ColumnPosition> uniform_column_;
+  bool is_drop_statement_ = false;
   std::set<ObjectId> drop_targets_;
   std::vector<std::string> dependents_;
 };

@@ -50,7 +50,8 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
                                     std::optional<DdlEditor> trial) {
   const uint32_t id_count = trial ? trial->GetUsedIdCount() : 0;
   if (trial && id_count == 0) co_return *std::move(trial);
-  DdlEditor::Options options{context.access, context.evaluation, kFirstProvisionalId, builder_id};
+  DdlEditor::Options options{context.access, context.evaluation,   kFirstProvisionalId,
+                             builder_id,     context.session_user, context.administrator_name};
   if (const SequenceDefinition* sequence =
           FindAlteredSequence(statement, *catalog, context.access)) {
     CO_ASSIGN_OR_RETURN(options.sequence_counter,

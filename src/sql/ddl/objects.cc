@@ -71,7 +71,7 @@ Status DdlEditor::Apply(const ast::SetSchemaOwner& statement) {
   ASSIGN_OR_RETURN(const SchemaDefinition* old_schema, ResolveSchema(statement.name));
   SchemaDefinition schema = *old_schema;
   RETURN_IF_ERROR(CheckOwner(schema, "schema"));
-  ASSIGN_OR_RETURN(schema.owner, ResolveOwner(statement.owner));
+  RETURN_IF_ERROR(ChangeOwner(schema, statement.owner));
   if (schema.owner == old_schema->owner) return {};
   RETURN_IF_ERROR(CheckSuperuser("change the owner of a schema"));
   Store(schema.id, schema);

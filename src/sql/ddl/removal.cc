@@ -77,6 +77,7 @@ Result<ObjectId> DdlEditor::ResolveDropTarget(const ast::Drop& statement,
 }
 
 Status DdlEditor::Apply(const ast::Drop& statement) {
+  is_drop_statement_ = true;
   std::string description = "desired object(s)";
   for (const ast::QualifiedName& name : statement.names) {
     ASSIGN_OR_RETURN(const ObjectId id, ResolveDropTarget(statement, name));

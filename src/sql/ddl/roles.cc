@@ -64,7 +64,8 @@ Status DdlEditor::CheckSuperuser(std::string_view action) const {
 
 Result<std::string> DdlEditor::ResolveRole(const std::string& name) const {
   if (name.empty() || name == options_.access.role) return options_.access.role;
-  if (catalog_->FindRole(name) != nullptr) return name;
+  if (name == ast::kSessionUser) return std::string(options_.session_user);
+  if (name == options_.administrator_name || catalog_->FindRole(name) != nullptr) return name;
   return MakeMissingRoleError(name);
 }
 
@@ -74,9 +75,21 @@ Result<std::string> DdlEditor::ResolveOwner(const std::string& name) const {
   return MakeError(sql_state::kInsufficientPrivilege, "must be member of role \"{}\"", role);
 }
 
+Status DdlEditor::ChangeOwner(OwnedObject& object, const std::string& name) const {
+  ASSIGN_OR_RETURN(const std::string owner, ResolveOwner(name));
+  const auto* schema = catalog_->Find<SchemaDefinition>(object.schema_id);
+  if (schema != nullptr && owner != object.owner && !IsSuperuser(*catalog_, options_.access)) {
+    RETURN_IF_ERROR(
+        CheckPrivilege(*catalog_, {.role = owner}, *schema, kCreatePrivilege, "schema"));
+  }
+  TransferOwnership(object, owner);
+  return {};
+}
+
 Result<RoleDefinition> DdlEditor::CopyRole(const std::string& name) const {
   ASSIGN_OR_RETURN(const std::string resolved, ResolveRole(name));
-  if (const RoleDefinition* role = catalog_->FindRole(resolved)) return *role;
+  const RoleDefinition* role = catalog_->FindRole(resolved);
+  if (role != nullptr && resolved != options_.administrator_name) return *role;
   return MakeError(
       sql_state::kFeatureNotSupported,
       "role \"{}\" is defined by the cluster's configuration and cannot be changed in SQL",
@@ -84,7 +97,8 @@ Result<RoleDefinition> DdlEditor::CopyRole(const std::string& name) const {
 }
 
 Status DdlEditor::Apply(const ast::DefineRole& statement) {
-  const bool is_self = statement.name.empty() || statement.name == options_.access.role;
+  const Result<std::string> existing_name = ResolveRole(statement.name);
+  const bool is_self = existing_name.IsOk() && *existing_name == options_.access.role;
   if (statement.is_new || !is_self || statement.is_superuser || statement.can_login ||
       !statement.parent_roles.empty()) {
     RETURN_IF_ERROR(CheckSuperuser(statement.is_new ? "create role" : "alter role"));
@@ -94,7 +108,7 @@ Status DdlEditor::Apply(const ast::DefineRole& statement) {
     ASSIGN_OR_RETURN(role, CopyRole(statement.name));
   } else if (role.name.starts_with("pg_")) {
     return MakeError(sql_state::kReservedName, "role name \"{}\" is reserved", role.name);
-  } else if (ResolveRole(role.name).IsOk()) {
+  } else if (existing_name.IsOk()) {
     return MakeError(sql_state::kDuplicateObject, "role \"{}\" already exists", role.name);
   } else {
     role.id = AllocateId();
@@ -115,13 +129,22 @@ Status DdlEditor::Apply(const ast::DropRole& statement) {
     if (name.empty() || name == options_.access.role) {
       return MakeError(sql_state::kObjectInUse, "current user cannot be dropped");
     }
+    if (name == ast::kSessionUser || name == options_.session_user) {
+      return MakeError(sql_state::kObjectInUse, "session user cannot be dropped");
+    }
     const RoleDefinition* role = catalog_->FindRole(name);
+    const bool is_administrator = name == options_.administrator_name;
+    if (role == nullptr && is_administrator) {
+      return MakeError(sql_state::kDependentObjectsStillExist,
+                       "cannot drop role {} because the cluster's configuration defines it", name);
+    }
     if (role == nullptr) {
       RETURN_IF_ERROR(SkipOrFail(statement.has_if_exists, MakeMissingRoleError(name)));
       continue;
     }
+    // Earlier releases could create a role of the administrator's name. Nothing depends on it.
     for (const OwnedObject* object : ListOwnedObjects(*catalog_)) {
-      if (object->owner != name && !object->grants.contains(name)) continue;
+      if (is_administrator || (object->owner != name && !object->grants.contains(name))) continue;
       return Error{
           .code = sql_state::kDependentObjectsStillExist,
           .message =
@@ -203,14 +226,7 @@ Status DdlEditor::Apply(const ast::GrantPrivileges& statement) {
                                                                       : kTablePrivileges,
                                        kind));
     for (const std::string& grantee : grantees) {
-      if (!statement.is_grant && grantee == header.owner) {
-        return MakeError(sql_state::kFeatureNotSupported,
-                         "revoking a privilege from the owner of {} {} is not supported", kind,
-                         header.name);
-      }
-      PrivilegeMask& granted = header.grants[grantee];
-      granted = statement.is_grant ? granted | privileges : granted & ~privileges;
-      if (granted == 0) header.grants.erase(grantee);
+      UpdateGrants(header, grantee, privileges, statement.is_grant);
     }
     if (schema != nullptr) {
       Store(id, SchemaDefinition{header});

@@ -406,13 +406,20 @@ Status DdlEditor::ValidateConstraint(TableDefinition table, const std::string& n
 }
 
 Status DdlEditor::SetOwner(const Relation& relation, const std::string& owner) {
-  ASSIGN_OR_RETURN(const std::string role, ResolveOwner(owner));
+  ASSIGN_OR_RETURN(const std::string role, ResolveRole(owner));
+  const SequenceDefinition* sequence = relation.sequence;
+  if (sequence != nullptr && sequence->owning_table_id != 0 && sequence->owner != role) {
+    return Error{.code = sql_state::kFeatureNotSupported,
+                 .message = fmt::format(R"(cannot change owner of sequence "{}")", sequence->name),
+                 .detail = fmt::format(R"(Sequence "{}" is linked to table "{}".)", sequence->name,
+                                       catalog_->GetTable(sequence->owning_table_id)->name)};
+  }
   std::vector<ObjectId> ids = ListOwnedSequences(relation.GetId());
   ids.push_back(relation.GetId());
   for (const ObjectId id : ids) {
     const Relation owned = catalog_->FindRelation(id);
     OwnedObject header = owned.GetOwnedObject();
-    header.owner = role;
+    RETURN_IF_ERROR(ChangeOwner(header, role));
     StoreObject(owned, header);
   }
   return {};

@@ -145,7 +145,7 @@ Status DdlEditor::Apply(const ast::AlterEnum& statement) {
 Status DdlEditor::Apply(const ast::SetTypeOwner& statement) {
   ASSIGN_OR_RETURN(UserTypeDefinition type,
                    OpenType(statement.object.relation, statement.object.kind));
-  ASSIGN_OR_RETURN(type.owner, ResolveOwner(statement.owner));
+  RETURN_IF_ERROR(ChangeOwner(type, statement.owner));
   Store(type.id, type);
   return {};
 }

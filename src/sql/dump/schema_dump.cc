@@ -61,15 +61,15 @@ class SchemaDumper {
     for (const SchemaDefinition* schema : catalog_.List<SchemaDefinition>()) {
       if (schema->id == kSystemSchemaId || schema->id == kInformationSchemaId) continue;
       OwnedObject object = *schema;
-      if (schema == public_schema && has_public_schema) {
+      const bool is_predefined = schema == public_schema && has_public_schema;
+      if (is_predefined) {
         SubtractInitialGrant(object);
       } else {
         const bool has_role = catalog_.FindRole(schema->owner) != nullptr;
         before_.push_back("CREATE SCHEMA " + QuoteIdentifier(schema->name) +
                           (has_role ? " AUTHORIZATION " + QuoteIdentifier(schema->owner) : ""));
-        object.owner.clear();
       }
-      AddAttributes("SCHEMA", QuoteIdentifier(schema->name), object);
+      AddAttributes("SCHEMA", QuoteIdentifier(schema->name), object, /*sets_owner=*/is_predefined);
     }
   }
 
@@ -117,9 +117,8 @@ class SchemaDumper {
                                  last_value.value_or(next_value), last_value.has_value()));
     setval_queries_[after_.back()] =
         FormatSetvalQuery(sequence, last_value.value_or(next_value), last_value.has_value());
-    OwnedObject object = sequence;
-    if (table != nullptr) object.owner.clear();  // It follows its table's.
-    AddAttributes("SEQUENCE", name, object);
+    // The owner of an owned sequence follows its table's.
+    AddAttributes("SEQUENCE", name, sequence, /*sets_owner=*/table == nullptr);
   }
 
   SchemaDump Finish(const std::string& administrator) && {
@@ -193,17 +192,25 @@ class SchemaDumper {
     AddAttributes("VIEW", FormatName(view), view);
   }
 
-  void AddAttributes(std::string_view kind, const std::string& name, const OwnedObject& object) {
+  // A role that is not in the catalog is the administrator, who runs the statements.
+  std::string FormatGrantee(const std::string& role) const {
+    return role == kPublicRole || catalog_.FindRole(role) ? QuoteIdentifier(role) : "CURRENT_USER";
+  }
+
+  void AddAttributes(std::string_view kind, const std::string& name, const OwnedObject& object,
+                     bool sets_owner = true) {
     AddComment(kind, name, object.comment, after_);
-    // Any other owner is the administrator, who runs the statements.
-    if (catalog_.FindRole(object.owner) != nullptr) {
+    if (sets_owner && catalog_.FindRole(object.owner) != nullptr) {
       after_.push_back(
           fmt::format("ALTER {} {} OWNER TO {}", kind, name, QuoteIdentifier(object.owner)));
     }
     for (const auto& [role, privileges] : object.grants) {
       if (privileges == 0) continue;
-      after_.push_back(fmt::format("GRANT {} ON {} {} TO {}", FormatPrivileges(privileges),
-                                   kind == "VIEW" ? "TABLE" : kind, name, QuoteIdentifier(role)));
+      const std::string clause = fmt::format("{} ON {} {}", FormatPrivileges(privileges),
+                                             kind == "VIEW" ? "TABLE" : kind, name);
+      after_.push_back(role == kRevokedFromOwner
+                           ? fmt::format("REVOKE {} FROM {}", clause, FormatGrantee(object.owner))
+                           : fmt::format("GRANT {} TO {}", clause, FormatGrantee(role)));
     }
   }
 

@@ -231,6 +231,9 @@ struct Comment {
   std::string text;  // Empty removes the comment.
 };
 
+// The role name for SESSION_USER, which no identifier equals. That for CURRENT_USER is empty.
+inline constexpr std::string_view kSessionUser{"\0", 1};
+
 // CREATE ROLE, CREATE USER and ALTER ROLE.
 struct DefineRole {
   std::string name;  // Empty for CURRENT_USER.

@@ -346,6 +346,7 @@ ast::ObjectKind TreeConverter::ConvertObjectKind(ObjectType type) {
 }
 
 std::string TreeConverter::ConvertRole(const RoleSpec& node) {
+  if (node.roletype == ROLESPEC_SESSION_USER) return std::string(ast::kSessionUser);
   return node.roletype == ROLESPEC_PUBLIC ? "public" : ToText(node.rolename);
 }
 

@@ -47,8 +47,10 @@ Value FormatAccessList(SystemCatalogHost& host, const OwnedObject& object,
     items.push_back(Value::FromString(
         fmt::format("{}={}/{}", grantee, FormatPrivilegeLetters(privileges), owner)));
   };
-  add_item(owner, owner_privileges);
+  owner_privileges &= ~GetRevokedOwnerPrivileges(object);
+  if (owner_privileges != 0) add_item(owner, owner_privileges);
   for (const auto& [role, privileges] : object.grants) {
+    if (role == kRevokedFromOwner || QuoteIdentifier(role) == owner) continue;
     if (privileges != 0) add_item(role == kPublicRole ? "" : QuoteIdentifier(role), privileges);
   }
   return Value::FromArray(std::move(items));

@@ -5,11 +5,11 @@
 namespace snapshard::sql {
 namespace {
 
-// The views of information_schema show only what the current role has a privilege on.
+// The views of information_schema show only what the current role owns or has a privilege on.
 #define ANY_PRIVILEGE "'select, insert, update, delete, truncate, references, trigger'"
 #define ACCESSIBLE_RELATIONS                                                              \
   "(SELECT c.*, n.nspname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace " \
-  "WHERE has_table_privilege(c.oid, " ANY_PRIVILEGE "))"
+  "WHERE pg_has_role(c.relowner, 'usage') OR has_table_privilege(c.oid, " ANY_PRIVILEGE "))"
 
 constexpr SystemViewDefinition kViews[] = {
     {kSystemSchemaId, "pg_tables", R"(
@@ -152,7 +152,8 @@ constexpr SystemViewDefinition kViews[] = {
               (CASE WHEN s.seqcycle THEN 'YES' ELSE 'NO' END)::varchar(3) AS cycle_option
        FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid
        JOIN pg_namespace n ON n.oid = c.relnamespace
-       WHERE has_sequence_privilege(c.oid, 'select, update, usage')
+       WHERE (pg_has_role(c.relowner, 'usage')
+              OR has_sequence_privilege(c.oid, 'select, update, usage'))
          AND c.oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'i'))"},
 };
 

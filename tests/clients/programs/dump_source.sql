@@ -57,6 +57,7 @@ COMMENT ON CONSTRAINT one_refund ON payments IS 'unique';
 COMMENT ON CONSTRAINT recent ON payments IS 'check';
 COMMENT ON CONSTRAINT payments_currency_fkey ON payments IS 'foreign key';
 ALTER TABLE audit."Event Log" OWNER TO auditor;
+REVOKE UPDATE, DELETE ON audit."Event Log" FROM auditor;
 GRANT INSERT ON audit."Event Log" TO PUBLIC;
 GRANT USAGE ON SCHEMA audit TO auditor;
 GRANT USAGE ON SEQUENCE tickets TO auditor;

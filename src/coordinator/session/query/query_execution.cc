@@ -62,6 +62,17 @@ void ConfigureLockWaits(SessionState& session) {
   if (!session.advisory_locks.empty()) transaction.RecordSessionLocks(session.GetLockClientId());
 }
 
+// Makes the commit fail if one of the roles from which the session has its privileges has changed.
+void RecordEffectiveRoles(SessionState& session) {
+  const sql::AccessContext& access = session.GetAccessContext();
+  if (access.is_administrator) return;
+  const sql::Catalog& catalog = session.GetCatalog();
+  for (const std::string_view name : sql::ListEffectiveRoles(catalog, access.role)) {
+    if (const sql::RoleDefinition* role = catalog.FindRole(name))
+      session.block.GetTransaction().RecordTableAccess({role->id, TableAccess::kRole});
+  }
+}
+
 }  // namespace
 
 bool IsLargeStatement(const ParsedStatement& statement) {
@@ -166,7 +177,10 @@ Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
                                  ? "SELECT FOR UPDATE"
                                  : GetCommandName(plan.command));
   }
-  if (plan.acquires_locks) session.block.GetStageClock().RecordLockingStatement();
+  if (plan.acquires_locks) {
+    session.block.GetStageClock().RecordLockingStatement();
+    RecordEffectiveRoles(session);
+  }
   if (plan.has_non_waiting_lock) session.block.RecordNonWaitingLock();
   const VariableValues& variables = session.variables.GetValues();
   Transaction& transaction = session.block.GetTransaction();

@@ -311,7 +311,8 @@ class UtilityRunner {
             {session_.host.GetTransactionService(), block_.GetTransaction(), block_.GetCatalog(),
              access, session_, evaluation, is_only_statement, run_interruptibly,
              session_.GetLockClientId(), session_.variables.GetValues().lock_timeout,
-             [this] { return block_.RefreshUnusedSnapshot(); }}));
+             [this] { return block_.RefreshUnusedSnapshot(); }, session_.identity.user,
+             session_.GetAdministratorName()}));
     if (std::holds_alternative<ast::CreateTableAs>(statement.node))
       block_.RecordQuery(/*accesses_tables=*/true);
     if (const auto& checks = block_.GetPendingChecks()) {
