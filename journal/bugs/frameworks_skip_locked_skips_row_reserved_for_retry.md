@@ -13,6 +13,7 @@ Found by the model-run tests of the area `frameworks`. Line numbers are those of
   src/datanode/coordinator_link.cc:228 makes the reservation a lock holder, which SKIP LOCKED and NOWAIT treat like any other.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a request with NOWAIT or SKIP LOCKED revokes a reservation that was made for a client's retry. That retry can then conflict on the row
+again. The reservations of a server-side retry stay, because its transaction has asked for the row.
 
 Test: `tests/regressions/frameworks_skip_locked_skips_row_reserved_for_retry.py`.

@@ -230,6 +230,7 @@ Status CoordinatorLink::Handle(const protocol::ReserveRow& message) {
   reservation.holder = std::make_unique<LocalTransaction>(
       context_.environment.loop, kInvalidTransactionId, message.age, link_id_);
   reservation.holder->owner.is_reservation = true;
+  reservation.holder->owner.is_revocable = message.is_revocable;
   LockRequest& request = reservation.holder->lock_request;
   request.mode = LockMode::kNoKeyUpdate;
   request.handle_result = [this, &request, request_id = message.request_id] {

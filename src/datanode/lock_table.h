@@ -38,6 +38,7 @@ struct LockOwner {
   uint64_t link_id = 0;                       // 0 if an earlier primary prepared it.
   // Its locks exclude only the owners of other ages.
   bool is_reservation = false;
+  bool is_revocable = false;   // As in data_protocol::ReserveRow.
   bool is_releasing = false;   // It has ended, and its locks are being released in slices.
   uint64_t arrival_index = 0;  // Set by its first LockTable::Acquire().
   uint64_t chain_position = kNotChained;      // Set by LockTable::AppendToChains().

@@ -125,6 +125,10 @@ LockResult TransactionTable::AcquireLock(std::string_view key, LockRequest& requ
 Task<bool> TransactionTable::WaitForPendingRelease(const LockRequest& request,
                                                    const Snapshot& latest_snapshot) {
   const LockOwner& blocker = *LockTable::FindBlocker(request);
+  if (blocker.is_revocable) {
+    locks_.ReleaseAfter(const_cast<LockOwner&>(blocker), 0);
+    co_return true;
+  }
   const LocalTransaction* transaction = Find(blocker.transaction_id);
   if (blocker.is_releasing || (transaction != nullptr && transaction->rollback_target)) {
     co_await cleanup_slice_finished_.Wait();

@@ -46,6 +46,7 @@ class TransactionTable final : private GroupStateListener {
   LockResult AcquireLock(std::string_view key, LockRequest& request);
   // Follows an AcquireLock() that returned kUnavailable. If the blocker has already ended or is
   // rolling back, waits for its release to progress and returns true: the caller tries again.
+  // A revocable reservation is released at once.
   Task<bool> WaitForPendingRelease(const LockRequest& request, const Snapshot& latest_snapshot);
 
   // Returns null for a transaction that has no state here.

@@ -183,7 +183,9 @@ struct ReserveRow {
   RequestId request_id = 0;
   TransactionId age = kInvalidTransactionId;
   std::string_view key;
-  SNAPSHARD_FIELDS(request_id, age, key)
+  // The retry is only guessed, so a request with NOWAIT or SKIP LOCKED revokes the reservation.
+  bool is_revocable = false;
+  SNAPSHARD_FIELDS(request_id, age, key, is_revocable)
 };
 
 // Drops the reservations of `age`, also those that wait. So does the end of the link.

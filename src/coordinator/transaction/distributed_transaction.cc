@@ -403,7 +403,7 @@ Task<Status> DistributedTransaction::Retry() {
     CO_RETURN_IF_ERROR(co_await locks_.WaitForBlockingTableLocks());
   if (attempt_.contended_row) {
     reservations_.AddRow(*std::exchange(attempt_.contended_row, std::nullopt));
-    CO_RETURN_IF_ERROR(co_await reservations_.Acquire(attempt_.age));
+    CO_RETURN_IF_ERROR(co_await reservations_.Acquire(attempt_.age, /*is_revocable=*/false));
   } else if (!reserves_rows && retry_count_ > 0) {
     const Duration limit = std::min<Duration>(kRetryBackoffStep * retry_count_, kMaxRetryBackoff);
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % limit.count()));
@@ -423,7 +423,7 @@ ConflictHistory DistributedTransaction::GetConflictHistory() const {
 Task<Status> DistributedTransaction::BeginClientRetry() {
   client_retry_counter.Increment();
   // After a failure the attempt runs without reservations.
-  std::ignore = co_await reservations_.Acquire(attempt_.age);
+  std::ignore = co_await reservations_.Acquire(attempt_.age, /*is_revocable=*/true);
   context_.lock_timeout = {};
   reservations_.ReleaseAfter(kClientRetryTimeout);
   co_return co_await BeginNextAttempt();

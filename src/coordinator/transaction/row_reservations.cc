@@ -34,12 +34,13 @@ void RowReservations::ReleaseIfManagerIsUnreachable() {
   Release();
 }
 
-Task<Status> RowReservations::Acquire(TransactionId age) {
+Task<Status> RowReservations::Acquire(TransactionId age, bool is_revocable) {
   for (size_t index = 0; index < rows_.size();) {
     GroupClient& client = *cluster_.groups.at(rows_[index].group);
     // Added first, so that a reservation that crosses a cancellation is released too.
     AddGroup(age, client);
-    const Status status = co_await ReserveRow(client, {.age = age, .key = rows_[index].key});
+    const Status status = co_await ReserveRow(
+        client, {.age = age, .key = rows_[index].key, .is_revocable = is_revocable});
     if (status.IsOk()) {
       ++index;
       continue;

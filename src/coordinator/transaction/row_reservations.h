@@ -28,8 +28,8 @@ class RowReservations {
 
   // Queues on each row until it is reserved for `age`. After a failover there is no queue to join,
   // so it returns OK without reservations. Fails with 55P03 after the context's lock timeout.
-  // Requires: the transaction holds no lock.
-  Task<Status> Acquire(TransactionId age);
+  // Requires: the transaction holds no lock. `is_revocable` is as in data_protocol::ReserveRow.
+  Task<Status> Acquire(TransactionId age, bool is_revocable);
   // Records that rows may be reserved for `age` on the group of `client`.
   void AddGroup(TransactionId age, GroupClient& client);
   void Release();

@@ -149,7 +149,6 @@ class ClientRetryTest : public testing::Test {
   static constexpr std::string_view kFirstQuery = "BEGIN; SELECT n FROM t WHERE id = 3";
   static constexpr std::string_view kUpdateRow1 = "UPDATE t SET n = n + 1 WHERE id = 1";
   static constexpr std::string_view kUpdateRow2 = "UPDATE t SET n = n + 1 WHERE id = 2";
-  static constexpr std::string_view kLockRow1 = "SELECT FROM t WHERE id = 1 FOR UPDATE NOWAIT";
   static constexpr std::string_view kFirstReplies = "BEGIN;0;SELECT 1;Z;";
 
   void SetUp() override {
@@ -162,6 +161,15 @@ class ClientRetryTest : public testing::Test {
     ASSERT_EQ(other_->RunQuery(update), "UPDATE 1;Z;");
     ASSERT_EQ(retrier_->RunQuery(update), "error 40001;Z;");
     ASSERT_EQ(retrier_->RunQuery("ROLLBACK"), "ROLLBACK;Z;");
+  }
+
+  // NOWAIT would revoke a reservation, so this uses the shortest lock timeout.
+  std::string TryLockRow(int id) {
+    other_->RunQuery("SET lock_timeout = 1");
+    std::string replies =
+        other_->RunQuery(fmt::format("SELECT FROM t WHERE id = {} FOR UPDATE", id));
+    other_->RunQuery("RESET lock_timeout");
+    return replies;
   }
 
   void ExpectBlocked(SqlClient& client, std::string_view query) {
@@ -191,8 +199,15 @@ TEST_F(ClientRetryTest, PassesYoungerWaitersAndTakesItsSnapshotAtTheHeadOfTheQue
 TEST_F(ClientRetryTest, ReservesTheRowsOfAllItsConflicts) {
   FailWithConflict(kUpdateRow2);
   EXPECT_EQ(retrier_->RunQuery(kFirstQuery), kFirstReplies);
-  EXPECT_EQ(other_->RunQuery("SELECT min(id) FROM (SELECT id FROM t FOR UPDATE SKIP LOCKED) free"),
-            "3;SELECT 1;Z;");
+  EXPECT_EQ(TryLockRow(1), "error 55P03;Z;");
+  EXPECT_EQ(TryLockRow(2), "error 55P03;Z;");
+  EXPECT_EQ(TryLockRow(3), ";SELECT 1;Z;");
+}
+
+TEST_F(ClientRetryTest, NonWaitingLockRevokesTheReservation) {
+  retrier_->RunQuery(kFirstQuery);
+  EXPECT_EQ(TryLockRow(1), "error 55P03;Z;");
+  EXPECT_EQ(other_->RunQuery("SELECT FROM t WHERE id = 1 FOR UPDATE NOWAIT"), ";SELECT 1;Z;");
 }
 
 TEST_F(ClientRetryTest, GivesUpItsReservationsToWaitForAnOlderHolder) {
@@ -215,12 +230,12 @@ TEST_F(ClientRetryTest, GivesUpItsReservationsToWaitForAnOlderHolder) {
 
 TEST_F(ClientRetryTest, DifferentTransactionReservesNothing) {
   retrier_->RunQuery("BEGIN; SELECT n FROM t WHERE id = 4");
-  EXPECT_EQ(other_->RunQuery(kLockRow1), ";SELECT 1;Z;");
+  EXPECT_EQ(TryLockRow(1), ";SELECT 1;Z;");
 }
 
 TEST_F(ClientRetryTest, UnusedReservationExpires) {
   retrier_->RunQuery(kFirstQuery);
-  EXPECT_EQ(other_->RunQuery(kLockRow1), "error 55P03;Z;");
+  EXPECT_EQ(TryLockRow(1), "error 55P03;Z;");
   EXPECT_EQ(other_->RunQuery(kUpdateRow1), "UPDATE 1;Z;");
 }
 
@@ -235,7 +250,7 @@ TEST_F(ClientRetryTest, CancellationLeavesTheQueue) {
   retrier_->RunQuery("SET statement_timeout = 100");
   EXPECT_EQ(retrier_->RunQuery(kFirstQuery), "BEGIN;error 57014;Z;");
   other_->RunQuery("COMMIT");
-  EXPECT_EQ(other_->RunQuery(kLockRow1), ";SELECT 1;Z;");
+  EXPECT_EQ(TryLockRow(1), ";SELECT 1;Z;");
 }
 
 TEST(SessionTest, SilentConnectionIsClosedBeforeLogin) {
