@@ -3,6 +3,9 @@
 import stringprep
 import sys
 import unicodedata
+from collections.abc import Callable, Iterable, Iterator
+
+Row = tuple[str, ...]
 
 PROHIBITED_TABLES = ("a1", "c12", "c21_c22", "c3", "c4", "c5", "c6", "c7", "c8", "c9")
 # Above it, every code point is unassigned in Unicode 3.2 or prohibited.
@@ -10,11 +13,11 @@ CODE_POINT_LIMIT = 0x30000
 CHARACTERS = [chr(code_point) for code_point in range(CODE_POINT_LIMIT)]
 
 
-def is_prohibited(character):
+def is_prohibited(character: str) -> bool:
     return any(getattr(stringprep, f"in_table_{name}")(character) for name in PROHIBITED_TABLES)
 
 
-def list_boundaries(predicate):
+def list_boundaries(predicate: Callable[[str], bool]) -> Iterator[Row]:
     is_inside = False
     for character in CHARACTERS:
         if predicate(character) != is_inside:
@@ -22,22 +25,22 @@ def list_boundaries(predicate):
             yield (character,)
 
 
-def list_compositions(characters):
+def list_compositions(characters: Iterable[str]) -> Iterator[Row]:
     for character in characters:
         parts = unicodedata.normalize("NFD", character)
         if len(parts) > 1 and unicodedata.normalize("NFC", parts) == character:
             yield unicodedata.normalize("NFC", parts[:-1]), parts[-1], character
 
 
-def format_table(declaration, rows):
+def format_table(declaration: str, rows: Iterable[Row]) -> str:
     values = "".join(f"{{{', '.join(str(ord(value)) for value in row)}}},\n" if len(row) > 1
                      else f"{ord(row[0])},\n" for row in rows)
     return f"constexpr {declaration}[] = {{\n{values}}};\n"
 
 
-def write_tables(path):
+def write_tables(path: str) -> None:
     allowed = [character for character in CHARACTERS if not is_prohibited(character)]
-    tables = {
+    tables: dict[str, Iterable[Row]] = {
         "char32_t kSpaces": list_boundaries(stringprep.in_table_c12),
         "char32_t kRemoved": list_boundaries(stringprep.in_table_b1),
         "char32_t kProhibited": list_boundaries(is_prohibited),
