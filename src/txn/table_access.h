@@ -19,7 +19,7 @@ struct TableAccess {
     kWrite = 1 << 2,
     kConflictSearch = 1 << 3,  // ON CONFLICT, which reads only rows that it locks.
     kRole = 1 << 4,            // `table_id` is a role whose privileges a lock or a write has used.
-    kPlainRead = 1 << 4,       // With kRead: a scan that finds no rows to write or lock.
+    kPlainRead = 1 << 5,       // With kRead: a scan that finds no rows to write or lock.
   };
 
   ObjectId table_id = 0;
