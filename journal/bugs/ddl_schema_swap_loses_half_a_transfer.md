@@ -11,6 +11,7 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 src/coordinator/transaction/commit_request.cc:27 does not list the copied table in consumed_table_ids.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: ALTER SCHEMA ... RENAME stores each of the schema's tables again, so they are locked, redefined and, if read, consumed. It now waits
+for their writers.
 
 Test: `tests/regressions/ddl_schema_swap_loses_half_a_transfer.py`.

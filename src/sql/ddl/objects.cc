@@ -152,6 +152,10 @@ Status DdlEditor::RenameObject(const ast::Rename& statement) {
     SchemaDefinition renamed = *schema;
     renamed.name = statement.new_name;
     Store(renamed.id, renamed);
+    // Their qualified names change, so they count as redefined, as in ALTER TABLE ... RENAME.
+    for (const auto* table : catalog_->List<TableDefinition>()) {
+      if (table->schema_id == renamed.id) Store(table->id, *table);
+    }
     return {};
   }
   ASSIGN_OR_RETURN(const Relation relation,

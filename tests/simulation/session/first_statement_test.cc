@@ -38,7 +38,12 @@ constexpr TestCase kTestCases[] = {
      {{{"DELETE FROM t", "1;INSERT 0 1;Z;"}, {"UPDATE t SET n = 1", "error 23505;Z;"}}}},
     {"UPDATE t SET n = 5 WHERE id = 1 RETURNING n",
      {{{"ALTER SCHEMA public RENAME TO other", "error 42P01;Z;"},
-       {"ALTER SCHEMA other RENAME TO public", "5;UPDATE 1;Z;"}}}},
+       {"ALTER SCHEMA other RENAME TO public", "5;UPDATE 1;Z;"}}},
+     true},
+    // The schema with the role's name precedes `public` in the search path.
+    {"UPDATE t SET n = 5 WHERE id = 1 RETURNING n",
+     {{{"CREATE SCHEMA snapshard; CREATE SEQUENCE snapshard.t", "error 42809;Z;"},
+       {"DROP SCHEMA snapshard CASCADE", "5;UPDATE 1;Z;"}}}},
     {"UPDATE t SET n = 5 WHERE id = 1 RETURNING n",
      {{{"ALTER TABLE t ADD CONSTRAINT small CHECK (n < 5) NOT VALID", "error 23514;Z;"},
        {"ALTER TABLE t DROP CONSTRAINT small", "5;UPDATE 1;Z;"}}},
