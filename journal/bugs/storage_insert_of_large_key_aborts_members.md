@@ -13,5 +13,7 @@ so the entry exceeds 64 MiB at src/replication/replicated_log.cc:177. src/datano
 
 Fix: a prepare part can end between a lock and its marker, so no log entry has two copies of a large key.
 `TransactionTest.PreparesTheLockOfAKeyOfTheMaximumSize` requires the commit to succeed.
+Only keys above 1 MiB are split. Splitting at every full part doubled the round trips with the simulation's parts of a few bytes, so that a
+prepare of 206 locks missed its timeout.
 
 Test: `tests/regressions/storage_insert_of_large_key_aborts_members.py`.

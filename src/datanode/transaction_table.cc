@@ -15,6 +15,8 @@ constexpr Duration kUnresolvedAge = 400ms;
 
 constexpr size_t kMaxWithdrawnWriteSize = size_t{64} << 10;
 constexpr size_t kMaxWithdrawnLockCount = 256;
+// A longer key's lock and marker go to separate parts, because both may not fit in one log entry.
+constexpr size_t kMaxRepeatedKeySize = size_t{1} << 20;
 
 // Returns `count` lowered by at most `step`, but not below `target`.
 size_t ApproachCount(size_t count, size_t target, size_t step) {
@@ -288,10 +290,9 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
   size_t& index = transaction.next_acquisition_index;
   const size_t end_index =
       std::min(index + options_.lock_slice_count, owner.acquisitions.GetSize());
-  const auto is_part_full = [&] {
-    return write_bytes_.size() + lock_bytes_.size() >= 2 * options_.prepare_part_size;
-  };
-  for (; index < end_index && !is_part_full(); ++index) {
+  for (; index < end_index &&
+         write_bytes_.size() + lock_bytes_.size() < 2 * options_.prepare_part_size;
+       ++index) {
     RowLock& lock = *owner.acquisitions[index].lock;
     const LockMode mode = LockTable::FindHolder(lock, owner)->mode;
     const WriteBuffer::Write* write = transaction.writes.Find(lock.key);
@@ -300,8 +301,7 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
       Encoder(lock_bytes_).Write(LoggedLock{lock.key, mode});
     }
     if (write != nullptr || owner.acquisitions[index].previous_mode) continue;
-    // Two copies of a key of the maximum size would exceed the size limit of a log entry.
-    transaction.is_next_lock_logged = is_part_full();
+    transaction.is_next_lock_logged = lock.key.size() > kMaxRepeatedKeySize;
     if (transaction.is_next_lock_logged) break;
     AppendLockMarker(lock.key, mode, write_bytes_);
   }
