@@ -11,6 +11,8 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   bind_expression.cc:301 give every expression the base type.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: an output that is a column reference or a cast carries its domain through subqueries, views and set operations. A column that an outer
+join or a grouping set pads has the base type if its domain forbids NULL, so that every stored row satisfies its domain. Tables and views
+of earlier releases keep the base type. `tests/sql/cases/domains.sql` has further cases.
 
 Test: `tests/regressions/sql_domain_is_lost_in_derived_relations.py`.

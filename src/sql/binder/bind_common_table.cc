@@ -281,6 +281,7 @@ void StatementBinder::BuildSetOperationTree(const Scope& scope, const ast::SetOp
   for (size_t index = 0; index < left.columns.size(); ++index) {
     NamedExpression& column = left.columns[index];
     const Type type = column.expression->type;
+    if (column.domain_id != right.columns[index].domain_id) column.domain_id = 0;
     const bool is_same_type = type == right.columns[index].expression->type;
     column.expression = AddColumn(scope, column.name, is_same_type ? type : type.WithoutModifier());
   }

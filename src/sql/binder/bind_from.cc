@@ -277,7 +277,8 @@ TableReference StatementBinder::MakeTableReference(const Scope& scope, ObjectId 
     reference.columns.push_back(statement_.AddColumn(column.name, column.type));
     columns_.push_back({.level = scope.level,
                         .table_id = table_id,
-                        .column_number = static_cast<int16_t>(reference.columns.size())});
+                        .column_number = static_cast<int16_t>(reference.columns.size()),
+                        .domain_id = column.domain_id});
   }
   return reference;
 }

@@ -191,6 +191,7 @@ Status StatementBinder::AddGrouping(Scope& scope, SelectClauses& clauses, BoundQ
   grouping.aggregate.calls = std::move(scope.aggregates);
   ExpressionPtr set_number;
   if (grouping.has_sets) {
+    for (NamedExpression& column : output.columns) ClearDomainIfNotNull(column.domain_id);
     ASSIGN_OR_RETURN(set_number,
                      ExpandGroupingSets(scope, clauses, grouping.aggregate, output.plan));
   }

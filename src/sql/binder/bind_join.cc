@@ -35,6 +35,10 @@ void StatementBinder::MarkNullable(const Scope& scope, std::span<Range> ranges, 
   ExpressionPtr marker;
   for (Range& range : ranges) {
     for (LockableTable& table : range.lock_info.tables) table.is_nullable = true;
+    for (const NamedExpression& column : range.columns) {
+      if (GetDomainId(*column.expression) != 0)
+        ClearDomainIfNotNull(columns_[column.expression->index].domain_id);
+    }
     if (std::exchange(range.is_nullable, true) || range.has_not_null_column) continue;
     if (marker == nullptr)
       marker = AddProjection(scope, "has_row", MakeBoolConstant(true), project);

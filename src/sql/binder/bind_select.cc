@@ -1,6 +1,8 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/user_types.h"
+#include "sql/expression/bounded_evaluation.h"
 
 namespace snapshard::sql {
 namespace {
@@ -189,12 +191,34 @@ Status StatementBinder::BindSelectItems(Scope& scope, const std::vector<ast::Sel
       RETURN_IF_ERROR(AddPosition(ExpandStar(scope, *star, node.position, output), node.position));
     } else {
       ASSIGN_OR_RETURN(ExpressionPtr expression, BindExpression(scope, node));
+      ASSIGN_OR_RETURN(const ObjectId domain_id, FindOutputDomain(node, *expression));
       output.push_back({item.alias.empty() ? GetColumnName(node) : item.alias,
-                        std::move(expression), node.position});
+                        std::move(expression), node.position, domain_id});
     }
     RETURN_IF_ERROR(CheckOutputCount(output.size()));
   }
   return {};
+}
+
+ObjectId StatementBinder::GetDomainId(const Expression& value) const {
+  return value.kind == ExpressionKind::kColumn ? columns_[value.index].domain_id : 0;
+}
+
+Result<ObjectId> StatementBinder::FindOutputDomain(const ast::Expression& node,
+                                                   const Expression& value) {
+  if (node.GetIf<ast::ColumnReference>() != nullptr) return GetDomainId(value);
+  const auto* cast = node.GetIf<ast::Cast>();
+  if (cast == nullptr) return 0;
+  const ScopedValue recording(recorded_references_, nullptr);  // Binding the cast has recorded it.
+  ASSIGN_OR_RETURN(const UserTypeDefinition* type, FindUserType(cast->type.name));
+  return type != nullptr && type->is_domain ? type->id : 0;
+}
+
+void StatementBinder::ClearDomainIfNotNull(ObjectId& domain_id) const {
+  const auto* domain = catalog_.Find<UserTypeDefinition>(domain_id);
+  if (domain == nullptr) return;
+  const ExpressionPtr check = AddDomainChecks(*domain, MakeConstant(Value(), domain->type));
+  if (!EvaluateWithBoundedCost(*check, {}, {}).IsOk()) domain_id = 0;
 }
 
 Status StatementBinder::ExpandStar(Scope& scope, const ast::ColumnReference& star,
@@ -202,7 +226,7 @@ Status StatementBinder::ExpandStar(Scope& scope, const ast::ColumnReference& sta
   const auto expand = [&](const Range& range) {
     for (const NamedExpression& column : range.columns) {
       RecordUse(column.expression, position);
-      output.push_back({column.name, column.expression, position});
+      output.push_back({column.name, column.expression, position, GetDomainId(*column.expression)});
     }
   };
   if (!star.names.empty()) {

@@ -58,7 +58,7 @@ Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind comman
     const ColumnId id = column.expression->index;
     statement_.output_columns.push_back(id);
     result.columns.push_back({std::move(column.name), column.expression->type,
-                              columns_[id].table_id, columns_[id].column_number});
+                              columns_[id].table_id, columns_[id].column_number, column.domain_id});
   }
   statement_.root = std::move(query.plan);
   RemoveUnusedRowMarkers(statement_.root);
@@ -106,7 +106,7 @@ Result<BoundView> StatementBinder::BindViewDefinition(const ast::CreateView& vie
   for (const ColumnUse& use : references_) used_columns.insert(use.column);
   BoundView result;
   for (const ResultColumn& column : bound.columns) {
-    result.columns.push_back({column.name, column.type});
+    result.columns.push_back({column.name, column.type, column.domain_id});
   }
   for (auto& [reference, columns] : references) {
     reference.text_offset -= view.query_position;
@@ -161,6 +161,7 @@ ExpressionPtr StatementBinder::AddProjection(const Scope& scope, std::string nam
 void StatementBinder::CopyOrigin(ColumnId source, ColumnInfo& target) const {
   target.table_id = columns_[source].table_id;
   target.column_number = columns_[source].column_number;
+  target.domain_id = columns_[source].domain_id;
   target.row = columns_[source].row;
 }
 
@@ -181,6 +182,7 @@ Status StatementBinder::Materialize(const Scope& scope, BoundQuery& query) {
     } else {
       column.expression = AddProjection(scope, column.name, column.expression, project);
     }
+    columns_[column.expression->index].domain_id = column.domain_id;
   }
   query.level = scope.level;
   if (!project.columns.empty()) AddParent(query.plan, std::move(project));

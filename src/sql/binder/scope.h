@@ -34,6 +34,7 @@ struct NamedExpression {
   std::string name;
   ExpressionPtr expression;
   ast::Position position = 0;
+  ObjectId domain_id = 0;  // For an output of a query: the domain that is its declared type, or 0.
 };
 using NamedExpressions = std::vector<NamedExpression>;
 

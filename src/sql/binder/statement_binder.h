@@ -42,6 +42,7 @@ class StatementBinder {
     size_t end_reference = 0;
     ObjectId table_id = 0;
     int16_t column_number = 0;
+    ObjectId domain_id = 0;
     ExpressionPtr row;  // For a record: a kRow that has the names and types of its fields.
   };
 
@@ -215,6 +216,11 @@ class StatementBinder {
                          NamedExpressions& output);
   Status ExpandStar(Scope& scope, const ast::ColumnReference& star, ast::Position position,
                     NamedExpressions& output);
+  ObjectId GetDomainId(const Expression& value) const;
+  // `value` was bound from `node`.
+  Result<ObjectId> FindOutputDomain(const ast::Expression& node, const Expression& value);
+  // For a column that an outer join or a grouping set pads with NULL.
+  void ClearDomainIfNotNull(ObjectId& domain_id) const;
   static void AddSetCallNodes(std::vector<PendingSetCall> calls, PlanNode& plan);
   std::string GetColumnName(const ast::Expression& expression) const;
   static Status CheckOutputCount(size_t column_count);

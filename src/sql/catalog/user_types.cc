@@ -136,7 +136,10 @@ std::vector<ObjectId> ListUsedTypeIds(const CatalogObject& object) {
     add_table(type->MakeValueTable());
   }
   if (const auto* view = std::get_if<ViewDefinition>(&object)) {
-    for (const NamedColumn& column : view->columns) add_type(column.type);
+    for (const NamedColumn& column : view->columns) {
+      add_type(column.type);
+      if (column.domain_id != 0) ids.insert(column.domain_id);
+    }
   }
   return {ids.begin(), ids.end()};
 }

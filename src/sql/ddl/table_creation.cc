@@ -233,6 +233,7 @@ Status DdlEditor::Apply(const ast::CreateTableAs& statement) {
     const bool is_renamed = index < statement.column_names.size();
     RETURN_IF_ERROR(
         AppendColumn(table, is_renamed ? statement.column_names[index] : column.name, column.type));
+    table.columns.back().domain_id = column.domain_id;
   }
   RETURN_IF_ERROR(SetDistribution(table, statement.distribution));
   StoreTable(std::move(table));

@@ -75,3 +75,20 @@ execute inferred_code('abc');
 create table forces_new_plans (id int primary key);
 execute inferred_code('abc  ');
 execute inferred_code('abcde');
+
+-- A column of a view or of CREATE TABLE AS keeps its domain.
+CREATE DOMAIN derived_amount AS int DEFAULT 7 CHECK (VALUE > 0);
+CREATE DOMAIN derived_code AS varchar(3) NOT NULL;
+CREATE TABLE derived_source (id int PRIMARY KEY, amount derived_amount, code derived_code);
+INSERT INTO derived_source VALUES (1, 5, 'EUR');
+CREATE VIEW derived_view AS WITH source AS (SELECT * FROM derived_source)
+  SELECT amount::int AS plain, amount, amount + 0 AS total, id::derived_amount, code FROM source GROUP BY id, amount, code ORDER BY 4;
+CREATE TABLE derived_copy AS SELECT * FROM derived_view;
+CREATE TABLE derived_union AS SELECT amount, id FROM derived_view UNION SELECT amount, -id FROM derived_source;
+SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class ON attrelid = pg_class.oid
+  WHERE relname LIKE 'derived%' AND relkind <> 'i' AND attnum > 0 AND pg_table_is_visible(attrelid);
+INSERT INTO derived_copy (amount, code) VALUES (-5, 'USD');
+INSERT INTO derived_copy (plain, code) VALUES (-5, 'USD') RETURNING *;
+CREATE TABLE padded_join AS SELECT n, code FROM generate_series(1, 2) n LEFT JOIN derived_source ON id = n;
+CREATE TABLE padded_rollup AS SELECT code, count(*) FROM derived_source GROUP BY ROLLUP (code);
+TABLE padded_join;
