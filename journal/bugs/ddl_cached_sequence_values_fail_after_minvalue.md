@@ -11,6 +11,6 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 that is out of range.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a session discards a cached block that it reserved under other parameters. `tests/sql/cases/sequences.sql` has further cases.
 
 Test: `tests/regressions/ddl_cached_sequence_values_fail_after_minvalue.py`.

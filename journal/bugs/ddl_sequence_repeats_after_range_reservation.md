@@ -11,6 +11,8 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 first never added. ALTER SEQUENCE takes no lock, so other sessions draw from the shared counter under the committed `origin`.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the manager keeps PostgreSQL's `last_value` and `is_called` instead of a distance, and applies the increment and the bounds itself
+(`src/txn/sequence_operation.cc`). A counter of an earlier release is converted at its first use. An operation takes about 20 more bytes in the log.
+`tests/sql/cases/sequences.sql` has further cases.
 
 Test: `tests/regressions/ddl_sequence_repeats_after_range_reservation.py`.

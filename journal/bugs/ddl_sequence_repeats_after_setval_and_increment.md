@@ -11,6 +11,8 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 increment from a position that no nextval has advanced.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the manager keeps PostgreSQL's `last_value` and `is_called` instead of a distance, and applies the increment and the bounds itself
+(`src/txn/sequence_operation.cc`). A counter of an earlier release is converted at its first use. An operation takes about 20 more bytes in the log.
+`tests/sql/cases/sequences.sql` has further cases.
 
 Test: `tests/regressions/ddl_sequence_repeats_after_setval_and_increment.py`.

@@ -26,8 +26,10 @@ struct StoredCatalog {
   SnapshotVersion version = 0;
   std::vector<std::pair<ObjectId, std::string_view>> definitions;
   std::vector<StoredObjectVersions> object_versions;
+  HashMap<ObjectId, SequencePosition> sequence_positions;
 
   SNAPSHARD_FIELDS(has_image, version, definitions, object_versions)
+  SNAPSHARD_ADDED_FIELDS(sequence_positions)
 };
 
 }  // namespace
@@ -91,6 +93,7 @@ void CatalogState::ApplyChange(const CatalogChange& change, SnapshotVersion vers
       uses_by_version_.erase({GetLastUseVersion(object_id), object_id});
       last_use_versions_.erase(object_id);
       counters_.erase(object_id);
+      sequence_positions_.erase(object_id);
     }
   }
   if (!change.dropped_storage_ids.empty()) dropped_storage_[version] = change.dropped_storage_ids;
@@ -103,12 +106,26 @@ uint64_t CatalogState::ApplyCounterOperation(const session_protocol::CounterOper
   return std::exchange(value, operation.operand + (operation.is_assignment ? 0 : value));
 }
 
+SequencePosition CatalogState::ApplySequenceOperation(const SequenceOperation& operation) {
+  if (!operation.IsValidIn(image_)) return {};
+  const ObjectId id = operation.counter_id;
+  auto entry = sequence_positions_.find(id);
+  if (entry == sequence_positions_.end()) {
+    const SequencePosition position =
+        operation.parameters.ConvertCounter(counters_.contains(id) ? counters_[id] : 0);
+    if (operation.sequence_id == 0) return position;
+    counters_.erase(id);
+    entry = sequence_positions_.emplace(id, position).first;
+  }
+  return std::exchange(entry->second, operation.ApplyTo(entry->second));
+}
+
 void CatalogState::ForgetDroppedStorage(SnapshotVersion through_version) {
   dropped_storage_.erase(dropped_storage_.begin(), dropped_storage_.upper_bound(through_version));
 }
 
 void CatalogState::EncodeTo(Encoder& encoder) const {
-  StoredCatalog stored{.version = image_.version};
+  StoredCatalog stored{.version = image_.version, .sequence_positions = sequence_positions_};
   image_.definitions.VisitAll([&](ObjectId id, const auto& definition) {
     stored.definitions.emplace_back(id, definition->bytes);
     stored.object_versions.push_back({id, definition->version, GetLastUseVersion(id)});
@@ -118,6 +135,7 @@ void CatalogState::EncodeTo(Encoder& encoder) const {
 
 void CatalogState::DecodeFrom(Decoder& decoder) {
   const auto stored = decoder.Read<StoredCatalog>();
+  sequence_positions_ = stored.sequence_positions;
   decoder.Read(counters_);
   decoder.Read(dropped_storage_);
   HashMap<ObjectId, SnapshotVersion> definition_versions;

@@ -26,7 +26,7 @@ namespace snapshard::manager {
 //   - A commit whose snapshot is the list just before it depends on the rows of the tables that it
 //   read
 //     without locks.
-//   - A counter operation depends on the definition of the counter's owner.
+//   - A sequence operation depends on the definition of its sequence.
 class CatalogState {
  public:
   // Returns what a proxy lacks whose mirror is at `known_version`, or null if it lacks nothing.
@@ -47,6 +47,8 @@ class CatalogState {
       const session_protocol::Commit& commit, SnapshotVersion version);
   // Returns the previous value, or 0 for an operation that is outdated and has no effect.
   uint64_t ApplyCounterOperation(const session_protocol::CounterOperation& operation);
+  // Returns the previous position, unless the operation is outdated and has no effect.
+  SequencePosition ApplySequenceOperation(const SequenceOperation& operation);
   void ForgetDroppedStorage(SnapshotVersion through_version);
 
   void EncodeTo(Encoder& encoder) const;
@@ -61,6 +63,8 @@ class CatalogState {
   HashMap<ObjectId, SnapshotVersion> last_use_versions_;         // Has each object of `image_`.
   absl::btree_set<session_protocol::TableUse> uses_by_version_;  // An index of the above.
   HashMap<ObjectId, uint64_t> counters_;
+  // By counter ID. An entry replaces the one in `counters_`.
+  HashMap<ObjectId, SequencePosition> sequence_positions_;
   DroppedStorage dropped_storage_;
   // The consecutive predecessors of `image_`, newest first. Not replicated: it only shortens
   // deltas.

@@ -84,6 +84,9 @@ void ManagerState::Apply(const Batch& batch, Step& step) {
   for (const auto& operation : batch.counter_operations) {
     result.previous_counter_values.push_back(catalog_.ApplyCounterOperation(operation));
   }
+  for (const auto& operation : batch.sequence_operations) {
+    result.previous_sequence_positions.push_back(catalog_.ApplySequenceOperation(operation));
+  }
   for (const auto& operation : batch.lock_operations) {
     const auto* lock = std::get_if<session_protocol::AcquireLock>(&operation.action);
     const bool is_finished = lock != nullptr && lock->transaction_id != kInvalidTransactionId &&

@@ -64,12 +64,4 @@ struct CatalogImage {
 // The 40001 of a transaction that depends on an outdated definition.
 Error MakeConcurrentSchemaChangeError();
 
-// A durable counter, with the definition that gives its value a meaning. An operation on it fails
-// unless that definition is current.
-struct CounterReference {
-  ObjectId counter_id = 0;
-  ObjectId owner_id = 0;              // 0 if there is none.
-  SnapshotVersion owner_version = 0;  // 0 if the owner has not been committed.
-};
-
 }  // namespace snapshard

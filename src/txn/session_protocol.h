@@ -23,6 +23,7 @@
 #include "txn/identifiers.h"
 #include "txn/lock_protocol.h"
 #include "txn/retention.h"
+#include "txn/sequence_operation.h"
 #include "txn/snapshot.h"
 
 namespace snapshard::session_protocol {
@@ -72,12 +73,13 @@ struct Commit {
   SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids, read_table_ids, write_indexes)
 };
 
+// Only the sequences in logs of data formats 1 and 2 use more than `counter_id` and `operand`.
 struct CounterOperation {
   ObjectId counter_id = 0;
   uint64_t operand = 0;
   bool is_assignment = false;              // Otherwise an addition.
   std::optional<uint64_t> expected_value;  // The operation has no effect on any other value.
-  ObjectId owner_id = 0;                   // As in CounterReference.
+  ObjectId owner_id = 0;                   // As SequenceOperation::sequence_id.
   SnapshotVersion owner_version = 0;
 
   bool IsValidIn(const CatalogImage& catalog) const {
@@ -99,10 +101,11 @@ struct Batch {
   std::vector<CounterOperation> counter_operations;
   std::optional<Retention> retention;          // Replaces the session's last report.
   std::vector<LockOperation> lock_operations;  // They take effect after the commits.
+  std::vector<SequenceOperation> sequence_operations;
 
   SNAPSHARD_FIELDS(session_id, sequence, begin_count, commits, read_only_commit_ids, abort_ids,
                    counter_operations, retention)
-  SNAPSHARD_ADDED_FIELDS(lock_operations)
+  SNAPSHARD_ADDED_FIELDS(lock_operations, sequence_operations)
 };
 
 struct Route {
@@ -162,8 +165,10 @@ struct BatchResult {
   TransactionId first_id = kInvalidTransactionId;  // Of begin_count consecutive IDs.
   std::vector<Rejection> rejections;               // The batch's other commits are recorded.
   std::vector<uint64_t> previous_counter_values;
+  std::vector<SequencePosition> previous_sequence_positions;
 
   SNAPSHARD_FIELDS(first_id, rejections, previous_counter_values)
+  SNAPSHARD_ADDED_FIELDS(previous_sequence_positions)
 };
 
 struct SessionOpened {

@@ -17,6 +17,7 @@
 #include "txn/global_lock.h"
 #include "txn/group_activity.h"
 #include "txn/identifiers.h"
+#include "txn/sequence_operation.h"
 #include "txn/shard_access.h"
 #include "txn/snapshot.h"
 #include "txn/table_access.h"
@@ -189,7 +190,7 @@ class Transaction {
 };
 
 // The counter from which catalog objects and storage get their IDs.
-inline constexpr CounterReference kObjectIdCounter{.counter_id = 0};
+inline constexpr ObjectId kObjectIdCounter = 0;
 
 // For TransactionService::WaitForLockReleases(). It covers a failover of the manager.
 inline constexpr std::chrono::seconds kLockReleaseTimeout{5};
@@ -221,13 +222,11 @@ class TransactionService {
   virtual Task<Result<GroupActivity>> GetGroupActivity(GroupId group) = 0;
 
   // Adds `amount` (modulo 2^64) to a durable counter, initially 0, and returns its previous value.
-  // Counters are not transactional. A counter is removed with the catalog object of its ID.
-  // Both calls fail with 40001 if the counter's owner has another version by now.
-  virtual Task<Result<uint64_t>> AdvanceCounter(CounterReference counter, uint64_t amount) = 0;
-  // Has no effect if the counter differs from `expected_value`. Takes effect at most once, and
-  // possibly even if it fails.
-  virtual Task<Status> SetCounter(CounterReference counter, uint64_t value,
-                                  std::optional<uint64_t> expected_value = {}) = 0;
+  // Counters and sequences are not transactional.
+  virtual Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) = 0;
+  // Returns the previous position, or 40001 if the sequence has another version by now. An
+  // assignment takes effect at most once, and possibly even if the call fails.
+  virtual Task<Result<SequencePosition>> UpdateSequence(SequenceOperation operation) = 0;
 };
 
 }  // namespace snapshard

@@ -53,23 +53,14 @@ Task<Result<TransactionOutcome>> DistributedTransactionService::GetOutcome(
   return proxy_.GetOutcome(transaction_id);
 }
 
-Task<Result<uint64_t>> DistributedTransactionService::AdvanceCounter(CounterReference counter,
+Task<Result<uint64_t>> DistributedTransactionService::AdvanceCounter(ObjectId counter_id,
                                                                      uint64_t amount) {
-  return proxy_.UpdateCounter({.counter_id = counter.counter_id,
-                               .operand = amount,
-                               .owner_id = counter.owner_id,
-                               .owner_version = counter.owner_version});
+  return proxy_.AdvanceCounter(counter_id, amount);
 }
 
-Task<Status> DistributedTransactionService::SetCounter(CounterReference counter, uint64_t value,
-                                                       std::optional<uint64_t> expected_value) {
-  co_return (co_await proxy_.UpdateCounter({.counter_id = counter.counter_id,
-                                            .operand = value,
-                                            .is_assignment = true,
-                                            .expected_value = expected_value,
-                                            .owner_id = counter.owner_id,
-                                            .owner_version = counter.owner_version}))
-      .GetStatus();
+Task<Result<SequencePosition>> DistributedTransactionService::UpdateSequence(
+    SequenceOperation operation) {
+  return proxy_.UpdateSequence(operation);
 }
 
 Task<Result<GroupActivity>> DistributedTransactionService::GetGroupActivity(GroupId group) {

@@ -39,9 +39,8 @@ class DistributedTransactionService final : public TransactionService,
     return locks_.WaitForLockReleases(client_id, timeout);
   }
   Task<Result<GroupActivity>> GetGroupActivity(GroupId group) override;
-  Task<Result<uint64_t>> AdvanceCounter(CounterReference counter, uint64_t amount) override;
-  Task<Status> SetCounter(CounterReference counter, uint64_t value,
-                          std::optional<uint64_t> expected_value) override;
+  Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) override;
+  Task<Result<SequencePosition>> UpdateSequence(SequenceOperation operation) override;
 
  private:
   void HandleRoute(const session_protocol::Route& route) override;

@@ -38,11 +38,6 @@ Error MakeConflictError(std::string_view cause) {
   return MakeError(sql_state::kSerializationFailure, "could not serialize access due to {}", cause);
 }
 
-// Replaces an assignment by an addition of 0.
-void WithdrawAssignment(session_protocol::CounterOperation& operation) {
-  if (operation.is_assignment) operation = {.counter_id = operation.counter_id};
-}
-
 }  // namespace
 
 Error MakePredecessorError() {
@@ -242,24 +237,32 @@ Task<TransactionOutcome> ManagerProxy::WaitForOutcome(TransactionId transaction_
   co_return co_await watch.WaitForOutcome(kPredecessorTimeout);
 }
 
-Task<Result<uint64_t>> ManagerProxy::UpdateCounter(session_protocol::CounterOperation operation) {
+Task<Result<uint64_t>> ManagerProxy::AdvanceCounter(ObjectId counter_id, uint64_t amount) {
   BatchAwaiter batch(loop_, AddItem(kItemSize));
   const size_t index = batch->request.batch.counter_operations.size();
-  batch->request.batch.counter_operations.push_back(operation);
-  // After a timeout or a cancellation, the assignment must not be sent, or sent again.
-  const absl::Cleanup withdraw = [&] {
-    WithdrawAssignment(batch->request.batch.counter_operations[index]);
-  };
+  batch->request.batch.counter_operations.push_back({.counter_id = counter_id, .operand = amount});
   RequestBatch();
   CO_RETURN_IF_ERROR(co_await batch.Wait());
-  if (batch->request.batch.counter_operations[index].is_assignment != operation.is_assignment) {
+  co_return batch->result.previous_counter_values.at(index);
+}
+
+Task<Result<SequencePosition>> ManagerProxy::UpdateSequence(SequenceOperation operation) {
+  BatchAwaiter batch(loop_, AddItem(kItemSize + sizeof(operation)));
+  auto& operations = batch->request.batch.sequence_operations;
+  const size_t index = operations.size();
+  operations.push_back(operation);
+  // After a timeout or a cancellation, the assignment must not be sent, or sent again.
+  const absl::Cleanup withdraw = [&] { operations[index].new_position.reset(); };
+  RequestBatch();
+  CO_RETURN_IF_ERROR(co_await batch.Wait());
+  if (operations[index].new_position != operation.new_position) {
     co_return MakeConflictError(kSessionExpiryCause);
   }
   // The reply has brought every catalog change that preceded the operation.
   if (!operation.IsValidIn(*snapshots_.GetCatalog())) {
     co_return MakeConflictError("a concurrent change to the sequence");
   }
-  co_return batch->result.previous_counter_values.at(index);
+  co_return batch->result.previous_sequence_positions.at(index);
 }
 
 void ManagerProxy::SendLockOperation(session_protocol::LockOperation operation) {
@@ -370,11 +373,9 @@ void ManagerProxy::HandleSessionExpired() {
   if (session_id_ == 0) return;  // Each outstanding batch gets this reply.
   LogWarning("manager session {} has expired", session_id_);
   // The new session sends the batches again, although they may have been applied. That is harmless
-  // for all but assignments: a second one could move a counter back below values that are in use.
+  // for all but assignments: a second one could move a sequence back to values that are in use.
   for (const auto& batch : outstanding_batches_) {
-    for (auto& operation : batch->request.batch.counter_operations) {
-      WithdrawAssignment(operation);
-    }
+    for (auto& operation : batch->request.batch.sequence_operations) operation.new_position.reset();
   }
   for (const auto* batches : {&outstanding_batches_, &unsent_batches_}) {
     for (const auto& batch : *batches) batch->request.batch.lock_operations.clear();

@@ -72,7 +72,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id);
   // Returns kInProgress if the outcome is not known within a second.
   Task<TransactionOutcome> WaitForOutcome(TransactionId transaction_id);
-  Task<Result<uint64_t>> UpdateCounter(session_protocol::CounterOperation operation);
+  Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount);
+  Task<Result<SequencePosition>> UpdateSequence(SequenceOperation operation);
   // Its effect arrives as a LockView. It is dropped if the session expires first.
   void SendLockOperation(session_protocol::LockOperation operation);
 

@@ -165,6 +165,13 @@ Status Catalog::AddEntry(ObjectId id, std::string_view bytes) {
   ASSIGN_OR_RETURN(CatalogObject object, snapshard::Decode<CatalogObject>(bytes));
   if (auto* sequence = std::get_if<SequenceDefinition>(&object)) {
     sequence->committed_version = image_.GetDefinitionVersion(id);
+    if (const auto* committed = image_.definitions.Find(id); committed && sequence->is_cyclic) {
+      ASSIGN_OR_RETURN(const auto decoded, snapshard::Decode<CatalogObject>((*committed)->bytes));
+      const auto& old = std::get<SequenceDefinition>(decoded);
+      sequence->has_uncommitted_cycle =
+          old.counter_id == sequence->counter_id &&
+          (!old.is_cyclic || old.minimum != sequence->minimum || old.maximum != sequence->maximum);
+    }
   } else if (auto* table = std::get_if<TableDefinition>(&object)) {
     for (IndexDefinition& index : table->indexes) {
       if (index.state == BuildState::kValid && UsesChangedFunction(index))

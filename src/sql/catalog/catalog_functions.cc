@@ -174,17 +174,17 @@ Task<Result<Value>> ReadLastValue(const FunctionCall& call) {
   CO_ASSIGN_OR_RETURN(const auto* sequence,
                       OpenSequence(call, kUsagePrivilege | kSelectPrivilege, ""));
   CO_ASSIGN_OR_RETURN(
-      const auto value,
-      co_await call.GetHost<CatalogHost>().GetSequenceState().ReadLastValue(*sequence));
-  co_return value ? Value::FromInteger(*value) : Value();
+      const SequencePosition position,
+      co_await call.GetHost<CatalogHost>().GetSequenceState().ReadPosition(*sequence));
+  co_return position.is_called ? Value::FromInteger(position.last_value) : Value();
 }
 
 Task<Result<Value>> ReadSequencePosition(const FunctionCall& call) {
   CO_ASSIGN_OR_RETURN(const auto* sequence, OpenSequence(call, kSelectPrivilege, ""));
   CO_ASSIGN_OR_RETURN(
-      const int64_t value,
+      const SequencePosition position,
       co_await call.GetHost<CatalogHost>().GetSequenceState().ReadPosition(*sequence));
-  co_return Value::FromInteger(value);
+  co_return Value::FromInteger(position.last_value);
 }
 
 Result<Value> GetCurrentValue(const FunctionCall& call) {

@@ -17,6 +17,7 @@
 #include "sql/expression/expression.h"
 #include "sql/types/comparison.h"
 #include "txn/catalog_image.h"
+#include "txn/sequence_operation.h"
 
 namespace snapshard::sql {
 
@@ -275,15 +276,24 @@ struct SequenceDefinition : OwnedObject {
   int64_t maximum = 1;
   int64_t cache_size = 1;
   bool is_cyclic = false;
-  // The manager's counter holds the distance of the next value from `origin`. A restart takes a new
-  // counter, which makes it transactional.
+  // The manager keeps the position under this ID, starting at `origin`. A restart takes a new
+  // ID, which makes it transactional.
   ObjectId counter_id = 0;
   int64_t origin = 1;
   ObjectId owning_table_id = 0;  // OWNED BY, or 0.
   ColumnPosition owning_column = 0;
   SnapshotVersion committed_version = 0;  // Not encoded: the Catalog sets it.
 
-  CounterReference GetCounter() const { return {counter_id, id, committed_version}; }
+  // Not encoded either: it would wrap around otherwise than its committed definition.
+  bool has_uncommitted_cycle = false;
+
+  // An operation that only reads the position.
+  SequenceOperation MakeOperation() const {
+    return {counter_id,
+            id,
+            committed_version,
+            {origin, increment, minimum, maximum, is_cyclic && !has_uncommitted_cycle}};
+  }
 
   SNAPSHARD_OBJECT_FIELDS(type, start, increment, minimum, maximum, cache_size, is_cyclic,
                           counter_id, origin, owning_table_id, owning_column)

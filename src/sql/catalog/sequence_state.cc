@@ -6,89 +6,54 @@ namespace snapshard::sql {
 namespace {
 
 constexpr uint64_t kMaxBlockSize = 16384;
-// Keeps the counter, which wraps around, from passing over the end of the range undetected.
-constexpr uint64_t kMaxBlockDistance = uint64_t{1} << 40;
 
-// Distances are measured in the direction of the increment, modulo 2^64.
-uint64_t GetDistance(const SequenceDefinition& sequence, int64_t from, int64_t to) {
-  const uint64_t difference = static_cast<uint64_t>(to) - static_cast<uint64_t>(from);
-  return sequence.increment > 0 ? difference : -difference;
-}
-
-uint64_t GetStep(const SequenceDefinition& sequence) {
-  return GetDistance(sequence, 0, sequence.increment);
-}
-
-Result<int64_t> ConvertCounterToValue(const SequenceDefinition& sequence, uint64_t counter) {
-  const bool is_ascending = sequence.increment > 0;
-  const int64_t first = is_ascending ? sequence.minimum : sequence.maximum;
-  const int64_t last = is_ascending ? sequence.maximum : sequence.minimum;
-  const uint64_t range = GetDistance(sequence, first, last);
-  uint64_t offset = GetDistance(sequence, first, sequence.origin) + counter;
-  if (offset > range) {
-    if (!sequence.is_cyclic) {
-      return MakeError(sql_state::kSequenceGeneratorLimitExceeded,
-                       "nextval: reached {} value of sequence \"{}\" ({})",
-                       is_ascending ? "maximum" : "minimum", sequence.name, last);
-    }
-    const uint64_t step = GetStep(sequence);
-    offset = (offset - range - 1) / step % (range / step + 1) * step;
+Error MakeExhaustionError(const SequenceDefinition& sequence) {
+  if (sequence.has_uncommitted_cycle) {
+    return MakeError(
+        sql_state::kFeatureNotSupported,
+        "wrapping sequence \"{}\" around before ALTER SEQUENCE has committed is not supported",
+        sequence.name);
   }
-  return static_cast<int64_t>(static_cast<uint64_t>(first) + (is_ascending ? offset : -offset));
+  const bool is_ascending = sequence.increment > 0;
+  return MakeError(sql_state::kSequenceGeneratorLimitExceeded,
+                   "nextval: reached {} value of sequence \"{}\" ({})",
+                   is_ascending ? "maximum" : "minimum", sequence.name,
+                   is_ascending ? sequence.maximum : sequence.minimum);
 }
 
 }  // namespace
 
-std::optional<int64_t> GetLastSequenceValue(const SequenceDefinition& sequence, uint64_t counter) {
-  const bool is_ascending = sequence.increment > 0;
-  const uint64_t next_offset =
-      GetDistance(sequence, is_ascending ? sequence.minimum : sequence.maximum, sequence.origin) +
-      counter;
-  if (counter == 0 || next_offset < GetStep(sequence)) return std::nullopt;
-  const Result<int64_t> value = ConvertCounterToValue(sequence, counter - GetStep(sequence));
-  // Failed calls can carry the counter past the end.
-  return value.IsOk() ? *value : is_ascending ? sequence.maximum : sequence.minimum;
-}
-
-Task<Result<std::optional<int64_t>>> SequenceState::ReadLastValue(
-    const SequenceDefinition& sequence) {
-  CO_ASSIGN_OR_RETURN(const uint64_t counter,
-                      co_await service_.AdvanceCounter(sequence.GetCounter(), 0));
-  co_return GetLastSequenceValue(sequence, counter);
-}
-
-Task<Result<int64_t>> SequenceState::ReadPosition(const SequenceDefinition& sequence) {
-  CO_ASSIGN_OR_RETURN(const uint64_t counter,
-                      co_await service_.AdvanceCounter(sequence.GetCounter(), 0));
-  if (const auto last_value = GetLastSequenceValue(sequence, counter)) co_return *last_value;
-  co_return ConvertCounterToValue(sequence, counter);
+Task<Result<SequencePosition>> ReadSequencePosition(TransactionService& service,
+                                                    SequenceOperation operation) {
+  CO_ASSIGN_OR_RETURN(const SequencePosition position, co_await service.UpdateSequence(operation));
+  co_return operation.parameters.ClampPosition(position);
 }
 
 Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequence) {
   has_drawn_value_ = true;
-  const uint64_t step = GetStep(sequence);
+  SequenceOperation operation = sequence.MakeOperation();
   Block block = blocks_[sequence.counter_id];
-  if (block.next == block.end || block.step != step) {
-    block.counter = sequence.GetCounter();
-    block.step = step;
-    block.is_cache = sequence.cache_size > 1;
-    const uint64_t desired_size = std::max<uint64_t>(
-        sequence.cache_size, std::min(block.statement_value_count, kMaxBlockSize));
-    const uint64_t amount =
-        step * std::max<uint64_t>(1, std::min(desired_size, kMaxBlockDistance / step));
-    CO_ASSIGN_OR_RETURN(block.next, co_await service_.AdvanceCounter(block.counter, amount));
-    block.end = block.next + amount;
+  if (block.last_used_value != block.last_reserved_value &&
+      block.operation.parameters == operation.parameters &&
+      block.cache_size == sequence.cache_size) {
+    block.last_used_value += sequence.increment;
+  } else {
+    blocks_.erase(sequence.counter_id);
+    operation.draw_count = std::max<uint64_t>(sequence.cache_size,
+                                              std::min(block.statement_value_count, kMaxBlockSize));
+    CO_ASSIGN_OR_RETURN(const SequencePosition position,
+                        co_await service_.UpdateSequence(operation));
+    const auto values = operation.parameters.GetNextValues(position, operation.draw_count);
+    if (!values) co_return MakeExhaustionError(sequence);
+    block = {operation, values->first, values->last, block.statement_value_count,
+             sequence.cache_size};
   }
-  Result<int64_t> value = ConvertCounterToValue(sequence, block.next);
-  if (value.IsOk()) {
-    block.next += step;
-    ++block.statement_value_count;
-    CurrentValues& current = GetMutableCurrentValues();
-    current.last_sequence_id = sequence.id;
-    current.values[sequence.id] = *value;
-  }
+  ++block.statement_value_count;
   blocks_[sequence.counter_id] = block;
-  co_return value;
+  CurrentValues& current = GetMutableCurrentValues();
+  current.last_sequence_id = sequence.id;
+  current.values[sequence.id] = block.last_used_value;
+  co_return block.last_used_value;
 }
 
 Task<Status> SequenceState::SetValue(const SequenceDefinition& sequence, int64_t value,
@@ -99,9 +64,9 @@ Task<Status> SequenceState::SetValue(const SequenceDefinition& sequence, int64_t
                         sequence.name, sequence.minimum, sequence.maximum);
   }
   blocks_.erase(sequence.counter_id);
-  const uint64_t counter =
-      GetDistance(sequence, sequence.origin, value) + (is_called ? GetStep(sequence) : 0);
-  CO_RETURN_IF_ERROR(co_await service_.SetCounter(sequence.GetCounter(), counter));
+  SequenceOperation operation = sequence.MakeOperation();
+  operation.new_position = {value, is_called};
+  CO_RETURN_IF_ERROR((co_await service_.UpdateSequence(operation)).GetStatus());
   if (is_called) GetMutableCurrentValues().values[sequence.id] = value;
   co_return Status();
 }
@@ -115,14 +80,17 @@ std::optional<int64_t> SequenceState::GetCurrentValue(ObjectId sequence_id) cons
 Task<> SequenceState::FinishStatement() {
   has_drawn_value_ = false;
   for (auto [counter_id, block] : std::exchange(blocks_, {})) {
-    if (block.next == block.end) continue;
+    if (block.last_used_value == block.last_reserved_value) continue;
     block.statement_value_count = 0;
-    if (block.is_cache) {
+    if (block.cache_size > 1) {
       blocks_[counter_id] = block;
       continue;
     }
-    // A failure, or another session's use of the counter meanwhile, only leaves a gap.
-    std::ignore = co_await service_.SetCounter(block.counter, block.next, block.end);
+    block.operation.draw_count = 0;
+    block.operation.new_position = {block.last_used_value, true};
+    block.operation.expected_position = {block.last_reserved_value, true};
+    // A failure, or another session's use of the sequence meanwhile, only leaves a gap.
+    std::ignore = co_await service_.UpdateSequence(block.operation);
   }
 }
 

@@ -10,10 +10,9 @@
 
 namespace snapshard::sql {
 
-// Returns the value that was drawn last when the sequence's counter reached `counter`, or nothing
-// if none was drawn. After setval(..., false) it is the value before the next one, if that is in
-// range.
-std::optional<int64_t> GetLastSequenceValue(const SequenceDefinition& sequence, uint64_t counter);
+// Returns the position within the bounds of `operation`, which must be a read.
+Task<Result<SequencePosition>> ReadSequencePosition(TransactionService& service,
+                                                    SequenceOperation operation);
 
 // One session's use of sequences.
 //
@@ -26,10 +25,9 @@ class SequenceState {
   // These fail with 40001 if a later definition of `sequence` has been committed.
   Task<Result<int64_t>> GetNextValue(const SequenceDefinition& sequence);
   Task<Status> SetValue(const SequenceDefinition& sequence, int64_t value, bool is_called);
-  // GetLastSequenceValue(), over all sessions.
-  Task<Result<std::optional<int64_t>>> ReadLastValue(const SequenceDefinition& sequence);
-  // The last value, or if there is none, the next one.
-  Task<Result<int64_t>> ReadPosition(const SequenceDefinition& sequence);
+  Task<Result<SequencePosition>> ReadPosition(const SequenceDefinition& sequence) {
+    return ReadSequencePosition(service_, sequence.MakeOperation());
+  }
   std::optional<int64_t> GetCurrentValue(ObjectId sequence_id) const;
   // The sequence from which a value was drawn last, or 0.
   ObjectId GetLastSequenceId() const { return current_values_.last_sequence_id; }
@@ -45,14 +43,13 @@ class SequenceState {
   void RewindToCheckpoint();
 
  private:
-  // The counter values in [next, end).
   struct Block {
-    CounterReference counter;
-    uint64_t next = 0;
-    uint64_t end = 0;
-    uint64_t step = 0;
+    SequenceOperation operation;  // The one that reserved it.
+    // The values after `last_used_value` are unused.
+    int64_t last_used_value = 0;
+    int64_t last_reserved_value = 0;
     uint64_t statement_value_count = 0;
-    bool is_cache = false;  // The sequence has a CACHE above 1, so the block outlives a statement.
+    int64_t cache_size = 1;  // Above 1, the block outlives a statement.
   };
 
   struct CurrentValues {

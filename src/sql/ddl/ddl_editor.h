@@ -27,7 +27,7 @@ class DdlEditor {
     TransactionId builder_id = kInvalidTransactionId;
     std::string_view session_user;
     std::string_view administrator_name;
-    uint64_t sequence_counter = 0;  // For ALTER SEQUENCE: the current value of its counter.
+    std::optional<SequencePosition> sequence_position;  // For ALTER SEQUENCE: the current one.
   };
 
   DdlEditor(const Catalog& catalog, const Options& options)

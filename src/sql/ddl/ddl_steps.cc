@@ -1,5 +1,6 @@
 #include "sql/ddl/ddl_steps.h"
 
+#include "sql/catalog/sequence_state.h"
 #include "sql/planner/planner.h"
 
 namespace snapshard::sql {
@@ -54,8 +55,8 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
                              builder_id,     context.session_user, context.administrator_name};
   if (const SequenceDefinition* sequence =
           FindAlteredSequence(statement, *catalog, context.access)) {
-    CO_ASSIGN_OR_RETURN(options.sequence_counter,
-                        co_await context.service.AdvanceCounter(sequence->GetCounter(), 0));
+    CO_ASSIGN_OR_RETURN(options.sequence_position,
+                        co_await ReadSequencePosition(context.service, sequence->MakeOperation()));
   }
   if (trial) {
     CO_ASSIGN_OR_RETURN(options.first_id, co_await ReserveObjectIds(context.service, id_count));

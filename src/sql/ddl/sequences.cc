@@ -1,7 +1,6 @@
 #include <limits>
 
 #include "sql/catalog/format.h"
-#include "sql/catalog/sequence_state.h"
 #include "sql/ddl/ddl_editor.h"
 
 namespace snapshard::sql {
@@ -137,25 +136,19 @@ Status DdlEditor::Apply(const ast::AlterSequence& statement) {
     RestartSequence(sequence, sequence.origin);
     return {};
   }
-  const std::optional<int64_t> last_value = GetLastSequenceValue(old, options_.sequence_counter);
-  RETURN_IF_ERROR(CheckInBounds(sequence, "RESTART", last_value.value_or(sequence.origin)));
-  // The counter stays, as other sessions may be drawing from it. It is a distance in one direction,
-  // which also counts completed cycles.
-  const bool changes_cycle =
-      old.is_cyclic && (!sequence.is_cyclic || sequence.minimum != old.minimum ||
-                        sequence.maximum != old.maximum || sequence.increment != old.increment);
-  if (options_.sequence_counter != 0 &&
-      (changes_cycle || (old.increment > 0) != (sequence.increment > 0))) {
-    return MakeError(
-        sql_state::kFeatureNotSupported,
-        "changing the direction or the cycle of a sequence without RESTART is not supported");
+  const SequencePosition position =
+      options_.sequence_position.value_or(SequencePosition{old.origin});
+  RETURN_IF_ERROR(CheckInBounds(sequence, "RESTART", position.last_value));
+  // The position stays shared with the sessions that draw under the committed definition, so the
+  // new one must not move it backwards.
+  if ((old.increment > 0) == (sequence.increment > 0)) {
+    Store(sequence.id, sequence);
+  } else if (!position.is_called) {
+    RestartSequence(sequence, position.last_value);
+  } else {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "changing the direction of a used sequence without RESTART is not supported");
   }
-  // The counter already includes one step of the old increment.
-  if (last_value) {
-    sequence.origin = static_cast<int64_t>(static_cast<uint64_t>(sequence.origin) +
-                                           sequence.increment - old.increment);
-  }
-  Store(sequence.id, sequence);
   return {};
 }
 

@@ -103,20 +103,17 @@ class SchemaDumper {
     std::ranges::move(expressions, std::back_inserter(before_));
   }
 
-  void AddSequenceState(const SequenceDefinition& sequence, uint64_t counter) {
+  void AddSequenceState(const SequenceDefinition& sequence, SequencePosition position) {
     const std::string name = FormatName(sequence);
     const auto* table = catalog_.Find<TableDefinition>(sequence.owning_table_id);
     if (table != nullptr && !IsIdentitySequence(catalog_, sequence)) {
       before_.push_back(fmt::format("ALTER SEQUENCE {} OWNED BY {}.{}", name, FormatName(*table),
                                     QuoteIdentifier(table->columns[sequence.owning_column].name)));
     }
-    const std::optional<int64_t> last_value = GetLastSequenceValue(sequence, counter);
-    const auto next_value = static_cast<int64_t>(static_cast<uint64_t>(sequence.origin) +
-                                                 (sequence.increment > 0 ? counter : -counter));
     after_.push_back(fmt::format("SELECT setval({}, '{}', {})", QuoteLiteral(name),
-                                 last_value.value_or(next_value), last_value.has_value()));
+                                 position.last_value, position.is_called));
     setval_queries_[after_.back()] =
-        FormatSetvalQuery(sequence, last_value.value_or(next_value), last_value.has_value());
+        FormatSetvalQuery(sequence, position.last_value, position.is_called);
     // The owner of an owned sequence follows its table's.
     AddAttributes("SEQUENCE", name, sequence, /*sets_owner=*/table == nullptr);
   }
@@ -221,10 +218,13 @@ class SchemaDumper {
   std::map<std::string, std::string> setval_queries_;  // By statement.
 };
 
-// Without an owner in the reference, only the removal of the counter affects the read.
-Task<Status> ReadCounter(const Catalog& catalog, TransactionService& service, ObjectId counter_id,
-                         uint64_t& value) {
-  CO_ASSIGN_OR_RETURN(value, co_await service.AdvanceCounter({counter_id}, 0));
+// Without a sequence ID in the operation, only the removal of the counter affects the read.
+Task<Status> ReadCounter(const Catalog& catalog, TransactionService& service,
+                         const SequenceDefinition& sequence, SequencePosition& position) {
+  const ObjectId counter_id = sequence.counter_id;
+  CO_ASSIGN_OR_RETURN(position, co_await ReadSequencePosition(
+                                    service, {.counter_id = counter_id,
+                                              .parameters = sequence.MakeOperation().parameters}));
   if (!catalog.IsCommitted(counter_id) ||
       service.GetCachedCatalog()->GetDefinitionVersion(counter_id) != 0)
     co_return Status();
@@ -239,8 +239,7 @@ Task<Result<SequenceCounters>> ReadSequenceCounters(const Catalog& catalog,
   const auto sequences = catalog.List<SequenceDefinition>();
   SequenceCounters counters;
   CO_RETURN_IF_ERROR(co_await RunConcurrently(loop, sequences.size(), [&](size_t index) {
-    return ReadCounter(catalog, service, sequences[index]->counter_id,
-                       counters[sequences[index]->id]);
+    return ReadCounter(catalog, service, *sequences[index], counters[sequences[index]->id]);
   }));
   co_return counters;
 }

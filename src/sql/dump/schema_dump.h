@@ -28,7 +28,7 @@ struct SchemaDump {
   std::vector<DumpedStatement> statements_after_data;
 };
 
-using SequenceCounters = std::map<ObjectId, uint64_t>;  // By sequence ID.
+using SequenceCounters = std::map<ObjectId, SequencePosition>;  // By sequence ID.
 
 // Sequences are not transactional: these are the current values. Fails with 40001 if DDL has
 // removed a counter of `catalog` by now.

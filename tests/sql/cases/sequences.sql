@@ -54,3 +54,39 @@ ALTER SEQUENCE cyclic OWNED BY t.n;
 DROP TABLE t;
 DROP SEQUENCE cyclic;
 DROP SEQUENCE IF EXISTS cyclic, descending, t_id_seq;
+
+-- The state is last_value and is_called, whatever ALTER SEQUENCE changes.
+CREATE SEQUENCE positioned START 100 INCREMENT 10;
+SELECT setval('positioned', 90);
+SELECT last_value, is_called FROM positioned;
+SELECT setval('positioned', 22, false);
+SELECT last_value, is_called FROM positioned;
+ALTER SEQUENCE positioned INCREMENT 1;
+SELECT nextval('positioned') FROM generate_series(1, 5);
+ALTER SEQUENCE positioned START 1 MAXVALUE 30 INCREMENT 7 CYCLE;
+SELECT nextval('positioned') FROM generate_series(1, 13);
+ALTER SEQUENCE positioned MAXVALUE 1000 INCREMENT 3 NO CYCLE CACHE 10;
+SELECT nextval('positioned');
+ALTER SEQUENCE positioned MINVALUE 40 START 40;
+SELECT nextval('positioned');
+ALTER SEQUENCE positioned CACHE 1;
+SELECT nextval('positioned'), setval('positioned', 1000);
+BEGIN;
+ALTER SEQUENCE positioned CYCLE;
+SAVEPOINT before_wrap;
+-- expect: 0A000
+SELECT nextval('positioned');
+ROLLBACK;
+SELECT nextval('positioned');
+
+CREATE SEQUENCE full_range MINVALUE -9223372036854775808 INCREMENT 4611686018427387904;
+SELECT nextval('full_range') FROM generate_series(1, 4);
+-- let attempt: 1 ; 2 ; 3 ; 4 ; 5
+SELECT ${attempt}, nextval('full_range');
+CREATE SEQUENCE full_descent MAXVALUE 9223372036854775807 INCREMENT -9223372036854775808 CACHE 9223372036854775807;
+SELECT ${attempt}, nextval('full_descent');
+
+CREATE TABLE wrapped (id smallint GENERATED ALWAYS AS IDENTITY (START 32767 CYCLE), amount int);
+INSERT INTO wrapped (amount) SELECT generate_series(1, 3);
+ALTER TABLE wrapped ALTER id TYPE int;
+INSERT INTO wrapped (amount) VALUES (4) RETURNING id;

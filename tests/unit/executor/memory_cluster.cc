@@ -239,16 +239,17 @@ Task<Result<TransactionOutcome>> MemoryCluster::GetOutcome(TransactionId) {
   Panic("unexpected call");
 }
 
-Task<Result<uint64_t>> MemoryCluster::AdvanceCounter(CounterReference reference, uint64_t amount) {
-  uint64_t& counter = counters_[reference.counter_id];
+Task<Result<uint64_t>> MemoryCluster::AdvanceCounter(ObjectId counter_id, uint64_t amount) {
+  uint64_t& counter = counters_[counter_id];
   co_return std::exchange(counter, counter + amount);
 }
 
-Task<Status> MemoryCluster::SetCounter(CounterReference reference, uint64_t value,
-                                       std::optional<uint64_t> expected_value) {
-  uint64_t& counter = counters_[reference.counter_id];
-  if (counter == expected_value.value_or(counter)) counter = value;
-  co_return {};
+Task<Result<SequencePosition>> MemoryCluster::UpdateSequence(SequenceOperation operation) {
+  SequencePosition& position =
+      sequence_positions_
+          .try_emplace(operation.counter_id, SequencePosition{operation.parameters.origin})
+          .first->second;
+  co_return std::exchange(position, operation.ApplyTo(position));
 }
 
 }  // namespace snapshard::sql

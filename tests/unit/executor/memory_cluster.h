@@ -42,9 +42,8 @@ class MemoryCluster final : public TransactionService {
   const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const override { return catalog_; }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
   Task<Result<GroupActivity>> GetGroupActivity(GroupId) override { co_return GroupActivity(); }
-  Task<Result<uint64_t>> AdvanceCounter(CounterReference counter, uint64_t amount) override;
-  Task<Status> SetCounter(CounterReference counter, uint64_t value,
-                          std::optional<uint64_t> expected_value) override;
+  Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) override;
+  Task<Result<SequencePosition>> UpdateSequence(SequenceOperation operation) override;
 
   std::vector<Group> groups;
   // Restarts each read after every chunk, as a failover does.
@@ -64,6 +63,7 @@ class MemoryCluster final : public TransactionService {
   TransactionId last_transaction_id_ = 0;
   std::shared_ptr<const CatalogImage> catalog_ = std::make_shared<CatalogImage>();
   std::map<ObjectId, uint64_t> counters_;
+  std::map<ObjectId, SequencePosition> sequence_positions_;
 };
 
 class MemoryShard final : public ShardAccess {

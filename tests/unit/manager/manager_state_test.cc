@@ -241,6 +241,34 @@ TEST_F(ManagerStateTest, CounterAssignmentComparesTheExpectedValue) {
   EXPECT_THAT(result.previous_counter_values, ElementsAre(0, 100, 100, 60));
 }
 
+TEST_F(ManagerStateTest, SequenceContinuesFromItsCounter) {
+  const struct {
+    SequenceParameters parameters;
+    uint64_t counter;
+    SequencePosition expected_position;
+    int64_t expected_next_value;
+  } kTestCases[] = {
+      {{5, 10, 1, 100}, 0, {5, false}, 5},
+      {{5, 10, 1, 100}, 30, {25, true}, 35},
+      {{5, 10, 1, 100}, ~uint64_t{0}, {4, false}, 4},
+      {{5, 10, 1, 100}, 500, {100, true}, 100},  // Exhausted.
+      {{-1, -2, -100, -1}, 6, {-5, true}, -7},
+      {{2, 3, 1, 9, true}, 9, {8, true}, 1},
+      {{2, 3, 1, 9, true}, 15, {4, true}, 7},
+  };
+  const SessionId session_id = Open({});
+  ObjectId id = 0;
+  for (const auto& test_case : kTestCases) {
+    SCOPED_TRACE(++id);
+    Submit({.session_id = session_id, .counter_operations = {{id, test_case.counter}}});
+    const Batch draw{.session_id = session_id,
+                     .sequence_operations = {{id, id, 0, test_case.parameters, 1}}};
+    EXPECT_THAT(Submit(draw).previous_sequence_positions, ElementsAre(test_case.expected_position));
+    EXPECT_THAT(Submit(draw).previous_sequence_positions,
+                ElementsAre(SequencePosition{test_case.expected_next_value, true}));
+  }
+}
+
 TEST_F(ManagerStateTest, FailureDetectorExpiresSessionsByTheirLastSignal) {
   using namespace std::chrono_literals;
   const SessionId silent = Open({.coordinator_index = 0});
