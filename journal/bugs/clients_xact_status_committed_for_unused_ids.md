@@ -10,6 +10,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
 - Cause: src/coordinator/transaction/manager_proxy.cc:314 finishes the IDs that the pool took ahead of use with CommitReadOnly().
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the proxy aborts the IDs that no transaction took. Each takes one or two bytes in the manager's abort set.
 
 Test: `tests/regressions/clients_xact_status_committed_for_unused_ids.py`.

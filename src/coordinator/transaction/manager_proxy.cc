@@ -325,7 +325,7 @@ void ManagerProxy::SendOutstandingRequests() {
 
 void ManagerProxy::Tick() {
   tick_timer_->Start(kTickInterval);
-  for (const TransactionId id : ids_.EndInterval()) CommitReadOnly(id);
+  for (const TransactionId id : ids_.EndInterval()) Abort(id);
   if (ids_.HasPrefetchedIds()) reader_.Probe();
   is_report_due_ = true;
   RequestBatch();
