@@ -11,6 +11,8 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 src/sql/ddl/domains.cc:69-75 and 88-102 renew only the checks of columns whose type is the domain.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: in a default, a check or a generated column, the cast keeps its domain's ID. `ALTER DOMAIN` expands it again, and `DROP DOMAIN`
+finds it. A cast in an index, or one that an earlier release stored, keeps the constraints of its creation.
+`tests/sql/cases/domains.sql` has further cases.
 
 Test: `tests/regressions/ddl_stored_domain_cast_is_stale.py`.

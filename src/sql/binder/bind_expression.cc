@@ -31,18 +31,6 @@ Error MakeMissingColumnError(std::string_view name, std::string_view displayed_n
   return MakeError(sql_state::kUndefinedColumn, "column {} does not exist", displayed_name);
 }
 
-Result<ExpressionPtr> ApplyDomainConstraints(const UserTypeDefinition& type,
-                                             const ExpressionPtr& value) {
-  ExpressionPtr checked = AddDomainChecks(type, value);
-  if (checked == value) return value;
-  if (value->Has(Expression::kVolatile | Expression::kUsesLetValue)) {
-    return MakeError(sql_state::kFeatureNotSupported,
-                     "a cast of a volatile value to a domain with constraints is not supported");
-  }
-  RETURN_IF_ERROR(CheckDepth(checked).GetStatus());
-  return checked->properties == 0 && Evaluate(*checked, {}, {}).IsOk() ? value : checked;
-}
-
 }  // namespace
 
 using ExpressionResult = Result<ExpressionPtr>;
@@ -315,7 +303,8 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
     statement_.parameter_types[operand->index].modifier = type.modifier;
   }
   if (result.IsOk()) result = ResolveObjectName(*result);
-  if (result.IsOk() && user_type != nullptr) result = ApplyDomainConstraints(*user_type, *result);
+  if (result.IsOk() && user_type != nullptr)
+    result = CastToDomain(*user_type, *result, keeps_domain_casts_);
   if (result.IsOk() || !is_literal) return result;
   return AddPosition(result.GetStatus(), node.operand->position);
 }

@@ -26,6 +26,7 @@ class StatementBinder {
   Result<ExpressionPtr> BindStandalone(const ast::Expression& expression, Clause clause,
                                        const TableDefinition* table);
   ExpressionResolver& GetResolver() { return resolver_; }
+  void KeepDomainCasts() { keeps_domain_casts_ = true; }
   // Makes the resolver track the untyped literals in the query of `view`.
   void TrackLiterals(const ViewDefinition& view) { tracked_view_ = &view; }
 
@@ -326,6 +327,7 @@ class StatementBinder {
   const Catalog& catalog_;
   const AccessContext* access_;  // Within a view, that of its owner.
   bool allows_parameters_;
+  bool keeps_domain_casts_ = false;
   BoundStatement statement_;
   ExpressionResolver resolver_;
   std::vector<ColumnInfo> columns_;

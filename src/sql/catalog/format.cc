@@ -67,7 +67,7 @@ bool UsesAllColumns(const ViewReference& reference) {
 std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& access,
                                    const TableDefinition& table, const ExpressionPtr& expression,
                                    const SessionSettings& settings) {
-  const ExpressionPtr renamed = UpdateObjectNames(catalog, access, expression);
+  const ExpressionPtr renamed = UpdateObjectNames(catalog, access, RemoveDomainChecks(expression));
   return FormatExpression(
       *ReplaceEnumTypes(renamed, [&](Type type) { return QualifyType(catalog, access, type); }),
       [&](uint32_t position) {

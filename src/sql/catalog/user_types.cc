@@ -2,12 +2,38 @@
 
 #include <algorithm>
 
+#include "sql/catalog/format.h"
+#include "sql/expression/evaluator.h"
+#include "sql/expression/resolver.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/user_type_functions.h"
 #include "sql/parser/parser.h"
 #include "sql/types/enum_type.h"
 
 namespace snapshard::sql {
+namespace {
+
+// Returns null unless `node` is a cast to a domain that has kept its identity.
+ExpressionPtr FindDomainCastOperand(const Expression& node) {
+  const auto is_call = [](const Expression& call, std::string_view name) {
+    return call.kind == ExpressionKind::kCall && call.function.definition->name == name;
+  };
+  if (!is_call(node, kDomainCastFunctionName) || !IsObjectConstant(*node.arguments[1]))
+    return nullptr;
+  ExpressionPtr operand = node.arguments[0];
+  while (is_call(*operand, kCheckDomainFunctionName)) operand = operand->arguments[0];
+  return operand;
+}
+
+void CollectTypeIds(const ExpressionPtr& expression, std::set<ObjectId>& ids) {
+  if (expression == nullptr) return;
+  VisitExpression(*expression, [&](const Expression& node) {
+    if (node.type.id == TypeId::kEnum) ids.insert(node.type.enum_type->oid);
+    if (FindDomainCastOperand(node) != nullptr) ids.insert(node.arguments[1]->value.AsInteger());
+  });
+}
+
+}  // namespace
 
 Result<const UserTypeDefinition*> LookUpUserType(const Catalog& catalog,
                                                  const AccessContext& access,
@@ -115,6 +141,61 @@ ExpressionPtr AddDomainChecks(const UserTypeDefinition& domain, const Expression
   return result;
 }
 
+Result<ExpressionPtr> CastToDomain(const UserTypeDefinition& domain, const ExpressionPtr& value,
+                                   bool keeps_identity) {
+  using enum TypeId;
+  ExpressionPtr checked = AddDomainChecks(domain, value);
+  if (checked != value) {
+    if (value->Has(Expression::kVolatile | Expression::kUsesLetValue)) {
+      return MakeError(sql_state::kFeatureNotSupported,
+                       "a cast of a volatile value to a domain with constraints is not supported");
+    }
+    RETURN_IF_ERROR(CheckDepth(checked).GetStatus());
+    if (!keeps_identity && checked->properties == 0 && Evaluate(*checked, {}, {}).IsOk())
+      return value;
+  }
+  if (!keeps_identity || !domain.is_domain) return checked;
+  return CheckDepth(MakeCall(
+      {FindOverloads(kDomainCastFunctionName)[0], {value->type, kRegtype}, value->type},
+      {std::move(checked),
+       MakeConstant(Value::FromNamedOid(domain.id, QuoteIdentifier(domain.name)), kRegtype)}));
+}
+
+Result<ExpressionPtr> UpdateDomainCasts(const Catalog& catalog, const ExpressionPtr& expression) {
+  if (expression == nullptr) return nullptr;
+  if (ExpressionPtr operand = FindDomainCastOperand(*expression)) {
+    const auto* type =
+        catalog.Find<UserTypeDefinition>(expression->arguments[1]->value.AsInteger());
+    if (type == nullptr || type->type.WithoutModifier() != operand->type.WithoutModifier())
+      return expression;
+    UserTypeDefinition domain = *type;
+    for (CheckDefinition& check : domain.checks) {
+      ASSIGN_OR_RETURN(check.condition, UpdateDomainCasts(catalog, check.condition));
+    }
+    ASSIGN_OR_RETURN(operand, UpdateDomainCasts(catalog, operand));
+    return CastToDomain(domain, operand, /*keeps_identity=*/true);
+  }
+  std::vector<ExpressionPtr> arguments = expression->arguments;
+  for (ExpressionPtr& argument : arguments) {
+    ASSIGN_OR_RETURN(argument, UpdateDomainCasts(catalog, argument));
+  }
+  return CheckDepth(ReplaceArguments(expression, std::move(arguments)));
+}
+
+ExpressionPtr RemoveDomainChecks(const ExpressionPtr& expression) {
+  return RewriteExpression(expression, [](const ExpressionPtr& node) -> ExpressionPtr {
+    const ExpressionPtr operand = FindDomainCastOperand(*node);
+    if (operand == nullptr) return nullptr;
+    return ReplaceArguments(node, {RemoveDomainChecks(operand), node->arguments[1]});
+  });
+}
+
+bool UsesType(const ExpressionPtr& expression, ObjectId type_id) {
+  std::set<ObjectId> ids;
+  CollectTypeIds(expression, ids);
+  return ids.contains(type_id);
+}
+
 std::vector<ObjectId> ListUsedTypeIds(const CatalogObject& object) {
   std::set<ObjectId> ids;
   const auto add_type = [&](Type type) {
@@ -125,10 +206,8 @@ std::vector<ObjectId> ListUsedTypeIds(const CatalogObject& object) {
       if (!column.is_dropped) add_type(column.type);
       if (column.domain_id != 0) ids.insert(column.domain_id);
     }
-    VisitStoredExpressions(table, [&](const ExpressionPtr& expression) {
-      if (expression != nullptr)
-        VisitExpression(*expression, [&](const Expression& node) { add_type(node.type); });
-    });
+    VisitStoredExpressions(
+        table, [&](const ExpressionPtr& expression) { CollectTypeIds(expression, ids); });
   };
   if (const auto* table = std::get_if<TableDefinition>(&object)) add_table(*table);
   if (const auto* type = std::get_if<UserTypeDefinition>(&object);

@@ -35,6 +35,16 @@ ExpressionPtr ReplaceEnumTypes(const ExpressionPtr& expression,
 // Requires: `value` is not volatile.
 ExpressionPtr AddDomainChecks(const UserTypeDefinition& domain, const ExpressionPtr& value);
 
+// Returns `value` cast to `domain`. In a stored expression, the cast must keep its identity.
+Result<ExpressionPtr> CastToDomain(const UserTypeDefinition& domain, const ExpressionPtr& value,
+                                   bool keeps_identity);
+// Expands each cast to a domain in `expression`, which may be null, into the current constraints.
+Result<ExpressionPtr> UpdateDomainCasts(const Catalog& catalog, const ExpressionPtr& expression);
+// Leaves only the operand and the domain in each cast to a domain, as it is printed.
+ExpressionPtr RemoveDomainChecks(const ExpressionPtr& expression);
+
+// Whether `expression`, which may be null, has a value of that enum or names that type.
+bool UsesType(const ExpressionPtr& expression, ObjectId type_id);
 // The enums and domains in the columns and expressions of `object`.
 std::vector<ObjectId> ListUsedTypeIds(const CatalogObject& object);
 

@@ -249,6 +249,8 @@ class DdlEditor {
   Status Apply(const ast::AlterDomain& statement);
   Status AddDomainCheck(UserTypeDefinition& domain, const ast::Constraint& constraint);
   Status SetDomainDefault(UserTypeDefinition& domain, const ast::Expression* value) const;
+  // Updates the stored casts to the domain.
+  Status UpdateDomainUses(ObjectId domain_id);
   // Also updates the tables that have columns of it.
   void StoreDomain(const UserTypeDefinition& domain, bool validates_rows);
   // Sets the `type`, `domain_id` and `collation` of `column`.
@@ -286,6 +288,7 @@ class DdlEditor {
   std::optional<ColumnPosition> uniform_column_;
   bool is_drop_statement_ = false;
   std::set<ObjectId> drop_targets_;
+  std::set<ObjectId> removed_type_ids_;  // Defaults can make domains depend on each other.
   std::vector<std::string> dependents_;
 };
 

@@ -38,7 +38,30 @@ Status DdlEditor::Apply(const ast::AlterDomain& statement) {
   }
   StoreDomain(domain, (action.kind == kAddConstraint && !action.constraints[0].is_not_valid) ||
                           action.kind == kSetNotNull);
-  return {};
+  return UpdateDomainUses(domain.id);
+}
+
+Status DdlEditor::UpdateDomainUses(ObjectId domain_id) {
+  Status status;
+  const auto update = [&](ExpressionPtr& expression) {
+    if (!status.IsOk()) return;
+    Result<ExpressionPtr> updated = UpdateDomainCasts(*catalog_, expression);
+    status = updated.GetStatus();
+    if (status.IsOk()) expression = *std::move(updated);
+  };
+  for (const auto* listed : catalog_->ListDependents<UserTypeDefinition>(domain_id)) {
+    UserTypeDefinition domain = *listed;
+    update(domain.default_value);
+    for (CheckDefinition& check : domain.checks) update(check.condition);
+    RETURN_IF_ERROR(CheckDepth(AddDomainChecks(domain, MakeColumn(0, domain.type))).GetStatus());
+    StoreDomain(domain, /*validates_rows=*/false);
+  }
+  for (const auto* listed : catalog_->ListDependents<TableDefinition>(domain_id)) {
+    TableDefinition table = CopyTable(listed->id);
+    VisitStoredExpressions(table, update);
+    StoreTable(std::move(table));
+  }
+  return status;
 }
 
 Status DdlEditor::SetDomainDefault(UserTypeDefinition& domain, const ast::Expression* value) const {
@@ -61,6 +84,10 @@ Status DdlEditor::AddDomainCheck(UserTypeDefinition& domain, const ast::Constrai
   ASSIGN_OR_RETURN(check.name, GetConstraintName(table, constraint, "", "check"));
   ASSIGN_OR_RETURN(check.condition,
                    BindRowExpression(table, *constraint.check, StoredExpressionKind::kCheck));
+  if (UsesType(check.condition, domain.id)) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "a cast to a domain in its own check is not supported");
+  }
   domain.checks.push_back(std::move(check));
   std::ranges::sort(domain.checks, {}, &CheckDefinition::name);
   return CheckDepth(AddDomainChecks(domain, MakeColumn(0, domain.type))).GetStatus();

@@ -57,15 +57,6 @@ Status InsertLabel(EnumType& type, size_t index, const std::string& text) {
   return {};
 }
 
-bool UsesEnum(const ExpressionPtr& expression, ObjectId enum_id) {
-  bool is_used = false;
-  if (expression == nullptr) return false;
-  VisitExpression(*expression, [&](const Expression& node) {
-    is_used |= node.type.GetElementType().GetOid() == enum_id;
-  });
-  return is_used;
-}
-
 }  // namespace
 
 Status DdlEditor::CheckTypeNameIsFree(ObjectId schema_id, const std::string& name) const {
@@ -207,8 +198,20 @@ void DdlEditor::StoreEnum(UserTypeDefinition definition, const EnumType& type,
 }
 
 void DdlEditor::RemoveType(ObjectId id) {
-  for (const auto* domain : catalog_->ListDependents<UserTypeDefinition>(id))
-    RemoveDependent(domain->id);
+  if (!removed_type_ids_.insert(id).second) return;
+  for (const auto* listed : catalog_->ListDependents<UserTypeDefinition>(id)) {
+    if (removed_type_ids_.contains(listed->id)) continue;
+    UserTypeDefinition domain = *catalog_->Find<UserTypeDefinition>(listed->id);
+    if (drop_targets_.contains(domain.id) || domain.type.GetElementType().GetOid() == id ||
+        UsesType(domain.default_value, id)) {
+      RemoveDependent(domain.id);
+    } else if (std::erase_if(domain.checks, [&](const auto& check) {
+                 return UsesType(check.condition, id);
+               }) > 0) {
+      dependents_.push_back("a check of type " + domain.name);
+      StoreDomain(domain, /*validates_rows=*/false);
+    }
+  }
   for (const auto* view : catalog_->ListDependents<ViewDefinition>(id)) RemoveDependent(view->id);
   for (const auto* table : catalog_->ListDependents<TableDefinition>(id))
     RemoveTypeUses(table->id, id);
@@ -217,7 +220,7 @@ void DdlEditor::RemoveType(ObjectId id) {
 
 void DdlEditor::RemoveTypeUses(ObjectId table_id, ObjectId type_id) {
   const auto uses_type = [&](const ExpressionPtr& expression) {
-    return UsesEnum(expression, type_id);
+    return UsesType(expression, type_id);
   };
   const auto original = catalog_->GetTable(table_id);
   for (ColumnPosition position = 0; position < original->columns.size(); ++position) {

@@ -4,6 +4,7 @@
 
 #include "sql/expression/expression.h"
 #include "sql/functions/registry.h"
+#include "sql/functions/user_type_functions.h"
 #include "sql/parser/parser.h"
 #include "sql/types/text.h"
 
@@ -34,6 +35,9 @@ std::string FormatCall(const Expression& call, const std::vector<std::string>& a
     return fmt::format("{}[{}]", is_column ? arguments[0] : FormatList("", {arguments[0]}),
                        fmt::join(std::span(arguments).subspan(1), ":"));
   }
+  if (name == kDomainCastFunctionName && call.arguments[1]->kind == kConstant)
+    return fmt::format("({})::{}", arguments[0],
+                       FormatValue(TypeId::kRegtype, call.arguments[1]->value));
   // A keyword such as extract or current_user has a syntax of its own unless it is quoted.
   if (IsLetter(name[0]) || name[0] == '_') return FormatList(QuoteIdentifier(name), arguments);
   if (arguments.size() == 1) return fmt::format("({} {})", name, arguments[0]);

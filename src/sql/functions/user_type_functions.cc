@@ -32,6 +32,8 @@ Result<Value> UpdateLabels(const FunctionCall& call) {
                                               : call[0];
 }
 
+Result<Value> GetFirstArgument(const FunctionCall& call) { return call[0]; }
+
 Result<Value> CheckDomain(const FunctionCall& call) {
   if (call[1].IsNull() || call[1].AsBool() || call[2].IsNull()) return call[0];
   if (call[3].IsNull()) {
@@ -60,6 +62,8 @@ void AddUserTypeFunctions(FunctionSet& set) {
       .AcceptNulls()
       .MarkStable();
   set.AddDefinition(kUpdateLabelsFunctionName, {kAnyElement}, kAnyElement, UpdateLabels);
+  set.AddDefinition(kDomainCastFunctionName, {kAnyElement, kRegtype}, kAnyElement,
+                    GetFirstArgument);
   set.AddDefinition(kCheckDomainFunctionName, {kAnyElement, kBool, kText, kText}, kAnyElement,
                     CheckDomain)
       .AcceptNulls();

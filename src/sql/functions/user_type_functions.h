@@ -7,6 +7,9 @@ namespace snapshard::sql {
 // (value, is_valid, domain_name, constraint_name): returns `value` unless `is_valid` is FALSE. A
 // NULL `constraint_name` stands for NOT NULL.
 inline constexpr std::string_view kCheckDomainFunctionName = "snapshard_check_domain";
+// (checked_value, domain): returns `checked_value`, which is an operand within the calls that check
+// the domain's constraints. It keeps the identity of a cast to a domain in a stored expression.
+inline constexpr std::string_view kDomainCastFunctionName = "domain cast";
 // (value): UpdateEnumLabels() with the result type. The space keeps queries from calling it.
 inline constexpr std::string_view kUpdateLabelsFunctionName = "update labels";
 

@@ -92,3 +92,23 @@ INSERT INTO derived_copy (plain, code) VALUES (-5, 'USD') RETURNING *;
 CREATE TABLE padded_join AS SELECT n, code FROM generate_series(1, 2) n LEFT JOIN derived_source ON id = n;
 CREATE TABLE padded_rollup AS SELECT code, count(*) FROM derived_source GROUP BY ROLLUP (code);
 TABLE padded_join;
+
+-- A stored cast follows the constraints and the name of its domain, and depends on it.
+CREATE DOMAIN cast_fee AS int CONSTRAINT is_positive CHECK (VALUE > 0);
+CREATE DOMAIN cast_total AS int CHECK ((VALUE - 1)::cast_fee < 100);
+CREATE TABLE cast_fees (id int PRIMARY KEY CHECK (id::cast_fee < 1000), fee int DEFAULT 5::cast_fee, total cast_total,
+  base int, doubled int GENERATED ALWAYS AS ((base * 2)::cast_fee) STORED);
+ALTER DOMAIN cast_fee ADD CONSTRAINT is_large CHECK (VALUE >= 10);
+-- let cast_row: 11, DEFAULT, 50, 50 ; 1, 0, 50, 50 ; 12, 0, 5, 50 ; 13, 0, 50, 2
+INSERT INTO cast_fees VALUES (${cast_row});
+ALTER DOMAIN cast_fee DROP CONSTRAINT is_large;
+INSERT INTO cast_fees VALUES (${cast_row});
+ALTER DOMAIN cast_fee RENAME TO cast_charge;
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'cast_fees'::regclass;
+-- expect: 0A000
+ALTER DOMAIN cast_charge ADD CHECK (5::cast_total > 0);
+ALTER DOMAIN cast_charge SET DEFAULT 20::cast_charge;
+DROP DOMAIN cast_charge;
+DROP DOMAIN cast_charge CASCADE;
+INSERT INTO cast_fees (id, total) VALUES (-1, -1);
+TABLE cast_fees;
