@@ -11,6 +11,7 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   src/sql/expression/coercion.cc:151 converts a literal that depends on settings with the settings of the executing session.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `CREATE VIEW` replaces each literal that depends on the session with its value, in UTC. A view of an earlier release keeps
+its text until it is replaced. `tests/sql/cases/views_and_schemas.sql` has further cases.
 
 Test: `tests/regressions/sql_view_literal_follows_reader_time_zone.py`.

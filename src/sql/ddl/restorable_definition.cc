@@ -58,7 +58,7 @@ std::optional<ViewDefinition> ReplaceLiterals(ViewDefinition view, const Catalog
   if (!literals.IsOk()) return std::nullopt;
   bool is_changed = false;
   for (const auto& [offset, literal] : std::views::reverse(*literals)) {
-    const std::optional<std::string> text = get_new_text(*literal);
+    const std::optional<std::string> text = get_new_text(offset, *literal);
     if (!text) continue;
     std::string replacement = QuoteLiteral(*text);
     if (replacement.starts_with('E')) replacement.insert(0, " ");  // A keyword can precede it.
@@ -71,6 +71,21 @@ std::optional<ViewDefinition> ReplaceLiterals(ViewDefinition view, const Catalog
   }
   if (!is_changed) return std::nullopt;
   return view;
+}
+
+ViewDefinition FixSessionLiterals(const ViewDefinition& view, const BindContext& context) {
+  const auto values = ListViewLiterals({.view = &view}, context);
+  if (!values.IsOk()) return view;
+  const auto get_new_text = [&](uint32_t offset,
+                                const Expression& literal) -> std::optional<std::string> {
+    // Without settings, a literal that depends on them remains text.
+    const auto value = values->find(offset);
+    if (value == values->end() || !literal.type.Is(TypeId::kText) ||
+        value->second->type.Is(TypeId::kText))
+      return {};
+    return FormatValue(value->second->type, value->second->value);
+  };
+  return ReplaceLiterals(view, context.catalog, get_new_text).value_or(view);
 }
 
 }  // namespace
@@ -135,12 +150,13 @@ Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& contex
   if (!bound.IsOk()) return RemovePosition(bound.GetStatus().GetError());
   view.query_text = creation.query_text;
   view.references = std::move(bound->references);
-  return view;
+  return FixSessionLiterals(view, context);
 }
 
 std::optional<ViewDefinition> UpdateEnumLiterals(ViewDefinition view, Type enum_type,
                                                  const Catalog& catalog) {
-  const auto get_new_text = [&](const Expression& literal) -> std::optional<std::string> {
+  const auto get_new_text = [&](uint32_t /*offset*/,
+                                const Expression& literal) -> std::optional<std::string> {
     Type type = literal.type;
     if (type.id != TypeId::kEnum || type.enum_type->oid != enum_type.enum_type->oid) return {};
     type.enum_type = enum_type.enum_type;
@@ -153,7 +169,8 @@ std::optional<ViewDefinition> UpdateEnumLiterals(ViewDefinition view, Type enum_
 
 std::optional<ViewDefinition> UpdateObjectLiterals(ViewDefinition view, const NameContext& source,
                                                    const NameContext& target) {
-  const auto get_new_text = [&](const Expression& literal) -> std::optional<std::string> {
+  const auto get_new_text = [&](uint32_t /*offset*/,
+                                const Expression& literal) -> std::optional<std::string> {
     if (!literal.type.IsObjectReference()) return {};
     std::vector<Value> names =
         literal.type.is_array ? literal.value.AsArray().elements : std::vector{literal.value};

@@ -38,7 +38,8 @@ const ast::Expression& GetReparsedExpression(const ast::Statement& statement);
 Status CheckExpressionIsRestorable(const ExpressionPtr& expression, StoredExpressionKind kind,
                                    const TableDefinition& table, const BindContext& context);
 
-// Returns `view` as a restore would create it: each relation name in its query has a schema.
+// Returns `view` as a restore would create it: each relation name in its query has a schema, and
+// each date or time literal has its value under `context.settings`.
 Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& context);
 
 // Returns `view`, which is in `catalog`, with the labels of `enum_type` in its literals of that

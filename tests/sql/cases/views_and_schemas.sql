@@ -94,3 +94,13 @@ TABLE next_other_ticket;
 COMMIT;
 DROP VIEW next_ticket, object_names;
 DROP SCHEMA renamed_literal_schema CASCADE;
+
+-- CREATE VIEW fixes the value of a literal.
+SET TimeZone = 'America/New_York';
+CREATE VIEW public.fixed_literals AS SELECT timestamptz '2024-02-01' AS instant, '{2024-07-01 12:00}'::timestamptz[] AS instants,
+  '2024-02-01 03:00+00'::timestamptz BETWEEN '2024-01-01' AND '2024-02-01' AS is_in_january, '2024-02-01'::text::timestamptz AS local_instant;
+CREATE VIEW public.fixed_clock AS SELECT 'now'::timestamptz AS instant, 'now'::timestamp AS local_time, 'today'::date AS local_date;
+SET TimeZone = 'Asia/Tokyo';
+TABLE public.fixed_literals;
+SELECT instant < now(), local_time = instant AT TIME ZONE 'America/New_York', local_date = local_time::date FROM public.fixed_clock;
+DROP VIEW public.fixed_literals, public.fixed_clock;
