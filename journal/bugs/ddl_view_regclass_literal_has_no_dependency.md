@@ -11,6 +11,8 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 (src/sql/ddl/removal.cc:228) does not find the view.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `RemoveObject()` finds the views whose `regclass` literals denote the relation, including those of earlier releases. Each dropped
+relation costs a text search in all views, and the binding of those that contain its name. `pg_depend` does not list this dependency.
+`tests/sql/cases/object_dependencies.sql` has further cases.
 
 Test: `tests/regressions/ddl_view_regclass_literal_has_no_dependency.py`.

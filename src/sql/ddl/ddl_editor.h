@@ -288,7 +288,8 @@ class DdlEditor {
   std::optional<ColumnPosition> uniform_column_;
   bool is_drop_statement_ = false;
   std::set<ObjectId> drop_targets_;
-  std::set<ObjectId> removed_type_ids_;  // Defaults can make domains depend on each other.
+  std::set<ObjectId>
+      removed_ids_;  // Ends the recursion through types or views that name each other.
   std::vector<std::string> dependents_;
 };
 

@@ -1,9 +1,12 @@
 // DROP, and the dependencies between objects.
 
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 
+#include "common/computation.h"
+#include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
@@ -35,6 +38,30 @@ Status CheckIndependent(const Catalog& catalog, const Relation& relation) {
                .message = fmt::format("cannot drop {} {} because {} requires it",
                                       relation.GetKindName(), relation.GetName(), owner),
                .hint = fmt::format("You can drop {} instead.", owner)};
+}
+
+// The views that name `relation` in a regclass literal.
+std::vector<ObjectId> ListViewsWithLiteral(const Catalog& catalog, const Relation& relation) {
+  const AccessContext access{.search_path = {}, .is_administrator = true};
+  const auto names_relation = [&](const auto& entry) {
+    if (!entry.second->type.Is(TypeId::kRegclass)) return false;
+    const Result<ExpressionPtr> id = FoldObjectName(
+        catalog, access,
+        *ExpressionResolver().Coerce(MakeConstant(entry.second->value, TypeId::kText),
+                                     TypeId::kRegclass, CoercionContext::kExplicit));
+    return id.IsOk() && (*id)->value.AsInteger() == relation.GetId();
+  };
+  // Only a view whose text has the name is bound. Quoting leaves this prefix unchanged.
+  const std::string prefix = absl::AsciiStrToLower(
+      relation.GetName().substr(0, relation.GetName().find_first_of(R"("'\)")));
+  std::vector<ObjectId> ids;
+  for (const auto* view : catalog.List<ViewDefinition>()) {
+    AddWork(view->query_text.size());
+    if (absl::AsciiStrToLower(view->query_text).find(prefix) == std::string::npos) continue;
+    const auto literals = ListViewLiterals({.view = view}, {catalog, access});
+    if (literals.IsOk() && std::ranges::any_of(*literals, names_relation)) ids.push_back(view->id);
+  }
+  return ids;
 }
 
 }  // namespace
@@ -132,6 +159,9 @@ void DdlEditor::RemoveObject(ObjectId id) {
   }
   const Relation relation = catalog_->FindRelation(id);
   if (!relation.Exists()) return;  // It was a dependent of an earlier object.
+  for (const ObjectId view_id : ListViewsWithLiteral(*catalog_, relation)) {
+    if (removed_ids_.insert(view_id).second) RemoveDependent(view_id);
+  }
   if (relation.index != nullptr) return RemoveIndex(id);
   if (relation.table != nullptr) RemoveTable(id);
   if (relation.sequence != nullptr) RemoveSequence(id);

@@ -198,9 +198,9 @@ void DdlEditor::StoreEnum(UserTypeDefinition definition, const EnumType& type,
 }
 
 void DdlEditor::RemoveType(ObjectId id) {
-  if (!removed_type_ids_.insert(id).second) return;
+  if (!removed_ids_.insert(id).second) return;
   for (const auto* listed : catalog_->ListDependents<UserTypeDefinition>(id)) {
-    if (removed_type_ids_.contains(listed->id)) continue;
+    if (removed_ids_.contains(listed->id)) continue;
     UserTypeDefinition domain = *catalog_->Find<UserTypeDefinition>(listed->id);
     if (drop_targets_.contains(domain.id) || domain.type.GetElementType().GetOid() == id ||
         UsesType(domain.default_value, id)) {

@@ -84,3 +84,20 @@ COMMENT ON CONSTRAINT ledger_key ON ledgers IS 'of the constraint';
 COMMENT ON INDEX ledger_key IS 'of the index';
 SELECT obj_description(oid, 'pg_constraint'), obj_description(conindid, 'pg_class') FROM pg_constraint WHERE conrelid = 'ledgers'::regclass;
 SELECT description FROM pg_description JOIN pg_constraint ON objoid = pg_constraint.oid WHERE conrelid = 'ledgers'::regclass;
+
+-- A view depends on the relation of a regclass literal.
+CREATE SEQUENCE "Ticket's";
+CREATE TABLE named_table (id serial);
+CREATE INDEX named_index ON named_table (id);
+CREATE VIEW next_ticket AS SELECT nextval('"Ticket''s"');
+CREATE VIEW next_id AS SELECT nextval('NAMED_TABLE_id_seq'), 'named_index'::regclass, 'next_ticket' AS note;
+CREATE OR REPLACE VIEW next_ticket AS SELECT nextval('"Ticket''s"'), 'next_ticket'::regclass;
+DROP SEQUENCE "Ticket's";
+DROP INDEX named_index;
+DROP TABLE named_table;
+ALTER SEQUENCE "Ticket's" RENAME TO renamed_tickets;
+DROP SEQUENCE renamed_tickets;
+DROP VIEW next_ticket;
+DROP SEQUENCE renamed_tickets;
+DROP TABLE named_table CASCADE;
+TABLE next_id;
