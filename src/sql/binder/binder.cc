@@ -33,6 +33,7 @@ StatementBinder::StatementBinder(const BindContext& context)
     : catalog_(context.catalog),
       access_(&context.access),
       allows_parameters_(context.allows_parameters),
+      time_zone_(context.time_zone),
       resolver_(&statement_.parameter_types, context.settings) {
   statement_.parameter_types.assign(context.parameter_types.begin(), context.parameter_types.end());
 }
@@ -53,7 +54,8 @@ Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind comman
     return MakeError(sql_state::kIndeterminateDatatype,
                      "could not determine data type of parameter ${}", index + 1);
   }
-  BindResult result{.command = command, .returns_rows = returns_rows};
+  BindResult result{
+      .command = command, .returns_rows = returns_rows, .uses_time_zone = uses_time_zone_};
   for (NamedExpression& column : query.columns) {
     const ColumnId id = column.expression->index;
     statement_.output_columns.push_back(id);

@@ -33,6 +33,7 @@ struct BindResult {
   bool returns_rows = false;  // A SELECT, even of no columns, or a statement with RETURNING.
   // One per statement.output_columns. For COPY FROM, the columns that the RowSource supplies.
   std::vector<ResultColumn> columns;
+  bool uses_time_zone = false;  // It depends on BindContext::time_zone.
 };
 
 struct BindContext {
@@ -44,6 +45,7 @@ struct BindContext {
   bool allows_parameters = true;
   // Fixes the value of literals that depend on the session; see ExpressionResolver.
   const SessionSettings* settings = nullptr;
+  TimeZone time_zone;  // For the literals that select the index of ON CONFLICT.
 };
 
 // The results refer to neither the AST nor the context. They are valid while the catalog and

@@ -317,6 +317,8 @@ class StatementBinder {
                      PlanNode& plan);
   Result<OnConflict> BindOnConflict(Scope& scope, const ast::OnConflict& node,
                                     const TableReference& target);
+  // Gives the timestamptz literals in `expression` the values that CREATE INDEX would store.
+  ExpressionPtr FixLocalTimes(const ExpressionPtr& expression);
   Result<std::vector<ObjectId>> InferArbiters(Scope& scope, const ast::OnConflict& node,
                                               const TableReference& existing);
   // `names` is empty for all columns that COPY transfers.
@@ -327,6 +329,8 @@ class StatementBinder {
   const Catalog& catalog_;
   const AccessContext* access_;  // Within a view, that of its owner.
   bool allows_parameters_;
+  TimeZone time_zone_;
+  bool uses_time_zone_ = false;
   bool keeps_domain_casts_ = false;
   BoundStatement statement_;
   ExpressionResolver resolver_;

@@ -74,3 +74,13 @@ COPY t (missing) TO STDOUT;
 COPY (DELETE FROM t) TO STDOUT;
 SELECT * FROM t;
 SELECT * FROM log;
+
+-- The literals of a conflict target are read in the session's time zone.
+CREATE TABLE zoned_users (id int PRIMARY KEY, email text, deleted_at timestamptz);
+SET TimeZone = 'Asia/Tokyo';
+-- let zoned_target: (email, coalesce(deleted_at, '1970-01-01')) ; (email) WHERE deleted_at > '1970-01-01'
+CREATE UNIQUE INDEX ON zoned_users ${zoned_target};
+INSERT INTO zoned_users VALUES (1, 'a', '2020-01-01+00');
+INSERT INTO zoned_users VALUES (2, 'a', '2020-01-01+00') ON CONFLICT ${zoned_target} DO NOTHING;
+SET TimeZone = 'Australia/Sydney';
+INSERT INTO zoned_users VALUES (2, 'a', '2020-01-01+00') ON CONFLICT ${zoned_target} DO NOTHING;

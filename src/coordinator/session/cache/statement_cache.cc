@@ -79,6 +79,7 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::GetPlan(
   for (auto plan = plans_.begin(); plan != plans_.end(); ++plan) {
     if ((*plan)->IsValidFor(inputs.catalog, inputs.access) &&
         std::ranges::equal((*plan)->declared_types, inputs.declared_types) &&
+        (*plan)->time_zone.value_or(inputs.time_zone) == inputs.time_zone &&
         (inputs.allows_parameters || (*plan)->parameter_types.empty())) {
       std::rotate(plans_.begin(), plan, plan + 1);
       return plans_.front();
@@ -98,7 +99,8 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
   const sql::BindContext context{.catalog = *inputs.catalog,
                                  .access = inputs.access,
                                  .parameter_types = inputs.declared_types,
-                                 .allows_parameters = inputs.allows_parameters};
+                                 .allows_parameters = inputs.allows_parameters,
+                                 .time_zone = inputs.time_zone};
   const auto* copy = node_->GetIf<sql::ast::Copy>();
   ASSIGN_OR_RETURN(sql::BindResult bound,
                    copy ? sql::BindCopy(*copy, context) : sql::BindQuery(*FindQuery(), context));
@@ -106,6 +108,7 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
       .catalog = inputs.catalog,
       .access = inputs.access,
       .declared_types = {inputs.declared_types.begin(), inputs.declared_types.end()},
+      .time_zone = bound.uses_time_zone ? std::optional(inputs.time_zone) : std::nullopt,
       .parameter_types = bound.statement.parameter_types,
       .result = bound.returns_rows || copy ? ResultDescription::Create(bound.columns) : nullptr,
       .command = bound.command,

@@ -34,6 +34,7 @@ struct PlanningInputs {
   const std::shared_ptr<const sql::Catalog>& catalog;
   const sql::AccessContext& access;
   std::span<const sql::Type> declared_types;
+  sql::TimeZone time_zone;
   bool allows_parameters = true;
 };
 
@@ -48,6 +49,8 @@ struct PlannedStatement {
   std::weak_ptr<const sql::Catalog> catalog;
   sql::AccessContext access;
   std::vector<sql::Type> declared_types;
+  std::optional<sql::TimeZone>
+      time_zone;  // If it is set, a Parse in another zone needs another plan.
 
   std::shared_ptr<const sql::ExecutablePlan> plan;
   std::vector<sql::Type> parameter_types;

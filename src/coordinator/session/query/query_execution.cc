@@ -23,8 +23,8 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> PlanInBackground(
     const PlanningInputs& inputs) {
   auto job = [statement = std::move(statement), catalog = inputs.catalog, access = inputs.access,
               types = std::vector(inputs.declared_types.begin(), inputs.declared_types.end()),
-              allows_parameters = inputs.allows_parameters] {
-    return statement->CreatePlan({catalog, access, types, allows_parameters});
+              time_zone = inputs.time_zone, allows_parameters = inputs.allows_parameters] {
+    return statement->CreatePlan({catalog, access, types, time_zone, allows_parameters});
   };
   co_return co_await session.interrupter.RunInterruptibly(
       session.host.GetBackgroundThread().Run(std::move(job)));
@@ -42,7 +42,7 @@ Status CheckInferredTypes(SessionState& session, PreparedStatement& prepared) {
   for (sql::Type& type : inference->declared_types)
     type = sql::GetCurrentType(session.GetCatalog(), type);
   const PlanningInputs inputs{session.block.GetCatalog(), session.GetAccessContext(),
-                              inference->declared_types};
+                              inference->declared_types, session.variables.GetValues().time_zone};
   if (inference->plan->IsValidFor(inputs.catalog, inputs.access) ||
       inference->transaction_timestamp != session.GetSettings().transaction_timestamp) {
     return {};
@@ -115,7 +115,8 @@ Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
     }
   }
   const PlanningInputs inputs{session.block.GetCatalog(), session.GetAccessContext(),
-                              prepared->parameter_types, allows_parameters};
+                              prepared->parameter_types, session.variables.GetValues().time_zone,
+                              allows_parameters};
   if (IsLargeStatement(*prepared->statement)) {
     CO_ASSIGN_OR_RETURN(prepared->plan,
                         co_await PlanInBackground(session, prepared->statement, inputs));
@@ -134,7 +135,8 @@ Status RefreshPlan(SessionState& session, PreparedStatement& prepared) {
     return {};
   for (sql::Type& type : prepared.parameter_types) type = sql::GetCurrentType(*catalog, type);
   ASSIGN_OR_RETURN(auto plan,
-                   prepared.statement->GetPlan({catalog, access, prepared.parameter_types}));
+                   prepared.statement->GetPlan({catalog, access, prepared.parameter_types,
+                                                session.variables.GetValues().time_zone}));
   if (prepared.plan != nullptr && !HasSameResult(*prepared.plan, *plan)) {
     return MakeError(sql_state::kFeatureNotSupported, "{}", pgwire::kChangedResultTypeMessage);
   }
