@@ -171,7 +171,7 @@ Status StatementBinder::SortResult(Scope& scope, const ast::Query& query, BoundQ
                  .position = query.order_by[index].expression->position};
   }
   AddSortAndDistinct(scope, clauses, false, output);
-  return AddLimit(scope, query, std::move(clauses.order), output.plan);
+  return AddLimit(scope, query, std::move(clauses.order), output);
 }
 
 void StatementBinder::AddSortAndDistinct(const Scope& scope, SelectClauses& clauses,
@@ -267,8 +267,41 @@ ExpressionResult StatementBinder::BindRowCount(Scope& scope, std::string_view co
   return resolver_.Coerce(std::move(value), TypeId::kInt8, CoercionContext::kAssignment);
 }
 
+// As in PostgreSQL, a volatile output is also computed for the rows that OFFSET skips.
+Status StatementBinder::ComputeVolatileOutputs(const Scope& scope, const Limit& limit,
+                                               BoundQuery& output) {
+  if (limit.count != nullptr &&
+      (limit.count->Has(Expression::kVolatile) || limit.offset->Has(Expression::kVolatile)))
+    return {};
+  Project project;
+  for (NamedExpression& column : output.columns) {
+    if (column.expression->Has(Expression::kVolatile))
+      column.expression = AddProjection(scope, column.name, column.expression, project);
+  }
+  if (project.columns.empty()) return {};
+  if (limit.count != nullptr) {
+    // The bounds keep the sum from failing, so `limit` reports a negative argument.
+    const auto clamp = [&](const ExpressionPtr& value, int64_t null_value) -> ExpressionResult {
+      const auto make_bigint = [](int64_t number) {
+        return MakeConstant(Value::FromInteger(number), TypeId::kInt8);
+      };
+      ASSIGN_OR_RETURN(ExpressionPtr result,
+                       resolver_.ResolveCoalesce({value, make_bigint(null_value)}));
+      ASSIGN_OR_RETURN(result, resolver_.ResolveScalarCall("greatest", {result, make_bigint(0)}));
+      return resolver_.ResolveScalarCall("least", {result, make_bigint(INT64_MAX / 2)});
+    };
+    ASSIGN_OR_RETURN(const ExpressionPtr offset, clamp(limit.offset, 0));
+    ASSIGN_OR_RETURN(const ExpressionPtr count, clamp(limit.count, INT64_MAX));
+    Limit read_limit{.tie_keys = limit.tie_keys};
+    ASSIGN_OR_RETURN(read_limit.count, resolver_.ResolveOperator("+", offset, count));
+    AddParent(output.plan, std::move(read_limit));
+  }
+  AddParent(output.plan, std::move(project));
+  return {};
+}
+
 Status StatementBinder::AddLimit(Scope& scope, const ast::Query& query, std::vector<SortKey> order,
-                                 PlanNode& plan) {
+                                 BoundQuery& output) {
   if (query.limit == nullptr && query.offset == nullptr) return {};
   Limit limit;
   if (query.offset != nullptr) {
@@ -278,7 +311,8 @@ Status StatementBinder::AddLimit(Scope& scope, const ast::Query& query, std::vec
     ASSIGN_OR_RETURN(limit.count, BindRowCount(scope, "LIMIT", *query.limit));
   }
   if (query.is_with_ties) limit.tie_keys = std::move(order);
-  AddParent(plan, std::move(limit));
+  if (limit.offset != nullptr) RETURN_IF_ERROR(ComputeVolatileOutputs(scope, limit, output));
+  AddParent(output.plan, std::move(limit));
   return {};
 }
 

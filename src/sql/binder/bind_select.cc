@@ -148,7 +148,7 @@ Status StatementBinder::BindSelect(Scope& scope, const ast::Query& query, const 
   AddSortAndDistinct(scope, clauses, is_distinct_on, output);
   AddSetCallNodes(std::move(scope.set_calls), output.plan);
   RETURN_IF_ERROR(AddLocking(scope, query, output));
-  return AddLimit(scope, query, std::move(clauses.order), output.plan);
+  return AddLimit(scope, query, std::move(clauses.order), output);
 }
 
 Status StatementBinder::BindValues(Scope& scope, const ast::Values& values, BoundQuery& output) {

@@ -238,7 +238,8 @@ class StatementBinder {
                           BoundQuery& output);
   static Status AddLocking(const Scope& scope, const ast::Query& query, BoundQuery& output);
   Status AddLimit(Scope& scope, const ast::Query& query, std::vector<SortKey> order,
-                  PlanNode& plan);
+                  BoundQuery& output);
+  Status ComputeVolatileOutputs(const Scope& scope, const Limit& limit, BoundQuery& output);
   // These bind an argument of `construct` that may not reference the columns of `scope`.
   ExpressionResult BindInvariant(Scope& scope, std::string_view construct,
                                  const ast::Expression& node);

@@ -65,3 +65,12 @@ SELECT sum((SELECT id / region)) FILTER (WHERE region > 0) FROM accounts;
 SELECT sum(id / region) FILTER (WHERE region > 0 AND random() < 2) OVER () FROM accounts;
 SELECT 1, 1 + count(*), grouping(region) FROM accounts GROUP BY ROLLUP (1, region) HAVING count(*) > 1;
 SELECT 'all', count(*) FROM accounts GROUP BY ROLLUP (1) ORDER BY 1;
+
+-- The rows that OFFSET skips evaluate volatile outputs too.
+CREATE SEQUENCE skipped_numbers;
+CREATE TABLE skipped_rows AS SELECT generate_series(1, 9) AS id;
+-- let row_range: OFFSET 3 ; OFFSET 3 LIMIT 2 ; OFFSET 20 ; OFFSET NULL LIMIT 2 ; OFFSET 2 LIMIT NULL ; OFFSET 1 LIMIT 9223372036854775807
+-- let row_range: OFFSET -1 LIMIT 2 ; OFFSET 1 LIMIT -2 ; OFFSET (SELECT 2) LIMIT (SELECT 1) ; OFFSET 2 LIMIT 0
+SELECT id, nextval('skipped_numbers') FROM skipped_rows ORDER BY -id ${row_range};
+SELECT nextval('skipped_numbers');
+SELECT id, nextval('skipped_numbers') FROM skipped_rows ORDER BY -id OFFSET 2 FETCH FIRST 2 ROWS WITH TIES;
