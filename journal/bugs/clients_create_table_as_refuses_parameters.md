@@ -11,6 +11,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     and src/coordinator/session/statement/utility_statements.cc:291 passes none of the portal's parameters to the DDL.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the statement fails with 0A000 and the name of the feature, which docs/sql.md lists. Parameters in DDL are not implemented.
 
 Test: `tests/regressions/clients_create_table_as_refuses_parameters.py`.

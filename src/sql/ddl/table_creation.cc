@@ -220,7 +220,12 @@ Status DdlEditor::Apply(const ast::CreateTable& statement) {
 }
 
 Status DdlEditor::Apply(const ast::CreateTableAs& statement) {
-  ASSIGN_OR_RETURN(BindResult query, BindQuery(*statement.query, GetBindContext()));
+  Result<BindResult> bound = BindQuery(*statement.query, GetBindContext());
+  if (bound.GetStatus().HasCode(sql_state::kUndefinedParameter)) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "a parameter in CREATE TABLE AS or SELECT INTO is not supported");
+  }
+  ASSIGN_OR_RETURN(BindResult query, std::move(bound));
   ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.name, statement.has_if_not_exists));
   if (!header) return {};
   if (statement.column_names.size() > query.columns.size()) {
