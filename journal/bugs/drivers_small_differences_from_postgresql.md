@@ -13,6 +13,7 @@ Found by the model-run tests of the area `drivers`. Line numbers are those of th
     probably UpdateEnumLiterals(), which was not read (one literal is both an enum and a text).
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the manager stores `is_called`, and volatile outputs are computed below `OFFSET`. One literal in a view's text cannot stand for
+two values, so `RENAME VALUE` fails with 0A000 if a view compares that label with several types. The script expects that error.
 
 Test: `tests/regressions/drivers_small_differences_from_postgresql.py`.

@@ -1,11 +1,10 @@
 """Three uncommon statements silently give another value than PostgreSQL. The cases are
 independent.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1, D17
-Expected: The results of PostgreSQL 15 in build_cases().
+Expected: The results of PostgreSQL 15 in build_cases(), or 0A000 for the third case.
 Got: After setval(start - 1) a sequence reads as unused; rows that OFFSET skips do not call
     nextval(); a view's enum literal does not follow RENAME VALUE.
 Cause: In the order of the cases, below src/sql: catalog/sequence_state.cc:47 (the counter 0 means
@@ -39,8 +38,8 @@ def build_cases(is_control):
           [str(value) for value in range(offset + 1, 6)])],
         [
             (f"CREATE VIEW selected AS SELECT id FROM payments WHERE {condition}", "CREATE VIEW"),
-            ("ALTER TYPE status RENAME VALUE 'a' TO 'z'", "ALTER TYPE"),
-            ("ALTER TYPE status RENAME VALUE 'b' TO 'a'", "ALTER TYPE"),
+            ("ALTER TYPE status RENAME VALUE 'a' TO 'z'",
+             "ALTER TYPE" if is_control else "ERROR 0A000"),
             ("TABLE selected", ["1"]),
         ],
     ]

@@ -153,10 +153,9 @@ Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& contex
   return FixSessionLiterals(view, context);
 }
 
-std::optional<ViewDefinition> UpdateEnumLiterals(ViewDefinition view, Type enum_type,
-                                                 const Catalog& catalog) {
-  const auto get_new_text = [&](uint32_t /*offset*/,
-                                const Expression& literal) -> std::optional<std::string> {
+Result<std::optional<ViewDefinition>> UpdateEnumLiterals(ViewDefinition view, Type enum_type,
+                                                         const Catalog& catalog) {
+  const auto get_new_label = [&](const Expression& literal) -> std::optional<std::string> {
     Type type = literal.type;
     if (type.id != TypeId::kEnum || type.enum_type->oid != enum_type.enum_type->oid) return {};
     type.enum_type = enum_type.enum_type;
@@ -164,7 +163,18 @@ std::optional<ViewDefinition> UpdateEnumLiterals(ViewDefinition view, Type enum_
     if (text == FormatValue(literal.type, literal.value)) return {};
     return text;
   };
-  return ReplaceLiterals(std::move(view), catalog, get_new_text);
+  bool is_ambiguous = false;
+  const auto get_new_text = [&](uint32_t /*offset*/, const Expression& literal) {
+    for (const ExpressionPtr& value : literal.arguments)
+      is_ambiguous |= get_new_label(*value).has_value();
+    return get_new_label(literal);
+  };
+  const std::string name = view.name;
+  std::optional<ViewDefinition> updated = ReplaceLiterals(std::move(view), catalog, get_new_text);
+  if (!is_ambiguous) return updated;
+  return MakeError(sql_state::kFeatureNotSupported,
+                   "renaming a label that view \"{}\" compares with several types is not supported",
+                   name);
 }
 
 std::optional<ViewDefinition> UpdateObjectLiterals(ViewDefinition view, const NameContext& source,

@@ -43,9 +43,10 @@ Status CheckExpressionIsRestorable(const ExpressionPtr& expression, StoredExpres
 Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& context);
 
 // Returns `view`, which is in `catalog`, with the labels of `enum_type` in its literals of that
-// enum. Returns nothing if no literal changes, or if the view's query is invalid.
-std::optional<ViewDefinition> UpdateEnumLiterals(ViewDefinition view, Type enum_type,
-                                                 const Catalog& catalog);
+// enum. Returns nothing if no literal changes, or if the view's query is invalid. Fails with 0A000
+// if a literal that changes also has another type.
+Result<std::optional<ViewDefinition>> UpdateEnumLiterals(ViewDefinition view, Type enum_type,
+                                                         const Catalog& catalog);
 
 // Returns `view` with literals of regclass and similar types that denote in `target` the objects
 // that they denote in `source`. Returns nothing if no literal changes, or if the query is invalid.

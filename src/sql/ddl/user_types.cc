@@ -122,8 +122,8 @@ Status DdlEditor::Apply(const ast::AlterEnum& statement) {
     // other.
     std::vector<ViewDefinition> updated_views;
     for (const auto* view : catalog_->List<ViewDefinition>()) {
-      if (auto updated = UpdateEnumLiterals(*view, type.ToType(), *catalog_))
-        updated_views.push_back(*std::move(updated));
+      ASSIGN_OR_RETURN(auto updated, UpdateEnumLiterals(*view, type.ToType(), *catalog_));
+      if (updated) updated_views.push_back(*std::move(updated));
     }
     for (const ViewDefinition& view : updated_views) Store(view.id, view);
   } else {

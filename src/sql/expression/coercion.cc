@@ -51,6 +51,17 @@ ExpressionPtr MakeCast(ExpressionPtr operand, Type target, const FunctionDefinit
   return MakeExpression(std::move(cast));
 }
 
+// `converted` is that of a TrackedLiteral.
+void AddConversion(ExpressionPtr& converted, const ExpressionPtr& value) {
+  std::vector<ExpressionPtr> values;
+  if (converted != nullptr)
+    values =
+        converted->kind == ExpressionKind::kRow ? converted->arguments : std::vector{converted};
+  std::erase_if(values, [&](const ExpressionPtr& other) { return other->type == value->type; });
+  values.push_back(value);
+  converted = values.size() == 1 ? value : MakeRow(std::move(values));
+}
+
 }  // namespace
 
 Result<ExpressionPtr> MakeNumberLiteral(std::string_view text) {
@@ -122,8 +133,9 @@ Result<ExpressionPtr> ExpressionResolver::CoerceUnknown(ExpressionPtr operand, T
     ASSIGN_OR_RETURN(ExpressionPtr converted,
                      CoerceLiteral(operand->value, target.Is(kInterval) ? target : type));
     if (const auto tracked = tracked_literals_.find(operand); tracked != tracked_literals_.end()) {
-      tracked->second.converted =
-          target.IsObjectReference() ? MakeConstant(converted->value, target) : converted;
+      AddConversion(tracked->second.converted, target.IsObjectReference()
+                                                   ? MakeConstant(converted->value, target)
+                                                   : converted);
     }
     return converted;
   }

@@ -45,7 +45,8 @@ class ExpressionResolver {
 
   struct TrackedLiteral {
     uint32_t position = 0;
-    ExpressionPtr converted;  // Null while its type is unknown.
+    // Null while its type is unknown. A kRow of its values if it is used with several types.
+    ExpressionPtr converted;
   };
   // Records the later conversion of `literal`, which is at `position` in the statement's text.
   void TrackLiteral(const ExpressionPtr& literal, uint32_t position) {
