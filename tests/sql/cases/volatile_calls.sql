@@ -74,3 +74,9 @@ CREATE TABLE skipped_rows AS SELECT generate_series(1, 9) AS id;
 SELECT id, nextval('skipped_numbers') FROM skipped_rows ORDER BY -id ${row_range};
 SELECT nextval('skipped_numbers');
 SELECT id, nextval('skipped_numbers') FROM skipped_rows ORDER BY -id OFFSET 2 FETCH FIRST 2 ROWS WITH TIES;
+
+-- A volatile subquery runs although it is not read, and in each step of a recursion.
+ALTER SEQUENCE skipped_numbers RESTART;
+SELECT count(*) FROM (SELECT (SELECT nextval('skipped_numbers') WHERE id > 0) FROM skipped_rows) drawn;
+WITH RECURSIVE steps (step, number) AS (SELECT 1, 0::bigint UNION ALL SELECT step + 1, drawn.number
+  FROM steps, (SELECT nextval('skipped_numbers') AS number) drawn WHERE step < 5) TABLE steps;
