@@ -166,6 +166,22 @@ def test_whole_row_references_in_views_keep_later_columns(start_cluster, tmp_pat
                 assert rows == [(expected_row, 1, 1), (None, 5, None)]
 
 
+def test_collations_domain_casts_and_sequence_positions_are_restored(start_cluster, tmp_path):
+    clusters = [start_cluster(groups=1, coordinators=1) for _ in range(2)]
+    source, target = (cluster.connect() for cluster in clusters)
+    source.execute("""
+        CREATE DOMAIN amount AS int CHECK (VALUE > 0);
+        CREATE TABLE fees (code text NOT NULL COLLATE "C", fee int DEFAULT 5::amount);
+        CREATE SEQUENCE ids; SELECT setval('ids', 22, false)""")
+    copy_cluster(*clusters, tmp_path)
+    assert target.execute("SELECT last_value, is_called FROM ids").fetchone() == (22, False)
+    query = "SELECT collation_name FROM information_schema.columns WHERE column_name = 'code'"
+    assert target.execute(query).fetchall() == [("C",)]
+    target.execute("ALTER DOMAIN amount ADD CHECK (VALUE >= 10)")
+    with pytest.raises(psycopg.errors.CheckViolation):
+        target.execute("INSERT INTO fees VALUES ('wire')")
+
+
 def test_object_names_that_do_not_resolve_are_restored(start_cluster, tmp_path):
     clusters = [start_cluster(groups=1, coordinators=1) for _ in range(2)]
     source, target = (cluster.connect() for cluster in clusters)
@@ -173,11 +189,11 @@ def test_object_names_that_do_not_resolve_are_restored(start_cluster, tmp_path):
         CREATE SCHEMA other; SET search_path = other; CREATE SEQUENCE s; CREATE TABLE dropped ();
         CREATE VIEW inner_view AS SELECT nextval('s') AS a;
         CREATE VIEW outer_view AS SELECT a FROM inner_view;
-        CREATE VIEW broken_view AS SELECT 'dropped'::regclass::text AS a;
         CREATE ROLE dropped; CREATE SCHEMA old_name;
         CREATE TABLE t (a boolean DEFAULT (num_nulls('dropped'::regclass, 'dropped'::regrole,
                                                      'old_name'::regnamespace) = 0));
-        DROP TABLE dropped; DROP ROLE dropped; ALTER SCHEMA old_name RENAME TO new_name""")
+        DROP TABLE dropped; DROP ROLE dropped; ALTER SCHEMA old_name RENAME TO new_name;
+        CREATE VIEW broken_view AS SELECT 'dropped'::regclass::text AS a""")
     copy_cluster(*clusters, tmp_path)
     for connection in source, target:
         connection.execute("SET search_path = other")
