@@ -138,7 +138,11 @@ Task<Status> DistributedTransaction::MoveSnapshot(bool keeps_catalog) {
     CO_RETURN_IF_ERROR(CheckReads());
     newer_response_count = attempt_.newer_response_count;
     CO_RETURN_IF_ERROR(co_await WaitForPredecessors());
-    CO_ASSIGN_OR_RETURN(snapshot, co_await cluster_.proxy.TakeSnapshot());
+    auto result = co_await cluster_.proxy.TakeSnapshot();
+    // The session must not wait a second time in order to report this timeout.
+    if (!result.IsOk() && context_.is_whole && !IsSnapshotConfirmed())
+      attempt_.fatal_status = result.GetStatus();
+    CO_ASSIGN_OR_RETURN(snapshot, std::move(result));
   } while (newer_response_count != attempt_.newer_response_count);
   // The provisional results hold if their locks were held until this snapshot. A primary keeps them
   // until the ID has finished or its term has ended, and the snapshot would show either.

@@ -155,6 +155,19 @@ TEST_F(WholeTransactionTest, BecomesInteractiveAfterAnError) {
   EXPECT_EQ(client_->RunQuery(FormatAddition(2, 1) + "; COMMIT"), "error 40001;Z;");
 }
 
+TEST_F(WholeTransactionTest, RollbackDoesNotReportASnapshotTimeout) {
+  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
+  StartQuery(*client_, fmt::format("BEGIN; {}; ROLLBACK", FormatAddition(1, 1)));
+  simulation_.Block(manager_, coordinator_);
+  RunSuccessfully(*other_client_, "COMMIT");
+  simulation_.RunFor(kStepTime);
+  // The wait for the snapshot times out, but the manager session survives.
+  coordinator_.GetLoop().JumpClock(20s);
+  simulation_.RunFor(150ms);
+  simulation_.HealNetwork();
+  EXPECT_EQ(client_->AwaitReplies(), "BEGIN;error 57P03;Z;");
+}
+
 TEST_F(WholeTransactionTest, LargeResultIsSentOnlyUnderAConfirmedSnapshot) {
   const std::string replies = RunWithOutdatedMirror(
       "INSERT INTO accounts VALUES (3, 7)",
