@@ -122,6 +122,16 @@ TEST_P(SqlHistoryTest, SnapshotMissesAnAcknowledgedCommit) {
   ExpectVerdict({ReadAccount(1, "1 ")}, "real time");
 }
 
+TEST_P(SqlHistoryTest, SnapshotFollowsALostConnectionOnlyWithoutAResult) {
+  TransactionRecord& first_writer = RequestCommit(Begin({UpdateAccount(1, 1)}));
+  Step second_update = UpdateAccount(1, 2);
+  second_update.result.is_lost = Select(true, false);
+  AddTransaction({second_update}, Outcome::kUnknown);
+  AddTransaction({ReadAccount(1, "")});
+  End(first_writer);
+  ExpectVerdict({ReadAccount(1, "2 1 ")}, "real time");
+}
+
 TEST_P(SqlHistoryTest, SnapshotGoesBackward) {
   AddTransaction({InsertRow(kEntries, kRow1)}, Outcome::kUnknown);
   AddTransaction({ReadRows(kEntries, Select({}, std::vector{kRow1}))});

@@ -78,18 +78,18 @@ EventCounts ExpectNoViolations(uint64_t seed_count, bool has_faults) {
   return totals;
 }
 
-TEST(RandomSqlTest, KeepsThePromises) { ExpectNoViolations(60, /*has_faults=*/true); }
+TEST(RandomSqlTest, KeepsThePromises) { ExpectNoViolations(100, /*has_faults=*/true); }
 
 // A fault can end a deadlock, and excuses more errors.
 TEST(RandomSqlTest, HealthyClusterHasNoDeadlockOrOutage) {
   EXPECT_THAT(
-      ExpectNoViolations(10, /*has_faults=*/false),
+      ExpectNoViolations(20, /*has_faults=*/false),
       testing::Not(testing::Contains(testing::Key(testing::ContainsRegex("error (08|57P)")))));
 }
 
 TEST(RandomSqlTest, ReplaysIdentically) {
   std::vector<std::string> allocations;
-  ForEachSeed(3, [&](uint64_t seed) {
+  ForEachSeed(5, [&](uint64_t seed) {
     const RunSummary first = RunInChildProcess(seed, /*has_faults=*/true);
     // Other addresses in the second run reveal an order that depends on pointers.
     for (size_t size = 16; size < 4096; size += 8) allocations.emplace_back(size, 'x');

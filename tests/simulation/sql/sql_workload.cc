@@ -13,6 +13,9 @@ using std::chrono::milliseconds;
 constexpr Duration kClientTimeout = std::chrono::seconds(60);
 // Long enough for the primary to store a deletion, and for a client to reuse its key.
 constexpr Duration kBacklogTime = std::chrono::seconds(2);
+// With a prepare_part_size of a few bytes, a prepare logs each lock and its marker in two
+// consecutive entries. The slowest simulated network and disk take about 30 ms for one.
+constexpr Duration kPrepareTimePerLock = milliseconds(60);
 
 Task<> RunUntilCommitted(EventLoop& loop, RecordingClient& client,
                          Function<Statements()> generate) {
@@ -89,6 +92,7 @@ Status SqlWorkload::CheckRecovery() {
 Status SqlWorkload::Finish() {
   is_stopped_ = true;
   RETURN_IF_ERROR(CheckClientsFinish());
+  RETURN_IF_ERROR(CheckRowsAreUnlocked());
   RETURN_IF_ERROR(CloseConnections());
   RETURN_IF_ERROR(cluster_.WaitForCleanup());
   RETURN_IF_ERROR(ReadAllRows());
@@ -180,8 +184,33 @@ Status SqlWorkload::CheckClientsFinish() {
   for (const Task<>& task : tasks_) {
     if (!AwaitTask(task, kClientTimeout)) return MakeViolation("P5: a client never finishes");
   }
-  if (AwaitTask(StartCommit([this] { return generator_.GenerateLocksOnAllRows(); }))) return {};
-  return MakeViolation("P5: a row stays locked");
+  return {};
+}
+
+Status SqlWorkload::CheckRowsAreUnlocked() {
+  Simulation& simulation = cluster_.simulation;
+  const Duration deadline = simulation.GetTime() + kWriteResumptionTimeout;
+  const size_t first_number = history_.transactions.size();
+  RecordingClient& client = AddClient({.sends_commit_separately = true});
+  Task<>& task = tasks_.emplace_back(
+      RunUntilCommitted(loop_, client, [this] { return generator_.GenerateLocksOnAllRows(); }));
+  task.Start();
+  const auto holds_all_locks = [&] {
+    const TransactionRecord& attempt = history_.transactions.back();
+    return attempt.number >= first_number && attempt.commit_request_event != kNever;
+  };
+  if (!simulation.RunUntil(holds_all_locks, kWriteResumptionTimeout))
+    return MakeViolation("P5: a row stays locked");
+
+  int64_t lock_count = 0;
+  for (const StatementRecord& record : history_.transactions.back().statements)
+    lock_count += std::ssize(record.result.rows);
+  const bool has_reduced_part_size =
+      cluster_.GetOptions().data_node.prepare_part_size < DataNodeOptions().prepare_part_size;
+  const Duration prepare_time =
+      has_reduced_part_size ? lock_count * kPrepareTimePerLock : Duration();
+  if (AwaitTask(task, deadline + prepare_time - simulation.GetTime())) return {};
+  return MakeViolation("P5: a transaction with {} row locks cannot commit", lock_count);
 }
 
 Status SqlWorkload::PromoteMembers(uint16_t member_index) {

@@ -45,6 +45,8 @@ class SqlWorkload {
 
   Status CheckWritesResume();
   Status CheckClientsFinish();
+  // Requires: all other clients have finished.
+  Status CheckRowsAreUnlocked();
   Status PromoteMembers(uint16_t member_index);
   Status ReadAllRows();
   Status CloseConnections();

@@ -15,22 +15,27 @@ std::string DescribeInstant(size_t index) {
 }
 
 // The result of a statement that locks what it reads is also right under a later snapshot.
-EventNumber GetSnapshotDeadline(const TransactionRecord& transaction) {
+EventNumber GetSnapshotDeadline(const TransactionRecord& transaction, const WriteIndex& writes) {
+  bool has_result = false;
   for (const StatementRecord& record : transaction.statements) {
     const StatementType type = record.statement.type;
-    if (record.result.IsCompleted() &&
-        (type == StatementType::kRead || type == StatementType::kReadAccounts)) {
+    if (!record.result.IsCompleted() || type == StatementType::kBegin) continue;
+    if (type == StatementType::kRead || type == StatementType::kReadAccounts)
       return record.response_event;
-    }
+    has_result = true;
   }
-  return transaction.end_event;
+  // A whole transaction that has lost its connection can still commit, and its snapshot then
+  // follows the commits of the earlier writers of its rows.
+  return transaction.outcome == Outcome::kUnknown && !has_result
+             ? writes.GetCommitDeadline(transaction)
+             : transaction.end_event;
 }
 
 }  // namespace
 
 TransactionOrder::TransactionOrder(const History& history, const WriteIndex& writes) {
   for (const TransactionRecord& transaction : history.transactions) {
-    instants_.push_back({transaction.start_event, GetSnapshotDeadline(transaction)});
+    instants_.push_back({transaction.start_event, GetSnapshotDeadline(transaction, writes)});
     instants_.push_back({transaction.commit_request_event, writes.GetCommitDeadline(transaction)});
   }
 }

@@ -66,7 +66,11 @@ TEST_F(ComputationTest, AllComputationsShareTheBudgetOfATurn) {
   // A checkpoint counts as 2 us at least, so each of the two slices has at most 250.
   constexpr size_t kMaxStepCountPerTurn = 500;
   size_t step_count = 0;
-  for (size_t index = 0; index < 4 * kMaxStepCountPerTurn; ++index) StartEndlessLoop(step_count);
+  for (size_t index = 0; index < 4 * kMaxStepCountPerTurn; ++index) {
+    RunningComputation& computation = StartEndlessLoop(step_count);
+    ASSERT_FALSE(computation.task.IsDone())
+        << computation.task.TakeResult().ToString() << "; RLIMIT_AS must allow 125 GiB of stacks";
+  }
   EXPECT_LE(step_count, kMaxStepCountPerTurn);
   RunTurn();  // It also ends the turn in which they started.
   for (int turn = 0; turn < 20; ++turn) {
