@@ -296,12 +296,13 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
     RowLock& lock = *owner.acquisitions[index].lock;
     const LockMode mode = LockTable::FindHolder(lock, owner)->mode;
     const WriteBuffer::Write* write = transaction.writes.Find(lock.key);
-    if (!std::exchange(transaction.is_next_lock_logged, false) &&
+    const bool is_lock_logged = std::exchange(transaction.is_next_lock_logged, false);
+    if (!is_lock_logged &&
         (write == nullptr || (mode == LockMode::kUpdate && write->row.key_writer_offset != 0))) {
       Encoder(lock_bytes_).Write(LoggedLock{lock.key, mode});
     }
     if (write != nullptr || owner.acquisitions[index].previous_mode) continue;
-    transaction.is_next_lock_logged = lock.key.size() > kMaxRepeatedKeySize;
+    transaction.is_next_lock_logged = !is_lock_logged && lock.key.size() > kMaxRepeatedKeySize;
     if (transaction.is_next_lock_logged) break;
     AppendLockMarker(lock.key, mode, write_bytes_);
   }
