@@ -12,6 +12,8 @@ using session_protocol::AcquireLock;
 using session_protocol::LockState;
 
 constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
+// A table that other clients lock in turn is never free.
+constexpr Duration kMaxTotalBackoff = std::chrono::seconds(5);
 // Far below the timeout of a manager session.
 constexpr Duration kConfirmationInterval = std::chrono::milliseconds(100);
 // It doubles with each expiry, so that overlapping slow writers cannot starve a table lock.
@@ -135,11 +137,16 @@ Task<Status> TransactionLocks::WaitForBlockingTableLocks() {
   const std::unique_ptr<TableAccessSet> accesses = std::move(blocked_accesses_);
   // Transactions that write one row and then lock its table would abort each other in turn, so
   // this one does not queue for the row again while the others request the table.
+  const TimePoint deadline = cluster_.loop.GetTime() + kMaxTotalBackoff;
   for (const auto request = std::move(aborted_request_); request != nullptr;) {
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % kMaxBackoff.count()));
-    const auto is_free = [&] { return !implicit_locks_.HasConflictingLock(*request); };
-    if (is_free() || session_lock_client_id_) break;
-    CO_RETURN_IF_ERROR(co_await WaitUntil({*request}, is_free, WaitKind::kAfterAbort));
+    const auto is_done = [&] {
+      return !implicit_locks_.HasConflictingLock(*request) || cluster_.loop.GetTime() >= deadline;
+    };
+    if (is_done() || session_lock_client_id_) break;
+    const auto timer = cluster_.loop.CreateTimer([this] { context_.progress.NotifyAll(); });
+    timer->Start(deadline - cluster_.loop.GetTime());
+    CO_RETURN_IF_ERROR(co_await WaitUntil({*request}, is_done, WaitKind::kAfterAbort));
   }
   // The table's holder may wait for a session-level lock, and the manager does not see this wait.
   if (session_lock_client_id_) co_return Status();

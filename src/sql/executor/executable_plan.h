@@ -57,8 +57,9 @@ struct ExecutablePlan {
   size_t statement_parameter_count = 0;
   TableAccessSet table_accesses;
   bool acquires_locks = false;
-  bool can_lock_on_demand =
-      false;  // A portal with a row limit locks only the rows that it returns.
+  // A portal with a row limit locks only the rows that it returns.
+  bool can_lock_on_demand = false;
+  bool reads_system_tables = false;
   bool returns_rows = true;
   // Each row passes all operators on the coordinator before the next one starts.
   bool runs_row_by_row = false;

@@ -47,7 +47,8 @@ class StatementExecution final : public Execution {
                 state_.parameters.begin());
     state_.context = arguments.context;
     state_.context.parameters = state_.parameters;
-    state_.context.is_statement_reading_tables = plan_->table_accesses.HasRead();
+    state_.context.is_statement_reading_tables =
+        plan_->table_accesses.HasRead() || plan_->reads_system_tables;
     state_.memory_budget_bytes = arguments.memory_budget_bytes;
     state_.coordinator = &coordinator_;
     if (arguments.collects_statistics) {

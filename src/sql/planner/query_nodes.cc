@@ -226,6 +226,7 @@ Subplan BuildNode(const TableScan& operation, const BuildArguments& arguments) {
 Subplan BuildNode(const VirtualTableScan& operation, const BuildArguments& arguments) {
   physical::VirtualTableScan scan;
   scan.name = operation.name;
+  arguments.builder.GetPlan().reads_system_tables = true;
   return arguments.builder.MakeLeaf(std::move(scan), operation.columns, Site::kCoordinator);
 }
 

@@ -1,0 +1,16 @@
+# A data primary whose host loses full-sized packets keeps its role, and its group stops. Needs root
+
+Found by the model-run tests of the area `isolation`. Line numbers are those of the tested commit.
+
+- Severity: hang
+- Trigger: rare fault
+- Promise: P5, G4
+- Expected: a standby takes over and writes resume within 10 s, as when the host loses all packets (the control).
+- Got: no commit for 14 s, or for all 20 s of the fault. In the other runs a standby took over after 1.5 s and 8 s.
+- Cause: not confirmed. Probes and heartbeats are small, so they pass on each new connection, which
+  then stalls at its first large packet. The primary therefore counts as reachable.
+- Repeats: 3 of 5 runs; control 0 of 1; 45c4b11 3 of 5.
+
+Fix: none yet.
+
+Test: `tests/regressions/isolation_mtu_black_hole_stops_group.py`.
