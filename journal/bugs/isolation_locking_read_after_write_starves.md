@@ -12,6 +12,8 @@ Found by the model-run tests of the area `isolation`. Line numbers are those of 
   attempt has no participant and no table lock. So each attempt queues, waits and fails again.
 - Repeats: 2 of 2 runs; control 0 of 1; 45c4b11 0 of 1.
 
-Fix: none yet.
+Fix: From its second such failure on, a transaction keeps the advisory lock for its next attempt even if it has written rows. A
+holder of one of those rows that waits for the lock is then aborted by the detection of mixed deadlocks. A transaction that also
+holds a table lock still keeps nothing.
 
 Test: `tests/regressions/isolation_locking_read_after_write_starves.py`.

@@ -15,6 +15,7 @@ Found by the model-run tests of the area `isolation`. Line numbers are those of 
   result of a statement that was started early survives the move of the snapshot.
 - Repeats: 3 of 3 runs; control 0 of 1; 45c4b11 0 of 1.
 
-Fix: none yet.
+Fix: A duplicate that is found without a lock counts as an unlocked read, so the snapshot cannot move past it. The fix of
+commit_duplicate_insert_waits_for_row_locks had introduced the bug.
 
 Test: `tests/regressions/isolation_pipelined_insert_reports_deleted_duplicate.py`.

@@ -16,6 +16,8 @@ Found by the model-run tests of the area `isolation`. Line numbers are those of 
   PostgreSQL requests the final mode at once, and blocks no other UPDATE while it waits.
 - Repeats: 3 of 3 runs; control 0 of 1; 45c4b11 0 of 2.
 
-Fix: none yet.
+Fix: An UPDATE that assigns a unique column compares it with the visible row first, and requests its final lock mode at once.
+Cost: one more read for such an UPDATE. The fix of commit_row_lock_does_not_protect_referenced_unique_key had introduced the
+upgrade.
 
 Test: `tests/regressions/isolation_unique_column_update_stops_payments.py`.

@@ -309,7 +309,10 @@ Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view 
   }
   std::string buffer;
   CO_ASSIGN_OR_RETURN(const auto existing, co_await ReadUnmodifiedLockedRow(key, buffer));
-  if (existing) co_return false;
+  if (existing) {
+    request_.GetReadTracker().RecordUnlockedRead();
+    co_return false;
+  }
   CO_ASSIGN_OR_RETURN(const auto newest,
                       co_await LockNewest(key, LockMode::kUpdate, LockWaitPolicy::kWait, buffer));
   if (IsNewerThanSnapshot(*newest, LockMode::kUpdate) &&

@@ -1,6 +1,5 @@
 """A whole transaction that writes, and then takes an advisory lock on a key from a table, never gets a busy lock.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: G28, G16 (docs/locks.md: in a transaction that arrived whole, it is retried without losing its turn)

@@ -1,6 +1,5 @@
 """An INSERT behind a row lock gets 23505 for a key that the lock's previous holder has deleted.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: G9, G19, P2

@@ -1,6 +1,5 @@
 """One UPDATE of a unique column stops all payments to that row with deadlocks, and never finishes.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: G24, Q1, G18

@@ -303,8 +303,10 @@ Task<Status> TransactionLocks::ReserveLocks(const GlobalLockRequest& parameters,
   const auto reserve_lock = [&](const GlobalLockRequest& lock) {
     reserved_locks_.try_emplace({lock.keys[0], lock.mode}, cluster_.locks, AcquireLock{lock});
   };
-  // The next attempt would otherwise wait for rows or tables while it holds later locks.
-  if (attempt_.participants.empty() &&
+  // An attempt that waits for rows while it holds later locks can abort the rows' holders, so that
+  // is only the remedy for a repeated failure.
+  const bool is_repeated = std::exchange(has_missed_holder_, true);
+  if ((attempt_.participants.empty() || is_repeated) &&
       std::ranges::none_of(explicit_->locks, IsTableLock, &HeldLock::parameters)) {
     for (const HeldLock& lock : explicit_->locks) reserve_lock(lock.parameters);
     reserve_lock(parameters);

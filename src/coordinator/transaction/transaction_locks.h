@@ -104,6 +104,7 @@ class TransactionLocks {
   std::optional<uint32_t> session_lock_client_id_;
   std::unique_ptr<ExplicitLocks> explicit_;     // Null until the attempt's first request.
   std::map<LockName, Request> reserved_locks_;  // Until an attempt requests another lock.
+  bool has_missed_holder_ = false;              // In any attempt.
   std::unique_ptr<TableAccessSet> blocked_accesses_;
   // The table lock that the attempt was requesting when it was aborted.
   std::unique_ptr<GlobalLockRequest> aborted_request_;

@@ -16,7 +16,7 @@ bool IsWellFormed(const TableDefinition& table) {
   const auto is_valid_index = [&](const IndexDefinition& index) {
     return std::ranges::all_of(index.keys, [&](const IndexKey& key) {
       return key.expression != nullptr &&
-             (!index.is_clustered || key.GetColumn().value_or(column_count) < column_count);
+             key.GetColumn().value_or(index.is_clustered ? column_count : 0) < column_count;
     });
   };
   return (table.IsReplicated() || *table.distribution_column < column_count) &&

@@ -242,7 +242,12 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     bool has_new_row = operation_.kind != WriteKind::kDelete;
 
     if (has_old_row) {
-      const LockMode mode = has_new_row ? LockMode::kNoKeyUpdate : LockMode::kUpdate;
+      LockMode mode = has_new_row ? LockMode::kNoKeyUpdate : LockMode::kUpdate;
+      if (has_new_row && AssignsUniqueColumn()) {
+        // A later upgrade would wait for the referencing transactions while it blocks their
+        // updates.
+        CO_ASSIGN_OR_RETURN(mode, co_await PredictLockMode(row, old_key));
+      }
       CO_ASSIGN_OR_RETURN(const LockedRow locked,
                           co_await shard.Lock(old_key, mode, LockWaitPolicy::kWait));
       if (!locked.value || locked.is_written_by_current_command) co_return false;
@@ -272,6 +277,26 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     if (has_entries) CO_RETURN_IF_ERROR(co_await UpdateEntries(has_old_row, old_key, has_new_row));
     if (operation_.is_counted) ++state_.affected_row_count;
     co_return true;
+  }
+
+  bool AssignsUniqueColumn() const {
+    const auto is_assigned = [&](const IndexKey& key) {
+      return key.GetColumn() && std::ranges::count(operation_.values, *key.GetColumn(),
+                                                   &ColumnSource::table_column) > 0;
+    };
+    return std::ranges::any_of(
+        operation_.table.GetDefinition().indexes, [&](const IndexDefinition& index) {
+          return index.is_unique && std::ranges::any_of(index.keys, is_assigned);
+        });
+  }
+
+  Task<Result<LockMode>> PredictLockMode(RowView input, std::string_view old_key) {
+    CO_ASSIGN_OR_RETURN(const auto value, co_await state_.shard->Read(old_key));
+    if (!value) co_return LockMode::kNoKeyUpdate;
+    CO_RETURN_IF_ERROR(operation_.table.DecodeRow(*value, row_));
+    old_row_ = row_;
+    AssignColumns(operation_.values, input, row_);
+    co_return ChangesReferenceableKey() ? LockMode::kUpdate : LockMode::kNoKeyUpdate;
   }
 
   // Requires: `row_` is the old row.
