@@ -12,6 +12,7 @@ So do src/sql/ddl/removal.cc:29 (DROP SEQUENCE gives 2BP01), src/sql/ddl/sequenc
 src/sql/ddl/table_alteration.cc:120 (DROP IDENTITY drops both sequences).
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: an identity's sequence is the one in the column's default. That now holds for `pg_depend`, `DROP SEQUENCE`, `OWNED BY`, `DROP
+IDENTITY`, `ALTER TYPE` and `LIKE`. `tests/sql/cases/former_serial.sql` compares those with PostgreSQL.
 
 Test: `tests/regressions/ddl_former_serial_sequence_counts_as_identity.py`.

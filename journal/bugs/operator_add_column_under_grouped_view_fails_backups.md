@@ -12,6 +12,9 @@ the same text, which CREATE VIEW refuses with 42803; `pg_dump` uses that functio
 functional dependency, unless the view uses all its columns. RENAME COLUMN and DROP COLUMN take the same branch. src/sql/dump/schema_dump.cc:206 then fails the whole backup.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a relation is printed by its name unless a changed column could alter the query's meaning. Otherwise it gets the `"whole
+row"` subquery, which the binder treats as the relation itself. PostgreSQL does not, so there a view that also has `*` or a
+renamed column still loses the primary key, and later columns in `to_jsonb(t)`. `tests/cluster/test_random_round_trips.py` covers
+other forms.
 
 Test: `tests/regressions/operator_add_column_under_grouped_view_fails_backups.py`.

@@ -14,6 +14,10 @@ omitted (table_dump.cc:69); CREATE TYPE accepts the name of a sequence or an ind
 refuses; ADD COLUMN accepts a generated column under a referential action, which ADD CONSTRAINT refuses.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the server replays the dump on an empty catalog, so a backup knows each statement that would fail. A restore halves a
+rejected chunk down to one row, drops the definition that rejects it, and adds that again after the rows, if necessary as `NOT
+VALID`, which domains now support. An identity's type is dumped. A sequence or an index may take a type's name, and a referential
+action may change the input of a generated column. A timestamp that rounds beyond the maximum fails with 22008; a restore names
+and omits a row that already has one. The row over 32 MiB remains, as `operator_restore_omits_widened_row`.
 
 Test: `tests/regressions/operator_backups_that_cannot_be_restored.py`.

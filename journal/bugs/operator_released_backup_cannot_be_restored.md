@@ -12,6 +12,7 @@ later statements: sequence positions, owners, grants and logins. A backup that t
 predicate. Generated columns are not in the backup (src/sql/dump/schema_dump.cc:227), and rejected_definitions.cc:29 does not accept 23503.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: as in `operator_backups_that_cannot_be_restored`. A violated foreign key becomes `NOT VALID`, with exit status 1.
+`tests/cluster/test_released_definitions.py` covers it in CI, on archives of both releases.
 
 Test: `tests/regressions/operator_released_backup_cannot_be_restored.py`.

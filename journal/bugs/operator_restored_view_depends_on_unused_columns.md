@@ -11,6 +11,6 @@ Found by the model-run tests of the area `operator`. Line numbers are those of t
 ViewReference::used_columns. The restored view records each of them as used. `pg_get_viewdef` prints the same text.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: as in `operator_add_column_under_grouped_view_fails_backups`. The select list of a `"whole row"` subquery records no use.
 
 Test: `tests/regressions/operator_restored_view_depends_on_unused_columns.py`.

@@ -12,6 +12,7 @@ or casts an interval or a "char" to text. The automatic rebuild does not end it.
 functions: src/sql/expression/resolver.cc:59, src/sql/functions/registry.cc:19 and src/sql/functions/casts.cc:103.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: inference compares casts by their types, whatever function each release chose. That also makes `ON CONFLICT ((period::text))`
+work for a new index. `tests/cluster/test_released_definitions.py` covers it in CI, on archives of both releases.
 
 Test: `tests/regressions/operator_upgrade_breaks_on_conflict_inference.py`.

@@ -12,6 +12,9 @@ regular expression whose backslash is in another constant than its class letter.
 abbreviations. MayMatch (line 11) tests each constant separately, and not the value of the pattern.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: every regular expression of 0.1.0 counts as changed, and so does an argument that is not a plain constant. A comparison of
+both releases added `date_trunc`, `date_bin`, `array_position` and calls on `"char"`. The indexes that 45c4b11 missed still have
+version 0, so they are rebuilt too. Rebuilding every expression index was rejected: a unique one on `lower(email)` would refuse
+new keys meanwhile. `tests/cluster/test_released_definitions.py` covers it in CI, on archives of both releases.
 
 Test: `tests/regressions/operator_upgrade_keeps_stale_index.py`.

@@ -12,6 +12,8 @@ information_schema.columns returns no row; and `snapshard backup` exits with 1: 
 number. pg_statio_all_tables was inserted in the middle of the list, so the IDs of pg_user and of all 10 information_schema views moved by one.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: both numberings can be in one directory, so the catalog corrects an ID by the name in the view's text or in the `regclass`
+constant. `tests/unit/stored_ids` pins the IDs of all functions and system relations, and the order of their columns.
+`tests/cluster/test_released_definitions.py` covers it in CI, on archives of both releases.
 
 Test: `tests/regressions/operator_upgrade_redirects_views_of_system_views.py`.

@@ -13,6 +13,8 @@ FROM clause, every backup fails instead: table name "payments" specified more th
 `payments` without checking that it is unique. pg_get_viewdef() and pg_dump use the same text.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the binder reports which relation each qualifier denotes. A relation that needs an alias gets a unique one if its name is
+ambiguous, and its qualifiers are replaced. A stored view now matches `schema.table.column` only by the written schema, since two
+schemas can swap names. `tests/cluster/test_random_round_trips.py` covers other forms.
 
 Test: `tests/regressions/tools_restored_view_reads_other_table.py`.

@@ -12,6 +12,8 @@ expressions: SIMILAR TO with another escape character, whose constant has no bac
 array_position() with a NULL start, which now raises an error.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: as in `operator_upgrade_keeps_stale_index`. Until its rebuild, an index ignores an error in the old key of a deleted or
+updated row; for a global index that deletion goes to every group. `tests/cluster/test_released_definitions.py` covers it in CI,
+on archives of both releases.
 
 Test: `tests/regressions/tools_upgrade_keeps_further_stale_indexes.py`.

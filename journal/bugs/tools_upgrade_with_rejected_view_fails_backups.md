@@ -11,6 +11,8 @@ Found by the model-run tests of the area `tools`. Line numbers are those of the 
 stored as text, and the binder has become stricter. f3ce196 has fixes (journal/old-views.md).
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the three valid forms bind again, by the fixes of f3ce196. A view that PostgreSQL rejects too still fails when it is read; a
+backup saves it, names it and exits with 1. `tests/cluster/test_released_definitions.py` covers it in CI, on archives of both
+releases.
 
 Test: `tests/regressions/tools_upgrade_with_rejected_view_fails_backups.py`.

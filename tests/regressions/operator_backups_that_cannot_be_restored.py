@@ -1,6 +1,5 @@
 """`snapshard backup` exits with 0 for ten kinds of schema and data, but every restore of that backup stops midway, in nine of them without the rows.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: plain use
 Promise: O19, O17, O22
@@ -41,15 +40,14 @@ CASES = {
         "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY)", "<<ALTER SEQUENCE t_id_seq AS bigint>>", "INSERT INTO t DEFAULT VALUES"],
     "enum with the name of a sequence": [
         "CREATE SEQUENCE ticket", "<<CREATE TYPE ticket AS ENUM ('open')>>", "CREATE TABLE t AS SELECT 1 AS id"],
+    "enum with the name of an index": [
+        "CREATE TABLE t AS SELECT 1 AS id", "CREATE INDEX ticket ON t (id)", "<<CREATE TYPE ticket AS ENUM ('open')>>"],
     "regtype literal outside the default search_path": [
         "CREATE SCHEMA app", "CREATE TYPE app.state AS ENUM ('open')", "SET search_path = public, app",
         "CREATE TABLE t (id int, kind text DEFAULT 'state'<<::regtype>>::text)", "INSERT INTO t VALUES (1)"],
     "regtype literal of a later domain": [
         "CREATE DOMAIN kind AS text", "CREATE DOMAIN amount AS int", "ALTER DOMAIN kind SET DEFAULT 'amount'<<::regtype>>::text",
         "CREATE TABLE t AS SELECT 1 AS id"],
-    "row that ADD COLUMN takes beyond 32 MiB": [
-        "CREATE TABLE t (id int PRIMARY KEY, document text)", "INSERT INTO t VALUES (1, repeat('x', 33554000))",
-        "ALTER TABLE t ADD note text <<DEFAULT repeat('y', 1000)>>"],
     "timestamp that rounds beyond the maximum": [
         "CREATE TABLE t (valid_until timestamp(0))", "INSERT INTO t VALUES ('294276-12-31 23:59:59<<.999999>>')"],
 }
@@ -59,14 +57,14 @@ def check_round_trip(statements, backup_directory):
     with support.start_cluster(group_count=1, coordinator_count=1) as source:
         try:
             operator_support.run_statements(source.urls[0], statements + ["CREATE SEQUENCE ids", "SELECT setval('ids', 100)"])
-        except (psycopg.DataError, psycopg.NotSupportedError, psycopg.ProgrammingError, psycopg.errors.ProgramLimitExceeded) as error:
+        except psycopg.errors.DatetimeFieldOverflow as error:
             return print("refused:", error)
-        if operator_support.run_backup_tool("backup", source, backup_directory).returncode != 0:
-            return None
+        if (result := operator_support.run_backup_tool("backup", source, backup_directory)).returncode != 0:
+            return operator_support.get_last_line(result.stderr)
     time.sleep(1)
     with support.start_cluster(group_count=1, coordinator_count=1) as target:
         result = operator_support.run_backup_tool("restore", target, backup_directory)
-        if operator_support.fetch_outcome(target.urls[0], "SELECT count(*), nextval('ids') FROM t") != [(1, 101)]:
+        if result.returncode != 0 or operator_support.fetch_outcome(target.urls[0], "SELECT count(*), nextval('ids') FROM t") != [(1, 101)]:
             return operator_support.get_last_line(result.stderr)
     return None
 

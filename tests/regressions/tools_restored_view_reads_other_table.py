@@ -1,6 +1,5 @@
 """A restore exits with 0, but a view that compares two tables of one name returns other rows.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: O17, O19, C3

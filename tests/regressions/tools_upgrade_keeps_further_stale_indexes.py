@@ -1,6 +1,5 @@
 """After an upgrade from 0.1.0, a unique index admits a duplicate, and a row cannot be deleted.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: operator action
 Promise: D18, D10

@@ -1,6 +1,5 @@
 """After an upgrade from 0.1.0, one view that this release rejects makes every backup fail.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: operator action
 Promise: O24, O17, Q1

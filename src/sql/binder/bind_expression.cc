@@ -98,20 +98,21 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ColumnReference&
   const std::span<const std::string> names = node.names;
   if (node.is_star) {
     if (names.empty()) return MakeError(sql_state::kSyntaxError, "\"*\" is not allowed here");
-    ASSIGN_OR_RETURN(const Range* range, FindRange(scope, catalog_, names));
+    ASSIGN_OR_RETURN(const Range* range, ResolveRange(scope, names, position_));
     return BindWholeRow(*range);
   }
   const NamedExpression* column = nullptr;
   if (names.size() == 1) {
     ASSIGN_OR_RETURN(column, FindColumn(scope, names[0]));
     if (column == nullptr) {
-      if (const auto range = FindRange(scope, catalog_, names); range.IsOk()) {
+      if (const auto range = ResolveRange(scope, names, position_); range.IsOk()) {
         return BindWholeRow(**range);
       }
       return MakeMissingColumnError(names[0], fmt::format("\"{}\"", names[0]));
     }
   } else {
-    ASSIGN_OR_RETURN(const Range* range, FindRange(scope, catalog_, names.first(names.size() - 1)));
+    ASSIGN_OR_RETURN(const Range* range,
+                     ResolveRange(scope, names.first(names.size() - 1), position_));
     ASSIGN_OR_RETURN(column, FindRangeColumn(*range, names.back()));
     if (column == nullptr) {
       return MakeMissingColumnError(names.back(), fmt::format("{}.{}", range->name, names.back()));
@@ -119,6 +120,19 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ColumnReference&
   }
   RecordUse(column->expression, position_);
   return column->expression;
+}
+
+Result<const Range*> StatementBinder::ResolveRange(const Scope& scope,
+                                                   std::span<const std::string> names,
+                                                   ast::Position position) {
+  ASSIGN_OR_RETURN(const Range* range, FindRange(scope, catalog_, names));
+  if (tracked_view_ != nullptr && current_view_ == tracked_view_ && range->position != 0) {
+    RangeUses& uses = range_uses_[range->position - 1];
+    uses.offsets.insert(position - 1);
+    const auto unqualified = FindRange(scope, catalog_, names.last(1));
+    uses.is_shadowed |= !unqualified.IsOk() || *unqualified != range;
+  }
+  return range;
 }
 
 ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
@@ -131,6 +145,8 @@ ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
   }
   if (range.is_scalar) return fields.front();
   ExpressionPtr row = MakeRow(std::move(fields), names);
+  if (range.row_fields)
+    former_field_names_[row] = {current_view_, range.original_columns, range.columns};
   if (!range.is_nullable) return row;
   // The padding of an outer join is a NULL, not a row of NULLs.
   ExpressionPtr has_row = range.row_marker ? range.row_marker : MakeNot(MakeIsNull(row));
@@ -423,12 +439,49 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Subscript& node)
   return resolver_.ResolveSlice(std::move(operand), std::move(lower), std::move(upper));
 }
 
+ExpressionPtr StatementBinder::FindRowStructure(const ExpressionPtr& record) const {
+  if (record->kind == ExpressionKind::kColumn) return columns_[record->index].row;
+  if (record->kind == ExpressionKind::kRow) return record;
+  // The whole row of the nullable side of an outer join has this form.
+  const bool is_row_or_null = record->kind == ExpressionKind::kCase &&
+                              record->arguments.size() == 3 &&
+                              record->arguments[2]->kind == ExpressionKind::kConstant &&
+                              record->arguments[2]->value.IsNull();
+  return is_row_or_null ? FindRowStructure(record->arguments[1]) : nullptr;
+}
+
+std::optional<size_t> StatementBinder::FindField(const ExpressionPtr& row,
+                                                 const std::string& name) const {
+  const auto find_among = [&](const NamedExpressions& columns) -> std::optional<size_t> {
+    const auto column = std::ranges::find(columns, name, &NamedExpression::name);
+    if (column == columns.end()) return std::nullopt;
+    const size_t index = FindKey(row->arguments, column->expression);
+    return index < row->arguments.size() ? std::optional(index) : std::nullopt;
+  };
+  const auto entry = former_field_names_.find(row);
+  const FormerFieldNames* former = entry == former_field_names_.end() ? nullptr : &entry->second;
+  if (former != nullptr && former->view == current_view_) {
+    if (const auto index = find_among(former->original_columns)) return index;
+  }
+  for (size_t index = 0; index < row->arguments.size(); ++index) {
+    const std::string field_name =
+        row->value.IsNull() ? fmt::format("f{}", index + 1)
+                            : std::string(row->value.AsArray().elements[index].AsString());
+    if (field_name == name) return index;
+  }
+  // The row is another view's, or format 1 has named its fields by the aliases of the columns.
+  if (former == nullptr || (current_view_ == nullptr && !is_view_definition_)) return std::nullopt;
+  const auto index = find_among(former->original_columns);
+  return index ? index : find_among(former->aliased_columns);
+}
+
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FieldSelection& node) {
   // A field of a range is its column.
   if (const auto* name = node.operand->GetIf<ast::ColumnReference>();
       name != nullptr && name->names.size() == 1) {
     ASSIGN_OR_RETURN(const NamedExpression* column, FindColumn(scope, name->names[0]));
     if ((name->is_star || column == nullptr) && FindRange(scope, catalog_, name->names).IsOk()) {
+      const ScopedValue position(position_, node.operand->position);
       return Bind(scope, ast::ColumnReference{.names = {name->names[0], node.field}});
     }
   }
@@ -438,19 +491,14 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FieldSelection& 
                      "column notation .{} applied to type {}, which is not a composite type",
                      node.field, record->type.ToString());
   }
-  const ExpressionPtr row =
-      record->kind == ExpressionKind::kColumn ? columns_[record->index].row : record;
-  if (row == nullptr || row->kind != ExpressionKind::kRow) {
+  const ExpressionPtr row = FindRowStructure(record);
+  if (row == nullptr) {
     return MakeError(sql_state::kFeatureNotSupported,
                      "selecting field \"{}\" of a computed record is not supported", node.field);
   }
-  for (size_t index = 0; index < row->arguments.size(); ++index) {
-    const std::string name = row->value.IsNull()
-                                 ? fmt::format("f{}", index + 1)
-                                 : std::string(row->value.AsArray().elements[index].AsString());
-    if (name != node.field) continue;
-    if (row == record) return row->arguments[index];
-    return MakeRecordField(std::move(record), index, row->arguments[index]->type);
+  if (const std::optional<size_t> index = FindField(row, node.field)) {
+    if (row == record) return row->arguments[*index];
+    return MakeRecordField(std::move(record), *index, row->arguments[*index]->type);
   }
   return MakeError(sql_state::kUndefinedColumn,
                    "could not identify column \"{}\" in record data type", node.field);

@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
-#include "sql/catalog/format.h"
+#include "sql/binder/view_format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/functions/missing_names.h"
@@ -59,6 +59,8 @@ const ast::Select* MatchWholeRowSelect(const ast::Query& query) {
                                 select->where || select->has_group_by || select->having ||
                                 !select->windows.empty();
   const auto is_column = [](const ast::SelectItem& item) {
+    if (const auto* literal = item.expression->GetIf<ast::Literal>())  // For a dropped column.
+      return literal->kind == ast::Literal::Kind::kNull && !item.alias.empty();
     const auto* column = item.expression->GetIf<ast::ColumnReference>();
     return column != nullptr && !column->is_star && column->names.size() == 1;
   };
@@ -69,6 +71,10 @@ const ast::Select* MatchWholeRowSelect(const ast::Query& query) {
 Status SelectRangeColumns(const ast::Select& select, Range& range) {
   NamedExpressions columns;
   for (const ast::SelectItem& item : select.items) {
+    if (item.expression->GetIf<ast::Literal>() != nullptr) {
+      columns.push_back({item.alias, MakeConstant({}, TypeId::kText)});
+      continue;
+    }
     const std::string& name = item.expression->GetIf<ast::ColumnReference>()->names[0];
     ASSIGN_OR_RETURN(const NamedExpression* column, FindRangeColumn(range, name));
     if (column == nullptr) {
@@ -77,7 +83,7 @@ Status SelectRangeColumns(const ast::Select& select, Range& range) {
     columns.push_back({item.alias.empty() ? name : item.alias, column->expression});
   }
   if (!range.row_fields) range.row_fields = range.columns;
-  range.columns = std::move(columns);
+  range.original_columns = range.columns = std::move(columns);
   return {};
 }
 
@@ -170,6 +176,7 @@ Status StatementBinder::BindRelation(Scope& scope, const ast::QualifiedName& nam
       {.name = name.name,
        .schema_id = relation.GetOwnedObject().schema_id,
        .written_schema = reference != nullptr ? name.schema : "",
+       .position = name.position,
        .columns = std::move(scan->columns),
        .row_fields = std::move(row_fields),
        .system_column = std::move(system_column),
@@ -177,6 +184,7 @@ Status StatementBinder::BindRelation(Scope& scope, const ast::QualifiedName& nam
            relation.IsTable() &&
            std::ranges::any_of(relation.table->columns, &ColumnDefinition::is_not_null),
        .lock_info = std::move(scan->lock_info)});
+  if (reference != nullptr) scope.ranges.back().original_columns = scope.ranges.back().columns;
   plan = std::move(scan->plan);
   return {};
 }

@@ -39,14 +39,14 @@ void CollectColumns(const ExpressionPtr& expression, HashSet<ColumnId>& columns)
 // An item of GROUP BY, and the first output that it denotes or equals.
 struct GroupingItem {
   ExpressionPtr key;
+  ExpressionPtr written_key;
   size_t output_index = 0;  // The number of outputs if there is none.
 };
 
 // Two outputs with equal expressions are two keys if GROUP BY names both, because a grouping set
 // can have one without the other, and volatile ones have different values. Gives each later one an
-// expression that equals no other, and returns whether there is one.
-bool SeparateEqualKeys(std::vector<GroupingItem>& items, NamedExpressions& outputs, bool has_sets) {
-  bool has_equal_keys = false;
+// expression that equals no other.
+void SeparateEqualKeys(std::vector<GroupingItem>& items, NamedExpressions& outputs, bool has_sets) {
   for (GroupingItem& item : items) {
     if (!has_sets && !item.key->Has(Expression::kVolatile)) continue;
     const auto precedes = [&](const GroupingItem& other) {
@@ -54,10 +54,8 @@ bool SeparateEqualKeys(std::vector<GroupingItem>& items, NamedExpressions& outpu
     };
     if (item.output_index == outputs.size() || std::ranges::none_of(items, precedes)) continue;
     item.key = MakeUniqueOutput(item.key, item.output_index);
-    has_equal_keys = true;
     outputs[item.output_index].expression = item.key;
   }
-  return has_equal_keys;
 }
 
 }  // namespace
@@ -102,17 +100,15 @@ Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
     });
     // ApplyGrouping() recognizes the output of a constant key by its address.
     if (output != outputs.end()) key = output->expression;
-    items.push_back({std::move(key), static_cast<size_t>(output - outputs.begin())});
+    items.push_back({key, key, static_cast<size_t>(output - outputs.begin())});
   }
-  if (SeparateEqualKeys(items, outputs, !select.grouping_sets.empty()) &&
-      !scope.grouping_masks.empty()) {
-    return MakeError(sql_state::kFeatureNotSupported,
-                     "GROUPING with two equal keys in the select list is not supported");
-  }
+  SeparateEqualKeys(items, outputs, !select.grouping_sets.empty());
   std::vector<size_t> key_indexes;
-  for (const auto& [key, output_index] : items) {
-    key_indexes.push_back(FindKey(clauses.group_keys, key));
-    if (key_indexes.back() == clauses.group_keys.size()) clauses.group_keys.push_back(key);
+  for (const GroupingItem& item : items) {
+    key_indexes.push_back(FindKey(clauses.group_keys, item.key));
+    if (key_indexes.back() < clauses.group_keys.size()) continue;
+    clauses.group_keys.push_back(item.key);
+    clauses.written_group_keys.push_back(item.written_key);
   }
   for (const std::vector<size_t>& set : select.grouping_sets) {
     std::vector<bool>& has_key = clauses.grouping_sets.emplace_back(clauses.group_keys.size());
@@ -177,23 +173,29 @@ Status StatementBinder::AddGrouping(Scope& scope, SelectClauses& clauses, BoundQ
     RETURN_IF_ERROR(ApplyGrouping(scope, grouping, *expression));
   }
 
-  for (const AggregateCall& call : scope.aggregates) {
-    // The direct arguments of an ordered-set aggregate have one value per group.
+  Aggregate& aggregate = grouping.aggregate;
+  aggregate.calls = std::move(scope.aggregates);
+  // The direct arguments of an ordered-set aggregate have one value per group.
+  std::vector<ExpressionPtr*> direct_arguments;
+  for (AggregateCall& call : aggregate.calls) {
     for (size_t index = 0;
          call.function.definition->is_ordered_set && index + 1 < call.arguments.size(); ++index) {
-      ExpressionPtr argument = call.arguments[index];
-      RETURN_IF_ERROR(ApplyGrouping(scope, grouping, argument));
-      if (!grouping.has_sets || AreEqual(argument, call.arguments[index])) continue;
-      return MakeError(sql_state::kFeatureNotSupported,
-                       "a direct argument that reads a key of grouping sets is not supported");
+      direct_arguments.push_back(&call.arguments[index]);
+      RETURN_IF_ERROR(ApplyGrouping(scope, grouping, call.arguments[index]));
     }
   }
-  grouping.aggregate.calls = std::move(scope.aggregates);
   ExpressionPtr set_number;
   if (grouping.has_sets) {
     for (NamedExpression& column : output.columns) ClearDomainIfNotNull(column.domain_id);
-    ASSIGN_OR_RETURN(set_number,
-                     ExpandGroupingSets(scope, clauses, grouping.aggregate, output.plan));
+    ASSIGN_OR_RETURN(set_number, ExpandGroupingSets(scope, clauses, aggregate, output.plan));
+  }
+  // They are computed from the input, in which a key is now NULL outside its grouping sets.
+  for (ExpressionPtr* argument : direct_arguments) {
+    *argument = RewriteExpression(*argument, [&](const ExpressionPtr& node) -> ExpressionPtr {
+      if (node->kind != ExpressionKind::kColumn) return nullptr;
+      const auto key = std::ranges::find(aggregate.keys, node->index, &ComputedColumn::column);
+      return key == aggregate.keys.end() ? node : key->expression;
+    });
   }
   AddParent(output.plan, std::move(grouping.aggregate));
   RETURN_IF_ERROR(AddGroupingMasks(scope, clauses, set_number, output.plan));

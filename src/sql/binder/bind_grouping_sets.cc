@@ -116,7 +116,7 @@ Status StatementBinder::AddGroupingMasks(const Scope& scope, const SelectClauses
   for (const PendingGroupingMask& mask : scope.grouping_masks) {
     std::vector<size_t> indexes;
     for (const ExpressionPtr& key : mask.keys) {
-      indexes.push_back(FindKey(clauses.group_keys, key));
+      indexes.push_back(FindKey(clauses.written_group_keys, key));
       if (indexes.back() < clauses.group_keys.size()) continue;
       return MakeError(
           sql_state::kGroupingError,

@@ -230,7 +230,7 @@ Status StatementBinder::ExpandStar(Scope& scope, const ast::ColumnReference& sta
     }
   };
   if (!star.names.empty()) {
-    ASSIGN_OR_RETURN(const Range* range, FindRange(scope, catalog_, star.names));
+    ASSIGN_OR_RETURN(const Range* range, ResolveRange(scope, star.names, position));
     expand(*range);
     return {};
   }

@@ -131,6 +131,12 @@ Status StatementBinder::CheckStoredView(const Relation& view) {
   return ExpandView(scope, view, query);
 }
 
+std::map<uint32_t, RangeUses> StatementBinder::ListRangeUses(const ViewDefinition& view) {
+  tracked_view_ = &view;
+  std::ignore = CheckStoredView({.view = &view});
+  return std::move(range_uses_);
+}
+
 Result<ExpressionPtr> StatementBinder::BindStandalone(const ast::Expression& expression,
                                                       Clause clause, const TableDefinition* table) {
   Scope scope(nullptr);
@@ -155,7 +161,7 @@ ExpressionPtr StatementBinder::AddProjection(const Scope& scope, std::string nam
   ExpressionPtr column = AddColumn(scope, std::move(name), expression->type);
   ColumnInfo& info = columns_.back();
   if (expression->kind == ExpressionKind::kColumn) CopyOrigin(expression->index, info);
-  if (expression->kind == ExpressionKind::kRow) info.row = expression;
+  info.row = FindRowStructure(expression);
   project.columns.push_back({column->index, std::move(expression)});
   return column;
 }

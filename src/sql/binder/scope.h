@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -65,10 +66,13 @@ struct Range {
   std::string name;            // Empty if only its columns are visible: a join without an alias.
   ObjectId schema_id = 0;      // Set if the name may be qualified.
   std::string written_schema;  // Within a view: the qualifier, which may have been renamed since.
+  ast::Position position = 0;  // Of the name of a table or a view.
   NamedExpressions columns;
   // For a table or a view, the fields of a whole-row reference: its current columns under their own
   // names, whatever the column aliases are and whenever an enclosing view was created.
   std::optional<NamedExpressions> row_fields;
+  // In a view: `columns` as they were named when it was created, before any aliases.
+  NamedExpressions original_columns;
   std::optional<NamedExpression> system_column;  // Only its name finds it.
   bool are_columns_visible = true;  // False for the inputs of a join, which need their name.
   bool is_scalar = false;           // A function of one column, which its bare name denotes.
@@ -78,6 +82,12 @@ struct Range {
   ExpressionPtr row_marker;
   bool is_lateral_forbidden = false;
   LockInfo lock_info;
+};
+
+// The column and row references of a view's query that name one Range.
+struct RangeUses {
+  std::set<uint32_t> offsets;
+  bool is_shadowed = false;  // Without its schema, one of them would not find that Range.
 };
 
 struct CommonTableEntry {

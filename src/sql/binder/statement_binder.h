@@ -22,6 +22,8 @@ class StatementBinder {
   Result<BindResult> BindCopy(const ast::Copy& copy);
   Result<BoundView> BindViewDefinition(const ast::CreateView& view);
   Status CheckStoredView(const Relation& view);
+  // By ViewReference::text_offset. The result is incomplete if the query is invalid.
+  std::map<uint32_t, RangeUses> ListRangeUses(const ViewDefinition& view);
   // Column IDs are positions in `table`, which may be null.
   Result<ExpressionPtr> BindStandalone(const ast::Expression& expression, Clause clause,
                                        const TableDefinition* table);
@@ -47,6 +49,13 @@ class StatementBinder {
     ExpressionPtr row;  // For a record: a kRow that has the names and types of its fields.
   };
 
+  // A whole row has its relation's current column names, but a view's text has those of its time.
+  struct FormerFieldNames {
+    const ViewDefinition* view = nullptr;  // The one whose query has the whole-row reference.
+    NamedExpressions original_columns;
+    NamedExpressions aliased_columns;
+  };
+
   struct ColumnUse {
     ColumnId column = 0;
     ast::Position position = 0;
@@ -70,6 +79,8 @@ class StatementBinder {
   // The clauses of a SELECT, between binding and the construction of its plan.
   struct SelectClauses {
     std::vector<ExpressionPtr> group_keys;
+    // The same, except that two keys which name equal outputs are equal.
+    std::vector<ExpressionPtr> written_group_keys;
     std::vector<std::vector<bool>> grouping_sets;  // Whether each set has each key.
     ExpressionPtr having;
     std::optional<std::vector<ExpressionPtr>> distinct_keys;
@@ -128,7 +139,13 @@ class StatementBinder {
   ExpressionResult Bind(Scope& scope, const ast::Subscript& node);
   ExpressionResult Bind(Scope& scope, const ast::FieldSelection& node);
   ExpressionResult Bind(Scope& scope, const ast::DefaultValue& node);
+  // As FindRange(), for the reference at `position`.
+  Result<const Range*> ResolveRange(const Scope& scope, std::span<const std::string> names,
+                                    ast::Position position);
   ExpressionResult BindWholeRow(const Range& range);
+  // Returns a kRow with the fields of `record`, or null if they are unknown.
+  ExpressionPtr FindRowStructure(const ExpressionPtr& record) const;
+  std::optional<size_t> FindField(const ExpressionPtr& row, const std::string& name) const;
   // Binds an operand of IN, BETWEEN, CASE or NULLIF. Returns null for a null `expression`.
   ExpressionResult BindComparedOperand(Scope& scope, const ast::ExpressionPointer& expression);
   ExpressionResult MakeRangeTest(const ExpressionPtr& operand, const ExpressionPtr& lower,
@@ -350,6 +367,8 @@ class StatementBinder {
 
   const ViewDefinition* current_view_ = nullptr;
   const ViewDefinition* tracked_view_ = nullptr;
+  std::map<uint32_t, RangeUses> range_uses_;                      // Of `tracked_view_`.
+  std::map<ExpressionPtr, FormerFieldNames> former_field_names_;  // By kRow.
   int view_expansion_count_ = 0;
   bool checks_view_owners_ = true;
   // For CREATE VIEW: its references, each with the IDs of the relation's columns.

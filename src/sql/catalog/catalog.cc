@@ -7,6 +7,7 @@
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/function_versions.h"
+#include "sql/catalog/system_view_ids.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
 
@@ -172,7 +173,10 @@ Status Catalog::AddEntry(ObjectId id, std::string_view bytes) {
           old.counter_id == sequence->counter_id &&
           (!old.is_cyclic || old.minimum != sequence->minimum || old.maximum != sequence->maximum);
     }
+  } else if (auto* view = std::get_if<ViewDefinition>(&object)) {
+    UpgradeSystemViewIds(*view);
   } else if (auto* table = std::get_if<TableDefinition>(&object)) {
+    UpgradeSystemViewIds(*table);
     for (IndexDefinition& index : table->indexes) {
       if (index.state == BuildState::kValid && UsesChangedFunction(index))
         index.state = BuildState::kStale;

@@ -1,12 +1,9 @@
 #include "sql/catalog/format.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 
 #include "sql/catalog/user_types.h"
 #include "sql/parser/parser.h"
-#include "sql/parser/tokens.h"
 
 namespace snapshard::sql {
 namespace {
@@ -30,38 +27,6 @@ std::string FormatObjectName(const Catalog& catalog, const AccessContext& access
   return std::to_string(id);
 }
 
-// Returns a select list that presents the relation's columns as the view knows them, or an empty
-// string if they are unchanged.
-std::string FormatOriginalColumns(const Relation& relation, const ViewReference& reference) {
-  std::vector<std::string> current_names;
-  if (relation.view != nullptr) {
-    for (const NamedColumn& column : relation.view->columns) current_names.push_back(column.name);
-  } else if (relation.table != nullptr) {
-    for (const ColumnDefinition& column : relation.table->columns) {
-      current_names.push_back(column.is_dropped ? "" : column.name);
-    }
-  } else {
-    return "";
-  }
-  if (current_names == reference.column_names) return "";
-  std::vector<std::string> items;
-  for (size_t index = 0; index < reference.column_names.size(); ++index) {
-    const std::string& original = reference.column_names[index];
-    if (original.empty()) continue;
-    std::string item =
-        current_names[index].empty() ? "NULL" : QuoteIdentifier(current_names[index]);
-    if (current_names[index] != original) item += " AS " + QuoteIdentifier(original);
-    items.push_back(std::move(item));
-  }
-  return fmt::to_string(fmt::join(items, ", "));
-}
-
-// True for every relation to which the view has a whole-row reference.
-bool UsesAllColumns(const ViewReference& reference) {
-  return std::ssize(reference.used_columns) + std::ranges::count(reference.column_names, "") ==
-         std::ssize(reference.column_names);
-}
-
 }  // namespace
 
 std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& access,
@@ -75,35 +40,6 @@ std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& 
         return table.id == 0 ? "VALUE" : QuoteIdentifier(table.columns[position].name);
       },
       settings);
-}
-
-std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
-                            const ViewDefinition& view) {
-  std::vector<RelationReplacement> replacements;
-  replacements.reserve(view.references.size());
-  for (const ViewReference& reference : view.references) {
-    if (const auto type_name = FormatUserTypeOid(catalog, access, reference.relation_id)) {
-      replacements.push_back(
-          {.offset = reference.text_offset, .text = *type_name, .is_name = true});
-      continue;
-    }
-    const Relation relation = catalog.FindRelation(reference.relation_id);
-    std::string text = FormatRelationName(catalog, access, relation);
-    const std::string columns = FormatOriginalColumns(relation, reference);
-    if (!columns.empty() && UsesAllColumns(reference))
-      text += " " + QuoteIdentifier(kWholeRowAlias);
-    if (!columns.empty()) text = fmt::format("(SELECT {} FROM {})", columns, text);
-    const bool needs_alias = !reference.implicit_alias.empty() &&
-                             (!columns.empty() || reference.implicit_alias != relation.GetName());
-    if (needs_alias) text += " " + QuoteIdentifier(reference.implicit_alias);
-    replacements.push_back(
-        {.offset = reference.text_offset,
-         .text = std::move(text),
-         .is_name = columns.empty() && !needs_alias,
-         .implicit_alias = reference.implicit_alias,
-         .schema_name = catalog.Find<SchemaDefinition>(relation.GetOwnedObject().schema_id)->name});
-  }
-  return ReplaceRelationNames(view.query_text, replacements);
 }
 
 bool NeedsDistributionClause(const TableDefinition& table) {

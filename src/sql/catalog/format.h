@@ -14,15 +14,6 @@ std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& 
                                    const TableDefinition& table, const ExpressionPtr& expression,
                                    const SessionSettings& settings = {});
 
-// In a view, a whole-row reference to `(SELECT columns FROM relation "whole row")` denotes the row
-// of the relation, with the columns that the select list omits. FormatViewQuery() prints this form.
-inline constexpr std::string_view kWholeRowAlias = "whole row";
-
-// The view's query as it was written, except that a reference to a relation that has changed since
-// gets the relation's current name, and aliases that restore the original names.
-std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
-                            const ViewDefinition& view);
-
 // Whether DISTRIBUTE BY was written, or CREATE TABLE would now choose another distribution.
 bool NeedsDistributionClause(const TableDefinition& table);
 // False for any other sequence that an identity column owns, such as that of a former serial

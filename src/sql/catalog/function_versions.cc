@@ -7,40 +7,36 @@
 namespace snapshard::sql {
 namespace {
 
-// Whether `argument` depends on a column, or has a string constant that matches `pattern`.
+// False only if `argument` is a constant that does not match `pattern`.
 bool MayMatch(const Expression& argument, const RE2& pattern) {
-  bool may_match = false;
-  VisitExpression(argument, [&](const Expression& node) {
-    may_match |=
-        node.kind == ExpressionKind::kColumn ||
-        (node.kind == ExpressionKind::kConstant && node.value.GetKind() == ValueKind::kArray) ||
-        (node.kind == ExpressionKind::kConstant && node.value.GetKind() == ValueKind::kString &&
-         RE2::PartialMatch(node.value.AsString(), pattern));
-  });
-  return may_match;
+  return argument.kind != ExpressionKind::kConstant ||
+         argument.value.GetKind() != ValueKind::kString ||
+         RE2::PartialMatch(argument.value.AsString(), pattern);
 }
 
 bool HasChangedInVersion1(const Expression& node) {
-  static const LazyRE2 kCharacterClass = {R"(\[:|\\[sSwWyY])"};
   static const LazyRE2 kZoneAbbreviation = {R"((?i)^(?:[^u/]|u[^t/]|ut[^c/])[^/]*$)"};  // Not UTC.
-  if (node.kind == ExpressionKind::kCast) {
-    return node.type.id == TypeId::kInterval || node.type.id == TypeId::kChar ||
-           node.arguments[0]->type.id == TypeId::kChar;
-  }
-  if (node.function.definition == nullptr) return false;
-  const auto is_named = [&](std::initializer_list<std::string_view> names) {
-    return std::ranges::count(names, node.function.definition->name) > 0;
-  };
   const auto& arguments = node.arguments;
-  if (is_named({"~", "~*", "!~", "!~*", "substring"}) ||
-      node.function.definition->name.starts_with("regexp_")) {
-    return GetValueKind(arguments[1]->type) != ValueKind::kInteger &&
-           MayMatch(*arguments[1], *kCharacterClass);
-  }
-  if (is_named({"timezone"})) return MayMatch(*arguments[0], *kZoneAbbreviation);
-  if (is_named({"to_char"})) return !arguments[0]->type.Is(TypeId::kTimestamp);
-  if (is_named({"to_timestamp"})) return arguments.size() == 2;
-  return is_named({"^", "make_timestamptz", "pow", "power", "to_date", "to_number"});
+  if (node.kind != ExpressionKind::kCast && node.function.definition == nullptr) return false;
+  if (std::ranges::any_of(arguments,
+                          [](const auto& argument) { return argument->type.id == TypeId::kChar; }))
+    return true;
+  if (node.kind == ExpressionKind::kCast)
+    return node.type.id == TypeId::kInterval || node.type.id == TypeId::kChar;
+  const std::string& name = node.function.definition->name;
+  const auto is_named = [&](std::initializer_list<std::string_view> names) {
+    return std::ranges::count(names, name) > 0;
+  };
+  if (name == "substring") return GetValueKind(arguments[1]->type) != ValueKind::kInteger;
+  if (name == "timezone") return MayMatch(*arguments[0], *kZoneAbbreviation);
+  if (name == "date_trunc")
+    return arguments.size() == 3 && MayMatch(*arguments[2], *kZoneAbbreviation);
+  if (name == "array_position") return arguments.size() == 3;
+  if (name == "to_char") return !arguments[0]->type.Is(TypeId::kTimestamp);
+  if (name == "to_timestamp") return arguments.size() == 2;
+  return name.starts_with("regexp_") ||
+         is_named({"~", "~*", "!~", "!~*", "^", "date_bin", "make_timestamptz", "pow", "power",
+                   "to_date", "to_number"});
 }
 
 bool HasChangedInVersion2(const Expression& node) {

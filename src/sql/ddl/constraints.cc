@@ -93,20 +93,16 @@ bool IsSatisfiedByMissingValue(const TableDefinition& table, ColumnPosition posi
   return result.IsOk() && (result->IsNull() || result->AsBool());
 }
 
-// Refuses an action that would assign a generated column or one of its inputs.
+// Refuses an action that would assign a generated column.
 Status CheckReferentialActions(const TableDefinition& table, const ForeignKeyDefinition& key) {
   using enum ReferentialAction;
   const bool updates_row = (key.on_update != kNoAction && key.on_update != kRestrict) ||
                            key.on_delete == kSetNull || key.on_delete == kSetDefault;
-  for (ColumnPosition position = 0; position < table.columns.size() && updates_row; ++position) {
-    const ColumnDefinition& column = table.columns[position];
-    if (!column.is_generated) continue;
-    for (const ColumnPosition key_column : key.columns) {
-      if (key_column != position && !UsesColumn(column.default_value, key_column)) continue;
-      return MakeError(sql_state::kFeatureNotSupported,
-                       "a referential action that changes generated column \"{}\" is not supported",
-                       column.name);
-    }
+  for (const ColumnPosition position : key.columns) {
+    if (!updates_row || !table.columns[position].is_generated) continue;
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "a referential action that changes generated column \"{}\" is not supported",
+                     table.columns[position].name);
   }
   return {};
 }

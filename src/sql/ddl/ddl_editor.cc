@@ -162,19 +162,20 @@ Result<const SchemaDefinition*> DdlEditor::ResolveCreationSchema(
 }
 
 Status DdlEditor::CheckRelationNameIsFree(ObjectId schema_id, const std::string& name) const {
-  if (!catalog_->FindRelation(schema_id, name).Exists())
-    return CheckTypeNameIsFree(schema_id, name);
+  if (!catalog_->FindRelation(schema_id, name).Exists()) return {};
   return MakeError(sql_state::kDuplicateTable, "relation \"{}\" already exists", name);
 }
 
 Result<std::optional<OwnedObject>> DdlEditor::PrepareRelation(const ast::QualifiedName& name,
-                                                              bool has_if_not_exists) {
+                                                              bool has_if_not_exists,
+                                                              bool has_row_type) {
   ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveCreationSchema(name));
   if (const Status status = CheckRelationNameIsFree(schema->id, name.name); !status.IsOk()) {
     RETURN_IF_ERROR(SkipOrFail(has_if_not_exists && status.HasCode(sql_state::kDuplicateTable),
                                status.GetError()));
     return std::nullopt;
   }
+  if (has_row_type) RETURN_IF_ERROR(CheckTypeNameIsFree(schema->id, name.name));
   return OwnedObject{AllocateId(), schema->id, name.name, options_.access.role};
 }
 

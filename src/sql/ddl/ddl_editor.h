@@ -82,7 +82,8 @@ class DdlEditor {
   Result<const SchemaDefinition*> ResolveSchema(const std::string& name) const;
   // Returns the header of a new relation, or nothing if it exists and `has_if_not_exists`.
   Result<std::optional<OwnedObject>> PrepareRelation(const ast::QualifiedName& name,
-                                                     bool has_if_not_exists);
+                                                     bool has_if_not_exists,
+                                                     bool has_row_type = true);
   Result<const SchemaDefinition*> ResolveCreationSchema(const ast::QualifiedName& name) const;
   Status CheckRelationNameIsFree(ObjectId schema_id, const std::string& name) const;
   // Requires a relation of that kind that the role owns. With `has_if_exists`, it may not exist.

@@ -165,6 +165,8 @@ Status DdlEditor::RenameObject(const ast::Rename& statement) {
   if (object.kind == ObjectKind::kConstraint) return RenameConstraint(*relation.table, statement);
   OwnedObject header = relation.GetOwnedObject();
   RETURN_IF_ERROR(CheckRelationNameIsFree(header.schema_id, statement.new_name));
+  if (relation.IsTable() || relation.view != nullptr)
+    RETURN_IF_ERROR(CheckTypeNameIsFree(header.schema_id, statement.new_name));
   if (relation.index == nullptr) {
     header.name = statement.new_name;
     StoreObject(relation, header);
@@ -250,6 +252,7 @@ Status DdlEditor::MoveObject(const ast::SetSchema& statement) {
     const Relation moved = catalog_->FindRelation(id);
     OwnedObject header = moved.GetOwnedObject();
     RETURN_IF_ERROR(CheckRelationNameIsFree(schema->id, header.name));
+    if (moved.sequence == nullptr) RETURN_IF_ERROR(CheckTypeNameIsFree(schema->id, header.name));
     header.schema_id = schema->id;
     StoreObject(moved, header);
   }

@@ -26,12 +26,10 @@ Status CheckIndependent(const Catalog& catalog, const Relation& relation) {
   std::string owner;
   if (relation.index != nullptr && relation.index->constraint != IndexConstraint::kNone) {
     owner = fmt::format("constraint {} on table {}", relation.index->name, relation.table->name);
-  } else if (relation.sequence != nullptr && relation.sequence->owning_table_id != 0) {
+  } else if (relation.sequence != nullptr && IsIdentitySequence(catalog, *relation.sequence)) {
     const auto table = catalog.GetTable(relation.sequence->owning_table_id);
     const ColumnDefinition& column = table->columns[relation.sequence->owning_column];
-    if (column.identity != IdentityKind::kNone) {
-      owner = fmt::format("column {} of table {}", column.name, table->name);
-    }
+    owner = fmt::format("column {} of table {}", column.name, table->name);
   }
   if (owner.empty()) return {};
   return Error{.code = sql_state::kDependentObjectsStillExist,

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "sql/binder/view_format.h"
 #include "sql/catalog/format.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/functions/string_functions.h"

@@ -117,7 +117,8 @@ Status DdlEditor::SetSequenceOwner(SequenceDefinition& sequence, const ast::Name
 }
 
 Status DdlEditor::Apply(const ast::CreateSequence& statement) {
-  ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.name, statement.has_if_not_exists));
+  ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.name, statement.has_if_not_exists,
+                                                      /*has_row_type=*/false));
   if (!header) return {};
   SequenceDefinition sequence{*header};
   RETURN_IF_ERROR(ApplySequenceOptions(sequence, statement.options, true));

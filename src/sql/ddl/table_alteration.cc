@@ -146,9 +146,10 @@ Status DdlEditor::AlterColumn(TableDefinition table, ColumnPosition position,
       return SkipOrFail(action.is_conditional, make_state_error("is not an identity column"));
     }
     column.identity = IdentityKind::kNone;
-    column.default_value = nullptr;
+    const ObjectId sequence_id =
+        ListNamedRelations(std::exchange(column.default_value, nullptr))[0];
     StoreTable(table);
-    RemoveOwnedSequences(table.id, position);
+    RemoveObject(sequence_id);
     return CheckDependents("the sequence of column " + column.name, false);
   }
   if (action.kind == ActionKind::kSetDefault) {
@@ -307,7 +308,7 @@ Status DdlEditor::SetColumnType(TableDefinition& table, ColumnPosition position,
                      ConvertToNewType(column.GetWrittenDefault(), column, "default for column"));
   }
   if (column.identity == IdentityKind::kNone) return {};
-  for (const ObjectId id : ListOwnedSequences(table.id, position)) {
+  for (const ObjectId id : ListNamedRelations(column.default_value)) {
     SequenceDefinition sequence = *catalog_->Find<SequenceDefinition>(id);
     RETURN_IF_ERROR(ApplySequenceOptions(sequence, {.type = action.column.type}, false));
     Store(id, sequence);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "runtime/concurrent_tasks.h"
+#include "sql/binder/view_format.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/sequence_state.h"
 #include "sql/ddl/restorable_definition.h"

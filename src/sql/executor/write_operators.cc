@@ -14,6 +14,17 @@ void AssignColumns(std::span<const ColumnSource> values, RowView input, Row& row
   for (const ColumnSource& value : values) row[value.table_column] = input[value.source];
 }
 
+// After an upgrade, the key of a stored row can raise an error. Such a row has no entry in the new
+// storage, and the rebuild succeeds only once the row is deleted or updated.
+Result<std::optional<IndexEntry>> IgnoreStaleKeyError(const IndexDefinition& index,
+                                                      Result<std::optional<IndexEntry>> old_entry) {
+  if (old_entry.IsOk() || !index.NeedsRebuild()) return old_entry;
+  const SqlState code = old_entry.GetStatus().GetError().code;
+  if (!code.GetText().starts_with("22") && code != sql_state::kFeatureNotSupported)
+    return old_entry;
+  return std::optional<IndexEntry>();
+}
+
 // Writes the entries of secondary indexes.
 class EntryWriter {
  public:
@@ -351,8 +362,9 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
       std::optional<IndexEntry> old_entry;
       std::optional<IndexEntry> new_entry;
       if (has_old_row) {
-        CO_ASSIGN_OR_RETURN(old_entry,
-                            table.ComputeEntry(index, old_row_, old_key, state_.context));
+        CO_ASSIGN_OR_RETURN(
+            old_entry, IgnoreStaleKeyError(
+                           index, table.ComputeEntry(index, old_row_, old_key, state_.context)));
       }
       if (has_new_row) {
         CO_ASSIGN_OR_RETURN(new_entry, table.ComputeEntry(index, row_, key_, state_.context));
@@ -381,9 +393,10 @@ class WriteEntryOperator final : public PerRowOperator<physical::WriteEntry> {
     const IndexDefinition& index = *table.GetDefinition().FindIndex(operation_.index_id);
     row_.resize(table.GetDefinition().columns.size());
     AssignColumns(operation_.values, row, row_);
-    CO_ASSIGN_OR_RETURN(
-        const std::optional<IndexEntry> entry,
-        table.ComputeEntry(index, row_, row[operation_.key].AsString(), state_.context));
+    auto result = table.ComputeEntry(index, row_, row[operation_.key].AsString(), state_.context);
+    if (operation_.action == EntryAction::kDelete)
+      result = IgnoreStaleKeyError(index, std::move(result));
+    CO_ASSIGN_OR_RETURN(const std::optional<IndexEntry> entry, std::move(result));
     if (!entry) co_return true;
     const EntryWriter writer(table, index, state_);
     switch (operation_.action) {

@@ -19,6 +19,8 @@ struct Token {
   uint32_t offset = 0;
   std::string_view text;
   int parenthesis_depth = 0;  // A parenthesis has the depth outside it.
+  bool is_word = false;       // An identifier or a keyword.
+  bool can_be_alias = false;
 
   bool Is(std::string_view word) const {
     return std::ranges::equal(text, word, {},
@@ -40,7 +42,12 @@ std::vector<Token> ScanTokens(std::string_view text) {
       // The end of a U&"..." token can precede its start.
       const auto spelling = text.substr(token->start, std::max(token->end - token->start, 0));
       if (spelling == ")") --depth;
-      tokens.push_back({static_cast<uint32_t>(token->start), spelling, depth});
+      const bool is_word = token->token == PG_QUERY__TOKEN__IDENT ||
+                           token->token == PG_QUERY__TOKEN__UIDENT ||
+                           token->keyword_kind != PG_QUERY__KEYWORD_KIND__NO_KEYWORD;
+      tokens.push_back(
+          {static_cast<uint32_t>(token->start), spelling, depth, is_word,
+           is_word && token->keyword_kind <= PG_QUERY__KEYWORD_KIND__COL_NAME_KEYWORD});
       if (spelling == "(") ++depth;
     }
     pg_query__scan_result__free_unpacked(result, nullptr);
@@ -91,11 +98,10 @@ class QueryRewriter {
  public:
   explicit QueryRewriter(std::string_view text) : text_(text), tokens_(ScanTokens(text)) {}
 
+  std::string ReadLastName(uint32_t offset) const { return ParseName(FindName(offset).second); }
+
   void ReplaceName(const RelationReplacement& replacement) {
-    size_t first =
-        std::ranges::lower_bound(tokens_, replacement.offset, {}, &Token::offset) - tokens_.begin();
-    size_t last = first;
-    while (IsToken(last + 1, ".")) last += 2;
+    auto [first, last] = FindName(replacement.offset);
     std::string text = replacement.text;
     if (!replacement.is_name) {
       // Without inheritance, ONLY and * have no effect.
@@ -115,29 +121,42 @@ class QueryRewriter {
     edits_[first] = {last, std::move(text)};
   }
 
-  // `schema.name.column` requires a relation of that schema and name that has no alias.
-  void RemoveStaleQualifiers(const std::vector<RelationReplacement>& replacements) {
-    std::map<std::string, std::set<std::string>> valid_schemas_by_name;
-    for (const RelationReplacement& replacement : replacements) {
-      std::set<std::string>& schemas = valid_schemas_by_name[replacement.implicit_alias];
-      if (replacement.is_name) schemas.insert(replacement.schema_name);
-    }
-    for (size_t first = 0; first < tokens_.size(); ++first) {
-      if (const auto edit = edits_.find(first); edit != edits_.end()) {
-        first = edit->second.last_token;
-        continue;
+  void ReplaceQualifiers(const RelationReplacement& replacement) {
+    for (const uint32_t offset : replacement.qualifier_offsets) {
+      const auto [first, last] = FindName(offset);
+      if (last >= first + 4) {
+        edits_[first] = {last - 2, replacement.long_qualifier};
+      } else if (!replacement.short_qualifier.empty()) {
+        edits_[first] = {first, replacement.short_qualifier};
       }
-      size_t last = first;
-      while (IsToken(last + 1, ".")) last += 2;
-      if (last >= first + 4 && !IsToken(last + 1, "(")) {
-        const auto schemas = valid_schemas_by_name.find(ParseName(last - 2));
-        if (schemas != valid_schemas_by_name.end() &&
-            !schemas->second.contains(ParseName(last - 4))) {
-          edits_[first] = {last - 2, QuoteIdentifier(schemas->first)};
-        }
-      }
-      first = last;
     }
+  }
+
+  ColumnSyntax AnalyzeColumnSyntax(const std::vector<uint32_t>& relation_offsets) const {
+    ColumnSyntax syntax;
+    std::vector<size_t> openings;  // The parentheses that are not closed yet.
+    size_t last_join = 0;
+    for (size_t index = 0; index < tokens_.size(); ++index) {
+      const Token& token = tokens_[index];
+      syntax.has_star |= token.Is("table") || (token.Is("*") && !IsToken(index - 1, "("));
+      if (IsToken(index - 1, ".")) continue;
+      if (token.is_word) syntax.unqualified_names.insert(ParseName(index));
+      syntax.has_implicit_matching |= token.Is("natural");
+      if (token.Is("join")) last_join = index;
+      if (token.Is("(")) openings.push_back(index);
+      if (!token.Is(")")) continue;
+      syntax.has_implicit_matching |= last_join > openings.back() &&
+                                      !IsToken(openings.back() + 1, "select") &&
+                                      FindAlias(index + 1);
+      openings.pop_back();
+    }
+    for (const uint32_t offset : relation_offsets) {
+      const auto [first, last] = FindName(offset);
+      const bool has_suffix = IsToken(last + 1, "*") || IsToken(first - 2, "only");
+      const std::optional<size_t> alias = FindAlias(has_suffix ? last + 2 : last + 1);
+      syntax.has_implicit_matching |= alias && IsToken(*alias + 1, "(");
+    }
+    return syntax;
   }
 
   std::string GetText() const {
@@ -161,6 +180,22 @@ class QueryRewriter {
     return index < tokens_.size() && tokens_[index].Is(word);
   }
 
+  // Returns the first and the last token of the possibly qualified name at `offset`.
+  std::pair<size_t, size_t> FindName(uint32_t offset) const {
+    const size_t first =
+        std::ranges::lower_bound(tokens_, offset, {}, &Token::offset) - tokens_.begin();
+    size_t last = first;
+    while (IsToken(last + 1, ".")) last += 2;
+    return {first, last};
+  }
+
+  // Returns the index of the name, if `[AS] name` starts at `index`.
+  std::optional<size_t> FindAlias(size_t index) const {
+    if (IsToken(index, "as")) ++index;
+    if (index < tokens_.size() && tokens_[index].can_be_alias) return index;
+    return std::nullopt;
+  }
+
   size_t GetEndOffset(size_t index) const {
     const Token& token = tokens_[index];
     if (!Token{.text = text_.substr(token.offset, 3)}.Is("u&\"")) {
@@ -174,8 +209,10 @@ class QueryRewriter {
   std::string ParseName(size_t index) const {
     const size_t offset = tokens_[index].offset;
     const std::string_view text = text_.substr(offset, GetEndOffset(index) - offset);
-    // After a dot, a reserved keyword needs no quotes.
-    return ParseColumnName(text).value_or(absl::AsciiStrToLower(std::string(text)));
+    constexpr size_t kMaxKeywordSize = 32;  // After a dot, a reserved keyword needs no quotes.
+    if (text.size() <= kMaxKeywordSize && text.find('"') == std::string_view::npos)
+      return absl::AsciiStrToLower(std::string(text));
+    return ParseColumnName(text).value_or("");
   }
 
   std::string_view text_;
@@ -226,11 +263,28 @@ size_t GetLiteralSize(std::string_view query_text, uint32_t offset) {
   return text.find_last_not_of(" \t\r\n") + 1;
 }
 
+std::vector<std::string> ReadRelationNames(std::string_view query_text,
+                                           const std::vector<uint32_t>& offsets) {
+  if (offsets.empty()) return {};
+  const QueryRewriter rewriter(query_text);
+  std::vector<std::string> names;
+  names.reserve(offsets.size());
+  for (const uint32_t offset : offsets) names.push_back(rewriter.ReadLastName(offset));
+  return names;
+}
+
+ColumnSyntax AnalyzeColumnSyntax(std::string_view query_text,
+                                 const std::vector<uint32_t>& relation_offsets) {
+  return QueryRewriter(query_text).AnalyzeColumnSyntax(relation_offsets);
+}
+
 std::string ReplaceRelationNames(std::string_view query_text,
                                  const std::vector<RelationReplacement>& replacements) {
   QueryRewriter rewriter(query_text);
-  for (const RelationReplacement& replacement : replacements) rewriter.ReplaceName(replacement);
-  rewriter.RemoveStaleQualifiers(replacements);
+  for (const RelationReplacement& replacement : replacements) {
+    rewriter.ReplaceName(replacement);
+    rewriter.ReplaceQualifiers(replacement);
+  }
   return rewriter.GetText();
 }
 

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,17 +29,33 @@ std::optional<uint32_t> FindViewQueryOffset(std::string_view statement_text);
 // Returns the size of the string literal at `offset` in `query_text`, with any comment after it.
 size_t GetLiteralSize(std::string_view query_text, uint32_t offset);
 
+// Returns the last part of the possibly qualified name at each of `offsets`.
+std::vector<std::string> ReadRelationNames(std::string_view query_text,
+                                           const std::vector<uint32_t>& offsets);
+
+// What in a query can be affected by a column that it does not use. Each member errs towards more.
+struct ColumnSyntax {
+  std::set<std::string> unqualified_names;  // Including keywords.
+  bool has_star = false;                    // Or TABLE.
+  bool has_implicit_matching =
+      false;  // NATURAL, the alias of a join, or column aliases of a relation.
+};
+
+ColumnSyntax AnalyzeColumnSyntax(std::string_view query_text,
+                                 const std::vector<uint32_t>& relation_offsets);
+
 struct RelationReplacement {
   uint32_t offset = 0;  // Of the possibly qualified name in the query.
   std::string text;
   // Whether `text` is only a name, rather than a subquery or a name with an alias.
   bool is_name = true;
-  std::string implicit_alias;  // As in ViewReference.
-  std::string schema_name;     // The relation's current one.
+  std::set<uint32_t> qualifier_offsets;  // Of the column and row references that name the relation.
+  std::string long_qualifier;            // Replaces `schema.name` in them.
+  std::string short_qualifier;           // Replaces `name` in them, unless it is empty.
 };
 
 // Replaces relation names in a query, and rewrites the syntax that would not accept the result:
-// `TABLE name`, `ONLY name`, `name *` and `schema.name.column`.
+// `TABLE name`, `ONLY name` and `name *`.
 std::string ReplaceRelationNames(std::string_view query_text,
                                  const std::vector<RelationReplacement>& replacements);
 

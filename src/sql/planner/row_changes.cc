@@ -41,16 +41,18 @@ void AddEntryWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change,
   const bool has_plain_keys =
       !index.predicate &&
       std::ranges::all_of(index.keys, [](const IndexKey& key) { return !!key.GetColumn(); });
-  const ExpressionPtr guard =
-      MakeGuard({is_deletion ? change.is_update : nullptr,
-                 has_plain_keys ? MakeChangeCondition(builder, change, positions) : nullptr,
-                 index.predicate ? BindToColumns(index.predicate, row.columns) : nullptr});
-  RunOnGroups(builder, plan, GetRowRoute(builder, table, row, &index), guard, ApplyKind::kEffect,
-              [&](Subplan& rows) {
-                builder.AddNode(rows,
-                                physical::WriteEntry{action, StoredTable(table), index.id, *row.key,
-                                                     MakeColumnSources(row, positions)});
-              });
+  // Only WriteEntry tolerates an error in the old key of a stale index, so every group computes it.
+  const bool is_broadcast = is_deletion && index.NeedsRebuild();
+  const ExpressionPtr guard = MakeGuard(
+      {is_deletion ? change.is_update : nullptr,
+       has_plain_keys ? MakeChangeCondition(builder, change, positions) : nullptr,
+       index.predicate && !is_broadcast ? BindToColumns(index.predicate, row.columns) : nullptr});
+  const Route route =
+      is_broadcast ? Route{RouteKind::kEveryReplica} : GetRowRoute(builder, table, row, &index);
+  RunOnGroups(builder, plan, route, guard, ApplyKind::kEffect, [&](Subplan& rows) {
+    builder.AddNode(rows, physical::WriteEntry{action, StoredTable(table), index.id, *row.key,
+                                               MakeColumnSources(row, positions)});
+  });
 }
 
 }  // namespace

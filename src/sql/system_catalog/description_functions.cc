@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/view_format.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/function_set.h"

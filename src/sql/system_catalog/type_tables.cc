@@ -86,7 +86,7 @@ void WriteDomainConstraints(RowWriter& writer) {
            {"conname", check.name},
            {"connamespace", type->schema_id},
            {"contype", "c"},
-           {"convalidated", true},
+           {"convalidated", check.state == BuildState::kValid},
            {"contypid", type->id},
            {"conbin", FormatDomainExpression(writer, type->MakeValueTable(), check.condition)}});
     }

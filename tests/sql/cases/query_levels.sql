@@ -87,7 +87,6 @@ SELECT array_agg(gen_random_uuid()) = array_agg(gen_random_uuid()) FROM payments
 SELECT array_agg(gen_random_uuid()) OVER () = array_agg(gen_random_uuid()) OVER () FROM payments;
 SELECT percentile_disc(amount / 10.0) WITHIN GROUP (ORDER BY id) FROM payments;
 SELECT percentile_disc(merchant / 20.0) WITHIN GROUP (ORDER BY id) FROM payments GROUP BY merchant;
--- expect: 0A000
 SELECT percentile_disc(merchant / 20.0) WITHIN GROUP (ORDER BY id) FROM payments GROUP BY ROLLUP (merchant);
 
 -- RANGE frames at the limits of their types.
@@ -106,3 +105,22 @@ SELECT x, count(*) OVER (ORDER BY x RANGE BETWEEN 1e308 PRECEDING AND 1e308 FOLL
 SELECT ${aggregate_key}, count(*) FROM generate_series(1, 2) x GROUP BY 1;
 SELECT max(x) IN (SELECT 1) FROM generate_series(1, 2) x GROUP BY 1;
 SELECT count(*) FROM (SELECT random() AS x, random() AS y FROM generate_series(1, 2) GROUP BY 1, 2) drawn WHERE x = y;
+-- GROUPING reads the first equal key of GROUP BY, and a direct argument is NULL outside its grouping sets.
+CREATE TABLE fractions (id int PRIMARY KEY, fraction float8, amount int);
+INSERT INTO fractions SELECT g, g % 3 / 2.0, g * g FROM generate_series(1, 12) g;
+-- let sets: ROLLUP (p, q) ; ROLLUP (q, p) ; CUBE (p, q) ; GROUPING SETS (q, p, ()) ; p, ROLLUP (q)
+SELECT fraction AS p, fraction AS q, GROUPING(fraction), count(*) FROM fractions GROUP BY ${sets};
+SELECT fraction + 1 AS p, fraction + 1 AS q FROM fractions GROUP BY ${sets} HAVING GROUPING(fraction + 1) = 0;
+SELECT fraction, percentile_disc(fraction) WITHIN GROUP (ORDER BY amount) FROM fractions GROUP BY ROLLUP (fraction);
+SELECT fraction, id % 2, percentile_cont(coalesce(fraction, 0.25)) WITHIN GROUP (ORDER BY amount + fraction), sum(fraction) FROM fractions GROUP BY CUBE (fraction, id % 2);
+SELECT percentile_cont(coalesce(fraction, 0.25)) WITHIN GROUP (ORDER BY amount) FROM fractions WHERE id < 0 GROUP BY ROLLUP (fraction);
+-- A field of a whole row in a view follows its column.
+CREATE VIEW row_fields AS SELECT (x).id, (x).amount, (y).id AS other_id FROM (SELECT f AS x, g AS y FROM fractions f LEFT JOIN fractions g ON g.id = f.id + 6) s;
+TABLE row_fields;
+ALTER TABLE fractions RENAME amount TO total;
+TABLE row_fields;
+ALTER TABLE fractions RENAME id TO amount;
+ALTER TABLE fractions RENAME total TO id;
+TABLE row_fields;
+CREATE VIEW aliased_fields AS SELECT (x).a, (x).id FROM (SELECT r AS x FROM (SELECT id AS a, amount AS id FROM fractions) r) s;
+TABLE aliased_fields;

@@ -1,0 +1,129 @@
+#include "sql/binder/view_format.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/catalog/user_types.h"
+#include "sql/parser/parser.h"
+#include "sql/parser/tokens.h"
+
+namespace snapshard::sql {
+namespace {
+
+// As ViewReference::column_names.
+std::vector<std::string> ListColumnNames(const Relation& relation, const ViewReference& reference) {
+  std::vector<std::string> names;
+  if (relation.view != nullptr) {
+    for (const NamedColumn& column : relation.view->columns) names.push_back(column.name);
+  } else if (relation.table != nullptr) {
+    for (const ColumnDefinition& column : relation.table->columns)
+      names.push_back(column.is_dropped ? "" : column.name);
+  } else {
+    names = reference.column_names;
+  }
+  return names;
+}
+
+// Whether the query may have another meaning if the relation's columns have `current_names`.
+bool NeedsOriginalColumns(const std::vector<std::string>& current_names,
+                          const ViewReference& reference, const ColumnSyntax& syntax) {
+  const std::vector<std::string>& original_names = reference.column_names;
+  if (current_names == original_names) return false;
+  const bool uses_all_columns =
+      std::ssize(reference.used_columns) + std::ranges::count(original_names, "") ==
+      std::ssize(original_names);
+  if (syntax.has_implicit_matching || (syntax.has_star && uses_all_columns)) return true;
+  for (ColumnPosition position = 0; position < current_names.size(); ++position) {
+    const std::string original = position < original_names.size() ? original_names[position] : "";
+    if (original != current_names[position] &&
+        (std::ranges::count(reference.used_columns, position) > 0 ||
+         syntax.unqualified_names.contains(original) ||
+         syntax.unqualified_names.contains(current_names[position]))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns a select list that presents the relation's columns as the view knows them.
+std::string FormatOriginalColumns(const std::vector<std::string>& current_names,
+                                  const ViewReference& reference) {
+  std::vector<std::string> items;
+  for (size_t index = 0; index < reference.column_names.size(); ++index) {
+    const std::string& original = reference.column_names[index];
+    if (original.empty()) continue;
+    std::string item =
+        current_names[index].empty() ? "NULL" : QuoteIdentifier(current_names[index]);
+    if (current_names[index] != original) item += " AS " + QuoteIdentifier(original);
+    items.push_back(std::move(item));
+  }
+  return fmt::to_string(fmt::join(items, ", "));
+}
+
+// An alias cannot be qualified, so the relation's written name serves only if it is unambiguous.
+std::string ChooseAlias(const ViewDefinition& view, const ViewReference& reference,
+                        const RangeUses& uses) {
+  const auto has_same_name = [&](const ViewReference& other) {
+    return other.implicit_alias == reference.implicit_alias &&
+           other.relation_id != reference.relation_id;
+  };
+  if (!uses.is_shadowed && std::ranges::none_of(view.references, has_same_name))
+    return reference.implicit_alias;
+  for (size_t number = &reference - view.references.data() + 1;; number += view.references.size()) {
+    std::string alias = fmt::format("relation {}", number);
+    if (view.query_text.find(QuoteIdentifier(alias)) == std::string::npos) return alias;
+  }
+}
+
+}  // namespace
+
+std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
+                            const ViewDefinition& view) {
+  std::vector<uint32_t> offsets;
+  offsets.reserve(view.references.size());
+  for (const ViewReference& reference : view.references) offsets.push_back(reference.text_offset);
+  const ColumnSyntax syntax = AnalyzeColumnSyntax(view.query_text, offsets);
+  auto uses_by_offset = StatementBinder({catalog, access}).ListRangeUses(view);
+  std::vector<RelationReplacement> replacements;
+  replacements.reserve(view.references.size());
+  for (const ViewReference& reference : view.references) {
+    RelationReplacement& replacement = replacements.emplace_back();
+    replacement.offset = reference.text_offset;
+    if (const auto type_name = FormatUserTypeOid(catalog, access, reference.relation_id)) {
+      replacement.text = *type_name;
+      continue;
+    }
+    const Relation relation = catalog.FindRelation(reference.relation_id);
+    const RangeUses& uses = uses_by_offset[reference.text_offset];
+    const std::string qualified_name = fmt::format(
+        "{}.{}",
+        QuoteIdentifier(catalog.Find<SchemaDefinition>(relation.GetOwnedObject().schema_id)->name),
+        QuoteIdentifier(relation.GetName()));
+    // A WITH query would hide a relation of its name.
+    replacement.text = syntax.unqualified_names.contains("with")
+                           ? qualified_name
+                           : FormatRelationName(catalog, access, relation);
+    replacement.qualifier_offsets = uses.offsets;
+    replacement.long_qualifier = qualified_name;
+    const std::vector<std::string> current_names = ListColumnNames(relation, reference);
+    if (NeedsOriginalColumns(current_names, reference, syntax)) {
+      replacement.text =
+          fmt::format("(SELECT {} FROM {} {})", FormatOriginalColumns(current_names, reference),
+                      replacement.text, QuoteIdentifier(kWholeRowAlias));
+      replacement.is_name = false;
+    }
+    if (reference.implicit_alias.empty() ||
+        (replacement.is_name && reference.implicit_alias == relation.GetName())) {
+      continue;
+    }
+    replacement.long_qualifier = replacement.short_qualifier =
+        QuoteIdentifier(ChooseAlias(view, reference, uses));
+    replacement.text += " " + replacement.short_qualifier;
+    replacement.is_name = false;
+  }
+  return ReplaceRelationNames(view.query_text, replacements);
+}
+
+}  // namespace snapshard::sql
