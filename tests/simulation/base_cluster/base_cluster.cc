@@ -1,6 +1,8 @@
 #include "simulation/base_cluster/base_cluster.h"
 
+#include <algorithm>
 #include <functional>
+#include <ranges>
 
 #include "datanode/data_node.h"
 #include "manager/manager.h"
@@ -96,18 +98,19 @@ Status BaseCluster::PollUntilOk(Function<Status()> check, Duration timeout) {
   }
 }
 
-Status BaseCluster::WaitForCleanup(bool expects_no_rows) {
+Status BaseCluster::WaitForCleanup(Function<bool(std::string_view key) const> is_dropped) {
   const auto check_members = [&]() -> Status {
     for (const SimulatedNode* node : deployment.GetNodes()) {
       if (node->GetId().role == NodeRole::kCoordinator) continue;
-      RETURN_IF_ERROR(CheckMemberCleanup(node->GetId(), expects_no_rows));
+      RETURN_IF_ERROR(CheckMemberCleanup(node->GetId(), is_dropped));
     }
     return {};
   };
   return PollUntilOk(check_members, kCleanupTimeout);
 }
 
-Status BaseCluster::CheckMemberCleanup(NodeId node_id, bool expects_no_rows) const {
+Status BaseCluster::CheckMemberCleanup(
+    NodeId node_id, const Function<bool(std::string_view key) const>& is_dropped) const {
   if (deployment.GetState(node_id).value_or(MemberState::kRecovering) == MemberState::kRecovering) {
     return MakeViolation("cleanup: {} does not recover", node_id.GetName());
   }
@@ -124,7 +127,7 @@ Status BaseCluster::CheckMemberCleanup(NodeId node_id, bool expects_no_rows) con
     return MakeViolation("cleanup: {} keeps superseded versions", node_id.GetName());
   }
   const auto rows = ReadKeyspace(node_id, Keyspace::kRows);
-  if (expects_no_rows && !rows.empty()) {
+  if (std::ranges::any_of(rows | std::views::keys, std::cref(is_dropped))) {
     return MakeViolation("cleanup: {} keeps rows of dropped storage", node_id.GetName());
   }
   if (rows == ReadKeyspace(GetDataNodeId(node_id.group, 0), Keyspace::kRows)) return {};

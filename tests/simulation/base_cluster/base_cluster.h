@@ -51,8 +51,9 @@ class BaseCluster {
   // Simulation::RunUntil(), it calls `check` only every 100 ms.
   Status PollUntilOk(Function<Status()> check, Duration timeout);
   // Requires that the faults and the clients have ended. Waits until every member has recovered, no
-  // transaction or old version is left, and the members of each group store the same rows.
-  Status WaitForCleanup(bool expects_no_rows = false);
+  // transaction or old version is left, the members of each group store the same rows, and
+  // `is_dropped` is false for each of their keys.
+  Status WaitForCleanup(Function<bool(std::string_view key) const> is_dropped);
 
   Simulation simulation;
   Deployment deployment;
@@ -70,7 +71,8 @@ class BaseCluster {
 
   Result<std::unique_ptr<Application>> OpenNode(NodeEnvironment& environment,
                                                 const ReplicationOptions& options);
-  Status CheckMemberCleanup(NodeId node_id, bool expects_no_rows) const;
+  Status CheckMemberCleanup(NodeId node_id,
+                            const Function<bool(std::string_view key) const>& is_dropped) const;
 
   const ClusterOptions options_;
 };

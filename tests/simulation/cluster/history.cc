@@ -61,6 +61,10 @@ class HistoryChecker {
     for (const AttemptRecord& attempt : history_.attempts) {
       if (!values.insert(attempt.id).second) Report("P4: ID {} was issued twice", attempt.id);
     }
+    values.clear();
+    for (const uint64_t value : history_.counter_values) {
+      if (!values.insert(value).second) Report("P4: counter value {} was issued twice", value);
+    }
   }
 
   void CheckSnapshotOrder() {

@@ -53,6 +53,8 @@ struct History {
   EventNumber AddEvent() { return ++event_count; }
 
   std::deque<AttemptRecord> attempts;
+  // What a counter returned to the calls that each advanced it by 1.
+  std::vector<uint64_t> counter_values;
   // Those that a client can detect by itself.
   std::vector<std::string> violations;
   EventNumber event_count = 0;

@@ -81,6 +81,7 @@ TEST(HistoryTest, RejectsEachViolation) {
          history.attempts[1].effects.writes[kDefinitionKey] = Row();
        }},
       {"P4: ID 2 was issued twice", [](History& history) { history.attempts[2].id = 2; }},
+      {"P4: counter value 7", [](History& history) { history.counter_values = {7, 8, 7}; }},
       {"P4: snapshots 2 and 3 contradict",
        [](History& history) { history.attempts[2].snapshot = Snapshot(3, 4, {1, 3}); }},
       {"P4: transaction 3 has an older snapshot",

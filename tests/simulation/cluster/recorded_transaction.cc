@@ -74,10 +74,11 @@ void RecordedTransaction::StartRecord(EventNumber begin_call) {
   const std::optional<Row> row =
       definition == nullptr ? std::nullopt : std::optional(*Decode<Row>(definition->bytes));
   RecordRead(kDefinitionKey, row);
+  item_storage_id_ = row ? row->balance : kAccountStorageId + 1;
 }
 
 Task<Status> RecordedTransaction::Execute(std::vector<Operation> operations, bool is_final) {
-  PointArguments arguments{record_->id, transaction_->StartCommand()};
+  PointArguments arguments{record_->id, transaction_->StartCommand(), item_storage_id_};
   std::ranges::sort(operations, {}, &Operation::key);
   std::vector<std::unique_ptr<ResultStream>> streams;
   // After an error, half of the transactions cancel their last request first.
@@ -140,7 +141,8 @@ void RecordedTransaction::RecordObservations(const ResultChunk& chunk) {
 
 Task<Result<int64_t>> RecordedTransaction::Scan(GroupId group, ScanOptions options) {
   std::map<RowKey, Row> rows;
-  CO_RETURN_IF_ERROR(co_await ScanStorage(group, options, rows));
+  CO_RETURN_IF_ERROR(co_await ScanStorage(group, kAccountStorageId, options, rows));
+  CO_RETURN_IF_ERROR(co_await ScanStorage(group, item_storage_id_, options, rows));
   record_->has_unlocked_read = true;
   int64_t total = 0;
   for (RowKey key{group, 0}; key.index < kKeyCountPerGroup; ++key.index) {
@@ -150,12 +152,13 @@ Task<Result<int64_t>> RecordedTransaction::Scan(GroupId group, ScanOptions optio
   co_return total;
 }
 
-Task<Status> RecordedTransaction::ScanStorage(GroupId group, ScanOptions options,
-                                              std::map<RowKey, Row>& rows) {
+Task<Status> RecordedTransaction::ScanStorage(GroupId group, StorageId storage_id,
+                                              ScanOptions options, std::map<RowKey, Row>& rows) {
   const std::unique_ptr<ResultStream> stream = transaction_->Execute(
       {.group = group,
        .code = GetCode(options.is_large ? FragmentType::kLargeScan : FragmentType::kSmallScan),
-       .arguments = Encode(ScanArguments{group, options.chunk_row_count, options.is_reverse}),
+       .arguments =
+           Encode(ScanArguments{group, storage_id, options.chunk_row_count, options.is_reverse}),
        .command_id = transaction_->StartCommand()});
   while (true) {
     CO_ASSIGN_OR_RETURN(const ResultChunk chunk, co_await stream->ReadChunk());
@@ -183,10 +186,20 @@ void RecordedTransaction::RecordRead(RowKey key, const std::optional<Row>& row) 
 }
 
 void RecordedTransaction::ChangeSchema(SchemaChange type) {
-  const Row definition{.writer_id = record_->id};
+  Row definition{.balance = item_storage_id_, .writer_id = record_->id};
   CatalogChange change;
+  // A truncation is recorded as the deletion of every item, which no write may be concurrent with.
   record_->has_scanned_table = type != SchemaChange::kDefinitionOnly;
   if (record_->has_scanned_table) change.consumed_table_ids = {kTableId};
+  if (type == SchemaChange::kTruncateItems) {
+    change.dropped_storage_ids = {item_storage_id_};
+    ++definition.balance;
+    for (GroupId group = 0; group < transaction_->GetGroupCount(); ++group) {
+      for (uint8_t index = kAccountCountPerGroup; index < kKeyCountPerGroup; ++index) {
+        record_->effects.writes[{group, index}] = std::nullopt;
+      }
+    }
+  }
   change.definitions[kTableId] = Encode(definition);
   transaction_->SetCatalogChange(std::move(change));
   record_->effects.writes[kDefinitionKey] = definition;

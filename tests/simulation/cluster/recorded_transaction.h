@@ -27,6 +27,7 @@ struct ScanOptions {
 enum class SchemaChange : uint8_t {
   kDefinitionOnly,
   kBackfill,  // Depends on the rows as of its snapshot.
+  kTruncateItems,
 };
 
 // A transaction that records what it does and sees in the history. It also checks that it reads its
@@ -67,7 +68,8 @@ class RecordedTransaction {
   void StartRecord(EventNumber begin_call);
   std::unique_ptr<ResultStream> SendRequest(const PointArguments& arguments, bool is_final);
   // Records the rows, and adds them to `rows`.
-  Task<Status> ScanStorage(GroupId group, ScanOptions options, std::map<RowKey, Row>& rows);
+  Task<Status> ScanStorage(GroupId group, StorageId storage_id, ScanOptions options,
+                           std::map<RowKey, Row>& rows);
   Task<Status> ReadObservations(const std::vector<std::unique_ptr<ResultStream>>& streams);
   void RecordObservations(const ResultChunk& chunk);
   void RecordRead(RowKey key, const std::optional<Row>& row);
@@ -75,6 +77,8 @@ class RecordedTransaction {
   const Client client_;
   std::unique_ptr<Transaction> transaction_;
   AttemptRecord* record_ = nullptr;
+  // The table's definition holds this as its balance.
+  StorageId item_storage_id_ = 0;
   bool splits_requests_ = false;
 };
 

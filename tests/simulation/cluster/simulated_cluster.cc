@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/key_range.h"
+
 namespace snapshard::simulation {
 namespace {
 
@@ -176,6 +178,12 @@ Status SimulatedCluster::CheckOutcomesSettle() {
   return {};
 }
 
-Status SimulatedCluster::CheckCleanupResumes() { return WaitForCleanup(); }
+Status SimulatedCluster::CheckCleanupResumes() {
+  // The first read of an attempt is the table's definition.
+  const StorageId item_storage_id = history.attempts.back().reads.front().second->balance;
+  const KeyRange truncated_range{GetStorageRange(kAccountStorageId).end,
+                                 GetStorageRange(item_storage_id).begin};
+  return WaitForCleanup([&](std::string_view key) { return Contains(truncated_range, key); });
+}
 
 }  // namespace snapshard::simulation

@@ -10,7 +10,6 @@ namespace snapshard::simulation {
 namespace {
 
 constexpr size_t kOperationCountPerChunk = 5;
-constexpr StorageId kStorageId = 1;
 
 std::optional<Row> DecodeRow(std::optional<std::string_view> value) {
   return value ? std::optional(*Decode<Row>(*value)) : std::nullopt;
@@ -32,8 +31,11 @@ class PointExecution final : public FragmentExecution {
         std::min(next_index_ + kOperationCountPerChunk, arguments_.operations.size());
     for (; next_index_ < end_index; ++next_index_) {
       const Operation& operation = arguments_.operations[next_index_];
+      const StorageId storage_id = operation.key.index < kAccountCountPerGroup
+                                       ? kAccountStorageId
+                                       : arguments_.item_storage_id;
       const std::string key =
-          GetStorageRange(kStorageId).begin + static_cast<char>(operation.key.index);
+          GetStorageRange(storage_id).begin + static_cast<char>(operation.key.index);
       if (operation.type == OperationType::kRead) {
         CO_ASSIGN_OR_RETURN(const auto value, co_await access_.Read(key));
         observations_.push_back({operation.key, DecodeRow(value)});
@@ -92,7 +94,7 @@ class ScanExecution final : public FragmentExecution {
  public:
   ScanExecution(ScanArguments arguments, uint64_t skipped_row_count, ShardAccess& access)
       : arguments_(arguments), skipped_row_count_(skipped_row_count) {
-    KeyRange range = GetStorageRange(kStorageId);
+    KeyRange range = GetStorageRange(arguments.storage_id);
     range.is_reverse = arguments.is_reverse;
     cursor_ = access.OpenCursor(std::move(range));
   }

@@ -13,9 +13,11 @@
 
 namespace snapshard::simulation {
 
-// In each group, the keys below this index are accounts. The others are items.
+// In each group, the keys below this index are accounts. The others are items, which are stored
+// apart so that they can be truncated.
 inline constexpr uint8_t kAccountCountPerGroup = 8;
 inline constexpr uint8_t kKeyCountPerGroup = 12;
+inline constexpr StorageId kAccountStorageId = 1;
 
 struct RowKey {
   GroupId group = 0;
@@ -48,17 +50,19 @@ struct Operation {
 struct PointArguments {
   TransactionId transaction_id = kInvalidTransactionId;
   CommandId command_id = 0;
+  StorageId item_storage_id = 0;
   std::vector<Operation> operations;
 
-  SNAPSHARD_FIELDS(transaction_id, command_id, operations)
+  SNAPSHARD_FIELDS(transaction_id, command_id, item_storage_id, operations)
 };
 
 struct ScanArguments {
   GroupId group = 0;
+  StorageId storage_id = 0;
   uint32_t chunk_row_count = 1;
   bool is_reverse = false;
 
-  SNAPSHARD_FIELDS(group, chunk_row_count, is_reverse)
+  SNAPSHARD_FIELDS(group, storage_id, chunk_row_count, is_reverse)
 };
 
 // A chunk is a vector of these. An insert that meets a row yields none.

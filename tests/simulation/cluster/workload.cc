@@ -9,6 +9,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
+constexpr ObjectId kCounterId = 2;
 constexpr int kMaxAttemptCount = 5;
 
 std::vector<Operation> ListOperations(OperationType type, GroupId group_count, uint8_t key_count) {
@@ -233,11 +234,13 @@ Task<Status> Workload::ReadRows(Client client, RecordedTransaction& transaction)
 
 Task<Status> Workload::ChangeSchema(Client client, RecordedTransaction& transaction) {
   co_await Pause(client);
-  transaction.ChangeSchema(static_cast<SchemaChange>(random_.GenerateBelow(2)));
+  transaction.ChangeSchema(static_cast<SchemaChange>(random_.GenerateBelow(3)));
   co_return Status();
 }
 
 Task<Status> Workload::QueryManager(Client client, RecordedTransaction& /*transaction*/) {
+  CO_ASSIGN_OR_RETURN(const uint64_t value, co_await client.service.AdvanceCounter(kCounterId, 1));
+  client.history.counter_values.push_back(value);
   auto& attempts = client.history.attempts;
   const size_t distance = random_.GenerateBelow(std::min<size_t>(attempts.size(), 30));
   std::ignore = co_await QueryOutcome(client, attempts[attempts.size() - 1 - distance]);

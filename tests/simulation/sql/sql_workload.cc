@@ -94,13 +94,13 @@ Status SqlWorkload::Finish() {
   RETURN_IF_ERROR(CheckClientsFinish());
   RETURN_IF_ERROR(CheckRowsAreUnlocked());
   RETURN_IF_ERROR(CloseConnections());
-  RETURN_IF_ERROR(cluster_.WaitForCleanup());
+  RETURN_IF_ERROR(cluster_.WaitForCleanup([](std::string_view /*key*/) { return false; }));
   RETURN_IF_ERROR(ReadAllRows());
   RETURN_IF_ERROR(CheckHistory(history_));
   if (!AwaitTask(StartCommit([] { return Statements{MakeSchemaRemoval()}; }))) {
     return MakeViolation("P5: the tables cannot be dropped");
   }
-  return cluster_.WaitForCleanup(/*expects_no_rows=*/true);
+  return cluster_.WaitForCleanup([](std::string_view /*key*/) { return true; });
 }
 
 void SqlWorkload::CountResults(EventCounts& totals) const {
