@@ -234,7 +234,7 @@ The first three were made before that test's first commit, so their earlier form
 | Clients stop 2 s into the final promotions | **Looser.** A standby that never catches up under load would pass. Reverted. With both reversals, no seed of 1,000 failed either step |
 | A table's replacement locks before `DROP IF EXISTS` | Right. In the forced interleaving, PostgreSQL 15 and Snapshard both give 42P07 for the old order and succeed with the new one, whole or interactive, at both levels |
 
-One correction here awaits a review. A writer now waits for a lock with its ID in flight, so the test's own wait for a vanished client held `xmin` for 60 s,
+One correction here was [reviewed later](loosened-checks.md). A writer now waits for a lock with its ID in flight, so the test's own wait for a vanished client held `xmin` for 60 s,
 and failed `check_xmin_advances`. It now waits in attempts of 10 s. The check and the limit of 75 s are unchanged.
 
 Two of the new faults were themselves wrong. On three shared hosts, `cut_group_from_manager_and_kill` isolated one host and killed a member on another, so
@@ -279,7 +279,7 @@ Each ran once, up to five at a time on one shared machine, with `--rate 2000`.
 
 Those three failures are the test's own assertion that a partial partition had an effect, and not a promise. Two partitions caused no stall, presumably because
 the chosen coordinator shared the manager's host. The third ended after 0.7 s, with a stall of 0.6 s, presumably before the gauge of forwarded links was updated.
-The fault now chooses coordinators on other hosts, and waits up to 2 s for the gauge. 27 injections of those kinds then passed. This correction also awaits a review.
+The fault now chooses coordinators on other hosts, and waits up to 2 s for the gauge. 27 injections of those kinds then passed. This correction was also [reviewed later](loosened-checks.md).
 
 On `0e0c248`, writes resumed on every coordinator within 0.6-0.8 s with two zones apart, 0.6-0.9 s with a primary cut off from 2 of 4 coordinators, and 0.2-0.8 s
 with a group cut off from the manager and its primary killed. The longest outage of any fault was 2.7 s, and the slowest unknown outcome settled in 3.2 s.

@@ -36,8 +36,8 @@ def find_gaps(history):
 
 
 def is_affected(fault, group, coordinator):
-    return (fault.affects_manager or fault.is_partial_partition or group in fault.groups
-            or coordinator in fault.coordinators)
+    return (fault.affects_manager or group in fault.groups
+            or coordinator in fault.coordinators + fault.rerouted_coordinators)
 
 
 def check_outages(history):

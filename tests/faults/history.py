@@ -47,7 +47,8 @@ class Fault:
     coordinators: list = dataclasses.field(default_factory=list)  # They need not answer until end.
     # The affected groups lack a majority until `end`, so P5 counts from there.
     loses_majority: bool = False
-    is_partial_partition: bool = False  # Any write may be delayed while its links change routes.
+    # Their writes may be delayed while their links change routes, but must not fail.
+    rerouted_coordinators: list = dataclasses.field(default_factory=list)
     nodes: list = dataclasses.field(default_factory=list)
     abandoned_ids: list = dataclasses.field(default_factory=list)  # Their clients keep them open.
     violations: list = dataclasses.field(default_factory=list)  # From the fault's own assertions.

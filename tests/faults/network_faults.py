@@ -40,7 +40,6 @@ def cut_every_route(injection, targets, neighbors):
     A route has one forwarder at most, so the neighbors' own links to the targets still work.
     """
     distant_nodes = [node for node in injection.get_other_nodes() if node not in neighbors]
-    injection.fault.is_partial_partition = True
     injection.testbed.cut_links([(injection.nodes, distant_nodes), (neighbors, targets)])
     hold_and_heal(injection)
 

@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Iterator
 
 from history import get_time
-from hosts import DROP, FILTER_ACTIONS
+from hosts import DROP
 from injection import Injection
 from testbed import MANAGER, Node
 
@@ -16,11 +16,8 @@ def partition_partially(injection: Injection, side: list[Node], other_side: list
                         filter_action: str) -> Iterator[None]:
     """Excuses no coordinator, and fails if the partition has had no effect."""
     testbed = injection.testbed
+    injection.fault.rerouted_coordinators = injection.fault.coordinators
     injection.fault.coordinators = []
-    injection.fault.is_partial_partition = True
-    if filter_action == FILTER_ACTIONS["reset"]:
-        # A node takes a reset for a crash, so the guarantees let open writers abort.
-        injection.fault.groups = testbed.groups
     earlier_states = testbed.get_states()
     testbed.partition(side, other_side, filter_action)
     yield

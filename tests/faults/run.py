@@ -93,6 +93,8 @@ def promote_recovered_members(injection):
             list(executor.map(lambda node: testbed.run("switchover", node.name), targets))
         members = [node for node in members if node not in targets]
         if members:  # The last ones are read during SETTLING_TIME.
+            injection.expect(testbed.wait_for_writes(testbed.coordinators[0], 30),
+                             "writes did not resume on the recovered members")
             time.sleep(PROMOTION_READ_TIME)
 
 
