@@ -164,6 +164,11 @@ Status StatementBinder::BindFrame(Scope& scope, const ast::WindowDefinition& def
 
 ExpressionResult StatementBinder::BindRangeBound(ExpressionPtr offset, SortKey& key,
                                                  bool is_preceding, bool is_start) {
+  // The bound evaluates the key a second time.
+  if (key.expression->Has(Expression::kVolatile)) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "RANGE with an offset is not supported for a volatile ORDER BY key");
+  }
   const Type key_type = key.expression->type;
   const std::optional<Type> offset_type = GetRangeOffsetType(key_type);
   if (!offset_type ||

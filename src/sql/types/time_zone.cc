@@ -95,6 +95,10 @@ std::optional<int32_t> FindAbbreviationOffset(const absl::TimeZone& zone,
   return std::nullopt;
 }
 
+Error MakeUnknownZoneError(std::string_view name) {
+  return MakeError(sql_state::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
+}
+
 // Parses "3", "-5.5" (hours east) or "UTC+3", "<+05:30>-05:30", "+05:30" (POSIX: hours west).
 std::optional<int32_t> ParseFixedOffset(std::string_view name) {
   std::string_view number = name;
@@ -161,7 +165,7 @@ Result<TimeZone> TimeZone::Load(std::string_view name) {
   TimeZone zone;
   zone.rules_ = Rules::FindLatest(lowercase_name);
   if (zone.rules_ != nullptr) return zone;
-  return MakeError(sql_state::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
+  return MakeUnknownZoneError(name);
 }
 
 Result<TimeZone> TimeZone::LoadWithAbbreviations(std::string_view name) {
@@ -191,6 +195,7 @@ Result<TimeZone> TimeZone::LoadWithAbbreviations(std::string_view name) {
     if (const auto offset = ParseFixedOffset(fmt::format("UTC{}", name))) {
       return FromOffset(*offset);
     }
+    return MakeUnknownZoneError(name);
   }
   return Load(name);
 }

@@ -67,3 +67,5 @@ SELECT ('4' || ${date_separator} || '3' || ${year_separator} || '2024')::date;
 SELECT '4 / 3 / 2024'::date, '4 3 2024'::date, '4, 3, 2024'::date, '20240304'::date;
 SELECT '4. 3. 2024 10:30'::timestamptz;
 SELECT to_char(term, '<Qth>') FROM unnest('{1 hour, 1 year, 4 months, -4 months}'::interval[]) term;
+-- expect: 22023
+SELECT timestamptz '2024-01-01 12:00+00' AT TIME ZONE '5.5';

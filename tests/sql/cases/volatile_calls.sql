@@ -80,3 +80,5 @@ ALTER SEQUENCE skipped_numbers RESTART;
 SELECT count(*) FROM (SELECT (SELECT nextval('skipped_numbers') WHERE id > 0) FROM skipped_rows) drawn;
 WITH RECURSIVE steps (step, number) AS (SELECT 1, 0::bigint UNION ALL SELECT step + 1, drawn.number
   FROM steps, (SELECT nextval('skipped_numbers') AS number) drawn WHERE step < 5) TABLE steps;
+-- expect: 0A000
+SELECT count(*) OVER (ORDER BY nextval('skipped_numbers') RANGE 1 PRECEDING) FROM skipped_rows;
