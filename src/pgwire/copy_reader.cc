@@ -132,12 +132,15 @@ Result<bool> CopyReader::ReadRow() {
 Result<bool> CopyReader::ReadTextualRow() {
   std::string_view line;
   ASSIGN_OR_RETURN(const bool has_line, ReadLine(line));
-  const bool is_at_end = has_line ? line == kEndMarker : has_all_data_;
+  // In CSV, the marker is data unless a line ending follows it.
+  const bool is_marker = line == kEndMarker && (format_.kind != CopyFormat::Kind::kCsv ||
+                                                line.end() != GetUnreadData().begin());
+  const bool is_at_end = has_line ? is_marker : has_all_data_;
   if (is_at_end && !has_read_prologue_ && format_.header == CopyFormat::Header::kMatch)
     return MakeFormatError("missing header line: expected {} fields", format_.columns.size());
   if (!has_line) return false;
   const bool is_first_line = !std::exchange(has_read_prologue_, true);
-  if (line == kEndMarker) {
+  if (is_marker) {
     has_seen_end_marker_ = true;
     return false;
   }

@@ -77,6 +77,7 @@ TEST(CopyReaderTest, ReadsTheSameRowsAtEveryPieceSize) {
       {text, "1\tx\ty\n", "line 1: extra data after last expected column"},
       {csv, "1,\n\"\",\"a\"\"b,\nc\"\n", "[1]NULL;[][a\"b,\nc];"},
       {csv, "a\"b\"c,\"\\.\"\n\\.\n", "[abc][\\.];"},
+      {csv, "a,b\n\\.", "[a][b];line 2: missing data for column \"b\""},
       {csv, "\xef\xbb\xbf\"1\",x\r\n", "[1][x];"},
       {csv, "1,\"x\ny\"\n2\n", "[1][x\ny];line 3: missing data for column \"b\""},
       {csv, "1,x\n2,\"y\n", "[1][x];line 2: unterminated CSV quoted field"},
