@@ -38,9 +38,13 @@ Status CheckIndependent(const Catalog& catalog, const Relation& relation) {
                .hint = fmt::format("You can drop {} instead.", owner)};
 }
 
-// The views that name `relation` in a regclass literal.
-std::vector<ObjectId> ListViewsWithLiteral(const Catalog& catalog, const Relation& relation) {
-  const AccessContext access{.search_path = {}, .is_administrator = true};
+// The views that name `relation` in a regclass literal. Only data format 1 has literals without a
+// schema, for which the search path of `session_access` decides.
+std::vector<ObjectId> ListViewsWithLiteral(const Catalog& catalog,
+                                           const AccessContext& session_access,
+                                           const Relation& relation) {
+  const AccessContext access{session_access.search_path, session_access.role,
+                             /*is_administrator=*/true};
   const auto names_relation = [&](const auto& entry) {
     if (!entry.second->type.Is(TypeId::kRegclass)) return false;
     const Result<ExpressionPtr> id = FoldObjectName(
@@ -157,7 +161,7 @@ void DdlEditor::RemoveObject(ObjectId id) {
   }
   const Relation relation = catalog_->FindRelation(id);
   if (!relation.Exists()) return;  // It was a dependent of an earlier object.
-  for (const ObjectId view_id : ListViewsWithLiteral(*catalog_, relation)) {
+  for (const ObjectId view_id : ListViewsWithLiteral(*catalog_, options_.access, relation)) {
     if (removed_ids_.insert(view_id).second) RemoveDependent(view_id);
   }
   if (relation.index != nullptr) return RemoveIndex(id);
