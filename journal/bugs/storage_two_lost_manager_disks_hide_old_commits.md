@@ -14,7 +14,7 @@ coordinator's later version. The data nodes keep rows whose writer IDs are now a
 invisible until their IDs are issued again; snapshots fail with 72000 until the version reaches the old horizon (src/datanode/request.cc:287).
 - Repeats: 4 of 4 runs for the rows, 2 of 3 for the aborts; control 0 of 2.
 
-Fix: if a batch or a heartbeat shows a later state than the manager's, the primary logs `RecordStateLoss`. A deposed primary cannot commit that entry, so it is
+Fix: if another node shows a later state of [the manager's own history](restart_coordinator_marks_newest_managers_as_lost.md), the primary logs `RecordStateLoss`. A deposed primary cannot commit that entry, so it is
 never a false alarm. Every manager that applies it exits with XX001, also after a restart. The evidence is a later version, or a commit whose write index the
 manager has not recorded. Versions alone were not enough, because the manager's version catches up while a group is down. Advancing the version and `xmax` to
 continue was rejected: the outcomes and the DDL of the lost versions are unknown.

@@ -19,6 +19,9 @@ NetworkLoop::NetworkLoop(const SharedConfig& config, const NodeLinkPolicy& polic
       routing_environment{.loop = *loop,
                           .direct_network = direct_network,
                           .node_id = credentials.node_id,
-                          .get_topology = [&config] { return config.GetTopology(); }} {}
+                          .get_topology = [&config] { return config.GetTopology(); }},
+      network(routing_environment, credentials) {
+  direct_network.SetRoutedNetwork(&network);
+}
 
 }  // namespace snapshard::cli

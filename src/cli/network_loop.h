@@ -5,7 +5,7 @@
 #include "cli/node_link_policy.h"
 #include "cli/shared_config.h"
 #include "net/system_event_loop.h"
-#include "routing/trunk_pool.h"
+#include "routing/routing_network.h"
 #include "rpc/stream_network.h"
 
 namespace snapshard::cli {
@@ -14,10 +14,12 @@ namespace snapshard::cli {
 struct NetworkLoop {
   NetworkLoop(const SharedConfig& config, const NodeLinkPolicy& policy,
               const LinkCredentials& credentials);
+  ~NetworkLoop() { direct_network.SetRoutedNetwork(nullptr); }
 
   std::unique_ptr<SystemEventLoop> loop = SystemEventLoop::Create(/*defers_acknowledgements=*/true);
   StreamNetwork direct_network;
   routing::RoutingEnvironment routing_environment;
+  routing::RoutingNetwork network;
 };
 
 }  // namespace snapshard::cli

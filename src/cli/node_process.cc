@@ -235,7 +235,6 @@ class NodeProcess {
 NodeLoop::NodeLoop(const SharedConfig& config, const NodeLinkPolicy& policy,
                    const LinkCredentials& credentials)
     : NetworkLoop(config, policy, credentials),
-      network(routing_environment, credentials),
       environment{.loop = *loop,
                   .network = network,
                   .file_system = GetSystemFileSystem(),

@@ -6,7 +6,6 @@
 
 #include "cli/network_loop.h"
 #include "cluster/node_status.h"
-#include "routing/routing_network.h"
 #include "rpc/node_environment.h"
 
 namespace snapshard::cli {
@@ -16,7 +15,6 @@ struct NodeLoop : NetworkLoop {
   NodeLoop(const SharedConfig& config, const NodeLinkPolicy& policy,
            const LinkCredentials& credentials);
 
-  routing::RoutingNetwork network;
   NodeEnvironment environment;
 };
 

@@ -86,8 +86,11 @@ group_protocol::Heartbeat Primary::BuildHeartbeat() const {
           .dropped_through_version = state_.GetDroppedThroughVersion(),
           .decided_before_id = std::min(manager_xmin_, FindMinUndecidedId(state_)),
           .applied_index = state_.GetAppliedIndex(),
-          .known_version = std::max(state_.GetKnownVersion(), mirror_.GetLatest().GetVersion()),
-          .committed_write_index = state_.GetCommittedWriteIndex()};
+          .last_write_index = state_.GetLastWriteIndex(),
+          .known_version = state_.GetKnownVersion(),
+          .committed_write_index = state_.GetCommittedWriteIndex(),
+          .history_position = history_position_,
+          .mirror_version = mirror_.GetLatest().GetVersion()};
 }
 
 void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
@@ -95,6 +98,7 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   for (auto& probe : probes_) probe.reset();
   is_registered_ = CheckRegistration(reply);
   if (!is_registered_) return;
+  history_position_ = {reply.history_id, reply.version};
   manager_xmin_ = std::max(manager_xmin_, reply.xmin);
   for (const auto& [transaction_id, is_committed] : reply.finished_transactions) {
     transactions_.Decide({transaction_id, is_committed, reply.version});
@@ -108,7 +112,9 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
 
 bool Primary::CheckRegistration(const group_protocol::HeartbeatReply& reply) {
   // Either this member is deposed, or the group has forgotten terms with the disks of two members.
-  if (reply.registered_term > context_.term || reply.is_other_member_registered) {
+  // After a history mismatch, the new term discards all snapshots and unprepared transactions.
+  if (reply.registered_term > context_.term || reply.is_other_member_registered ||
+      reply.has_history_mismatch) {
     log_.AdvanceTerm(std::max(reply.registered_term, context_.term + 1));
     return false;
   }

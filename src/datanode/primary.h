@@ -51,6 +51,7 @@ class Primary {
 
   HeartbeatSender heartbeat_sender_;
   TransactionId manager_xmin_ = kInvalidTransactionId;
+  HistoryPosition history_position_;
   bool is_registered_ = false;
   TimePoint last_reply_time_;
   TimePoint next_handover_time_;

@@ -31,8 +31,9 @@ struct ForgetSession {
 struct RegisterPrimary {
   Route route;
   std::optional<uint64_t> applied_index;
+  uint64_t last_write_index = 0;
   SNAPSHARD_FIELDS(route)
-  SNAPSHARD_ADDED_FIELDS(applied_index)
+  SNAPSHARD_ADDED_FIELDS(applied_index, last_write_index)
 };
 
 // Every group has removed the storage that was dropped up to `version`.
@@ -54,9 +55,17 @@ struct RecordStateLoss {
   SNAPSHARD_FIELDS(reporter)
 };
 
+// The first command of each primary. A repetition has no effect, and its commit proves that the
+// primary was not deposed.
+struct RecordHistoryId {
+  HistoryId history_id = 0;
+  SNAPSHARD_FIELDS(history_id)
+};
+
 // An entry of the manager's log is a step: one or more encoded commands, one after the other.
-using Command = std::variant<OpenSession, Batch, ExpireSession, ForgetSession, RegisterPrimary,
-                             ForgetDroppedStorage, ForgetOutcomes, RecordStateLoss>;
+using Command =
+    std::variant<OpenSession, Batch, ExpireSession, ForgetSession, RegisterPrimary,
+                 ForgetDroppedStorage, ForgetOutcomes, RecordStateLoss, RecordHistoryId>;
 
 // Keeps the begins of one step within kMaxDeltaBeginCount.
 inline constexpr size_t kMaxStepCommandCount =

@@ -25,6 +25,13 @@ bool HasSeenLaterState(GroupId group, const Heartbeat& heartbeat, const ManagerS
               std::max(indexes.committed_index, indexes.untracked_index));
 }
 
+Status CheckKnownVersion(SnapshotVersion known_version, const ManagerState& state) {
+  if (known_version <= state.GetVersion()) return {};
+  return MakeError(sql_state::kProtocolViolation,
+                   "known_version {} exceeds the manager's version {}", known_version,
+                   state.GetVersion());
+}
+
 }  // namespace
 
 class ManagerPrimary::Connection final : public LinkHandler {
@@ -40,6 +47,8 @@ class ManagerPrimary::Connection final : public LinkHandler {
   SessionId session_id = 0;
   int pending_request_count = 0;
   SnapshotVersion sent_version = 0;
+  bool has_sent_history_id = false;
+  bool has_history_mismatch = false;  // The peer knows a state that this primary lacks.
   std::pair<SessionId, uint64_t> sent_lock_revision;  // Of the last LockView.
   TimePoint next_keep_alive_time;
   TimePoint next_poll_time;
@@ -68,7 +77,9 @@ ManagerPrimary::ManagerPrimary(NodeEnvironment& environment, ReplicatedLog& log,
       outcome_retention_(environment.group_count, retained_outcome_count),
       propose_step_(environment.loop, TurnPhase::kBatch, [this] { ProposeStep(); }),
       announced_routes_version_(store.GetState().GetRoutesVersion()),
-      dropped_through_versions_(environment.group_count) {}
+      dropped_through_versions_(environment.group_count) {
+  AddCommand(RecordHistoryId{history_id_}, {});
+}
 
 ManagerPrimary::~ManagerPrimary() = default;
 
@@ -100,6 +111,7 @@ Status ManagerPrimary::HandleSessionRequest(Connection& connection, std::string_
     return MakeError(sql_state::kProtocolViolation, "request of {} bytes", message.size());
   }
   ASSIGN_OR_RETURN(auto request, Decode<session_protocol::Request>(message));
+  if (connection.has_history_mismatch) return {};
   RecordContact(connection.link->GetPeer());
   return std::visit([&](auto& alternative) { return Handle(connection, alternative); }, request);
 }
@@ -122,14 +134,44 @@ Status ManagerPrimary::Handle(Connection& connection, session_protocol::KeepSess
   return {};
 }
 
-Status ManagerPrimary::Handle(Connection& connection, session_protocol::ReadSnapshot request) {
-  connection.sent_version = std::max(connection.sent_version, request.known_version);
-  if (connection.sent_version > store_.GetState().GetVersion()) {
-    return MakeError(sql_state::kObjectNotInPrerequisiteState,
-                     "the proxy knows version {} of a later primary", connection.sent_version);
+Status ManagerPrimary::Handle(Connection& connection, session_protocol::CheckHistory request) {
+  if (!CheckPosition(connection.link->GetPeer(), request.position)) {
+    ReportHistoryMismatch(connection, {connection.id, request});
   }
-  connection.link->Send(session_protocol::Reply(session_protocol::SnapshotRead{
-      .epoch = log_.GetEpoch(), .update = BuildStateUpdate(store_, connection.sent_version)}));
+  return {};
+}
+
+void ManagerPrimary::ReportHistoryMismatch(Connection& connection, PendingRequest request) {
+  connection.has_history_mismatch = true;
+  ++connection.pending_request_count;
+  AddCommand(RecordHistoryId{history_id_}, std::move(request));
+}
+
+bool ManagerPrimary::CheckPosition(NodeId peer, HistoryPosition position) {
+  if (position.history_id == 0) return true;
+  const auto last_version = store_.GetState().FindLastVersion(position.history_id);
+  if (!last_version) return false;
+  if (position.version <= *last_version) return true;
+  AddCommand(RecordStateLoss{peer}, {});
+  return false;
+}
+
+void ManagerPrimary::AddHistoryId(Connection& connection,
+                                  session_protocol::StateUpdate& update) const {
+  if (!std::exchange(connection.has_sent_history_id, true)) update.history_id = history_id_;
+}
+
+Status ManagerPrimary::Handle(Connection& connection, session_protocol::ReadSnapshot request) {
+  if (!IsHistoryIdApplied()) {
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     "snapshot read before the primary's first step");
+  }
+  RETURN_IF_ERROR(CheckKnownVersion(request.known_version, store_.GetState()));
+  connection.sent_version = std::max(connection.sent_version, request.known_version);
+  session_protocol::SnapshotRead reply{.epoch = log_.GetEpoch(),
+                                       .update = BuildStateUpdate(store_, connection.sent_version)};
+  AddHistoryId(connection, reply.update);
+  connection.link->Send(session_protocol::Reply(std::move(reply)));
   return {};
 }
 
@@ -137,9 +179,7 @@ Status ManagerPrimary::Handle(Connection& connection, SubmitBatch& submit) {
   if (submit.batch.begin_count > session_protocol::kMaxBatchBeginCount) {
     return MakeError(sql_state::kProtocolViolation, "batch of {} begins", submit.batch.begin_count);
   }
-  if (std::max(connection.sent_version, submit.known_version) > store_.GetState().GetVersion()) {
-    AddCommand(RecordStateLoss{connection.link->GetPeer()}, {});
-  }
+  RETURN_IF_ERROR(CheckKnownVersion(submit.known_version, store_.GetState()));
   ++connection.pending_request_count;
   connection.session_id = submit.batch.session_id;
   connection.sent_version = std::max(connection.sent_version, submit.known_version);
@@ -166,17 +206,24 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
     return MakeError(sql_state::kObjectNotInPrerequisiteState,
                      "it knows a later state of the manager");
   }
+  if (!CheckPosition(peer, heartbeat.history_position) ||
+      heartbeat.mirror_version > store_.GetState().GetVersion()) {
+    ReportHistoryMismatch(connection, {connection.id, std::move(heartbeat)});
+    return {};
+  }
   SnapshotVersion& dropped_through_version = dropped_through_versions_[peer.group];
   dropped_through_version = std::max(dropped_through_version, heartbeat.dropped_through_version);
   outcome_retention_.RecordHeartbeat(peer.group, heartbeat, store_.GetState());
 
-  if (connection.pending_request_count == 0 &&
+  if (connection.pending_request_count == 0 && IsHistoryIdApplied() &&
       heartbeat.term <= store_.GetState().GetRegisteredTerm(peer.group)) {
     SendReply(connection, heartbeat);
     return {};
   }
   ++connection.pending_request_count;
-  const RegisterPrimary command{{peer.group, heartbeat.term, peer.index}, heartbeat.applied_index};
+  const RegisterPrimary command{{peer.group, heartbeat.term, peer.index},
+                                heartbeat.applied_index,
+                                heartbeat.last_write_index};
   AddCommand(command, {connection.id, std::move(heartbeat)});
   return {};
 }
@@ -219,8 +266,8 @@ void ManagerPrimary::HandleStepApplied(LogIndex index,
     connection.next_keep_alive_time = last_tick_time_ + kKeepAliveInterval;
     const auto send_session_id = [&](const OpenSession& /*request*/) {
       connection.session_id = opened_session_ids[request_index];
-      connection.link->Send(
-          session_protocol::Reply(session_protocol::SessionOpened{connection.session_id}));
+      connection.link->Send(session_protocol::Reply(
+          session_protocol::SessionOpened{connection.session_id, history_id_}));
     };
     std::visit(Overloaded{send_session_id, [&](auto& request) { SendReply(connection, request); }},
                requests[request_index].request);
@@ -250,12 +297,17 @@ void ManagerPrimary::SendReply(Connection& connection, const SubmitBatch& reques
   if (!reply.IsOk()) return environment_.stop_node(reply.GetStatus());
   const GlobalLockTable& locks = store_.GetState().GetLocks();
   const std::pair revision(request.batch.session_id, locks.GetRevision(request.batch.session_id));
-  if (auto* applied = std::get_if<session_protocol::BatchApplied>(&*reply);
-      applied != nullptr && std::exchange(connection.sent_lock_revision, revision) != revision) {
+  auto* applied = std::get_if<session_protocol::BatchApplied>(&*reply);
+  if (applied != nullptr) AddHistoryId(connection, applied->update);
+  if (applied != nullptr && std::exchange(connection.sent_lock_revision, revision) != revision) {
     applied->locks = std::make_unique<session_protocol::LockView>(locks.BuildView(revision.first));
     applied->locks->version = store_.GetState().GetVersion();
   }
   connection.link->Send(*reply);
+}
+
+void ManagerPrimary::SendReply(Connection& connection, session_protocol::CheckHistory /*request*/) {
+  connection.link->Send(session_protocol::Reply(session_protocol::HistoryMismatch{}));
 }
 
 void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbeat) {
@@ -263,6 +315,8 @@ void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbea
   auto reply = BuildHeartbeatReply(peer.group, heartbeat, store_);
   if (!reply.IsOk()) return environment_.stop_node(reply.GetStatus());
   reply->xmin = xmin_;
+  reply->history_id = history_id_;
+  reply->has_history_mismatch = connection.has_history_mismatch;
   const std::optional<Route> route = store_.GetState().FindRoute(peer.group);
   reply->is_other_member_registered = route && route->member_index != peer.index;
   reply->is_unreachable =

@@ -42,7 +42,9 @@ class ManagerPrimary {
   // The request behind one command of a step.
   struct PendingRequest {
     ConnectionId connection_id = 0;  // 0 for the primary's own commands.
-    std::variant<OpenSession, session_protocol::SubmitBatch, group_protocol::Heartbeat> request;
+    std::variant<OpenSession, session_protocol::SubmitBatch, session_protocol::CheckHistory,
+                 group_protocol::Heartbeat>
+        request;
   };
 
   struct PendingStep {
@@ -56,8 +58,18 @@ class ManagerPrimary {
   Status Handle(Connection& connection, session_protocol::SubmitBatch& submit);
   Status Handle(Connection& connection, session_protocol::ReadSnapshot request);
   Status Handle(Connection& connection, session_protocol::KeepSession request);
+  Status Handle(Connection& connection, session_protocol::CheckHistory request);
   Status Handle(Connection& connection, const session_protocol::ReportRedirectedNodes& report);
   Status HandleHeartbeat(Connection& connection, std::string_view message);
+  // Returns whether the applied state includes `position`. Proposes RecordStateLoss if the log has
+  // only the first steps of the primary that reported it. An unknown primary proves no loss: it may
+  // have run on old copies of the directories.
+  bool CheckPosition(NodeId peer, HistoryPosition position);
+  // Answers after a further commit, because a deposed primary also lacks later states.
+  void ReportHistoryMismatch(Connection& connection, PendingRequest request);
+  // No reply leaves before this holds.
+  bool IsHistoryIdApplied() const { return store_.GetState().GetHistoryId() == history_id_; }
+  void AddHistoryId(Connection& connection, session_protocol::StateUpdate& update) const;
   // A node that reaches this primary only through a standby counts for that standby.
   void RecordContact(NodeId node);
   void CloseConnection(Connection& connection);
@@ -69,11 +81,13 @@ class ManagerPrimary {
   void AnnounceStateChanges();
 
   void SendReply(Connection& connection, const session_protocol::SubmitBatch& request);
+  static void SendReply(Connection& connection, session_protocol::CheckHistory request);
   void SendReply(Connection& connection, const group_protocol::Heartbeat& heartbeat);
 
   NodeEnvironment& environment_;
   ReplicatedLog& log_;
   ManagerStore& store_;
+  const HistoryId history_id_ = environment_.loop.GenerateRandom() | 1;
   FailureDetector failure_detector_;
   TimePoint last_tick_time_ = environment_.loop.GetTime();
   OutcomeRetention outcome_retention_;

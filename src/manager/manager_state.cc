@@ -118,10 +118,18 @@ void ManagerState::Apply(const RegisterPrimary& command, Step& step) {
   if (command.route.term <= GetRegisteredTerm(command.route.group)) return;
   routes_[command.route.group] = {.route = command.route, .version = step.version};
   routes_version_ = step.version;
-  if (command.applied_index) {
-    write_indexes_.try_emplace(command.route.group,
-                               WriteIndexes{.untracked_index = *command.applied_index});
+  if (!command.applied_index) return;
+  write_indexes_.try_emplace(command.route.group,
+                             WriteIndexes{.untracked_index = *command.applied_index});
+  auto& initial_indexes = write_indexes_[command.route.group].initial_indexes;
+  if (initial_indexes.size() == WriteIndexes::kMaxTermCount) {
+    initial_indexes.erase(initial_indexes.begin());
   }
+  initial_indexes[command.route.term] = command.last_write_index;
+}
+
+void ManagerState::Apply(const RecordHistoryId& command, Step& /*step*/) {
+  history_.RecordStart({command.history_id, version_});
 }
 
 void ManagerState::Apply(const RecordStateLoss& command, Step& /*step*/) {
@@ -151,14 +159,26 @@ std::optional<RejectionReason> ManagerState::DecideCommit(const Commit& commit,
     }
   }
   if (!Finish(id, session_id, step)) return RejectionReason::kNotInFlight;
+  if (!reason && MayHaveLostWrites(commit)) reason = RejectionReason::kWritesLost;
   if (!reason && locks_.IsExcluded(commit)) reason = RejectionReason::kTableLocked;
   if (!reason) reason = catalog_.ApplyCommit(commit, step.version);
   reason ? RecordAbort(id, step) : RecordWriteIndexes(commit);
   return reason;
 }
 
+bool ManagerState::MayHaveLostWrites(const Commit& commit) const {
+  for (const auto& [group, term, index] : commit.write_positions) {
+    const auto& indexes = GetWriteIndexes(group).initial_indexes;
+    if (indexes.size() == WriteIndexes::kMaxTermCount && term < indexes.begin()->first) return true;
+    for (auto later = indexes.upper_bound(term); later != indexes.end(); ++later) {
+      if (later->second < index) return true;
+    }
+  }
+  return false;
+}
+
 void ManagerState::RecordWriteIndexes(const Commit& commit) {
-  for (const auto& [group, index] : commit.write_indexes) {
+  for (const auto& [group, term, index] : commit.write_positions) {
     uint64_t& committed_index = write_indexes_[group].committed_index;
     committed_index = std::max(committed_index, index);
   }
@@ -235,9 +255,10 @@ Retention ManagerState::ComputeRetention() const {
   return retention;
 }
 
-WriteIndexes ManagerState::GetWriteIndexes(GroupId group) const {
+const WriteIndexes& ManagerState::GetWriteIndexes(GroupId group) const {
+  static const WriteIndexes kNoIndexes;
   const auto entry = write_indexes_.find(group);
-  return entry == write_indexes_.end() ? WriteIndexes() : entry->second;
+  return entry == write_indexes_.end() ? kNoIndexes : entry->second;
 }
 
 Term ManagerState::GetRegisteredTerm(GroupId group) const {

@@ -11,6 +11,7 @@
 #include "manager/command.h"
 #include "manager/commit_dependencies.h"
 #include "manager/global_lock_table.h"
+#include "manager/history_index.h"
 #include "manager/in_flight_list.h"
 #include "txn/delta.h"
 #include "txn/retention.h"
@@ -35,12 +36,16 @@ struct Session {
 
 // Positions in the log of a data group.
 struct WriteIndexes {
-  uint64_t committed_index = 0;  // The highest in the write_indexes of a recorded commit.
-  // Commits in data format 2 have no write_indexes. Their writes lie at or below this index,
+  static constexpr size_t kMaxTermCount = 32;
+
+  uint64_t committed_index = 0;  // The highest in the write_positions of a recorded commit.
+  // Commits in data format 2 have no write_positions. Their writes lie at or below this index,
   // which is 0 until the group has registered a primary in a later format.
   uint64_t untracked_index = 0;
+  // For each recently registered term, the index of the last write before that term.
+  std::map<Term, uint64_t> initial_indexes;
 
-  SNAPSHARD_FIELDS(committed_index, untracked_index)
+  SNAPSHARD_FIELDS(committed_index, untracked_index, initial_indexes)
 };
 
 struct StepResult {
@@ -81,7 +86,12 @@ class ManagerState {
   std::vector<Route> ListRoutesChangedAfter(SnapshotVersion version) const;
   SnapshotVersion GetRoutesVersion() const { return routes_version_; }
 
-  WriteIndexes GetWriteIndexes(GroupId group) const;
+  const WriteIndexes& GetWriteIndexes(GroupId group) const;
+  HistoryId GetHistoryId() const { return history_.GetCurrentId(); }
+  // As in HistoryIndex.
+  std::optional<SnapshotVersion> FindLastVersion(HistoryId history_id) const {
+    return history_.FindLastVersion(history_id, version_);
+  }
   // Set by RecordStateLoss, and never cleared.
   std::optional<NodeId> GetStateLossReporter() const { return state_loss_reporter_; }
 
@@ -90,7 +100,7 @@ class ManagerState {
 
   SNAPSHARD_FIELDS(version_, xmax_, in_flight_, next_session_id_, sessions_, routes_,
                    routes_version_, catalog_)
-  SNAPSHARD_ADDED_FIELDS(locks_, dependencies_, write_indexes_, state_loss_reporter_)
+  SNAPSHARD_ADDED_FIELDS(locks_, dependencies_, write_indexes_, state_loss_reporter_, history_)
 
  private:
   struct Step;
@@ -109,11 +119,13 @@ class ManagerState {
   void Apply(const ForgetDroppedStorage& command, Step& step);
   void Apply(const ForgetOutcomes& command, Step& step);
   void Apply(const RecordStateLoss& command, Step& step);
+  void Apply(const RecordHistoryId& command, Step& step);
 
   // Commits, aborts or defers the transaction. Returns nothing if it has committed.
   std::optional<session_protocol::RejectionReason> DecideCommit(
       const session_protocol::Commit& commit, SessionId session_id, Step& step);
   void DecideDeferredCommits(Step& step);
+  bool MayHaveLostWrites(const session_protocol::Commit& commit) const;
   void RecordWriteIndexes(const session_protocol::Commit& commit);
   void RecordAbort(TransactionId transaction_id, Step& step);
   // Removes the ID from the list. Returns false unless it was in flight and owned by the session.
@@ -135,6 +147,7 @@ class ManagerState {
   CommitDependencies dependencies_;
   std::map<GroupId, WriteIndexes> write_indexes_;
   std::optional<NodeId> state_loss_reporter_;
+  HistoryIndex history_;
 };
 
 }  // namespace snapshard::manager

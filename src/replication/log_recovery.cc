@@ -166,8 +166,9 @@ Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOption
                directory.GetPath().string(), replay.log.GetLast().index);
   }
   const bool is_state_behind = replay.log.GetBase().index > durable_index;
-  const bool needs_repair =
-      replay.is_damaged || is_state_behind || replay.log.GetLast().index < state.required_index;
+  const bool is_log_intact =
+      !replay.is_damaged && replay.log.GetLast().index >= state.required_index;
+  const bool needs_repair = !is_log_intact || is_state_behind;
   const auto lost_position = needs_repair ? std::optional(replay.known_position) : std::nullopt;
   if (is_state_behind) {
     LogWarning(
@@ -180,8 +181,9 @@ Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOption
   if (!replay.index.IsEmpty()) RETURN_IF_ERROR(RewriteLastFrame(directory, replay));
   LogTail tail = BuildTail(replay, numbers, {1, salt, options.initial_segment_size});
   if (!needs_repair) RETURN_IF_ERROR(PrepareLogForAppends(directory, tail));
-  return OpenedLog{{state, std::move(replay.log), replay.commit_index, lost_position},
-                   std::move(tail)};
+  return OpenedLog{
+      {state, std::move(replay.log), replay.commit_index, lost_position, is_log_intact},
+      std::move(tail)};
 }
 
 Status PrepareLogForAppends(const LogDirectory& directory, LogTail& tail) {

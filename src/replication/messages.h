@@ -5,6 +5,7 @@
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <variant>
 #include <vector>
@@ -45,8 +46,10 @@ struct Hello {
   bool is_recovering = true;
   // The sender has found at its start that it lacks entries, and has not recovered since.
   bool has_lost_entries = false;
+  // Set if it has lost only its store: the end of its undamaged log.
+  std::optional<LogPosition> intact_log_end;
 
-  SNAPSHARD_FIELDS(generations, needs_reply, last, is_recovering, has_lost_entries)
+  SNAPSHARD_FIELDS(generations, needs_reply, last, is_recovering, has_lost_entries, intact_log_end)
 };
 
 // A pre-vote asks whether the sender could win the next term, and changes no state.

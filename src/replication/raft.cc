@@ -19,6 +19,7 @@ Raft::Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered,
       batch_pacer_(options.max_batch_interval),
       state_(recovered.state),
       lost_position_(recovered.lost_position),
+      is_lost_position_exact_(recovered.is_lost_position_exact),
       log_(std::move(recovered.log)),
       commit_index_(recovered.commit_index),
       flushed_index_(log_.GetLast().index),
@@ -139,8 +140,9 @@ void Raft::Send(const Peer& peer, Message::Body body) {
 }
 
 void Raft::SendHello(const Peer& peer, bool needs_reply) {
-  Send(peer, Hello{state_.generations, needs_reply, log_.GetLast(), is_recovering_,
-                   lost_position_.has_value()});
+  Send(peer,
+       Hello{state_.generations, needs_reply, log_.GetLast(), is_recovering_,
+             lost_position_.has_value(), is_lost_position_exact_ ? lost_position_ : std::nullopt});
 }
 
 void Raft::HandleHello(Peer& peer, const Message& message, const Hello& hello) {
@@ -210,7 +212,9 @@ void Raft::AdoptTerm(Term term) {
 
 void Raft::EndRecovery() {
   is_recovering_ = false;
-  lost_position_.reset();
+  if (!std::exchange(lost_position_, std::nullopt)) return;
+  // Withdraws Hello::has_lost_entries.
+  for (const Peer& peer : peers_) SendHello(peer, /*needs_reply=*/false);
 }
 
 void Raft::BecomeStandby() {

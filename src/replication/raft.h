@@ -61,6 +61,7 @@ struct RecoveredLog {
   LogIndex commit_index = 0;
   // Set if the member is known to have lost entries. Its log had reached this position, at least.
   std::optional<LogPosition> lost_position;
+  bool is_lost_position_exact = false;  // The log files are undamaged, and end there.
 };
 
 // Executes the actions of a Raft. Views are valid only during a call, and no call may reenter it.
@@ -252,6 +253,8 @@ class Raft {
   Role role_ = Role::kStandby;
   bool is_recovering_ = true;
   std::optional<LogPosition> lost_position_;  // As in RecoveredLog, until the recovery ends.
+  const bool is_lost_position_exact_;
+  bool has_seen_primary_ = false;  // Since the start of this incarnation.
   bool is_stalled_ = false;
   std::optional<MemberIndex> voted_for_;
   // This member has requested votes in its term. They count even during its next pre-vote, because

@@ -52,14 +52,19 @@ void Raft::StartCampaign(Role role) {
 bool Raft::IsElectable(LogPosition last) const {
   if (lost_position_) {
     // Two intact members have every committed entry. One may lack what the other two committed.
-    const auto intact_count = std::ranges::count_if(
-        peers_, [](const Peer& peer) { return !peer.last_hello.has_lost_entries; });
+    const auto intact_count = std::ranges::count_if(peers_, [&](const Peer& peer) {
+      const Hello& hello = peer.last_hello;
+      return !hello.has_lost_entries || (hello.intact_log_end && last >= *hello.intact_log_end);
+    });
     if (intact_count == 0 || (intact_count == 1 && last < *lost_position_)) return false;
   }
   return last >= log_.GetLast() && last.index >= state_.required_index;
 }
 
 Status Raft::CheckForDataLoss() const {
+  // That primary had every committed entry, and the peers' logs have grown since their Hello. A
+  // later loss is reported by the members that have it.
+  if (has_seen_primary_) return {};
   const LogPosition last =
       std::max({log_.GetLast(), peers_[0].last_hello.last, peers_[1].last_hello.last});
   if (!lost_position_ || IsElectable(last)) return {};

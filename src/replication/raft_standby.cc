@@ -9,6 +9,7 @@ void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   CHECK(!IsPrimary());
   role_ = Role::kStandby;
   is_awaiting_votes_ = false;
+  has_seen_primary_ = true;
   primary_index_ = peer.index;
   placement_.RecordPrimary(now_, peer.index);
   contact_time_ = now_;

@@ -102,6 +102,7 @@ void StreamLink::HandleInterval() {
                                  "connection with {}: {} bytes of output are queued",
                                  stream_->GetPeerAddress(), queued_size));
   }
+  if (state_ == State::kAwaitingIdentity && silent_interval_count_ > 1) StartRoutedIdentityQuery();
   if (state_ != State::kOpen) return;
   if (const Status status = CheckPolicy(); !status.IsOk()) return HandleClose(status);
   WriteTimeZoneUpdate();
@@ -135,7 +136,7 @@ void StreamLink::HandleInput(std::string_view bytes) {
   const Lifetime::Token token = lifetime_.GetToken();
   while (!bytes.empty()) {
     if (state_ == State::kAwaitingIdentity) [[unlikely]] {
-      identity_query_.deferred_input.append(bytes);
+      deferred_input_.append(bytes);
       return;
     }
     const State previous_state = state_;
@@ -207,16 +208,26 @@ void StreamLink::HandleProof(std::string_view frame) {
   identity_query_.link = network_.Connect(peer_, Service::kIdentity, identity_query_);
 }
 
-void StreamLink::HandleIdentity(const Status& query_status) {
+void StreamLink::StartRoutedIdentityQuery() {
+  if (network_.routed_network_ == nullptr || routed_identity_query_.link != nullptr) return;
+  routed_identity_query_.link =
+      network_.routed_network_->Connect(peer_, Service::kIdentity, routed_identity_query_);
+}
+
+void StreamLink::HandleIdentity(IdentityQuery& query, const Status& query_status) {
   if (!query_status.IsOk()) {
+    query.has_failed = true;
+    StartRoutedIdentityQuery();
+    if (identity_query_.IsPending() || routed_identity_query_.IsPending()) return;
     return Refuse(MakeError(sql_state::kConnectionFailure,
                             "{} does not answer at its configured address: {}", peer_.GetName(),
                             query_status.GetError().message));
   }
   if (const Status status = CheckPolicy(); !status.IsOk()) return Refuse(status);
   identity_query_.link.reset();
+  routed_identity_query_.link.reset();
   FindSocket()->SetInputPaused(false);
-  const std::string input = std::exchange(identity_query_.deferred_input, {});
+  const std::string input = std::exchange(deferred_input_, {});
   const Lifetime::Token token = lifetime_.GetToken();
   Accept();
   if (token.IsAlive()) HandleInput(input);
@@ -260,7 +271,8 @@ Status StreamLink::HandleChallenge(std::string_view frame) {
     ASSIGN_OR_RETURN(HelloReply reply, Decode<HelloReply>(challenge.reply));
     peer_process_ = std::move(reply.process);
     RETURN_IF_ERROR(policy->CheckPeer(peer_, peer_process_));
-    if (FindSocket() != nullptr)
+    // The last trunk of a channel's route is a socket to the peer's configured address.
+    if (FindSocket() != nullptr || hello_.service == Service::kIdentity)
       policy->RecordListeningIncarnation(peer_, peer_process_.incarnation);
   }
   if (hello_.service == Service::kIdentity) return {};
@@ -291,6 +303,7 @@ void StreamLink::HandleClose(const Status& reason) {
   unlink();
   stream_.reset();
   identity_query_.link.reset();
+  routed_identity_query_.link.reset();
   if (handler_ != nullptr) {
     handler_->HandleClose(reason);
   } else {

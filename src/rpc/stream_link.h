@@ -46,11 +46,12 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   struct IdentityQuery final : LinkHandler {
     explicit IdentityQuery(StreamLink& owner) : owner(owner) {}
     void HandleMessage(std::string_view /*message*/) override {}
-    void HandleClose(const Status& reason) override { owner.HandleIdentity(reason); }
+    void HandleClose(const Status& reason) override { owner.HandleIdentity(*this, reason); }
+    bool IsPending() const { return link != nullptr && !has_failed; }
 
     StreamLink& owner;
     std::unique_ptr<Link> link;
-    std::string deferred_input;  // What has followed the connector's proof in the same read.
+    bool has_failed = false;
   };
 
   void HandleInput(std::string_view bytes) override;
@@ -62,7 +63,7 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   void HandleFrame(std::string_view frame);
   void HandleTimeZoneUpdate(std::string_view frame);
   void HandleProof(std::string_view frame);
-  void HandleIdentity(const Status& query_status);
+  void HandleIdentity(IdentityQuery& query, const Status& query_status);
   void Accept();
   void Refuse(const Status& reason);
 
@@ -71,6 +72,8 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   // Returns null if the stream is a channel.
   ByteStream* FindSocket() const { return dynamic_cast<ByteStream*>(stream_.get()); }
   Status CheckPolicy() const;
+  // A firewall may admit the connector's sockets, but none to it. Later calls have no effect.
+  void StartRoutedIdentityQuery();
 
   // Moves bytes to partial_frame_ until it holds `size`. Returns whether it does.
   bool FillPartialFrame(std::string_view& bytes, size_t size);
@@ -89,6 +92,8 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   Hello hello_;
   ProcessDescription peer_process_;
   IdentityQuery identity_query_{*this};
+  IdentityQuery routed_identity_query_{*this};
+  std::string deferred_input_;  // What has followed the connector's proof in the same read.
   std::string expected_proof_;
   std::string early_output_;  // The frames that were sent before the handshake ended.
   std::string partial_frame_;

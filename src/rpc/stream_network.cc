@@ -43,6 +43,11 @@ void StreamNetwork::AddStream(std::unique_ptr<LinkStream> stream) {
   unauthenticated_links_.emplace(key, std::move(link));
 }
 
+void StreamNetwork::SetRoutedNetwork(Network* network) {
+  unauthenticated_links_.clear();
+  routed_network_ = network;
+}
+
 void StreamNetwork::Register(StreamLink& link) {
   open_links_.push_back(link);
   if (!std::exchange(is_interval_timer_started_, true)) interval_timer_->Start(kHeartbeatInterval);

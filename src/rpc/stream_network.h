@@ -44,6 +44,9 @@ class StreamNetwork final : public Network {
                                     LinkHandler& handler);
   // Takes an incoming connection, which becomes a link if it passes the handshake.
   void AddStream(std::unique_ptr<LinkStream> stream);
+  // `network`, unless it is null, repeats the identity queries that get no answer over a socket.
+  // Closes the incoming connections that are in their handshake.
+  void SetRoutedNetwork(Network* network);
 
  private:
   friend class StreamLink;
@@ -60,6 +63,7 @@ class StreamNetwork final : public Network {
   EventLoop& loop_;
   LinkCredentials credentials_;
   Function<PeerStream(NodeId)> open_stream_;
+  Network* routed_network_ = nullptr;
   std::map<Service, Function<void(std::unique_ptr<Link>)>> acceptors_;
   LinkList open_links_;
   std::unique_ptr<Timer> interval_timer_;

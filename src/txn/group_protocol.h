@@ -7,6 +7,7 @@
 
 #include "common/fields.h"
 #include "common/node_id.h"
+#include "txn/history_position.h"
 #include "txn/identifiers.h"
 #include "txn/retention.h"
 
@@ -24,12 +25,16 @@ struct Heartbeat {
   // ID. At most the xmin of an earlier reply.
   TransactionId decided_before_id = kInvalidTransactionId;
   uint64_t applied_index = 0;
+  uint64_t last_write_index = 0;
   // The manager has reached this version, and has committed the prepare at this log index.
   SnapshotVersion known_version = 0;
   uint64_t committed_write_index = 0;
+  HistoryPosition history_position;    // Of the last reply.
+  SnapshotVersion mirror_version = 0;  // Of the latest snapshot from a coordinator.
 
   SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id, applied_index,
-                   known_version, committed_write_index)
+                   last_write_index, known_version, committed_write_index, history_position,
+                   mirror_version)
 };
 
 struct FinishedTransaction {
@@ -61,10 +66,14 @@ struct HeartbeatReply {
   bool is_other_member_registered = false;
   // The recorded commits need the writes in the group's log up to this index.
   uint64_t committed_write_index = 0;
+  HistoryId history_id = 0;
+  // The manager's history lacks the heartbeat's history_position or mirror_version.
+  bool has_history_mismatch = false;
 
   SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
                    dropped_through_version, dropped_storage_ids, is_unreachable,
-                   is_other_member_registered, committed_write_index)
+                   is_other_member_registered, committed_write_index, history_id,
+                   has_history_mismatch)
 };
 
 }  // namespace snapshard::group_protocol

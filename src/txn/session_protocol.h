@@ -20,6 +20,7 @@
 #include "common/node_id.h"
 #include "txn/catalog_image.h"
 #include "txn/delta.h"
+#include "txn/history_position.h"
 #include "txn/identifiers.h"
 #include "txn/lock_protocol.h"
 #include "txn/retention.h"
@@ -54,6 +55,15 @@ struct OpenSession {
 
 using TableIds = boost::container::small_vector<ObjectId, 4>;
 
+// The log of the primary of `term` holds a transaction's writes at or below `index`.
+struct WritePosition {
+  GroupId group = 0;
+  Term term = 0;
+  uint64_t index = 0;
+
+  SNAPSHARD_FIELDS(group, term, index)
+};
+
 struct Commit {
   TransactionId transaction_id = kInvalidTransactionId;
   // The version as of which the transaction knows the definitions and rows that it depends on:
@@ -66,11 +76,11 @@ struct Commit {
   std::vector<TransactionId> predecessor_ids;  // It commits only with or after all of them.
   // It has read them without locks, and counts as having done so at its commit.
   TableIds read_table_ids;
-  // For each participant, a log index that covers the transaction's writes.
-  boost::container::small_vector<std::pair<GroupId, uint64_t>, 2> write_indexes;
+  // For each participant that has logged something.
+  boost::container::small_vector<WritePosition, 2> write_positions;
 
   SNAPSHARD_FIELDS(transaction_id, base_version, used_table_ids, catalog_change)
-  SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids, read_table_ids, write_indexes)
+  SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids, read_table_ids, write_positions)
 };
 
 // Only the sequences in logs of data formats 1 and 2 use more than `counter_id` and `operand`.
@@ -141,8 +151,14 @@ struct ReadSnapshot {
 // The proxy is alive, and closes this link in order to try another member. Not answered.
 struct KeepSession {};
 
-using Request =
-    std::variant<OpenSession, SubmitBatch, ReportRedirectedNodes, ReadSnapshot, KeepSession>;
+// The first request of a link. Answered only if the manager's history lacks `position`.
+struct CheckHistory {
+  HistoryPosition position;
+  SNAPSHARD_FIELDS(position)
+};
+
+using Request = std::variant<OpenSession, SubmitBatch, ReportRedirectedNodes, ReadSnapshot,
+                             KeepSession, CheckHistory>;
 
 enum class RejectionReason : uint8_t {
   kNotInFlight,     // The transaction finished earlier. This says nothing about its outcome.
@@ -152,6 +168,7 @@ enum class RejectionReason : uint8_t {
   kDeferred,        // Still in flight: it is decided when its predecessors have finished.
   kPredecessorAborted,
   kReadTableUsed,  // Aborted: one of its read_table_ids was used after its base_version.
+  kWritesLost,     // Aborted: a later primary lacks one of its write_positions.
 };
 
 struct Rejection {
@@ -173,7 +190,9 @@ struct BatchResult {
 
 struct SessionOpened {
   SessionId session_id = 0;
-  SNAPSHARD_FIELDS(session_id)
+  HistoryId history_id = 0;
+
+  SNAPSHARD_FIELDS(session_id, history_id)
 };
 
 // This copy of the batch had no effect, but an earlier copy may have been applied.
@@ -188,8 +207,9 @@ struct StateUpdate {
   std::vector<Route> routes;
   std::shared_ptr<const CatalogDelta> catalog;
   std::vector<TableUse> table_uses;
+  HistoryId history_id = 0;  // 0 if the link has carried it in an earlier update.
 
-  SNAPSHARD_FIELDS(snapshot, routes, catalog, table_uses)
+  SNAPSHARD_FIELDS(snapshot, routes, catalog, table_uses, history_id)
 };
 
 struct BatchApplied {
@@ -213,6 +233,10 @@ struct SnapshotRead {
 // Unsolicited: a group has a new primary or a lock has changed, which the next batch will report.
 struct StateChanged {};
 
-using Reply = std::variant<SessionOpened, SessionExpired, BatchApplied, StateChanged, SnapshotRead>;
+// The answer to CheckHistory. The link's other requests have had no effect.
+struct HistoryMismatch {};
+
+using Reply = std::variant<SessionOpened, SessionExpired, BatchApplied, StateChanged, SnapshotRead,
+                           HistoryMismatch>;
 
 }  // namespace snapshard::session_protocol

@@ -38,6 +38,7 @@ struct Participant {
   uint32_t outstanding_request_count = 0;  // Of the locking requests.
   bool is_prepare_requested = false;
   bool is_prepared = false;
+  session_protocol::WritePosition write_position;  // Of its vote.
   uint64_t vote_index = 0;  // Of the client's CopyTracker, once all have voted.
   bool has_finished_fragments = false;
   data_protocol::ContentionLevel contention_level = 0;  // Of its last RowContended, or 0.

@@ -25,7 +25,8 @@ class ControlCall final : private GroupCall {
   // Cancels the call if it is outstanding, and makes Wait() return `status`.
   void Complete(const Status& status);
   const std::string& GetResultBytes() const { return result_bytes_; }
-  std::span<const TransactionId> GetPredecessorIds() const { return predecessor_ids_; }
+  // Requires: the call is a Prepare of `attempt`, and has completed.
+  void RecordVote(Attempt& attempt);
 
  private:
   void SendRequest() override;
@@ -37,6 +38,7 @@ class ControlCall final : private GroupCall {
   std::optional<Status> status_;
   std::string result_bytes_;
   std::vector<TransactionId> predecessor_ids_;
+  session_protocol::WritePosition write_position_;
 };
 
 }  // namespace snapshard::coordinator

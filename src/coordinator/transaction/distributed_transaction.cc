@@ -303,8 +303,8 @@ Task<Status> DistributedTransaction::Commit() {
   request.is_provisional = !IsSnapshotConfirmed() || attempt_.HasUncheckedCatalogRead();
   request.predecessor_ids = attempt_.predecessor_ids;
   for (const Participant& participant : attempt_.participants) {
-    request.write_indexes.emplace_back(participant.client->GetRoute().group,
-                                       participant.client->GetWriteIndex());
+    if (participant.write_position.index == 0) continue;
+    request.write_positions.push_back(participant.write_position);
   }
   if (!IsSnapshotConfirmed()) request.read_table_ids = attempt_.stable_table_ids;
   Status status = co_await cluster_.proxy.Commit(std::move(request));
@@ -353,10 +353,10 @@ Task<Status> DistributedTransaction::PrepareParticipants() {
     ControlCall* early_prepare = early_prepares_.FindPrepare(*participant.client);
     if (early_prepare == nullptr) continue;
     if (!(co_await early_prepare->Wait()).IsOk()) CO_RETURN_IF_ERROR(send_prepare(participant));
-    attempt_.AddPredecessors(early_prepare->GetPredecessorIds());
+    early_prepare->RecordVote(attempt_);
   }
   for (ControlCall& call : calls) CO_RETURN_IF_ERROR(co_await call.Wait());
-  for (const ControlCall& call : calls) attempt_.AddPredecessors(call.GetPredecessorIds());
+  for (ControlCall& call : calls) call.RecordVote(attempt_);
   // Abort() may have been called while the votes were awaited.
   co_return attempt_.fatal_status;
 }

@@ -198,7 +198,9 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
     Finish();
     EndLockingRequest();
     if (request_.acquires_locks && request_.is_final) {
-      attempt_.FindParticipant(GetClient())->is_prepared = true;
+      Participant& participant = *attempt_.FindParticipant(GetClient());
+      participant.is_prepared = true;
+      participant.write_position = GetClient().GetWritePosition(response);
     }
   } else if (request_.acquires_locks) {
     GetClient().Send(data_protocol::Fetch{GetRequestId()});

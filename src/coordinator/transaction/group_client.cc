@@ -165,7 +165,6 @@ void GroupClient::HandleMessage(std::string_view message) {
   std::visit(Overloaded{
                  [&](data_protocol::Response& response) {
                    copy_tracker_.RecordVote(response.vote_index);
-                   write_index_ = std::max(write_index_, response.write_index);
                    if (response.IsLarge()) {
                      Send(data_protocol::AcknowledgeResponse{response.chunk.bytes.size()});
                    }

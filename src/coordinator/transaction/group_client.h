@@ -75,8 +75,10 @@ class GroupClient final : private LinkHandler {
   bool HasSteppedDown(Term term) const { return demoted_term_ == term; }
   TimePoint GetTime() const { return environment_.loop.GetTime(); }
   CopyTracker& GetCopyTracker() { return copy_tracker_; }
-  // The highest Response::write_index so far.
-  uint64_t GetWriteIndex() const { return write_index_; }
+  // Requires: `vote` has arrived on the current link.
+  session_protocol::WritePosition GetWritePosition(const data_protocol::Response& vote) const {
+    return {route_.group, route_.term, vote.write_index};
+  }
 
   // Dropped unless the link is open.
   void Send(const data_protocol::Request& request);
@@ -105,7 +107,6 @@ class GroupClient final : private LinkHandler {
   uint64_t link_epoch_ = 0;
   Term demoted_term_ = 0;
   CopyTracker copy_tracker_{environment_.loop};
-  uint64_t write_index_ = 0;
   TimePoint outage_start_time_;
   TimePoint unreachable_time_;
   std::unique_ptr<Timer> timer_;  // Runs while the link is not open.

@@ -88,7 +88,8 @@ class ManagerProxy::BatchAwaiter {
 
 ManagerProxy::ManagerProxy(NodeEnvironment& environment, session_protocol::ProxyIdentity identity,
                            SnapshotCache& snapshots, ProxyObserver& observer)
-    : loop_(environment.loop),
+    : environment_(environment),
+      loop_(environment.loop),
       identity_(identity),
       snapshots_(snapshots),
       observer_(observer),
@@ -185,6 +186,9 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit) {
     }
     if (rejection->reason == RejectionReason::kReadTableUsed) {
       co_return MakeConflictError("a concurrent change of a table that the transaction has read");
+    }
+    if (rejection->reason == RejectionReason::kWritesLost) {
+      co_return MakeConflictError("the loss of the transaction's prepared writes on a data group");
     }
     if (rejection->reason == RejectionReason::kPredecessorAborted) co_return MakePredecessorError();
     const bool is_deferred = rejection->reason == RejectionReason::kDeferred;
@@ -335,6 +339,8 @@ void ManagerProxy::Tick() {
 
 void ManagerProxy::HandleOpen() {
   reader_.Reset();
+  link_.Send(session_protocol::Request(
+      session_protocol::CheckHistory{{history_id_, snapshots_.GetLatest().GetVersion()}}));
   SendOutstandingRequests();
 }
 
@@ -353,6 +359,7 @@ void ManagerProxy::HandleMessage(std::string_view message) {
   std::visit(Overloaded{
                  [&](const session_protocol::SessionOpened& opened) {
                    session_id_ = opened.session_id;
+                   history_id_ = opened.history_id;
                    sequence_ = 1;
                    SendOutstandingRequests();
                    send_next_batches_.Schedule();
@@ -364,9 +371,20 @@ void ManagerProxy::HandleMessage(std::string_view message) {
                    reader_.HandlePrimaryEpoch(read.epoch);
                  },
                  [&](session_protocol::StateChanged) { RequestBatch(); },
+                 [&](session_protocol::HistoryMismatch) { HandleHistoryMismatch(); },
              },
              *reply);
   if (session_id_ == 0 || !outstanding_batches_.empty()) link_.ExpectReply();
+}
+
+// Catalogs, plans, IDs and sequence blocks throughout the process derive from the other history.
+void ManagerProxy::HandleHistoryMismatch() {
+  environment_.stop_node(
+      MakeError(sql_state::kDataCorrupted,
+                "the managers' history lacks the state that this coordinator received at version "
+                "{}: their data directories have been replaced; "
+                "check that they are the newest ones, and start the coordinator again",
+                snapshots_.GetLatest().GetVersion()));
 }
 
 void ManagerProxy::HandleSessionExpired() {
@@ -409,6 +427,7 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
 }
 
 void ManagerProxy::ApplyUpdate(session_protocol::StateUpdate& update) {
+  if (update.history_id != 0) history_id_ = update.history_id;
   snapshots_.Update(update.snapshot, update.catalog.get());
   table_uses_.Update(update.table_uses);
   for (const auto& route : update.routes) observer_.HandleRoute(route);

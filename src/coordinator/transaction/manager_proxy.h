@@ -94,10 +94,12 @@ class ManagerProxy final : private PrimaryLinkHandler {
   void HandleReplyTimeout() override;
   void HandleMessage(std::string_view message) override;
   void HandleClose(const Status& reason) override;
+  void HandleHistoryMismatch();
   void HandleSessionExpired();
   void HandleBatchApplied(session_protocol::BatchApplied& reply);
   void ApplyUpdate(session_protocol::StateUpdate& update);
 
+  NodeEnvironment& environment_;
   EventLoop& loop_;
   session_protocol::ProxyIdentity identity_;
   SnapshotCache& snapshots_;
@@ -107,6 +109,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   TableUses table_uses_{loop_};
   OutcomeWatches outcome_watches_{loop_};
   SnapshotReader reader_;
+  HistoryId history_id_ = 0;                    // Of the last manager primary that has answered.
   session_protocol::SessionId session_id_ = 0;  // 0 while a session is being opened.
   uint64_t sequence_ = 1;  // Of the first outstanding batch, or of the next one.
 

@@ -53,6 +53,12 @@ class LostStateTest : public testing::Test {
     StartNodes(role);
   }
 
+  void RestartDataGroupWithTwoEmptyDisks() {
+    KillNodes(NodeRole::kData);
+    for (const int index : {0, 1}) GetMembers(NodeRole::kData)[index]->GetDisk().Erase();
+    StartNodes(NodeRole::kData);
+  }
+
   // Each election lengthens the log, which must not hide the loss.
   void ExpectStopAfterEachStart(NodeRole role) {
     for (int start_count = 0; start_count < 10; ++start_count) {
@@ -112,6 +118,50 @@ TEST_F(LostStateTest, ManagersWithOldDisksStopEvenIfTheirVersionHasCaughtUp) {
   }
   StartNodes(NodeRole::kData);
   ExpectStopAfterEachStart(NodeRole::kManager);
+}
+
+TEST_F(LostStateTest, CommitFailsIfANewPrimaryLacksItsPrepare) {
+  const std::vector<SimulatedNode*> members = GetMembers(NodeRole::kData);
+  members[2]->Kill();
+  RecordedTransaction& transaction = cluster_.Begin(1);
+  CHECK_OK(cluster_.Run(
+      1, transaction.Execute({{OperationType::kAdd, {0, 1}, 7}, {OperationType::kAdd, {1, 1}, -7}},
+                             /*is_final=*/true)));
+  RestartDataGroupWithTwoEmptyDisks();
+  CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));  // Its write has a higher log index.
+  EXPECT_TRUE(cluster_.Run(1, transaction.Commit()).HasCode(sql_state::kSerializationFailure));
+  EXPECT_THAT(cluster_.Finish(), testing::IsEmpty());
+}
+
+TEST_F(LostStateTest, NewestManagerDisksServeAfterAllNodesHaveRunWithOldOnes) {
+  const auto run_empty_transactions = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      RecordedTransaction& transaction = cluster_.Begin(0);
+      CHECK_OK(cluster_.Run(0, transaction.Execute({{OperationType::kRead, {0, 0}}})));
+      CHECK_OK(cluster_.Run(0, transaction.Commit()));
+      simulation_.RunFor(500ms);
+    }
+  };
+  run_empty_transactions(3);
+  for (SimulatedNode& node : simulation_.GetNodes()) node.Kill();
+  std::map<NodeId, SimulatedDisk::Image> newest_images;
+  for (SimulatedNode* node : GetMembers(NodeRole::kManager)) {
+    newest_images[node->GetId()] = node->GetDisk().CreateImage();
+  }
+  RestartWithOldDisks(NodeRole::kManager);
+  StartNodes(NodeRole::kData);
+  StartNodes(NodeRole::kCoordinator);
+  run_empty_transactions(50);
+
+  old_images_ = newest_images;
+  RestartWithOldDisks(NodeRole::kManager);
+  simulation_.RunFor(5s);
+  for (SimulatedNode& node : simulation_.GetNodes()) {
+    ASSERT_EQ(node.IsRunning(), node.GetId().role != NodeRole::kCoordinator)
+        << node.GetId().GetName();
+  }
+  StartNodes(NodeRole::kCoordinator);
+  for (int count = 0; count < 20; ++count) CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
 }
 
 // After one handover, the group repeats the registered term with another primary.

@@ -57,6 +57,9 @@ void RaftModel::Restart(size_t number, Disk disk) {
   RecoveredLog recovered{.state = machine.disk.state};
   for (const auto& [term, payload] : machine.disk.entries) recovered.log.Append(term, payload);
   recovered.state.term = std::max(recovered.state.term, recovered.log.GetLast().term);
+  if (recovered.log.GetLast().index < recovered.state.required_index) {
+    recovered.lost_position = recovered.log.GetLast();
+  }
   machine.raft.emplace(machine, machine.member_index, std::move(recovered), options_);
   for (MemberIndex index = 0; index < kMemberCount; ++index) {
     if (index != machine.member_index) machine.raft->HandleLinkOpened(index);

@@ -90,7 +90,7 @@ class RaftModel {
     void ReadEntries(MemberIndex, LogIndex) override { Panic("nothing is evicted"); }
     void FetchCheckpoint(MemberIndex) override { Panic("nothing is discarded"); }
     void HandleReplacement(uint32_t) override { is_stopped = true; }
-    void HandleDataLoss(const Status&) override { Panic("no member knows of lost entries"); }
+    void HandleDataLoss(const Status&) override { Panic("a member has every committed entry"); }
     void ReportHandover(std::string_view) override {}
     uint64_t GenerateRandom() override { return model.random_.Generate(); }
 

@@ -61,6 +61,23 @@ TEST_F(RaftTest, MemberZeroWinsTheFirstElection) {
   EXPECT_FALSE(GetRaft(kC).IsRecovering());
 }
 
+TEST_F(RaftTest, RecoveringMemberVotesForAPeerThatHasRecoveredFromADiskLoss) {
+  const RaftModel::Disk empty_disk{.state = {.required_index = 1}};
+  CommitWith(kA, kB, "x");
+  model_.Restart(kB, empty_disk);
+  model_.Restart(kC, empty_disk);
+  model_.Settle({kA, kB, kC}, [](const Packet& packet) { return IsAppend(packet); });
+  model_.Settle({kA, kB, kC},
+                [](const Packet& packet) { return packet.receiver == kC && IsAppend(packet); });
+  ASSERT_FALSE(GetRaft(kB).IsRecovering());
+  model_.TakePackets(kA, kC);
+  model_.Restart(kA, empty_disk);
+  model_.Settle();
+  model_.ExpireElectionTimeout(kB);
+  model_.Settle();
+  EXPECT_TRUE(GetRaft(kB).IsPrimary());
+}
+
 TEST_F(RaftTest, SynchronousIndexWaitsForBothStandbysUntilTheTimeout) {
   const auto is_waiting = [&] {
     return GetRaft(kA).GetSynchronousIndex() < GetRaft(kA).GetLog().GetLast().index;

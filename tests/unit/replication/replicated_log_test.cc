@@ -309,6 +309,20 @@ TEST_F(ReplicatedLogTest, KeepsItsLogUntilAnUnreadableStateReturns) {
   EXPECT_TRUE(group_.Commit(5) && group_.WaitUntilConverged());
 }
 
+TEST_F(ReplicatedLogTest, UncommittedEntryDoesNotStopAGroupWithTwoLostStates) {
+  ASSERT_TRUE(group_.Commit(300) && group_.WaitUntilConverged());
+  group_.simulation.RunFor(seconds(2));
+  group_.simulation.Isolate(group_.GetNode(0));
+  group_.Propose();
+  group_.simulation.RunFor(milliseconds(100));
+  KillAll();
+  group_.simulation.HealNetwork();
+  group_.GetNode(0).GetDisk().RemoveFile("/data/hash");
+  group_.GetNode(1).GetDisk().RemoveFile("/data/hash");
+  StartAll();
+  EXPECT_TRUE(group_.Commit(5) && group_.WaitUntilConverged());
+}
+
 TEST_F(ReplicatedLogTest, StopsIfACheckpointHasAnotherIndexThanItsSenderReports) {
   group_.GetNode(2).Kill();
   ASSERT_TRUE(group_.Commit(3000, seconds(60)));

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/fields.h"
+#include "txn/identifiers.h"
+
+namespace snapshard {
+
+// A random ID that each manager primary logs before its first reply. Managers that restart on old
+// disks repeat terms and versions, but not this ID. 0 stands for none.
+using HistoryId = uint64_t;
+
+// A state of the manager that another node has received.
+struct HistoryPosition {
+  HistoryId history_id = 0;
+  SnapshotVersion version = 0;
+
+  SNAPSHARD_FIELDS(history_id, version)
+};
+
+}  // namespace snapshard
