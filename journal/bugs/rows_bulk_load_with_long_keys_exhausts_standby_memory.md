@@ -12,6 +12,6 @@ Found by the model-run tests of the area `rows`. Line numbers are those of the t
   every write-back job. Each log entry with a spill starts a job, and the backlog limit counts only the job's rows.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a write-back job's size includes the key ranges of its bulk loads, so the backlog limit covers them.
 
 Test: `tests/regressions/rows_bulk_load_with_long_keys_exhausts_standby_memory.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   ON CONFLICT keeps its lock on an absent key (write_operators.cc:193) when another index has the conflict.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the lock table sums the key sizes of each owner, and `ReserveCapacity()` charges that sum.
 
 Test: `tests/regressions/stress_lock_keys_exhaust_primary_memory.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   of 16 MiB per transaction that would be 4 GiB in every manager.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the older images are dropped once the definitions that only they retain exceed 64 MiB. A coordinator that is further behind gets the whole catalog.
 
 Test: `tests/regressions/stress_old_definitions_exhaust_manager_memory.py`.

@@ -45,7 +45,7 @@ struct GroupState::WriteBackJob {
   KeyRange history_sweep_range;
   std::optional<std::pair<TransactionId, KeyRange>> spill_sweep;
   Progress progress;
-  size_t size = 0;  // The bytes of write_sets and spills.
+  size_t size = 0;  // The bytes of write_sets, spills, and the key ranges in progress.
   bool flushes = false;
   Status status;
 };
@@ -280,6 +280,8 @@ void GroupState::StartWriteBack() {
   job->dropped_storage_ids = std::exchange(dropped_storage_ids_, {});
   job->flushes = std::exchange(is_flush_requested_, false);
   for (const Spill& spill : job->spills) job->size += spill.rows.size();
+  for (const auto& [id, load] : job->progress.bulk_loads)
+    job->size += load.key_range.begin.size() + load.key_range.end.size();
   job_sizes_.push_back(job->size);
   if (job_sizes_.size() == 1) {
     // A sweep that restarted at each release of a snapshot might never reach the last keys.

@@ -77,6 +77,7 @@ void GrantLock(RowLock& lock, LockOwner& owner, LockMode mode) {
   const LockHolder* holder = LockTable::FindHolder(lock, owner);
   if (holder == nullptr) {
     owner.acquisitions.Append({&lock, std::nullopt});
+    owner.total_key_size += lock.key.size();
     lock.holders.insert({&owner, mode});
   } else if (holder->mode < mode) {
     owner.acquisitions.Append({&lock, holder->mode});
@@ -195,6 +196,7 @@ void LockTable::ReleaseAfter(LockOwner& owner, size_t acquisition_count) {
     if (previous_mode) {
       ChangeMode(*lock, holder, *previous_mode);
     } else {
+      owner.total_key_size -= lock->key.size();
       RemoveHolder(*lock, holder);
     }
     ServeWaiters(*lock);
@@ -207,6 +209,8 @@ void LockTable::TransferLastLock(LockOwner& source, LockOwner& target) {
   CHECK(!acquisition.previous_mode);
   source.acquisitions.RemoveLast();
   target.acquisitions.Append(acquisition);
+  source.total_key_size -= acquisition.lock->key.size();
+  target.total_key_size += acquisition.lock->key.size();
   FindHolder(*acquisition.lock, source)->owner = &target;
 }
 

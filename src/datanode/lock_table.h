@@ -43,6 +43,7 @@ struct LockOwner {
   uint64_t arrival_index = 0;  // Set by its first LockTable::Acquire().
   uint64_t chain_position = kNotChained;      // Set by LockTable::AppendToChains().
   SegmentedVector<Acquisition> acquisitions;  // Maintained by the LockTable, oldest first.
+  size_t total_key_size = 0;                  // Of its locks. Maintained by the LockTable.
 };
 
 struct LockHolder {

@@ -384,10 +384,10 @@ Status RequestAccess::ReserveCapacity(size_t size) {
   if (transaction.spills != nullptr) size += transaction.spills->GetSize();
   // The charge outlives this request, so it is not part of its computation's share.
   const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
-  transaction.memory_charge.SetSize(
-      static_cast<int64_t>(kWriteCopyCount * (transaction.writes.GetSize() + size) +
-                           kEntryMemorySize * (transaction.writes.GetWriteCount() +
-                                               transaction.owner.acquisitions.GetSize())));
+  transaction.memory_charge.SetSize(static_cast<int64_t>(
+      kWriteCopyCount * (transaction.writes.GetSize() + size) + transaction.owner.total_key_size +
+      kEntryMemorySize *
+          (transaction.writes.GetWriteCount() + transaction.owner.acquisitions.GetSize())));
   if (!ExceedsQueryMemoryShare(transaction.memory_charge.GetSize())) return {};
   Error error = MakeQueryMemoryError();
   error.hint = fmt::format("{} Or raise query_memory_mb.", kSplitHint);

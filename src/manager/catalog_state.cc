@@ -1,6 +1,7 @@
 #include "manager/catalog_state.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace snapshard::manager {
@@ -11,6 +12,7 @@ using session_protocol::RejectionReason;
 
 // An idle proxy asks ten times a second, which this covers at any rate of DDL.
 constexpr size_t kRecentImageCount = 256;
+constexpr size_t kMaxTotalReplacedSize = size_t{64} << 20;
 
 struct StoredObjectVersions {
   ObjectId id = 0;
@@ -83,8 +85,18 @@ SnapshotVersion CatalogState::GetLastUseVersion(ObjectId table_id) const {
 }
 
 void CatalogState::ApplyChange(const CatalogChange& change, SnapshotVersion version) {
-  if (recent_images_.size() == kRecentImageCount) recent_images_.pop_back();
+  size_t& replaced_size = replaced_sizes_.emplace_front();
+  for (const auto& [object_id, definition] : change.definitions) {
+    if (const auto replaced = image_.definitions.FindOrDefault(object_id))
+      replaced_size += replaced->bytes.size();
+  }
   recent_images_.push_front(image_);
+  while (recent_images_.size() > kRecentImageCount ||
+         std::reduce(std::next(replaced_sizes_.begin()), replaced_sizes_.end()) >
+             kMaxTotalReplacedSize) {
+    recent_images_.pop_back();
+    replaced_sizes_.pop_back();
+  }
   image_.ApplyChange(change, version);
   for (const auto& [object_id, definition] : change.definitions) {
     if (definition) {

@@ -69,6 +69,8 @@ class CatalogState {
   // The consecutive predecessors of `image_`, newest first. Not replicated: it only shortens
   // deltas.
   std::deque<CatalogImage> recent_images_;
+  // For each of them, the bytes of the definitions that its successor replaces or drops.
+  std::deque<size_t> replaced_sizes_;
 };
 
 }  // namespace snapshard::manager

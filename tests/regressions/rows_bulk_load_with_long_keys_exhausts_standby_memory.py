@@ -1,6 +1,5 @@
 """A standby that catches up on 50 MB of inserts takes gigabytes of memory, if an open bulk INSERT has long index keys.
 
-Open: see the known issues in README.md.
 Severity: crash
 Trigger: ordinary fault
 Promise: L22, L14, L4
