@@ -11,6 +11,6 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   action stores the whole table, so the memory is the action count times the definition's size.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: while the editor runs, each replacement of a definition is charged with twice its encoded size, so the statement fails with 53200.
 
 Test: `tests/regressions/stress_alter_table_actions_exhaust_coordinator_memory.py`.

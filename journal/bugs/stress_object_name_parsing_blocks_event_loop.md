@@ -11,6 +11,6 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   statement_cache.cc:33. Coordinator-only functions never leave the loop (src/sql/functions/call_cost.cc:108). All reg* casts do this.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a text above 16 KiB is refused as an object name with 54000. An identifier has at most 63 bytes.
 
 Test: `tests/regressions/stress_object_name_parsing_blocks_event_loop.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   version of the catalog, with the encoded and the decoded form of every changed definition.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a savepoint is charged for the definitions that have changed since the previous one, and fails with 53200 beyond the transaction's share.
 
 Test: `tests/regressions/stress_savepoints_with_ddl_exhaust_coordinator_memory.py`.

@@ -112,6 +112,18 @@ Status Catalog::Apply(const CatalogChange& change) {
 
 bool Catalog::HasUncommittedChange() const { return !changed_definitions_.IsEmpty(); }
 
+size_t Catalog::ComputeUnsharedSize(const Catalog* base) const {
+  const std::vector<ObjectId> ids =
+      base == nullptr ? changed_definitions_.ListKeys()
+                      : changed_definitions_.ListDifferences(base->changed_definitions_);
+  size_t size = 0;
+  for (const ObjectId id : ids) {
+    const auto bytes = changed_definitions_.FindOrDefault(id);
+    if (bytes != nullptr && bytes->has_value()) size += (*bytes)->size();
+  }
+  return size;
+}
+
 CatalogChange Catalog::GetUncommittedChange() const {
   CatalogChange change{.dropped_storage_ids = dropped_storage_ids_.ListKeys(),
                        .consumed_table_ids = consumed_table_ids_.ListKeys(),

@@ -83,6 +83,9 @@ class Catalog {
   // CatalogImage::version. It identifies the contents only if !HasUncommittedChange().
   SnapshotVersion GetVersion() const { return image_.version; }
   bool HasUncommittedChange() const;
+  // The encoded size of the uncommitted definitions that it does not share with `base`, which may
+  // be null.
+  size_t ComputeUnsharedSize(const Catalog* base) const;
   // The bytes of all definitions, with an upper bound on their overhead in a message.
   size_t GetEncodedSize() const { return encoded_size_; }
   // Whether the object existed before the uncommitted change.

@@ -15,6 +15,14 @@
 namespace snapshard::sql {
 namespace {
 
+// The SQL parser cannot be preempted, and takes about 100 bytes of memory per byte of text.
+Status CheckObjectNameSize(std::string_view text) {
+  constexpr size_t kMaxSize = size_t{16} << 10;
+  if (text.size() <= kMaxSize) return {};
+  return MakeError(sql_state::kProgramLimitExceeded,
+                   "object name of {} bytes exceeds the limit of {} bytes", text.size(), kMaxSize);
+}
+
 // Reads `text` as the single expression of "SELECT <prefix><text>". The result keeps its statement.
 template <typename Node>
 std::shared_ptr<const Node> ParseExpression(std::string_view prefix, std::string_view text) {
@@ -29,6 +37,7 @@ std::shared_ptr<const Node> ParseExpression(std::string_view prefix, std::string
 }
 
 Result<ast::QualifiedName> ParseQualifiedName(std::string_view text) {
+  RETURN_IF_ERROR(CheckObjectNameSize(text));
   // Any database name denotes the cluster's only database.
   static const LazyRE2 kThreePartName = {
       R"((?:"[^"]*"|[^".])+\.((?:"[^"]*"|[^".])+\.(?:"[^"]*"|[^".])+))"};
@@ -77,6 +86,7 @@ Result<uint32_t> FindObjectId(CatalogHost& host, TypeId type, std::string_view t
     return relation.GetId();
   }
   if (type == TypeId::kRegtype) {
+    RETURN_IF_ERROR(CheckObjectNameSize(text));
     const auto cast = ParseExpression<ast::Cast>("NULL::", text);
     if (cast.get() == nullptr) {
       return MakeError(sql_state::kSyntaxError, "invalid type name \"{}\"", text);

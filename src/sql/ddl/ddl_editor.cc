@@ -10,7 +10,8 @@
 namespace snapshard::sql {
 namespace {
 
-constexpr size_t kObjectCost = 10'000;  // For AddWork(): to store or drop one definition.
+constexpr size_t kObjectCost = 10'000;     // For AddWork(): to store or drop one definition.
+constexpr int64_t kDecodedSizeFactor = 2;  // Relative to the encoded size of a definition.
 // The manager sends the whole catalog to a new coordinator in one message, of at most 256 MiB. It
 // rejects a change of any but the newest catalog, so concurrent DDL cannot exceed the limit either.
 constexpr size_t kMaxCatalogSize = size_t{128} << 20;
@@ -37,7 +38,10 @@ Status DdlEditor::Apply(const ast::Ddl& statement) {
                      access.role);
   }
   const size_t max_size = std::max(kMaxCatalogSize, catalog_->GetEncodedSize());
-  RETURN_IF_ERROR(std::visit([&](const auto& node) { return Apply(node); }, statement.node));
+  const Status status = std::visit([&](const auto& node) { return Apply(node); }, statement.node);
+  // A release after the computation would not lower the share of its transaction.
+  replacement_charge_.SetSize(0);
+  RETURN_IF_ERROR(status);
   if (catalog_->GetEncodedSize() <= max_size) return {};
   return MakeError(
       sql_state::kProgramLimitExceeded,
@@ -66,6 +70,8 @@ BindContext DdlEditor::GetBindContext() const {
 void DdlEditor::ApplyChange(const CatalogChange& change) {
   for (const auto& [id, bytes] : change.definitions) {
     replaced_definitions_.push_back(catalog_->Retain(id));
+    if (bytes && replaced_definitions_.back() != nullptr)
+      replacement_charge_.AddSize(kDecodedSizeFactor * std::ssize(*bytes));
     AddAffectedTable(id);
     AddWork(kObjectCost);
   }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/query_memory.h"
 #include "common/scoped_value.h"
 #include "sql/binder/definition_binder.h"
 #include "sql/ddl/row_work.h"
@@ -277,6 +278,7 @@ class DdlEditor {
   std::shared_ptr<Catalog> catalog_;
   // Keeps the definitions that were replaced alive, so that no pointer dangles during a statement.
   std::vector<std::shared_ptr<const void>> replaced_definitions_;
+  MemoryCharge replacement_charge_;  // For their replacements, during Apply().
   std::set<ObjectId> affected_table_ids_;
   std::set<ObjectId> opened_table_ids_;
   bool depends_on_build_ = false;

@@ -164,6 +164,17 @@ Status TransactionBlock::EndWhole() {
 
 Status TransactionBlock::AddSavepoint(std::string name) {
   ASSIGN_OR_RETURN(Quota::Charge charge, savepoint_quota_.Acquire(name.size()));
+  const Savepoint* previous = savepoints_.empty() ? nullptr : &savepoints_.back();
+  int64_t total_catalog_size = previous != nullptr ? previous->total_catalog_size : 0;
+  MemoryCharge catalog_charge;
+  if (catalog_ != nullptr && catalog_->HasUncommittedChange()) {
+    constexpr size_t kDefinitionCopyCount = 3;  // Decoded, it takes about twice its encoded size.
+    const size_t size =
+        catalog_->ComputeUnsharedSize(previous != nullptr ? previous->catalog.get() : nullptr);
+    catalog_charge.SetSize(static_cast<int64_t>(kDefinitionCopyCount * size));
+    total_catalog_size += catalog_charge.GetSize();
+    if (ExceedsQueryMemoryShare(total_catalog_size)) return MakeQueryMemoryError();
+  }
   savepoints_.push_back(
       {.name = std::move(name),
        .command_id = HasSnapshot() ? std::optional(transaction_->StartCommand()) : std::nullopt,
@@ -173,7 +184,9 @@ Status TransactionBlock::AddSavepoint(std::string name) {
        .modes = modes_,
        .pending_checks =
            pending_checks_ ? pending_checks_->SaveState() : sql::PendingChecks::State(),
-       .charge = std::move(charge)});
+       .charge = std::move(charge),
+       .catalog_charge = std::move(catalog_charge),
+       .total_catalog_size = total_catalog_size});
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/query_memory.h"
 #include "coordinator/session/host/admission_control.h"
 #include "coordinator/session/host/session_host.h"
 #include "coordinator/session/state/client_connection.h"
@@ -180,6 +181,8 @@ class TransactionBlock {
     Modes modes;
     sql::PendingChecks::State pending_checks;
     Quota::Charge charge;
+    MemoryCharge catalog_charge;  // For the definitions that the previous savepoint does not have.
+    int64_t total_catalog_size = 0;  // Of the charges up to this savepoint.
   };
 
   struct Conflict {
