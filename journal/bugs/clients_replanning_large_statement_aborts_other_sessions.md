@@ -11,6 +11,7 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     CheckInferredTypes() (line 47) and COPY of a query (src/coordinator/session/copy/copy_statement.cc:285) do so too.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: replanning, the check of inferred types and COPY use `GetPlan()` too, so starting a query is a coroutine.
+See [stress_planning_is_not_preempted](stress_planning_is_not_preempted.md).
 
 Test: `tests/regressions/clients_replanning_large_statement_aborts_other_sessions.py`.

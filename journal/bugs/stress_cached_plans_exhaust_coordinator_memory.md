@@ -11,6 +11,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   the expanded views and folded constants, so its size is unrelated to its text, and plan nodes are not charged.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `PlanMemory` accounts for each plan above 32 KiB. Such a plan is cached only up to 4 MiB, and up to 128 MiB for the process.
+Any other counts as query memory, and is made again for each use unless it is prepared.
 
 Test: `tests/regressions/stress_cached_plans_exhaust_coordinator_memory.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   256 KiB (query_execution.cc:29) and the formatting of wide rows (wide_rows.h:27) wait in that queue.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a background job ends at its next checkpoint once its task is destroyed, and wide rows have their own thread.
+The parser has no checkpoint, so an abandoned parse still runs to its end.
 
 Test: `tests/regressions/stress_canceled_planning_blocks_wide_rows.py`.

@@ -12,6 +12,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   subexpressions are encoded once per use (expression.cc:169), and long numerics are parsed from text (row_encoding.cc:66).
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a fragment above 1 MiB is decoded off the loop by its first execution. It then never uses a scan thread.
+Its decoded plan is still not charged, and is freed on the loop.
 
 Test: `tests/regressions/stress_fragment_decoding_stalls_primary.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   computation, so AddWork() cannot preempt it. docs/query-execution.md admits this; CHANGELOG.md promises the opposite.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: extracted literals are parsed with a bounded cost. Beyond it, the original text is planned on a planner thread.
+See [stress_planning_is_not_preempted](stress_planning_is_not_preempted.md).
 
 Test: `tests/regressions/stress_jsonb_exponents_expire_session.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   so the checkpoints of json_parser.cc:41 have no effect. A fix for literals in the binder does not cover this path.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a Bind is tried with a bounded cost. If it exceeds that or fails, it starts again as a computation, as a long message does.
 
 Test: `tests/regressions/stress_jsonb_parameter_blocks_event_loop.py`.

@@ -11,6 +11,10 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   expand to, and the planner has no checkpoint. A stack sample was in src/sql/planner/join_ordering.cc:286.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `GetPlan()` tries to plan on the loop with a bounded cost, and otherwise starts again on one of the loop's four planner threads. There
+`AddPlanningWork()` ends an abandoned job, and charges what the thread has allocated. It has no effect outside planning, so it adds no preemption. A complex
+statement wastes its first attempt, and does not start early until its plan is cached. The first version folded `repeat('x', 3000000)` into the plan,
+because the folder took any computation for an execution; `test_query_limits.py` showed that. The query of a DDL statement is not covered.
+`test_expensive_statements_have_their_results` checks the results of these paths.
 
 Test: `tests/regressions/stress_planning_is_not_preempted.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   prepared statement keeps its tree and plan after eviction. prepared_statements.cc:30 counts only the text: 16 MiB per session.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a named statement is charged by the estimate for large texts, once for all sessions that share its tree.
+Preparing fails with 53200 when the session's statements exceed its share.
 
 Test: `tests/regressions/stress_prepared_statements_exhaust_coordinator_memory.py`.

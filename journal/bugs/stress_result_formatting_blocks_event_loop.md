@@ -11,6 +11,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   statement_runner.cc:148 formats it on the loop, uncharged. Each level of nesting doubles the quotes.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `IsWideRow()` doubles the size of a value for each level of nesting. The formatting thread runs its job with checkpoints,
+so it ends on a cancellation or with 53200.
 
 Test: `tests/regressions/stress_result_formatting_blocks_event_loop.py`.

@@ -12,6 +12,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   5,000 regclass literals under a search_path of 30,000 entries (7 s), a cast of 1.5 million names to regclass[] (3 s).
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the encoding of a long numeric and the comparison of expressions report their work, so this planning leaves the loop.
+See [stress_planning_is_not_preempted](stress_planning_is_not_preempted.md). The two cases with `regclass` were not examined.
 
 Test: `tests/regressions/stress_short_statement_blocks_event_loop.py`.

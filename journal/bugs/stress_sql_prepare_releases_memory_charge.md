@@ -11,6 +11,6 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   the outer one, so the charge ends with the PREPARE statement.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the inner statement shares the charge of the outer one.
 
 Test: `tests/regressions/stress_sql_prepare_releases_memory_charge.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   and the row vectors are not charged.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `RowWriter::AddRow()` charges each row and is a checkpoint. The reader retains the catalog meanwhile. All rows are still built before any filter.
 
 Test: `tests/regressions/stress_system_table_scan_blocks_event_loop.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   each level doubles the quotes. casts.cc:189 checks only the finished text. json_builders.cc:21 and statement_runner.cc:33 do the same.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: before a nested row or array is quoted, the largest possible result is charged and a checkpoint runs. Stored values are never nested,
+so only the evaluation of expressions gains a preemption.
 
 Test: `tests/regressions/stress_text_conversion_exhausts_data_node_memory.py`.

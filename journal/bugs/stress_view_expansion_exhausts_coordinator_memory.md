@@ -11,6 +11,7 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   checkpoint. statement_cache.cc:33 charges only the statement's own text. 1,500 casts to a domain with a long CHECK also passed 2,300 MB.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `PlanningScope` charges what planning allocates, from jemalloc's counters of the thread.
+See [stress_planning_is_not_preempted](stress_planning_is_not_preempted.md).
 
 Test: `tests/regressions/stress_view_expansion_exhausts_coordinator_memory.py`.

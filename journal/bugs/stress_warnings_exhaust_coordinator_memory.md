@@ -11,6 +11,6 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
   drained only between result rows. Callers per row: lock_statements.cc:97, session_functions.cc:130.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: each notice charges the unsent output beyond 1 MiB, so the query fails with 53200.
 
 Test: `tests/regressions/stress_warnings_exhaust_coordinator_memory.py`.

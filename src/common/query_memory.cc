@@ -5,6 +5,7 @@
 
 #include "common/computation.h"
 #include "common/metrics.h"
+#include "common/planning_work.h"
 
 namespace snapshard {
 namespace {
@@ -38,6 +39,7 @@ Error MakeQueryMemoryError() {
 void query_memory_internal::PublishCharges() {
   const int64_t size = std::exchange(unpublished_size, 0);
   total_size += size;
+  published_size += size;
   memory_gauge.Add(static_cast<double>(size));
   Computation* computation = Computation::GetCurrent();
   if (computation == nullptr) return;

@@ -402,3 +402,30 @@ def test_an_insertion_of_wide_rows_can_exceed_the_memory(small_cluster):
         for key in range(500):
             copy.write_row((key, "x" * 100_000))
     assert connection.execute("SELECT sum(length(body)) FROM loaded").fetchone() == (50_000_000,)
+
+
+@pytest.mark.parametrize("protocol", ["simple", "pipeline", "prepared"])
+def test_expensive_statements_have_their_results(start_cluster, protocol):
+    """The plan, its fragment and the jsonb value each exceed the bound of one step on a loop."""
+    connection = start_cluster(groups=1, coordinators=1).connect()
+    connection.execute(
+        "CREATE TABLE t (id int PRIMARY KEY, amount numeric, total int, body jsonb);"
+        "INSERT INTO t VALUES (1, 7, 0)"
+    )
+    amounts = ", ".join(f"{index}e131000" for index in range(1, 12))
+    document = f"[{amounts}]"
+    increment = "UPDATE t SET total = total + 1 WHERE id = 1"
+    multiply = f"UPDATE t SET total = total * 10 WHERE id = 1 AND amount IN (7, {amounts})"
+    for expected_total in 11, 121, 1221:
+        if protocol == "simple":
+            store = f"UPDATE t SET body = '{document}' WHERE id = 1"
+            connection.execute(";".join([increment, multiply, store, increment]))
+        else:
+            with connection.pipeline():
+                connection.execute(increment)
+                connection.execute(multiply, prepare=protocol == "prepared")
+                connection.execute("UPDATE t SET body = %s WHERE id = 1", [document])
+                connection.execute(increment)
+        row = connection.execute("SELECT total, jsonb_array_length(body) FROM t").fetchone()
+        assert row == (expected_total, 11)
+        connection.execute(f"CREATE TABLE invalidates_plans_{expected_total} (id int PRIMARY KEY)")

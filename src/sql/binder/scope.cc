@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/planning_work.h"
+
 namespace snapshard::sql {
 namespace {
 
@@ -45,6 +47,7 @@ bool CanShareCall(const Scope& scope, std::span<const ExpressionPtr> inputs) {
 }
 
 Result<const NamedExpression*> FindRangeColumn(const Range& range, std::string_view name) {
+  AddPlanningWork(kNodeVisitCost + 4 * range.columns.size());
   const NamedExpression* match = nullptr;
   for (const NamedExpression& column : range.columns) {
     if (column.name != name) continue;

@@ -17,6 +17,7 @@ constexpr size_t kMaxChunkSizeBytes = 256 << 10;
 constexpr size_t kSliceCountPerChunk = 2;
 constexpr size_t kSliceCountPerPipelinedChunk = 16;
 constexpr size_t kSliceCountPerScanChunk = 64;
+constexpr size_t kMaxOnLoopDecodeSize = size_t{1} << 20;  // Takes about 20 ms.
 
 Error MakeArgumentsError() {
   return MakeError(sql_state::kDataCorrupted, "malformed arguments of a plan fragment");
@@ -163,14 +164,47 @@ class PlanFragment final : public Fragment {
   FragmentPlan plan_;
 };
 
-}  // namespace
-
-Result<std::shared_ptr<const Fragment>> DecodeFragment(std::string_view bytes) {
+Result<std::shared_ptr<const Fragment>> DecodePlanFragment(std::string_view bytes) {
   ASSIGN_OR_RETURN(FragmentPlan plan, Decode<FragmentPlan>(bytes));
   if (!IsValidFragment(plan)) {
     return MakeError(sql_state::kDataCorrupted, "invalid plan fragment of {} bytes", bytes.size());
   }
   return std::make_shared<const PlanFragment>(std::move(plan));
+}
+
+// A large fragment, which its first execution decodes off the loop.
+class EncodedFragment final : public Fragment {
+ public:
+  explicit EncodedFragment(std::string_view bytes)
+      : bytes_(std::make_shared<const std::string>(bytes)) {}
+
+  // So only the loop's thread calls Start().
+  bool IsLargeScan() const override { return false; }
+
+  Result<std::unique_ptr<FragmentExecution>> Start(std::string_view arguments,
+                                                   uint64_t skipped_row_count,
+                                                   ShardAccess& access) const override {
+    if (fragment_ != nullptr) return fragment_->Start(arguments, skipped_row_count, access);
+    const std::string arguments_copy(arguments);  // `arguments` would not outlive a preemption.
+    const auto decode = [bytes = bytes_] { return DecodePlanFragment(*bytes); };
+    ASSIGN_OR_RETURN(auto fragment, RunOffLoop(OffLoopWork::kFunctionCall, decode));
+    // Otherwise a concurrent execution has decoded it too, and refers to that plan.
+    if (fragment_ == nullptr) fragment_ = std::move(fragment);
+    bytes_.reset();
+    return fragment_->Start(arguments_copy, skipped_row_count, access);
+  }
+
+ private:
+  // Exactly one is set.
+  mutable std::shared_ptr<const std::string> bytes_;
+  mutable std::shared_ptr<const Fragment> fragment_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<const Fragment>> DecodeFragment(std::string_view bytes) {
+  if (bytes.size() <= kMaxOnLoopDecodeSize) return DecodePlanFragment(bytes);
+  return std::make_shared<const EncodedFragment>(bytes);
 }
 
 }  // namespace snapshard::sql

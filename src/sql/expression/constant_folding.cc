@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "common/planning_work.h"
 #include "sql/expression/evaluator.h"
 #include "sql/functions/call_cost.h"
 
@@ -10,7 +11,7 @@ using enum ExpressionKind;
 
 bool IsConstant(const ExpressionPtr& node) { return node->kind == kConstant; }
 
-// Planning cannot be preempted or cancelled, so it leaves an expensive call to the execution. A
+// A plan is cached and sent whole, so planning leaves an expensive call to the execution. A
 // cast costs about as much as the parsing of its literal, unless it pads or its operand is no
 // literal. Requires: the operands are constants.
 bool IsTooExpensiveToPlan(const Expression& node, bool has_folded_operand) {
@@ -39,6 +40,7 @@ class ConstantFolder {
                              Expression::kUsesLetValue) {}
 
   ExpressionPtr Fold(const ExpressionPtr& original) const {
+    AddPlanningWork(kNodeVisitCost);
     if (IsConstant(original)) return original;
     std::vector<ExpressionPtr> arguments = original->arguments;
     for (ExpressionPtr& argument : arguments) argument = Fold(argument);
@@ -47,7 +49,8 @@ class ConstantFolder {
     const bool is_foldable = node->kind == kLet ? IsConstant(node->arguments[0])
                                                 : std::ranges::all_of(node->arguments, IsConstant);
     if (IsConstant(node) || !is_foldable || node->Has(blocking_properties_)) return node;
-    if (Computation::GetCurrent() == nullptr && IsTooExpensiveToPlan(*node, node != original))
+    if ((Computation::GetCurrent() == nullptr || IsPlanning()) &&
+        IsTooExpensiveToPlan(*node, node != original))
       return node;
     Result<Value> value = Evaluate(*node, {}, context_);
     return value.IsOk() ? MakeConstant(*std::move(value), node->type) : node;

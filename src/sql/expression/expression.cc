@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/planning_work.h"
 #include "sql/functions/registry.h"
 #include "sql/types/comparison.h"
 
@@ -54,6 +55,7 @@ Value SortMembershipArray(const Expression& node) {
 }
 
 void ComputeDerivedMembers(Expression& node) {
+  AddPlanningWork(kNodeCreationCost + node.arguments.size());
   unsigned properties = GetOwnProperties(node);
   node.depth = 1;
   node.node_count = 1;
@@ -157,6 +159,7 @@ std::optional<Comparison> FindComparison(std::string_view operator_name) {
 }
 
 bool Expression::operator==(const Expression& other) const {
+  AddPlanningWork(kNodeVisitCost);
   const auto are_equal = [](const ExpressionPtr& left, const ExpressionPtr& right) {
     return left == right || *left == *right;
   };
@@ -167,6 +170,7 @@ bool Expression::operator==(const Expression& other) const {
 }
 
 void Expression::EncodeTo(Encoder& encoder) const {
+  AddPlanningWork(kNodeVisitCost);
   encoder.Write(std::tie(kind, comparison, is_explicit, index, type, arguments, function));
   if (kind == kConstant || kind == kRow) encoder.Write(value);
 }
@@ -263,12 +267,14 @@ const ExpressionPtr& SkipRelabeling(const ExpressionPtr& expression) {
 }
 
 void VisitExpression(const Expression& root, absl::FunctionRef<void(const Expression&)> visit) {
+  AddPlanningWork(kNodeVisitCost);
   visit(root);
   for (const ExpressionPtr& argument : root.arguments) VisitExpression(*argument, visit);
 }
 
 ExpressionPtr RewriteExpression(const ExpressionPtr& root,
                                 absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> replace) {
+  AddPlanningWork(kNodeVisitCost);
   if (ExpressionPtr replacement = replace(root)) return replacement;
   std::vector<ExpressionPtr> arguments = root->arguments;
   for (ExpressionPtr& argument : arguments) argument = RewriteExpression(argument, replace);

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "common/planning_work.h"
+#include "common/scoped_value.h"
 #include "sql/parser/tree_converter.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
@@ -20,6 +22,7 @@ namespace {
 // They were measured at 16 bytes of stack per byte of text.
 constexpr size_t kStackBytesPerTextByte = 64;
 constexpr size_t kMaxTextSizeForThreadStack = size_t{16} << 10;
+constexpr size_t kParseCostPerByte = 64;
 
 struct RawParse {
   const char* text = nullptr;
@@ -124,6 +127,9 @@ Result<std::vector<ast::StatementPointer>> ParseStatements(std::string_view text
                      "SQL text of {} bytes exceeds the limit of {} bytes", text.size(),
                      kMaxSqlTextSize);
   }
+  AddPlanningWork(kParseCostPerByte * text.size());  // For the text of a view.
+  // The memory context of libpg_query belongs to the thread, so no other parse may interleave.
+  const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
   RETURN_IF_ERROR(ValidateUtf8(text));
   std::string terminated_text(text);
   auto statements = ParseStandardText(terminated_text, {});

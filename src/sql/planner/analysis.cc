@@ -3,12 +3,14 @@
 #include <cctype>
 
 #include "common/functional.h"
+#include "common/planning_work.h"
 #include "sql/expression/resolver.h"
 
 namespace snapshard::sql {
 namespace {
 
 void AddDefinedColumns(const PlanNode& node, std::vector<ColumnId>& columns) {
+  AddPlanningWork(kNodeVisitCost);
   const auto add = [&](const std::vector<ColumnId>& added) {
     columns.insert(columns.end(), added.begin(), added.end());
   };
@@ -194,6 +196,7 @@ const Subquery* StatementAnalysis::FindSubquery(ColumnId column) const {
 }
 
 void StatementAnalysis::AddReferences(const ExpressionPtr& expression, ColumnSet& columns) {
+  AddPlanningWork(kNodeVisitCost);
   if (!expression || !expression->Has(Expression::kUsesColumns)) return;
   VisitExpression(*expression, [&](const Expression& part) {
     if (part.kind != ExpressionKind::kColumn) return;
@@ -212,6 +215,7 @@ ColumnSet StatementAnalysis::GetReferences(const ExpressionPtr& expression) {
 }
 
 ColumnSet StatementAnalysis::GetOuterColumns(const PlanNode& node) {
+  AddPlanningWork(kNodeVisitCost);
   ColumnSet columns;
   VisitNodes(node, [&](const PlanNode& part) {
     VisitExpressions(part, [&](const ExpressionPtr& entry) { AddReferences(entry, columns); });
@@ -239,6 +243,7 @@ ColumnSet StatementAnalysis::GetCommonTableOuterColumns(uint32_t index) {
 }
 
 bool StatementAnalysis::HasCorrelatedSubquery(const ExpressionPtr& expression) {
+  AddPlanningWork(kNodeVisitCost);
   return HasSubquery(expression,
                      [&](const Subquery& entry) { return !GetOuterColumns(entry).empty(); });
 }

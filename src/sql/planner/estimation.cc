@@ -1,5 +1,7 @@
 #include "sql/planner/estimation.h"
 
+#include "common/planning_work.h"
+
 namespace snapshard::sql {
 namespace {
 
@@ -143,6 +145,7 @@ class Estimator {
 
 Estimate EstimatePlan(const PlanNode& node, const Conjuncts& conjuncts,
                       StatementAnalysis& analysis) {
+  AddPlanningWork(kNodeCreationCost);
   return std::visit(Estimator(node, conjuncts, analysis, 0), node.operation);
 }
 

@@ -1,5 +1,6 @@
 #include "sql/planner/join_ordering.h"
 
+#include "common/planning_work.h"
 #include "sql/planner/estimation.h"
 #include "sql/planner/predicate_pushdown.h"
 
@@ -205,6 +206,7 @@ class JoinOrderer {
   // A filter that keeps `fraction` of the first table keeps that share of the rows that join it.
   Estimate EstimateStep(Estimate left, const ColumnSet& left_columns, const Relation& right,
                         double fraction) {
+    AddPlanningWork(kNodeCreationCost + right.condition_indexes.size() * kNodeVisitCost);
     const auto is_available = [&](ColumnId column) {
       return left_columns.contains(column) || right.columns.contains(column);
     };

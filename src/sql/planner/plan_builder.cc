@@ -1,5 +1,6 @@
 #include "sql/planner/plan_builder.h"
 
+#include "common/planning_work.h"
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/fragment_builder.h"
@@ -88,6 +89,7 @@ PhysicalNode PlanBuilder::BuildEffects(const PlanNode& node) {
 }
 
 Subplan PlanBuilder::Build(const PlanNode& node, const Request& request) {
+  AddPlanningWork(8 * kNodeCreationCost);
   if (depth_ >= kMaxDepth || ++node_count_ > kMaxNodeCount) {
     Fail(MakeError(sql_state::kStatementTooComplex,
                    "query plan has more than {} nodes or {} levels", kMaxNodeCount, kMaxDepth));

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/planning_work.h"
 #include "sql/planner/join_ordering.h"
 #include "sql/types/key_encoding.h"
 
@@ -220,6 +221,7 @@ bool IsUniformWithinGroups(const Expression& conjunct) {
 
 PlanNode PushDownPredicates(PlanNode node, Conjuncts conjuncts, StatementAnalysis& analysis,
                             const ColumnSet& order_columns) {
+  AddPlanningWork(kNodeCreationCost);
   if (conjuncts.empty() && node.is_optimized) return node;
   while (const auto* filter = std::get_if<Filter>(&node.operation)) {
     const Conjuncts own_conjuncts = SplitConjuncts(filter->condition);

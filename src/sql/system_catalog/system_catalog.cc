@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "common/computation.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/functions/string_functions.h"
 #include "sql/system_catalog/description_functions.h"
@@ -76,6 +77,9 @@ void RegisterDefinitions() {
 }  // namespace
 
 void RowWriter::AddRow(std::initializer_list<Cell> cells) {
+  const size_t row_size = sizeof(Row) + defaults_.size() * sizeof(Value);
+  memory_charge_.AddSize(static_cast<int64_t>(row_size));
+  AddWork(row_size);
   Row& row = rows_.emplace_back(defaults_);
   for (const Cell& cell : cells) {
     const auto column = std::ranges::find(columns_, cell.column, &NamedColumn::name);

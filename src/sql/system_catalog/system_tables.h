@@ -4,6 +4,7 @@
 #include <span>
 #include <string_view>
 
+#include "common/query_memory.h"
 #include "sql/system_catalog/system_catalog.h"
 
 namespace snapshard::sql {
@@ -60,6 +61,7 @@ class RowWriter {
   std::span<const NamedColumn> columns_;
   const Row& defaults_;
   std::vector<Row> rows_;
+  MemoryCharge memory_charge_;
 };
 
 struct SystemTable {

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "common/preemptible_copy.h"
 #include "sql/types/text.h"
 #include "sql/types/value_vector.h"
 
@@ -12,16 +13,6 @@ namespace {
 
 constexpr int kMaxContainerDepth = 10;
 constexpr size_t kMaxContainerMemorySize = size_t{1} << 30;
-
-int GetContainerDepth(const Value& value) {
-  const bool is_array = value.GetKind() == ValueKind::kArray;
-  if (!is_array && value.GetKind() != ValueKind::kRecord) return 0;
-  int depth = 0;
-  for (const Value& item : is_array ? value.AsArray().elements : value.AsRecord().fields) {
-    depth = std::max(depth, GetContainerDepth(item));
-  }
-  return depth + 1;
-}
 
 Result<Value> CheckMemorySize(Value container) {
   if (container.GetMemorySize() <= kMaxContainerMemorySize) return container;
@@ -116,10 +107,18 @@ Result<Value> ParseVectorText(Type element_type, std::string_view text) {
   return MakeArray(std::move(elements), 0);
 }
 
-// Quotes `text` if `is_quoted`, or if it is empty or contains whitespace or `special_bytes`. An
-// array escapes with a backslash, and a record by doubling.
-void AppendItem(const std::string& text, std::string_view special_bytes, bool is_quoted,
-                bool is_array, std::string& output) {
+// Quotes `text`, which is that of `item`, if `is_quoted`, or if it is empty or contains whitespace
+// or `special_bytes`. An array escapes with a backslash, and a record by doubling.
+void AppendItem(const Value& item, const std::string& text, std::string_view special_bytes,
+                bool is_quoted, bool is_array, std::string& output) {
+  // Each level of nesting can double the text, so the memory size of `item` does not bound it.
+  const bool is_nested =
+      item.GetKind() == ValueKind::kArray || item.GetKind() == ValueKind::kRecord;
+  MemoryCharge memory_charge;
+  if (is_nested) {
+    memory_charge.SetSize(static_cast<int64_t>(output.size() + 3 * text.size()));
+    AddWork(text.size());  // Fails before the allocation.
+  }
   is_quoted |= text.empty() || text.find_first_of(special_bytes) != std::string::npos ||
                std::ranges::any_of(text, IsSpace);
   if (!is_quoted) {
@@ -127,14 +126,27 @@ void AppendItem(const std::string& text, std::string_view special_bytes, bool is
     return;
   }
   output.push_back('"');
-  for (const char byte : text) {
-    if (byte == '"' || byte == '\\') output.push_back(is_array ? '\\' : byte);
-    output.push_back(byte);
-  }
+  const auto append_escaped = [&](std::string_view part) {
+    for (const char byte : part) {
+      if (byte == '"' || byte == '\\') output.push_back(is_array ? '\\' : byte);
+      output.push_back(byte);
+    }
+  };
+  is_nested ? CopyPreemptibly(text, append_escaped) : append_escaped(text);
   output.push_back('"');
 }
 
 }  // namespace
+
+int GetContainerDepth(const Value& value) {
+  const bool is_array = value.GetKind() == ValueKind::kArray;
+  if (!is_array && value.GetKind() != ValueKind::kRecord) return 0;
+  int depth = 0;
+  for (const Value& item : is_array ? value.AsArray().elements : value.AsRecord().fields) {
+    depth = std::max(depth, GetContainerDepth(item));
+  }
+  return depth + 1;
+}
 
 Result<Value> MakeArray(std::vector<Value> elements, int64_t lower_bound) {
   if (elements.size() > kMaxArraySize || lower_bound < INT32_MIN ||
@@ -181,7 +193,7 @@ void AppendArrayText(Type type, const Array& array, const SessionSettings& setti
       continue;
     }
     const std::string text = FormatValue(GetContainerElementType(type), element, settings);
-    AppendItem(text, "\"\\{},", IsNullKeyword(text), /*is_array=*/true, output);
+    AppendItem(element, text, "\"\\{},", IsNullKeyword(text), /*is_array=*/true, output);
   }
   if (type.is_array) output.push_back('}');
 }
@@ -191,7 +203,8 @@ void AppendRecordText(const Record& record, const SessionSettings& settings, std
   for (size_t index = 0; index < record.fields.size(); ++index) {
     if (index > 0) output.push_back(',');
     if (record.fields[index].IsNull()) continue;
-    AppendItem(FormatValue(record.types[index], record.fields[index], settings), "\"\\(),",
+    AppendItem(record.fields[index],
+               FormatValue(record.types[index], record.fields[index], settings), "\"\\(),",
                /*is_quoted=*/false, /*is_array=*/false, output);
   }
   output.push_back(')');

@@ -9,6 +9,9 @@ namespace snapshard::sql {
 // The limit on the number of elements of an array.
 inline constexpr size_t kMaxArraySize = size_t{1} << 24;
 
+// 0 for a scalar, and 1 for an array or a record of scalars.
+int GetContainerDepth(const Value& value);
+
 // Fails with 54000 past kMaxArraySize or 1 GiB, or if the upper bound is not an int4.
 Result<Value> MakeArray(std::vector<Value> elements, int64_t lower_bound = 1);
 // Fails with 54001 if records and arrays are nested more than 10 deep: each level can double the

@@ -30,6 +30,8 @@ enum class Tag : uint8_t {
 };
 
 constexpr size_t kElementCost = 8;  // For AddWork().
+constexpr size_t kMaxUnreportedNumericSize = 512;
+constexpr size_t kNumericTextCostPerByte = 16;
 
 [[gnu::always_inline]] inline Tag ReadTag(Decoder& decoder) {
   return static_cast<Tag>(decoder.Read<uint8_t>());
@@ -41,6 +43,8 @@ void EncodeNumeric(const Value& value, Encoder& encoder) {
     encoder.Write(std::tuple(Tag::kShortNumeric, static_cast<uint16_t>(Numeric::GetScale(value)),
                              static_cast<int64_t>(coefficient)));
   } else {
+    if (value.GetMemorySize() > kMaxUnreportedNumericSize)
+      AddWork(value.GetMemorySize() * kNumericTextCostPerByte);
     encoder.Write(std::pair(Tag::kLongNumeric, value.AsNumeric().ToString()));
   }
 }

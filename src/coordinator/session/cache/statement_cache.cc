@@ -1,7 +1,9 @@
 #include "coordinator/session/cache/statement_cache.h"
 
 #include <algorithm>
+#include <atomic>
 
+#include "common/planning_work.h"
 #include "coordinator/session/cache/sql_scanner.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
@@ -10,6 +12,10 @@ namespace snapshard {
 namespace {
 
 constexpr size_t kMaxPlansPerStatement = 8;
+constexpr int64_t kMaxCachedPlanSize = int64_t{4} << 20;
+constexpr int64_t kMaxTotalCachedPlanSize = int64_t{128} << 20;
+
+std::atomic<int64_t> total_cached_plan_size;
 
 bool HasIndexWithExpression(const sql::PlanNode& node) {
   const auto has_expression = [](const sql::IndexDefinition& index) {
@@ -27,25 +33,40 @@ bool BenefitsFromLiterals(const sql::BoundStatement& statement) {
                              &sql::CommonTable::plan);
 }
 
-// The parser cannot be stopped, so the peak of parsing and planning `text` is charged in advance.
-// journal/stress-trial.md has the measurements. Returns null for a text that the cache bounds, or
-// that the parser refuses.
-Result<std::shared_ptr<MemoryCharge>> ChargeStatementMemory(std::string_view text) {
+// The peak of parsing and planning `text`. journal/stress-trial.md has the measurements.
+int64_t EstimateMemorySize(std::string_view text) {
   constexpr size_t kTokenMemorySize = 160;
   constexpr size_t kStatementMemorySize = 1024;
   constexpr size_t kTextCopyCount = 4;
+  const TokenCounts counts = EstimateTokenCounts(text);
+  return static_cast<int64_t>(kTextCopyCount * text.size() + kTokenMemorySize * counts.token_count +
+                              kStatementMemorySize * counts.semicolon_count);
+}
+
+// The parser cannot be stopped, so its memory is charged in advance. Returns null for a text that
+// the cache bounds, or that the parser refuses.
+Result<std::shared_ptr<MemoryCharge>> ChargeStatementMemory(std::string_view text) {
   if (text.size() <= StatementCache::kMaxTextSize || text.size() > sql::kMaxSqlTextSize)
     return nullptr;
-  const TokenCounts counts = EstimateTokenCounts(text);
   auto charge = std::make_shared<MemoryCharge>();
-  charge->SetSize(static_cast<int64_t>(kTextCopyCount * text.size() +
-                                       kTokenMemorySize * counts.token_count +
-                                       kStatementMemorySize * counts.semicolon_count));
+  charge->SetSize(EstimateMemorySize(text));
   if (ExceedsQueryMemoryShare(charge->GetSize())) return MakeQueryMemoryError();
   return charge;
 }
 
 }  // namespace
+
+PlanMemory::PlanMemory(int64_t size, int64_t uncharged_size, bool is_text_cached) {
+  if (is_text_cached && size <= kMaxCachedPlanSize &&
+      total_cached_plan_size + size <= kMaxTotalCachedPlanSize) {
+    cached_size_ = size;
+    total_cached_plan_size += size;
+  } else {
+    charge_.SetSize(uncharged_size);
+  }
+}
+
+PlanMemory::~PlanMemory() { total_cached_plan_size -= cached_size_; }
 
 std::shared_ptr<const ResultDescription> ResultDescription::Create(
     std::span<const sql::ResultColumn> columns) {
@@ -74,8 +95,24 @@ const sql::ast::Query* ParsedStatement::FindQuery() const {
   return node->GetIf<sql::ast::Query>();
 }
 
-Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::GetPlan(
-    const PlanningInputs& inputs) {
+int64_t ParsedStatement::GetMemorySize() {
+  if (memory_size_ == 0) {
+    memory_size_ =
+        EstimateMemorySize(std::string_view(*text_).substr(node_->text_offset, node_->text_size));
+  }
+  return memory_size_;
+}
+
+std::shared_ptr<const MemoryCharge> ParsedStatement::AcquireMemoryCharge() {
+  if (memory_charge_ != nullptr) return memory_charge_;
+  if (auto charge = prepared_charge_.lock()) return charge;
+  auto charge = std::make_shared<MemoryCharge>();
+  charge->SetSize(GetMemorySize());
+  prepared_charge_ = charge;
+  return charge;
+}
+
+std::shared_ptr<const PlannedStatement> ParsedStatement::FindPlan(const PlanningInputs& inputs) {
   for (auto plan = plans_.begin(); plan != plans_.end(); ++plan) {
     if ((*plan)->IsValidFor(inputs.catalog, inputs.access) &&
         std::ranges::equal((*plan)->declared_types, inputs.declared_types) &&
@@ -85,17 +122,24 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::GetPlan(
       return plans_.front();
     }
   }
-  ASSIGN_OR_RETURN(auto plan, CreatePlan(inputs));
-  // The text is not cached, and a script need not keep the plans of the statements that have run.
-  if (text_->size() > StatementCache::kMaxTextSize) return plan;
+  return nullptr;
+}
+
+void ParsedStatement::StorePlan(std::shared_ptr<const PlannedStatement> plan) {
   std::erase_if(plans_, [](const auto& candidate) { return candidate->catalog.expired(); });
+  // The text is not cached, and a script need not keep the plans of the statements that have run.
+  if (text_->size() > StatementCache::kMaxTextSize) return;
+  if (plan->memory != nullptr && !plan->memory->IsCacheable()) return;
   if (plans_.size() == kMaxPlansPerStatement) plans_.pop_back();
-  plans_.insert(plans_.begin(), plan);
-  return plan;
+  plans_.insert(plans_.begin(), std::move(plan));
 }
 
 Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
     const PlanningInputs& inputs) const {
+  // The charge of a large text includes a part for the plan of each statement.
+  PlanningScope scope(memory_charge_ != nullptr
+                          ? memory_charge_->GetSize() * node_->text_size / std::ssize(*text_)
+                          : 0);
   const sql::BindContext context{.catalog = *inputs.catalog,
                                  .access = inputs.access,
                                  .parameter_types = inputs.declared_types,
@@ -118,6 +162,10 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
   planned->locks_all_reads = sql::LocksAllReads(*planned->plan);
   planned->has_non_waiting_lock = sql::HasNonWaitingLock(*planned->plan);
   planned->request_pattern = sql::GetRequestPattern(*planned->plan);
+  if (const int64_t size = scope.GetAllocatedSize(); size >= PlanMemory::kMinSize) {
+    planned->memory = std::make_unique<PlanMemory>(size, scope.ReleaseCharge(),
+                                                   text_->size() <= StatementCache::kMaxTextSize);
+  }
   return planned;
 }
 

@@ -38,6 +38,25 @@ struct PlanningInputs {
   bool allows_parameters = true;
 };
 
+// Accounts for a plan until it is destroyed. A large one is cached only while all such plans of the
+// process stay within a limit, and otherwise counts as query memory.
+class PlanMemory {
+ public:
+  // The numbers of cache entries and of prepared statements bound the smaller plans.
+  static constexpr int64_t kMinSize = int64_t{32} << 10;
+
+  // `uncharged_size` is the part of the plan's `size` that nothing else has charged.
+  PlanMemory(int64_t size, int64_t uncharged_size, bool is_text_cached);
+  PlanMemory(const PlanMemory&) = delete;
+  ~PlanMemory();
+
+  bool IsCacheable() const { return cached_size_ > 0; }
+
+ private:
+  int64_t cached_size_ = 0;
+  MemoryCharge charge_;
+};
+
 struct PlannedStatement {
   bool IsValidFor(const std::shared_ptr<const sql::Catalog>& current_catalog,
                   const sql::AccessContext& current_access) const {
@@ -63,6 +82,7 @@ struct PlannedStatement {
   sql::RequestPattern request_pattern = sql::RequestPattern::kOther;
   // It reads a table with a partial or an expression index, which only literals can match.
   bool benefits_from_literals = false;
+  std::unique_ptr<const PlanMemory> memory;  // Null below PlanMemory::kMinSize.
 };
 
 // One statement and its most recently used plans.
@@ -78,15 +98,30 @@ class ParsedStatement {
   // The query of the statement itself, or the one in EXPLAIN or DECLARE; otherwise null.
   const sql::ast::Query* FindQuery() const;
 
-  // Requires: the statement has a query, or is a COPY.
-  Result<std::shared_ptr<const PlannedStatement>> GetPlan(const PlanningInputs& inputs);
-  // The same without the stored plans. Thread-safe.
+  // The statement that PREPARE contains. It shares the text and its charge.
+  std::shared_ptr<ParsedStatement> CreateInnerStatement(sql::ast::StatementPointer node) const {
+    return std::make_shared<ParsedStatement>(text_, std::move(node), memory_charge_);
+  }
+
+  // The estimated size of the tree and of one plan.
+  int64_t GetMemorySize();
+  // Charges GetMemorySize() once for all prepared statements that hold the result.
+  std::shared_ptr<const MemoryCharge> AcquireMemoryCharge();
+
+  // Returns null if no stored plan fits `inputs`.
+  std::shared_ptr<const PlannedStatement> FindPlan(const PlanningInputs& inputs);
+  // Has no effect if the text or the plan is too large.
+  void StorePlan(std::shared_ptr<const PlannedStatement> plan);
+  // Thread-safe. Requires: the statement has a query or is a COPY, and the caller is a job of
+  // stoppable_job.h.
   Result<std::shared_ptr<const PlannedStatement>> CreatePlan(const PlanningInputs& inputs) const;
 
  private:
   std::shared_ptr<const std::string> text_;
   sql::ast::StatementPointer node_;
   std::shared_ptr<const MemoryCharge> memory_charge_;  // For all statements of a large text.
+  std::weak_ptr<const MemoryCharge> prepared_charge_;  // Only without `memory_charge_`.
+  int64_t memory_size_ = 0;                            // Until it is estimated.
   std::vector<std::shared_ptr<const PlannedStatement>> plans_;
 };
 

@@ -199,7 +199,7 @@ Task<Result<uint64_t>> RunCopyFrom(SessionState& session, PreparedStatement& pre
     CO_RETURN_IF_ERROR(co_await transaction.WaitForTables(accesses));
   CopyInput input(session, format, prepared.plan->result->types, table_name, converter);
   CO_ASSIGN_OR_RETURN(const auto execution,
-                      StartExecution(session, prepared, {.row_source = &input}));
+                      co_await StartExecution(session, prepared, {.row_source = &input}));
   pgwire::WriteCopyResponse(session.connection.GetOutput(), pgwire::backend::kCopyInResponse,
                             GetValueFormat(format), format.columns.size());
   session.connection.Flush();
@@ -258,7 +258,7 @@ Task<Status> PaceExport(SessionState& session, Duration work_duration) {
 Task<Result<uint64_t>> RunCopyTo(SessionState& session, PreparedStatement& prepared,
                                  const CopyFormat& format, std::optional<GroupId> only_group) {
   CO_ASSIGN_OR_RETURN(const auto execution,
-                      StartExecution(session, prepared, {.only_group = only_group}));
+                      co_await StartExecution(session, prepared, {.only_group = only_group}));
   CopyOutput encoder(format, prepared.plan->result->types, session.GetSettings());
   std::string& output = session.connection.GetOutput();
   pgwire::WriteCopyResponse(output, pgwire::backend::kCopyOutResponse, GetValueFormat(format),
@@ -302,11 +302,11 @@ Task<Result<uint64_t>> RunCopy(SessionState& session, std::shared_ptr<ParsedStat
   do {
     if (prepared.plan != nullptr)
       CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, prepared));
-    CO_ASSIGN_OR_RETURN(prepared.plan,
-                        prepared.statement->GetPlan({.catalog = session.block.GetCatalog(),
-                                                     .access = session.GetAccessContext(),
-                                                     .allows_parameters = false}));
-  } while (MustWaitBeforeFirstQuery(session, prepared));
+    const PlanningInputs inputs{.catalog = session.block.GetCatalog(),
+                                .access = session.GetAccessContext(),
+                                .allows_parameters = false};
+    CO_ASSIGN_OR_RETURN(prepared.plan, co_await GetPlan(session, prepared.statement, inputs));
+  } while (co_await MustWaitBeforeFirstQuery(session, prepared));
   CO_ASSIGN_OR_RETURN(const CopyFormat format,
                       ParseCopyOptions(copy, prepared.plan->result->fields));
   CO_ASSIGN_OR_RETURN(const auto only_group,

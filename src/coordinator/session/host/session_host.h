@@ -33,6 +33,7 @@ class SessionHost {
   StatementCache& GetStatementCache() { return statement_cache_; }
   LiteralExtractor& GetLiteralExtractor() { return literal_extractor_; }
   BackgroundThread& GetBackgroundThread() { return background_thread_; }
+  BackgroundThread& GetFormattingThread() { return formatting_thread_; }
   CatalogCache& GetCatalogCache() { return catalog_cache_; }
   AdmissionControl& GetAdmissionControl() { return admission_control_; }
   SerialClientDetector& GetSerialClientDetector() { return serial_client_detector_; }
@@ -57,7 +58,8 @@ class SessionHost {
   const pgwire::ScramVerifier superuser_verifier_;
   StatementCache statement_cache_;
   LiteralExtractor literal_extractor_;
-  BackgroundThread background_thread_{environment_.loop};
+  BackgroundThread background_thread_{environment_.loop, "planner", /*thread_count=*/4};
+  BackgroundThread formatting_thread_{environment_.loop, "formatter", /*thread_count=*/1};
   CatalogCache catalog_cache_;
   std::shared_ptr<const VariableValues> last_initial_variables_ = VariableValues::GetDefaults();
   AdmissionControl admission_control_;

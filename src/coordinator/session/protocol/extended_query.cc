@@ -1,5 +1,7 @@
 // The members of Session that implement the extended query protocol.
 
+#include "common/scoped_value.h"
+#include "common/stoppable_job.h"
 #include "coordinator/session/protocol/session.h"
 #include "coordinator/session/query/value_formats.h"
 #include "runtime/loop_computation.h"
@@ -128,6 +130,23 @@ Status Session::CreatePortal(ClientMessage& message, std::shared_ptr<PreparedSta
   return {};
 }
 
+bool Session::TryCreatePortal(ClientMessage& message,
+                              const std::shared_ptr<PreparedStatement>& prepared) {
+  bool is_created = false;
+  if (message.body.size() <= kMaxOnLoopParseSize) {
+    TryWithBoundedCost(kMaxUnpreemptedParseCost,
+                       [&] { is_created = CreatePortal(message, prepared).IsOk(); });
+  }
+  return is_created;
+}
+
+bool Session::TryParseBind(ClientMessage& message) {
+  BeginStatement();  // A parameter such as 'now' depends on the transaction's start.
+  if (message.portal != nullptr) return true;
+  const auto* prepared = state_.prepared_statements.Find(message.bind.statement_name);
+  return prepared != nullptr && TryCreatePortal(message, *prepared);
+}
+
 Result<std::shared_ptr<Portal>> Session::HandleBind(ClientMessage& message) {
   BeginStatement();
   ASSIGN_OR_RETURN(auto prepared, state_.prepared_statements.Get(message.bind.statement_name));
@@ -228,6 +247,7 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
 }
 
 void Session::StartExecutesEarly() {
+  const ScopedValue is_starting_early(state_.is_starting_early, true);
   std::shared_ptr<PreparedStatement> unnamed_statement;
   for (size_t count = 0, index = 0; count < kMaxEarlyStatementCount; ++count) {
     Portal* portal = CreateNextPortal(index, unnamed_statement);
@@ -249,7 +269,7 @@ Portal* Session::CreateNextPortal(size_t& index,
     return message;
   };
   if (ClientMessage* parse = match_message(frontend::kParse)) {
-    // The snapshot has been taken, so preparing a small statement does not wait.
+    // The snapshot has been taken, so preparing a statement does not wait.
     if (!parse->parse.statement_name.empty() || !ParseAhead(state_, *parse).IsOk() ||
         parse->parsed_text == nullptr || !RunSynchronously(PrepareParsedText(*parse)).IsOk()) {
       return nullptr;
@@ -260,13 +280,13 @@ Portal* Session::CreateNextPortal(size_t& index,
   match_message(frontend::kDescribe);
   const ClientMessage* execute = match_message(frontend::kExecute);
   if (bind == nullptr || execute == nullptr || !bind->bind.portal_name.empty() ||
-      !execute->execute.portal_name.empty() || bind->body.size() > kMaxOnLoopParseSize) {
+      !execute->execute.portal_name.empty()) {
     return nullptr;
   }
   const auto* prepared = bind->bind.statement_name.empty() && unnamed_statement != nullptr
                              ? &unnamed_statement
                              : state_.prepared_statements.Find(bind->bind.statement_name);
-  if (prepared == nullptr || (*prepared)->plan == nullptr || !CreatePortal(*bind, *prepared).IsOk())
+  if (prepared == nullptr || (*prepared)->plan == nullptr || !TryCreatePortal(*bind, *prepared))
     return nullptr;
   return bind->portal.get();
 }

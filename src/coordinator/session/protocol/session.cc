@@ -145,9 +145,8 @@ Task<Status> Session::ServeMessages() {
         status = co_await HandleParse(*message);
         break;
       case frontend::kBind: {
-        const Result<std::shared_ptr<Portal>> portal = message->body.size() > kMaxOnLoopParseSize
-                                                           ? co_await HandleLargeBind(*message)
-                                                           : HandleBind(*message);
+        const Result<std::shared_ptr<Portal>> portal =
+            TryParseBind(*message) ? HandleBind(*message) : co_await HandleLargeBind(*message);
         status =
             portal.IsOk() && *portal ? co_await StartBoundPortal(**portal) : portal.GetStatus();
         break;

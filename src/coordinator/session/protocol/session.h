@@ -71,6 +71,9 @@ class Session {
   Task<Status> PrepareParsedText(ClientMessage& message);
   // Sets `message.portal`.
   Status CreatePortal(ClientMessage& message, std::shared_ptr<PreparedStatement> prepared);
+  // These set `message.portal`, or return false if that fails or needs a computation.
+  bool TryCreatePortal(ClientMessage& message, const std::shared_ptr<PreparedStatement>& prepared);
+  bool TryParseBind(ClientMessage& message);
   // As HandleBind(), as a computation that can be preempted and canceled.
   Task<Result<std::shared_ptr<Portal>>> HandleLargeBind(ClientMessage& message);
   // Returns the portal if StartBoundPortal() has to finish the message, and otherwise null.

@@ -1,7 +1,9 @@
 // The members of Session that implement the simple query protocol.
 
 #include "common/scoped_value.h"
+#include "common/stoppable_job.h"
 #include "coordinator/session/protocol/session.h"
+#include "coordinator/session/query/value_formats.h"
 #include "runtime/computation_scheduler.h"
 #include "sql/types/datetime.h"
 
@@ -84,7 +86,11 @@ Task<Status> Session::PrepareSimpleStatement(const SimpleQuery& query, size_t st
     if (state_.block.NeedsSnapshot()) co_return prepared.GetStatus();
     if (prepared.IsOk() && !(*prepared)->plan->benefits_from_literals) {
       portal.prepared = *std::move(prepared);
-      if (ParseLiterals(literals, state_.GetSettings(), portal)) co_return Status();
+      bool is_parsed = false;
+      TryWithBoundedCost(kMaxUnpreemptedParseCost, [&] {
+        is_parsed = ParseLiterals(literals, state_.GetSettings(), portal);
+      });
+      if (is_parsed) co_return Status();
     }
     // The statement as written gives the exact error, or does not need the parameter types.
     portal.parameters.clear();
@@ -104,13 +110,13 @@ bool Session::IsLastSimpleStatement(const SimpleQuery& query, size_t statement_i
 }
 
 void Session::StartSimpleStatementsEarly(SimpleQuery& query, size_t first_index) {
+  const ScopedValue is_starting_early(state_.is_starting_early, true);
   const size_t end_index =
       std::min(query.parsed->statements.size(), first_index + kMaxEarlyStatementCount);
   for (size_t index = first_index; index < end_index; ++index) {
     Portal portal;
-    // The snapshot has been taken, so preparing a small statement does not wait.
-    if (IsLargeStatement(*query.parsed->statements[index]) ||
-        !RunSynchronously(PrepareSimpleStatement(query, index, portal)).IsOk() ||
+    // The snapshot has been taken, so preparing a statement does not wait.
+    if (!RunSynchronously(PrepareSimpleStatement(query, index, portal)).IsOk() ||
         !StartEarly(state_, query.early_portals.emplace_back(std::move(portal)),
                     IsLastSimpleStatement(query, index))) {
       return;

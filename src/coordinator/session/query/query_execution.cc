@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/stoppable_job.h"
 #include "coordinator/session/query/value_formats.h"
 #include "runtime/computation_scheduler.h"
 #include "sql/catalog/user_types.h"
@@ -12,6 +13,8 @@ namespace snapshard {
 namespace {
 
 namespace ast = sql::ast;
+
+constexpr int64_t kMaxOnLoopPlanningCost = int64_t{2} << 20;  // A few milliseconds.
 
 std::string_view GetCommandName(sql::CommandKind command) {
   constexpr std::array<std::string_view, 4> kNames = {"SELECT", "INSERT", "UPDATE", "DELETE"};
@@ -26,8 +29,10 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> PlanInBackground(
               time_zone = inputs.time_zone, allows_parameters = inputs.allows_parameters] {
     return statement->CreatePlan({catalog, access, types, time_zone, allows_parameters});
   };
-  co_return co_await session.interrupter.RunInterruptibly(
-      session.host.GetBackgroundThread().Run(std::move(job)));
+  auto task = session.host.GetBackgroundThread().Run(std::move(job));
+  // A system view plans within a computation, which only its own context may interrupt.
+  if (Computation::GetCurrent() != nullptr) co_return co_await std::move(task);
+  co_return co_await session.interrupter.RunInterruptibly(std::move(task));
 }
 
 bool HasSameResult(const PlannedStatement& old_plan, const PlannedStatement& new_plan) {
@@ -36,24 +41,25 @@ bool HasSameResult(const PlannedStatement& old_plan, const PlannedStatement& new
 
 // A query's parameters are parsed before it waits for DDL. Fails with 40001 if that DDL has changed
 // their inferred types or the result's, so that the transaction's retry parses the query again.
-Status CheckInferredTypes(SessionState& session, PreparedStatement& prepared) {
+Task<Status> CheckInferredTypes(SessionState& session, PreparedStatement& prepared) {
   auto inference = std::exchange(prepared.inference, std::nullopt);
-  if (!inference) return {};
+  if (!inference) co_return Status();
   for (sql::Type& type : inference->declared_types)
     type = sql::GetCurrentType(session.GetCatalog(), type);
   const PlanningInputs inputs{session.block.GetCatalog(), session.GetAccessContext(),
                               inference->declared_types, session.variables.GetValues().time_zone};
   if (inference->plan->IsValidFor(inputs.catalog, inputs.access) ||
       inference->transaction_timestamp != session.GetSettings().transaction_timestamp) {
-    return {};
+    co_return Status();
   }
-  const auto plan = prepared.statement->GetPlan(inputs);
+  const auto plan = co_await GetPlan(session, prepared.statement, inputs);
+  CO_RETURN_IF_ERROR(session.interrupter.GetReason());
   if (plan.IsOk() && HasSameResult(*inference->plan, **plan) &&
       std::ranges::equal(prepared.parameter_types, (*plan)->parameter_types, {}, &sql::Type::GetOid,
                          &sql::Type::GetOid)) {
-    return {};
+    co_return Status();
   }
-  return MakeConcurrentSchemaChangeError();
+  co_return MakeConcurrentSchemaChangeError();
 }
 
 void ConfigureLockWaits(SessionState& session) {
@@ -75,8 +81,22 @@ void RecordEffectiveRoles(SessionState& session) {
 
 }  // namespace
 
-bool IsLargeStatement(const ParsedStatement& statement) {
-  return statement.GetNode().text_size >= BackgroundThread::kMinTextSize;
+Task<Result<std::shared_ptr<const PlannedStatement>>> GetPlan(
+    SessionState& session, std::shared_ptr<ParsedStatement> statement,
+    const PlanningInputs& inputs) {
+  if (auto plan = statement->FindPlan(inputs)) [[likely]]
+    co_return plan;
+  Result<std::shared_ptr<const PlannedStatement>> plan = nullptr;
+  if (statement->GetNode().text_size >= BackgroundThread::kMinTextSize ||
+      !TryWithBoundedCost(kMaxOnLoopPlanningCost, [&] { plan = statement->CreatePlan(inputs); })) {
+    if (session.is_starting_early) {
+      co_return MakeError(sql_state::kStatementTooComplex,
+                          "statement is too complex to start early");
+    }
+    plan = co_await PlanInBackground(session, statement, inputs);
+  }
+  if (plan.IsOk()) statement->StorePlan(*plan);
+  co_return plan;
 }
 
 Error MakeReadOnlyError(std::string_view command) {
@@ -117,40 +137,36 @@ Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
   const PlanningInputs inputs{session.block.GetCatalog(), session.GetAccessContext(),
                               prepared->parameter_types, session.variables.GetValues().time_zone,
                               allows_parameters};
-  if (IsLargeStatement(*prepared->statement)) {
-    CO_ASSIGN_OR_RETURN(prepared->plan,
-                        co_await PlanInBackground(session, prepared->statement, inputs));
-  } else {
-    CO_ASSIGN_OR_RETURN(prepared->plan, prepared->statement->GetPlan(inputs));
-  }
+  CO_ASSIGN_OR_RETURN(prepared->plan, co_await GetPlan(session, prepared->statement, inputs));
   prepared->inference = {std::exchange(prepared->parameter_types, prepared->plan->parameter_types),
                          prepared->plan, session.GetSettings().transaction_timestamp};
   co_return prepared;
 }
 
-Status RefreshPlan(SessionState& session, PreparedStatement& prepared) {
+Task<Status> RefreshPlan(SessionState& session, PreparedStatement& prepared) {
   const std::shared_ptr<const sql::Catalog>& catalog = session.block.GetCatalog();
   const sql::AccessContext& access = session.GetAccessContext();
   if (prepared.plan != nullptr && prepared.plan->IsValidFor(catalog, access)) [[likely]]
-    return {};
+    co_return Status();
   for (sql::Type& type : prepared.parameter_types) type = sql::GetCurrentType(*catalog, type);
-  ASSIGN_OR_RETURN(auto plan,
-                   prepared.statement->GetPlan({catalog, access, prepared.parameter_types,
-                                                session.variables.GetValues().time_zone}));
+  const PlanningInputs inputs{catalog, access, prepared.parameter_types,
+                              session.variables.GetValues().time_zone};
+  CO_ASSIGN_OR_RETURN(auto plan, co_await GetPlan(session, prepared.statement, inputs));
   if (prepared.plan != nullptr && !HasSameResult(*prepared.plan, *plan)) {
-    return MakeError(sql_state::kFeatureNotSupported, "{}", pgwire::kChangedResultTypeMessage);
+    co_return MakeError(sql_state::kFeatureNotSupported, "{}", pgwire::kChangedResultTypeMessage);
   }
   prepared.plan = std::move(plan);
-  return {};
+  co_return Status();
 }
 
-bool NeedsConfirmedSnapshot(SessionState& session, PreparedStatement& prepared) {
-  return session.block.HasUnconfirmedSnapshot() &&
-         (!RefreshPlan(session, prepared).IsOk() || !prepared.plan->locks_all_reads);
+Task<bool> NeedsConfirmedSnapshot(SessionState& session, PreparedStatement& prepared) {
+  if (!session.block.HasUnconfirmedSnapshot()) co_return false;
+  const Status status = co_await RefreshPlan(session, prepared);
+  co_return !status.IsOk() || !prepared.plan->locks_all_reads;
 }
 
-Status FinishParameters(SessionState& session, Portal& portal, PreparedStatement& prepared) {
-  RETURN_IF_ERROR(CheckInferredTypes(session, prepared));
+Task<Status> FinishParameters(SessionState& session, Portal& portal, PreparedStatement& prepared) {
+  CO_RETURN_IF_ERROR(co_await CheckInferredTypes(session, prepared));
   for (const auto& [index, bytes, format] : portal.enum_inputs) {
     const sql::Type type =
         sql::GetCurrentType(session.GetCatalog(), prepared.parameter_types[index]);
@@ -162,22 +178,22 @@ Status FinishParameters(SessionState& session, Portal& portal, PreparedStatement
                               session.GetSettings());
       if (old_value.IsOk()) value = sql::UpdateEnumLabels(type, *old_value);
     }
-    if (!value.IsOk()) return AddParameterContext(value.GetStatus(), index);
+    if (!value.IsOk()) co_return AddParameterContext(value.GetStatus(), index);
     portal.parameters[index] = *std::move(value);
   }
-  return {};
+  co_return Status();
 }
 
-Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
-                                                       PreparedStatement& prepared,
-                                                       const ExecutionOptions& options) {
-  RETURN_IF_ERROR(RefreshPlan(session, prepared));
+Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& session,
+                                                             PreparedStatement& prepared,
+                                                             const ExecutionOptions& options) {
+  CO_RETURN_IF_ERROR(co_await RefreshPlan(session, prepared));
   const PlannedStatement& plan = *prepared.plan;
   if (plan.acquires_locks && session.IsReadOnly() && !options.is_explained_only) {
-    return MakeReadOnlyError(options.row_source != nullptr ? "COPY FROM"
-                             : plan.command == sql::CommandKind::kSelect
-                                 ? "SELECT FOR UPDATE"
-                                 : GetCommandName(plan.command));
+    co_return MakeReadOnlyError(options.row_source != nullptr ? "COPY FROM"
+                                : plan.command == sql::CommandKind::kSelect
+                                    ? "SELECT FOR UPDATE"
+                                    : GetCommandName(plan.command));
   }
   if (plan.acquires_locks) {
     session.block.GetStageClock().RecordLockingStatement();
@@ -191,22 +207,22 @@ Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
   if (!plan.acquires_locks && sql::GetTableAccesses(*plan.plan).GetAccesses().empty())
     transaction.RecordCatalogRead();
   session.block.RecordQuery(!sql::GetTableAccesses(*plan.plan).GetAccesses().empty());
-  return sql::Execution::Start(plan.plan,
-                               {.transaction = transaction,
-                                .virtual_tables = session,
-                                .context = session.GetEvaluationContext(options.parameters),
-                                .row_source = options.row_source,
-                                .is_last_statement = options.is_last_statement,
-                                .collects_statistics = options.collects_statistics,
-                                .memory_budget_bytes = variables.work_memory_bytes,
-                                .only_group = options.only_group,
-                                .pending_checks = &session.block.GetPendingChecks()});
+  co_return sql::Execution::Start(plan.plan,
+                                  {.transaction = transaction,
+                                   .virtual_tables = session,
+                                   .context = session.GetEvaluationContext(options.parameters),
+                                   .row_source = options.row_source,
+                                   .is_last_statement = options.is_last_statement,
+                                   .collects_statistics = options.collects_statistics,
+                                   .memory_budget_bytes = variables.work_memory_bytes,
+                                   .only_group = options.only_group,
+                                   .pending_checks = &session.block.GetPendingChecks()});
 }
 
 Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared) {
   Transaction& transaction = session.block.GetTransaction();
   ConfigureLockWaits(session);
-  while (MustWaitBeforeFirstQuery(session, prepared)) {
+  while (co_await MustWaitBeforeFirstQuery(session, prepared)) {
     // Only a confirmed snapshot can move to another catalog.
     if (session.block.HasUnconfirmedSnapshot())
       CO_RETURN_IF_ERROR(co_await session.block.ConfirmSnapshot());
@@ -219,22 +235,23 @@ Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prep
   co_return Status();
 }
 
-bool MustWaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared) {
-  return session.block.IsSnapshotUnused() && RefreshPlan(session, prepared).IsOk() &&
-         !session.block.GetTransaction().CanAccessTables(
-             sql::GetTableAccesses(*prepared.plan->plan));
+Task<bool> MustWaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared) {
+  if (!session.block.IsSnapshotUnused()) co_return false;
+  const Status status = co_await RefreshPlan(session, prepared);
+  co_return status.IsOk() &&
+      !session.block.GetTransaction().CanAccessTables(sql::GetTableAccesses(*prepared.plan->plan));
 }
 
-Status StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,
-                  const ExecutionOptions& options) {
-  RETURN_IF_ERROR(FinishParameters(session, portal, prepared));
-  ASSIGN_OR_RETURN(auto execution, StartExecution(session, prepared, options));
+Task<Status> StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,
+                        const ExecutionOptions& options) {
+  CO_RETURN_IF_ERROR(co_await FinishParameters(session, portal, prepared));
+  CO_ASSIGN_OR_RETURN(auto execution, co_await StartExecution(session, prepared, options));
   portal.rows = std::make_shared<PortalRows>(std::move(execution));
   const sql::CommandKind command = prepared.plan->command;
   portal.command_tag = command == sql::CommandKind::kInsert ? "INSERT 0" : GetCommandName(command);
   portal.tag_count = command == sql::CommandKind::kSelect ? Portal::TagCount::kSentRows
                                                           : Portal::TagCount::kAffectedRows;
-  return {};
+  co_return Status();
 }
 
 }  // namespace snapshard

@@ -23,8 +23,12 @@ struct StatementPosition {
   bool is_awaited = false;
 };
 
-// Whether PrepareStatement() plans it on another thread, and so waits even with a snapshot.
-bool IsLargeStatement(const ParsedStatement& statement);
+// Returns a stored plan or a new one. A text says little about the cost of planning, because it may
+// name a view or contain `1e131071`. So planning is tried on the loop, and starts again on another
+// thread if it reports too much work.
+Task<Result<std::shared_ptr<const PlannedStatement>>> GetPlan(
+    SessionState& session, std::shared_ptr<ParsedStatement> statement,
+    const PlanningInputs& inputs);
 
 // The 25006 error. `command` is "INSERT", for example.
 Error MakeReadOnlyError(std::string_view command);
@@ -49,24 +53,24 @@ struct ExecutionOptions {
 
 // Plans the query again if the catalog, the role or the search path has changed. This and the next
 // two functions require session.block.HasSnapshot().
-Status RefreshPlan(SessionState& session, PreparedStatement& prepared);
+Task<Status> RefreshPlan(SessionState& session, PreparedStatement& prepared);
 
 // Whether TransactionBlock::ConfirmSnapshot() must precede the start of `prepared`.
-bool NeedsConfirmedSnapshot(SessionState& session, PreparedStatement& prepared);
+Task<bool> NeedsConfirmedSnapshot(SessionState& session, PreparedStatement& prepared);
 // Checks the inferred types and parses `portal.enum_inputs`, under the catalog of the execution,
 // which must start without a wait.
-Status FinishParameters(SessionState& session, Portal& portal, PreparedStatement& prepared);
+Task<Status> FinishParameters(SessionState& session, Portal& portal, PreparedStatement& prepared);
 // Refreshes the plan and starts it.
-Result<std::unique_ptr<sql::Execution>> StartExecution(SessionState& session,
-                                                       PreparedStatement& prepared,
-                                                       const ExecutionOptions& options);
+Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& session,
+                                                             PreparedStatement& prepared,
+                                                             const ExecutionOptions& options);
 // Makes `portal` return the rows and the command tag of that query.
-Status StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,
-                  const ExecutionOptions& options);
+Task<Status> StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,
+                        const ExecutionOptions& options);
 
 // Any query waits for table locks when it runs. A transaction's first one does so beforehand, and
 // then gets a new snapshot and plan, so that it survives the DDL for which it has waited.
-bool MustWaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared);
+Task<bool> MustWaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared);
 Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared);
 
 }  // namespace snapshard

@@ -19,6 +19,8 @@ inline void AppendFormattedValue(sql::Type type, const sql::Value& value, pgwire
 
 // A computation parses a larger value off the loop.
 inline constexpr size_t kMaxOnLoopParseSize = size_t{64} << 10;
+// For TryWithBoundedCost(): of parsing all parameters of a statement outside a computation.
+inline constexpr int64_t kMaxUnpreemptedParseCost = int64_t{512} << 10;
 
 inline Result<sql::Value> ParseFormattedValue(sql::Type type, std::optional<std::string_view> bytes,
                                               pgwire::Format format,

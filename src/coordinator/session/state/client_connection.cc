@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxIdleBufferCapacity = 4096;
 constexpr size_t kMaxWriteSize = size_t{256} << 10;
 constexpr size_t kMaxUnchargedInputSize = size_t{256} << 10;
+constexpr size_t kMaxUnchargedOutputSize = size_t{1} << 20;
 
 void ReleaseUnusedBuffer(std::string& buffer) {
   if (buffer.empty() && buffer.capacity() > kMaxIdleBufferCapacity) buffer.shrink_to_fit();
@@ -66,10 +67,16 @@ Condition::Awaiter ClientConnection::WaitForInput() {
   return has_event_.Wait();
 }
 
+void ClientConnection::ChargeOutput() {
+  if (output_.size() > kMaxUnchargedOutputSize)
+    output_charge_.SetSize(static_cast<int64_t>(output_.size() - kMaxUnchargedOutputSize));
+}
+
 void ClientConnection::Flush() {
   if (IsOpen() && !output_.empty()) stream_->Write(std::string_view(output_).substr(flushed_size_));
   flushed_size_ = 0;
   output_.clear();
+  output_charge_.SetSize(0);
   RemoveCheckpoint();
 }
 

@@ -51,6 +51,8 @@ class ClientConnection final : private ByteStreamHandler {
   Condition::Awaiter WaitForInput();
 
   std::string& GetOutput() { return output_; }
+  // Counts a large output as query memory until it is flushed.
+  void ChargeOutput();
   // Also removes the checkpoint.
   void Flush();
   // Keeps output that DrainOutput() has begun to write, because that may end within a message.
@@ -92,6 +94,7 @@ class ClientConnection final : private ByteStreamHandler {
   Condition has_event_;
   std::string input_;
   MemoryCharge input_charge_;
+  MemoryCharge output_charge_;
   // Separate from `input_`, into which a suspended coroutine may hold views.
   std::string new_input_;
   std::string output_;

@@ -25,9 +25,15 @@ Status PreparedStatements::Add(std::string_view name,
                      R"(prepared statement "{}" already exists)", name);
   }
   if (!name.empty()) {
-    const ParsedStatement* parsed = statement->statement.get();
+    ParsedStatement* parsed = statement->statement.get();
     const size_t size = name.size() + statement->parameter_types.size() * sizeof(sql::Type);
     ASSIGN_OR_RETURN(statement->charge, quota_.Acquire(size, parsed ? parsed->GetText() : nullptr));
+    if (parsed != nullptr) {
+      statement->memory_charge = parsed->AcquireMemoryCharge();
+      ASSIGN_OR_RETURN(statement->memory_share, memory_quota_.Acquire(parsed->GetMemorySize()));
+      if (ExceedsQueryMemoryShare(static_cast<int64_t>(memory_quota_.GetTotalSize())))
+        return MakeQueryMemoryError();
+    }
     statement->inference.reset();
   }
   Replace(name, std::move(statement));

@@ -18,7 +18,10 @@ struct PreparedStatement {
   std::shared_ptr<ParsedStatement> statement;  // Null for an empty query.
   std::vector<sql::Type> parameter_types;
   std::shared_ptr<const PlannedStatement> plan;  // The last one used, if the statement has a query.
-  Quota::Charge charge;                          // If it has a name.
+  // These three are set if it has a name.
+  Quota::Charge charge;
+  Quota::Charge memory_share;
+  std::shared_ptr<const MemoryCharge> memory_charge;
 
   struct TypeInference {
     std::vector<sql::Type> declared_types;
@@ -36,7 +39,8 @@ class PreparedStatements {
   const std::shared_ptr<PreparedStatement>* Find(std::string_view name) const;
   // Fails with 26000 if there is none.
   Result<std::shared_ptr<PreparedStatement>> Get(std::string_view name) const;
-  // Fails with 42P05 if a named statement exists, and with 54000 beyond kLimits.
+  // Fails with 42P05 if a named statement exists, with 54000 beyond kLimits, and with 53200 if the
+  // named statements exceed the session's share of the query memory.
   Status Add(std::string_view name, std::shared_ptr<PreparedStatement> statement);
   void Remove(std::string_view name);
   void RemoveNamedStatements();
@@ -49,6 +53,8 @@ class PreparedStatements {
  private:
   // The size is that of the names and texts.
   static constexpr Quota::Limits kLimits{"prepared statements", 16384, size_t{16} << 20};
+  // The size is that of the trees and plans, which only the query memory limits.
+  static constexpr Quota::Limits kMemoryLimits{kLimits.object_names, SIZE_MAX, SIZE_MAX};
 
   // Returns the previous statement. A null `statement` removes the name.
   std::shared_ptr<PreparedStatement> Exchange(std::string_view name,
@@ -56,6 +62,7 @@ class PreparedStatements {
   void Replace(std::string_view name, std::shared_ptr<PreparedStatement> statement);
 
   Quota quota_{kLimits};
+  Quota memory_quota_{kMemoryLimits};
   StringMap<std::shared_ptr<PreparedStatement>> statements_;
   std::vector<std::pair<std::string, std::shared_ptr<PreparedStatement>>> undo_log_;
   bool has_checkpoint_ = false;

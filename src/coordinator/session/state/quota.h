@@ -53,6 +53,7 @@ class Quota {
     if (text != nullptr && ++text_use_counts_[text.get()] == 1) total_size_ += text->size();
     return Charge(this, {size, std::move(text)});
   }
+  size_t GetTotalSize() const { return total_size_; }
 
  private:
   const Limits& limits_;

@@ -145,6 +145,8 @@ void SessionState::SendError(Error error) {
 void SessionState::SendNotice(pgwire::Severity severity, const Error& notice) {
   if (severity < variables.GetValues().min_notice_severity) return;
   pgwire::WriteDiagnostic(connection.GetOutput(), severity, notice);
+  // A query can raise any number of them before its next row lets the output drain.
+  connection.ChargeOutput();
 }
 
 Task<Status> SessionState::WaitForClient(Task<> wait) {

@@ -23,12 +23,15 @@ bool SendRequestsAtOnce(SessionState& session, Portal& portal) {
 }
 
 bool StartEarly(SessionState& session, Portal& portal, bool is_last_statement) {
+  CHECK(session.is_starting_early);  // So nothing below waits.
   PreparedStatement& prepared = *portal.prepared;
   if (GetRequestPattern(prepared) == sql::RequestPattern::kOther ||
-      !RefreshPlan(session, prepared).IsOk() ||
+      !RunSynchronously(RefreshPlan(session, prepared)).IsOk() ||
       GetRequestPattern(prepared) == sql::RequestPattern::kOther ||
-      NeedsConfirmedSnapshot(session, prepared) ||
-      !StartQuery(session, portal, prepared, {portal.parameters, is_last_statement}).IsOk()) {
+      RunSynchronously(NeedsConfirmedSnapshot(session, prepared)) ||
+      !RunSynchronously(
+           StartQuery(session, portal, prepared, {portal.parameters, is_last_statement}))
+           .IsOk()) {
     return false;
   }
   portal.rows->StartRefill(session.host.GetLoop());

@@ -53,10 +53,10 @@ Task<Result<bool>> RunProvisionally(SessionState& session, Portal& portal) {
     return plan->IsValidFor(block.GetCatalog(), session.GetAccessContext());
   };
   const CommandId command_id = block.GetTransaction().StartCommand();
-  const bool is_started =
-      is_plan_valid() &&
-      block.GetTransaction().CanAccessTables(sql::GetTableAccesses(*plan->plan)) &&
-      StartQuery(session, portal, prepared, {portal.parameters}).IsOk();
+  bool is_started =
+      is_plan_valid() && block.GetTransaction().CanAccessTables(sql::GetTableAccesses(*plan->plan));
+  if (is_started)
+    is_started = (co_await StartQuery(session, portal, prepared, {portal.parameters})).IsOk();
   if (is_started) portal.rows->StartRefill(session.host.GetLoop());
   CO_RETURN_IF_ERROR(co_await block.ConfirmSnapshot());
   if (is_started && is_plan_valid() && (co_await portal.rows->Refill()).IsOk()) co_return true;
@@ -130,15 +130,16 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
   if (session.block.NeedsSnapshot()) {
     CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot(portal.prepared->plan->locks_all_reads));
   }
-  if (MustWaitBeforeFirstQuery(session, *portal.prepared)) [[unlikely]] {
+  if (co_await MustWaitBeforeFirstQuery(session, *portal.prepared)) [[unlikely]] {
     portal.catalog_before_wait = session.block.GetCatalog();
     CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, *portal.prepared));
   }
-  if (NeedsConfirmedSnapshot(session, *portal.prepared)) {
+  if (co_await NeedsConfirmedSnapshot(session, *portal.prepared)) {
     CO_RETURN_IF_ERROR(co_await session.block.ConfirmSnapshot());
   }
-  co_return StartQuery(session, portal, *portal.prepared,
-                       {.parameters = portal.parameters, .is_last_statement = position.is_last});
+  co_return co_await StartQuery(
+      session, portal, *portal.prepared,
+      {.parameters = portal.parameters, .is_last_statement = position.is_last});
 }
 
 Task<Result<std::optional<Completion>>> RunPortal(SessionState& session, Portal& portal,

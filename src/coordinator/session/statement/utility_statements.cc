@@ -150,8 +150,7 @@ class UtilityRunner {
           sql::ResolveTypeName(session_.GetCatalog(), session_.GetAccessContext(), name));
       types.push_back(type.WithoutModifier());
     }
-    auto inner = std::make_shared<ParsedStatement>(portal_.prepared->statement->GetText(),
-                                                   statement.statement);
+    auto inner = portal_.prepared->statement->CreateInnerStatement(statement.statement);
     CO_ASSIGN_OR_RETURN(auto prepared,
                         co_await PrepareStatement(session_, std::move(inner), std::move(types),
                                                   /*allows_parameters=*/true));
@@ -166,7 +165,7 @@ class UtilityRunner {
         (result != nullptr && !result->HasSameNamesAndTypes(*portal_.result))) {
       co_return MakeError(sql_state::kFeatureNotSupported, "{}", pgwire::kChangedResultTypeMessage);
     }
-    co_return StartQuery(
+    co_return co_await StartQuery(
         session_, portal_, *prepared,
         {.parameters = portal_.parameters, .is_last_statement = position_.is_last});
   }
@@ -200,8 +199,8 @@ class UtilityRunner {
                                                   .is_started = true,
                                                   .is_with_hold = statement.is_with_hold});
     if (statement.is_binary) cursor->result_formats = {pgwire::Format::kBinary};
-    CO_RETURN_IF_ERROR(
-        StartQuery(session_, *cursor, *portal_.prepared, {.parameters = cursor->parameters}));
+    CO_RETURN_IF_ERROR(co_await StartQuery(session_, *cursor, *portal_.prepared,
+                                           {.parameters = cursor->parameters}));
     if (portal_.prepared->plan->acquires_locks) {
       if (statement.is_with_hold) {
         co_return MakeError(sql_state::kFeatureNotSupported,
@@ -267,11 +266,12 @@ class UtilityRunner {
     } else if (is_analyzed) {
       CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session_, *prepared));
     }
-    CO_RETURN_IF_ERROR(FinishParameters(session_, portal_, *prepared));
-    CO_ASSIGN_OR_RETURN(const auto execution, StartExecution(session_, *prepared,
-                                                             {.parameters = portal_.parameters,
-                                                              .is_explained_only = !is_analyzed,
-                                                              .collects_statistics = is_analyzed}));
+    CO_RETURN_IF_ERROR(co_await FinishParameters(session_, portal_, *prepared));
+    CO_ASSIGN_OR_RETURN(const auto execution,
+                        co_await StartExecution(session_, *prepared,
+                                                {.parameters = portal_.parameters,
+                                                 .is_explained_only = !is_analyzed,
+                                                 .collects_statistics = is_analyzed}));
     sql::RowBatch rows;
     while (is_analyzed && !execution->IsFinished()) {
       CO_RETURN_IF_ERROR(co_await execution->ReadBatch(rows));

@@ -122,7 +122,7 @@ Task<Result<Value>> CountRows(SessionState& session, const std::string& table_na
   CO_ASSIGN_OR_RETURN(const auto prepared,
                       co_await PrepareStatement(session, parsed->statements.front(), {}, false));
   CO_ASSIGN_OR_RETURN(const auto execution,
-                      StartExecution(session, *prepared, {.only_group = group}));
+                      co_await StartExecution(session, *prepared, {.only_group = group}));
   sql::RowBatch batch;
   CO_RETURN_IF_ERROR(co_await execution->ReadBatch(batch));
   co_return batch.GetRow(0)[0];

@@ -158,6 +158,8 @@ void RegisterSystemViews() {
 Task<Result<Rows>> ReadSystemView(SessionState& session, std::string_view name) {
   const auto view = std::ranges::find(GetSystemViews(), name, &SystemView::name);
   if (view != GetSystemViews().end()) co_return co_await view->read_rows(session);
+  // Keeps the definitions allocated while the reader is preempted.
+  const std::shared_ptr<const void> retained_catalog = session.block.GetCatalog();
   co_return sql::ReadSystemTable(session, session.GetSettings(), name);
 }
 
