@@ -160,7 +160,8 @@ TEST_F(GroupStateTest, CountsQueuedSpillsInTheBacklog) {
   HangFlushes(std::chrono::milliseconds(1500));
   GetState().RequestFlush();
   Append(Encode(LogRecord(SpillRecord{.transaction_id = 1, .rows = rows})));
-  EXPECT_EQ(GetState().GetBacklogSize(), rows.size());
+  constexpr size_t kKeyRangeSize = 3;  // The load covers "a" up to "a\0".
+  EXPECT_EQ(GetState().GetBacklogSize(), rows.size() + kKeyRangeSize);
   Append("");
   EXPECT_EQ(GetState().GetBacklogSize(), 0);
 }
