@@ -10,6 +10,7 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
 - Cause: src/cli/coordinator_role.cc:102 closes the listener when the drain starts, while the sessions run on for up to drain_timeout_ms.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the listener stays open until the drain ends, as in PostgreSQL's smart shutdown, and logins get 57P03. Only admitted sessions
+delay the end. The cost: a client that tries the next host only after a refused connection now sees that error during the drain.
 
 Test: `tests/regressions/clients_draining_coordinator_refuses_cancel.py`.

@@ -100,7 +100,7 @@ class CoordinatorRole final : public Role {
   std::vector<std::string_view> GetMetricSubsystems() const override { return {"coordinator"}; }
 
   void Drain(Function<void()> done) override {
-    listener_.reset();  // A client with several hosts then moves to the next.
+    // The listener stays open for cancel requests. Logins get 57P03.
     on_drained_ = std::move(done);
     for (const auto& target : loops_) {
       target->loop.Post([this, &target = *target] {
@@ -121,7 +121,9 @@ class CoordinatorRole final : public Role {
     // In a later turn, when the loop has sent the aborts and decisions of its last sessions.
     drained_loop.Post([this] {
       loops_.front()->loop.Post([this] {
-        if (++drained_loop_count_ == loops_.size()) on_drained_();
+        if (++drained_loop_count_ < loops_.size()) return;
+        listener_.reset();
+        on_drained_();
       });
     });
   }

@@ -1,6 +1,5 @@
 """A coordinator that drains after SIGTERM accepts no cancel request, so the statement that its client canceled commits.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: operator action
 Promise: C8, C5
@@ -33,9 +32,10 @@ def reproduce(is_control):
             client.cancel()
         except psycopg.OperationalError as error:
             print(error)
-        time.sleep(1)
+        concurrent.futures.wait([update], timeout=5)
         lock_holder.rollback()
-        return [] if update.exception(timeout=30) else ["the canceled UPDATE committed"]
+        error = update.exception(timeout=30)
+        return [] if isinstance(error, psycopg.errors.QueryCanceled) else [f"the canceled UPDATE ended with {error!r}"]
 
 
 support.run_reproduction(reproduce)

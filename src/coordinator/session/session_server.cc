@@ -84,7 +84,8 @@ void SessionServer::RemoveSessions() {
       connection_gauge.Add(-1);
     }
   }
-  if (on_drained_ && sessions_.empty()) host_.GetLoop().Post(std::exchange(on_drained_, nullptr));
+  if (on_drained_ && admitted_process_ids_.empty())
+    host_.GetLoop().Post(std::exchange(on_drained_, nullptr));
 }
 
 SessionReply SessionServer::HandleRequest(const SessionRequest& request) {
