@@ -13,6 +13,6 @@ Found by the model-run tests of the area `isolation`. Line numbers are those of 
   table (the control); otherwise its backoff of at most 0.5 s ends before the other's abort after 1 s.
 - Repeats: 2 of 2 runs; control 0 of 1. 45c4b11 has it too.
 
-Fix: none yet.
+Fix: the retry also waits, for up to 5 s, while a lock on any other table still awaits writers.
 
 Test: `tests/regressions/isolation_two_migrations_abort_each_other_for_20_s.py`.

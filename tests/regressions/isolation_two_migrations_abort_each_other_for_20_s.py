@@ -1,6 +1,5 @@
 """Two whole transactions that update one row and then alter different tables both fail after 20 s, and block the row.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: G29, G16, G23
@@ -36,7 +35,7 @@ def reproduce(is_control):
         wait_s = time.monotonic() - start_time
         summary = f"the writer waited for {wait_s:.0f} s; SQLSTATEs: {[future.result(60).sqlstate for future in futures]}"
         print(summary)
-        return [summary] if wait_s > 15 else []
+        return [summary] if wait_s > 15 or any(future.result().sqlstate for future in futures) else []
 
 
 support.run_reproduction(reproduce)

@@ -135,13 +135,13 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
 
 Task<Status> TransactionLocks::WaitForBlockingTableLocks() {
   const std::unique_ptr<TableAccessSet> accesses = std::move(blocked_accesses_);
-  // Transactions that write one row and then lock its table would abort each other in turn, so
-  // this one does not queue for the row again while the others request the table.
+  // Transactions that write one row and then lock a table would abort each other in turn, so
+  // this one does not queue for the row again while the others request their tables.
   const TimePoint deadline = cluster_.loop.GetTime() + kMaxTotalBackoff;
   for (const auto request = std::move(aborted_request_); request != nullptr;) {
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % kMaxBackoff.count()));
     const auto is_done = [&] {
-      return !implicit_locks_.HasConflictingLock(*request) || cluster_.loop.GetTime() >= deadline;
+      return !implicit_locks_.HasCompetingLock(*request) || cluster_.loop.GetTime() >= deadline;
     };
     if (is_done() || session_lock_client_id_) break;
     const auto timer = cluster_.loop.CreateTimer([this] { context_.progress.NotifyAll(); });
