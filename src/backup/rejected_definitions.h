@@ -30,6 +30,7 @@ class RejectedDefinitions {
                                       const std::function<Status()>& copy_row);
   // These recreate the dropped definitions.
   const std::vector<std::string>& GetDroppedStatements() const { return dropped_statements_; }
+  size_t GetOmittedStatementCount() const { return omitted_statement_count_; }
   void RecordOmittedRows(const Chunk& chunk, size_t first_line, size_t row_count,
                          const Error& error);
   // Fails if anything was omitted.

@@ -106,7 +106,13 @@ Status LoadChunks(std::vector<Client>& clients, const ArchiveReader& reader,
 Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader,
                   RejectedDefinitions& rejected) {
   const Manifest& manifest = reader.GetManifest();
-  RETURN_IF_ERROR(rejected.RunStatements(manifest.statements_before_data));
+  size_t statement_count = 0;
+  for (const std::string& statement : manifest.statements_before_data) {
+    RETURN_IF_ERROR(rejected.RunStatements({statement}));
+    // Of two concurrent restores, only the one that creates the first object continues.
+    if (rejected.GetOmittedStatementCount() == ++statement_count)
+      RETURN_IF_ERROR(CheckClusterIsEmpty(clients.front()));
+  }
   for (std::vector<Chunk> chunks = manifest.chunks; !chunks.empty();) {
     RETURN_IF_ERROR(LoadChunks(clients, reader, chunks, rejected));
   }

@@ -4,6 +4,7 @@ import hashlib
 import json
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -112,14 +113,61 @@ def test_a_damaged_backup_changes_nothing(backup_directory, start_cluster, tmp_p
         assert read_schema(target.connect()) == []
 
 
+def test_rejected_definitions_cost_no_other_rows(start_cluster, tmp_path):
+    source, target = (start_cluster(groups=1, coordinators=1) for _ in range(2))
+    tables = {
+        "divided": "a int, b int GENERATED ALWAYS AS (1 / (a - 777)) STORED CHECK (b < 9)",
+        "keyed": "a int UNIQUE, b int GENERATED ALWAYS AS (a % 777) STORED PRIMARY KEY",
+        "missing": "a int, b varchar(888)",
+        "intact": "a int CHECK (a > 0)",
+    }
+    for name, columns in tables.items():
+        source.connect().execute(
+            f"CREATE TABLE {name} ({columns}); INSERT INTO {name} SELECT generate_series(1, 50)")
+    run_tool("backup", source, tmp_path)
+    statements = json.loads((tmp_path / "manifest.json").read_text())["statements_before_data"]
+    change_manifest(tmp_path, statements_before_data=[
+        statement.replace("777", "7").replace("888", "0") for statement in statements])
+    result = run_tool("restore", target, tmp_path, check=False)
+    assert result.returncode == 1
+    for text in ("generated column public.divided.b", "keyed_pkey", "50 rows of public.missing",
+                 "the 50 rows and 3 statements above were omitted"):
+        assert text in result.stderr
+    for name in ("divided", "keyed", "intact"):
+        assert target.connect().execute(f"SELECT sum(a) FROM {name}").fetchone() == (1275,)
+    assert set(target.connect().execute("SELECT conname FROM pg_constraint")) == {
+        ("keyed_a_key",), ("intact_a_check",)}
+
+
 def test_existing_data_is_never_overwritten(cluster, backup_directory):
     assert "cluster is not empty" in run_tool("restore", cluster, backup_directory, False).stderr
     assert "is not empty" in run_tool("backup", cluster, backup_directory, False).stderr
 
 
+def test_concurrent_restores_load_each_row_once(start_cluster, tmp_path):
+    cluster = start_cluster(groups=1, coordinators=1)
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE t AS SELECT generate_series(1, 1000)")
+    run_tool("backup", cluster, tmp_path)
+    for _ in range(20):
+        connection.execute("DROP TABLE t")
+        with ThreadPoolExecutor(4) as pool:
+            results = pool.map(lambda _: run_tool("restore", cluster, tmp_path, False), range(4))
+        assert sorted(result.returncode for result in results) == [0, 1, 1, 1]
+        assert connection.execute("SELECT count(*) FROM t").fetchone() == (1000,)
+
+
 def test_only_a_superuser_can_back_up(cluster, backup_directory, tmp_path):
     url = f"postgresql://Finance%20Team:finance@{cluster.get_node('coordinator-0')['address']}/db"
     assert "superuser" in run_snapshard("backup", "--url", url, tmp_path, check=False).stderr
+
+
+def test_a_sequence_stays_behind_a_reserved_id(start_cluster, tmp_path):
+    source, target = (start_cluster(groups=1, coordinators=1) for _ in range(2))
+    source.connect().execute("CREATE TABLE t (id serial); INSERT INTO t VALUES (DEFAULT), (9999)")
+    run_tool("backup", source, tmp_path)
+    run_tool("restore", target, tmp_path)
+    assert target.connect().execute("SELECT nextval('t_id_seq')").fetchone() == (2,)
 
 
 def test_a_backup_under_load_has_one_snapshot(start_cluster, tmp_path):
