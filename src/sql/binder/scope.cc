@@ -90,8 +90,10 @@ Result<const Range*> FindRange(const Scope& scope, const Catalog& catalog,
     const Range* match = nullptr;
     for (const Range& range : GetVisibleRanges(*current)) {
       if (range.name != name) continue;
-      const bool is_in_schema = schema != nullptr && schema->id == range.schema_id;
-      if (names.size() > 1 && !is_in_schema && names[0] != range.written_schema) continue;
+      const bool is_in_schema = range.written_schema.empty()
+                                    ? schema != nullptr && schema->id == range.schema_id
+                                    : range.schema_id != 0 && names[0] == range.written_schema;
+      if (names.size() > 1 && !is_in_schema) continue;
       if (match != nullptr) {
         return MakeError(sql_state::kAmbiguousAlias, "table reference \"{}\" is ambiguous", name);
       }
@@ -108,7 +110,8 @@ Status CheckRangeNames(std::span<const Range> ranges, size_t first_new_index) {
   for (const Range& range : ranges.subspan(first_new_index)) {
     for (const Range& earlier : ranges.first(first_new_index)) {
       const bool are_in_different_schemas =
-          range.schema_id != 0 && earlier.schema_id != 0 && range.schema_id != earlier.schema_id;
+          range.schema_id != 0 && earlier.schema_id != 0 &&
+          (range.schema_id != earlier.schema_id || range.written_schema != earlier.written_schema);
       if (range.name.empty() || range.name != earlier.name || are_in_different_schemas) continue;
       return MakeError(sql_state::kDuplicateAlias, "table name \"{}\" specified more than once",
                        range.name);
