@@ -18,7 +18,7 @@ constexpr size_t kStepSizeThreshold = size_t{1} << 20;
 static_assert(kStepSizeThreshold + session_protocol::kMaxRequestSize <= kMaxLogEntrySize);
 
 bool HasSeenLaterState(GroupId group, const Heartbeat& heartbeat, const ManagerState& state) {
-  const WriteIndexes indexes = state.GetWriteIndexes(group);
+  const WriteIndexes& indexes = state.GetWriteIndexes(group);
   return heartbeat.known_version > state.GetVersion() ||
          (indexes.untracked_index > 0 &&
           heartbeat.committed_write_index >
