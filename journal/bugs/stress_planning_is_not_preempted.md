@@ -14,7 +14,9 @@ Found by the model-run tests of the area `stress`. Line numbers are those of the
 Fix: `GetPlan()` tries to plan on the loop with a bounded cost, and otherwise starts again on one of the loop's four planner threads. There
 `AddPlanningWork()` ends an abandoned job, and charges what the thread has allocated. It has no effect outside planning, so it adds no preemption. A complex
 statement wastes its first attempt, and does not start early until its plan is cached. The first version folded `repeat('x', 3000000)` into the plan,
-because the folder took any computation for an execution; `test_query_limits.py` showed that. The query of a DDL statement is not covered.
+because the folder took any computation for an execution; `test_query_limits.py` showed that.
+The editor of a DDL statement does not own its syntax tree, so it binds on its fiber, with a charge and a checkpoint for each view.
+`CREATE TABLE AS` is planned off the loop. `test_the_query_of_a_ddl_statement_is_limited` covers both.
 `test_expensive_statements_have_their_results` checks the results of these paths.
 
 Test: `tests/regressions/stress_planning_is_not_preempted.py`.

@@ -16,7 +16,7 @@ inline constexpr size_t kNodeVisitCost = 32;
 
 // A plan has too many small objects to charge each, so this charges whatever its thread allocates
 // during its lifetime. It measures nothing in a program without jemalloc. Requires: the caller is a
-// job of stoppable_job.h, so the thread runs nothing else meanwhile.
+// job of stoppable_job.h or of RunOffLoop(), so the thread runs nothing else meanwhile.
 class PlanningScope {
  public:
   // The caller has charged `precharged_size` bytes in advance.

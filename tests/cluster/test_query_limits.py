@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -429,3 +430,25 @@ def test_expensive_statements_have_their_results(start_cluster, protocol):
         row = connection.execute("SELECT total, jsonb_array_length(body) FROM t").fetchone()
         assert row == (expected_total, 11)
         connection.execute(f"CREATE TABLE invalidates_plans_{expected_total} (id int PRIMARY KEY)")
+
+
+def test_the_query_of_a_ddl_statement_is_limited(start_cluster):
+    cluster = start_cluster(groups=1, coordinators=1)
+    restart_with_limits(cluster, query_memory_mb=256)
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE level_0 (id int)")
+    for level in range(12):
+        connection.execute(
+            f"CREATE VIEW level_{level + 1} AS"
+            f" SELECT x.id FROM level_{level} x, level_{level} y WHERE x.id = y.id"
+        )
+    connection.execute(f"CREATE VIEW wide AS SELECT id IN ({'1,' * 50_000}1) FROM level_0")
+    with expect_stable_cluster(cluster):
+        for kind in "VIEW", "TABLE":
+            with pytest.raises(psycopg.errors.OutOfMemory):
+                connection.execute(f"CREATE {kind} t AS {' UNION ALL '.join(['TABLE wide'] * 60)}")
+        connection.execute("SET statement_timeout = '1s'")
+        start_time = time.monotonic()
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            connection.execute("CREATE TABLE t AS TABLE level_12")
+        assert time.monotonic() - start_time < 10

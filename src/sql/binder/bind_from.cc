@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "common/computation.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/binder/view_format.h"
 #include "sql/catalog/user_types.h"
@@ -248,6 +249,12 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
                      kMaxViewExpansionCount);
   }
   const ViewDefinition* view = relation.view;
+  if (view_charge_ != nullptr) {
+    constexpr size_t kTreeSizePerTextByte = 32;
+    const size_t tree_size = kTreeSizePerTextByte * GetQueryText(relation).size();
+    view_charge_->AddSize(static_cast<int64_t>(tree_size));
+    AddWork(tree_size);
+  }
   ASSIGN_OR_RETURN(const auto statements, ParseStatements(GetQueryText(relation)));
   const auto* query = statements.size() == 1 ? statements[0]->GetIf<ast::Query>() : nullptr;
   if (query == nullptr) {

@@ -33,6 +33,7 @@ StatementBinder::StatementBinder(const BindContext& context)
     : catalog_(context.catalog),
       access_(&context.access),
       allows_parameters_(context.allows_parameters),
+      view_charge_(context.view_charge),
       time_zone_(context.time_zone),
       resolver_(&statement_.parameter_types, context.settings) {
   statement_.parameter_types.assign(context.parameter_types.begin(), context.parameter_types.end());

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/query_memory.h"
 #include "sql/catalog/access.h"
 #include "sql/parser/ast.h"
 #include "sql/plan/plan.h"
@@ -46,6 +47,8 @@ struct BindContext {
   // Fixes the value of literals that depend on the session; see ExpressionResolver.
   const SessionSettings* settings = nullptr;
   TimeZone time_zone;  // For the literals that select the index of ON CONFLICT.
+  // If it is set, each expansion of a view adds its estimated size, and calls AddWork().
+  MemoryCharge* view_charge = nullptr;
 };
 
 // The results refer to neither the AST nor the context. They are valid while the catalog and

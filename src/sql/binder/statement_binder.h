@@ -347,6 +347,7 @@ class StatementBinder {
   const Catalog& catalog_;
   const AccessContext* access_;  // Within a view, that of its owner.
   bool allows_parameters_;
+  MemoryCharge* view_charge_;
   TimeZone time_zone_;
   bool uses_time_zone_ = false;
   bool keeps_domain_casts_ = false;

@@ -60,11 +60,12 @@ Status DdlEditor::Apply(const ast::DoBlock& block) {
   return {};
 }
 
-BindContext DdlEditor::GetBindContext() const {
+BindContext DdlEditor::GetBindContext(MemoryCharge* view_charge) const {
   return {.catalog = *catalog_,
           .access = options_.access,
           .allows_parameters = false,
-          .settings = &options_.evaluation.settings};
+          .settings = &options_.evaluation.settings,
+          .view_charge = view_charge};
 }
 
 void DdlEditor::ApplyChange(const CatalogChange& change) {

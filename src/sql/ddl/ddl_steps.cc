@@ -1,5 +1,6 @@
 #include "sql/ddl/ddl_steps.h"
 
+#include "common/planning_work.h"
 #include "sql/catalog/sequence_state.h"
 #include "sql/planner/planner.h"
 
@@ -32,6 +33,15 @@ Task<Status> CheckStatementHasNoEffect(const ast::Ddl& statement, const DdlConte
   const Result<DdlEditor> trial = co_await EditCatalog(statement, context, catalog, builder_id);
   if (trial.IsOk() && !trial->HasChange() && !trial->DependsOnBuild()) co_return Status();
   co_return MakeConcurrentSchemaChangeError();
+}
+
+Task<Status> PlanOffLoop(RowWork& work, std::shared_ptr<const ExecutablePlan>& plan) {
+  auto job = [statement = std::move(work.statement), catalog = work.catalog]() mutable {
+    PlanningScope scope(/*precharged_size=*/0);
+    return PlanStatement(std::move(statement), *catalog);
+  };
+  CO_ASSIGN_OR_RETURN(plan, RunOffLoop(OffLoopWork::kFunctionCall, std::move(job)));
+  co_return Status();
 }
 
 }  // namespace
@@ -123,7 +133,12 @@ Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
       co_return MakeConcurrentSchemaChangeError();
     }
   }
-  CO_ASSIGN_OR_RETURN(auto plan, PlanStatement(std::move(work.statement), *work.catalog));
+  std::shared_ptr<const ExecutablePlan> plan;
+  if (work.is_user_query) {
+    CO_RETURN_IF_ERROR(co_await transaction.RunComputation(PlanOffLoop(work, plan)));
+  } else {
+    CO_ASSIGN_OR_RETURN(plan, PlanStatement(std::move(work.statement), *work.catalog));
+  }
   const auto execution =
       Execution::Start(std::move(plan), {.transaction = transaction,
                                          .virtual_tables = context.virtual_tables,

@@ -79,7 +79,8 @@ Status DdlEditor::Apply(const ast::SetSchemaOwner& statement) {
 }
 
 Status DdlEditor::Apply(const ast::CreateView& statement) {
-  ASSIGN_OR_RETURN(BoundView bound, BindView(statement, GetBindContext()));
+  MemoryCharge view_charge;
+  ASSIGN_OR_RETURN(BoundView bound, BindView(statement, GetBindContext(&view_charge)));
   if (statement.column_names.size() > bound.columns.size()) {
     return MakeError(sql_state::kSyntaxError,
                      "CREATE VIEW specifies more column names than columns");

@@ -220,7 +220,8 @@ Status DdlEditor::Apply(const ast::CreateTable& statement) {
 }
 
 Status DdlEditor::Apply(const ast::CreateTableAs& statement) {
-  Result<BindResult> bound = BindQuery(*statement.query, GetBindContext());
+  MemoryCharge view_charge;
+  Result<BindResult> bound = BindQuery(*statement.query, GetBindContext(&view_charge));
   if (bound.GetStatus().HasCode(sql_state::kUndefinedParameter)) {
     return MakeError(sql_state::kFeatureNotSupported,
                      "a parameter in CREATE TABLE AS or SELECT INTO is not supported");
