@@ -1,0 +1,16 @@
+# A manager whose store hangs keeps running, and its log grows with every write
+
+Found by the model-run tests of the area `remainders`. Line numbers are those of the tested commit.
+
+- Severity: promise
+- Trigger: rare fault
+- Promise: L23, O14
+- Expected: with store_flush_mb = 1, the log stays within a few segments of 8 MiB, or the member stops accepting entries or exits.
+- Got: the log holds all 100 MB that were written.
+- Cause: the log is truncated only up to the store's durable index, and ManagerStore (src/manager/manager_store.cc) neither limits
+  the entries that it applies while a Save() hangs, nor stops the node.
+- Repeats: 3 of 3 runs; control 0 of 2.
+
+Fix: none yet.
+
+Test: `tests/regressions/remainders_hung_manager_store_retains_log.py`.

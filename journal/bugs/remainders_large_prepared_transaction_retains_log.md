@@ -1,0 +1,16 @@
+# While a cross-shard UPDATE of over 256 KiB waits for a row lock on one group, the log of another group grows with every write
+
+Found by the model-run tests of the area `remainders`. Line numbers are those of the tested commit.
+
+- Severity: promise
+- Trigger: plain use
+- Promise: L23, G6
+- Expected: with store_flush_mb = 1, the log stays within a few segments of 8 MiB, as it does beside a small UPDATE (the control).
+- Got: the log holds all 100 MiB that were written.
+- Cause: the statement stays prepared on the group whose row is free. GroupState (src/datanode/group_state.cc) copies only a prepare of
+  one part into the store's progress record, and keeps the replay index below any larger one.
+- Repeats: 3 of 3 runs; control 0 of 2.
+
+Fix: none yet.
+
+Test: `tests/regressions/remainders_large_prepared_transaction_retains_log.py`.
