@@ -11,6 +11,6 @@ Found by the model-run tests of the area `storage`. Line numbers are those of th
 so src/datanode/primary.cc:138 takes it for a hung store.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the deleted ranges are sorted once (`KeyRangeSet`), and each cached record takes one binary search. `KeyRangeSetTest` covers unordered, nested and empty ranges.
 
 Test: `tests/regressions/storage_dropping_many_tables_stalls_store.py`.

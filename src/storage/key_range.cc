@@ -1,6 +1,7 @@
 #include "storage/key_range.h"
 
 #include <limits>
+#include <utility>
 
 namespace snapshard {
 namespace {
@@ -33,5 +34,18 @@ KeyRange GetStorageRange(StorageId storage_id) {
 }
 
 KeyRange GetFullRange() { return {"", EncodeStoragePrefix(std::numeric_limits<StorageId>::max())}; }
+
+KeyRangeSet::KeyRangeSet(std::vector<KeyRange> ranges) : ranges_(std::move(ranges)) {
+  std::ranges::sort(ranges_, {}, &KeyRange::begin);
+  for (size_t index = 1; index < ranges_.size(); ++index) {
+    if (ranges_[index].end < ranges_[index - 1].end) ranges_[index].end = ranges_[index - 1].end;
+  }
+}
+
+bool KeyRangeSet::ContainsKey(std::string_view key) const {
+  const auto next_range = std::ranges::partition_point(
+      ranges_, [&](const KeyRange& range) { return CompareKeys(range.begin, key) <= 0; });
+  return next_range != ranges_.begin() && Contains(*std::prev(next_range), key);
+}
 
 }  // namespace snapshard

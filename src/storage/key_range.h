@@ -6,6 +6,7 @@
 #include <array>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "txn/identifiers.h"
 #include "txn/shard_access.h"
@@ -58,5 +59,17 @@ KeyRange GetStorageRange(StorageId storage_id);
 
 // Returns the keys of every storage.
 KeyRange GetFullRange();
+
+// A union of key ranges, with lookups in logarithmic time.
+class KeyRangeSet {
+ public:
+  // `ranges` may be unordered, empty and overlapping.
+  explicit KeyRangeSet(std::vector<KeyRange> ranges);
+
+  bool ContainsKey(std::string_view key) const;
+
+ private:
+  std::vector<KeyRange> ranges_;  // Neither their begins nor their ends decrease.
+};
 
 }  // namespace snapshard

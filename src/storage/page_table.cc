@@ -286,13 +286,11 @@ void PageTable::MarkClean(std::span<const KeyRange> deleted_ranges) {
     const std::lock_guard index_lock(index_mutex_);
     ++generation_;
   }
+  const KeyRangeSet deleted_keys({deleted_ranges.begin(), deleted_ranges.end()});
   VisitPages("", [&](Page& page) {
     if (!page.has_dirty_record && deleted_ranges.empty()) return true;
     FilterRecords(page, [&](const CacheRecord& record) {
-      return page.is_complete && record.value &&
-             std::ranges::none_of(deleted_ranges, [&](const KeyRange& range) {
-               return Contains(range, record.key);
-             });
+      return page.is_complete && record.value && !deleted_keys.ContainsKey(record.key);
     });
     for (std::string_view rest = page.records; !rest.empty(); CacheRecord::TakeFrom(rest)) {
       CacheRecord::MarkClean(page.records.data() + (page.records.size() - rest.size()));

@@ -379,6 +379,15 @@ TEST_F(RocksDbStoreTest, ReportsProgressWithinOneWriteAndOneScan) {
   EXPECT_EQ(store_->GetBackgroundIoCount(), count_after_write);
 }
 
+TEST(KeyRangeSetTest, ContainsTheUnionOfUnorderedAndOverlappingRanges) {
+  const KeyRangeSet set({{"m", "p"}, {"c", "d"}, {"b", "g"}, {"j", "j"}, {"o", "r"}, {"x", "t"}});
+  std::string contained_keys;
+  for (char key = 'a'; key <= 'z'; ++key) {
+    if (set.ContainsKey({&key, 1})) contained_keys += key;
+  }
+  EXPECT_EQ(contained_keys, "bcdefmnopq");
+}
+
 TEST_F(RocksDbStoreTest, FinishesInterruptedInstallation) {
   CHECK_OK(store_->CreateCheckpoint(store_path_ / "incoming"));
   store_.reset();
