@@ -11,6 +11,11 @@ Found by the model-run tests of the area `storage`. Line numbers are those of th
 any write-back job, flush or checkpoint. Coordinators report it as unreachable, so the role also changes every 2 s (primary.cc:99).
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a new primary indexes the keys of the spills that it has not stored (`InheritedSpills`), which needs no disk, and then serves. The three paths that read
+`kRows` for a request wait for those spills only if their key or range has such a key.
+
+Cost: a request for a row of the unstored part of a bulk insert, or a scan whose range has one, still waits for the write-back, as the insert itself does.
+The index takes about 20 bytes for each such row. `StoreStallTest.NewPrimaryDelaysOnlyRequestsForSpilledRowsThatItHasNotStored` covers reads, scans, inserts and
+updates, for a load that commits and one that aborts.
 
 Test: `tests/regressions/storage_failover_waits_for_write_back.py`.

@@ -11,6 +11,9 @@ Found by the model-run tests of the area `storage`. Line numbers are those of th
 there. Spills wait for that thread, and so do all prepares once 256 MiB of commits have queued (src/datanode/request.cc:128). The wait grows with the store.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a data node verifies its store on a thread of its own, and only then queues the checkpoint, a flush and hard links, on the write-back thread.
+
+Cost: one more thread from the first checkpoint on. Table files that are written during the verification are verified only by the receiver, which does so before
+it removes its own store.
 
 Test: `tests/regressions/storage_reseeding_blocks_bulk_inserts.py`.

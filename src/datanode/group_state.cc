@@ -180,15 +180,19 @@ void GroupState::ApplyRecord(const SpillRecord& record) {
   CHECK(first_key.has_value());
   bulk_loads_.AddRows(record.transaction_id, record.transaction_id - record.age_offset, *first_key,
                       last_key);
-  spills_.push_back({record.transaction_id, record.command_id, std::string(record.rows)});
-  pending_spill_ids_.push_back(record.transaction_id);
+  QueueSpill(record.transaction_id, record.command_id, record.rows);
 }
 
 void GroupState::ApplyRecord(const SpillRollbackRecord& record) {
   if (applied_index_ <= progress_.spill_index) return;
   bulk_loads_.RollBack(record.transaction_id, record.first_command_id, record.last_command_id);
-  spills_.push_back({record.transaction_id});
-  pending_spill_ids_.push_back(record.transaction_id);
+  QueueSpill(record.transaction_id, /*command_id=*/0, /*rows=*/{});
+}
+
+void GroupState::QueueSpill(TransactionId transaction_id, CommandId command_id,
+                            std::string_view rows) {
+  spills_.push_back({transaction_id, command_id, std::make_shared<const std::string>(rows)});
+  pending_spills_.push_back(spills_.back());
 }
 
 void GroupState::RemoveTransaction(std::unique_ptr<LoggedTransaction> transaction) {
@@ -224,7 +228,7 @@ bool GroupState::HasStoredCommitsOf(const Snapshot& snapshot) const {
          std::ranges::none_of(
              committed_, has_finished,
              [](const auto& logged) { return logged->write_set.transaction_id; }) &&
-         std::ranges::none_of(pending_spill_ids_, has_finished) &&
+         std::ranges::none_of(pending_spills_, has_finished, &Spill::transaction_id) &&
          std::ranges::none_of(loads, [&](const auto& entry) {
            return entry.second.outcome == TransactionOutcome::kInProgress &&
                   has_finished(entry.first);
@@ -279,7 +283,7 @@ void GroupState::StartWriteBack() {
   job->spills = std::exchange(spills_, {});
   job->dropped_storage_ids = std::exchange(dropped_storage_ids_, {});
   job->flushes = std::exchange(is_flush_requested_, false);
-  for (const Spill& spill : job->spills) job->size += spill.rows.size();
+  for (const Spill& spill : job->spills) job->size += spill.rows->size();
   for (const auto& [id, load] : job->progress.bulk_loads)
     job->size += load.key_range.begin.size() + load.key_range.end.size();
   job_sizes_.push_back(job->size);
@@ -373,7 +377,7 @@ Status GroupState::RunWriteBack(WriteBackJob& job) const {
   RETURN_IF_ERROR(
       row_store_.AddCommits(job.write_sets, job.progress.retention.pinned_snapshots, *batch));
   for (const Spill& spill : job.spills) {
-    RowStore::AddSpilledRows(spill.transaction_id, spill.command_id, spill.rows, *batch);
+    RowStore::AddSpilledRows(spill.transaction_id, spill.command_id, *spill.rows, *batch);
   }
   for (const StorageId storage_id : job.dropped_storage_ids) {
     RowStore::AddStorageRemoval(storage_id, *batch);
@@ -405,7 +409,7 @@ void GroupState::FinishWriteBack(WriteBackJob& job) {
     committed_.pop_front();
   }
   for (const Spill& spill : job.spills) {
-    pending_spill_ids_.pop_front();
+    pending_spills_.pop_front();
     if (listener_ != nullptr) listener_->HandleSpillStored(spill.transaction_id);
   }
   StartWriteBack();
@@ -414,11 +418,19 @@ void GroupState::FinishWriteBack(WriteBackJob& job) {
 void GroupState::CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) {
   const auto create_checkpoint = [this, directory]() -> Result<LogIndex> {
     // No batch is written in between, because only this worker writes.
-    RETURN_IF_ERROR(store_->CreateCheckpoint(directory));
+    RETURN_IF_ERROR(store_->CreateUnverifiedCheckpoint(directory));
     ASSIGN_OR_RETURN(const Progress progress, LoadProgress());
     return progress.replay_index;
   };
-  RunBlockingCall(*worker_, create_checkpoint, std::move(done));
+  // The verification reads the whole store, and spills and commits must not wait for that.
+  if (verification_worker_ == nullptr)
+    verification_worker_ = environment_.loop.CreateWorker({.name = "verify-store"});
+  RunBlockingCall(
+      *verification_worker_, [this] { return store_->VerifyChecksums(); },
+      [this, create_checkpoint, done = std::move(done)](const Status& status) mutable {
+        if (!status.IsOk()) return done(status);
+        RunBlockingCall(*worker_, create_checkpoint, std::move(done));
+      });
 }
 
 void GroupState::InstallCheckpoint(const Path& directory, Function<void(Status)> done) {

@@ -55,6 +55,12 @@ class GroupState {
   using PreparedTransactions = HashMap<TransactionId, std::unique_ptr<LoggedTransaction>>;
   using CommittedTransactions = std::deque<std::unique_ptr<LoggedTransaction>>;
 
+  struct Spill {
+    TransactionId transaction_id = kInvalidTransactionId;
+    CommandId command_id = 0;
+    std::shared_ptr<const std::string> rows;  // Encoded RowWrites. Empty for a rollback.
+  };
+
   static Result<std::unique_ptr<GroupState>> Open(NodeEnvironment& environment,
                                                   KeyValueStoreFactory& store_factory);
 
@@ -77,8 +83,8 @@ class GroupState {
   size_t GetBacklogSize() const;
   Duration GetWriteBackStallTime() const { return worker_->GetStallTime(); }
   const BulkLoadTable& GetBulkLoads() const { return bulk_loads_; }
-  // The applied spill records that HandleSpillStored() has not reported yet.
-  size_t GetPendingSpillCount() const { return pending_spill_ids_.size(); }
+  // The applied spill records that HandleSpillStored() has not reported yet, in log order.
+  const std::deque<Spill>& GetPendingSpills() const { return pending_spills_; }
   const PreparedTransactions& GetPreparedTransactions() const { return prepared_; }
   // In commit order.
   const CommittedTransactions& GetCommittedTransactions() const { return committed_; }
@@ -135,12 +141,6 @@ class GroupState {
     SNAPSHARD_ADDED_FIELDS(last_write_index, committed_write_index, last_commit_version, prepares)
   };
 
-  struct Spill {
-    TransactionId transaction_id = kInvalidTransactionId;
-    CommandId command_id = 0;
-    std::string rows;  // Empty for a rollback.
-  };
-
   struct WriteBackJob;
 
   GroupState(NodeEnvironment& environment, std::unique_ptr<KeyValueStore> store);
@@ -153,6 +153,7 @@ class GroupState {
   void ApplyRecord(const CleanupRecord& record);
   void ApplyRecord(const SpillRecord& record);
   void ApplyRecord(const SpillRollbackRecord& record);
+  void QueueSpill(TransactionId transaction_id, CommandId command_id, std::string_view rows);
   void RemoveTransaction(std::unique_ptr<LoggedTransaction> transaction);
 
   size_t CountWritableCommits() const;
@@ -184,7 +185,7 @@ class GroupState {
   // The part of unsubmitted_size_ that the last job left above the horizon, until that passes any.
   size_t unwritable_size_ = 0;
   LogIndex last_flush_index_ = 0;  // The applied index at the start of the last flush.
-  std::deque<TransactionId> pending_spill_ids_;  // One for each record, in log order.
+  std::deque<Spill> pending_spills_;
 
   // Work for the next job.
   std::vector<StorageId> dropped_storage_ids_;
@@ -196,7 +197,8 @@ class GroupState {
   std::deque<size_t> job_sizes_;  // In bytes, oldest first. A job that has failed stays forever.
   Status write_status_;           // Only for the worker's thread.
   bool is_installing_ = false;
-  std::unique_ptr<MonitoredWorker> worker_;  // Last, because its jobs use the other members.
+  std::unique_ptr<Worker> verification_worker_;  // Null until the first checkpoint.
+  std::unique_ptr<MonitoredWorker> worker_;      // Last, because its jobs use the other members.
 };
 
 }  // namespace snapshard::datanode

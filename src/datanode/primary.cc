@@ -70,7 +70,7 @@ Primary::~Primary() {
 }
 
 void Primary::AcceptLink(std::unique_ptr<Link> link) {
-  if (!is_registered_ || !transactions_.IsReady()) return;
+  if (!is_registered_ || transactions_.IsRestoring()) return;
   const uint64_t link_id = ++last_link_id_;
   links_[link_id] = std::make_unique<CoordinatorLink>(context_, link_id, std::move(link),
                                                       [this, link_id] { links_.erase(link_id); });
@@ -131,7 +131,7 @@ void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {
   CleanupRecord record{std::move(reply.retention), reply.dropped_through_version,
                        std::move(reply.dropped_storage_ids)};
   // A version that is written back after the removal of its storage would stay there forever.
-  if (!transactions_.IsReady() ||
+  if (transactions_.IsRestoring() ||
       std::ranges::any_of(record.dropped_storage_ids, [&](StorageId storage_id) {
         return transactions_.GetOverlay().HasVersionIn(GetStorageRange(storage_id));
       })) {
@@ -157,7 +157,7 @@ void Primary::RunPeriodicWork() {
 // A stalled write-back that delays no request may only be a long flush or checkpoint.
 bool Primary::IsBlockedByStore() const {
   const bool is_write_back_awaited =
-      state_.GetPendingSpillCount() > 0 ||
+      !state_.GetPendingSpills().empty() ||
       state_.GetBacklogSize() > transactions_.GetOptions().max_backlog_size;
   return read_worker_->GetStallTime() >= kStoreStallTimeout ||
          (is_write_back_awaited && state_.GetWriteBackStallTime() >= kStoreStallTimeout);

@@ -74,6 +74,8 @@ Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
 
 Task<> RangeCursor::CopyRecentVersions(SliceLimit limit) {
   TransactionTable& transactions = request_.GetContext().transactions;
+  InheritedSpills& inherited_spills = transactions.GetInheritedSpills();
+  if (inherited_spills.HasKeyIn(remaining_range_)) co_await inherited_spills.WaitUntilStored();
   copied_range_ = remaining_range_;
   if (const LocalTransaction* transaction = request_.GetTransaction()) {
     transaction->writes.Scan(copied_range_, request_.GetMessage().command_id, limit, buffered_run_);

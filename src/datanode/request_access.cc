@@ -62,6 +62,8 @@ std::unique_ptr<RowCursor> RequestAccess::OpenCursor(KeyRange range) {
 }
 
 Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std::string& buffer) {
+  InheritedSpills& inherited_spills = context_.transactions.GetInheritedSpills();
+  if (inherited_spills.HasKey(key)) co_await inherited_spills.WaitUntilStored();
   const Snapshot& snapshot = request_.GetSnapshot();
   const RowStore& store = context_.state.GetRowStore();
   while (true) {
@@ -85,6 +87,8 @@ Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std
 }
 
 Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::string& buffer) {
+  InheritedSpills& inherited_spills = context_.transactions.GetInheritedSpills();
+  if (inherited_spills.HasKey(key)) co_await inherited_spills.WaitUntilStored();
   LocalTransaction& transaction = *request_.GetTransaction();
   if (transaction.may_chain && IsLockedAgainstWriters(key)) {
     if (auto version = context_.transactions.GetChains().JoinChain(transaction, key)) {

@@ -59,7 +59,6 @@ TransactionTable::TransactionTable(EventLoop& loop, const DataNodeOptions& optio
       state_(state),
       log_writer_(log_writer),
       handle_late_decision_(std::move(handle_late_decision)),
-      inherited_spill_count_(state.GetPendingSpillCount()),
       bulk_load_decided_(loop),
       late_decision_timer_(loop.CreateTimer([this] { CheckAwaitedDecisions(); })),
       cleanup_timer_(loop.CreateTimer([this] { RunCleanupSlice(); })) {
@@ -101,6 +100,7 @@ void TransactionTable::InheritParts(const LoggedTransaction& logged) {
 // The write sets stay valid, because their removal waits for the restoration. The logged locks are
 // valid while their transaction has not ended.
 void TransactionTable::RestoreSlice() {
+  if (!inherited_spills_.IsIndexed()) inherited_spills_.IndexNextSpill();
   for (size_t size = 0; size < options_.prepare_part_size && !inherited_parts_.empty();) {
     auto& [write_set, transaction_id, records] = inherited_parts_.front();
     LocalTransaction* transaction = Find(transaction_id);
@@ -235,8 +235,8 @@ SpillQueue& TransactionTable::GetSpillQueue(LocalTransaction& transaction) {
 }
 
 void TransactionTable::HandleSpillStored(TransactionId transaction_id) {
-  if (inherited_spill_count_ > 0) {
-    --inherited_spill_count_;
+  if (!inherited_spills_.IsEmpty()) {
+    inherited_spills_.HandleSpillStored();
   } else if (LocalTransaction* transaction = Find(transaction_id);
              transaction != nullptr && transaction->spills != nullptr) {
     transaction->spills->HandleRecordStored();
@@ -499,7 +499,7 @@ bool TransactionTable::ReleaseLockSlice(LocalTransaction& transaction) {
 }
 
 void TransactionTable::RunCleanupSlice() {
-  if (!inherited_parts_.empty()) {
+  if (IsRestoring()) {
     RestoreSlice();
     return cleanup_timer_->Start(0s);
   }

@@ -10,6 +10,7 @@
 #include "datanode/contention_estimator.h"
 #include "datanode/data_node_options.h"
 #include "datanode/group_state.h"
+#include "datanode/inherited_spills.h"
 #include "datanode/local_transaction.h"
 #include "datanode/lock_table.h"
 #include "datanode/log_writer.h"
@@ -40,6 +41,7 @@ class TransactionTable final : private GroupStateListener {
   CommitChains& GetChains() { return chains_; }
   ContentionEstimator& GetContentionEstimator() { return contention_estimator_; }
   const VersionOverlay& GetOverlay() const { return overlay_; }
+  InheritedSpills& GetInheritedSpills() { return inherited_spills_; }
 
   // As LockTable::Acquire(), but also respects the writes that an earlier primary has prepared.
   // Those are only in the overlay until a request needs their lock.
@@ -98,10 +100,9 @@ class TransactionTable final : private GroupStateListener {
   // Returns the transactions whose outcome the manager should be asked for.
   std::vector<TransactionId> ListUnresolvedIds() const;
 
-  // False until the work of earlier primaries is in the overlay, the locks and the row store.
-  bool IsReady() const { return inherited_spill_count_ == 0 && !IsRestoring(); }
-  // Whether the overlay and the locks are still being rebuilt, which needs no disk and no peer.
-  bool IsRestoring() const { return !inherited_parts_.empty(); }
+  // Whether the work of earlier primaries is still being indexed, which needs no disk and no peer.
+  // No request may run meanwhile.
+  bool IsRestoring() const { return !inherited_parts_.empty() || !inherited_spills_.IsIndexed(); }
   TransactionStatistics CollectStatistics() const;
   GroupActivity CollectActivity() const;
 
@@ -145,7 +146,7 @@ class TransactionTable final : private GroupStateListener {
   ContentionEstimator contention_estimator_{loop_};
   CommitChains chains_{loop_, locks_, transactions_};
   size_t inherited_transaction_count_ = 0;  // Among transactions_.
-  size_t inherited_spill_count_;
+  InheritedSpills inherited_spills_{loop_, state_};
 
   Condition bulk_load_decided_;
   std::string write_bytes_;  // Reused by ProposePreparePart().

@@ -48,4 +48,9 @@ Status KeyValueStore::WriteSorted(absl::FunctionRef<void(WriteBatch&)> fill) {
   return Write(*batch);
 }
 
+Status KeyValueStore::CreateCheckpoint(const Path& directory) {
+  RETURN_IF_ERROR(VerifyChecksums());
+  return CreateUnverifiedCheckpoint(directory);
+}
+
 }  // namespace snapshard

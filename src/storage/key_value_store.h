@@ -74,9 +74,12 @@ class KeyValueStore {
   // Requires: `fill` deletes no range, and the keys of each keyspace strictly increase.
   virtual Status WriteSorted(absl::FunctionRef<void(WriteBatch&)> fill);
   virtual Status Flush() = 0;
-  // Flushes, and writes a copy of the store as files in the new directory `directory`. Returns
-  // XX001 rather than copy damage.
-  virtual Status CreateCheckpoint(const Path& directory) = 0;
+  // Reads every flushed block, and returns XX001 if one is damaged. Thread-safe like any read.
+  virtual Status VerifyChecksums() { return {}; }
+  // Flushes, and writes a copy of the store as files in the new directory `directory`.
+  virtual Status CreateUnverifiedCheckpoint(const Path& directory) = 0;
+  // The same after VerifyChecksums(), so it returns XX001 rather than copy damage.
+  Status CreateCheckpoint(const Path& directory);
   // Atomically and durably replaces the contents by the checkpoint in `directory`, and consumes the
   // directory. Requires: no concurrent call.
   virtual Status InstallCheckpoint(const Path& directory) = 0;

@@ -214,11 +214,12 @@ class RocksDbStore final : public KeyValueStore {
     return ConvertStatus(database_->Flush(options, families_));
   }
 
-  Status CreateCheckpoint(const Path& directory) override {
+  Status VerifyChecksums() override { return ConvertStatus(database_->VerifyChecksum()); }
+
+  Status CreateUnverifiedCheckpoint(const Path& directory) override {
     rocksdb::Checkpoint* pointer = nullptr;
     RETURN_IF_ERROR(ConvertStatus(rocksdb::Checkpoint::Create(database_.get(), &pointer)));
     const std::unique_ptr<rocksdb::Checkpoint> checkpoint(pointer);
-    RETURN_IF_ERROR(ConvertStatus(database_->VerifyChecksum()));
     RETURN_IF_ERROR(ConvertStatus(checkpoint->CreateCheckpoint(directory)));
     const Status status = RecoverManifest(file_system_, directory);
     if (status.HasCode(sql_state::kDataCorrupted)) CreateMarker(kDamageMarkerName);
@@ -278,7 +279,7 @@ class RocksDbStore final : public KeyValueStore {
     RETURN_IF_ERROR(file_system_.Remove(GetMarkerPath(kDamageMarkerName)));
     LogInfo("verifying the store in {}", database_directory_.string());
     Status status = OpenDatabase();
-    if (status.IsOk()) status = ConvertStatus(database_->VerifyChecksum());
+    if (status.IsOk()) status = VerifyChecksums();
     if (status.IsOk()) return {};
     Close();
     if (!HasMarker(kReadFailureMarkerName)) return status;

@@ -142,9 +142,11 @@ class RowCache final : public KeyValueStore {
     return store_->Flush();
   }
 
-  Status CreateCheckpoint(const Path& directory) override {
+  Status VerifyChecksums() override { return store_->VerifyChecksums(); }
+
+  Status CreateUnverifiedCheckpoint(const Path& directory) override {
     RETURN_IF_ERROR(WriteDirtyRecords({}));
-    return store_->CreateCheckpoint(directory);
+    return store_->CreateUnverifiedCheckpoint(directory);
   }
 
   Status InstallCheckpoint(const Path& directory) override {

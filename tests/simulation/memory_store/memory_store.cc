@@ -120,7 +120,7 @@ class MemoryStore final : public KeyValueStore {
     return SaveTables(file_system_, directory_, tables_);
   }
 
-  Status CreateCheckpoint(const Path& directory) override {
+  Status CreateUnverifiedCheckpoint(const Path& directory) override {
     const std::lock_guard lock(mutex_);
     RETURN_IF_ERROR(SaveTables(file_system_, directory_, tables_));
     return SaveTables(file_system_, directory, tables_);

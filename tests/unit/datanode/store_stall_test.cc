@@ -59,6 +59,38 @@ TEST(StoreStallTest, PrimaryHandsOverIfRequestsWaitAndAStandbyIsNotStalled) {
   }
 }
 
+TEST(StoreStallTest, NewPrimaryDelaysOnlyRequestsForSpilledRowsThatItHasNotStored) {
+  for (const bool is_committed : {true, false}) {
+    TestGroup group({}, {.spill_threshold = 0, .spill_batch_size = 100});
+    group.RunAlone("insert a 1");
+    group.GetSimulation().RunFor(1s);
+    group.GetMember(1).GetLoop().HangWorker("write-back", 3500ms);
+    TestTransaction load = group.GetManager().Begin();
+    ASSERT_EQ(group.Run(load, "load k 50 v", {.prepares = true}), "50");
+    if (is_committed) group.Commit(load);
+    group.Promote(group.GetMember(1));
+    EXPECT_EQ(group.RunAlone("update a 2; lock k00010x update; count a b"), "1 none 1");
+    ASSERT_EQ(group.CountStoredKeys(1, Keyspace::kRows), 1);
+
+    const std::pair<std::string_view, std::string_view> test_cases[] = {
+        {"read k00049", is_committed ? "v" : "none"},
+        {"count k00040 l", is_committed ? "10" : "0"},
+        {"rscan k00048 l", is_committed ? "k00049=v,k00048=v" : ""},
+        {"insert k00020 w", is_committed ? "exists" : "ok"},
+        {"update k00021 w", is_committed ? "v" : "none"},
+    };
+    std::vector<std::pair<TestGroup::RequestId, std::string_view>> requests;
+    for (const auto& [script, expected_result] : test_cases) {
+      TestTransaction transaction = group.GetManager().Begin();
+      requests.emplace_back(group.Send(transaction, script), expected_result);
+      EXPECT_EQ(group.Await(requests.back().first, 50ms), "waiting") << script;
+    }
+    if (!is_committed) group.Abort(load);
+    for (const auto& [request_id, expected_result] : requests)
+      EXPECT_EQ(group.Await(request_id, 5s), expected_result);
+  }
+}
+
 TEST(StoreStallTest, AJobIsStalledOnlyWhileNoAwaitedFileOperationCompletes) {
   TestGroup group;
   simulation::SimulatedLoop& loop = group.GetMember(0).GetLoop();
