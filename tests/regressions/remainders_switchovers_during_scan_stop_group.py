@@ -11,12 +11,12 @@ Cause: Primary::~Primary() (src/datanode/primary.cc) joins the scan worker on th
 Repeats: 3 of 3 runs; control 0 of 2.
 """
 
+import subprocess
 import time
 
 import storage_support
 import support
 from commit_support import start_query_string
-from ddl_support import executor
 
 REPORT_QUERY = "SELECT count(*) FROM documents WHERE " + " OR ".join(f"repeat('a', 7000000 + id % {modulus}) ~ '(a|b){{200}}[cd]'" for modulus in range(2, 6))
 
@@ -31,8 +31,10 @@ def reproduce(is_control):
         primary = cluster.get_nodes(group=0, state="primary")[0]
         for standby in cluster.get_nodes(group=0, state="standby")[:1 if is_control else 2]:
             time.sleep(3)
-            executor.submit(cluster.run_command, "switchover", standby["name"])  # The command does not return during the outage.
-            if not support.wait_until(lambda: storage_support.get_node(cluster, primary["name"])["state"] != "primary"):
+            switchover = subprocess.Popen([cluster.binary, "cluster", "switchover", "--dir", cluster.directory, standby["name"]])
+            has_handed_over = support.wait_until(lambda: storage_support.get_node(cluster, primary["name"])["state"] != "primary")
+            switchover.kill()  # The command does not return during the outage.
+            if not has_handed_over:
                 raise RuntimeError(f"{primary['name']} has not handed over")
             primary = standby
         result = storage_support.run_with_retries(cluster.urls[0], "INSERT INTO documents VALUES (0) ON CONFLICT DO NOTHING", timeout_s=10)
