@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import json
 import os
+import select
 import signal
 import subprocess
 import sys
@@ -70,10 +71,18 @@ class Cluster:
         os.kill(node["pid"], signal_number)
 
     def kill_all_nodes(self):
+        """Waits for their exit, after which their ports are free."""
+        handles = []
         for node in self.get_nodes():
             if node["pid"]:
                 with contextlib.suppress(ProcessLookupError):
+                    handles.append(os.pidfd_open(node["pid"]))
                     self.send_signal(node, signal.SIGKILL)
+        for handle in handles:
+            poller = select.poll()
+            poller.register(handle, select.POLLIN)
+            poller.poll(5000)
+            os.close(handle)
 
     def apply_settings(self, **settings):
         """Restarts the cluster with top-level keys of cluster.toml."""
