@@ -81,6 +81,9 @@ def write_archive(name, directory):
                 CREATE UNIQUE INDEX ON {table} {index}; INSERT INTO {table} VALUES ({row})""")
         connection.execute("ALTER TABLE renamed RENAME old_name TO new_name")
         run_snapshard("backup", "--url", cluster.get_urls()[0], directory / "backup")
+        if name == "45c4b11":  # Later releases refuse this zone.
+            connection.execute("""CREATE TABLE shifts AS SELECT timestamp '2020-01-01' AS a;
+                CREATE INDEX ON shifts ((a AT TIME ZONE '5.5'))""")
         cluster.run("down")
         create_archive(get_archive_path(name), directory)
 
@@ -119,7 +122,9 @@ def test_an_upgrade_keeps_definitions(name, tmp_path_factory, tmp_path, start_cl
     with (extract_archive(get_archive_path(name), tmp_path_factory.mktemp("archive")) as directory,
           run_archived_cluster(directory, tmp_path) as cluster):
         connection = cluster.connect()
-        if name != "45c4b11":
+        if name == "45c4b11":
+            assert connection.execute("DELETE FROM shifts").rowcount == 1
+        else:
             failed_indexes = {"by_position", "by_unique_position"}
             wait_until(lambda: list_invalid_indexes(connection) <= failed_indexes)
             assert connection.execute("DELETE FROM routes WHERE first_index IS NULL").rowcount == 1

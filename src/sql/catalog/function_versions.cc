@@ -44,7 +44,11 @@ bool HasChangedInVersion2(const Expression& node) {
   static constexpr std::string_view kNames[] = {"regexp_match", "regexp_replace", "regexp_substr",
                                                 "substring"};
   static const LazyRE2 kQuarter = {"[Qq]"};
+  static const LazyRE2 kFractionalOffset = {R"(^[-+\d].*[.eE])"};
   if (node.function.definition == nullptr) return false;
+  if (node.function.definition->name == "timezone")
+    return !node.arguments[0]->type.Is(TypeId::kInterval) &&
+           MayMatch(*node.arguments[0], *kFractionalOffset);
   if (node.function.definition->name == "to_char")
     return node.arguments[0]->type.Is(TypeId::kInterval) && MayMatch(*node.arguments[1], *kQuarter);
   return std::ranges::count(kNames, node.function.definition->name) > 0 &&
