@@ -196,6 +196,10 @@ bool UsesType(const ExpressionPtr& expression, ObjectId type_id) {
   return ids.contains(type_id);
 }
 
+ColumnPosition GetCheckedColumn(const Expression& check) {
+  return check.arguments.empty() ? check.index : GetCheckedColumn(*check.arguments[0]);
+}
+
 std::vector<ObjectId> ListUsedTypeIds(const CatalogObject& object) {
   std::set<ObjectId> ids;
   const auto add_type = [&](Type type) {

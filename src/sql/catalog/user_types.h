@@ -34,6 +34,8 @@ ExpressionPtr ReplaceEnumTypes(const ExpressionPtr& expression,
 // Returns an expression that yields `value`, or fails if it violates a constraint of `domain`.
 // Requires: `value` is not volatile.
 ExpressionPtr AddDomainChecks(const UserTypeDefinition& domain, const ExpressionPtr& value);
+// `check` is an element of TableDefinition::domain_checks.
+ColumnPosition GetCheckedColumn(const Expression& check);
 
 // Returns `value` cast to `domain`. In a stored expression, the cast must keep its identity.
 Result<ExpressionPtr> CastToDomain(const UserTypeDefinition& domain, const ExpressionPtr& value,

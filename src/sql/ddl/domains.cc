@@ -94,10 +94,16 @@ Status DdlEditor::AddDomainCheck(UserTypeDefinition& domain, const ast::Constrai
 }
 
 void DdlEditor::StoreDomain(const UserTypeDefinition& domain, bool validates_rows) {
+  UserTypeDefinition validated = domain;
+  std::erase_if(validated.checks,
+                [](const auto& check) { return check.state == BuildState::kNotValid; });
   Store(domain.id, domain);
   for (const TableDefinition* table : catalog_->ListDependents<TableDefinition>(domain.id)) {
     StoreTable(CopyTable(table->id));
-    if (validates_rows) AddRowWork(PlanDomainValidation(CopyCatalog(), table->id));
+    for (ColumnPosition position = 0; position < table->columns.size(); ++position) {
+      if (validates_rows && table->columns[position].domain_id == domain.id)
+        AddRowWork(PlanDomainValidation(CopyCatalog(), table->id, position, validated));
+    }
   }
 }
 

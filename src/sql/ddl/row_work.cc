@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/binder/definition_binder.h"
+#include "sql/catalog/user_types.h"
 #include "sql/planner/deferrable_keys.h"
 #include "sql/types/value_io.h"
 
@@ -142,16 +143,15 @@ std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, Obje
   return steps;
 }
 
-RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id) {
+RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
+                             ColumnPosition position, const UserTypeDefinition& domain) {
   RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
   const TableReference scan = StartWithScan(work.statement, work.catalog->GetTable(table_id));
   const auto values = work.statement.MakeReferences(scan.columns);
-  std::vector<ExpressionPtr> conditions;  // Each evaluates a check, and is then FALSE.
-  for (const ExpressionPtr& check : scan.table->domain_checks) {
-    const ExpressionPtr is_null = MakeIsNull(SubstituteColumns(check, values));
-    conditions.push_back(MakeComparison(Comparison::kLess, is_null, MakeBoolConstant(false)));
-  }
-  AddParent(work.statement.root, Filter{MakeOr(std::move(conditions))});
+  // The filter evaluates the checks, and is then FALSE.
+  const ExpressionPtr is_null = MakeIsNull(AddDomainChecks(domain, values[position]));
+  AddParent(work.statement.root,
+            Filter{MakeComparison(Comparison::kLess, is_null, MakeBoolConstant(false))});
   return work;
 }
 
@@ -161,8 +161,8 @@ RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
   const ObjectId table_id = old_table->id;
   RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
   BoundStatement& statement = work.statement;
-  const auto old_values =
-      statement.MakeReferences(StartWithScan(statement, std::move(old_table)).columns);
+  const TableReference source = StartWithScan(statement, std::move(old_table));
+  const auto old_values = statement.MakeReferences(source.columns);
   // Foreign keys are validated separately where a value changes, and existing rows may violate a
   // check that is not valid.
   auto target = std::make_shared<TableDefinition>(*work.catalog->GetTable(table_id));
@@ -170,6 +170,12 @@ RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
   target->incoming_foreign_keys.clear();
   std::erase_if(target->checks,
                 [](const CheckDefinition& check) { return check.state == BuildState::kNotValid; });
+  std::erase_if(target->domain_checks, [&](const ExpressionPtr& check) {
+    const ColumnPosition position = GetCheckedColumn(*check);
+    return values[position]->kind == ExpressionKind::kColumn &&
+           source.table->columns[values[position]->index].domain_id ==
+               target->columns[position].domain_id;
+  });
   Insert insert{.target = AddReference(statement, std::move(target))};
   for (const ExpressionPtr& value : values) {
     insert.values.push_back(SubstituteColumns(value, old_values));
@@ -181,7 +187,9 @@ RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
 RowWork PlanFill(std::shared_ptr<const Catalog> catalog, ObjectId table_id, BoundStatement query) {
   RowWork work{.catalog = std::move(catalog), .statement = std::move(query), .is_user_query = true};
   BoundStatement& statement = work.statement;
-  Insert insert{.target = AddReference(statement, work.catalog->GetTable(table_id)),
+  auto target = std::make_shared<TableDefinition>(*work.catalog->GetTable(table_id));
+  target->domain_checks.clear();  // The query's values already have those domains.
+  Insert insert{.target = AddReference(statement, std::move(target)),
                 .values = statement.MakeReferences(std::exchange(statement.output_columns, {}))};
   AddParent(statement.root, std::move(insert));
   return work;

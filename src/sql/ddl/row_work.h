@@ -27,7 +27,8 @@ std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, Obje
                                     ObjectId member_id);
 
 // Fails on the first row that violates a constraint of a column's domain.
-RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id);
+RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
+                             ColumnPosition position, const UserTypeDefinition& domain);
 
 // Copies the rows of `old_table` to its definition in `catalog`. `values` has one expression per
 // new column, over the old positions.

@@ -208,7 +208,7 @@ Status DdlEditor::AddColumn(TableDefinition table, const ast::AlterTableAction& 
       const ExpressionPtr check =
           AddDomainChecks(*domain, MakeConstant(column.missing_value, column.type));
       if (!Evaluate(*check, {}, options_.evaluation).IsOk())
-        AddRowWork(PlanDomainValidation(CopyCatalog(), table_id));
+        AddRowWork(PlanDomainValidation(CopyCatalog(), table_id, position, *domain));
     }
     if (is_not_null) RETURN_IF_ERROR(SetNotNull(table, position));
     const ScopedValue uniform_column(uniform_column_, position);
@@ -319,9 +319,11 @@ Status DdlEditor::SetColumnType(TableDefinition& table, ColumnPosition position,
 // The values stay, but an operator can have another result for the new type.
 void DdlEditor::StoreWidenedTable(const TableDefinition& old_table, const TableDefinition& table) {
   StoreTable(table);
-  if (!std::ranges::equal(old_table.columns, table.columns, {}, &ColumnDefinition::domain_id,
-                          &ColumnDefinition::domain_id))
-    AddRowWork(PlanDomainValidation(CopyCatalog(), table.id));
+  for (ColumnPosition position = 0; position < table.columns.size(); ++position) {
+    const auto* domain = catalog_->Find<UserTypeDefinition>(table.columns[position].domain_id);
+    if (domain != nullptr && domain->id != old_table.columns[position].domain_id)
+      AddRowWork(PlanDomainValidation(CopyCatalog(), table.id, position, *domain));
+  }
   for (const CheckDefinition& check : old_table.checks) {
     if (check.state != BuildState::kNotValid && UsesRetypedColumn(check.condition, table))
       AddValidation(table.id, check.id);

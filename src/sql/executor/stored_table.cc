@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "sql/catalog/user_types.h"
 #include "sql/expression/evaluator.h"
 #include "sql/types/key_encoding.h"
 
@@ -87,10 +88,13 @@ std::string StoredTable::DescribeFailingRow(RowView row, const EvaluationContext
   return fmt::format("Failing row contains ({}).", fmt::join(texts, ", "));
 }
 
-Status StoredTable::CheckRow(RowView row, const EvaluationContext& context) const {
+Status StoredTable::CheckRow(RowView row, const EvaluationContext& context,
+                             absl::FunctionRef<bool(ColumnPosition)> is_assigned) const {
   const TableDefinition& table = GetDefinition();
-  for (const ExpressionPtr& check : table.domain_checks)
-    RETURN_IF_ERROR(Evaluate(*check, row, context).GetStatus());
+  for (const ExpressionPtr& check : table.domain_checks) {
+    if (is_assigned(GetCheckedColumn(*check)))
+      RETURN_IF_ERROR(Evaluate(*check, row, context).GetStatus());
+  }
   for (size_t position = 0; position < row.size(); ++position) {
     const ColumnDefinition& column = table.columns[position];
     if (!row[position].IsNull() || !column.is_not_null || column.is_dropped) continue;

@@ -75,7 +75,9 @@ class StoredTable {
 
   Status DecodeRow(std::string_view bytes, Row& row) const;
   // Enforces NOT NULL and CHECK.
-  Status CheckRow(RowView row, const EvaluationContext& context) const;
+  // A domain constrains only the columns for which `is_assigned` holds.
+  Status CheckRow(RowView row, const EvaluationContext& context,
+                  absl::FunctionRef<bool(ColumnPosition)> is_assigned) const;
   // Leaves `key` unchanged if the table has no clustered index.
   void ComputeRowKey(RowView row, std::string& key) const;
   // Returns nothing if a partial index excludes the row.

@@ -205,7 +205,8 @@ class FindConflictOperator final : public PerRowOperator<physical::FindConflict>
     Row new_row(table.columns.size());
     AssignColumns(operation_.values, row, new_row);
     // As in PostgreSQL, the proposed row must be valid even if it is not inserted.
-    CO_RETURN_IF_ERROR(operation_.table.CheckRow(new_row, state_.context));
+    CO_RETURN_IF_ERROR(
+        operation_.table.CheckRow(new_row, state_.context, [](ColumnPosition) { return true; }));
     CO_ASSIGN_OR_RETURN(const std::optional<IndexEntry> entry,
                         operation_.table.ComputeEntry(index, new_row, "", state_.context));
     if (!entry || !entry->is_unique) co_return true;
@@ -341,7 +342,11 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
       if (columns[position].is_dropped) row_[position] = {};
     }
     RETURN_IF_ERROR(AdmitRowEncoding(row_));
-    RETURN_IF_ERROR(table.CheckRow(row_, state_.context));
+    const auto is_assigned = [&](ColumnPosition position) {
+      return operation_.kind != physical::WriteKind::kUpdate ||
+             std::ranges::count(operation_.values, position, &ColumnSource::table_column) > 0;
+    };
+    RETURN_IF_ERROR(table.CheckRow(row_, state_.context, is_assigned));
     key_ = old_key;
     table.ComputeRowKey(row_, key_);
     value_.clear();
