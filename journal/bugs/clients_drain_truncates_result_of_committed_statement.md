@@ -11,6 +11,6 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     src/net/tcp_stream.cc:60-67 then sends what the socket accepts at once, and discards the rest.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a drained session ends only once its stream has passed all output to the socket. `drain_timeout_ms` still bounds the wait.
 
 Test: `tests/regressions/clients_drain_truncates_result_of_committed_statement.py`.

@@ -13,6 +13,8 @@ src/sql/catalog/sequence_state.cc:79 and DistributedTransaction::TakeLatestSnaps
 setval() and a read of pg_sequences wait in the same way.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: an interrupt ends the wait for a sequence value, for a sequence's position, and for the snapshot of a foreign key check.
+`setval()` still waits for its outcome, like a commit: an assignment that took effect after its error could make a sequence repeat
+values.
 
 Test: `tests/regressions/history_statement_timeout_ignored_while_manager_is_down.py`.

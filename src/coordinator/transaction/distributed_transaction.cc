@@ -156,7 +156,8 @@ Task<Status> DistributedTransaction::MoveSnapshot(bool keeps_catalog) {
 
 Task<Status> DistributedTransaction::TakeLatestSnapshot() {
   CO_RETURN_IF_ERROR(co_await WaitForPredecessors());
-  CO_ASSIGN_OR_RETURN(attempt_.latest_snapshot, co_await cluster_.proxy.TakeSnapshot());
+  CO_ASSIGN_OR_RETURN(attempt_.latest_snapshot,
+                      co_await cluster_.proxy.TakeSnapshot(&context_.interrupt));
   co_return CheckAlive();
 }
 

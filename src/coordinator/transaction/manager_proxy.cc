@@ -69,8 +69,10 @@ class ManagerProxy::BatchAwaiter {
 
   PendingBatch* operator->() const { return batch_.get(); }
 
-  Task<Status> Wait() {
+  // Fails within a tick once `*interrupt` is an error.
+  Task<Status> Wait(const Status* interrupt = nullptr) {
     while (!batch_->is_answered) {
+      if (interrupt != nullptr) CO_RETURN_IF_ERROR(*interrupt);
       co_await batch_->answered.Wait();
       if (!batch_->is_answered && loop_.GetTime() - start_time_ >= kTimeout) {
         co_return MakeError(sql_state::kCannotConnectNow,
@@ -135,23 +137,25 @@ std::optional<TransactionStart> ManagerProxy::BeginProvisionally() {
   return TransactionStart{*id, snapshots_.ShareLatest(loop_.GetTime()), /*is_provisional=*/true};
 }
 
-Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::TakeSnapshot() {
+Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::TakeSnapshot(
+    const Status* interrupt) {
   const TimePoint start_time = loop_.GetTime();
   std::shared_ptr<const SharedSnapshot> snapshot;
   if (reader_.IsAvailable()) snapshot = co_await reader_.Read();
   if (snapshot == nullptr) {
-    CO_ASSIGN_OR_RETURN(snapshot, co_await BeginThroughLog());
+    CO_ASSIGN_OR_RETURN(snapshot, co_await BeginThroughLog(interrupt));
   }
   begin_histogram.Record(loop_.GetTime() - start_time);
   co_return snapshot;
 }
 
-Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::BeginThroughLog() {
+Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::BeginThroughLog(
+    const Status* interrupt) {
   BatchAwaiter batch(loop_, AddItem(kItemSize));
   ++batch->waiting_begin_count;
   const absl::Cleanup stop_waiting = [&] { --batch->waiting_begin_count; };
   RequestBatch();
-  CO_RETURN_IF_ERROR(co_await batch.Wait());
+  CO_RETURN_IF_ERROR(co_await batch.Wait(interrupt));
   co_return batch->shared_snapshot;
 }
 

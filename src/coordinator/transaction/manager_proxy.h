@@ -68,7 +68,9 @@ class ManagerProxy final : private PrimaryLinkHandler {
   void Abort(TransactionId transaction_id);
 
   // The snapshot has every commit that was acknowledged before this call.
-  Task<Result<std::shared_ptr<const SharedSnapshot>>> TakeSnapshot();
+  // Fails with `*interrupt` if that becomes an error while the manager does not answer.
+  Task<Result<std::shared_ptr<const SharedSnapshot>>> TakeSnapshot(
+      const Status* interrupt = nullptr);
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id);
   // Returns kInProgress if the outcome is not known within a second.
   Task<TransactionOutcome> WaitForOutcome(TransactionId transaction_id);
@@ -83,7 +85,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
 
   // Returns the unsent batch that takes one more item of about `size` bytes.
   const std::shared_ptr<PendingBatch>& AddItem(size_t size);
-  Task<Result<std::shared_ptr<const SharedSnapshot>>> BeginThroughLog();
+  Task<Result<std::shared_ptr<const SharedSnapshot>>> BeginThroughLog(
+      const Status* interrupt = nullptr);
   void RequestBatch();
   void SendNextBatches();
   void SendBatch(PendingBatch& batch, uint64_t sequence);

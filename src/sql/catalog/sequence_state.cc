@@ -42,7 +42,7 @@ Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequ
     operation.draw_count = std::max<uint64_t>(sequence.cache_size,
                                               std::min(block.statement_value_count, kMaxBlockSize));
     CO_ASSIGN_OR_RETURN(const SequencePosition position,
-                        co_await service_.UpdateSequence(operation));
+                        co_await run_interruptibly_(service_.UpdateSequence(operation)));
     const auto values = operation.parameters.GetNextValues(position, operation.draw_count);
     if (!values) co_return MakeExhaustionError(sequence);
     block = {operation, values->first, values->last, block.statement_value_count,
@@ -90,7 +90,7 @@ Task<> SequenceState::FinishStatement() {
     block.operation.new_position = {block.last_used_value, true};
     block.operation.expected_position = {block.last_reserved_value, true};
     // A failure, or another session's use of the sequence meanwhile, only leaves a gap.
-    std::ignore = co_await service_.UpdateSequence(block.operation);
+    std::ignore = co_await run_interruptibly_(service_.UpdateSequence(block.operation));
   }
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "common/functional.h"
 #include "common/task.h"
 #include "sql/catalog/definitions.h"
 #include "txn/transaction.h"
@@ -20,13 +21,18 @@ Task<Result<SequencePosition>> ReadSequencePosition(TransactionService& service,
 // them in growing blocks, and FinishStatement() returns the rest of the last block.
 class SequenceState {
  public:
-  explicit SequenceState(TransactionService& service) : service_(service) {}
+  using Update = Task<Result<SequencePosition>>;
+
+  // `run_interruptibly` fails when the statement is canceled. SetValue() does not use it: like a
+  // commit, an assignment that has been sent could take effect after the error.
+  SequenceState(TransactionService& service, Function<Update(Update)> run_interruptibly)
+      : service_(service), run_interruptibly_(std::move(run_interruptibly)) {}
 
   // These fail with 40001 if a later definition of `sequence` has been committed.
   Task<Result<int64_t>> GetNextValue(const SequenceDefinition& sequence);
   Task<Status> SetValue(const SequenceDefinition& sequence, int64_t value, bool is_called);
   Task<Result<SequencePosition>> ReadPosition(const SequenceDefinition& sequence) {
-    return ReadSequencePosition(service_, sequence.MakeOperation());
+    return run_interruptibly_(ReadSequencePosition(service_, sequence.MakeOperation()));
   }
   std::optional<int64_t> GetCurrentValue(ObjectId sequence_id) const;
   // The sequence from which a value was drawn last, or 0.
@@ -60,6 +66,7 @@ class SequenceState {
   CurrentValues& GetMutableCurrentValues();
 
   TransactionService& service_;
+  Function<Update(Update)> run_interruptibly_;
   std::map<ObjectId, Block> blocks_;  // By counter ID.
   CurrentValues current_values_;
   std::optional<CurrentValues> checkpoint_values_;  // Empty until the first change.

@@ -64,10 +64,20 @@ void Session::Start(Function<Status()> admit_session) {
 }
 
 void Session::EndIfIdle() {
-  if (!state_.identity.is_authenticated ||
-      (is_waiting_for_message_ && state_.block.GetState() == BlockState::kIdle)) {
-    state_.Terminate(MakeShutdownError());
+  if (!state_.identity.is_authenticated) return state_.Terminate(MakeShutdownError());
+  if (is_waiting_for_message_ && state_.block.GetState() == BlockState::kIdle) {
+    task_ = EndAfterOutput();
+    task_.Start();
   }
+}
+
+// Closing the connection would discard the queued end of a result whose statement has committed.
+Task<> Session::EndAfterOutput() {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+  ClientConnection& connection = state_.connection;
+  while (connection.IsOpen() && connection.GetStream().GetQueuedSize() > 0)
+    co_await Sleep(state_.host.GetLoop(), kPollInterval);
+  state_.Terminate(MakeShutdownError());
 }
 
 Task<> Session::Run(Function<Status()> admit_session) {
@@ -89,7 +99,8 @@ Task<Status> Session::ServeMessages() {
   for (size_t message_count = 1; connection.IsOpen(); ++message_count) {
     if (state_.block.GetState() == BlockState::kIdle && state_.host.IsDraining() &&
         GetOutput().empty() && !is_skipping_to_sync_ && !is_rewound_) {
-      co_return MakeShutdownError();
+      co_await EndAfterOutput();
+      break;
     }
     message_position_ = connection.GetInputPosition();
     CO_ASSIGN_OR_RETURN(ClientMessage* const message, messages_.TakeMessage());

@@ -42,6 +42,7 @@ class Session {
   Task<> Run(Function<Status()> admit_session);
   // Returns the FATAL error, or OK after Terminate.
   Task<Status> ServeMessages();
+  Task<> EndAfterOutput();
 
   // Starts a statement, and marks the start of a transaction as the point to which a retry returns.
   void BeginStatement(size_t statement_index = 0);

@@ -18,6 +18,11 @@ Task<> WaitForConnectionInput(ClientConnection& connection) {
   while (!connection.ExtendInput()) co_await connection.WaitForInput();
 }
 
+sql::SequenceState::Update RunSequenceUpdate(Interrupter& interrupter,
+                                             sql::SequenceState::Update update) {
+  co_return co_await interrupter.RunInterruptibly(std::move(update));
+}
+
 }  // namespace
 
 SessionState::SessionState(SessionHost& host, int32_t process_id,
@@ -34,7 +39,8 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
       block(host, connection, variables, roles, portals, interrupter, admission),
       read_view_(read_view),
       on_close_(std::move(on_close)),
-      sequences_(host.GetTransactionService()),
+      sequences_(host.GetTransactionService(),
+                 std::bind_front(RunSequenceUpdate, std::ref(interrupter))),
       statement_end_timestamp_(identity.start_timestamp),
       statement_deadline_(
           host.GetLoop(),
