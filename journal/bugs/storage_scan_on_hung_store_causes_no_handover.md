@@ -11,6 +11,7 @@ Found by the model-run tests of the area `storage`. Line numbers are those of th
 hung scans also block every large scan of cached rows. journal/store-stall.md lists this as a limit; the guarantees do not.
 - Repeats: 2 of 2 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the scan worker is monitored too. Its stall time cannot be used, because a slice can compute for long at its low priority, so only time inside a file
+read counts (`MonitoredWorker::GetSlowReadTime()`). The rule and its costs are those of [slow reads](storage_primary_with_slow_store_never_hands_over.md).
 
 Test: `tests/regressions/storage_scan_on_hung_store_causes_no_handover.py`.

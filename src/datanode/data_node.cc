@@ -13,6 +13,10 @@ namespace snapshard {
 namespace datanode {
 namespace {
 
+// A member that was demoted during slow reads reports itself as stalled for this long, so that the
+// role does not circulate while every member's disk is slow.
+constexpr Duration kSlowReadBackoff = std::chrono::seconds(60);
+
 // A standby reports 0 for each.
 Gauge prepared_gauge("data_prepared_transactions", "Prepared transactions without a decision.");
 Gauge prepared_age_gauge("data_oldest_prepared_age_seconds",
@@ -64,13 +68,20 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   void HandlePromotion(Term term) override {
     primary_.emplace(environment_, term, *state_, *log_, fragment_decoder_, options_);
   }
-  void HandleDemotion() override { primary_.reset(); }
+  void HandleDemotion() override {
+    if (primary_ && primary_->HasSlowReads())
+      backoff_end_time_ = environment_.loop.GetTime() + kSlowReadBackoff;
+    primary_.reset();
+  }
   void HandleSynchronousIndex(LogIndex index) override { primary_->HandleSynchronousIndex(index); }
   // Above the primary's limit, so that a standby that keeps up with it is not excluded.
   bool IsBacklogged() const override {
     return state_->GetBacklogSize() / 2 > options_.max_backlog_size;
   }
-  bool IsStalled() const override { return state_->GetWriteBackStallTime() >= kStandbyStallTime; }
+  bool IsStalled() const override {
+    return state_->GetWriteBackStallTime() >= kStandbyStallTime ||
+           environment_.loop.GetTime() < backoff_end_time_;
+  }
   LogIndex GetDurableIndex() const override { return state_->GetDurableIndex(); }
   LogIndex GetRequiredIndex() const override { return state_->GetRequiredIndex(); }
   void RequestFlush() override { state_->RequestFlush(); }
@@ -90,6 +101,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   const DataNodeOptions options_;
   std::unique_ptr<ReplicatedLog> log_;
   std::optional<Primary> primary_;
+  TimePoint backoff_end_time_ = TimePoint::min();
   std::array<std::optional<ManagerProbeResponder>, kMemberCount> probe_responders_;
   GaugeSampler sampler_{[this] { SampleGauges(); }};
 };

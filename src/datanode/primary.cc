@@ -46,8 +46,8 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
                          }),
       read_worker_(std::make_unique<MonitoredWorker>(environment.loop,
                                                      WorkerOptions{"read", kReadThreadCount})),
-      scan_worker_(
-          environment.loop.CreateWorker({"scan", kScanThreadCount, /*is_low_priority=*/true})),
+      scan_worker_(std::make_unique<MonitoredWorker>(
+          environment.loop, WorkerOptions{"scan", kScanThreadCount, /*is_low_priority=*/true})),
       context_{environment,   term,
                log,           state,
                transactions_, deadlock_detector_,
@@ -152,6 +152,14 @@ void Primary::RunPeriodicWork() {
   mirror_.DropBefore(latest_version - std::min(latest_version, kMaxMirroredVersionCount));
   if (environment_.loop.GetTime() - last_reply_time_ >= kProbeDelay) ProbeStandbys();
   if (IsBlockedByStore()) StartHandover(std::nullopt, "requests wait for its stalled store");
+  // The demotion blocks this member until its reads end, so the others must form a majority.
+  if (HasSlowReads() && log_.AreAllStandbysAvailable())
+    StartHandover(std::nullopt, "requests wait for slow reads of its store");
+}
+
+bool Primary::HasSlowReads() const {
+  return std::max(read_worker_->GetSlowReadTime(), scan_worker_->GetSlowReadTime()) >=
+         kStoreStallTimeout;
 }
 
 // A stalled write-back that delays no request may only be a long flush or checkpoint.

@@ -22,6 +22,8 @@ class Primary {
 
   void AcceptLink(std::unique_ptr<Link> link);
   void HandleSynchronousIndex(LogIndex index);
+  // Whether a read or a slice of a scan has spent kStoreStallTimeout in slow file reads.
+  bool HasSlowReads() const;
   TransactionStatistics CollectStatistics() const { return transactions_.CollectStatistics(); }
 
  private:
@@ -44,7 +46,7 @@ class Primary {
   DeadlockDetector deadlock_detector_;
   SnapshotMirror mirror_;
   std::unique_ptr<MonitoredWorker> read_worker_;
-  std::unique_ptr<Worker> scan_worker_;
+  std::unique_ptr<MonitoredWorker> scan_worker_;
   PrimaryContext context_;
   std::map<uint64_t, std::unique_ptr<CoordinatorLink>> links_;
   uint64_t last_link_id_ = 0;

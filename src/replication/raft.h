@@ -142,6 +142,8 @@ class Raft {
   LogIndex GetSynchronousIndex() const;
   // Without a second_standby_wait, counts the standbys that are current.
   int CountSynchronousStandbys() const;
+  // As in ReplicatedLog.
+  bool AreAllStandbysAvailable() const;
 
  private:
   enum class Role : uint8_t { kStandby, kPreCandidate, kCandidate, kPrimary };
@@ -223,6 +225,7 @@ class Raft {
   void HandleAppendRejection(Peer& peer, const AppendRejection& rejection);
   void AdvanceCommitIndex();
   Duration GetFlushLag() const;
+  bool IsStandbyAvailable(const Peer& peer) const;
   void AttemptTransfer();
 
   // raft_placement.cc

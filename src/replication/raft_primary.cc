@@ -214,14 +214,22 @@ void Raft::AdvanceCommitIndex() {
 
 Duration Raft::GetFlushLag() const { return now_ - flush_lag_start_time_.value_or(now_); }
 
+bool Raft::IsStandbyAvailable(const Peer& peer) const {
+  return peer.is_connected && peer.lag.IsCurrent(now_) && !peer.progress.is_recovering;
+}
+
+bool Raft::AreAllStandbysAvailable() const {
+  return IsPrimary() &&
+         std::ranges::all_of(peers_, [&](const Peer& peer) { return IsStandbyAvailable(peer); });
+}
+
 void Raft::AttemptTransfer() {
   const Peer* successor = nullptr;
   for (const Peer& peer : peers_) {
     const bool is_candidate =
         transfer_->target ? *transfer_->target == peer.index : !peer.progress.is_stalled;
-    const bool is_eligible = is_candidate && peer.is_connected && peer.lag.IsCurrent(now_) &&
-                             !peer.progress.is_recovering &&
-                             peer.progress.next_index > log_.GetLast().index;
+    const bool is_eligible =
+        is_candidate && IsStandbyAvailable(peer) && peer.progress.next_index > log_.GetLast().index;
     if (is_eligible &&
         (successor == nullptr || peer.progress.flushed_index > successor->progress.flushed_index)) {
       successor = &peer;

@@ -53,6 +53,7 @@ class GroupMember final : public ReplicatedLog,
 
   LogIndex Propose(std::string payload) override;
   MemberState GetState() const override;
+  bool AreAllStandbysAvailable() const override { return raft_.AreAllStandbysAvailable(); }
   LogIndex GetSynchronousIndex() const override {
     return std::max(synchronous_index_, raft_.GetSynchronousIndex());
   }

@@ -130,6 +130,8 @@ class ReplicatedLog {
   virtual MemberEpoch GetEpoch() const = 0;
   // The member that is believed to be the primary.
   virtual std::optional<uint16_t> GetPrimaryIndex() const = 0;
+  // Whether this member is the primary, and each standby is connected, current and not recovering.
+  virtual bool AreAllStandbysAvailable() const = 0;
   // Starts a handover to `member_index`, or to the most current standby that is not stalled.
   // No effect on a standby.
   virtual void TransferPrimary(std::optional<uint16_t> member_index) = 0;

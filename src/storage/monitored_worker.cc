@@ -1,5 +1,6 @@
 #include "storage/monitored_worker.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace snapshard {
@@ -19,7 +20,7 @@ void MonitoredWorker::Submit(Function<void()> job, Function<void()> completion) 
   if (!std::exchange(is_timer_started_, true)) timer_->Start(kInterval);
   const uint64_t job_number = first_job_number_ + jobs_.size();
   auto counted_job = [&state = jobs_.emplace_back(), job = std::move(job)]() mutable {
-    const IoCountingScope scope(state.io_count);
+    const IoCountingScope scope(state.io_count, &state.is_reading);
     job();
   };
   worker_->Submit(std::move(counted_job),
@@ -27,6 +28,14 @@ void MonitoredWorker::Submit(Function<void()> job, Function<void()> completion) 
                     FinishJob(job_number);
                     completion();
                   });
+}
+
+Duration MonitoredWorker::GetSlowReadTime() const {
+  Duration max_time{};
+  for (const JobState& job : jobs_) {
+    if (!job.is_finished) max_time = std::max(max_time, job.slow_read_time);
+  }
+  return max_time;
 }
 
 void MonitoredWorker::FinishJob(uint64_t job_number) {
@@ -43,7 +52,15 @@ void MonitoredWorker::HandleInterval() {
   const uint64_t io_count = jobs_.front().io_count + get_awaited_io_count_();
   const bool has_progressed = std::exchange(last_io_count_, io_count) != io_count;
   stall_time_ = has_progressed ? Duration() : stall_time_ + kInterval;
+  for (JobState& job : jobs_) SampleRead(job);
   timer_->Start(kInterval);
+}
+
+void MonitoredWorker::SampleRead(JobState& job) {
+  std::optional<uint64_t> read_index = job.io_count.load();
+  if (!job.is_reading) read_index.reset();
+  if (read_index && read_index == job.sampled_read_index) job.slow_read_time += kInterval;
+  job.sampled_read_index = read_index;
 }
 
 }  // namespace snapshard

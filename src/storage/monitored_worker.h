@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "runtime/event_loop.h"
 #include "storage/io_progress.h"
@@ -25,15 +26,22 @@ class MonitoredWorker final : public Worker {
   void Submit(Function<void()> job, Function<void()> completion) override;
   // Zero if the worker is idle. It counts timer intervals, so a pause of the process adds only one.
   Duration GetStallTime() const { return stall_time_; }
+  // The longest time that one unfinished job has spent in slow file reads. An interval counts only
+  // if a single read spans it, so neither a computation nor any number of fast reads adds to it.
+  Duration GetSlowReadTime() const;
 
  private:
   struct JobState {
     IoCounter io_count = 0;
+    std::atomic<bool> is_reading = false;
+    std::optional<uint64_t> sampled_read_index;  // Of the read in progress at the last interval.
+    Duration slow_read_time{};
     bool is_finished = false;
   };
 
   void FinishJob(uint64_t job_number);
   void HandleInterval();
+  static void SampleRead(JobState& job);
 
   Function<uint64_t()> get_awaited_io_count_;
   // Jobs start in submission order, so the first element belongs to one that is running.

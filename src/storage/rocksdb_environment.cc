@@ -36,6 +36,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 
   IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& options,
                 rocksdb::Slice* result, char* scratch, rocksdb::IODebugContext*) const override {
+    const FileReadScope read_scope;
     *result = {scratch, 0};
     // A readahead can extend past the end, where a non-blocking read would always fail.
     size = std::min<uint64_t>(size, file_size_ - std::min(offset, file_size_));
@@ -54,7 +55,6 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       }
       if (count > 0) result->size_ += count;
     }
-    CountIoOfThread();
     if (options.io_activity == rocksdb::Env::IOActivity::kCompaction) hooks_.count_background_io();
     return IOStatus::OK();
   }
