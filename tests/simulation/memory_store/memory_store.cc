@@ -152,6 +152,11 @@ class MemoryStore final : public KeyValueStore {
 KeyValueStoreFactory CreateMemoryStoreFactory(FileSystem& file_system) {
   return [&file_system](const Path& directory) -> Result<std::unique_ptr<KeyValueStore>> {
     Result<Tables> tables = LoadTables(file_system, directory);
+    if (tables.IsOk()) {
+      // A crash in Flush() can leave its rename volatile. RocksDB's open is durable too.
+      RETURN_IF_ERROR(file_system.SyncDirectory(directory));
+      RETURN_IF_ERROR(file_system.SyncDirectory(directory.parent_path()));
+    }
     if (tables.GetStatus().HasCode(sql_state::kUndefinedFile) ||
         tables.GetStatus().HasCode(sql_state::kDataCorrupted)) {
       tables = Tables();
