@@ -14,5 +14,6 @@ Found by the model-run tests of the area `restart`. Line numbers are those of th
 
 Fix: a version proves a loss only together with a [history ID](restart_coordinator_keeps_history_of_old_managers.md) that the manager's log has. With an unknown ID either side may have the old copy,
 so only the coordinator exits. Old copies that predate the last manager election are therefore stopped only by a data group that has logged a later commit.
+A group's cleanup horizon no longer counts either (`LostStateTest.CleanupHorizonOfAnotherHistoryDoesNotStopTheManagers`). If old copies have advanced it, that group answers with 40001 until the managers' version has passed it.
 
 Test: `tests/regressions/restart_coordinator_marks_newest_managers_as_lost.py`.

@@ -19,4 +19,7 @@ The same index could also hide a loss. A transaction that had voted before both 
 without its writes on that group. The manager now records each new primary's last write index, and rejects such a commit with 40001. It also rejects a commit whose vote precedes the group's last 32 primaries.
 `LostStateTest.CommitFailsIfANewPrimaryLacksItsPrepare` shows that case.
 
+A tester's load script also reported 1 of 14,591 commits missing after such losses. That was its own error: psycopg leaves a `transaction()` block without COMMIT and without an exception if the
+connection broke in the rollback of a nested block. In a repeated run, the one missing row was the one whose connection had been closed at the end of its block.
+
 Test: `tests/regressions/restart_stale_write_index_stops_intact_group.py`.

@@ -206,13 +206,17 @@ size_t GroupState::GetBacklogSize() const {
 }
 
 LogIndex GroupState::GetWriteIndex(TransactionId transaction_id) const {
-  const bool is_logged =
-      prepared_.contains(transaction_id) || bulk_loads_.IsUndecided(transaction_id);
-  return is_logged ? progress_.last_write_index : 0;
+  if (bulk_loads_.IsUndecided(transaction_id)) return progress_.last_write_index;
+  const auto entry = prepared_.find(transaction_id);
+  if (entry == prepared_.end()) return 0;
+  const LoggedTransaction& transaction = *entry->second;
+  return transaction.part_count == 1 ? transaction.write_set.prepare_index
+                                     : progress_.last_write_index;
 }
 
+// The horizon does not count, because managers on old disks advance it without any commit.
 SnapshotVersion GroupState::GetKnownVersion() const {
-  return std::max(progress_.last_commit_version, progress_.retention.horizon);
+  return std::max(progress_.last_commit_version, progress_.dropped_through_version);
 }
 
 bool GroupState::IsRetained(SnapshotVersion version) const {

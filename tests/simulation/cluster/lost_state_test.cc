@@ -164,6 +164,36 @@ TEST_F(LostStateTest, NewestManagerDisksServeAfterAllNodesHaveRunWithOldOnes) {
   for (int count = 0; count < 20; ++count) CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
 }
 
+TEST_F(LostStateTest, CleanupHorizonOfAnotherHistoryDoesNotStopTheManagers) {
+  cluster_.Begin(1);  // Its snapshot defers the cleanup.
+  CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
+  simulation_.RunFor(1s);
+  for (SimulatedNode& node : simulation_.GetNodes()) {
+    node.Kill();
+    old_images_[node.GetId()] = node.GetDisk().CreateImage();
+  }
+  StartNodes(NodeRole::kManager);
+  StartNodes(NodeRole::kCoordinator);
+  for (int count = 0; count < 50; ++count) {
+    CHECK_OK(cluster_.Run(0, cluster_.Begin(0).Commit()));
+    simulation_.RunFor(500ms);
+  }
+  StartNodes(NodeRole::kData);
+  simulation_.RunFor(5s);
+
+  RestartWithOldDisks(NodeRole::kManager);
+  simulation_.RunFor(5s);
+  EXPECT_TRUE(std::ranges::all_of(GetMembers(NodeRole::kManager), &SimulatedNode::IsRunning));
+
+  // Each failed attempt advances the managers' version toward that horizon.
+  StartNodes(NodeRole::kCoordinator);
+  for (int count = 0; count < 200; ++count) {
+    std::ignore = cluster_.Run(0, cluster_.Begin(0).Execute({{OperationType::kRead, {0, 0}}}));
+    cluster_.GetCoordinator(0).DestroyTransactions();
+  }
+  EXPECT_TRUE(cluster_.Run(0, BeginTransfer().Commit()).IsOk());
+}
+
 // After one handover, the group repeats the registered term with another primary.
 TEST_F(LostStateTest, DataGroupThatHasLostOnlyATermServes) {
   const std::vector<SimulatedNode*> members = GetMembers(NodeRole::kData);

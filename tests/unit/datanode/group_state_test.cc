@@ -79,6 +79,14 @@ TEST_F(GroupStateTest, DurableIndexStopsBeforeTheOldestUnstoredPrepare) {
   EXPECT_EQ(GetStoredWriter("b"), 2);
 }
 
+TEST_F(GroupStateTest, WriteIndexExcludesLaterPreparesOfOtherTransactions) {
+  Append(EncodePrepare(1, "a"));
+  Append(EncodePrepare(2, "b"));
+  EXPECT_EQ(GetState().GetWriteIndex(1), 1);
+  Append(EncodePrepare(1, "c"));
+  EXPECT_EQ(GetState().GetWriteIndex(1), 3);
+}
+
 TEST_F(GroupStateTest, PrepareThatOutlivesAFlushMovesToTheStore) {
   Append(EncodePrepare(1, "a") + EncodePrepare(2, "b") + EncodePrepare(3, "c"));
   GetState().RequestFlush();
