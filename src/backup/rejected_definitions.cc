@@ -9,7 +9,8 @@ namespace {
 
 // Lists what can reject a row for the COPY target {0}: a statement that drops it, and one that
 // creates it again. A generated column has a description instead, and comes last. Dropping a
-// primary key rewrites the table, so it is listed only if it has the name {1}.
+// primary key rewrites the table, so it is listed only if it has the name {1}. So is the check of a
+// domain that the table uses only in a cast.
 constexpr std::string_view kDefinitionQuery = R"(
     WITH t AS (
       SELECT c.oid AS id, format('%I.%I', nspname, relname) AS name
@@ -20,11 +21,14 @@ constexpr std::string_view kDefinitionQuery = R"(
       FROM t JOIN pg_catalog.pg_constraint c ON conrelid = id
       WHERE contype <> 'p' OR conname = {1}
       UNION SELECT c.oid, conname, conindid, format('DOMAIN %s', contypid::regtype)
-      FROM t JOIN pg_catalog.pg_attribute ON attrelid = id
-      JOIN pg_catalog.pg_constraint c ON contypid = atttypid)
+      FROM pg_catalog.pg_constraint c WHERE contypid <> 0 AND (conname = {1} OR contypid IN (
+        SELECT atttypid FROM t JOIN pg_catalog.pg_attribute ON attrelid = id)))
     SELECT format('ALTER %s DROP CONSTRAINT %I', owner, conname),
            format('ALTER %s ADD CONSTRAINT %I %s', owner, conname, pg_get_constraintdef(oid)), ''
     FROM constraints
+    UNION ALL SELECT format('ALTER DOMAIN %s DROP NOT NULL', oid::regtype),
+           format('ALTER DOMAIN %s SET NOT NULL', oid::regtype), ''
+    FROM pg_catalog.pg_type WHERE typnotnull AND {1} = ''
     UNION ALL SELECT format('DROP INDEX %s', indexrelid::regclass), pg_get_indexdef(indexrelid), ''
     FROM t JOIN pg_catalog.pg_index ON indrelid = id
     WHERE NOT indisprimary AND indexrelid NOT IN (SELECT conindid FROM constraints)
