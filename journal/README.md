@@ -84,6 +84,7 @@ promise IDs are those of the [list of promises](promises.md).
 
 - [Deterministic simulation](simulation.md)
 - [An independent check of real processes](fault-check.md)
+- [Review of the loosened fault tests](loosened-checks.md)
 - [An independent search for wrong answers, and indexes across an upgrade](wrong-answer-audit.md)
 - [The load generator](load-generator.md)
 - [The baseline](baseline.md)
