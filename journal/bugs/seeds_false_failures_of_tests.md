@@ -8,7 +8,9 @@ The last transaction locks all rows, and had 10 s to commit. In seed 729 of 2836
 prepare parts at the deadline: that seed has a `prepare_part_size` of 4 bytes, and 27 ms per log entry. The failure rate rose from 2 in 22,000 seeds to about 1 in 1,000
 when a lock and its marker began to take separate parts once a part is full. That doubles the parts at such sizes, and changes nothing at the real 256 KiB.
 
-Fix: the client sends `COMMIT` separately. The locks still have 10 s. So has the commit, plus 60 ms per lock in the seeds that reduce the part size.
+Fix: with the real part size, the check is unchanged. With a reduced one, 16 concurrent whole transactions must lock all rows and commit within the same 10 s,
+which is possible because their parts share log entries. The single transaction follows, with 60 ms more per lock. A first fix sent `COMMIT` separately
+and gave it that allowance; an independent review rejected it as weaker.
 
 ## "real time: ... the last was complete before the first was requested"
 

@@ -61,10 +61,9 @@ RecordingClient::Form RecordingClient::GenerateForm(Statements& statements) {
       options_.sends_only_whole_transactions || (statements.size() == 1 && random_.IsOneIn(2))
           ? 0
           : random_.Choose(kRequestPeriods);
-  const bool needs_block = options_.sends_commit_separately ||
-                           std::ranges::any_of(statements, [](const Statement& statement) {
-                             return statement.type == kSavepoint || statement.continues_fetch;
-                           });
+  const bool needs_block = std::ranges::any_of(statements, [](const Statement& statement) {
+    return statement.type == kSavepoint || statement.continues_fetch;
+  });
   Form form{.mode = random_.Choose(kModes),
             .is_implicit = request_period == 0 && !needs_block &&
                            (statements.size() == 1 || random_.IsOneIn(3)),
@@ -78,7 +77,6 @@ RecordingClient::Form RecordingClient::GenerateForm(Statements& statements) {
     form.ends_request.push_back(EndsTransaction(statement) ||
                                 (request_period > 0 && random_.IsOneIn(request_period)));
   }
-  if (options_.sends_commit_separately) form.ends_request[statements.size() - 2] = true;
   return form;
 }
 

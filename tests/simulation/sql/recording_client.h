@@ -17,8 +17,6 @@ struct ClientOptions {
   uint64_t interruption_period = 0;
   Duration max_pause{};  // Between two requests of a transaction.
   bool sends_only_whole_transactions = false;
-  // COMMIT is a request of its own, which follows the results of all other statements.
-  bool sends_commit_separately = false;
 };
 
 // Sends transactions in random forms, and records them in the history. The forms vary in the query

@@ -1,6 +1,7 @@
 #include "simulation/sql/sql_workload.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "simulation/sql/history_checker.h"
 
@@ -187,30 +188,30 @@ Status SqlWorkload::CheckClientsFinish() {
   return {};
 }
 
-Status SqlWorkload::CheckRowsAreUnlocked() {
-  Simulation& simulation = cluster_.simulation;
-  const Duration deadline = simulation.GetTime() + kWriteResumptionTimeout;
-  const size_t first_number = history_.transactions.size();
-  RecordingClient& client = AddClient({.sends_commit_separately = true});
-  Task<>& task = tasks_.emplace_back(
-      RunUntilCommitted(loop_, client, [this] { return generator_.GenerateLocksOnAllRows(); }));
-  task.Start();
-  const auto holds_all_locks = [&] {
-    const TransactionRecord& attempt = history_.transactions.back();
-    return attempt.number >= first_number && attempt.commit_request_event != kNever;
-  };
-  if (!simulation.RunUntil(holds_all_locks, kWriteResumptionTimeout))
-    return MakeViolation("P5: a row stays locked");
+bool SqlWorkload::LockAllRows(int transaction_count, Duration timeout) {
+  const Duration deadline = cluster_.simulation.GetTime() + timeout;
+  for (int index = 0; index < transaction_count; ++index)
+    StartCommit([=, this] { return generator_.GenerateRowLocks(transaction_count, index); });
+  return std::ranges::all_of(tasks_, [&](const Task<>& task) {
+    return AwaitTask(task, deadline - cluster_.simulation.GetTime());
+  });
+}
 
-  int64_t lock_count = 0;
-  for (const StatementRecord& record : history_.transactions.back().statements)
-    lock_count += std::ssize(record.result.rows);
-  const bool has_reduced_part_size =
-      cluster_.GetOptions().data_node.prepare_part_size < DataNodeOptions().prepare_part_size;
-  const Duration prepare_time =
-      has_reduced_part_size ? lock_count * kPrepareTimePerLock : Duration();
-  if (AwaitTask(task, deadline + prepare_time - simulation.GetTime())) return {};
-  return MakeViolation("P5: a transaction with {} row locks cannot commit", lock_count);
+Status SqlWorkload::CheckRowsAreUnlocked() {
+  Duration timeout = kWriteResumptionTimeout;
+  if (cluster_.GetOptions().data_node.prepare_part_size < DataNodeOptions().prepare_part_size) {
+    // The parts of concurrent prepares share log entries, so these need no longer timeout.
+    constexpr int kTransactionCount = 16;
+    const size_t first_number = history_.transactions.size();
+    if (!LockAllRows(kTransactionCount, timeout)) return MakeViolation("P5: a row stays locked");
+    for (const auto& transaction : history_.transactions | std::views::drop(first_number)) {
+      if (transaction.outcome != Outcome::kCommitted) continue;
+      for (const StatementRecord& record : transaction.statements)
+        timeout += std::ssize(record.result.rows) * kPrepareTimePerLock;
+    }
+  }
+  if (LockAllRows(/*transaction_count=*/1, timeout)) return {};
+  return MakeViolation("P5: one transaction cannot lock all rows");
 }
 
 Status SqlWorkload::PromoteMembers(uint16_t member_index) {

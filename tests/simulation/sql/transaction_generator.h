@@ -21,7 +21,8 @@ class TransactionGenerator {
   // Inserts so many new rows that every group gets one.
   Statements GenerateInsertsOnAllGroups();
   // Requires that no other transaction holds a lock.
-  Statements GenerateLocksOnAllRows();
+  // Locks the rows of all tables whose ID modulo `divisor` is `remainder`.
+  Statements GenerateRowLocks(int divisor, int remainder);
   // Lets later transactions drop the schema objects that `statements` have created.
   void RecordCommit(const Statements& statements);
 
