@@ -146,6 +146,18 @@ TEST_F(TransactionTest, DeadlockFailsTheCommandOfTheYoungerTransaction) {
   EXPECT_EQ(Await(survivor_id), "2");
 }
 
+TEST_F(TransactionTest, FirstProbesFollowTheEarliestHolderOfASharedLock) {
+  TestTransaction older = Begin();
+  TestTransaction later_holder = Begin();
+  TestTransaction younger = Begin();
+  Run(older, "update b 7");
+  Run(younger, "lock a share");
+  Run(later_holder, "lock a share");
+  Send(older, "update a 8");
+  // Probes follow all holders only after 50 ms.
+  EXPECT_EQ(Await(Send(younger, "update b 8"), 40ms), "40P01 b");
+}
+
 TEST_F(TransactionTest, LaterHolderOfASharedLockDoesNotHideADeadlock) {
   TestTransaction older = Begin();
   TestTransaction later_holder = Begin();
