@@ -11,6 +11,7 @@ Found by the model-run tests of the area `remainders`. Line numbers are those of
   Abandon() for their requests, as Request::Cancel() does, so the worker evaluates the filter for all remaining rows of its slice.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the destructor of a link abandons the computations of its requests, as a cancellation and the end of a transaction already did. The demotion then waits only
+for the next checkpoint of each running slice, or for a store read that is in progress.
 
 Test: `tests/regressions/remainders_switchovers_during_scan_stop_group.py`.

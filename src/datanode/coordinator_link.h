@@ -19,6 +19,10 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   // `handle_close` may destroy this object.
   CoordinatorLink(PrimaryContext& context, uint64_t link_id, std::unique_ptr<Link> link,
                   Function<void()> handle_close);
+  // A demotion then joins the workers on the loop's thread, so their jobs must end soon.
+  ~CoordinatorLink() {
+    for (const auto& [request_id, request] : requests_) request->AbandonComputation();
+  }
 
   void SendReply(const data_protocol::Reply& reply) override;
   // Sends a CopyNotice if `index` covers a vote that no earlier one has covered.

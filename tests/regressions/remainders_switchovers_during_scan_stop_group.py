@@ -1,6 +1,5 @@
 """A primary that hands over during an expensive scan hangs until the scan's slice ends, so a second switchover stops the group's writes.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: operator action
 Promise: P5, L14, O9 (docs/query-execution.md: "Handovers can repeat any number of times")
