@@ -12,6 +12,11 @@ new primary. The nodes need 3.5 GB.
 prepared transaction. Their total has no limit but query_memory_mb.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: for a transaction with more than 256 KiB of logged locks, a new primary first only computes the range of the locked keys in each storage
+(`UnrestoredLockRanges`). It then serves, and restores those locks and their markers in slices. A request that locks a key in such a range waits until all are restored.
+
+Cost: unlocked rows between the locked ones of a table still wait for the whole restoration, also with `NOWAIT` or `SKIP LOCKED`. Write sets leave the overlay only
+after it. Writes, and the locks of smaller transactions, are still indexed before the primary serves. `PromotionTest.NewPrimaryServesOtherKeysWhileItRestoresLocks`
+checks that a lock that is not restored yet excludes others, and that its holder can end meanwhile.
 
 Test: `tests/regressions/storage_failover_restores_prepared_locks_for_too_long.py`.

@@ -240,7 +240,10 @@ Status CoordinatorLink::Handle(const protocol::ReserveRow& message) {
     }
     SendReply(std::move(response));
   };
-  if (context_.transactions.AcquireLock(message.key, request) == LockResult::kWaiting) {
+  if (context_.transactions.GetUnrestoredLocks().HasKey(message.key)) {
+    // The retry proceeds without the reservation, and waits when it locks the row.
+    request.Complete(LockResult::kGranted);
+  } else if (context_.transactions.AcquireLock(message.key, request) == LockResult::kWaiting) {
     reservation.watch =
         std::make_unique<DeadlockDetector::Watch>(context_.deadlock_detector, request, message.key);
   } else {

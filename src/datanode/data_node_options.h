@@ -14,7 +14,8 @@ struct DataNodeOptions {
   size_t spill_batch_size = size_t{128} << 10;   // In bytes.
   size_t prepare_part_size = size_t{256} << 10;  // In bytes.
   size_t lock_slice_count = 8192;  // The locks of one transaction that a turn logs or releases.
-  // The bytes of write sets that a turn removes from the overlay.
+  // The bytes of write sets that a turn removes from the overlay, or of deferred locks that it
+  // restores.
   size_t removal_slice_size = size_t{32} << 10;
   // New prepares wait while this many bytes of commits queue behind a running write-back. At
   // twice as many, a standby stops acknowledging entries.

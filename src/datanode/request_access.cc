@@ -139,6 +139,8 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
                                                                   std::string& buffer) {
   AddWork(kRowAccessCost);
   LocalTransaction& transaction = *request_.GetTransaction();
+  UnrestoredLockRanges& unrestored_locks = context_.transactions.GetUnrestoredLocks();
+  if (unrestored_locks.HasKey(key)) co_await unrestored_locks.WaitUntilRestored();
   LockRequest& lock_request = transaction.lock_request;
   const bool is_eligible = policy == LockWaitPolicy::kWait && IsEligibleForChains();
   const bool is_exclusive = mode >= LockMode::kNoKeyUpdate;
@@ -245,6 +247,8 @@ Task<Result<bool>> RequestAccess::ProbeLock(std::string_view key, LockMode mode)
   CO_RETURN_IF_ERROR(ReserveCapacity(key.size()));
   AddWork(kRowAccessCost);
   LocalTransaction& transaction = *request_.GetTransaction();
+  UnrestoredLockRanges& unrestored_locks = context_.transactions.GetUnrestoredLocks();
+  if (unrestored_locks.HasKey(key)) co_await unrestored_locks.WaitUntilRestored();
   LockRequest& lock_request = transaction.lock_request;
   lock_request.mode = mode;
   lock_request.may_wait = lock_request.may_chain = false;

@@ -43,6 +43,20 @@ void AppendLockMarker(std::string_view row_key, LockMode mode, std::string& segm
   Encoder(segment).Write(RowWrite{.key = key});
 }
 
+bool HasOnlyLockMarkers(std::string_view segment) {
+  for (Decoder decoder(segment); !decoder.IsAtEnd();) {
+    if (!IsLockMarker(decoder.Read<RowWrite>().key)) return false;
+  }
+  return true;
+}
+
+// Visits the LoggedLocks that start in the first `max_size` bytes of `records`, and removes them.
+void ConsumeLocks(std::string_view& records, size_t max_size, auto visit) {
+  const size_t final_size = records.size() - std::min(records.size(), max_size);
+  for (Decoder decoder(records); records.size() > final_size; records = decoder.GetRemainingBytes())
+    visit(decoder.Read<LoggedLock>());
+}
+
 // A prepare logs one slice per round trip. A release takes one in every turn, so it is smaller.
 size_t GetReleaseSliceCount(const DataNodeOptions& options) {
   constexpr size_t kMaxCount = 512;
@@ -69,8 +83,6 @@ TransactionTable::TransactionTable(EventLoop& loop, const DataNodeOptions& optio
     InheritTransaction(transaction_id, logged->age);
     Find(transaction_id)->predecessor_ids = logged->predecessor_ids;
     InheritParts(*logged);
-    if (!logged->locks.empty())
-      inherited_parts_.push_back({nullptr, transaction_id, logged->locks});
   }
   for (const auto& [transaction_id, load] : state.GetBulkLoads().ExportLoads()) {
     if (load.outcome == TransactionOutcome::kInProgress && Find(transaction_id) == nullptr) {
@@ -92,34 +104,66 @@ void TransactionTable::InheritTransaction(TransactionId transaction_id, Transact
 }
 
 void TransactionTable::InheritParts(const LoggedTransaction& logged) {
-  for (const std::string& segment : logged.write_set.segments) {
-    inherited_parts_.push_back({&logged.write_set, logged.write_set.transaction_id, segment});
+  const WriteSet& write_set = logged.write_set;
+  const bool may_defer = logged.locks.size() > options_.prepare_part_size;
+  for (const std::string& segment : write_set.segments) {
+    inherited_parts_.push_back({&write_set, write_set.transaction_id, segment, may_defer});
   }
+  if (write_set.outcome == TransactionOutcome::kInProgress && !logged.locks.empty())
+    inherited_parts_.push_back({nullptr, write_set.transaction_id, logged.locks, may_defer});
 }
 
 // The write sets stay valid, because their removal waits for the restoration. The logged locks are
 // valid while their transaction has not ended.
 void TransactionTable::RestoreSlice() {
   if (!inherited_spills_.IsIndexed()) inherited_spills_.IndexNextSpill();
-  for (size_t size = 0; size < options_.prepare_part_size && !inherited_parts_.empty();) {
-    auto& [write_set, transaction_id, records] = inherited_parts_.front();
-    LocalTransaction* transaction = Find(transaction_id);
-    if (write_set == nullptr && transaction != nullptr) {
-      Decoder decoder(records);
-      const auto lock = decoder.Read<LoggedLock>();
-      locks_.Restore(lock.key, transaction->owner, lock.mode);
-      size += lock.key.size();
-      records = decoder.GetRemainingBytes();
-      if (!records.empty()) continue;
-    } else if (write_set != nullptr) {
-      size += records.size();
-      overlay_.AddSegment(*write_set, records);
-    }
-    inherited_parts_.pop_front();
+  const size_t max_size = options_.prepare_part_size;
+  for (size_t size = 0; size < max_size && !inherited_parts_.empty();) {
+    InheritedPart& part = inherited_parts_.front();
+    const size_t initial_size = part.records.size();
+    if (!part.may_defer || !DeferRecords(part, max_size)) RestoreRecords(part, max_size);
+    size += initial_size - part.records.size();
+    if (part.records.empty()) inherited_parts_.pop_front();
   }
 }
 
+bool TransactionTable::DeferRecords(InheritedPart& part, size_t max_size) {
+  const std::string_view records = part.records;
+  if (part.write_set == nullptr) {
+    if (FindInherited(part) == nullptr) return false;
+    ConsumeLocks(part.records, max_size,
+                 [&](const LoggedLock& lock) { unrestored_locks_.AddKey(lock.key); });
+  } else {
+    if (!HasOnlyLockMarkers(records)) return false;
+    VisitRecords<RowWrite>(std::exchange(part.records, {}), [&](const RowWrite& marker) {
+      unrestored_locks_.AddKey(GetMarkedRowKey(marker.key));
+    });
+  }
+  deferred_parts_.emplace_back(part).records =
+      records.substr(0, records.size() - part.records.size());
+  return true;
+}
+
+void TransactionTable::RestoreRecords(InheritedPart& part, size_t max_size) {
+  if (part.write_set != nullptr) {
+    overlay_.AddSegment(*part.write_set, std::exchange(part.records, {}));
+  } else if (LocalTransaction* transaction = FindInherited(part)) {
+    ConsumeLocks(part.records, max_size, [&](const LoggedLock& lock) {
+      locks_.Restore(lock.key, transaction->owner, lock.mode);
+    });
+  } else {
+    part.records = {};
+  }
+}
+
+// A late request can create another transaction with the ID of one that has ended.
+LocalTransaction* TransactionTable::FindInherited(const InheritedPart& part) {
+  LocalTransaction* transaction = Find(part.transaction_id);
+  return transaction != nullptr && transaction->owner.link_id == 0 ? transaction : nullptr;
+}
+
 LockResult TransactionTable::AcquireLock(std::string_view key, LockRequest& request) {
+  CHECK(!unrestored_locks_.HasKey(key));
   if (inherited_transaction_count_ > 0) RestoreWriteLocks(key);
   return locks_.Acquire(key, request);
 }
@@ -514,6 +558,12 @@ void TransactionTable::RunCleanupSlice() {
     if (!ReleaseLockSlice(*transaction)) releasing_transactions_.push_back(std::move(transaction));
   }
   cleanup_slice_finished_.NotifyAll();
+  if (!deferred_parts_.empty()) {
+    RestoreRecords(deferred_parts_.front(), options_.removal_slice_size);
+    if (deferred_parts_.front().records.empty()) deferred_parts_.pop_front();
+    if (deferred_parts_.empty()) unrestored_locks_.Clear();
+    return cleanup_timer_->Start(0s);
+  }
   for (size_t size = 0; size < options_.removal_slice_size && !removed_transactions_.empty();) {
     WriteSet& write_set = removed_transactions_.front()->write_set;
     size += write_set.segments.front().size();

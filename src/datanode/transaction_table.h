@@ -14,6 +14,7 @@
 #include "datanode/local_transaction.h"
 #include "datanode/lock_table.h"
 #include "datanode/log_writer.h"
+#include "datanode/unrestored_lock_ranges.h"
 #include "storage/version_overlay.h"
 #include "txn/group_activity.h"
 
@@ -42,9 +43,11 @@ class TransactionTable final : private GroupStateListener {
   ContentionEstimator& GetContentionEstimator() { return contention_estimator_; }
   const VersionOverlay& GetOverlay() const { return overlay_; }
   InheritedSpills& GetInheritedSpills() { return inherited_spills_; }
+  UnrestoredLockRanges& GetUnrestoredLocks() { return unrestored_locks_; }
 
   // As LockTable::Acquire(), but also respects the writes that an earlier primary has prepared.
   // Those are only in the overlay until a request needs their lock.
+  // Requires: !GetUnrestoredLocks().HasKey(key).
   LockResult AcquireLock(std::string_view key, LockRequest& request);
   // Follows an AcquireLock() that returned kUnavailable. If the blocker has already ended or is
   // rolling back, waits for its release to progress and returns true: the caller tries again.
@@ -111,6 +114,7 @@ class TransactionTable final : private GroupStateListener {
     const WriteSet* write_set;  // Null for a part with locks.
     TransactionId transaction_id;
     std::string_view records;
+    bool may_defer;  // Its transaction has more than prepare_part_size bytes of locks.
   };
 
   void HandlePreparePart(LoggedTransaction& logged, std::string_view segment) override;
@@ -121,6 +125,13 @@ class TransactionTable final : private GroupStateListener {
   void InheritTransaction(TransactionId transaction_id, TransactionId age);
   void InheritParts(const LoggedTransaction& logged);
   void RestoreSlice();
+  // If the first `max_size` bytes of `part` have only locks, or all of it only lock markers, moves
+  // them to deferred_parts_. Returns whether it did.
+  bool DeferRecords(InheritedPart& part, size_t max_size);
+  // Restores a segment, or about `max_size` bytes of locks, and removes them from part.records.
+  void RestoreRecords(InheritedPart& part, size_t max_size);
+  // Returns null if the transaction of `part` has ended.
+  LocalTransaction* FindInherited(const InheritedPart& part);
   void RestoreWriteLocks(std::string_view key);
   // Returns whether the rollback is complete.
   bool RollBackSlice(LocalTransaction& transaction);
@@ -157,6 +168,8 @@ class TransactionTable final : private GroupStateListener {
 
   // Large amounts of locks and versions are restored and released over several turns.
   std::deque<InheritedPart> inherited_parts_;
+  std::deque<InheritedPart> deferred_parts_;  // Restored while requests run.
+  UnrestoredLockRanges unrestored_locks_{loop_};
   std::deque<TransactionId> rolling_back_ids_;
   std::deque<std::unique_ptr<LocalTransaction>> releasing_transactions_;
   std::deque<std::unique_ptr<LoggedTransaction>> removed_transactions_;

@@ -24,6 +24,11 @@ inline void EncodeLockMarkerKey(std::string_view row_key, LockMarkerKind kind, s
 inline bool IsLockMarker(std::string_view key) { return key.starts_with(kLockMarkerPrefix); }
 
 // Requires: IsLockMarker(key).
+inline std::string_view GetMarkedRowKey(std::string_view key) {
+  return key.substr(kLockMarkerPrefix.size(), key.size() - kLockMarkerPrefix.size() - 1);
+}
+
+// Requires: IsLockMarker(key).
 inline bool IsSharedLockMarker(std::string_view key) {
   return key.back() == static_cast<char>(LockMarkerKind::kShared);
 }

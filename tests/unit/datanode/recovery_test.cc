@@ -341,5 +341,39 @@ TEST(SlowWorkerTest, NewPrimaryStoresInheritedSpillsBeforeItServes) {
   EXPECT_EQ(group.RunAlone("count l00023 m"), "1");
 }
 
+TEST(PromotionTest, NewPrimaryServesOtherKeysWhileItRestoresLocks) {
+  for (const bool commits_early : {false, true}) {
+    TestGroup group({}, {.prepare_part_size = 1000, .removal_slice_size = 1});
+    group.RunAlone("insert a 1; load k 500 v");
+    TestTransaction holder = group.GetManager().Begin();
+    for (int index = 0; index < 500; ++index)
+      group.Run(holder, fmt::format("lock k{:05} share", index));
+    ASSERT_EQ(group.Run(holder, "insert b 2", {.prepares = true}), "ok");
+    group.GetSimulation().RunFor(1s);
+    group.GetMember(1).GetLoop().SetExtraSliceTime(10ms);  // The locks take 5 s.
+    const Duration start_time = group.GetSimulation().GetTime();
+    group.Promote(group.GetMember(1));
+    EXPECT_EQ(group.RunAlone("update a 2; read k00499"), "1 v");
+    EXPECT_LT(group.GetSimulation().GetTime() - start_time, 1s);
+
+    TestTransaction prober = group.GetManager().Begin();
+    TestTransaction writer = group.GetManager().Begin();
+    EXPECT_EQ(group.Await(group.SendReserveRow(writer.id, "k00498"), 100ms), "");
+    const auto probe_id = group.Send(prober, "lock k00499 update skip");
+    const auto write_id = group.Send(writer, "update k00498 w");
+    EXPECT_EQ(group.Await(probe_id, 100ms), "waiting");
+    if (commits_early) group.GetManager().Finish(holder.id, true);
+    EXPECT_EQ(group.Await(probe_id, 10s), commits_early ? "v" : "skipped");
+    if (!commits_early) {
+      EXPECT_EQ(group.Await(write_id), "waiting");
+      group.GetManager().Finish(holder.id, true);
+    }
+    EXPECT_EQ(group.Await(write_id), "v");
+    group.GetManager().AdvanceHorizon();
+    group.GetSimulation().RunFor(3s);
+    EXPECT_EQ(group.RunAlone("read b"), "2");
+  }
+}
+
 }  // namespace
 }  // namespace snapshard::datanode
