@@ -12,6 +12,7 @@ pg_xact_status gives 'committed' or 'aborted' within 30 s of the lost connection
 docs/guarantees.md mentions those 60 s for idle lock holders, but says that the 30 s apply whenever the client knows the ID.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: TCP keepalive, and the check of unacknowledged output, end such a connection after 25 s. The cost: a client's network outage
+of 25 to 60 s now ends its sessions.
 
 Test: `tests/regressions/history_unknown_outcome_unsettled_for_60_s.py`.

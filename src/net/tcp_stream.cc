@@ -23,7 +23,7 @@ constexpr size_t kMaxRetainedCapacity = size_t{512} << 10;
 // much, however long the queue is.
 constexpr size_t kMaxOutputPartSize = size_t{1} << 20;
 
-constexpr Duration kDeliveryCheckInterval = std::chrono::seconds(15);
+constexpr Duration kDeliveryCheckInterval = std::chrono::seconds(5);
 
 void ClearBuffer(std::string& buffer) {
   buffer.clear();
@@ -32,10 +32,11 @@ void ClearBuffer(std::string& buffer) {
 
 void ConfigureSocket(int socket) {
   SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  // A client whose machine has become unreachable releases its locks after 30 + 3 * 10 seconds.
+  // A client whose machine has become unreachable releases its locks after 10 + 3 * 5 seconds,
+  // which settles its transaction within the promised 30.
   SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
-  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
   SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
 }
 
@@ -43,7 +44,7 @@ void ConfigureSocket(int socket) {
 // TCP_USER_TIMEOUT would bound that, but it also closes a live client that reads a result slowly.
 // Such a client answers window probes, so this asks for repeated attempts without an answer.
 bool IsPeerUnresponsive(int socket) {
-  constexpr uint32_t kSilenceLimitMs = 45'000;
+  constexpr uint32_t kSilenceLimitMs = 20'000;
   tcp_info info = {};
   socklen_t size = sizeof(info);
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);

@@ -32,6 +32,8 @@ SessionServer::SessionServer(NodeEnvironment& environment, TransactionService& t
   RegisterSessionFunctions();
   RegisterAdvisoryLockFunctions();
   RegisterSystemViews();
+  pause_detection_task_ = EndSessionsAfterPauses();
+  pause_detection_task_.Start();
   if (host_.GetOptions().loop_index == 0) {
     build_cleanup_task_ = RemoveAbandonedBuildsPeriodically();
     build_cleanup_task_.Start();
@@ -131,6 +133,21 @@ void SessionServer::Drain(Function<void()> on_drained) {
   on_drained_ = std::move(on_drained);
   for (const auto& [process_id, session] : sessions_) session->EndIfIdle();
   removal_call_.Schedule();
+}
+
+// The timer fires in the first turn after the pause, and a commit needs several round trips.
+Task<> SessionServer::EndSessionsAfterPauses() {
+  constexpr std::chrono::seconds kMaxPause(25);
+  while (true) {
+    const TimePoint start_time = host_.GetLoop().GetTime();
+    co_await Sleep(host_.GetLoop(), std::chrono::seconds(1));
+    if (host_.GetLoop().GetTime() - start_time < kMaxPause) continue;
+    const Error error =
+        MakeError(sql_state::kConnectionFailure,
+                  "terminating connection because the coordinator was paused for over {} s",
+                  kMaxPause.count());
+    for (const auto& [process_id, session] : sessions_) session->GetState().Terminate(error);
+  }
 }
 
 Task<std::shared_ptr<const sql::Catalog>> SessionServer::PollCatalog() {

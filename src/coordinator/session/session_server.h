@@ -39,6 +39,9 @@ class SessionServer {
   // Answers for the sessions of this loop.
   SessionReply HandleRequest(const SessionRequest& request);
   void RemoveSessions();
+  // A request that has waited in a socket during a long pause of the process must not run: its
+  // client may have concluded that it failed.
+  Task<> EndSessionsAfterPauses();
   Task<> RemoveAbandonedBuildsPeriodically();
   Task<> RebuildStaleIndexes();
   // Waits for at least a second, and returns the latest catalog that this loop has received.
@@ -53,6 +56,7 @@ class SessionServer {
   std::vector<int32_t> closed_process_ids_;
   DeferredCall removal_call_;
   Function<void()> on_drained_;
+  Task<> pause_detection_task_;
   Task<> build_cleanup_task_;
   Task<> index_rebuild_task_;
 };
