@@ -30,6 +30,10 @@ def list_scripts():
             yield pytest.param(path, id=path.stem, marks=pytest.mark.xdist_group(group))
 
 
+def is_open(path):
+    return bool(re.search("^Open:", path.read_text(), re.MULTILINE))
+
+
 def get_resident_bytes_by_pid(environment_entry):
     """Covers the processes that inherited environment_entry, which includes detached nodes."""
     resident_bytes = {}
@@ -81,9 +85,14 @@ def test_the_bug_does_not_show(path):
     exit_status, output = run_script(path)
     if exit_status == SKIPPED_EXIT_STATUS:
         pytest.skip(output)
-    is_open = re.search("^Open:", path.read_text(), re.MULTILINE)
     # Python also exits with 1 after an exception during an import.
     violation = re.search("^VIOLATION: (.*)", output, re.MULTILINE)
-    if is_open and exit_status == 1 and violation:
+    if is_open(path) and exit_status == 1 and violation:
         pytest.xfail(violation[1])
     assert exit_status == 0
+
+
+def test_the_known_issues_are_the_open_bugs():
+    readme = (Path(__file__).parent.parent / "README.md").read_text()
+    open_names = [script.id for script in list_scripts() if is_open(*script.values)]
+    assert sorted(re.findall(r"journal/bugs/(\w+)\.md", readme)) == sorted(open_names)
