@@ -1,6 +1,5 @@
 """A DELETE of two rows succeeds although ON DELETE RESTRICT protects each, if the other row's cascade reaches the referencing row.
 
-Open: see the known issues in README.md.
 Severity: wrong (rows are deleted that PostgreSQL keeps)
 Trigger: plain use
 Promise: D11, Q1

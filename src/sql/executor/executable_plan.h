@@ -40,6 +40,7 @@ struct DeferredStep {
   bool uses_latest_snapshot = false;
   // If the transaction defers this check, the queue moves to its PendingChecks instead.
   std::optional<DeferrableCheck> deferrable_check;
+  bool is_skipped_if_deferred = false;  // Another step defers the same keys.
 };
 
 struct BufferPlan {

@@ -184,6 +184,7 @@ class StatementExecution final : public Execution {
       step_runs_.pop_front();
       if (step->deferrable_check && pending_checks_ != nullptr &&
           pending_checks_->IsDeferred(*step->deferrable_check)) {
+        if (step->is_skipped_if_deferred) continue;
         CO_RETURN_IF_ERROR(
             pending_checks_->AddRows(*step->deferrable_check, rows, state_.memory_budget_bytes));
         continue;

@@ -55,6 +55,15 @@ bool ChangesReferences(ReferentialAction action) {
   return action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict;
 }
 
+// Whether the action of `other` can delete a row that has a reference of `key`, or change that.
+bool CanRemoveReferences(const ForeignKeyDefinition& other, const ForeignKeyDefinition& key,
+                         bool is_update) {
+  const ReferentialAction action = is_update ? other.on_update : other.on_delete;
+  if (other.table_id != key.table_id || !ChangesReferences(action)) return false;
+  return (!is_update && action == ReferentialAction::kCascade) ||
+         std::ranges::find_first_of(other.columns, key.columns) != other.columns.end();
+}
+
 }  // namespace
 
 Error MakeUnfinishedBuildError(const std::string& name) {
@@ -128,8 +137,11 @@ void ForeignKeyPlanner::AddIncomingKey(Subplan& plan, const RowChange& change,
   Conjuncts conditions = MakeNullTests(values, false);
   conditions.push_back(MakeChangeCondition(builder_, change, key.referenced_columns));
   Enqueue(plan, step, values, conditions);
+  if (!ChangesReferences(step.GetAction()))
+    return AddEarlyRemovalCheck(plan, change, std::move(step), std::move(values),
+                                std::move(conditions));
   // A key whose build may yet fail must not delete or change rows.
-  if (!ChangesReferences(step.GetAction()) || key.builder_id != kInvalidTransactionId) return;
+  if (key.builder_id != kInvalidTransactionId) return;
   if (step.is_update) {
     std::ranges::copy(SelectColumns(*change.new_row, key.referenced_columns),
                       std::back_inserter(values));
@@ -139,6 +151,21 @@ void ForeignKeyPlanner::AddIncomingKey(Subplan& plan, const RowChange& change,
         {conditions.back(), MakeTextChangeCondition(builder_, change, key.referenced_columns)});
   }
   step.kind = StepKind::kAction;
+  Enqueue(plan, std::move(step), values, std::move(conditions));
+}
+
+void ForeignKeyPlanner::AddEarlyRemovalCheck(Subplan& plan, const RowChange& change, Step step,
+                                             std::vector<ColumnId> values, Conjuncts conditions) {
+  for (const ForeignKeyDefinition& other : change.table->incoming_foreign_keys) {
+    if (other.id >= step.key.id || !CanRemoveReferences(other, step.key, step.is_update)) continue;
+    // The queue must have each row for which `other` acts.
+    if (step.is_update && other.referenced_index_id != step.key.referenced_index_id) return;
+    step.older_keys.push_back(other);
+    std::ranges::copy(SelectColumns(*change.old_row, other.referenced_columns),
+                      std::back_inserter(values));
+  }
+  if (step.older_keys.empty()) return;
+  step.kind = StepKind::kEarlyRemovalCheck;
   Enqueue(plan, std::move(step), values, std::move(conditions));
 }
 
@@ -196,7 +223,9 @@ void ForeignKeyPlanner::BuildSteps() {
     builder_.RecordTableAccess(*step.parent, TableAccess::kLock);
     builder_.RecordTableAccess(*step.child, TableAccess::kLock);
     const bool is_action = step.kind == StepKind::kAction;
-    const bool is_removal = step.kind == StepKind::kRemovalCheck;
+    step.result.is_skipped_if_deferred = step.kind == StepKind::kEarlyRemovalCheck;
+    const bool is_removal =
+        step.kind == StepKind::kRemovalCheck || step.kind == StepKind::kEarlyRemovalCheck;
     step.result.is_ordered = is_action || (is_removal && !ChangesReferences(step.GetAction()));
     step.result.uses_latest_snapshot = step.kind >= StepKind::kMissingKeyCheck;
     step.result.reads_rows =
@@ -221,6 +250,7 @@ void ForeignKeyPlanner::BuildSteps() {
         break;
       case StepKind::kMissingKeyCheck:
       case StepKind::kRemovalCheck:
+      case StepKind::kEarlyRemovalCheck:
         step.result.node = BuildRemovalCheck(step);
         break;
     }
@@ -228,8 +258,8 @@ void ForeignKeyPlanner::BuildSteps() {
   // PostgreSQL fires the triggers of a row in the order in which their keys were created.
   std::ranges::sort(steps_, {}, [](const Step& step) {
     const DeferredStep& result = step.result;
-    return std::tuple(!result.is_ordered, result.is_ordered ? step.key.id : 0, step.kind,
-                      result.queue_buffer);
+    return std::tuple(!result.is_ordered, step.kind != StepKind::kEarlyRemovalCheck,
+                      result.is_ordered ? step.key.id : 0, step.kind, result.queue_buffer);
   });
   for (Step& step : steps_) builder_.GetPlan().deferred_steps.push_back(std::move(step.result));
 }
@@ -430,16 +460,44 @@ PhysicalNode ForeignKeyPlanner::BuildAction(const Step& step) {
       MakeNode(Update{child, MakeAssignments(step, child)}, std::move(rows)));
 }
 
+PlanNode ForeignKeyPlanner::ExcludeRemovedReferences(const Step& step, PlanNode references,
+                                                     const TableReference& child) {
+  const BoundStatement& statement = builder_.GetAnalysis().GetStatement();
+  const auto make_key_record = [&](std::vector<ColumnId> columns) {
+    columns.resize(step.key.columns.size());
+    return MakeRow(statement.MakeReferences(columns));
+  };
+  size_t value_index = step.key.columns.size();
+  for (const ForeignKeyDefinition& older_key : step.older_keys) {
+    Step acting_row = step;
+    for (ColumnId& column : acting_row.columns)
+      column = builder_.AddColumn(statement.columns[column].name, statement.columns[column].type);
+    Conjuncts conjuncts = {MakeComparison(Comparison::kLessOrEqual,
+                                          make_key_record(acting_row.columns),
+                                          make_key_record(step.columns))};
+    for (const ColumnPosition position : older_key.columns) {
+      conjuncts.push_back(
+          MakeComparison(Comparison::kEqual, statement.MakeReference(child.columns[position]),
+                         statement.MakeReference(acting_row.columns[value_index++])));
+    }
+    references = MakeNode(Join{JoinKind::kAnti, MakeAnd(std::move(conjuncts))},
+                          std::move(references), MakeQueueScan(acting_row));
+  }
+  return references;
+}
+
 PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
   const ReferentialAction action = step.GetAction();
   PlanNode keys = MakeQueueScan(step);
   // The statement can have given the key to another row.
-  if (step.kind == StepKind::kRemovalCheck && action != ReferentialAction::kRestrict) {
+  if (step.kind != StepKind::kMissingKeyCheck && action != ReferentialAction::kRestrict) {
     keys = MakeKeyJoin(step, JoinKind::kAnti, std::move(keys), MakeTableReference(step.parent),
                        step.key.referenced_columns);
   }
-  Subplan plan = builder_.Build(MakeKeyJoin(step, JoinKind::kInner, std::move(keys),
-                                            MakeTableReference(step.child), step.key.columns),
+  const TableReference child = MakeTableReference(step.child);
+  PlanNode references =
+      MakeKeyJoin(step, JoinKind::kInner, std::move(keys), child, step.key.columns);
+  Subplan plan = builder_.Build(ExcludeRemovedReferences(step, std::move(references), child),
                                 {.columns = {step.columns.begin(), step.columns.end()}});
   if (step.kind == StepKind::kMissingKeyCheck) {
     builder_.AddNode(plan, MakeMissingKeyError(step));

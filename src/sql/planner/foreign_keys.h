@@ -39,17 +39,20 @@ class ForeignKeyPlanner {
     kUniqueKeyLock,
     kMissingKeyCheck,  // Of the keys that kReferenceCheck has not found: does a row still have one?
     kRemovalCheck,
+    kEarlyRemovalCheck,  // Of the references that only the action of a later row would remove.
     kDuplicateCheck
   };
 
   // A queued row has the key's values, followed for an action on update by its new values, and for
-  // a reference to a replicated table by the distribution value of the referencing row.
+  // a reference to a replicated table by the distribution value of the referencing row. For
+  // kEarlyRemovalCheck, the referenced values of each of `older_keys` follow.
   struct Step {
     StepKind kind = StepKind::kAction;
     bool is_update = false;  // Of the referenced row.
     ForeignKeyDefinition key;
     std::shared_ptr<const TableDefinition> child;
     std::shared_ptr<const TableDefinition> parent;
+    std::vector<ForeignKeyDefinition> older_keys;  // Their actions can remove references of `key`.
     std::vector<ColumnId> columns;
     DeferredStep result;
 
@@ -59,6 +62,9 @@ class ForeignKeyPlanner {
   static StepKind GetNewKeyStepKind(const ForeignKeyDefinition& key);
   void AddOutgoingKey(Subplan& plan, const RowChange& change, const ForeignKeyDefinition& key);
   void AddIncomingKey(Subplan& plan, const RowChange& change, const ForeignKeyDefinition& key);
+  // `step`, `values` and `conditions` are those of the kRemovalCheck.
+  void AddEarlyRemovalCheck(Subplan& plan, const RowChange& change, Step step,
+                            std::vector<ColumnId> values, Conjuncts conditions);
   void Enqueue(Subplan& plan, Step step, const std::vector<ColumnId>& values, Conjuncts conditions);
   std::shared_ptr<const TableDefinition> GetTable(ObjectId id, const RowChange& change) const;
   std::vector<ExpressionPtr> MakeNullTests(std::span<const ColumnId> columns, bool is_null) const;
@@ -75,8 +81,12 @@ class ForeignKeyPlanner {
                             Route route);
   PhysicalNode BuildDuplicateCheck(const Step& step);
   PhysicalNode BuildAction(const Step& step);
-  // For kRemovalCheck and kMissingKeyCheck.
+  // For kRemovalCheck, kEarlyRemovalCheck and kMissingKeyCheck.
   PhysicalNode BuildRemovalCheck(const Step& step);
+  // Omits from `references`, a join of the queue with `child`, those that one of step.older_keys
+  // removes for the same queued row, or for one with a lower key.
+  PlanNode ExcludeRemovedReferences(const Step& step, PlanNode references,
+                                    const TableReference& child);
   std::vector<Assignment> MakeAssignments(const Step& step, const TableReference& child);
   PlanNode MakeQueueScan(const Step& step);
   TableReference MakeTableReference(const std::shared_ptr<const TableDefinition>& table);

@@ -1,0 +1,34 @@
+-- A check of RESTRICT or NO ACTION sees the references that only a later row's action removes.
+create table accounts (id int primary key, code text unique);
+create table restricted (id int primary key, source_id int references accounts on delete cascade,
+  source_code text references accounts (code) on delete cascade, target_id int references accounts on delete restrict);
+create table checked (id int primary key, source_id int references accounts on delete cascade,
+  source_code text references accounts (code) on delete cascade, target_id int references accounts deferrable);
+insert into accounts select g, 'c' || g from generate_series(1, 3000) g;
+insert into restricted values (1, 1, null, 2), (2, 2, null, 1), (3, null, 'c3', 4), (4, null, 'c4', 3), (5, 5, null, 6), (6, 6, 'c5', 5);
+insert into checked values (1, 11, null, 12), (2, 12, null, 11), (3, 13, null, 14), (4, 14, null, 14);
+insert into checked select g, g, null, g + 1 from generate_series(100, 2999) g;
+delete from accounts where id in (1, 2);
+delete from accounts where id in (3, 4);
+delete from accounts where id in (5, 6);
+delete from accounts where id in (11, 12);
+delete from accounts where id in (13, 14);
+delete from accounts where id >= 100;
+begin;
+set constraints all deferred;
+delete from accounts where id in (11, 12);
+commit;
+table restricted;
+table checked;
+
+create table members (tenant int, id int, primary key (tenant, id));
+create table messages (id int primary key, tenant int, sender int, recipient int,
+  foreign key (tenant, sender) references members on update cascade on delete set null,
+  foreign key (tenant, recipient) references members on update restrict);
+insert into members values (1, 1), (1, 2), (2, 1), (2, 2);
+insert into messages values (1, 1, 1, 2), (2, 1, 2, 1), (3, 2, 1, 2);
+update members set tenant = 11 where tenant = 1;
+delete from members where tenant = 1;
+update members set tenant = 12 where tenant = 2;
+delete from members where tenant = 12;
+table messages;
