@@ -10,6 +10,7 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
 - Cause: src/sql/binder/bind_ordering.cc:239 adds LockRows above the outer query's filter, instead of inside the subquery.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `MoveLocksBelowLimits()` puts the lock of each table below the innermost LIMIT above its scan.
+
 
 Test: `tests/regressions/sql_for_update_on_limit_subquery_skips_locks.py`.

@@ -1,6 +1,5 @@
 """FOR UPDATE on a view or subquery with LIMIT leaves the rows unlocked that the outer query filters out.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: G24, Q1 (docs/sql.md lists the difference under Locking clauses)
@@ -30,10 +29,10 @@ def reproduce(is_control):
         for source in CONTROL_SOURCES if is_control else SOURCES:
             holder.execute("BEGIN")
             query = f"SELECT id FROM {source} WHERE balance > 20 FOR UPDATE"
-            if sql_support.execute_statement(holder, query) != "ERROR 0A000":
-                actual = sql_support.execute_statement(contender, "SELECT id FROM accounts WHERE id = 1 FOR UPDATE NOWAIT")
-                if actual != "ERROR 55P03":
-                    violations.append(f"NOWAIT on row 1 after {query}: expected ERROR 55P03, got {actual}")
+            assert sql_support.execute_statement(holder, query) == ["3"]
+            actual = sql_support.execute_statement(contender, "SELECT id FROM accounts WHERE id = 1 FOR UPDATE NOWAIT")
+            if actual != "ERROR 55P03":
+                violations.append(f"NOWAIT on row 1 after {query}: expected ERROR 55P03, got {actual}")
             holder.execute("ROLLBACK")
     return violations
 

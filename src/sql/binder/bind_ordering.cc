@@ -98,6 +98,26 @@ Status AddLockTargets(const ast::LockingClause& clause, const LockInfo& info, Lo
   return {};
 }
 
+bool ScansTable(const PlanNode& node, const TableReference& table) {
+  if (const auto* scan = std::get_if<TableScan>(&node.operation))
+    return scan->source.columns == table.columns;
+  return std::ranges::any_of(node.children,
+                             [&](const PlanNode& child) { return ScansTable(child, table); });
+}
+
+// Moves each target of `locks` that `root` scans below a Limit to just below the innermost one.
+void MoveLocksBelowLimits(PlanNode& root, LockRows& locks) {
+  for (PlanNode& child : root.children) MoveLocksBelowLimits(child, locks);
+  if (!std::holds_alternative<Limit>(root.operation)) return;
+  const auto is_scanned = [&](const LockRows::Target& target) {
+    return ScansTable(root, target.table);
+  };
+  LockRows inner_locks;
+  std::ranges::copy_if(locks.targets, std::back_inserter(inner_locks.targets), is_scanned);
+  std::erase_if(locks.targets, is_scanned);
+  if (!inner_locks.targets.empty()) AddParent(root.children[0], std::move(inner_locks));
+}
+
 }  // namespace
 
 using ExpressionResult = Result<ExpressionPtr>;
@@ -236,6 +256,7 @@ Status StatementBinder::AddLocking(const Scope& scope, const ast::Query& query,
       RETURN_IF_ERROR(AddLockTargets(clause, range.lock_info, locks));
     }
   }
+  if (!locks.targets.empty()) MoveLocksBelowLimits(output.plan, locks);
   if (!locks.targets.empty()) AddParent(output.plan, std::move(locks));
   for (const Range& range : scope.ranges) {
     std::ranges::copy(range.lock_info.tables, std::back_inserter(info.tables));
