@@ -12,6 +12,8 @@ Found by the model-run tests of the area `queries`. Line numbers are those of th
     reference to the subquery; IN (SELECT) presumably does too.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: BETWEEN evaluates such an operand once. For IN, the second use was in a subquery that had become a join, so only
+reachable subqueries are counted now.
+
 
 Test: `tests/regressions/queries_case_in_between_runs_skipped_subquery.py`.

@@ -11,6 +11,8 @@ Found by the model-run tests of the area `remainders`. Line numbers are those of
   before the statement. The control has the same expression in the select list, where it is evaluated on first use.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `PlanInitialConditional()` makes the whole conditional expression the initial step, so its guards apply. A conditional in these
+positions that reads a column still runs the subquery first. `tests/sql/cases/initial_steps.sql` has further cases.
+
 
 Test: `tests/regressions/remainders_untaken_case_branch_runs_subquery.py`.

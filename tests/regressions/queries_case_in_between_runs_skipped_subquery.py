@@ -1,7 +1,6 @@
 """A CASE that is the left operand of BETWEEN or IN (SELECT) runs the correlated subquery of a
 branch that the row does not reach.
 
-Open: see the known issues in README.md.
 Severity: error
 Trigger: plain use
 Promise: Q1. docs/sql.md exempts only uncorrelated subqueries.

@@ -1,6 +1,5 @@
 """A subquery with a side effect runs in an untaken CASE branch of an index key, a LIMIT or a FULL JOIN condition.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1 (docs/sql.md lists the index key under Errors)

@@ -261,7 +261,16 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Between& node) {
   ASSIGN_OR_RETURN(const ExpressionPtr value, BindComparedOperand(scope, node.operand));
   ASSIGN_OR_RETURN(const ExpressionPtr lower, BindExpression(scope, *node.lower));
   ASSIGN_OR_RETURN(const ExpressionPtr upper, BindExpression(scope, *node.upper));
-  const bool is_shared = value->depth > kMaxRepeatedOperandDepth;
+  // The planner guards a subquery by its branch only if it has a single use.
+  bool has_branch = false;
+  bool has_subquery = false;
+  VisitExpression(*value, [&](const Expression& part) {
+    has_branch |= part.kind == ExpressionKind::kCase || part.kind == ExpressionKind::kCoalesce;
+    has_subquery |=
+        part.kind == ExpressionKind::kColumn && columns_[part.index].kind == ColumnKind::kSubquery;
+  });
+  const bool is_shared = value->depth > kMaxRepeatedOperandDepth ||
+                         (has_branch && has_subquery && value->kind != ExpressionKind::kRow);
   const ExpressionPtr operand =
       is_shared ? MakeExpression({.kind = ExpressionKind::kLetValue, .type = value->type}) : value;
   ASSIGN_OR_RETURN(ExpressionPtr test, MakeRangeTest(operand, lower, upper, node.is_negated));

@@ -168,18 +168,25 @@ uint32_t PlanAssembler::ResolveOuterColumn(ColumnId column) {
 
 ExpressionPtr PlanAssembler::ResolveExpression(const ExpressionPtr& expression,
                                                std::span<const ColumnId> input) {
-  return ReplaceColumns(expression, [&](const Expression& column) {
-    const std::optional<uint32_t> position = FindPosition(input, column.index);
-    if (position) return MakeColumn(*position, column.type);
-    const uint32_t parameter = ResolveOuterColumn(column.index);
-    ExpressionPtr value = MakeParameter(parameter, column.type);
-    const auto step =
-        std::ranges::find(plan_.initial_steps, std::optional(parameter), &InitialStep::parameter);
-    if (step == plan_.initial_steps.end() || !step->error_parameter) return value;
-    return MakeCall(
-        {FindOverloads(kUnwrapResultFunctionName)[0], {column.type, TypeId::kBytea}, column.type},
-        {std::move(value), MakeParameter(*step->error_parameter, TypeId::kBytea)});
+  return RewriteExpression(expression, [&](const ExpressionPtr& part) -> ExpressionPtr {
+    if (!part->Has(Expression::kUsesColumns)) return part;
+    if (part->kind != ExpressionKind::kColumn) {
+      const std::optional<uint32_t> parameter = PlanInitialConditional(part, input);
+      return parameter ? MakeParameterRead(*parameter, part->type) : nullptr;
+    }
+    const std::optional<uint32_t> position = FindPosition(input, part->index);
+    return position ? MakeColumn(*position, part->type)
+                    : MakeParameterRead(ResolveOuterColumn(part->index), part->type);
   });
+}
+
+ExpressionPtr PlanAssembler::MakeParameterRead(uint32_t parameter, Type type) const {
+  ExpressionPtr value = MakeParameter(parameter, type);
+  const auto step =
+      std::ranges::find(plan_.initial_steps, std::optional(parameter), &InitialStep::parameter);
+  if (step == plan_.initial_steps.end() || !step->error_parameter) return value;
+  return MakeCall({FindOverloads(kUnwrapResultFunctionName)[0], {type, TypeId::kBytea}, type},
+                  {std::move(value), MakeParameter(*step->error_parameter, TypeId::kBytea)});
 }
 
 void PlanAssembler::RefuseAsync(const Expression& expression) {
@@ -228,7 +235,9 @@ void PlanAssembler::Wrap(Subplan& plan, Operation operation, std::vector<ColumnI
 }
 
 void PlanAssembler::PrepareInput(Subplan& plan, Operation& operation) {
+  // These evaluate their expressions without an input row.
   if (!std::holds_alternative<physical::Limit>(operation) &&
+      !std::holds_alternative<physical::Cache>(operation) &&
       !std::holds_alternative<physical::Sort>(operation)) {
     VisitFields<ExpressionPtr>(operation,
                                [&](ExpressionPtr& entry) { AddSubqueries(plan, entry); });

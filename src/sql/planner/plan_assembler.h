@@ -139,6 +139,10 @@ class PlanAssembler {
 
   // Returns the parameter that holds the result of an uncorrelated subquery.
   virtual uint32_t PlanInitialSubquery(const Subquery& subquery) = 0;
+  // The same for a conditional `expression` that reads no row and has a lazy subquery which `input`
+  // lacks, so that the subquery runs only if its branch is taken. Otherwise returns nothing.
+  virtual std::optional<uint32_t> PlanInitialConditional(const ExpressionPtr& expression,
+                                                         std::span<const ColumnId> input) = 0;
   // Adds the results of the subqueries that `expression` evaluates for each row. An operand that
   // their guards read may be replaced by a column.
   virtual void AddSubqueries(Subplan& plan, ExpressionPtr& expression) = 0;
@@ -150,6 +154,8 @@ class PlanAssembler {
   void ResolveOperation(PhysicalNode::Operation& operation, std::span<const ColumnId> input);
   ExpressionPtr ResolveExpression(const ExpressionPtr& expression, std::span<const ColumnId> input);
   uint32_t ResolveOuterColumn(ColumnId column);
+  // The result raises the error of the initial step that sets `parameter`, if that has failed.
+  ExpressionPtr MakeParameterRead(uint32_t parameter, Type type) const;
   void Wrap(Subplan& plan, PhysicalNode::Operation operation, std::vector<ColumnId> columns);
   void AddRemoteApply(Subplan& left, Subplan right, physical::Apply apply,
                       std::vector<ColumnId> columns);

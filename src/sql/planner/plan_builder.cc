@@ -29,17 +29,23 @@ PlanBuilder::PlanBuilder(StatementAnalysis& analysis, const Catalog& catalog)
     : PlanAssembler(analysis), catalog_(catalog) {
   const BoundStatement& statement = analysis.GetStatement();
   if (statement.subqueries.empty()) return;
+  // A subquery that has become a join has no use, and its expressions do not count.
+  std::vector<const Subquery*> pending_subqueries;
   const auto count_uses = [&](const ExpressionPtr& expression) {
     VisitExpression(*expression, [&](const Expression& part) {
-      if (part.kind == ExpressionKind::kColumn && analysis.FindSubquery(part.index)) {
-        ++subquery_use_counts_[part.index];
-      }
+      const Subquery* subquery =
+          part.kind == ExpressionKind::kColumn ? analysis.FindSubquery(part.index) : nullptr;
+      if (subquery != nullptr && ++subquery_use_counts_[part.index] == 1)
+        pending_subqueries.push_back(subquery);
     });
   };
   const auto count_in_node = [&](const PlanNode& node) { VisitExpressions(node, count_uses); };
   VisitNodes(statement.root, count_in_node);
   for (const CommonTable& table : statement.common_tables) VisitNodes(table.plan, count_in_node);
-  for (const Subquery& subquery : statement.subqueries) {
+  while (!pending_subqueries.empty()) {
+    const Subquery& subquery = *pending_subqueries.back();
+    pending_subqueries.pop_back();
+    has_lazy_subquery_ |= subquery.is_lazy;
     VisitNodes(subquery.plan, count_in_node);
     if (subquery.value) count_uses(subquery.value);
   }
@@ -47,9 +53,11 @@ PlanBuilder::PlanBuilder(StatementAnalysis& analysis, const Catalog& catalog)
 
 PlanBuilder::~PlanBuilder() = default;
 
-Result<ExecutablePlan> PlanBuilder::BuildStatement() {
+Result<ExecutablePlan> PlanBuilder::BuildStatement(
+    std::span<const uint32_t> initial_table_indexes) {
   BoundStatement& statement = GetAnalysis().GetStatement();
   ExecutablePlan& plan = GetPlan();
+  for (const uint32_t index : initial_table_indexes) PlanSharedTable(index, /*is_initial=*/true);
   is_counting_rows_ = true;
   plan.returns_rows = !statement.output_columns.empty() || !ModifiesTable(statement.root);
   plan.returns_rows &= !std::holds_alternative<BuildIndex>(statement.root.operation);
@@ -273,7 +281,7 @@ Subplan PlanBuilder::BuildCommonTableScan(const CommonTableScan& scan) {
   return MakeLeaf(buffer_scan, scan.columns, Site::kCoordinator);
 }
 
-uint32_t PlanBuilder::PlanSharedTable(uint32_t index) {
+uint32_t PlanBuilder::PlanSharedTable(uint32_t index, bool is_initial) {
   if (table_buffers_.contains(index)) return table_buffers_[index];
   const CommonTable& table = GetAnalysis().GetStatement().common_tables[index];
   const uint32_t buffer = table_buffers_[index] = AddBuffer(table.name);
@@ -288,7 +296,7 @@ uint32_t PlanBuilder::PlanSharedTable(uint32_t index) {
     if (is_modification && table.columns.empty()) return Subplan{.node = BuildEffects(table.plan)};
     return BuildCommonTable(index);
   });
-  if (is_modification) {
+  if (is_modification || is_initial) {
     GetPlan().initial_steps.push_back({.node = std::move(plan.node), .buffer = buffer});
   } else {
     GetPlan().buffers[buffer].producer = std::move(plan.node);

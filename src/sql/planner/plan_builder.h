@@ -26,7 +26,8 @@ class PlanBuilder final : public PlanAssembler {
   PlanBuilder(StatementAnalysis& analysis, const Catalog& catalog);
   ~PlanBuilder() override;
 
-  Result<ExecutablePlan> BuildStatement();
+  // `initial_table_indexes` is the result of ListInitialCommonTables().
+  Result<ExecutablePlan> BuildStatement(std::span<const uint32_t> initial_table_indexes);
   // The result has at least the requested columns.
   Subplan Build(const PlanNode& node, const Request& request);
   // Returns a complete tree for the coordinator, which runs `node` for its effects.
@@ -62,6 +63,8 @@ class PlanBuilder final : public PlanAssembler {
 
  private:
   uint32_t PlanInitialSubquery(const Subquery& subquery) override;
+  std::optional<uint32_t> PlanInitialConditional(const ExpressionPtr& expression,
+                                                 std::span<const ColumnId> input) override;
   void AddSubqueries(Subplan& plan, ExpressionPtr& expression) override;
   // In these, `guard` is true for the rows that evaluate the expression, or is null. A returned
   // expression replaces the given one.
@@ -77,7 +80,8 @@ class PlanBuilder final : public PlanAssembler {
   bool HasPendingApply(const Subplan& plan, const Expression& expression);
   Subplan BuildSubquery(const Subquery& subquery);
 
-  uint32_t PlanSharedTable(uint32_t index);
+  // A table that `is_initial`, or is a modification, becomes an initial step.
+  uint32_t PlanSharedTable(uint32_t index, bool is_initial = false);
   // Returns a buffer that is reset by the innermost Apply that supplies an outer column of the
   // table.
   uint32_t PlanVolatileTable(uint32_t index);
@@ -95,6 +99,8 @@ class PlanBuilder final : public PlanAssembler {
   std::map<ColumnId, ColumnId> row_key_columns_;  // By the first column of the reference.
   std::map<ColumnId, uint32_t> subquery_parameters_;
   std::map<ColumnId, size_t> subquery_use_counts_;
+  std::vector<std::pair<ExpressionPtr, uint32_t>> conditional_parameters_;
+  bool has_lazy_subquery_ = false;
   // By the index in a CommonTableScan.
   std::map<uint32_t, uint32_t> table_buffers_;
   std::map<uint32_t, uint32_t> working_buffers_;

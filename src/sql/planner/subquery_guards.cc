@@ -38,6 +38,28 @@ void PlanBuilder::AddSubqueries(Subplan& plan, ExpressionPtr& expression) {
   if (!subquery_use_counts_.empty()) expression = AddGuardedSubqueries(plan, expression, nullptr);
 }
 
+std::optional<uint32_t> PlanBuilder::PlanInitialConditional(const ExpressionPtr& expression,
+                                                            std::span<const ColumnId> input) {
+  // A kLet supplies the operand of a simple CASE.
+  if (!has_lazy_subquery_ ||
+      (!IsConditional(*expression) && expression->kind != ExpressionKind::kLet) ||
+      expression->Has(Expression::kVolatile | Expression::kAsync | Expression::kUsesLetValue) ||
+      !GetAnalysis().GetReferences(expression).empty()) {
+    return std::nullopt;
+  }
+  if (!HasPendingApply({.node = {.columns = {input.begin(), input.end()}}}, *expression))
+    return std::nullopt;
+  for (const auto& [planned, parameter] : conditional_parameters_) {
+    if (*planned == *expression) return parameter;
+  }
+  const uint32_t parameter =
+      PlanInitialSubquery({.result = AddColumn("conditional", expression->type),
+                           .plan = MakeNode(Values{.rows = {{}}}),
+                           .value = expression});
+  conditional_parameters_.emplace_back(expression, parameter);
+  return parameter;
+}
+
 void PlanBuilder::AddSubquery(Subplan& plan, const Subquery& subquery, const ExpressionPtr& guard) {
   if (plan.HasColumn(subquery.result)) return;
   // An uncorrelated subquery runs before the statement, unless that could be needless.
