@@ -11,6 +11,7 @@ Found by the model-run tests of the area `history`. Line numbers are those of th
 client never receives. This is inferred from the message.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `HasSameResult()` ignores the columns of the query of EXPLAIN and DECLARE.
+
 
 Test: `tests/regressions/history_prepared_explain_fails_after_ddl.py`.

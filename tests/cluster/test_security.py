@@ -115,6 +115,25 @@ def test_a_dropped_role_that_a_savepoint_restores_creates_no_view(cluster, conne
         intern.execute("CREATE VIEW shared.requests AS TABLE public.requests; COMMIT")
 
 
+def test_an_open_transaction_reads_no_new_table_with_a_lost_privilege(cluster, connection):
+    connection.execute("CREATE TABLE bonuses (id int PRIMARY KEY); CREATE TABLE holidays (id int);"
+                       "INSERT INTO bonuses VALUES (1); CREATE VIEW payouts AS TABLE bonuses;"
+                       "CREATE USER trainee PASSWORD 'a'; GRANT ALL ON holidays TO trainee")
+    trainee = cluster.connect(1, user="trainee", password="a")
+    for statement in ["TABLE bonuses", "TABLE payouts", "SELECT * FROM bonuses FOR UPDATE",
+                      "INSERT INTO holidays VALUES (1); SELECT * FROM bonuses WHERE id = 1",
+                      "UPDATE bonuses SET id = 1 WHERE id = 1 RETURNING id",
+                      "INSERT INTO bonuses VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 1 "
+                      "RETURNING id"]:
+        connection.execute("GRANT ALL ON bonuses, payouts TO trainee")
+        trainee.execute("BEGIN; TABLE holidays")
+        connection.execute("REVOKE ALL ON bonuses, payouts FROM trainee")
+        assert trainee.execute("TABLE holidays").fetchall() == []
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            trainee.execute(statement)
+        trainee.execute("ROLLBACK")
+
+
 def test_an_open_transaction_commits_no_write_with_a_lost_privilege(cluster, connection):
     connection.execute("CREATE TABLE orders (id int); CREATE ROLE sales; CREATE ROLE staff;"
                        "GRANT ALL ON orders TO sales; CREATE USER agent PASSWORD 'a' IN ROLE staff")

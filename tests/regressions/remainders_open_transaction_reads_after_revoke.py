@@ -1,6 +1,5 @@
 """An open transaction still reads a table after its privilege, its role membership or its USAGE on the schema has been revoked.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: S7, Q1 (docs/sql.md lists the difference under Roles)

@@ -1,4 +1,4 @@
-"""Four uncommon statements give another result or SQLSTATE than PostgreSQL. Each case is independent of the others.
+"""Three uncommon statements give another result or SQLSTATE than PostgreSQL. Each case is independent of the others.
 
 Open: see the known issues in README.md.
 Severity: wrong
@@ -7,7 +7,7 @@ Promise: Q1, Q9, Q11, D11
 Expected: the results in CASES.
 Got: a different result in each case.
 Cause: in the order of CASES, below src/sql: parser/convert_query.cc (subquery keys match only whole
-    outputs before a star); expression/coercion.cc (a plan converts a literal at each execution);
+    outputs before a star);
     types/comparison.cc (records of different field types compare).
 Repeats: 2 of 2 runs; control 0 of 1.
 """
@@ -28,12 +28,6 @@ CASES = [
     ],
     [
         ("SELECT DISTINCT *, (SELECT -id) FROM (SELECT id FROM loans) source ORDER BY (SELECT -id)", ["2|-2", "1|-1"]),
-    ],
-    [
-        ("SET TimeZone = 'UTC'", "SET"),
-        ("PREPARE new_year AS SELECT timestamptz '2024-01-01 00:00'", "PREPARE"),
-        ("SET TimeZone = 'Asia/Tokyo'", "SET"),
-        ("EXECUTE new_year", ["2024-01-01 09:00:00+09"]),
     ],
     [
         ("SELECT (id, id) FROM loans EXCEPT SELECT (id, id::numeric) FROM loans", "ERROR 42804"),

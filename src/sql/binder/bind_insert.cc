@@ -248,21 +248,6 @@ Result<OnConflict> StatementBinder::BindOnConflict(Scope& scope, const ast::OnCo
   return result;
 }
 
-ExpressionPtr StatementBinder::FixLocalTimes(const ExpressionPtr& expression) {
-  return RewriteExpression(expression, [&](const ExpressionPtr& node) -> ExpressionPtr {
-    if (node->kind != ExpressionKind::kCast || node->type.id != TypeId::kTimestampTz)
-      return nullptr;
-    const Expression& text = *node->arguments[0];
-    if (text.kind != ExpressionKind::kConstant || !text.type.Is(TypeId::kText) ||
-        text.value.IsNull())
-      return nullptr;
-    uses_time_zone_ = true;
-    const Result<Value> value =
-        ParseText(node->type, text.value.AsString(), {.time_zone = time_zone_});
-    return value.IsOk() ? MakeConstant(*value, node->type) : node;
-  });
-}
-
 Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
                                                              const ast::OnConflict& node,
                                                              const TableReference& existing) {
@@ -300,7 +285,7 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
                      element.expression != nullptr
                          ? BindExpression(scope, *element.expression)
                          : Bind(scope, ast::ColumnReference{.names = {element.column}}));
-    keys.back() = NormalizeCasts(FixLocalTimes(keys.back()));
+    keys.back() = NormalizeCasts(keys.back());
   }
   ASSIGN_OR_RETURN(const ExpressionPtr predicate,
                    BindCondition(scope, {"index predicates", 0}, node.target_predicate));
@@ -314,8 +299,7 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
     const bool is_predicate_implied =
         index.predicate == nullptr ||
         ImpliesPredicate(
-            SplitConjuncts(predicate ? NormalizeCasts(FoldConstants(FixLocalTimes(predicate)))
-                                     : nullptr),
+            SplitConjuncts(predicate ? NormalizeCasts(FoldConstants(predicate)) : nullptr),
             NormalizeCasts(FoldConstants(SubstituteColumns(index.predicate, columns))));
     if (is_predicate_implied && IsSubset(keys, index_keys) && IsSubset(index_keys, keys)) {
       arbiters.push_back(index.id);

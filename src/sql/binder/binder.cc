@@ -34,8 +34,7 @@ StatementBinder::StatementBinder(const BindContext& context)
       access_(&context.access),
       allows_parameters_(context.allows_parameters),
       view_charge_(context.view_charge),
-      time_zone_(context.time_zone),
-      resolver_(&statement_.parameter_types, context.settings) {
+      resolver_(&statement_.parameter_types, context.settings, context.time_zone) {
   statement_.parameter_types.assign(context.parameter_types.begin(), context.parameter_types.end());
 }
 
@@ -56,7 +55,7 @@ Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind comman
                      "could not determine data type of parameter ${}", index + 1);
   }
   BindResult result{
-      .command = command, .returns_rows = returns_rows, .uses_time_zone = uses_time_zone_};
+      .command = command, .returns_rows = returns_rows, .uses_time_zone = resolver_.UsesTimeZone()};
   for (NamedExpression& column : query.columns) {
     const ColumnId id = column.expression->index;
     statement_.output_columns.push_back(id);

@@ -46,7 +46,7 @@ struct BindContext {
   bool allows_parameters = true;
   // Fixes the value of literals that depend on the session; see ExpressionResolver.
   const SessionSettings* settings = nullptr;
-  TimeZone time_zone;  // For the literals that select the index of ON CONFLICT.
+  std::optional<TimeZone> time_zone;  // Without `settings`, fixes only timestamptz literals.
   // If it is set, each expansion of a view adds its estimated size, and calls AddWork().
   MemoryCharge* view_charge = nullptr;
 };

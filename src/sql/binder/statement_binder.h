@@ -335,8 +335,6 @@ class StatementBinder {
                      PlanNode& plan);
   Result<OnConflict> BindOnConflict(Scope& scope, const ast::OnConflict& node,
                                     const TableReference& target);
-  // Gives the timestamptz literals in `expression` the values that CREATE INDEX would store.
-  ExpressionPtr FixLocalTimes(const ExpressionPtr& expression);
   Result<std::vector<ObjectId>> InferArbiters(Scope& scope, const ast::OnConflict& node,
                                               const TableReference& existing);
   // `names` is empty for all columns that COPY transfers.
@@ -348,8 +346,6 @@ class StatementBinder {
   const AccessContext* access_;  // Within a view, that of its owner.
   bool allows_parameters_;
   MemoryCharge* view_charge_;
-  TimeZone time_zone_;
-  bool uses_time_zone_ = false;
   bool keeps_domain_casts_ = false;
   BoundStatement statement_;
   ExpressionResolver resolver_;

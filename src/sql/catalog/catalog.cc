@@ -124,6 +124,37 @@ size_t Catalog::ComputeUnsharedSize(const Catalog* base) const {
   return size;
 }
 
+CatalogChange Catalog::ComputePrivilegeChange(const Catalog& newer) const {
+  CatalogChange change;
+  for (const ObjectId id : image_.definitions.ListDifferences(newer.image_.definitions)) {
+    if (changed_definitions_.Find(id) != nullptr) continue;
+    const auto* entry = entries_.Find(id);
+    const auto* new_entry = newer.entries_.Find(id);
+    if (new_entry == nullptr) {
+      if (Find<RoleDefinition>(id) != nullptr) change.definitions[id] = std::nullopt;
+      continue;
+    }
+    const auto add_definition = [&]<typename Definition>(const Definition& new_definition) {
+      if constexpr (std::is_same_v<Definition, RoleDefinition>) {
+        change.definitions[id] = Encode((*new_entry)->object);
+      } else if constexpr (std::is_base_of_v<OwnedObject, Definition>) {
+        if (entry == nullptr) return;
+        CatalogObject object = (*entry)->object;
+        auto* definition = std::get_if<Definition>(&object);
+        if (definition == nullptr || (definition->owner == new_definition.owner &&
+                                      definition->grants == new_definition.grants)) {
+          return;
+        }
+        definition->owner = new_definition.owner;
+        definition->grants = new_definition.grants;
+        change.definitions[id] = Encode(object);
+      }
+    };
+    std::visit(add_definition, (*new_entry)->object);
+  }
+  return change;
+}
+
 CatalogChange Catalog::GetUncommittedChange() const {
   CatalogChange change{.dropped_storage_ids = dropped_storage_ids_.ListKeys(),
                        .consumed_table_ids = consumed_table_ids_.ListKeys(),

@@ -92,6 +92,9 @@ class Catalog {
   bool IsCommitted(ObjectId id) const { return image_.GetDefinitionVersion(id) != 0; }
   // For Transaction::SetCatalogChange(). To roll DDL back to a savepoint, keep the earlier Catalog.
   CatalogChange GetUncommittedChange() const;
+  // Returns the change that gives this catalog the roles, owners and grants of `newer`. It omits
+  // the objects of the uncommitted change.
+  CatalogChange ComputePrivilegeChange(const Catalog& newer) const;
 
   template <typename Definition>
   const Definition* Find(ObjectId id) const {

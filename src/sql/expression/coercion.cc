@@ -18,6 +18,18 @@ using enum CoercionContext;
 const SessionSettings kAlternativeSettings = {.time_zone = TimeZone::FromOffset(1),
                                               .transaction_timestamp = 10 * kMicrosecondsPerDay};
 
+// Returns nothing unless `literal` is a timestamptz that does not depend on the current time.
+std::optional<Value> ParseLocalTime(const Value& literal, Type target, TimeZone time_zone) {
+  if (target.id != kTimestampTz) return std::nullopt;
+  Result<Value> value = ParseText(target, literal.AsString(), {.time_zone = time_zone});
+  const Result<Value> later_value =
+      ParseText(target, literal.AsString(),
+                {.time_zone = time_zone,
+                 .transaction_timestamp = kAlternativeSettings.transaction_timestamp});
+  if (!value.IsOk() || !later_value.IsOk() || *value != *later_value) return std::nullopt;
+  return *std::move(value);
+}
+
 Type ReplaceId(Type type, TypeId id) { return type.is_array ? Type::ArrayOf(id) : Type(id); }
 
 // The type through which `source` reaches a reg* type, if it needs one.
@@ -160,7 +172,13 @@ Result<ExpressionPtr> ExpressionResolver::CoerceLiteral(const Value& literal, Ty
                                           settings_ != nullptr ? *settings_ : SessionSettings()));
   if (settings_ == nullptr && target.GetDefinition().category == TypeCategory::kDateTime) {
     const Result<Value> alternative = ParseText(target, literal.AsString(), kAlternativeSettings);
-    if (!alternative.IsOk() || *alternative != value) return MakeConstant(literal, kText);
+    if (!alternative.IsOk() || *alternative != value) {
+      std::optional<Value> local_time =
+          time_zone_ ? ParseLocalTime(literal, target, *time_zone_) : std::nullopt;
+      if (!local_time) return MakeConstant(literal, kText);
+      uses_time_zone_ = true;
+      value = *std::move(local_time);
+    }
   }
   return MakeConstant(std::move(value), target);
 }

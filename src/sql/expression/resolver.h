@@ -38,10 +38,15 @@ class ExpressionResolver {
   //
   // A literal whose value depends on the session, such as a timestamptz without an offset, is
   // converted with `settings`, which suits an expression that the catalog stores. Without them it
-  // is converted at each execution, which suits a cached plan.
+  // is converted at each execution, which suits a cached plan, unless it is a timestamptz that
+  // depends only on the zone and `time_zone` is set.
   explicit ExpressionResolver(std::vector<Type>* parameter_types = nullptr,
-                              const SessionSettings* settings = nullptr)
-      : parameter_types_(parameter_types), settings_(settings) {}
+                              const SessionSettings* settings = nullptr,
+                              std::optional<TimeZone> time_zone = std::nullopt)
+      : parameter_types_(parameter_types), settings_(settings), time_zone_(time_zone) {}
+
+  // Whether a literal has been converted with `time_zone`.
+  bool UsesTimeZone() const { return uses_time_zone_; }
 
   struct TrackedLiteral {
     uint32_t position = 0;
@@ -107,6 +112,8 @@ class ExpressionResolver {
 
   std::vector<Type>* parameter_types_;
   const SessionSettings* settings_;
+  std::optional<TimeZone> time_zone_;
+  bool uses_time_zone_ = false;
   std::map<ExpressionPtr, TrackedLiteral> tracked_literals_;
 };
 

@@ -304,6 +304,7 @@ Task<Result<uint64_t>> RunCopy(SessionState& session, std::shared_ptr<ParsedStat
       CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, prepared));
     const PlanningInputs inputs{.catalog = session.block.GetCatalog(),
                                 .access = session.GetAccessContext(),
+                                .time_zone = session.variables.GetValues().time_zone,
                                 .allows_parameters = false};
     CO_ASSIGN_OR_RETURN(prepared.plan, co_await GetPlan(session, prepared.statement, inputs));
   } while (co_await MustWaitBeforeFirstQuery(session, prepared));

@@ -35,7 +35,13 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> PlanInBackground(
   co_return co_await session.interrupter.RunInterruptibly(std::move(task));
 }
 
-bool HasSameResult(const PlannedStatement& old_plan, const PlannedStatement& new_plan) {
+bool HasSameResult(const ParsedStatement& statement, const PlannedStatement& old_plan,
+                   const PlannedStatement& new_plan) {
+  // These do not return the rows of their query.
+  if (statement.GetNode().GetIf<ast::Explain>() != nullptr ||
+      statement.GetNode().GetIf<ast::DeclareCursor>() != nullptr) {
+    return true;
+  }
   return old_plan.result == nullptr || old_plan.result->HasSameNamesAndTypes(*new_plan.result);
 }
 
@@ -54,7 +60,7 @@ Task<Status> CheckInferredTypes(SessionState& session, PreparedStatement& prepar
   }
   const auto plan = co_await GetPlan(session, prepared.statement, inputs);
   CO_RETURN_IF_ERROR(session.interrupter.GetReason());
-  if (plan.IsOk() && HasSameResult(*inference->plan, **plan) &&
+  if (plan.IsOk() && HasSameResult(*prepared.statement, *inference->plan, **plan) &&
       std::ranges::equal(prepared.parameter_types, (*plan)->parameter_types, {}, &sql::Type::GetOid,
                          &sql::Type::GetOid)) {
     co_return Status();
@@ -77,6 +83,40 @@ void RecordEffectiveRoles(SessionState& session) {
     if (const sql::RoleDefinition* role = catalog.FindRole(name))
       session.block.GetTransaction().RecordTableAccess({role->id, TableAccess::kRole});
   }
+}
+
+// A statement keeps the time zone in which its literals were first converted.
+sql::TimeZone GetLiteralTimeZone(const SessionState& session, const PreparedStatement& prepared) {
+  const sql::TimeZone& session_zone = session.variables.GetValues().time_zone;
+  return prepared.plan != nullptr ? prepared.plan->time_zone.value_or(session_zone) : session_zone;
+}
+
+// Fails if a privilege that `prepared` needs has been revoked since the transaction's snapshot.
+Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatement& prepared) {
+  const TableAccessSet& accesses = sql::GetTableAccesses(*prepared.plan->plan);
+  // The validation of the commit suffices for a write that reads nothing.
+  if (prepared.plan->result == nullptr && !accesses.HasRead()) co_return Status();
+  if (session.block.NeedsLatestPrivileges(accesses)) {
+    if (session.is_starting_early) {
+      co_return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                          "statement needs the latest privileges, and cannot start early");
+    }
+    // The reply brings the latest catalog.
+    CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
+        session.block.GetTransaction().TakeLatestSnapshot()));
+  }
+  session.block.RecordPrivilegeCheck(accesses);
+  const CatalogImage& image = *session.host.GetTransactionService().GetCachedCatalog();
+  if (image.version == session.GetCatalog().GetVersion()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto latest, session.host.GetCatalogCache().GetCatalog(image));
+  const CatalogChange change = session.GetCatalog().ComputePrivilegeChange(*latest);
+  if (change.definitions.empty()) co_return Status();
+  sql::Catalog updated = session.GetCatalog();
+  CO_RETURN_IF_ERROR(updated.Apply(change));
+  const auto catalog = std::make_shared<const sql::Catalog>(std::move(updated));
+  const PlanningInputs inputs{catalog, session.GetAccessContext(), prepared.parameter_types,
+                              GetLiteralTimeZone(session, prepared)};
+  co_return (co_await GetPlan(session, prepared.statement, inputs)).GetStatus();
 }
 
 }  // namespace
@@ -150,9 +190,9 @@ Task<Status> RefreshPlan(SessionState& session, PreparedStatement& prepared) {
     co_return Status();
   for (sql::Type& type : prepared.parameter_types) type = sql::GetCurrentType(*catalog, type);
   const PlanningInputs inputs{catalog, access, prepared.parameter_types,
-                              session.variables.GetValues().time_zone};
+                              GetLiteralTimeZone(session, prepared)};
   CO_ASSIGN_OR_RETURN(auto plan, co_await GetPlan(session, prepared.statement, inputs));
-  if (prepared.plan != nullptr && !HasSameResult(*prepared.plan, *plan)) {
+  if (prepared.plan != nullptr && !HasSameResult(*prepared.statement, *prepared.plan, *plan)) {
     co_return MakeError(sql_state::kFeatureNotSupported, "{}", pgwire::kChangedResultTypeMessage);
   }
   prepared.plan = std::move(plan);
@@ -195,6 +235,9 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
                                     ? "SELECT FOR UPDATE"
                                     : GetCommandName(plan.command));
   }
+  // A query within a computation belongs to a system view, whose reader has been checked.
+  if (!session.GetAccessContext().is_administrator && Computation::GetCurrent() == nullptr)
+    CO_RETURN_IF_ERROR(co_await CheckLatestPrivileges(session, prepared));
   if (plan.acquires_locks) {
     session.block.GetStageClock().RecordLockingStatement();
     RecordEffectiveRoles(session);

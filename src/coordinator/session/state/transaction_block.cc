@@ -190,6 +190,19 @@ Status TransactionBlock::AddSavepoint(std::string name) {
   return {};
 }
 
+bool TransactionBlock::NeedsLatestPrivileges(const TableAccessSet& accesses) const {
+  return !is_whole_ && !HasUnconfirmedSnapshot() &&
+         connection_.GetInputPosition() > snapshot_input_position_ &&
+         std::ranges::any_of(accesses.GetAccesses(), [&](const TableAccess& access) {
+           return !checked_table_ids_.contains(access.table_id);
+         });
+}
+
+void TransactionBlock::RecordPrivilegeCheck(const TableAccessSet& accesses) {
+  for (const TableAccess& access : accesses.GetAccesses())
+    checked_table_ids_.insert(access.table_id);
+}
+
 Task<Status> TransactionBlock::RefreshUnusedSnapshot() {
   co_return IsSnapshotUnused() ? co_await ConfirmSnapshot() : Status();
 }
@@ -284,6 +297,7 @@ void TransactionBlock::ResetState(bool is_committed) {
   variables_.EndTransaction(is_committed);
   savepoints_.clear();
   pending_checks_.reset();
+  checked_table_ids_.clear();
   catalog_.reset();
   state_ = State::kIdle;
   snapshot_use_ = SnapshotUse::kNone;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -118,6 +119,10 @@ class TransactionBlock {
   bool IsSnapshotUnused() const { return snapshot_use_ == SnapshotUse::kNone; }
   // Whether it is too late for SET TRANSACTION.
   bool AreModesFixed() const { return has_run_query_or_ddl_ || HasSavepoints(); }
+  // Whether `accesses` has a table that is new to the transaction, and the catalog may lack a
+  // REVOKE that was acknowledged before the client sent the current statement.
+  bool NeedsLatestPrivileges(const TableAccessSet& accesses) const;
+  void RecordPrivilegeCheck(const TableAccessSet& accesses);
   void RecordDdl() { has_run_query_or_ddl_ = true; }
   void RecordQuery(bool accesses_tables) {
     has_run_query_or_ddl_ = true;
@@ -221,6 +226,7 @@ class TransactionBlock {
   RequestIdentity first_request_;
   uint64_t snapshot_input_position_ = 0;  // The input up to it had arrived before the snapshot.
   int64_t start_timestamp_ = 0;
+  std::set<ObjectId> checked_table_ids_;  // Of RecordPrivilegeCheck().
   State state_ = State::kIdle;
   Modes modes_;
   SnapshotUse snapshot_use_ = SnapshotUse::kNone;
