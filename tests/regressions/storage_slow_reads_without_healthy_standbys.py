@@ -3,9 +3,10 @@
 Severity: hang
 Trigger: rare fault
 Promise: P5, G4
-Expected: the UPDATE commits, and at most three primaries attempt a handover if every member is slow, or none if a standby is down.
+Expected: the UPDATE commits, after at most two handovers if every member is slow, and after none if a standby is down.
 """
 
+import re
 import time
 
 import storage_support
@@ -27,12 +28,15 @@ def check_update(is_standby_down, is_control):
         for name in [] if is_control else storage_support.DATA_MEMBERS:
             faults.set_rule(name, "read", "*.sst", delay_s=1.5)
         result = storage_support.run_with_retries(url, "UPDATE accounts SET balance = 1 WHERE id = 20000 RETURNING balance", timeout_s=90)
-        # A primary repeats the message while no standby is eligible, so the set has one element for each term.
-        messages = {line.partition("message=")[2] for name in storage_support.DATA_MEMBERS
-                    for line in storage_support.find_log_lines(cluster, name, "slow reads")}
-        summary = f"is_standby_down={is_standby_down}: the UPDATE gave {result!r}; handover attempts: {sorted(messages)}"
+        # A primary logs each attempt, also if no standby is eligible. The last term's attempts failed if its member is still the primary.
+        name_by_term = {int(re.search(r"term (\d+)", line)[1]): name for name in storage_support.DATA_MEMBERS
+                        for line in storage_support.find_log_lines(cluster, name, "slow reads")}
+        handover_count = len(name_by_term)
+        if name_by_term and storage_support.get_node(cluster, name_by_term[max(name_by_term)])["state"] == "primary":
+            handover_count -= 1
+        summary = f"is_standby_down={is_standby_down}: the UPDATE gave {result!r} after {handover_count} handovers"
         print(summary)
-        return [] if result == (1,) and len(messages) <= (0 if is_standby_down else 3) else [summary]
+        return [] if result == (1,) and handover_count <= (0 if is_standby_down else 2) else [summary]
 
 
 def reproduce(is_control):
