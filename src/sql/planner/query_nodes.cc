@@ -352,8 +352,11 @@ Subplan BuildNode(const Limit& operation, const BuildArguments& arguments) {
                                   operation.offset ? operation.offset : absent}};
   const bool is_repeatable =
       CanRunOnDataNode(*limit.limit.count) && CanRunOnDataNode(*limit.limit.offset);
+  // Without a count, an outer LIMIT can still stop early, and the unread rows must stay unlocked.
+  const bool has_limit =
+      operation.count != nullptr || std::holds_alternative<LockRows>(node.children[0].operation);
   Request child_request{.columns = builder.AddReferences(node, request.columns),
-                        .preference = {.has_limit = operation.count != nullptr}};
+                        .preference = {.has_limit = has_limit}};
   if (operation.count && is_repeatable && operation.tie_keys.empty())
     child_request.limit = limit.limit;
   Subplan plan = builder.Build(node.children[0], child_request);
