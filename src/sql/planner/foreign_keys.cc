@@ -157,14 +157,17 @@ void ForeignKeyPlanner::AddIncomingKey(Subplan& plan, const RowChange& change,
 void ForeignKeyPlanner::AddEarlyRemovalCheck(Subplan& plan, const RowChange& change, Step step,
                                              std::vector<ColumnId> values, Conjuncts conditions) {
   for (const ForeignKeyDefinition& other : change.table->incoming_foreign_keys) {
-    if (other.id >= step.key.id || !CanRemoveReferences(other, step.key, step.is_update)) continue;
+    if (!CanRemoveReferences(other, step.key, step.is_update)) continue;
     // The queue must have each row for which `other` acts.
-    if (step.is_update && other.referenced_index_id != step.key.referenced_index_id) return;
-    step.older_keys.push_back(other);
+    if (step.is_update && other.referenced_index_id != step.key.referenced_index_id) {
+      if (other.id < step.key.id) return;
+      continue;
+    }
+    step.removing_keys.push_back(other);
     std::ranges::copy(SelectColumns(*change.old_row, other.referenced_columns),
                       std::back_inserter(values));
   }
-  if (step.older_keys.empty()) return;
+  if (step.removing_keys.empty()) return;
   step.kind = StepKind::kEarlyRemovalCheck;
   Enqueue(plan, std::move(step), values, std::move(conditions));
 }
@@ -226,7 +229,8 @@ void ForeignKeyPlanner::BuildSteps() {
     step.result.is_skipped_if_deferred = step.kind == StepKind::kEarlyRemovalCheck;
     const bool is_removal =
         step.kind == StepKind::kRemovalCheck || step.kind == StepKind::kEarlyRemovalCheck;
-    step.result.is_ordered = is_action || (is_removal && !ChangesReferences(step.GetAction()));
+    step.result.is_ordered = is_action || (is_removal && !ChangesReferences(step.GetAction()) &&
+                                           !FollowsEarlyCheck(step));
     step.result.uses_latest_snapshot = step.kind >= StepKind::kMissingKeyCheck;
     step.result.reads_rows =
         is_action || step.kind == StepKind::kNullCheck || step.result.uses_latest_snapshot;
@@ -262,6 +266,14 @@ void ForeignKeyPlanner::BuildSteps() {
                       result.is_ordered ? step.key.id : 0, step.kind, result.queue_buffer);
   });
   for (Step& step : steps_) builder_.GetPlan().deferred_steps.push_back(std::move(step.result));
+}
+
+bool ForeignKeyPlanner::FollowsEarlyCheck(const Step& step) const {
+  return step.kind == StepKind::kRemovalCheck &&
+         std::ranges::any_of(steps_, [&](const Step& other) {
+           return other.kind == StepKind::kEarlyRemovalCheck && other.key.id == step.key.id &&
+                  other.is_update == step.is_update;
+         });
 }
 
 bool ForeignKeyPlanner::CanChangeQueuedRows(const Step& step) const {
@@ -468,14 +480,15 @@ PlanNode ForeignKeyPlanner::ExcludeRemovedReferences(const Step& step, PlanNode 
     return MakeRow(statement.MakeReferences(columns));
   };
   size_t value_index = step.key.columns.size();
-  for (const ForeignKeyDefinition& older_key : step.older_keys) {
+  for (const ForeignKeyDefinition& removing_key : step.removing_keys) {
     Step acting_row = step;
     for (ColumnId& column : acting_row.columns)
       column = builder_.AddColumn(statement.columns[column].name, statement.columns[column].type);
-    Conjuncts conjuncts = {MakeComparison(Comparison::kLessOrEqual,
-                                          make_key_record(acting_row.columns),
+    const Comparison comparison =
+        removing_key.id < step.key.id ? Comparison::kLessOrEqual : Comparison::kLess;
+    Conjuncts conjuncts = {MakeComparison(comparison, make_key_record(acting_row.columns),
                                           make_key_record(step.columns))};
-    for (const ColumnPosition position : older_key.columns) {
+    for (const ColumnPosition position : removing_key.columns) {
       conjuncts.push_back(
           MakeComparison(Comparison::kEqual, statement.MakeReference(child.columns[position]),
                          statement.MakeReference(acting_row.columns[value_index++])));

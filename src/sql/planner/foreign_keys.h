@@ -39,20 +39,20 @@ class ForeignKeyPlanner {
     kUniqueKeyLock,
     kMissingKeyCheck,  // Of the keys that kReferenceCheck has not found: does a row still have one?
     kRemovalCheck,
-    kEarlyRemovalCheck,  // Of the references that only the action of a later row would remove.
+    kEarlyRemovalCheck,  // Of the references that no action removes earlier in row order.
     kDuplicateCheck
   };
 
   // A queued row has the key's values, followed for an action on update by its new values, and for
   // a reference to a replicated table by the distribution value of the referencing row. For
-  // kEarlyRemovalCheck, the referenced values of each of `older_keys` follow.
+  // kEarlyRemovalCheck, the referenced values of each of `removing_keys` follow.
   struct Step {
     StepKind kind = StepKind::kAction;
     bool is_update = false;  // Of the referenced row.
     ForeignKeyDefinition key;
     std::shared_ptr<const TableDefinition> child;
     std::shared_ptr<const TableDefinition> parent;
-    std::vector<ForeignKeyDefinition> older_keys;  // Their actions can remove references of `key`.
+    std::vector<ForeignKeyDefinition> removing_keys;  // They can remove references of `key`.
     std::vector<ColumnId> columns;
     DeferredStep result;
 
@@ -69,6 +69,8 @@ class ForeignKeyPlanner {
   std::shared_ptr<const TableDefinition> GetTable(ObjectId id, const RowChange& change) const;
   std::vector<ExpressionPtr> MakeNullTests(std::span<const ColumnId> columns, bool is_null) const;
 
+  // Whether `step` is a kRemovalCheck whose kEarlyRemovalCheck enforces the order of the actions.
+  bool FollowsEarlyCheck(const Step& step) const;
   // Whether the referencing rows can change between the queuing of a check and its run.
   bool CanChangeQueuedRows(const Step& step) const;
 
@@ -83,8 +85,8 @@ class ForeignKeyPlanner {
   PhysicalNode BuildAction(const Step& step);
   // For kRemovalCheck, kEarlyRemovalCheck and kMissingKeyCheck.
   PhysicalNode BuildRemovalCheck(const Step& step);
-  // Omits from `references`, a join of the queue with `child`, those that one of step.older_keys
-  // removes for the same queued row, or for one with a lower key.
+  // Omits from `references`, a join of the queue with `child`, those that one of step.removing_keys
+  // removes for a queued row with a lower key or, if it is older than step.key, for the same row.
   PlanNode ExcludeRemovedReferences(const Step& step, PlanNode references,
                                     const TableReference& child);
   std::vector<Assignment> MakeAssignments(const Step& step, const TableReference& child);

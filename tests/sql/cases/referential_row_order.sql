@@ -32,3 +32,35 @@ delete from members where tenant = 1;
 update members set tenant = 12 where tenant = 2;
 delete from members where tenant = 12;
 table messages;
+
+-- The action of a newer key precedes the check of an older key only for later rows.
+create table wallets (id int primary key);
+create table payments (id int primary key, target_id int references wallets deferrable,
+  auditor_id int references wallets on delete restrict, source_id int references wallets on delete cascade);
+insert into wallets select generate_series(1, 3000);
+insert into payments values (1, 2, null, 1), (2, null, 4, 3), (3, 5, null, 6), (4, null, 7, 8), (5, 9, null, 9), (6, 11, null, 12);
+insert into payments select g, g + 1, g + 1, g from generate_series(100, 2999) g;
+delete from wallets where id in (1, 2);
+delete from wallets where id in (3, 4);
+delete from wallets where id in (5, 6);
+delete from wallets where id in (7, 8);
+delete from wallets where id in (9, 10);
+delete from wallets where id in (10, 11);
+delete from wallets where id >= 100;
+begin;
+set constraints all deferred;
+delete from wallets where id in (5, 6, 9);
+commit;
+table payments;
+
+create table authors (tenant int, id int, primary key (tenant, id));
+create table letters (id int primary key, tenant int, sender int, recipient int,
+  foreign key (tenant, recipient) references authors on update restrict,
+  foreign key (tenant, sender) references authors on update cascade on delete set null);
+insert into authors values (1, 1), (1, 2), (2, 1), (2, 2);
+insert into letters values (1, 1, 2, 1), (2, 2, 1, 2);
+update authors set tenant = 11 where tenant = 1;
+delete from authors where tenant = 1;
+update authors set tenant = 12 where tenant = 2;
+delete from authors where tenant = 12;
+table letters;
