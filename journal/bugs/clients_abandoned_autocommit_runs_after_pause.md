@@ -12,7 +12,7 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     only the connections that hold advisory locks, so a request that waited in a socket runs under the next manager session.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: a coordinator that resumes after a pause of over 25 s ends all its sessions with 08006 before their requests can commit. The
+Fix: a coordinator that resumes after a pause of over 25 s ends all its sessions with 57P01 before their requests can commit. The
 cost: idle connections and reports end too.
 
 Test: `tests/regressions/clients_abandoned_autocommit_runs_after_pause.py`.

@@ -143,7 +143,7 @@ Task<> SessionServer::EndSessionsAfterPauses() {
     co_await Sleep(host_.GetLoop(), std::chrono::seconds(1));
     if (host_.GetLoop().GetTime() - start_time < kMaxPause) continue;
     const Error error =
-        MakeError(sql_state::kConnectionFailure,
+        MakeError(sql_state::kAdminShutdown,
                   "terminating connection because the coordinator was paused for over {} s",
                   kMaxPause.count());
     for (const auto& [process_id, session] : sessions_) session->GetState().Terminate(error);

@@ -59,9 +59,13 @@ bool ImplicitLocks::IsAwaited(const Holder& holder) const {
       locks_, [&](const auto& entry) { return entry.second.awaited_holders.contains(&holder); });
 }
 
-bool ImplicitLocks::HasCompetingLock(const GlobalLockRequest& request) const {
+bool ImplicitLocks::HasUngrantedLock() const {
+  return std::ranges::any_of(
+      locks_, [](const auto& entry) { return entry.second.state != LockState::kGranted; });
+}
+
+bool ImplicitLocks::HasConflictingLock(const GlobalLockRequest& request) const {
   return std::ranges::any_of(locks_, [&](const auto& entry) {
-    if (entry.second.state != LockState::kGranted) return true;
     const GlobalLockRequest& other = entry.second.request;
     return AreModesConflicting(request.mode, other.mode) &&
            std::ranges::any_of(request.keys, [&](const GlobalLockKey& key) {

@@ -33,8 +33,9 @@ class ImplicitLocks {
   bool IsBlocked(const Holder& holder, const TableAccessSet& accesses) const;
   // Whether a table lock waits for `holder`.
   bool IsAwaited(const Holder& holder) const;
-  // Whether a known table lock conflicts with `request`, or may await the same writers.
-  bool HasCompetingLock(const GlobalLockRequest& request) const;
+  bool HasUngrantedLock() const;
+  // Whether a known table lock, in any state, conflicts with `request`.
+  bool HasConflictingLock(const GlobalLockRequest& request) const;
   // An upper bound on the version of the last release of a lock with `protects_all_reads` that
   // excluded `access`, or 0.
   SnapshotVersion GetReleaseVersion(const TableAccess& access) const {

@@ -138,10 +138,14 @@ Task<Status> TransactionLocks::WaitForBlockingTableLocks() {
   // Transactions that write one row and then lock a table would abort each other in turn, so
   // this one does not queue for the row again while the others request their tables.
   const TimePoint deadline = cluster_.loop.GetTime() + kMaxTotalBackoff;
+  if (aborted_request_ != nullptr) ++backoff_count_;
   for (const auto request = std::move(aborted_request_); request != nullptr;) {
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % kMaxBackoff.count()));
     const auto is_done = [&] {
-      return !implicit_locks_.HasCompetingLock(*request) || cluster_.loop.GetTime() >= deadline;
+      // After a repeated abort, a lock on another table may await the same writers.
+      const bool has_competitor = implicit_locks_.HasConflictingLock(*request) ||
+                                  (backoff_count_ > 1 && implicit_locks_.HasUngrantedLock());
+      return !has_competitor || cluster_.loop.GetTime() >= deadline;
     };
     if (is_done() || session_lock_client_id_) break;
     const auto timer = cluster_.loop.CreateTimer([this] { context_.progress.NotifyAll(); });

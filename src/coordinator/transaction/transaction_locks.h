@@ -108,6 +108,7 @@ class TransactionLocks {
   std::unique_ptr<TableAccessSet> blocked_accesses_;
   // The table lock that the attempt was requesting when it was aborted.
   std::unique_ptr<GlobalLockRequest> aborted_request_;
+  int backoff_count_ = 0;                         // The attempts that were aborted in that way.
   std::vector<GlobalLockRequest> awaited_locks_;  // During WaitUntil().
 };
 

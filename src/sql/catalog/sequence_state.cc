@@ -90,7 +90,7 @@ Task<> SequenceState::FinishStatement() {
     block.operation.new_position = {block.last_used_value, true};
     block.operation.expected_position = {block.last_reserved_value, true};
     // A failure, or another session's use of the sequence meanwhile, only leaves a gap.
-    std::ignore = co_await run_interruptibly_(service_.UpdateSequence(block.operation));
+    std::ignore = co_await service_.UpdateSequence(block.operation);
   }
 }
 

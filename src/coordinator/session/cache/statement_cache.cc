@@ -113,14 +113,18 @@ std::shared_ptr<const MemoryCharge> ParsedStatement::AcquireMemoryCharge() {
 }
 
 std::shared_ptr<const PlannedStatement> ParsedStatement::FindPlan(const PlanningInputs& inputs) {
-  for (auto plan = plans_.begin(); plan != plans_.end(); ++plan) {
-    if ((*plan)->IsValidFor(inputs.catalog, inputs.access) &&
-        std::ranges::equal((*plan)->declared_types, inputs.declared_types) &&
-        (*plan)->time_zone.value_or(inputs.time_zone) == inputs.time_zone &&
-        (inputs.allows_parameters || (*plan)->parameter_types.empty())) {
-      std::rotate(plans_.begin(), plan, plan + 1);
-      return plans_.front();
-    }
+  const auto is_matching = [&](const std::shared_ptr<const PlannedStatement>& plan) {
+    return plan->IsValidFor(inputs.catalog, inputs.access) &&
+           std::ranges::equal(plan->declared_types, inputs.declared_types) &&
+           plan->time_zone.value_or(inputs.time_zone) == inputs.time_zone &&
+           (inputs.allows_parameters || plan->parameter_types.empty());
+  };
+  if (const auto plan = std::ranges::find_if(plans_, is_matching); plan != plans_.end()) {
+    std::rotate(plans_.begin(), plan, plan + 1);
+    return plans_.front();
+  }
+  for (const auto& reference : uncached_plans_) {
+    if (auto plan = reference.lock(); plan != nullptr && is_matching(plan)) return plan;
   }
   return nullptr;
 }
@@ -129,7 +133,11 @@ void ParsedStatement::StorePlan(std::shared_ptr<const PlannedStatement> plan) {
   std::erase_if(plans_, [](const auto& candidate) { return candidate->catalog.expired(); });
   // The text is not cached, and a script need not keep the plans of the statements that have run.
   if (text_->size() > StatementCache::kMaxTextSize) return;
-  if (plan->memory != nullptr && !plan->memory->IsCacheable()) return;
+  if (plan->memory != nullptr && !plan->memory->IsCacheable()) {
+    if (uncached_plans_.size() == kMaxPlansPerStatement) uncached_plans_.pop_back();
+    uncached_plans_.insert(uncached_plans_.begin(), plan);
+    return;
+  }
   if (plans_.size() == kMaxPlansPerStatement) plans_.pop_back();
   plans_.insert(plans_.begin(), std::move(plan));
 }

@@ -110,7 +110,7 @@ class ParsedStatement {
 
   // Returns null if no stored plan fits `inputs`.
   std::shared_ptr<const PlannedStatement> FindPlan(const PlanningInputs& inputs);
-  // Has no effect if the text or the plan is too large.
+  // Has no effect if the text is too large, and does not keep a large plan allocated.
   void StorePlan(std::shared_ptr<const PlannedStatement> plan);
   // Thread-safe. Requires: the statement has a query or is a COPY, and the caller is a job of
   // stoppable_job.h.
@@ -123,6 +123,8 @@ class ParsedStatement {
   std::weak_ptr<const MemoryCharge> prepared_charge_;  // Only without `memory_charge_`.
   int64_t memory_size_ = 0;                            // Until it is estimated.
   std::vector<std::shared_ptr<const PlannedStatement>> plans_;
+  // Sessions share these while any of them has one prepared.
+  std::vector<std::weak_ptr<const PlannedStatement>> uncached_plans_;
 };
 
 struct ParsedText {
