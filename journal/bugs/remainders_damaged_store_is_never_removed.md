@@ -10,6 +10,7 @@ Found by the model-run tests of the area `remainders`. Line numbers are those of
 - Cause: RocksDbStore::Open() (src/storage/rocksdb_store.cc) removes it only to replace it with the next damaged store.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: once a member is no longer recovering, its store and log hold every committed entry, and a worker removes `store/damaged` and `store/unverified`. That covers a repair
+from the member's own log as well as one from a checkpoint. A rename precedes the removal, so a crash leaves no partial store that a start could move back.
 
 Test: `tests/regressions/remainders_damaged_store_is_never_removed.py`.

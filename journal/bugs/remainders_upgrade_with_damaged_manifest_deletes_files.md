@@ -11,6 +11,8 @@ Found by the model-run tests of the area `remainders`. Line numbers are those of
   RocksDB takes the damaged record for a torn tail, and removes the files that the later records name.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: before RocksDB opens a MANIFEST without a size file, the store's files are hard-linked into `store/unverified`, or copied if the file system has no links. They stay until the
+member has recovered. Parsing the MANIFEST more strictly would not do: a truncated one looks intact, and one with a torn append must open. If all three members have such damage, the group
+still does not serve, but its table files are kept. `StoreFaultTest.DamagedManifestWithoutSizeFileDeletesNoTableFile` restores all rows from the copy.
 
 Test: `tests/regressions/remainders_upgrade_with_damaged_manifest_deletes_files.py`.

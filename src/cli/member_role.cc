@@ -8,6 +8,7 @@
 #include "common/logging.h"
 #include "datanode/data_node.h"
 #include "manager/manager.h"
+#include "runtime/blocking_call.h"
 #include "sql/executor/fragment.h"
 #include "storage/rocksdb_store.h"
 #include "storage/row_cache.h"
@@ -20,6 +21,7 @@ constexpr Duration kMaxBatchIntervalOnOneHost = std::chrono::milliseconds(3);
 constexpr Duration kHandoverPollInterval = std::chrono::milliseconds(10);
 // Without a standby that can take over, waiting longer would only delay the restart.
 constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
+constexpr Duration kRecoveryPollInterval = std::chrono::seconds(1);
 
 KeyValueStoreFactory CreateStoreFactory(NodeEnvironment& environment, size_t cache_size) {
   if (environment.node_id.role == NodeRole::kManager) {
@@ -63,6 +65,8 @@ class MemberRole final : public Role {
                        DataNode::Open(environment_, options, store_factory_, sql::DecodeFragment));
     }
     administration_server_.emplace(environment_, GetLog(), data_node_.get());
+    store_removal_ = RemoveRetainedStoresAfterRecovery();
+    store_removal_.Start();
     return {};
   }
 
@@ -86,6 +90,23 @@ class MemberRole final : public Role {
  private:
   ReplicatedLog& GetLog() const { return manager_ ? manager_->GetLog() : data_node_->GetLog(); }
   std::string_view GetRoleName() const { return cluster::GetRoleName(environment_.node_id.role); }
+
+  // A member that is not recovering has every committed entry in its store or its log.
+  Task<> RemoveRetainedStoresAfterRecovery() {
+    while (GetLog().GetState() == MemberState::kRecovering) {
+      co_await Sleep(environment_.loop, kRecoveryPollInterval);
+    }
+    removal_worker_ = environment_.loop.CreateWorker({.name = "store-removal"});
+    RunBlockingCall(
+        *removal_worker_,
+        [&file_system = environment_.file_system,
+         directory = environment_.data_directory / "store"] {
+          return RemoveRetainedStores(file_system, directory);
+        },
+        [](const Status& status) {
+          if (!status.IsOk()) LogWarning("cannot remove a retained store: {}", status.ToString());
+        });
+  }
 
   Task<> HandOver(Function<void()> done) {
     if (GetLog().GetState() == MemberState::kPrimary) {
@@ -114,6 +135,8 @@ class MemberRole final : public Role {
   std::unique_ptr<DataNode> data_node_;
   std::optional<AdministrationServer> administration_server_;
   Task<> handover_;
+  std::unique_ptr<Worker> removal_worker_;
+  Task<> store_removal_;
 };
 
 }  // namespace

@@ -69,6 +69,12 @@ Result<std::optional<uint64_t>> ReadSizeFile(FileSystem& file_system, const Path
   return contents.synced_size;
 }
 
+// Returns the path that CURRENT names, which is no MANIFEST's if that file is missing or damaged.
+Result<Path> ReadManifestPath(FileSystem& file_system, const Path& directory) {
+  ASSIGN_OR_RETURN(const std::string line, ReadFileOrEmpty(file_system, directory / "CURRENT"));
+  return directory / line.substr(0, line.find('\n'));
+}
+
 }  // namespace
 
 bool IsManifestPath(const Path& path) {
@@ -94,8 +100,7 @@ Status WriteSizeFile(FileSystem& file_system, const Path& manifest_path, uint64_
 }
 
 Status RecoverManifest(FileSystem& file_system, const Path& directory) {
-  ASSIGN_OR_RETURN(const std::string line, ReadFileOrEmpty(file_system, directory / "CURRENT"));
-  const Path path = directory / line.substr(0, line.find('\n'));
+  ASSIGN_OR_RETURN(const Path path, ReadManifestPath(file_system, directory));
   if (!IsManifestPath(path)) {
     ASSIGN_OR_RETURN(const bool has_table_files, HasTableFiles(file_system, directory));
     if (!has_table_files) return {};
@@ -113,6 +118,13 @@ Status RecoverManifest(FileSystem& file_system, const Path& directory) {
   if (manifest.size() == valid_size) return {};
   ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kExisting));
   return file->Truncate(valid_size);
+}
+
+Result<bool> HasManifestWithoutSizeFile(FileSystem& file_system, const Path& directory) {
+  ASSIGN_OR_RETURN(const Path path, ReadManifestPath(file_system, directory));
+  if (!IsManifestPath(path)) return false;
+  ASSIGN_OR_RETURN(const std::optional<uint64_t> synced_size, ReadSizeFile(file_system, path));
+  return !synced_size.has_value();
 }
 
 Result<bool> HasTableFiles(FileSystem& file_system, const Path& directory) {

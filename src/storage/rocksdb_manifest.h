@@ -20,7 +20,8 @@ Status WriteSizeFile(FileSystem& file_system, const Path& manifest_path, uint64_
 // A MANIFEST without a valid size file is left to RocksDB's own checks.
 Status RecoverManifest(FileSystem& file_system, const Path& directory);
 
-// Returns false if `directory` does not exist.
+// Both return false if `directory` does not exist.
+Result<bool> HasManifestWithoutSizeFile(FileSystem& file_system, const Path& directory);
 Result<bool> HasTableFiles(FileSystem& file_system, const Path& directory);
 
 }  // namespace snapshard

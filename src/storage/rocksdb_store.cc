@@ -25,6 +25,10 @@ constexpr std::string_view kIncomingName = "incoming";
 constexpr std::string_view kStagingName = "staging";  // Table files before their ingestion.
 // The last damaged store. It is kept in case no peer has an intact copy.
 constexpr std::string_view kDamagedName = "damaged";
+// The files of a store as they were before RocksDB opened a MANIFEST that has no size file.
+constexpr std::string_view kUnverifiedName = "unverified";
+// One of these two during its creation or removal, which a rename makes atomic.
+constexpr std::string_view kPartialName = "partial";
 // Files in kCurrentName that record a discovery for the next start.
 constexpr std::string_view kDamageMarkerName = "DAMAGED";
 constexpr std::string_view kReadFailureMarkerName = "READ_FAILED";
@@ -35,6 +39,20 @@ using Families = std::vector<rocksdb::ColumnFamilyHandle*>;
 
 rocksdb::ColumnFamilyHandle* GetFamily(const Families& families, Keyspace keyspace) {
   return families[static_cast<size_t>(keyspace)];
+}
+
+Status LinkOrCopyFile(FileSystem& file_system, const Path& source, const Path& target) {
+  std::error_code error;
+  std::filesystem::create_hard_link(source, target, error);
+  if (!error) return {};
+  std::filesystem::copy_file(source, target, error);
+  if (error) {
+    return MakeError(
+        error == std::errc::no_space_on_device ? sql_state::kDiskFull : sql_state::kIoError,
+        "cannot copy {} to {}: {}", source.string(), target.string(), error.message());
+  }
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(target, OpenMode::kExisting));
+  return file->Sync();
 }
 
 class RocksDbBatch final : public WriteBatch {
@@ -129,6 +147,7 @@ class RocksDbStore final : public KeyValueStore {
     RETURN_IF_ERROR(FinishInstallation());
     ASSIGN_OR_RETURN(const bool is_retry, RestoreUnreplacedStore());
     if (is_retry || !HasMarker(kDamageMarkerName)) {
+      RETURN_IF_ERROR(RetainUnverifiedStore());
       const Status status =
           is_retry || HasMarker(kReadFailureMarkerName) ? OpenAndVerify() : OpenDatabase();
       if (!status.HasCode(sql_state::kDataCorrupted)) return status;
@@ -253,6 +272,26 @@ class RocksDbStore final : public KeyValueStore {
     return true;
   }
 
+  // RocksDB can take damage to a MANIFEST for a torn append, and then deletes the table files of
+  // the later records. Without a size file, only replication can tell whether those are needed.
+  Status RetainUnverifiedStore() {
+    ASSIGN_OR_RETURN(const bool is_unverified,
+                     HasManifestWithoutSizeFile(file_system_, database_directory_));
+    ASSIGN_OR_RETURN(const auto directory_names, file_system_.ListDirectory(directory_));
+    if (!is_unverified || std::ranges::count(directory_names, kUnverifiedName) > 0) return {};
+    const Path copy_directory = directory_ / kPartialName;
+    RETURN_IF_ERROR(file_system_.Remove(copy_directory));
+    RETURN_IF_ERROR(file_system_.CreateDirectories(copy_directory));
+    ASSIGN_OR_RETURN(const auto names, file_system_.ListDirectory(database_directory_));
+    for (const std::string& name : names) {
+      RETURN_IF_ERROR(
+          LinkOrCopyFile(file_system_, database_directory_ / name, copy_directory / name));
+    }
+    RETURN_IF_ERROR(file_system_.SyncDirectory(copy_directory));
+    RETURN_IF_ERROR(file_system_.Rename(copy_directory, directory_ / kUnverifiedName));
+    return file_system_.SyncDirectory(directory_);
+  }
+
   Status OpenDatabase() {
     RETURN_IF_ERROR(file_system_.CreateDirectories(database_directory_));
     RETURN_IF_ERROR(RecoverManifest(file_system_, database_directory_));
@@ -360,6 +399,19 @@ KeyValueStoreFactory CreateRocksDbFactory(FileSystem& file_system, RocksDbOption
     RETURN_IF_ERROR(store->Open());
     return store;
   };
+}
+
+Status RemoveRetainedStores(FileSystem& file_system, const Path& directory) {
+  RETURN_IF_ERROR(file_system.Remove(directory / kPartialName));
+  ASSIGN_OR_RETURN(const auto names, file_system.ListDirectory(directory));
+  for (const std::string& name : names) {
+    if (name != kDamagedName && name != kUnverifiedName) continue;
+    LogInfo("removing {}, because the member has recovered", (directory / name).string());
+    RETURN_IF_ERROR(file_system.Rename(directory / name, directory / kPartialName));
+    RETURN_IF_ERROR(file_system.SyncDirectory(directory));
+    RETURN_IF_ERROR(file_system.Remove(directory / kPartialName));
+  }
+  return {};
 }
 
 }  // namespace snapshard

@@ -27,4 +27,8 @@ struct RocksDbOptions {
 // Returns a factory of RocksDB stores. `file_system` must be the operating system's.
 KeyValueStoreFactory CreateRocksDbFactory(FileSystem& file_system, RocksDbOptions options = {});
 
+// Removes the damaged and the unverified copy that the store in `directory` may have retained.
+// Requires: the store and the replicated log together hold every committed entry.
+Status RemoveRetainedStores(FileSystem& file_system, const Path& directory);
+
 }  // namespace snapshard

@@ -90,4 +90,6 @@ def test_a_damaged_first_block_stops_the_member_and_is_repaired(stopped_cluster)
 
     assert count_rows_on_first_member() == row_count
     assert cluster.wait_for_primary(0)["name"] == MEMBERS[0]
-    assert (directories[0] / "store/damaged" / path.name).exists()
+    wait_until(lambda: not (directories[0] / "store/damaged").exists())
+    assert re.search("moving the damaged.*installing a checkpoint.*removing \\S*store/damaged",
+                     cluster.read_log(MEMBERS[0]), re.DOTALL)

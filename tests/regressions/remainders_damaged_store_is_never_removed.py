@@ -1,6 +1,5 @@
 """A member keeps its whole damaged store in store/damaged after it has been repaired, so the disk space is never freed.
 
-Open: see the known issues in README.md.
 Severity: resource leak
 Trigger: rare fault
 Promise: O14 (src/storage/README.md keeps the directory in case no peer has an intact copy)

@@ -1,6 +1,5 @@
 """At the first start after an upgrade, a member with a damaged MANIFEST deletes its newer table files; if all three do, the rows are gone.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare fault
 Promise: O14, G3

@@ -262,6 +262,26 @@ TEST_F(StoreFaultTest, DamagedManifestDeletesNoTableFile) {
   }
 }
 
+TEST_F(StoreFaultTest, DamagedManifestWithoutSizeFileDeletesNoTableFile) {
+  const Path manifest_path = GetManifestPath();
+  const Path copy_directory = faults_.GetPath() / "unverified";
+  std::filesystem::remove(GetSizeFilePath(manifest_path));
+  std::filesystem::resize_file(manifest_path, std::filesystem::file_size(manifest_path) - 1);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    ExpectContentsAfterRestart(earlier_models_.back());
+  }
+
+  std::filesystem::remove_all(manifest_path.parent_path());
+  std::filesystem::copy(copy_directory, manifest_path.parent_path());
+  std::filesystem::copy(faults_.GetDataDirectory() / "saved" / "current" / manifest_path.filename(),
+                        manifest_path, std::filesystem::copy_options::overwrite_existing);
+  CHECK_OK(RemoveRetainedStores(GetSystemFileSystem(), faults_.GetPath()));
+  ExpectContentsAfterRestart(model_);
+  CHECK_OK(RemoveRetainedStores(GetSystemFileSystem(), faults_.GetPath()));
+  ExpectContentsAfterRestart(model_);
+  EXPECT_FALSE(std::filesystem::exists(copy_directory));
+}
+
 TEST_F(StoreFaultTest, ManifestOfSeveralBlocksIsValid) {
   for (auto store = *faults_.Open(); std::filesystem::file_size(GetManifestPath()) < 1 << 20;) {
     const std::string key(random_() % 40'000, 'k');  // The record of a file names its keys.
