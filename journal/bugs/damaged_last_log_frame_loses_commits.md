@@ -10,9 +10,11 @@ Found by a model's reading of `journal/replication-recovery.md`, and then shown 
 Fix: a data group now stops, because the manager [records the index of each committed write](group_with_old_disks_serves_partial_commits.md). The manager group stops if a running
 coordinator or any data group [knows of the lost entries](storage_two_lost_manager_disks_hide_old_commits.md).
 
-One case remains. All managers, the coordinator and the participants' primaries stop before any of them has logged anything after a commit, which takes up to 250 ms, and that frame is then
-damaged on every manager. The commit is then lost as a whole. No recovery rule can detect this. The three members write a frame at the same time, so a power loss can tear all three copies,
-and can leave the same bytes on every disk as the damage does. After that power loss nothing was acknowledged, and the cluster must serve. Only another durable write between the commit and
-its acknowledgement would distinguish the two. It would add a flush to every commit, and the same argument applies to damage that covers both writes, which usually share a sector.
+No other node may know of the managers' last frame, and a power loss can leave the same bytes in it as damage does. So after each frame, and before acknowledging it, a manager
+overwrites and syncs `log/end` with the frame's last position. A log that ends before that position is damaged. One such member is repaired by its peers, and three stop with XX001.
+A torn frame was never recorded there, and a missing or invalid `log/end` is ignored, so no power loss and no directory of an earlier release stops a member. Only damage to both files on
+several managers stays undetected. A marker in the segment would usually share the frame's sector.
 
-Test: `LostStateTest.DataGroupWithThreeDamagedCopiesOfItsLastFrameStops` in `tests/simulation/cluster/lost_state_test.cc`.
+Cost: each frame of the managers' log takes two flushes in sequence instead of one, which delays each commit and each assignment of IDs by one `fdatasync`. It was not measured on a real disk.
+
+Tests: `LostStateTest.DataGroupWithThreeDamagedCopiesOfItsLastFrameStops` and `ManagersWithThreeDamagedCopiesOfTheirLastFrameStop` in `tests/simulation/cluster/lost_state_test.cc`.

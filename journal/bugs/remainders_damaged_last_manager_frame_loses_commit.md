@@ -11,6 +11,6 @@ Found by the model-run tests of the area `remainders`. Line numbers are those of
   decision yet. journal/bugs/damaged_last_log_frame_loses_commits.md explains why only another flush per commit could detect this.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: each manager records the end of its log in a second file before it acknowledges a frame. [The design and its cost](damaged_last_log_frame_loses_commits.md).
 
 Test: `tests/regressions/remainders_damaged_last_manager_frame_loses_commit.py`.

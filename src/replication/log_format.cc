@@ -19,6 +19,7 @@ static_assert(std::endian::native == std::endian::little);
 constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kHeaderSalt = 0x4452'4853'5041'4e53;  // "SNAPSHRD"
 constexpr std::string_view kStateFileName = "state";
+constexpr std::string_view kEndFileName = "end";
 constexpr std::string_view kSegmentSuffix = ".segment";
 
 // Precedes every header and every frame.
@@ -117,6 +118,26 @@ Result<DurableState> LogDirectory::ReadState() const {
 
 Status LogDirectory::WriteState(const DurableState& state) const {
   return ReplaceFile(file_system_, path_ / kStateFileName, EncodeHeader(Encode(state)));
+}
+
+Result<LogPosition> LogDirectory::ReadEndPosition() const {
+  const Path path = path_ / kEndFileName;
+  ASSIGN_OR_RETURN(const std::string contents, ReadWholeFile(file_system_, path));
+  ASSIGN_OR_RETURN(const std::string_view body, DecodeHeader(path, contents));
+  return Decode<LogPosition>(body);
+}
+
+Result<std::unique_ptr<File>> LogDirectory::OpenOrCreateEndFile() const {
+  auto file = file_system_.OpenFile(path_ / kEndFileName, OpenMode::kExisting);
+  if (!file.GetStatus().HasCode(sql_state::kUndefinedFile)) return file;
+  file = file_system_.OpenFile(path_ / kEndFileName, OpenMode::kCreate);
+  RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
+  return file;
+}
+
+Status LogDirectory::WriteEndPosition(File& end_file, LogPosition position) const {
+  RETURN_IF_ERROR(end_file.Write(0, EncodeHeader(Encode(position))));
+  return end_file.Sync();
 }
 
 Result<std::vector<uint64_t>> LogDirectory::ListSegments() const {

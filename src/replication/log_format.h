@@ -53,6 +53,16 @@ class LogDirectory {
   Result<DurableState> ReadState() const;
   Status WriteState(const DurableState& state) const;
 
+  // The end file holds the last position of the last durable frame, which distinguishes damage to
+  // that frame from a torn write. A data group needs none: the manager records its committed
+  // writes.
+  bool NeedsEndFile() const { return node_id_.role == NodeRole::kManager; }
+  // Has the errors of ReadState().
+  Result<LogPosition> ReadEndPosition() const;
+  Result<std::unique_ptr<File>> OpenOrCreateEndFile() const;
+  // Overwrites one sector of `end_file`.
+  Status WriteEndPosition(File& end_file, LogPosition position) const;
+
   Result<std::vector<uint64_t>> ListSegments() const;
   Result<std::unique_ptr<File>> OpenSegment(uint64_t number) const;
   Result<std::string> ReadSegment(uint64_t number) const;

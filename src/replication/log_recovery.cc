@@ -24,7 +24,7 @@ struct LogReplay {
   uint64_t last_frame_number = 0;
   std::string last_frame;
   // A frame is written only after the previous one is durable, so a valid frame after an invalid
-  // one shows damage. An invalid last frame is indistinguishable from a torn write.
+  // one shows damage. Only the end file distinguishes an invalid last frame from a torn write.
   bool is_damaged = false;
   // The highest values in any valid frame, also after damage.
   uint64_t known_frame_number = 0;
@@ -115,6 +115,20 @@ Result<DurableState> ReadStateOrDefault(const LogDirectory& directory) {
   return DurableState{};
 }
 
+// Marks the log as damaged if it lacks a frame that was durable. A missing or damaged end file
+// proves nothing, and is rewritten.
+Status CheckEndPosition(const LogDirectory& directory, LogReplay& replay) {
+  const Result<LogPosition> position = directory.ReadEndPosition();
+  const Status& status = position.GetStatus();
+  if (status.HasCode(sql_state::kUndefinedFile) || status.HasCode(sql_state::kDataCorrupted)) {
+    return {};
+  }
+  RETURN_IF_ERROR(status);
+  replay.is_damaged = replay.is_damaged || *position > replay.known_position;
+  replay.known_position = std::max(replay.known_position, *position);
+  return {};
+}
+
 // After a failed flush, the page cache can hold a clean copy of a frame that the disk lacks.
 Status RewriteLastFrame(const LogDirectory& directory, const LogReplay& replay) {
   ASSIGN_OR_RETURN(auto file, directory.OpenSegment(replay.index.GetLastSegment().number));
@@ -149,6 +163,7 @@ Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOption
   ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, directory.ListSegments());
   LogReplay replay{.durable_index = durable_index, .max_extent_size = options.max_batch_size};
   for (const uint64_t number : numbers) RETURN_IF_ERROR(replay.ReplaySegment(directory, number));
+  RETURN_IF_ERROR(CheckEndPosition(directory, replay));
 
   state.term = std::max(state.term, replay.known_position.term);
   state.required_index = std::max({state.required_index, replay.known_commit_index, required_index,
@@ -181,6 +196,10 @@ Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOption
   if (!replay.index.IsEmpty()) RETURN_IF_ERROR(RewriteLastFrame(directory, replay));
   LogTail tail = BuildTail(replay, numbers, {1, salt, options.initial_segment_size});
   if (!needs_repair) RETURN_IF_ERROR(PrepareLogForAppends(directory, tail));
+  // A crash may have preceded the end file's update, and this incarnation acknowledges the frame.
+  if (tail.end_file != nullptr) {
+    RETURN_IF_ERROR(directory.WriteEndPosition(*tail.end_file, replay.log.GetLast()));
+  }
   return OpenedLog{
       {state, std::move(replay.log), replay.commit_index, lost_position, is_log_intact},
       std::move(tail)};
@@ -193,6 +212,9 @@ Status PrepareLogForAppends(const LogDirectory& directory, LogTail& tail) {
   ASSIGN_OR_RETURN(tail.file, tail.is_segment_new
                                   ? directory.CreateSegment(tail.segment, std::nullopt)
                                   : directory.OpenSegment(tail.segment.number));
+  if (directory.NeedsEndFile()) {
+    ASSIGN_OR_RETURN(tail.end_file, directory.OpenOrCreateEndFile());
+  }
   if (!tail.damage_offset) return {};
   RETURN_IF_ERROR(tail.file->Truncate(*tail.damage_offset));
   return tail.file->Sync();

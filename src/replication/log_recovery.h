@@ -14,7 +14,8 @@ namespace snapshard::replication {
 struct LogTail {
   SegmentIndex index;
   Segment segment;
-  std::unique_ptr<File> file;  // Null before PrepareLogForAppends().
+  std::unique_ptr<File> file;      // Null before PrepareLogForAppends().
+  std::unique_ptr<File> end_file;  // Opened with `file`, if the directory needs one.
   uint64_t next_frame_number = 1;
   // The segments that are no part of the log, in ascending order.
   std::vector<uint64_t> unused_segment_numbers;

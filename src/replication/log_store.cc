@@ -42,7 +42,7 @@ LogStore::LogStore(EventLoop& loop, LogDirectory directory, const ReplicationOpt
 void LogStore::Append(const LogWrite& write, Function<void()> done) {
   append_ = {.frame = EncodeFrame(tail_.next_frame_number++, write),
              .previous_index = write.previous.index,
-             .last_index = write.GetLastIndex(),
+             .last_position = write.GetLastPosition(),
              .done = std::move(done)};
   // Without a spare the current file grows, which is slower than overwriting but never waits.
   if (spare_ && end_offset_ + append_.frame.size() > tail_.segment.file_size) {
@@ -58,14 +58,16 @@ void LogStore::Append(const LogWrite& write, Function<void()> done) {
 Status LogStore::WritePendingFrame() {
   if (tail_.file == nullptr) RETURN_IF_ERROR(PrepareLogForAppends(directory_, tail_));
   SealFrame(append_.frame, tail_.segment.salt);
-  return tail_.file->AppendDurably(end_offset_, append_.frame);
+  RETURN_IF_ERROR(tail_.file->AppendDurably(end_offset_, append_.frame));
+  if (tail_.end_file == nullptr) return {};
+  return directory_.WriteEndPosition(*tail_.end_file, append_.last_position);
 }
 
 void LogStore::FinishAppend() {
   PendingAppend append = std::move(append_);
   if (!CheckStatus(append.status)) return;
   tail_.index.AddFrame(tail_.segment, end_offset_, append.frame.size(), append.previous_index,
-                       append.last_index);
+                       append.last_position.index);
   end_offset_ += append.frame.size();
   if (!spare_ && !is_preparing_spare_ && end_offset_ > tail_.segment.file_size / 2) {
     PrepareSpareSegment();

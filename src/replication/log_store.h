@@ -39,7 +39,7 @@ class LogStore {
   struct PendingAppend {
     std::string frame;
     LogIndex previous_index = 0;
-    LogIndex last_index = 0;
+    LogPosition last_position;
     Function<void()> done;
     Status status;
   };

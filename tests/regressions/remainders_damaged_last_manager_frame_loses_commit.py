@@ -1,6 +1,5 @@
 """If all nodes stop just after a commit, and its log frame is then damaged on all three managers, the cluster serves without that commit.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare fault
 Promise: G1, G3, O14
