@@ -11,6 +11,7 @@ Found by the model-run tests of the area `remainders`. Line numbers are those of
   the entries that it applies while a Save() hangs, nor stops the node.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a manager whose save is stalled, and that has applied 32 MiB since the save began, acknowledges no further entries, like a data node with a backlog. If it is the primary, it hands over.
+A member that is elected in that condition reports its flushes again, since it could otherwise never be promoted. The cost: if the stores of two managers hang for that long, the group waits.
 
 Test: `tests/regressions/remainders_hung_manager_store_retains_log.py`.

@@ -11,6 +11,13 @@ Found by the model-run tests of the area `remainders`. Line numbers are those of
   coordinator knows no later version. In tools_old_manager_copy_reissues_ids, the data nodes start together with the managers.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a manager primary opens no session and gives no snapshot until other nodes have confirmed its state: a coordinator that an earlier primary has served, or the primaries of all data
+groups. It waits for a missing group only until 2 s after the first group's heartbeat, because the cluster must serve while a group is down. A failover with running coordinators costs
+nothing. A restart of all nodes with a group down takes 2 s longer, and without any data group, even `SELECT 1` waits.
+
+One case remains. If only the groups that are down have logged the lost commits, the managers serve until one of those groups returns. The running nodes are then in the same state as
+in an intact cluster with those groups down, which must serve.
+
+`LostStateTest.ManagersWithOldDisksServeNothingBeforeTheyStop` and `RestartedClusterServesWhileADataGroupIsDown` cover two groups.
 
 Test: `tests/regressions/remainders_old_managers_serve_before_data_nodes_start.py`.

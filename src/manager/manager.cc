@@ -5,6 +5,8 @@
 namespace snapshard {
 namespace {
 
+constexpr size_t kMaxSaveBacklogSize = size_t{32} << 20;
+
 std::vector<manager::Command> DecodeStep(std::string_view payload) {
   std::vector<manager::Command> commands;
   Decoder decoder(payload);
@@ -52,11 +54,22 @@ void Manager::AcceptLink(Service service, std::unique_ptr<Link> link) {
 void Manager::Tick() {
   tick_timer_->Start(manager::kTickInterval);
   metrics_.Update(GetState(), environment_.loop.GetTime());
+  if (primary_ != nullptr && HasSaveBacklog()) log_->TransferPrimary(std::nullopt);
   if (primary_ != nullptr) return primary_->Tick();
   redirect_reporter_.SendReport(log_->GetPrimaryIndex());
 }
 
+bool Manager::HasSaveBacklog() const {
+  return save_backlog_size_ > kMaxSaveBacklogSize && IsStalled();
+}
+
+// An elected member must report its flush to be promoted, and only then hands over.
+bool Manager::IsBacklogged() const {
+  return HasSaveBacklog() && log_->GetPrimaryIndex() != environment_.node_id.index;
+}
+
 void Manager::Apply(LogIndex index, std::string_view payload) {
+  save_backlog_size_ = store_->IsSaving() ? save_backlog_size_ + payload.size() : 0;
   auto commands = primary_ != nullptr ? primary_->TakeProposedCommands(index) : std::nullopt;
   if (!commands) commands = DecodeStep(payload);
   const auto opened_session_ids = store_->ApplyStep(index, *commands);

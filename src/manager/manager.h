@@ -30,10 +30,13 @@ class Manager final : private ReplicatedStateMachine {
 
   void AcceptLink(Service service, std::unique_ptr<Link> link);
   void Tick();
+  // Whether a stalled save prevents the truncation of a log that has grown far beyond it.
+  bool HasSaveBacklog() const;
 
   void Apply(LogIndex index, std::string_view payload) override;
   void HandlePromotion(Term term) override;
   void HandleDemotion() override;
+  bool IsBacklogged() const override;
   bool IsStalled() const override { return store_->GetStallTime() >= kStandbyStallTime; }
   LogIndex GetDurableIndex() const override { return store_->GetDurableIndex(); }
   void RequestFlush() override { store_->RequestFlush(); }
@@ -43,6 +46,7 @@ class Manager final : private ReplicatedStateMachine {
   NodeEnvironment& environment_;
   const uint64_t retained_outcome_count_;
   std::unique_ptr<manager::ManagerStore> store_;
+  size_t save_backlog_size_ = 0;  // The bytes that were applied during the running save.
   std::unique_ptr<ReplicatedLog> log_;
   std::unique_ptr<manager::ManagerPrimary> primary_;  // Null on a standby.
   std::optional<manager::Witness> witness_;

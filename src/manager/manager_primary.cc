@@ -14,6 +14,9 @@ using session_protocol::ReportRedirectedNodes;
 using session_protocol::SubmitBatch;
 
 constexpr Duration kKeepAliveInterval = std::chrono::milliseconds(500);
+// How long the other groups are awaited after the first has confirmed the state. It exceeds the
+// election timeout, so only a group that is down misses it.
+constexpr Duration kConfirmationTimeout = std::chrono::seconds(2);
 constexpr size_t kStepSizeThreshold = size_t{1} << 20;
 static_assert(kStepSizeThreshold + session_protocol::kMaxRequestSize <= kMaxLogEntrySize);
 
@@ -46,6 +49,7 @@ class ManagerPrimary::Connection final : public LinkHandler {
   const std::unique_ptr<Link> link;
   SessionId session_id = 0;
   int pending_request_count = 0;
+  std::optional<OpenSession> deferred_open_request;  // Until the state is confirmed.
   SnapshotVersion sent_version = 0;
   bool has_sent_history_id = false;
   bool has_history_mismatch = false;  // The peer knows a state that this primary lacks.
@@ -117,9 +121,29 @@ Status ManagerPrimary::HandleSessionRequest(Connection& connection, std::string_
 }
 
 Status ManagerPrimary::Handle(Connection& connection, const OpenSession& request) {
+  if (!is_state_confirmed_) {
+    connection.deferred_open_request = request;
+    return {};
+  }
   ++connection.pending_request_count;
   AddCommand(request, {connection.id, request});
   return {};
+}
+
+void ManagerPrimary::RecordGroupConfirmation(GroupId group) {
+  if (is_state_confirmed_) return;
+  if (!confirmation_deadline_) confirmation_deadline_ = last_tick_time_ + kConfirmationTimeout;
+  confirming_groups_.insert(group);
+  if (confirming_groups_.size() == environment_.group_count) ConfirmState();
+}
+
+void ManagerPrimary::ConfirmState() {
+  if (std::exchange(is_state_confirmed_, true)) return;
+  for (const auto& [id, connection] : connections_) {
+    if (const auto request = std::exchange(connection->deferred_open_request, std::nullopt)) {
+      CHECK_OK(Handle(*connection, *request));
+    }
+  }
 }
 
 Status ManagerPrimary::Handle(Connection& connection, const ReportRedirectedNodes& report) {
@@ -137,6 +161,8 @@ Status ManagerPrimary::Handle(Connection& connection, session_protocol::KeepSess
 Status ManagerPrimary::Handle(Connection& connection, session_protocol::CheckHistory request) {
   if (!CheckPosition(connection.link->GetPeer(), request.position)) {
     ReportHistoryMismatch(connection, {connection.id, request});
+  } else if (request.position.history_id != 0) {
+    ConfirmState();
   }
   return {};
 }
@@ -162,9 +188,9 @@ void ManagerPrimary::AddHistoryId(Connection& connection,
 }
 
 Status ManagerPrimary::Handle(Connection& connection, session_protocol::ReadSnapshot request) {
-  if (!IsHistoryIdApplied()) {
+  if (!IsHistoryIdApplied() || !is_state_confirmed_) {
     return MakeError(sql_state::kObjectNotInPrerequisiteState,
-                     "snapshot read before the primary's first step");
+                     "snapshot read before the primary's first step or confirmation");
   }
   RETURN_IF_ERROR(CheckKnownVersion(request.known_version, store_.GetState()));
   connection.sent_version = std::max(connection.sent_version, request.known_version);
@@ -211,6 +237,8 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
     ReportHistoryMismatch(connection, {connection.id, std::move(heartbeat)});
     return {};
   }
+  // A standby, which sends term 0, may not have applied its group's log.
+  if (heartbeat.term != 0) RecordGroupConfirmation(peer.group);
   SnapshotVersion& dropped_through_version = dropped_through_versions_[peer.group];
   dropped_through_version = std::max(dropped_through_version, heartbeat.dropped_through_version);
   outcome_retention_.RecordHeartbeat(peer.group, heartbeat, store_.GetState());
@@ -344,6 +372,7 @@ void ManagerPrimary::KeepConnectionAlive(Connection& connection) {
 void ManagerPrimary::Tick() {
   const TimePoint now = environment_.loop.GetTime();
   failure_detector_.RecordTickDelay(now - std::exchange(last_tick_time_, now));
+  if (confirmation_deadline_ && now >= *confirmation_deadline_) ConfirmState();
   for (const auto& [id, connection] : connections_) KeepConnectionAlive(*connection);
   const ManagerState& state = store_.GetState();
   for (const Command& command : failure_detector_.Tick(state)) {

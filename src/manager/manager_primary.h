@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <variant>
@@ -67,6 +68,10 @@ class ManagerPrimary {
   bool CheckPosition(NodeId peer, HistoryPosition position);
   // Answers after a further commit, because a deposed primary also lacks later states.
   void ReportHistoryMismatch(Connection& connection, PendingRequest request);
+  // The applied state includes all that the primary of `group` knows.
+  void RecordGroupConfirmation(GroupId group);
+  // Starts serving coordinators.
+  void ConfirmState();
   // No reply leaves before this holds.
   bool IsHistoryIdApplied() const { return store_.GetState().GetHistoryId() == history_id_; }
   void AddHistoryId(Connection& connection, session_protocol::StateUpdate& update) const;
@@ -88,6 +93,10 @@ class ManagerPrimary {
   ReplicatedLog& log_;
   ManagerStore& store_;
   const HistoryId history_id_ = environment_.loop.GenerateRandom() | 1;
+  // No coordinator is served before this holds. A new cluster has nothing to confirm.
+  bool is_state_confirmed_ = store_.GetState().GetRoutesVersion() == 0;
+  std::set<GroupId> confirming_groups_;
+  std::optional<TimePoint> confirmation_deadline_;
   FailureDetector failure_detector_;
   TimePoint last_tick_time_ = environment_.loop.GetTime();
   OutcomeRetention outcome_retention_;

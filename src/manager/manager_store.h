@@ -31,6 +31,7 @@ class ManagerStore {
   // Never waits for the disk. Instead it returns nothing, and reads the outcome for a later call.
   Result<std::optional<TransactionOutcome>> FindOutcome(TransactionId transaction_id);
   bool IsLoadingOutcomes() const { return !loading_ids_.empty(); }
+  bool IsSaving() const { return running_save_count_ > 0; }
   Duration GetStallTime() const { return worker_->GetStallTime(); }
 
   // Returns StepResult::opened_session_ids.

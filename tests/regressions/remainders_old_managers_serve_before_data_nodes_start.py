@@ -1,6 +1,5 @@
 """Managers whose three directories come from an old copy reissue transaction IDs until a data node starts.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: operator action
 Promise: P4, G1, G3 (docs/operations.md says that they exit "once another node shows them a later state")

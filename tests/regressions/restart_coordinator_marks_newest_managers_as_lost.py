@@ -18,20 +18,14 @@ import storage_support
 import support
 
 
-def replace_manager_directories(cluster, saved_suffix, restored_suffix):
-    for name in storage_support.MANAGERS:
-        storage_support.kill_node(cluster, name)
-        directory = storage_support.get_data_directory(cluster, name)
-        directory.rename(directory.with_suffix(saved_suffix))
-        directory.with_suffix(restored_suffix).rename(directory)
-
-
 def reproduce(is_control):
     with support.start_cluster(group_count=1, coordinator_count=1, event_loop_count=1) as cluster:
         url = cluster.urls[0]
         storage_support.run_with_retries(url, "CREATE TABLE accounts (id int PRIMARY KEY, email text)")
         cluster.run_command("down")
-        for name in storage_support.MANAGERS:
+        # The managers serve only after a data group has confirmed their state, so it starts on old copies too.
+        members = storage_support.MANAGERS + storage_support.DATA_MEMBERS
+        for name in members:
             directory = storage_support.get_data_directory(cluster, name)
             shutil.copytree(directory, directory.with_suffix(".old"))
         cluster.run_command("up")
@@ -39,10 +33,10 @@ def reproduce(is_control):
         time.sleep(2)
         cluster.run_command("down")
 
-        replace_manager_directories(cluster, saved_suffix=".newest", restored_suffix=".old")
-        for name in storage_support.MANAGERS + ["coordinator-0"]:
-            cluster.run_command("start", name)
+        storage_support.replace_directories(cluster, members, saved_suffix=".newest", restored_suffix=".old")
+        storage_support.start_stopped_nodes(cluster)
         storage_support.run_with_retries(url, "SELECT 1")
+        storage_support.replace_directories(cluster, storage_support.DATA_MEMBERS, saved_suffix=".old", restored_suffix=".newest")
         with support.connect(url) as connection:
             for _ in range(1000):
                 connection.execute("SELECT 1")
@@ -50,7 +44,7 @@ def reproduce(is_control):
         if not support.wait_until(lambda: cluster.get_nodes(role="manager", pid=None), timeout_s=10):
             raise RuntimeError("the managers have not detected their old directories")
         time.sleep(1)
-        replace_manager_directories(cluster, saved_suffix=".old", restored_suffix=".newest")
+        storage_support.replace_directories(cluster, storage_support.MANAGERS, saved_suffix=".old", restored_suffix=".newest")
         if is_control:
             storage_support.kill_node(cluster, "coordinator-0")
         storage_support.start_stopped_nodes(cluster)

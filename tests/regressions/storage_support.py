@@ -185,6 +185,14 @@ def kill_node(cluster, name, empties_directory=False):
         shutil.rmtree(node["data_dir"])
 
 
+def replace_directories(cluster, names, saved_suffix, restored_suffix):
+    for name in names:
+        kill_node(cluster, name)
+        directory = get_data_directory(cluster, name)
+        directory.rename(directory.with_suffix(saved_suffix))
+        directory.with_suffix(restored_suffix).rename(directory)
+
+
 def wait_for_state(cluster, name, states, timeout_s=30):
     return support.wait_until(lambda: get_node(cluster, name)["state"] in states, timeout_s)
 

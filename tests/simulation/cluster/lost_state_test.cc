@@ -45,6 +45,12 @@ class LostStateTest : public testing::Test {
     }
   }
 
+  void StartDataGroup(GroupId group) {
+    for (uint16_t index = 0; index < kMemberCount; ++index) {
+      CHECK_OK(cluster_.GetNode({NodeRole::kData, group, index}).Start());
+    }
+  }
+
   void RestartWithOldDisks(NodeRole role) {
     KillNodes(role);
     for (SimulatedNode* node : GetMembers(role)) {
@@ -57,6 +63,28 @@ class LostStateTest : public testing::Test {
     KillNodes(NodeRole::kData);
     for (const int index : {0, 1}) GetMembers(NodeRole::kData)[index]->GetDisk().Erase();
     StartNodes(NodeRole::kData);
+  }
+
+  // Runs the data nodes until the managers serve, which is before any inherited session expires.
+  void ConfirmManagerState() {
+    StartNodes(NodeRole::kData);
+    simulation_.RunFor(1s);
+    KillNodes(NodeRole::kData);
+  }
+
+  void SwapDataDisksWithOldImages() {
+    for (SimulatedNode& node : simulation_.GetNodes()) {
+      if (node.GetId().role != NodeRole::kData) continue;
+      SimulatedDisk& disk = node.GetDisk();
+      disk.RestoreImage(std::exchange(old_images_[node.GetId()], disk.CreateImage()));
+    }
+  }
+
+  static void DamageLastFrame(SimulatedNode& node) {
+    const Path path = "/data/log/000000000001.segment";
+    const std::string contents = node.GetDisk().ReadFile(path);
+    const std::string salt = contents.substr(replication::kSegmentHeaderSize, sizeof(uint64_t));
+    node.GetDisk().DamageFile(path, contents.rfind(salt) + salt.size());
   }
 
   // Each election lengthens the log, which must not hide the loss.
@@ -87,15 +115,46 @@ TEST_F(LostStateTest, DataGroupWithThreeOldDisksStops) {
 TEST_F(LostStateTest, DataGroupWithThreeDamagedCopiesOfItsLastFrameStops) {
   CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
   for (SimulatedNode& node : simulation_.GetNodes()) node.Kill();
-  for (SimulatedNode* node : GetMembers(NodeRole::kData)) {
-    const Path path = "/data/log/000000000001.segment";
-    const std::string contents = node->GetDisk().ReadFile(path);
-    const std::string salt = contents.substr(replication::kSegmentHeaderSize, sizeof(uint64_t));
-    node->GetDisk().DamageFile(path, contents.rfind(salt) + salt.size());
-  }
+  for (SimulatedNode* node : GetMembers(NodeRole::kData)) DamageLastFrame(*node);
   StartNodes(NodeRole::kManager);
   StartNodes(NodeRole::kCoordinator);
   ExpectStopAfterEachStart(NodeRole::kData);
+}
+
+TEST_F(LostStateTest, ManagersWithThreeDamagedCopiesOfTheirLastFrameStop) {
+  CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
+  for (SimulatedNode& node : simulation_.GetNodes()) node.Kill();
+  for (SimulatedNode* node : GetMembers(NodeRole::kManager)) DamageLastFrame(*node);
+  ExpectStopAfterEachStart(NodeRole::kManager);
+}
+
+// Group 1 has no evidence of the loss, and is the first to report.
+TEST_F(LostStateTest, ManagersWithOldDisksServeNothingBeforeTheyStop) {
+  RecordedTransaction& transaction = cluster_.Begin(0);
+  CHECK_OK(cluster_.Run(0, transaction.Execute({{OperationType::kAdd, {0, 0}, 5}})));
+  CHECK_OK(cluster_.Run(0, transaction.Commit()));
+  simulation_.RunFor(1s);
+  for (SimulatedNode& node : simulation_.GetNodes()) node.Kill();
+  RestartWithOldDisks(NodeRole::kManager);
+  StartNodes(NodeRole::kCoordinator);
+  Coordinator& coordinator = cluster_.GetCoordinator(0);
+  const Future begin_result = coordinator.Start(coordinator.CreateTransaction().Begin());
+  simulation_.RunFor(3s);
+  StartDataGroup(1);
+  simulation_.RunFor(1500ms);
+  StartDataGroup(0);
+  ExpectStopAfterEachStart(NodeRole::kManager);
+  EXPECT_FALSE(cluster_.Await(begin_result).IsOk());
+}
+
+TEST_F(LostStateTest, RestartedClusterServesWhileADataGroupIsDown) {
+  for (SimulatedNode& node : simulation_.GetNodes()) node.Kill();
+  StartNodes(NodeRole::kManager);
+  StartNodes(NodeRole::kCoordinator);
+  StartDataGroup(1);
+  RecordedTransaction& transaction = cluster_.Begin(0);
+  CHECK_OK(cluster_.Run(0, transaction.Execute({{OperationType::kAdd, {1, 0}, 5}})));
+  EXPECT_TRUE(cluster_.Run(0, transaction.Commit()).IsOk());
 }
 
 TEST_F(LostStateTest, ManagersWithOldDisksStopIfACoordinatorKnowsALaterVersion) {
@@ -111,6 +170,9 @@ TEST_F(LostStateTest, ManagersWithOldDisksStopEvenIfTheirVersionHasCaughtUp) {
   KillNodes(NodeRole::kData);
   KillNodes(NodeRole::kCoordinator);
   RestartWithOldDisks(NodeRole::kManager);
+  SwapDataDisksWithOldImages();
+  ConfirmManagerState();
+  SwapDataDisksWithOldImages();
   StartNodes(NodeRole::kCoordinator);
   for (int count = 0; count < 50; ++count) {
     CHECK_OK(cluster_.Run(0, cluster_.Begin(0).Commit()));
@@ -173,6 +235,7 @@ TEST_F(LostStateTest, CleanupHorizonOfAnotherHistoryDoesNotStopTheManagers) {
     old_images_[node.GetId()] = node.GetDisk().CreateImage();
   }
   StartNodes(NodeRole::kManager);
+  ConfirmManagerState();
   StartNodes(NodeRole::kCoordinator);
   for (int count = 0; count < 50; ++count) {
     CHECK_OK(cluster_.Run(0, cluster_.Begin(0).Commit()));

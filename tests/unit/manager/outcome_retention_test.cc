@@ -107,6 +107,8 @@ TEST_F(OutcomeRetentionTest, ForgetsAllButTheLatestOutcomesOnEveryMember) {
   EXPECT_EQ(SendHeartbeat(0, {.term = 1}).xmin, kXmax);
   for (const GroupId group : {0, 1}) ReportDecisions(group, 1, kXmax);
   for (int failover_count = 0; failover_count < 2; ++failover_count) {
+    // These confirm a new primary's state, and report no decisions.
+    for (const GroupId group : {0, 1}) SendHeartbeat(group, {.term = 1});
     EXPECT_EQ(QueryOutcome(kCommittedId), TransactionOutcome::kForgotten);
     EXPECT_EQ(QueryOutcome(kXmax - kRetainedOutcomeCount - 1), TransactionOutcome::kForgotten);
     EXPECT_EQ(QueryOutcome(kXmax - kRetainedOutcomeCount), TransactionOutcome::kAborted);
