@@ -250,6 +250,9 @@ async def run_report(client):
         while not client.recorder.is_stopping() and "abort_time" not in record:
             for read_accounts in (aggregate_accounts, stream_accounts):
                 record["results"].append(await read_accounts(client))
+        # On a slow machine, the only pass can start both reads before the first transfer commits.
+        if "abort_time" not in record:
+            record["results"].append(await aggregate_accounts(client))
 
     await client.run_transaction("report", True, read_repeatedly, results=[])
 
