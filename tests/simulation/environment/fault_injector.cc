@@ -239,7 +239,7 @@ void FaultInjector::TransferPrimary(SimulatedNode& node) {
 
 void FaultInjector::JumpClocks(SimulatedNode& node) {
   if (!node.IsRunning()) return;
-  node.JumpClock(random_.IsOneIn(4) ? std::chrono::hours(1) : GenerateDuration());
+  node.GetLoop().JumpClock(random_.IsOneIn(4) ? std::chrono::hours(1) : GenerateDuration());
   node.GetLoop().JumpWallClock(random_.GenerateDuration({}, std::chrono::days(2)) -
                                std::chrono::days(1));
 }

@@ -12,7 +12,6 @@
 //
 // A test may call a node's objects directly, between runs or from a scheduled event.
 
-#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <deque>
@@ -75,12 +74,7 @@ class SimulatedNode {
   // These require IsRunning().
   NodeEnvironment& GetEnvironment() { return instance_->environment; }
   SimulatedLoop& GetLoop() { return instance_->loop; }
-  void JumpClock(Duration step) {
-    GetLoop().JumpClock(step);
-    max_clock_jump_ = std::max(max_clock_jump_, step);
-  }
 
-  Duration GetMaxClockJump() const { return max_clock_jump_; }
   NodeId GetId() const { return host_.node_id; }
   SimulatedDisk& GetDisk() { return disk_; }
   Host& GetHost() { return host_; }
@@ -103,7 +97,6 @@ class SimulatedNode {
   SimulatedDisk disk_;
   std::shared_ptr<Instance> instance_;
   Status stop_reason_;
-  Duration max_clock_jump_{};
 };
 
 class Simulation {

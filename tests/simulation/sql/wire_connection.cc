@@ -177,14 +177,10 @@ void WireConnection::HandleMessage(const pgwire::Message& message, Response& res
 
 void WireConnection::HandleError(std::string_view body, Response& response) {
   const Status error = pgclient::ParseErrorResponse(body);
-  // A coordinator ends its sessions after a pause of 25 s, which only a clock jump simulates.
-  const bool follows_long_pause =
-      error.HasCode(sql_state::kConnectionFailure) &&
-      cluster_.GetNode(coordinator_id_).GetMaxClockJump() >= std::chrono::seconds(25);
   if (body.starts_with("SERROR") && response.error.IsOk()) {
     response.error = error;
   } else if (!body.starts_with("SFATAL") ||
-             !(follows_long_pause || error.HasCode(sql_state::kAdminShutdown) ||
+             !(error.HasCode(sql_state::kAdminShutdown) ||
                error.HasCode(sql_state::kIdleInTransactionSessionTimeout))) {
     history_.violations.push_back(fmt::format("a second or fatal error: {}", error.ToString()));
   }
