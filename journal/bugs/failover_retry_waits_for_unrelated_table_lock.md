@@ -13,4 +13,6 @@ that is not granted yet, so WaitForBlockingTableLocks() waits for all of kMaxTot
 
 Fix: a retry waits for the locks of other tables only after its second abort. The bug was in no release.
 
+Still open: after a second abort the wait remains. One pair of a tester's run took 8.7 s.
+
 Test: `tests/regressions/failover_retry_waits_for_unrelated_table_lock.py`.

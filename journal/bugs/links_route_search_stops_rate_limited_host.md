@@ -16,4 +16,6 @@ Fix: all channels of a loop share three forwarders for 2 s, and the other probes
 many channels stall together and few hosts can forward, finding one can take longer. `RoutingTest.StalledChannelsOpenFewConnections` counts the
 connections without depending on timing.
 
+Still open: with this fix, one run on a loaded machine had no commit for 21 s, and 22 session expiries. That cause is unknown.
+
 Test: `tests/regressions/links_route_search_stops_rate_limited_host.py`.

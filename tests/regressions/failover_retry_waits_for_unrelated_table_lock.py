@@ -1,5 +1,6 @@
 """The retry of a transaction that locks one table waits 5 s if DDL on an unrelated table waits for an idle writer.
 
+Open: see the known issues in README.md.
 Severity: delay (regression)
 Trigger: plain use
 Promise: G16, G29
