@@ -12,8 +12,9 @@ Found by the model-run tests of the area `queries`. Line numbers are those of th
     (src/sql/planner/plan_builder.cc), and the later lock skips the row that it has deleted.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: a locking WITH query that is read before a modification of the same table is an initial step too, unless the modification
-reads it. It then locks all of its rows. A locking subquery in FROM still runs after the modification.
-
+Fix: `OrderModifications()` marks each locking clause that the statement reads before a modification of its table, and such a clause also
+yields the rows that the statement has deleted. That covers subqueries in `FROM` and updates of a key too. A first fix ran the locking query to its
+end before the modification, which locks a whole queue despite an outer `LIMIT`. That remains only for a query between a `DELETE` and
+another modification of its table. `tests/sql/cases/with_query_order.sql` has the related cases.
 
 Test: `tests/regressions/queries_locking_with_query_misses_deleted_row.py`.

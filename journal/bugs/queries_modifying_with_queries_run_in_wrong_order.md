@@ -13,8 +13,8 @@ Found by the model-run tests of the area `queries`. Line numbers are those of th
     branch of a CASE before its condition. 45c4b11 ran them in the written order.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: `ListInitialCommonTables()` orders them by their first reads in the logical plan: conditions that read no row, then the inputs
-from left to right, then the expressions. PostgreSQL's order within a join depends on its plan, and can still differ.
-
+Fix: `OrderModifications()` derives the order of the first reads from the statement before any join or condition moves, and the plan
+builder follows it. The order is static, so it can differ from PostgreSQL's if that reorders a join or skips a read at run time.
+`tests/sql/cases/with_query_order.sql` compares about 700 combinations with PostgreSQL.
 
 Test: `tests/regressions/queries_modifying_with_queries_run_in_wrong_order.py`.

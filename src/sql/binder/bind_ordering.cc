@@ -257,7 +257,11 @@ Status StatementBinder::AddLocking(const Scope& scope, const ast::Query& query,
     }
   }
   if (!locks.targets.empty()) MoveLocksBelowLimits(output.plan, locks);
-  if (!locks.targets.empty()) AddParent(output.plan, std::move(locks));
+  if (!locks.targets.empty()) {
+    for (const NamedExpression& column : output.columns)
+      locks.select_list.push_back(column.expression);
+    AddParent(output.plan, std::move(locks));
+  }
   for (const Range& range : scope.ranges) {
     std::ranges::copy(range.lock_info.tables, std::back_inserter(info.tables));
     if (info.restriction.empty()) info.restriction = range.lock_info.restriction;

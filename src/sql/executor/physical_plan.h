@@ -292,8 +292,10 @@ struct LockKey {
   // PostgreSQL would run the query later and skip the row.
   bool reads_modifying_query = false;
   LockAction action = LockAction::kLock;
+  // Also yields a row that the current command has deleted, without its `columns`.
+  bool yields_deleted_rows = false;
   SNAPSHARD_FIELDS(key, mode, policy, columns, table_name, yields_missing_rows, is_conflict_target,
-                   reads_modifying_query, action)
+                   reads_modifying_query, action, yields_deleted_rows)
 };
 
 // Locks the key that a new row has in a unique index. Adds the row key and the distribution value

@@ -187,7 +187,10 @@ class LockKeyOperator final : public PerRowOperator<physical::LockKey> {
           "constrained values.";
       co_return error;
     }
-    if (!locked->value) co_return operation_.yields_missing_rows;
+    if (!locked->value) {
+      co_return operation_.yields_missing_rows ||
+          (operation_.yields_deleted_rows && locked->is_written_by_current_command);
+    }
     CO_RETURN_IF_ERROR(
         operation_.columns.Decode(*locked->value, row.subspan(GetInputColumnCount())));
     co_return !operation_.yields_missing_rows;

@@ -215,8 +215,12 @@ struct LockRows {
     TableReference table;  // A copy from a TableScan below.
     LockMode mode = LockMode::kUpdate;
     LockWaitPolicy policy = LockWaitPolicy::kWait;
+    // Set by the planner if the statement reads it before a WITH query that modifies the table.
+    bool precedes_modification = false;
   };
   std::vector<Target> targets;
+  // Not evaluated here. The modifying WITH queries that it reads precede the locks.
+  std::vector<ExpressionPtr> select_list;
 
   bool SkipsLockedRows() const {
     return std::ranges::count(targets, LockWaitPolicy::kSkip, &Target::policy) > 0;
@@ -359,6 +363,10 @@ struct BoundStatement {
   // Those of all nesting levels, in any order.
   std::vector<Subquery> subqueries;
   std::vector<CommonTable> common_tables;
+  // Set by the planner: the indexes of the modifying `common_tables` that run before and after
+  // `root`, in execution order.
+  std::vector<uint32_t> preceding_modifications;
+  std::vector<uint32_t> following_modifications;
 };
 
 }  // namespace snapshard::sql

@@ -419,11 +419,13 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
                               LockAction action = LockAction::kLock) {
       const ApplyKind kind = action == LockAction::kLock ? ApplyKind::kSemi : ApplyKind::kAnti;
       RunOnGroups(builder, plan, route, nullptr, kind, [&](Subplan& input) {
-        builder.AddNode(input, physical::LockKey{.key = *rows[index].key,
-                                                 .mode = target.mode,
-                                                 .policy = policy,
-                                                 .table_name = table.name,
-                                                 .action = action});
+        builder.AddNode(input,
+                        physical::LockKey{.key = *rows[index].key,
+                                          .mode = target.mode,
+                                          .policy = policy,
+                                          .table_name = table.name,
+                                          .action = action,
+                                          .yields_deleted_rows = target.precedes_modification});
       });
     };
     const bool skips_replicated_rows =

@@ -3,6 +3,7 @@
 #include "sql/expression/evaluator.h"
 #include "sql/expression/resolver.h"
 #include "sql/planner/analysis.h"
+#include "sql/planner/modification_order.h"
 #include "sql/planner/volatility.h"
 
 namespace snapshard::sql {
@@ -338,6 +339,7 @@ Status NormalizeStatement(BoundStatement& statement) {
   VisitAllNodes(statement, [&](PlanNode& node) { SimplifyNode(node, statement); });
   RETURN_IF_ERROR(CheckPlanDepth(statement));
   if (!HasDependentCalls(statement)) ExtractSessionValues(statement);
+  OrderModifications(statement);
   RenamingRemover().Run(statement);
   IsolateVolatileSubqueries(statement);
   VisitAllNodes(statement, [&](PlanNode& node) { ProjectVolatileFilters(node, statement); });

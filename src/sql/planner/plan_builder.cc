@@ -53,11 +53,11 @@ PlanBuilder::PlanBuilder(StatementAnalysis& analysis, const Catalog& catalog)
 
 PlanBuilder::~PlanBuilder() = default;
 
-Result<ExecutablePlan> PlanBuilder::BuildStatement(
-    std::span<const uint32_t> initial_table_indexes) {
+Result<ExecutablePlan> PlanBuilder::BuildStatement() {
   BoundStatement& statement = GetAnalysis().GetStatement();
   ExecutablePlan& plan = GetPlan();
-  for (const uint32_t index : initial_table_indexes) PlanSharedTable(index, /*is_initial=*/true);
+  for (const uint32_t index : statement.preceding_modifications)
+    PlanSharedTable(index, /*is_initial=*/true);
   is_counting_rows_ = true;
   plan.returns_rows = !statement.output_columns.empty() || !ModifiesTable(statement.root);
   plan.returns_rows &= !std::holds_alternative<BuildIndex>(statement.root.operation);
@@ -71,11 +71,9 @@ Result<ExecutablePlan> PlanBuilder::BuildStatement(
     plan.root = BuildEffects(statement.root);
   }
   is_counting_rows_ = false;
-  // As in PostgreSQL, the modifications that the root does not read follow it, the last one first.
   const size_t preceding_step_count = plan.initial_steps.size();
-  for (size_t index = statement.common_tables.size(); index-- > 0;) {
-    if (ModifiesTable(statement.common_tables[index].plan)) PlanSharedTable(index);
-  }
+  for (const uint32_t index : statement.following_modifications)
+    PlanSharedTable(index, /*is_initial=*/true);
   const auto following_steps = std::span(plan.initial_steps).subspan(preceding_step_count);
   for (InitialStep& step : following_steps) step.follows_root = true;
   if (foreign_key_planner_) foreign_key_planner_->BuildSteps();

@@ -26,8 +26,7 @@ class PlanBuilder final : public PlanAssembler {
   PlanBuilder(StatementAnalysis& analysis, const Catalog& catalog);
   ~PlanBuilder() override;
 
-  // `initial_table_indexes` is the result of ListInitialCommonTables().
-  Result<ExecutablePlan> BuildStatement(std::span<const uint32_t> initial_table_indexes);
+  Result<ExecutablePlan> BuildStatement();
   // The result has at least the requested columns.
   Subplan Build(const PlanNode& node, const Request& request);
   // Returns a complete tree for the coordinator, which runs `node` for its effects.

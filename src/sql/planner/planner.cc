@@ -1,6 +1,5 @@
 #include "sql/planner/planner.h"
 
-#include "sql/planner/common_table_order.h"
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/list_broadcast.h"
@@ -41,7 +40,6 @@ bool CanLockOnDemand(const BoundStatement& statement) {
 Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catalog) {
   StatementAnalysis analysis(statement);
   RETURN_IF_ERROR(CheckSubqueryCount(analysis));
-  const std::vector<uint32_t> initial_table_indexes = ListInitialCommonTables(analysis);
   const auto optimize = [&](PlanNode& root) {
     root = PushDownPredicates(std::move(root), {}, analysis);
   };
@@ -54,8 +52,7 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
   for (Subquery& subquery : statement.subqueries) optimize(subquery.plan);
   optimize(statement.root);
   const bool runs_row_by_row = HasDependentCalls(statement);
-  ASSIGN_OR_RETURN(ExecutablePlan plan,
-                   PlanBuilder(analysis, catalog).BuildStatement(initial_table_indexes));
+  ASSIGN_OR_RETURN(ExecutablePlan plan, PlanBuilder(analysis, catalog).BuildStatement());
   plan.runs_row_by_row = runs_row_by_row;
   plan.can_lock_on_demand = CanLockOnDemand(statement);
   return plan;

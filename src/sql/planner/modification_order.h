@@ -1,0 +1,13 @@
+#pragma once
+
+#include "sql/plan/plan.h"
+
+namespace snapshard::sql {
+
+// Orders the modifying WITH queries and the locking clauses by their first reads. Sets
+// `preceding_modifications`, `following_modifications` and each `precedes_modification`.
+// The two lists also have the locking WITH queries that must run between two modifications.
+// Requires: right joins have become left joins.
+void OrderModifications(BoundStatement& statement);
+
+}  // namespace snapshard::sql
