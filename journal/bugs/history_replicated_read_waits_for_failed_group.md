@@ -12,6 +12,9 @@ long; the code path is the same during a failover.
 is reachable, and src/coordinator/transaction/fragment_stream.cc:254 resends only to the same group.
 - Repeats: 4 of 4 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: `DistributedTransaction::ChooseReplicaGroup()` takes the transaction's first participant, or without one a group whose link is open.
+The read withdraws an early prepare on that participant, so such a commit can take one more round trip. A transaction without locks whose
+read was sent before the link closed still waits for that group's failover. Resending it to another group would let a read that crashes
+its primary reach every group.
 
 Test: `tests/regressions/history_replicated_read_waits_for_failed_group.py`.

@@ -96,6 +96,8 @@ class Transaction {
 
   virtual GroupId GetGroupCount() const = 0;
   virtual GroupId GetGroupOfBucket(BucketId bucket) const = 0;
+  // Returns the group for a request that any replica of a replicated table can serve.
+  virtual GroupId ChooseReplicaGroup() const { return GetId() % GetGroupCount(); }
 
   // Returns a command ID above all earlier ones, for a statement or a step of one.
   virtual CommandId StartCommand() = 0;

@@ -1,6 +1,5 @@
 """While one group is down, transactions on a healthy group's rows hang if they read a replicated table, and keep their row locks.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: ordinary fault
 Promise: G6, D14
@@ -41,6 +40,7 @@ def reproduce(is_control):
             for _ in range(random.randint(1, 2)):  # Shows that group 0 is writable, and varies the next transaction ID.
                 connection.execute("UPDATE accounts SET balance = balance + 1 WHERE id = %s", [account_id])
             try:
+                connection.execute("SELECT amount FROM fees WHERE id = 1")  # Without a participant.
                 with connection.transaction():
                     connection.execute("UPDATE accounts SET balance = balance - 1 WHERE id = %s", [account_id])
                     connection.execute("SELECT amount FROM fees WHERE id = 1")

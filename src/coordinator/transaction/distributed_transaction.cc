@@ -59,6 +59,18 @@ DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster,
   for (const ContendedRow& row : history.rows) reservations_.AddRow(row);
 }
 
+GroupId DistributedTransaction::ChooseReplicaGroup() const {
+  // The attempt depends on its participants anyway. The first one also has all the locks that
+  // earlier requests took on a single replica.
+  if (!attempt_.participants.empty()) return attempt_.participants[0].client->GetRoute().group;
+  const GroupId default_group = Transaction::ChooseReplicaGroup();
+  for (GroupId offset = 0; offset < GetGroupCount(); ++offset) {
+    const GroupId group = (default_group + offset) % GetGroupCount();
+    if (cluster_.groups[group]->IsOpen()) return group;
+  }
+  return default_group;
+}
+
 std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest request) {
   CHECK(!attempt_.start.is_provisional || context_.is_whole ||
         (request.acquires_locks && !request.is_final));

@@ -37,6 +37,7 @@ class DistributedTransaction final : public Transaction {
   GroupId GetGroupOfBucket(BucketId bucket) const override {
     return snapshard::GetGroupOfBucket(bucket, GetGroupCount());
   }
+  GroupId ChooseReplicaGroup() const override;
 
   CommandId StartCommand() override { return ++last_command_id_; }
   std::unique_ptr<ResultStream> Execute(FragmentRequest request) override;

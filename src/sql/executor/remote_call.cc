@@ -49,7 +49,7 @@ Result<GroupRange> EvaluateRoute(const Route& route, const ExecutionState& state
       break;
     }
     case RouteKind::kAnyReplica:
-      group = transaction.GetId() % transaction.GetGroupCount();
+      group = transaction.ChooseReplicaGroup();
       break;
     case RouteKind::kFirstReplica:
       break;
