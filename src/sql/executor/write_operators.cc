@@ -1,5 +1,6 @@
 // The operators that lock and write rows on a data node.
 
+#include "sql/catalog/referenceable_keys.h"
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/operator_factories.h"
 #include "sql/executor/row_limits.h"
@@ -324,16 +325,13 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
 
   // Whether `old_row_` and `row_` differ in a unique key that a foreign key could reference.
   bool ChangesReferenceableKey() const {
-    const auto is_column = [](const IndexKey& key) { return key.GetColumn().has_value(); };
     const auto is_changed = [&](const IndexKey& key) {
       return CompareValues(old_row_[*key.GetColumn()], row_[*key.GetColumn()]) != 0;
     };
-    return std::ranges::any_of(operation_.table.GetDefinition().indexes,
-                               [&](const IndexDefinition& index) {
-                                 return index.is_unique && !index.predicate &&
-                                        std::ranges::all_of(index.keys, is_column) &&
-                                        std::ranges::any_of(index.keys, is_changed);
-                               });
+    return std::ranges::any_of(
+        operation_.table.GetDefinition().indexes, [&](const IndexDefinition& index) {
+          return IsReferenceable(index) && std::ranges::any_of(index.keys, is_changed);
+        });
   }
 
   Status PrepareNewRow(RowView input, std::string_view old_key) {

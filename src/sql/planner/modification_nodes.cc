@@ -1,5 +1,6 @@
 // Builds the nodes that lock and write rows.
 
+#include "sql/catalog/referenceable_keys.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/row_changes.h"
 
@@ -165,7 +166,10 @@ class ConflictHandler {
     std::vector<ExpressionPtr> distribution_values;
     for (const ObjectId id : conflict_.arbiter_indexes) {
       const IndexDefinition& index = *table_.FindIndex(id);
+      // Only the search of a clustered index locks the row itself.
+      if (index.is_clustered) AddKeyChangeLock(plan, index, {});
       const std::vector<ColumnId> owner = AddConflictSearch(plan, index);
+      if (!index.is_clustered) AddKeyChangeLock(plan, index, owner);
       keys.push_back(analysis_.MakeReference(owner[0]));
       if (index.state == BuildState::kBuilding) {
         AddConditionalError(plan, MakeIsNotNull(keys.back()), MakeUnfinishedBuildError(index.name));
@@ -203,6 +207,65 @@ class ConflictHandler {
       builder_.AddNode(row, physical::RaiseError{.error = std::move(error)});
       return row;
     });
+  }
+
+  // Returns the conditions under which the update after a conflict in `arbiter` changes a column
+  // that a foreign key could reference.
+  std::vector<ExpressionPtr> ListKeyChanges(const IndexDefinition& arbiter) const {
+    std::vector<ExpressionPtr> changes;
+    for (const Assignment& assignment : conflict_.assignments) {
+      const auto is_assigned = [&](const IndexDefinition& index) {
+        return IsReferenceable(index) &&
+               std::ranges::count(index.keys, assignment.position, &IndexKey::GetColumn) > 0;
+      };
+      if (KeepsKeyValue(assignment, arbiter) || std::ranges::none_of(table_.indexes, is_assigned))
+        continue;
+      const ExpressionPtr old_value =
+          analysis_.MakeReference(conflict_.existing_columns[assignment.position]);
+      changes.push_back(MakeExpression({.kind = ExpressionKind::kIsDistinct,
+                                        .type = TypeId::kBool,
+                                        .arguments = {old_value, assignment.value}}));
+    }
+    return changes;
+  }
+
+  // Requests kUpdate as the first lock of a conflicting row whose key will change. An upgrade would
+  // wait for the referencing transactions while it blocks their updates. `owner` is the result of
+  // AddConflictSearch(), or empty if `arbiter` is clustered.
+  void AddKeyChangeLock(Subplan& plan, const IndexDefinition& arbiter,
+                        std::span<const ColumnId> owner) {
+    std::vector<ExpressionPtr> changes = ListKeyChanges(arbiter);
+    if (changes.empty()) return;
+    ExpressionPtr is_changed = MakeOr(std::move(changes));
+    if (conflict_.condition)
+      is_changed = MakeConditional(conflict_.condition, is_changed, MakeBoolConstant(false));
+    RowImage target = proposed_row_;
+    if (owner.empty()) AddRowKey(builder_, plan, table_, target);
+    const ColumnId key = owner.empty() ? *target.key : owner[0];
+    Route route = GetRowRoute(builder_, table_, proposed_row_);
+    if (arbiter.is_global) route.key = analysis_.MakeReference(owner[1]);
+    const auto add_lock = [&](Subplan& row) {
+      // Volatile calls and subqueries must not run twice, so they count as a change.
+      if (builder_.IsSelfContained(is_changed)) {
+        std::vector<ColumnId> columns;
+        columns.reserve(table_.columns.size());
+        for (const ColumnDefinition& column : table_.columns)
+          columns.push_back(builder_.AddColumn(column.name, column.type));
+        builder_.AddNode(
+            row,
+            physical::LockKey{.key = key,
+                              .mode = LockMode::kKeyShare,
+                              .columns = ColumnReader::ForTable(table_, ListAllPositions(table_)),
+                              .table_name = table_.name,
+                              .action = LockAction::kProbeRow},
+            columns);
+        builder_.AddFilter(row, {RenameColumns(is_changed, conflict_.existing_columns, columns)});
+      }
+      builder_.AddNode(
+          row, physical::LockKey{.key = key, .mode = LockMode::kUpdate, .table_name = table_.name});
+    };
+    RunOnGroups(builder_, plan, route, MakeIsNotNull(analysis_.MakeReference(key)),
+                ApplyKind::kLeft, add_lock);
   }
 
   // Returns the columns of the conflicting row's key and distribution value.
