@@ -14,9 +14,9 @@ using std::chrono::milliseconds;
 constexpr Duration kClientTimeout = std::chrono::seconds(60);
 // Long enough for the primary to store a deletion, and for a client to reuse its key.
 constexpr Duration kBacklogTime = std::chrono::seconds(2);
-// With a prepare_part_size of a few bytes, a prepare logs each lock and its marker in two
-// consecutive entries. The slowest simulated network and disk take about 30 ms for one.
-constexpr Duration kPrepareTimePerLock = milliseconds(60);
+// With a prepare_part_size of a few bytes, a prepare logs each lock in its own entry.
+// The slowest simulated network and disk take about 30 ms for one.
+constexpr Duration kPrepareTimePerLock = milliseconds(30);
 
 Task<> RunUntilCommitted(EventLoop& loop, RecordingClient& client,
                          Function<Statements()> generate) {

@@ -19,6 +19,7 @@ EventNumber GetSnapshotDeadline(const TransactionRecord& transaction, const Writ
   bool has_result = false;
   for (const StatementRecord& record : transaction.statements) {
     const StatementType type = record.statement.type;
+    has_result |= !record.result.rows.empty();
     if (!record.result.IsCompleted() || type == StatementType::kBegin) continue;
     if (type == StatementType::kRead || type == StatementType::kReadAccounts)
       return record.response_event;
