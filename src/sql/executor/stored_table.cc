@@ -44,8 +44,14 @@ ColumnReader ColumnReader::ForTable(const TableDefinition& table,
 }
 
 StoredTable::StoredTable(TableDefinition definition) {
-  // Defaults can call functions that a data node does not have.
-  for (ColumnDefinition& column : definition.columns) column.default_value = nullptr;
+  // Defaults can call functions that a data node does not have. Domain checks need the inputs of
+  // generated columns.
+  for (ColumnDefinition& column : definition.columns) {
+    const bool is_kept = column.is_generated && column.default_value &&
+                         !definition.domain_checks.empty() &&
+                         !column.default_value->Has(Expression::kCoordinatorOnly);
+    if (!is_kept) column.default_value = nullptr;
+  }
   definition.grants.clear();
   definition.foreign_keys.clear();
   definition.incoming_foreign_keys.clear();

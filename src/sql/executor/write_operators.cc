@@ -295,10 +295,24 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     co_return true;
   }
 
+  // Every update recomputes a generated column, which counts only if one of its inputs is assigned.
+  bool AssignsColumn(ColumnPosition position) const {
+    const auto has_value = [&](ColumnPosition target) {
+      return std::ranges::count(operation_.values, target, &ColumnSource::table_column) > 0;
+    };
+    if (!has_value(position)) return false;
+    const ColumnDefinition& column = operation_.table.GetDefinition().columns[position];
+    if (!column.is_generated || !column.default_value) return true;
+    bool has_assigned_input = false;
+    VisitExpression(*column.default_value, [&](const Expression& part) {
+      has_assigned_input |= part.kind == ExpressionKind::kColumn && has_value(part.index);
+    });
+    return has_assigned_input;
+  }
+
   bool AssignsUniqueColumn() const {
     const auto is_assigned = [&](const IndexKey& key) {
-      return key.GetColumn() && std::ranges::count(operation_.values, *key.GetColumn(),
-                                                   &ColumnSource::table_column) > 0;
+      return key.GetColumn() && AssignsColumn(*key.GetColumn());
     };
     return std::ranges::any_of(
         operation_.table.GetDefinition().indexes, [&](const IndexDefinition& index) {
@@ -344,8 +358,7 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     }
     RETURN_IF_ERROR(AdmitRowEncoding(row_));
     const auto is_assigned = [&](ColumnPosition position) {
-      return operation_.kind != physical::WriteKind::kUpdate ||
-             std::ranges::count(operation_.values, position, &ColumnSource::table_column) > 0;
+      return operation_.kind != physical::WriteKind::kUpdate || AssignsColumn(position);
     };
     RETURN_IF_ERROR(table.CheckRow(row_, state_.context, is_assigned));
     key_ = old_key;
