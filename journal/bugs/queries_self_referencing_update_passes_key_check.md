@@ -1,0 +1,15 @@
+# An UPDATE of all keys of a self-referencing table succeeds where PostgreSQL gives 23503
+
+Found by the model-run tests of the area `queries`. Line numbers are those of the tested commit.
+
+- Severity: wrong
+- Trigger: plain use
+- Promise: D11, Q1
+- Expected: 23503, as in PostgreSQL 15.
+- Got: the statement succeeds, and its rows satisfy the key. 8 of 500 random schemas differ from PostgreSQL; one of them is a DELETE.
+- Cause: not confirmed. PostgreSQL probably checks an intermediate row version, which the batched actions here never check.
+- Repeats: 1 of 1 runs; control 0 of 1.
+
+Fix: none yet.
+
+Test: `tests/regressions/queries_self_referencing_update_passes_key_check.py`.
