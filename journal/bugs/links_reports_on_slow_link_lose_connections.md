@@ -18,4 +18,6 @@ Fix: a channel's window is 8 KiB plus what was acknowledged in the last 0.1 to 0
 channel between hosts needs one round trip for each doubling: five for 256 KiB. Links with round trips over 0.15 s get much less throughput, and a
 network with under 30 KB/s per busy channel can still stall.
 
+Still open: with this fix, in one of six runs on a loaded machine, both reports failed with 40001, "lost the connection to the primary of group 10". That cause is unknown.
+
 Test: `tests/regressions/links_reports_on_slow_link_lose_connections.py`.
