@@ -11,11 +11,7 @@ Found by the model-run tests of the area `remainders`. Line numbers are those of
   cascading key removes both references before the check. PostgreSQL runs all keys for one row before the next row.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: if an older key's action can remove the references of a RESTRICT or NO ACTION key of the same two tables, a further check precedes
-the actions. It fails for each reference that no row with an equal or lower key removes, which is PostgreSQL's result for rows that are stored in
-key order. It costs one more search of the referencing table, only in such schemas. Running the steps row by row would cost round trips per row.
-Not covered: two keys that reference different tables, which one statement reaches through cascades, and an UPDATE of two different
-referenced keys. `tests/sql/cases/referential_row_order.sql` has further cases.
-
+Fix: as in [sql_foreign_key_events_fire_out_of_order](sql_foreign_key_events_fire_out_of_order.md). A first fix added a check before the actions,
+which covered only two keys between the same two tables.
 
 Test: `tests/regressions/remainders_multi_row_delete_bypasses_restrict.py`.

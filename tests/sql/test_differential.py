@@ -7,7 +7,8 @@ import psycopg
 import pytest
 
 from case_file import Case, read_cases
-from differential import compare_sessions
+from differential import compare_sessions, execute_case
+from foreign_key_generator import ForeignKeyGenerator
 from query_generator import QueryGenerator
 from support.cluster import run_cluster
 
@@ -22,6 +23,9 @@ TOPOLOGIES = [
 ]
 SEED_COUNT = int(os.environ.get("SNAPSHARD_QUERY_SEEDS", 2))
 QUERIES_PER_SEED = 300
+SCHEMAS_PER_SEED = 30
+STATEMENTS_PER_SCHEMA = 12
+INSERTION_ORDER_COUNT = 40
 
 
 def create_group_marker(group_count):
@@ -89,3 +93,37 @@ def test_random_queries(seed, group_count, layout, get_cluster_url, reference_ur
                     outcomes.append(comparison.run_case(case))
         # Equal errors or empty results would compare nothing.
         assert sum(bool(outcome.rows) for outcome in outcomes) > QUERIES_PER_SEED / 3
+
+
+def execute_and_roll_back(connection, statement):
+    outcome = execute_case(connection, Case("", f"BEGIN; {statement}"))
+    connection.exec_(b"ROLLBACK")
+    return outcome
+
+
+@pytest.mark.parametrize("group_count, layout", [
+    pytest.param(group_count, layout, marks=create_group_marker(group_count))
+    for group_count, layout in [(3, "hashed"), (3, "odd_replicated")]
+])
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_foreign_keys(seed, group_count, layout, get_cluster_url, reference_url):
+    """PostgreSQL must have the same outcome, for rows that it stores in key order or else in another order."""
+    with compare_sessions(get_cluster_url(group_count), reference_url, layout) as comparison:
+        reference = comparison.reference_connection
+        for schema_seed in range(seed * SCHEMAS_PER_SEED, (seed + 1) * SCHEMAS_PER_SEED):
+            generator = ForeignKeyGenerator(schema_seed)
+            for statement in generator.generate_setup().split("; "):
+                assert comparison.run_case(Case("setup", statement)).sqlstate is None
+            for _ in range(STATEMENTS_PER_SCHEMA):
+                statement = generator.generate_statement()
+                actual = execute_and_roll_back(comparison.connection, statement)
+                expected = execute_and_roll_back(reference, statement)
+                if actual == expected:
+                    continue
+                for order_seed in range(INSERTION_ORDER_COUNT):
+                    reference.exec_(generator.generate_setup(order_seed).encode())
+                    if execute_and_roll_back(reference, statement) == actual:
+                        break
+                else:
+                    comparison.mismatches.append(f"{generator.generate_setup()}\n{statement}\n{actual=}\n{expected=}")
+                reference.exec_(generator.generate_setup().encode())

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,14 +28,22 @@ struct InitialStep {
 
 // Work that follows the root, for foreign keys. Each run is a command of its own.
 //
-// An ordered step runs once for each modification that has filled its queue, in the order of those
-// modifications, as PostgreSQL fires its triggers. Any other step runs when no ordered one is
-// pending, its queue has rows, and the queues of all earlier steps are empty.
+// A queued row of an ordered step is an event, whose last column is its order key. Events take
+// effect as PostgreSQL fires its triggers: by modification, then by order key, then by step. Any
+// other step runs when no event is pending, its queue has rows, and all earlier queues are empty.
 struct DeferredStep {
   PhysicalNode node;
   uint32_t queue_buffer = 0;  // Enqueue nodes append to it.
   uint32_t input_buffer = 0;  // The queue's rows move here, where `node` reads them.
   bool is_ordered = false;
+  // The `queue_buffer` of each step whose earlier events must fire before an event of this step. If
+  // that includes its own, each run has one event.
+  std::set<uint32_t> conflicting_queues;
+  // Set if there are any. Yields the events of `input_buffer` that can have an effect, by order
+  // key.
+  std::optional<PhysicalNode> ordering_node;
+  // For ON UPDATE CASCADE, an event starts with this many old values and as many new ones.
+  size_t cascaded_column_count = 0;
   // It scans tables, so the writes that were sent earlier must have finished.
   bool reads_rows = false;
   bool uses_latest_snapshot = false;

@@ -5,6 +5,7 @@
 #include "common/scoped_value.h"
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/explain.h"
+#include "sql/executor/row_events.h"
 
 namespace snapshard::sql {
 namespace {
@@ -76,11 +77,6 @@ class StatementExecution final : public Execution {
   std::vector<std::string> Explain() override { return ExplainPlan(state_); }
 
  private:
-  struct StepRun {
-    const DeferredStep* step;
-    RowBuffer rows;
-  };
-
   Task<Status> ComputeBatch(RowBatch& batch, size_t row_count_hint) {
     if (!std::exchange(is_started_, true)) {
       if (!is_row_work_) {
@@ -130,12 +126,16 @@ class StatementExecution final : public Execution {
     }
   }
 
+  Task<Status> CollectRows(const PhysicalNode& node, RowBuffer& rows) {
+    rows = RowBuffer(node.columns.size(), state_.memory_budget_bytes);
+    return RunToEnd(node, [&rows](RowView row) { return rows.AddRow(row); });
+  }
+
   Task<Status> RunInitialSteps(bool follows_root) {
     for (const InitialStep& step : plan_->initial_steps) {
       if (step.follows_root != follows_root) continue;
-      RowBuffer rows(step.node.columns.size(), state_.memory_budget_bytes);
-      const Status status =
-          co_await RunToEnd(step.node, [&](RowView row) { return rows.AddRow(row); });
+      RowBuffer rows;
+      const Status status = co_await CollectRows(step.node, rows);
       if (!status.IsOk()) {
         const Error& error = status.GetError();
         if (!step.error_parameter || !IsEvaluationError(error)) co_return status;
@@ -162,46 +162,95 @@ class StatementExecution final : public Execution {
     return RunInitialSteps(/*follows_root=*/false);
   }
 
-  // Moves the queue of `step` to a new run. Returns false if it is empty.
-  bool ScheduleStep(const DeferredStep& step) {
+  // Moves the queue of `step` to `events`. Returns false if it is empty.
+  bool TakeQueue(const DeferredStep& step, RowEvents& events) {
     RowBuffer& queue = state_.GetBuffer(step.queue_buffer).rows;
     if (queue.GetRowCount() == 0) return false;
-    step_runs_.push_back({&step, std::exchange(queue, {})});
+    events.push_back({.step = &step, .rows = std::exchange(queue, {})});
     return true;
   }
 
   // Follows each modification.
   void ScheduleOrderedSteps() {
+    RowEvents events;
     for (const DeferredStep& step : plan_->deferred_steps) {
-      if (step.is_ordered) ScheduleStep(step);
+      if (step.is_ordered) TakeQueue(step, events);
     }
+    if (!events.empty()) event_queue_.push_back(std::move(events));
   }
 
   Task<Status> RunDeferredSteps() {
-    const auto schedule_step = [this](const DeferredStep& step) { return ScheduleStep(step); };
-    while (!step_runs_.empty() || std::ranges::any_of(plan_->deferred_steps, schedule_step)) {
-      auto [step, rows] = std::move(step_runs_.front());
-      step_runs_.pop_front();
-      if (step->deferrable_check && pending_checks_ != nullptr &&
-          pending_checks_->IsDeferred(*step->deferrable_check)) {
-        if (step->is_skipped_if_deferred) continue;
-        CO_RETURN_IF_ERROR(
-            pending_checks_->AddRows(*step->deferrable_check, rows, state_.memory_budget_bytes));
-        continue;
+    RowEvents events;
+    const auto take_queue = [&](const DeferredStep& step) { return TakeQueue(step, events); };
+    while (!event_queue_.empty() || std::ranges::any_of(plan_->deferred_steps, take_queue)) {
+      if (!event_queue_.empty()) {
+        events = std::move(event_queue_.front());
+        event_queue_.pop_front();
       }
-      if (step->reads_rows) CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state_, 0));
-      // Steps that use it take no lock, so one snapshot serves consecutive ones.
-      if (step->uses_latest_snapshot && !coordinator_.uses_latest_snapshot) {
-        CO_RETURN_IF_ERROR(co_await coordinator_.transaction.TakeLatestSnapshot());
+      CO_RETURN_IF_ERROR(DeferChecks(events));
+      CO_RETURN_IF_ERROR(co_await OrderEvents(events));
+      while (true) {
+        CO_ASSIGN_OR_RETURN(auto run, TakeNextRun(events, state_.memory_budget_bytes));
+        if (!run) break;
+        const DeferredStep& step = *run->step;
+        CO_RETURN_IF_ERROR(co_await StartStepCommand(step));
+        state_.GetBuffer(step.input_buffer).rows = std::move(run->rows);
+        const bool is_last_run = event_queue_.empty() && std::ranges::all_of(events, IsExhausted);
+        const ScopedValue is_last_statement(coordinator_.is_last_statement,
+                                            coordinator_.is_last_statement && is_last_run);
+        CO_RETURN_IF_ERROR(co_await RunToEnd(step.node, [](RowView) { return Status(); }));
+        ScheduleOrderedSteps();
       }
-      coordinator_.uses_latest_snapshot = step->uses_latest_snapshot;
-      coordinator_.command_id = coordinator_.transaction.StartCommand();
-      state_.GetBuffer(step->input_buffer).rows = std::move(rows);
-      const ScopedValue is_last_statement(coordinator_.is_last_statement,
-                                          coordinator_.is_last_statement && step_runs_.empty());
-      CO_RETURN_IF_ERROR(co_await RunToEnd(step->node, [](RowView) { return Status(); }));
-      ScheduleOrderedSteps();
     }
+    co_return {};
+  }
+
+  // Moves the checks that the transaction defers from `events` to its PendingChecks.
+  Status DeferChecks(RowEvents& events) {
+    const auto is_deferred = [this](const StepEvents& entry) {
+      const std::optional<DeferrableCheck>& check = entry.step->deferrable_check;
+      return check && pending_checks_ != nullptr && pending_checks_->IsDeferred(*check);
+    };
+    for (StepEvents& entry : events) {
+      if (!is_deferred(entry) || entry.step->is_skipped_if_deferred) continue;
+      RETURN_IF_ERROR(pending_checks_->AddRows(*entry.step->deferrable_check, entry.rows,
+                                               state_.memory_budget_bytes));
+    }
+    std::erase_if(events, is_deferred);
+    return {};
+  }
+
+  Task<Status> OrderEvents(RowEvents& events) {
+    std::map<const DeferredStep*, RowBuffer> ordered_rows;
+    for (const StepEvents& entry : events) {
+      if (NeedsOrdering(entry, events)) ordered_rows.try_emplace(entry.step);
+    }
+    if (ordered_rows.empty()) co_return {};
+    // An ordering node also reads the events that other steps have from this modification.
+    for (const DeferredStep& step : plan_->deferred_steps)
+      state_.GetBuffer(step.input_buffer).rows = {};
+    for (StepEvents& entry : events)
+      std::swap(state_.GetBuffer(entry.step->input_buffer).rows, entry.rows);
+    for (auto& [step, rows] : ordered_rows) {
+      CO_RETURN_IF_ERROR(co_await StartStepCommand(*step));
+      CO_RETURN_IF_ERROR(co_await CollectRows(*step->ordering_node, rows));
+    }
+    for (StepEvents& entry : events) {
+      std::swap(state_.GetBuffer(entry.step->input_buffer).rows, entry.rows);
+      if (ordered_rows.contains(entry.step))
+        CO_RETURN_IF_ERROR(SetOrderedRows(entry, std::move(ordered_rows[entry.step])));
+    }
+    co_return {};
+  }
+
+  Task<Status> StartStepCommand(const DeferredStep& step) {
+    if (step.reads_rows) CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state_, 0));
+    // Steps that use it take no lock, so one snapshot serves consecutive ones.
+    if (step.uses_latest_snapshot && !coordinator_.uses_latest_snapshot) {
+      CO_RETURN_IF_ERROR(co_await coordinator_.transaction.TakeLatestSnapshot());
+    }
+    coordinator_.uses_latest_snapshot = step.uses_latest_snapshot;
+    coordinator_.command_id = coordinator_.transaction.StartCommand();
     co_return {};
   }
 
@@ -230,7 +279,7 @@ class StatementExecution final : public Execution {
   CoordinatorState coordinator_;
   ExecutionState state_;
   OperatorPtr root_;
-  std::list<StepRun> step_runs_;  // In the order in which they run.
+  std::list<RowEvents> event_queue_;  // In the order of the modifications.
   PendingChecks* pending_checks_ = nullptr;
   bool is_row_work_;
   bool is_started_ = false;

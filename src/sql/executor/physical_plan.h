@@ -399,7 +399,9 @@ struct RecursiveUnion : CoordinatorOnly {
 // before they read the next, so the row then sees the effects of the earlier one.
 struct SplitBatches : CoordinatorOnly {
   std::vector<std::vector<Position>> keys;
-  SNAPSHARD_FIELDS(keys)
+  // If not empty, these columns of a row are compared with the `keys` of the earlier rows.
+  std::vector<std::vector<Position>> probed_keys;
+  SNAPSHARD_FIELDS(keys, probed_keys)
 };
 
 // Yields the rows that ApplyKind::kCollect has put into an array.

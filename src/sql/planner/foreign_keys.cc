@@ -55,13 +55,8 @@ bool ChangesReferences(ReferentialAction action) {
   return action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict;
 }
 
-// Whether the action of `other` can delete a row that has a reference of `key`, or change that.
-bool CanRemoveReferences(const ForeignKeyDefinition& other, const ForeignKeyDefinition& key,
-                         bool is_update) {
-  const ReferentialAction action = is_update ? other.on_update : other.on_delete;
-  if (other.table_id != key.table_id || !ChangesReferences(action)) return false;
-  return (!is_update && action == ReferentialAction::kCascade) ||
-         std::ranges::find_first_of(other.columns, key.columns) != other.columns.end();
+bool RemovesAllReferences(ReferentialAction action) {
+  return action == ReferentialAction::kCascade || action == ReferentialAction::kSetNull;
 }
 
 }  // namespace
@@ -122,7 +117,19 @@ void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
     values.push_back(change.new_row->columns[*step.child->distribution_column]);
   }
   step.kind = GetNewKeyStepKind(key);
-  Enqueue(plan, std::move(step), values, {is_changed, MakeAnd(not_null_tests)});
+  const Conjuncts conditions = {is_changed, MakeAnd(not_null_tests)};
+  Enqueue(plan, step, values, conditions);
+
+  const bool is_cascaded = current_action_ != nullptr && current_action_->key.id == key.id &&
+                           current_action_->GetAction() == ReferentialAction::kCascade;
+  if (IsUniqueKey(key) || !change.old_row || is_cascaded ||
+      std::ranges::count(steps_, StepKind::kAction, &Step::kind) == 0)
+    return;
+  std::ranges::copy(SelectColumns(*change.new_row, ListReferencingPositions(*change.table)),
+                    std::back_inserter(values));
+  values.push_back(change.GetOrderKey());
+  step.kind = StepKind::kIntermediateCheck;
+  Enqueue(plan, std::move(step), values, conditions);
 }
 
 void ForeignKeyPlanner::AddIncomingKey(Subplan& plan, const RowChange& change,
@@ -136,15 +143,13 @@ void ForeignKeyPlanner::AddIncomingKey(Subplan& plan, const RowChange& change,
   // Without a conflict, the old values of ON CONFLICT DO UPDATE are NULL.
   Conjuncts conditions = MakeNullTests(values, false);
   conditions.push_back(MakeChangeCondition(builder_, change, key.referenced_columns));
+  values.push_back(change.GetOrderKey());
   Enqueue(plan, step, values, conditions);
-  if (!ChangesReferences(step.GetAction()))
-    return AddEarlyRemovalCheck(plan, change, std::move(step), std::move(values),
-                                std::move(conditions));
   // A key whose build may yet fail must not delete or change rows.
-  if (key.builder_id != kInvalidTransactionId) return;
+  if (!ChangesReferences(step.GetAction()) || key.builder_id != kInvalidTransactionId) return;
   if (step.is_update) {
     std::ranges::copy(SelectColumns(*change.new_row, key.referenced_columns),
-                      std::back_inserter(values));
+                      std::inserter(values, values.end() - 1));
   }
   if (step.is_update && key.on_update == ReferentialAction::kCascade) {
     conditions.back() = MakeOr(
@@ -154,29 +159,10 @@ void ForeignKeyPlanner::AddIncomingKey(Subplan& plan, const RowChange& change,
   Enqueue(plan, std::move(step), values, std::move(conditions));
 }
 
-void ForeignKeyPlanner::AddEarlyRemovalCheck(Subplan& plan, const RowChange& change, Step step,
-                                             std::vector<ColumnId> values, Conjuncts conditions) {
-  for (const ForeignKeyDefinition& other : change.table->incoming_foreign_keys) {
-    if (!CanRemoveReferences(other, step.key, step.is_update)) continue;
-    // The queue must have each row for which `other` acts.
-    if (step.is_update && other.referenced_index_id != step.key.referenced_index_id) {
-      if (other.id < step.key.id) return;
-      continue;
-    }
-    step.removing_keys.push_back(other);
-    std::ranges::copy(SelectColumns(*change.old_row, other.referenced_columns),
-                      std::back_inserter(values));
-  }
-  if (step.removing_keys.empty()) return;
-  step.kind = StepKind::kEarlyRemovalCheck;
-  Enqueue(plan, std::move(step), values, std::move(conditions));
-}
-
 void ForeignKeyPlanner::Enqueue(Subplan& plan, Step step, const std::vector<ColumnId>& values,
                                 Conjuncts conditions) {
   auto existing = std::ranges::find_if(steps_, [&](const Step& other) {
-    return other.key.id == step.key.id && other.kind == step.kind &&
-           other.is_update == step.is_update;
+    return other.kind == step.kind && other.HasSameTrigger(step);
   });
   if (existing == steps_.end()) {
     for (const ColumnId value : values) {
@@ -187,6 +173,7 @@ void ForeignKeyPlanner::Enqueue(Subplan& plan, Step step, const std::vector<Colu
     step.result.input_buffer = builder_.AddBuffer(step.key.name);
     existing = steps_.insert(steps_.end(), std::move(step));
   }
+  if (current_action_ != nullptr) existing->sources.push_back(current_action_);
   physical::Enqueue enqueue;
   enqueue.buffer = existing->result.queue_buffer;
   enqueue.condition = MakeAnd(std::move(conditions));
@@ -207,6 +194,7 @@ PhysicalNode ForeignKeyPlanner::BuildPendingCheckRoot(ForeignKeyDefinition key, 
   if (!is_removal && step.parent->IsReplicated() && !step.child->IsReplicated()) {
     values.push_back(MakeTableReference(step.child).columns[*step.child->distribution_column]);
   }
+  if (is_removal) values.push_back(builder_.AddColumn("row_key", TypeId::kBytea));
   Subplan plan =
       builder_.Build(MakeNode(SourceScan{values}), {.columns = {values.begin(), values.end()}});
   Enqueue(plan, step, values, {});
@@ -219,23 +207,28 @@ void ForeignKeyPlanner::BuildSteps() {
   // Building a step can add steps, and the checks depend on the complete set of actions.
   for (size_t index = 0; index < steps_.size(); ++index) {
     Step& step = steps_[index];
-    if (step.kind == StepKind::kAction) step.result.node = BuildAction(step);
+    if (step.kind != StepKind::kAction) continue;
+    const ScopedValue current_action(current_action_, &step);
+    step.result.node = BuildAction(step);
+    if (step.is_update && step.GetAction() == ReferentialAction::kCascade)
+      step.result.cascaded_column_count = step.key.columns.size();
   }
   for (size_t index = 0; index < steps_.size(); ++index) {
     Step& step = steps_[index];
     builder_.RecordTableAccess(*step.parent, TableAccess::kLock);
     builder_.RecordTableAccess(*step.child, TableAccess::kLock);
     const bool is_action = step.kind == StepKind::kAction;
-    step.result.is_skipped_if_deferred = step.kind == StepKind::kEarlyRemovalCheck;
-    const bool is_removal =
-        step.kind == StepKind::kRemovalCheck || step.kind == StepKind::kEarlyRemovalCheck;
-    step.result.is_ordered = is_action || (is_removal && !ChangesReferences(step.GetAction()) &&
-                                           !FollowsEarlyCheck(step));
+    const bool is_intermediate = step.kind == StepKind::kIntermediateCheck;
+    const bool is_removal = step.kind == StepKind::kRemovalCheck;
+    step.result.is_skipped_if_deferred = is_intermediate;
+    step.result.is_ordered =
+        is_action || is_intermediate || (is_removal && !RemovesAllReferences(step.GetAction()));
     step.result.uses_latest_snapshot = step.kind >= StepKind::kMissingKeyCheck;
     step.result.reads_rows =
-        is_action || step.kind == StepKind::kNullCheck || step.result.uses_latest_snapshot;
-    if (step.key.is_deferrable && (is_removal ? step.GetAction() == ReferentialAction::kNoAction
-                                              : step.kind == GetNewKeyStepKind(step.key))) {
+        step.kind < StepKind::kReferenceCheck || step.result.uses_latest_snapshot;
+    const bool is_new_key = is_intermediate || step.kind == GetNewKeyStepKind(step.key);
+    if (step.key.is_deferrable &&
+        (is_new_key || (is_removal && step.GetAction() == ReferentialAction::kNoAction))) {
       step.result.deferrable_check = {step.key.table_id, step.key.id, is_removal,
                                       step.key.is_initially_deferred};
     }
@@ -248,32 +241,33 @@ void ForeignKeyPlanner::BuildSteps() {
       case StepKind::kDuplicateCheck:
         step.result.node = BuildDuplicateCheck(step);
         break;
+      case StepKind::kIntermediateCheck:
       case StepKind::kReferenceCheck:
       case StepKind::kUniqueKeyLock:
         step.result.node = BuildKeyLock(step);
         break;
       case StepKind::kMissingKeyCheck:
       case StepKind::kRemovalCheck:
-      case StepKind::kEarlyRemovalCheck:
         step.result.node = BuildRemovalCheck(step);
         break;
     }
   }
-  // PostgreSQL fires the triggers of a row in the order in which their keys were created.
+  FindConflicts();
+  for (Step& step : steps_) {
+    if (!step.result.conflicting_queues.empty()) step.result.ordering_node = BuildOrdering(step);
+  }
+  // If no action can affect it, kReferenceCheck has the same outcome.
+  std::erase_if(steps_, [](const Step& step) {
+    return step.kind == StepKind::kIntermediateCheck && step.result.conflicting_queues.empty();
+  });
+  // PostgreSQL fires the triggers of a row's incoming keys, then those of its outgoing keys, each
+  // in the order in which the keys were created.
   std::ranges::sort(steps_, {}, [](const Step& step) {
     const DeferredStep& result = step.result;
-    return std::tuple(!result.is_ordered, step.kind != StepKind::kEarlyRemovalCheck,
+    return std::tuple(!result.is_ordered, step.kind == StepKind::kIntermediateCheck,
                       result.is_ordered ? step.key.id : 0, step.kind, result.queue_buffer);
   });
   for (Step& step : steps_) builder_.GetPlan().deferred_steps.push_back(std::move(step.result));
-}
-
-bool ForeignKeyPlanner::FollowsEarlyCheck(const Step& step) const {
-  return step.kind == StepKind::kRemovalCheck &&
-         std::ranges::any_of(steps_, [&](const Step& other) {
-           return other.kind == StepKind::kEarlyRemovalCheck && other.key.id == step.key.id &&
-                  other.is_update == step.is_update;
-         });
 }
 
 bool ForeignKeyPlanner::CanChangeQueuedRows(const Step& step) const {
@@ -331,6 +325,26 @@ PhysicalNode ForeignKeyPlanner::BuildNullCheck(const Step& step) {
   return std::move(plan.node);
 }
 
+PlanNode ForeignKeyPlanner::MakeUnchangedRowSearch(const Step& step) {
+  const StatementAnalysis& analysis = builder_.GetAnalysis();
+  const TableReference child = MakeTableReference(step.child);
+  PlanNode search =
+      MakeKeyJoin(step, JoinKind::kSemi, MakeQueueScan(step), child, step.key.columns);
+  ExpressionPtr& condition = std::get<Join>(search.operation).condition;
+  Conjuncts conjuncts = SplitConjuncts(condition);
+  const std::vector<ColumnPosition> positions = ListReferencingPositions(*step.child);
+  size_t value_index = step.columns.size() - 1 - positions.size();
+  for (const ColumnPosition position : positions) {
+    conjuncts.push_back(MakeNot(
+        MakeExpression({.kind = ExpressionKind::kIsDistinct,
+                        .type = TypeId::kBool,
+                        .arguments = {analysis.MakeReference(child.columns[position]),
+                                      analysis.MakeReference(step.columns[value_index++])}})));
+  }
+  condition = MakeAnd(std::move(conjuncts));
+  return search;
+}
+
 PhysicalNode ForeignKeyPlanner::BuildKeyLock(const Step& step) {
   const TableDefinition& parent = *step.parent;
   const IndexDefinition& index = *parent.FindIndex(step.key.referenced_index_id);
@@ -348,15 +362,20 @@ PhysicalNode ForeignKeyPlanner::BuildKeyLock(const Step& step) {
     route = {RouteKind::kKey, builder_.GetAnalysis().MakeReference(step.columns[0])};
   // Writers of a replicated row lock every replica, so the one beside the new row suffices.
   if (parent.IsReplicated()) {
-    route = step.child->IsReplicated()
-                ? Route{.kind = RouteKind::kFirstReplica}
-                : Route{RouteKind::kKey, builder_.GetAnalysis().MakeReference(step.columns.back())};
+    route =
+        step.child->IsReplicated()
+            ? Route{.kind = RouteKind::kFirstReplica}
+            : Route{RouteKind::kKey,
+                    builder_.GetAnalysis().MakeReference(step.columns[step.key.columns.size()])};
   }
 
-  Subplan plan = builder_.Build(MakeQueueScan(step), {});
+  const bool is_intermediate = step.kind == StepKind::kIntermediateCheck;
+  Subplan plan =
+      builder_.Build(is_intermediate ? MakeUnchangedRowSearch(step) : MakeQueueScan(step),
+                     {.columns = {step.columns.begin(), step.columns.end()}});
   builder_.AddNode(plan, physical::Distinct{MakePositions(step.columns)});
   if (!is_unique_key && !index.is_clustered) AddReferencedRowLock(plan, step, key, route);
-  const bool has_next_step = CanChangeQueuedRows(step) || is_unique_key;
+  const bool has_next_step = !is_intermediate && (CanChangeQueuedRows(step) || is_unique_key);
   const auto kind = has_next_step ? physical::ApplyKind::kSemi : physical::ApplyKind::kEffect;
   RunOnGroups(builder_, plan, route, nullptr, kind, [&](Subplan& row) {
     const ColumnId key_column = builder_.AddColumn("referenced_key", TypeId::kBytea);
@@ -472,33 +491,6 @@ PhysicalNode ForeignKeyPlanner::BuildAction(const Step& step) {
       MakeNode(Update{child, MakeAssignments(step, child)}, std::move(rows)));
 }
 
-PlanNode ForeignKeyPlanner::ExcludeRemovedReferences(const Step& step, PlanNode references,
-                                                     const TableReference& child) {
-  const BoundStatement& statement = builder_.GetAnalysis().GetStatement();
-  const auto make_key_record = [&](std::vector<ColumnId> columns) {
-    columns.resize(step.key.columns.size());
-    return MakeRow(statement.MakeReferences(columns));
-  };
-  size_t value_index = step.key.columns.size();
-  for (const ForeignKeyDefinition& removing_key : step.removing_keys) {
-    Step acting_row = step;
-    for (ColumnId& column : acting_row.columns)
-      column = builder_.AddColumn(statement.columns[column].name, statement.columns[column].type);
-    const Comparison comparison =
-        removing_key.id < step.key.id ? Comparison::kLessOrEqual : Comparison::kLess;
-    Conjuncts conjuncts = {MakeComparison(comparison, make_key_record(acting_row.columns),
-                                          make_key_record(step.columns))};
-    for (const ColumnPosition position : removing_key.columns) {
-      conjuncts.push_back(
-          MakeComparison(Comparison::kEqual, statement.MakeReference(child.columns[position]),
-                         statement.MakeReference(acting_row.columns[value_index++])));
-    }
-    references = MakeNode(Join{JoinKind::kAnti, MakeAnd(std::move(conjuncts))},
-                          std::move(references), MakeQueueScan(acting_row));
-  }
-  return references;
-}
-
 PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
   const ReferentialAction action = step.GetAction();
   PlanNode keys = MakeQueueScan(step);
@@ -508,15 +500,15 @@ PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
                        step.key.referenced_columns);
   }
   const TableReference child = MakeTableReference(step.child);
-  PlanNode references =
+  const PlanNode references =
       MakeKeyJoin(step, JoinKind::kInner, std::move(keys), child, step.key.columns);
-  Subplan plan = builder_.Build(ExcludeRemovedReferences(step, std::move(references), child),
-                                {.columns = {step.columns.begin(), step.columns.end()}});
+  Subplan plan =
+      builder_.Build(references, {.columns = {step.columns.begin(), step.columns.end()}});
   if (step.kind == StepKind::kMissingKeyCheck) {
     builder_.AddNode(plan, MakeMissingKeyError(step));
   } else if (ChangesReferences(action) && step.key.builder_id != kInvalidTransactionId) {
     builder_.AddNode(plan, physical::RaiseError{.error = MakeUnfinishedBuildError(step.key.name)});
-  } else if (action == ReferentialAction::kCascade || action == ReferentialAction::kSetNull) {
+  } else if (RemovesAllReferences(action)) {
     // The action has changed every reference that the transaction's snapshot shows.
     Error error = MakeError(sql_state::kSerializationFailure,
                             "could not serialize access due to concurrent update");

@@ -15,7 +15,7 @@ namespace snapshard::sql {
 // released its lock by then, so it has committed and is visible, or has aborted. A new unique key
 // is locked, and then searched for, in the same way.
 //
-// Actions, and the checks of RESTRICT and NO ACTION, are ordered steps. One modification changes a
+// Actions, and the checks that they can affect, are ordered steps. One modification changes a
 // row at most once, so no key in the input of an action results from another one in that input.
 class ForeignKeyPlanner {
  public:
@@ -35,60 +35,69 @@ class ForeignKeyPlanner {
   enum class StepKind : uint8_t {
     kAction,
     kNullCheck,
+    kIntermediateCheck,  // Of a changed reference, unless an action has changed its row again.
     kReferenceCheck,
     kUniqueKeyLock,
     kMissingKeyCheck,  // Of the keys that kReferenceCheck has not found: does a row still have one?
     kRemovalCheck,
-    kEarlyRemovalCheck,  // Of the references that no action removes earlier in row order.
     kDuplicateCheck
   };
 
   // A queued row has the key's values, followed for an action on update by its new values, and for
   // a reference to a replicated table by the distribution value of the referencing row. For
-  // kEarlyRemovalCheck, the referenced values of each of `removing_keys` follow.
+  // kIntermediateCheck, the values at ListReferencingPositions() follow. That kind, kAction and
+  // kRemovalCheck end with the order key.
   struct Step {
     StepKind kind = StepKind::kAction;
     bool is_update = false;  // Of the referenced row.
     ForeignKeyDefinition key;
     std::shared_ptr<const TableDefinition> child;
     std::shared_ptr<const TableDefinition> parent;
-    std::vector<ForeignKeyDefinition> removing_keys;  // They can remove references of `key`.
+    std::vector<Step*> sources;  // The actions that fill its queue.
     std::vector<ColumnId> columns;
     DeferredStep result;
 
     ReferentialAction GetAction() const { return is_update ? key.on_update : key.on_delete; }
+    bool DeletesRows() const {
+      return kind == StepKind::kAction && !is_update && GetAction() == ReferentialAction::kCascade;
+    }
+    bool HasSameTrigger(const Step& other) const {
+      return key.id == other.key.id && is_update == other.is_update;
+    }
   };
 
   static StepKind GetNewKeyStepKind(const ForeignKeyDefinition& key);
   void AddOutgoingKey(Subplan& plan, const RowChange& change, const ForeignKeyDefinition& key);
   void AddIncomingKey(Subplan& plan, const RowChange& change, const ForeignKeyDefinition& key);
-  // `step`, `values` and `conditions` are those of the kRemovalCheck.
-  void AddEarlyRemovalCheck(Subplan& plan, const RowChange& change, Step step,
-                            std::vector<ColumnId> values, Conjuncts conditions);
   void Enqueue(Subplan& plan, Step step, const std::vector<ColumnId>& values, Conjuncts conditions);
   std::shared_ptr<const TableDefinition> GetTable(ObjectId id, const RowChange& change) const;
   std::vector<ExpressionPtr> MakeNullTests(std::span<const ColumnId> columns, bool is_null) const;
 
-  // Whether `step` is a kRemovalCheck whose kEarlyRemovalCheck enforces the order of the actions.
-  bool FollowsEarlyCheck(const Step& step) const;
+  // Whether the outcome of an event of `other` can depend on an earlier event of `action`.
+  static bool CanAffectStep(const Step& action, const Step& other);
+  // Sets DeferredStep::conflicting_queues.
+  void FindConflicts();
   // Whether the referencing rows can change between the queuing of a check and its run.
   bool CanChangeQueuedRows(const Step& step) const;
 
   static physical::RaiseError MakeMissingKeyError(const Step& step);
   PhysicalNode BuildNullCheck(const Step& step);
-  // For kReferenceCheck and kUniqueKeyLock.
+  // For kIntermediateCheck, kReferenceCheck and kUniqueKeyLock.
   PhysicalNode BuildKeyLock(const Step& step);
   // Locks the row to which the entry `key` of a secondary index belongs, if there is one.
   void AddReferencedRowLock(Subplan& plan, const Step& step, const physical::ComputeKey& key,
                             Route route);
   PhysicalNode BuildDuplicateCheck(const Step& step);
   PhysicalNode BuildAction(const Step& step);
-  // For kRemovalCheck, kEarlyRemovalCheck and kMissingKeyCheck.
+  // For kRemovalCheck and kMissingKeyCheck.
   PhysicalNode BuildRemovalCheck(const Step& step);
-  // Omits from `references`, a join of the queue with `child`, those that one of step.removing_keys
-  // removes for a queued row with a lower key or, if it is older than step.key, for the same row.
-  PlanNode ExcludeRemovedReferences(const Step& step, PlanNode references,
+  PhysicalNode BuildOrdering(const Step& step);
+  // Omits from `references`, a join of the events of `check` with `child`, the rows that an earlier
+  // event of the same modification deletes.
+  PlanNode ExcludeDeletedReferences(const Step& check, PlanNode references,
                                     const TableReference& child);
+  // Returns the events of a kIntermediateCheck whose values a referencing row still has.
+  PlanNode MakeUnchangedRowSearch(const Step& step);
   std::vector<Assignment> MakeAssignments(const Step& step, const TableReference& child);
   PlanNode MakeQueueScan(const Step& step);
   TableReference MakeTableReference(const std::shared_ptr<const TableDefinition>& table);
@@ -99,6 +108,7 @@ class ForeignKeyPlanner {
   PlanBuilder& builder_;
   const Catalog& catalog_;
   std::deque<Step> steps_;
+  Step* current_action_ = nullptr;  // The one that is being built.
   bool checks_pending_references_ = false;
   bool is_building_steps_ = false;
 };

@@ -147,15 +147,7 @@ class ConflictHandler {
         split.keys.clear();
         break;
       }
-      std::vector<ExpressionPtr> key;
-      for (const IndexKey& part : index.keys) {
-        const ExpressionPtr absent = MakeConstant({}, part.expression->type);
-        key.push_back(BindToColumns(index.predicate
-                                        ? MakeConditional(index.predicate, part.expression, absent)
-                                        : part.expression,
-                                    proposed_row_.columns));
-      }
-      split.keys.push_back(MakePositions(builder_.ComputeColumns(plan, key)));
+      split.keys.push_back(ComputeIndexKey(builder_, plan, index, proposed_row_, nullptr));
     }
     builder_.AddNode(plan, std::move(split));
   }
@@ -360,13 +352,31 @@ class ConflictHandler {
   RowChange change_;
 };
 
+bool AssignsUniqueKey(const RowChange& change) {
+  const std::vector<ColumnPosition>& assigned = change.assigned_positions;
+  return std::ranges::any_of(change.table->indexes, [&](const IndexDefinition& index) {
+    return index.is_unique &&
+           std::ranges::find_first_of(assigned, ListKeyPositions(index)) != assigned.end();
+  });
+}
+
+bool ReadsStoredRows(const PlanNode& node) {
+  return std::holds_alternative<TableScan>(node.operation) ||
+         std::holds_alternative<CommonTableScan>(node.operation) ||
+         std::ranges::any_of(node.children, ReadsStoredRows);
+}
+
 // Returns the stored row.
 RowImage AddUpsert(const Insert& insert, const BuildArguments& arguments, Subplan& plan,
                    const RowImage& proposed_row) {
   const auto& [builder, node, request] = arguments;
   ConflictHandler handler(builder, insert, proposed_row);
-  const RowChange& change = handler.GetChange();
+  RowChange change = handler.GetChange();
   builder.Gather(plan);
+  if (AssignsUniqueKey(change) && (plan.is_order_required || !ReadsStoredRows(node.children[0]))) {
+    change.sequence_key = builder.AddColumn("sequence_key", TypeId::kBytea);
+    builder.AddNode(plan, physical::ComputeKey{}, {*change.sequence_key});
+  }
   if (handler.HasGlobalArbiter()) {
     handler.AddBatchSplit(plan);
     handler.AddWrites(plan);

@@ -55,6 +55,23 @@ void AddEntryWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change,
   });
 }
 
+// A batch deletes all its old entries before it inserts the new ones. So it must end before a row
+// that releases a unique key which an earlier row has taken, for that row to find the duplicate.
+void AddKeyReleaseSplit(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
+  physical::SplitBatches split;
+  for (const IndexDefinition& index : change.table->indexes) {
+    const std::vector<ColumnPosition> positions = ListKeyPositions(index);
+    if (!index.is_global || !index.is_unique ||
+        std::ranges::find_first_of(positions, change.assigned_positions) == positions.end() ||
+        index.NeedsRebuild())
+      continue;
+    split.keys.push_back(ComputeIndexKey(builder, plan, index, *change.new_row, nullptr));
+    split.probed_keys.push_back(
+        ComputeIndexKey(builder, plan, index, *change.old_row, change.is_update));
+  }
+  if (!split.keys.empty()) builder.AddNode(plan, std::move(split));
+}
+
 }  // namespace
 
 void RunOnGroups(PlanBuilder& builder, Subplan& plan, const Route& route,
@@ -105,6 +122,12 @@ std::vector<ColumnPosition> ListAllPositions(const TableDefinition& table) {
   return positions;
 }
 
+std::vector<ColumnPosition> ListReferencingPositions(const TableDefinition& table) {
+  ColumnSet positions;
+  for (const ForeignKeyDefinition& key : table.foreign_keys) AddColumns(key.columns, positions);
+  return {positions.begin(), positions.end()};
+}
+
 std::vector<ColumnPosition> ListKeyPositions(const IndexDefinition& index) {
   std::vector<ColumnPosition> positions;
   const auto add = [&](const Expression& part) {
@@ -135,6 +158,20 @@ void AddRowKey(PlanBuilder& builder, Subplan& plan, const TableDefinition& table
   }
   row.key = builder.AddColumn("row_key", TypeId::kBytea);
   builder.AddNode(plan, std::move(key), {*row.key});
+}
+
+std::vector<Position> ComputeIndexKey(PlanBuilder& builder, Subplan& plan,
+                                      const IndexDefinition& index, const RowImage& row,
+                                      const ExpressionPtr& guard) {
+  const ExpressionPtr has_entry =
+      MakeGuard({guard, index.predicate ? BindToColumns(index.predicate, row.columns) : nullptr});
+  std::vector<ExpressionPtr> key;
+  for (const IndexKey& part : index.keys) {
+    const ExpressionPtr value = BindToColumns(part.expression, row.columns);
+    key.push_back(has_entry ? MakeConditional(has_entry, value, MakeConstant({}, value->type))
+                            : value);
+  }
+  return MakePositions(builder.ComputeColumns(plan, key));
 }
 
 void AddInsertion(PlanBuilder& builder, Subplan& plan, const TableDefinition& table,
@@ -203,9 +240,7 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
     if (index.is_global) add_if_affected(ListEntryPositions(table, index));
     if (index.is_deferrable && change.new_row) add_if_affected(ListKeyPositions(index));
   }
-  for (const ForeignKeyDefinition& key : table.foreign_keys) {
-    if (change.new_row) add_if_affected(key.columns);
-  }
+  if (change.new_row) add_if_affected(ListReferencingPositions(table));
   for (const ForeignKeyDefinition& key : table.incoming_foreign_keys) {
     if (change.old_row) add_if_affected(key.referenced_columns);
   }
@@ -222,6 +257,7 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
 
 void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change) {
   const TableDefinition& table = *change.table;
+  if (change.sequence_key) AddKeyReleaseSplit(builder, plan, change);
   if (CanMoveRow(change)) {
     const ExpressionPtr is_moved = MakeDifference(builder, change, *table.distribution_column);
     AddInsertion(builder, plan, table, *change.new_row, MakeGuard({change.is_update, is_moved}),

@@ -23,6 +23,11 @@ struct RowChange {
   std::vector<ColumnPosition> assigned_positions;  // Of an update.
   // For ON CONFLICT DO UPDATE: whether the old row exists. Otherwise null.
   ExpressionPtr is_update;
+  // Set if the statement specifies the order of the rows: a key that ascends in that order.
+  std::optional<ColumnId> sequence_key;
+
+  // The column that orders the events of foreign keys. Requires: `old_row`.
+  ColumnId GetOrderKey() const { return sequence_key.value_or(*old_row->key); }
 };
 
 // Adds the operators of `add_operators` so that they run, for each row of `plan` that satisfies
@@ -39,6 +44,8 @@ Route GetRowRoute(const PlanBuilder& builder, const TableDefinition& table, cons
 std::vector<ColumnSource> MakeColumnSources(const RowImage& row,
                                             std::span<const ColumnPosition> positions);
 std::vector<ColumnPosition> ListAllPositions(const TableDefinition& table);
+// The columns of the foreign keys of `table`, which referential actions can change.
+std::vector<ColumnPosition> ListReferencingPositions(const TableDefinition& table);
 // The columns that the keys and the predicate of `index` reference.
 std::vector<ColumnPosition> ListKeyPositions(const IndexDefinition& index);
 // The columns on which an entry of `index` depends, including through the row key.
@@ -47,6 +54,11 @@ std::vector<ColumnPosition> ListEntryPositions(const TableDefinition& table,
 
 // Adds the key of `row`: that of its clustered index, or else a new row ID.
 void AddRowKey(PlanBuilder& builder, Subplan& plan, const TableDefinition& table, RowImage& row);
+
+// Adds the key values of `row` in `index`. They are NULL if the row has no entry or fails `guard`.
+std::vector<Position> ComputeIndexKey(PlanBuilder& builder, Subplan& plan,
+                                      const IndexDefinition& index, const RowImage& row,
+                                      const ExpressionPtr& guard);
 
 void AddInsertion(PlanBuilder& builder, Subplan& plan, const TableDefinition& table,
                   const RowImage& row, const ExpressionPtr& guard, bool is_counted);

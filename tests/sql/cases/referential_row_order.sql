@@ -64,3 +64,32 @@ delete from authors where tenant = 1;
 update authors set tenant = 12 where tenant = 2;
 delete from authors where tenant = 12;
 table letters;
+
+-- The keys reference two different tables, which one statement reaches through cascades.
+create table firms (id int primary key, code int unique);
+create table buyers (id int primary key references firms on delete cascade);
+create table sellers (id int primary key references firms on delete cascade);
+create table trades (id int primary key, buyer_id int references buyers on delete cascade, seller_id int references sellers on delete restrict);
+insert into firms select g, g from generate_series(1, 6) g;
+insert into buyers select generate_series(1, 4);
+insert into sellers select generate_series(1, 4);
+insert into trades values (1, 1, 2), (2, 2, 1), (3, 3, 4), (4, 4, 4);
+delete from firms where id in (1, 2);
+delete from firms where id in (3, 4);
+table trades;
+
+-- One UPDATE changes two referenced keys.
+create table labels (id int primary key, firm int references firms on update cascade references firms (code) on update restrict);
+update firms set code = null where id = 5;
+update firms set code = 5 where id = 6;
+update firms set code = 6 where id = 5;
+insert into labels values (1, 5), (2, 6);
+update firms set id = id + 10, code = code + 10 where id in (5, 6);
+table labels;
+
+-- A row of an upsert can take only the unique keys that an earlier row has released.
+insert into firms values (5, 5), (6, 6) on conflict (id) do update set code = excluded.code;
+insert into firms values (1, 2), (2, 20) on conflict (id) do update set code = excluded.code;
+insert into firms values (7, 2), (2, 20) on conflict (id) do update set code = excluded.code;
+insert into firms values (2, 20), (1, 2), (7, 1) on conflict (id) do update set code = excluded.code;
+table firms;
