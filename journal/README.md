@@ -29,6 +29,7 @@ promise IDs are those of the [list of promises](promises.md).
 
 ## Replication and storage
 
+- [What can be detected when all managers lose commits](lost-manager-state.md)
 - [Members that lose data](replication-recovery.md)
 - [The cost of one replicated batch](replication-hot-path.md)
 - [Replication between machines, and 195 logs on one disk](replication-latency.md)

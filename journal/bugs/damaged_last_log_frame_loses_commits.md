@@ -12,8 +12,8 @@ coordinator or any data group [knows of the lost entries](storage_two_lost_manag
 
 No other node may know of the managers' last frame, and a power loss can leave the same bytes in it as damage does. So after each frame, and before acknowledging it, a manager
 overwrites and syncs `log/end` with the frame's last position. A log that ends before that position is damaged. One such member is repaired by its peers, and three stop with XX001.
-A torn frame was never recorded there, and a missing or invalid `log/end` is ignored, so no power loss and no directory of an earlier release stops a member. Only damage to both files on
-several managers stays undetected. A marker in the segment would usually share the frame's sector.
+A torn frame was never recorded there, and a missing `log/end` is ignored, so no power loss and no directory of an earlier release stops a member. Damage to both files was
+[a further bug](restart_damaged_frame_and_end_file_lose_commit.md). A marker in the segment would usually share the frame's sector.
 
 Cost: each frame of the managers' log takes two flushes in sequence instead of one, which delays each commit and each assignment of IDs by one `fdatasync`. It was not measured on a real disk.
 

@@ -15,8 +15,7 @@ Fix: a manager primary opens no session and gives no snapshot until other nodes 
 groups. It waits for a missing group only until 2 s after the first group's heartbeat, because the cluster must serve while a group is down. A failover with running coordinators costs
 nothing. A restart of all nodes with a group down takes 2 s longer, and without any data group, even `SELECT 1` waits.
 
-One case remains. If only the groups that are down have logged the lost commits, the managers serve until one of those groups returns. The running nodes are then in the same state as
-in an intact cluster with those groups down, which must serve.
+The case in which only the groups that are down have rows of the lost commits was [fixed later](restart_old_managers_serve_while_written_group_is_down.md).
 
 `LostStateTest.ManagersWithOldDisksServeNothingBeforeTheyStop` and `RestartedClusterServesWhileADataGroupIsDown` cover two groups.
 

@@ -123,7 +123,7 @@ void GroupState::ApplyRecord(const PrepareRecord& record) {
 
 void GroupState::ApplyRecord(const DecisionRecord& record) {
   if (record.is_committed) {
-    progress_.last_commit_version = std::max(progress_.last_commit_version, record.version);
+    progress_.max_committed_id = std::max(progress_.max_committed_id, record.transaction_id);
   }
   if (applied_index_ > progress_.spill_index && bulk_loads_.IsUndecided(record.transaction_id)) {
     bulk_loads_.Decide(record.transaction_id, record.is_committed);
@@ -189,6 +189,10 @@ void GroupState::ApplyRecord(const SpillRollbackRecord& record) {
   QueueSpill(record.transaction_id, /*command_id=*/0, /*rows=*/{});
 }
 
+void GroupState::ApplyRecord(const CommitVersionRecord& record) {
+  progress_.last_commit_version = std::max(progress_.last_commit_version, record.version);
+}
+
 void GroupState::QueueSpill(TransactionId transaction_id, CommandId command_id,
                             std::string_view rows) {
   spills_.push_back({transaction_id, command_id, std::make_shared<const std::string>(rows)});
@@ -214,9 +218,19 @@ LogIndex GroupState::GetWriteIndex(TransactionId transaction_id) const {
                                      : progress_.last_write_index;
 }
 
-// The horizon does not count, because managers on old disks advance it without any commit.
+// The horizon and the version of a decision do not count, because managers on old disks advance
+// them without any commit.
 SnapshotVersion GroupState::GetKnownVersion() const {
   return std::max(progress_.last_commit_version, progress_.dropped_through_version);
+}
+
+TransactionId GroupState::FindMaxLoggedId() const {
+  TransactionId max_id = progress_.max_committed_id;
+  for (const auto& [id, transaction] : prepared_) max_id = std::max(max_id, id);
+  for (const auto& [id, load] : bulk_loads_.ExportLoads()) {
+    if (load.outcome == TransactionOutcome::kInProgress) max_id = std::max(max_id, id);
+  }
+  return max_id;
 }
 
 bool GroupState::IsRetained(SnapshotVersion version) const {

@@ -97,6 +97,7 @@ class GroupState {
   // As in group_protocol::Heartbeat.
   LogIndex GetCommittedWriteIndex() const { return progress_.committed_write_index; }
   SnapshotVersion GetKnownVersion() const;
+  TransactionId FindMaxLoggedId() const;
 
   // Whether every row version that the snapshot sees is kept. Once false, it stays false.
   bool IsRetained(SnapshotVersion version) const;
@@ -135,10 +136,12 @@ class GroupState {
     LogIndex committed_write_index = 0;
     SnapshotVersion last_commit_version = 0;
     std::vector<StoredPrepare> prepares;  // In log order. No index exceeds replay_index.
+    TransactionId max_committed_id = kInvalidTransactionId;
 
     SNAPSHARD_FIELDS(replay_index, written_index, retention, dropped_through_version, spill_index,
                      bulk_loads)
-    SNAPSHARD_ADDED_FIELDS(last_write_index, committed_write_index, last_commit_version, prepares)
+    SNAPSHARD_ADDED_FIELDS(last_write_index, committed_write_index, last_commit_version, prepares,
+                           max_committed_id)
   };
 
   struct WriteBackJob;
@@ -153,6 +156,7 @@ class GroupState {
   void ApplyRecord(const CleanupRecord& record);
   void ApplyRecord(const SpillRecord& record);
   void ApplyRecord(const SpillRollbackRecord& record);
+  void ApplyRecord(const CommitVersionRecord& record);
   void QueueSpill(TransactionId transaction_id, CommandId command_id, std::string_view rows);
   void RemoveTransaction(std::unique_ptr<LoggedTransaction> transaction);
 

@@ -63,7 +63,13 @@ struct SpillRollbackRecord {
   SNAPSHARD_FIELDS(transaction_id, first_command_id, last_command_id)
 };
 
-using LogRecord =
-    std::variant<PrepareRecord, DecisionRecord, CleanupRecord, SpillRecord, SpillRollbackRecord>;
+// The manager has recorded a commit at `version`, possibly without this group.
+struct CommitVersionRecord {
+  SnapshotVersion version = 0;
+  SNAPSHARD_FIELDS(version)
+};
+
+using LogRecord = std::variant<PrepareRecord, DecisionRecord, CleanupRecord, SpillRecord,
+                               SpillRollbackRecord, CommitVersionRecord>;
 
 }  // namespace snapshard::datanode

@@ -89,6 +89,7 @@ group_protocol::Heartbeat Primary::BuildHeartbeat() const {
           .last_write_index = state_.GetLastWriteIndex(),
           .known_version = state_.GetKnownVersion(),
           .committed_write_index = state_.GetCommittedWriteIndex(),
+          .max_logged_id = state_.FindMaxLoggedId(),
           .history_position = history_position_,
           .mirror_version = mirror_.GetLatest().GetVersion()};
 }
@@ -103,6 +104,8 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   for (const auto& [transaction_id, is_committed] : reply.finished_transactions) {
     transactions_.Decide({transaction_id, is_committed, reply.version});
   }
+  if (reply.last_commit_version > state_.GetKnownVersion())
+    log_writer_.Append(CommitVersionRecord{reply.last_commit_version});
   mirror_.DropBefore(reply.retention.horizon);
   if (reply.is_unreachable && reply.registered_term == context_.term) {
     StartHandover(std::nullopt, "most coordinators cannot reach it");

@@ -84,6 +84,10 @@ SnapshotVersion CatalogState::GetLastUseVersion(ObjectId table_id) const {
   return table == last_use_versions_.end() ? 0 : table->second;
 }
 
+SnapshotVersion CatalogState::GetLastCommitVersion() const {
+  return std::max(image_.version, uses_by_version_.empty() ? 0 : uses_by_version_.rbegin()->first);
+}
+
 void CatalogState::ApplyChange(const CatalogChange& change, SnapshotVersion version) {
   size_t& replaced_size = replaced_sizes_.emplace_front();
   for (const auto& [object_id, definition] : change.definitions) {

@@ -36,6 +36,8 @@ class CatalogState {
   }
   // Of the last commit that wrote, locked or checked rows of the table.
   SnapshotVersion GetLastUseVersion(ObjectId table_id) const;
+  // Of the last commit that did so for any table, or changed the catalog.
+  SnapshotVersion GetLastCommitVersion() const;
 
   // The storage that each version dropped, until every group has removed it.
   using DroppedStorage = std::map<SnapshotVersion, std::vector<StorageId>>;

@@ -23,6 +23,7 @@ static_assert(kStepSizeThreshold + session_protocol::kMaxRequestSize <= kMaxLogE
 bool HasSeenLaterState(GroupId group, const Heartbeat& heartbeat, const ManagerState& state) {
   const WriteIndexes& indexes = state.GetWriteIndexes(group);
   return heartbeat.known_version > state.GetVersion() ||
+         heartbeat.max_logged_id >= state.GetXmax() ||
          (indexes.untracked_index > 0 &&
           heartbeat.committed_write_index >
               std::max(indexes.committed_index, indexes.untracked_index));

@@ -45,7 +45,8 @@ Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(
       .version = state.GetVersion(),
       .retention = state.ComputeRetention(),
       .dropped_through_version = heartbeat.dropped_through_version,
-      .committed_write_index = state.GetWriteIndexes(group).committed_index};
+      .committed_write_index = state.GetWriteIndexes(group).committed_index,
+      .last_commit_version = state.GetCatalog().GetLastCommitVersion()};
 
   for (const TransactionId id : heartbeat.unresolved_ids) {
     ASSIGN_OR_RETURN(const auto outcome, store.FindOutcome(id));

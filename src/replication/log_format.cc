@@ -20,6 +20,7 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kHeaderSalt = 0x4452'4853'5041'4e53;  // "SNAPSHRD"
 constexpr std::string_view kStateFileName = "state";
 constexpr std::string_view kEndFileName = "end";
+constexpr size_t kEndSlotSize = 4096;
 constexpr std::string_view kSegmentSuffix = ".segment";
 
 // Precedes every header and every frame.
@@ -120,23 +121,34 @@ Status LogDirectory::WriteState(const DurableState& state) const {
   return ReplaceFile(file_system_, path_ / kStateFileName, EncodeHeader(Encode(state)));
 }
 
-Result<LogPosition> LogDirectory::ReadEndPosition() const {
+Result<LogEnd> LogDirectory::ReadEnd() const {
   const Path path = path_ / kEndFileName;
   ASSIGN_OR_RETURN(const std::string contents, ReadWholeFile(file_system_, path));
-  ASSIGN_OR_RETURN(const std::string_view body, DecodeHeader(path, contents));
-  return Decode<LogPosition>(body);
+  const auto decode_slot = [&](size_t offset) -> Result<LogEnd> {
+    ASSIGN_OR_RETURN(const std::string_view body,
+                     DecodeHeader(path, std::string_view(contents).substr(offset)));
+    return Decode<LogEnd>(body);
+  };
+  Result<LogEnd> first = decode_slot(0);
+  if (contents.size() <= kEndSlotSize) return first;
+  Result<LogEnd> second = decode_slot(kEndSlotSize);
+  if (first.IsOk() && second.IsOk())
+    return std::ranges::max(*first, *second, {}, &LogEnd::frame_number);
+  ASSIGN_OR_RETURN(LogEnd end, first.IsOk() ? first : second);
+  // A torn write of the other slot has followed the flush of the next frame.
+  ++end.frame_number;
+  return end;
 }
 
-Result<std::unique_ptr<File>> LogDirectory::OpenOrCreateEndFile() const {
-  auto file = file_system_.OpenFile(path_ / kEndFileName, OpenMode::kExisting);
-  if (!file.GetStatus().HasCode(sql_state::kUndefinedFile)) return file;
-  file = file_system_.OpenFile(path_ / kEndFileName, OpenMode::kCreate);
-  RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
-  return file;
+Result<std::unique_ptr<File>> LogDirectory::ReplaceEndFile(const LogEnd& end) const {
+  std::string slot = EncodeHeader(Encode(end));
+  slot.resize(kEndSlotSize);
+  RETURN_IF_ERROR(ReplaceFile(file_system_, path_ / kEndFileName, slot + slot));
+  return file_system_.OpenFile(path_ / kEndFileName, OpenMode::kExisting);
 }
 
-Status LogDirectory::WriteEndPosition(File& end_file, LogPosition position) const {
-  RETURN_IF_ERROR(end_file.Write(0, EncodeHeader(Encode(position))));
+Status LogDirectory::WriteEnd(File& end_file, const LogEnd& end) const {
+  RETURN_IF_ERROR(end_file.Write(end.frame_number % 2 * kEndSlotSize, EncodeHeader(Encode(end))));
   return end_file.Sync();
 }
 

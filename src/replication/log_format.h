@@ -30,6 +30,15 @@ struct Frame {
   size_t size = 0;  // Of the encoding.
 };
 
+// The last durable frame of a log.
+struct LogEnd {
+  LogPosition position;
+  uint64_t frame_number = 0;
+
+  SNAPSHARD_FIELDS(position)
+  SNAPSHARD_ADDED_FIELDS(frame_number)
+};
+
 // Returns the encoding without its salt and checksum, which SealFrame() fills in.
 std::string EncodeFrame(uint64_t frame_number, const LogWrite& write);
 void SealFrame(std::string& frame, uint64_t salt);
@@ -53,15 +62,14 @@ class LogDirectory {
   Result<DurableState> ReadState() const;
   Status WriteState(const DurableState& state) const;
 
-  // The end file holds the last position of the last durable frame, which distinguishes damage to
-  // that frame from a torn write. A data group needs none: the manager records its committed
-  // writes.
+  // The end file holds a LogEnd, which distinguishes damage to the last frame from a torn write. A
+  // data group needs none: the manager records its committed writes.
   bool NeedsEndFile() const { return node_id_.role == NodeRole::kManager; }
-  // Has the errors of ReadState().
-  Result<LogPosition> ReadEndPosition() const;
-  Result<std::unique_ptr<File>> OpenOrCreateEndFile() const;
-  // Overwrites one sector of `end_file`.
-  Status WriteEndPosition(File& end_file, LogPosition position) const;
+  // Returns what an undamaged log reaches. Has the errors of ReadState().
+  Result<LogEnd> ReadEnd() const;
+  Result<std::unique_ptr<File>> ReplaceEndFile(const LogEnd& end) const;
+  // Overwrites the older of the two slots of `end_file`, which is not atomic.
+  Status WriteEnd(File& end_file, const LogEnd& end) const;
 
   Result<std::vector<uint64_t>> ListSegments() const;
   Result<std::unique_ptr<File>> OpenSegment(uint64_t number) const;

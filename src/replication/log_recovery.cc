@@ -115,17 +115,21 @@ Result<DurableState> ReadStateOrDefault(const LogDirectory& directory) {
   return DurableState{};
 }
 
-// Marks the log as damaged if it lacks a frame that was durable. A missing or damaged end file
-// proves nothing, and is rewritten.
+// Marks the log as damaged if it may lack a frame that was durable. Data groups and earlier data
+// formats have no end file.
 Status CheckEndPosition(const LogDirectory& directory, LogReplay& replay) {
-  const Result<LogPosition> position = directory.ReadEndPosition();
-  const Status& status = position.GetStatus();
-  if (status.HasCode(sql_state::kUndefinedFile) || status.HasCode(sql_state::kDataCorrupted)) {
+  const Result<LogEnd> end = directory.ReadEnd();
+  const Status& status = end.GetStatus();
+  if (status.HasCode(sql_state::kUndefinedFile)) return {};
+  if (status.HasCode(sql_state::kDataCorrupted)) {
+    LogWarning("{}", status.GetError().message);
+    replay.is_damaged = true;
     return {};
   }
   RETURN_IF_ERROR(status);
-  replay.is_damaged = replay.is_damaged || *position > replay.known_position;
-  replay.known_position = std::max(replay.known_position, *position);
+  replay.is_damaged = replay.is_damaged || end->position > replay.known_position ||
+                      end->frame_number > replay.known_frame_number;
+  replay.known_position = std::max(replay.known_position, end->position);
   return {};
 }
 
@@ -142,6 +146,7 @@ LogTail BuildTail(const LogReplay& replay, std::vector<uint64_t> segment_numbers
   LogTail tail{.index = replay.index,
                .segment = new_segment,
                .next_frame_number = replay.last_frame_number + 1,
+               .recovered_end = {replay.log.GetLast(), replay.last_frame_number},
                .unused_segment_numbers = std::move(segment_numbers),
                .is_segment_new = replay.index.IsEmpty()};
   if (tail.is_segment_new) return tail;
@@ -196,10 +201,6 @@ Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOption
   if (!replay.index.IsEmpty()) RETURN_IF_ERROR(RewriteLastFrame(directory, replay));
   LogTail tail = BuildTail(replay, numbers, {1, salt, options.initial_segment_size});
   if (!needs_repair) RETURN_IF_ERROR(PrepareLogForAppends(directory, tail));
-  // A crash may have preceded the end file's update, and this incarnation acknowledges the frame.
-  if (tail.end_file != nullptr) {
-    RETURN_IF_ERROR(directory.WriteEndPosition(*tail.end_file, replay.log.GetLast()));
-  }
   return OpenedLog{
       {state, std::move(replay.log), replay.commit_index, lost_position, is_log_intact},
       std::move(tail)};
@@ -213,7 +214,7 @@ Status PrepareLogForAppends(const LogDirectory& directory, LogTail& tail) {
                                   ? directory.CreateSegment(tail.segment, std::nullopt)
                                   : directory.OpenSegment(tail.segment.number));
   if (directory.NeedsEndFile()) {
-    ASSIGN_OR_RETURN(tail.end_file, directory.OpenOrCreateEndFile());
+    ASSIGN_OR_RETURN(tail.end_file, directory.ReplaceEndFile(tail.recovered_end));
   }
   if (!tail.damage_offset) return {};
   RETURN_IF_ERROR(tail.file->Truncate(*tail.damage_offset));

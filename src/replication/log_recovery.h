@@ -17,6 +17,7 @@ struct LogTail {
   std::unique_ptr<File> file;      // Null before PrepareLogForAppends().
   std::unique_ptr<File> end_file;  // Opened with `file`, if the directory needs one.
   uint64_t next_frame_number = 1;
+  LogEnd recovered_end;  // Before the first append.
   // The segments that are no part of the log, in ascending order.
   std::vector<uint64_t> unused_segment_numbers;
   bool is_segment_new = false;

@@ -60,7 +60,7 @@ Status LogStore::WritePendingFrame() {
   SealFrame(append_.frame, tail_.segment.salt);
   RETURN_IF_ERROR(tail_.file->AppendDurably(end_offset_, append_.frame));
   if (tail_.end_file == nullptr) return {};
-  return directory_.WriteEndPosition(*tail_.end_file, append_.last_position);
+  return directory_.WriteEnd(*tail_.end_file, {append_.last_position, tail_.next_frame_number - 1});
 }
 
 void LogStore::FinishAppend() {

@@ -29,12 +29,14 @@ struct Heartbeat {
   // The manager has reached this version, and has committed the prepare at this log index.
   SnapshotVersion known_version = 0;
   uint64_t committed_write_index = 0;
+  // The highest ID in the group's log that is committed or undecided.
+  TransactionId max_logged_id = kInvalidTransactionId;
   HistoryPosition history_position;    // Of the last reply.
   SnapshotVersion mirror_version = 0;  // Of the latest snapshot from a coordinator.
 
   SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id, applied_index,
-                   last_write_index, known_version, committed_write_index, history_position,
-                   mirror_version)
+                   last_write_index, known_version, committed_write_index, max_logged_id,
+                   history_position, mirror_version)
 };
 
 struct FinishedTransaction {
@@ -66,14 +68,16 @@ struct HeartbeatReply {
   bool is_other_member_registered = false;
   // The recorded commits need the writes in the group's log up to this index.
   uint64_t committed_write_index = 0;
+  // Of the last commit, on any group, that used a table or changed the catalog.
+  SnapshotVersion last_commit_version = 0;
   HistoryId history_id = 0;
   // The manager's history lacks the heartbeat's history_position or mirror_version.
   bool has_history_mismatch = false;
 
   SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
                    dropped_through_version, dropped_storage_ids, is_unreachable,
-                   is_other_member_registered, committed_write_index, history_id,
-                   has_history_mismatch)
+                   is_other_member_registered, committed_write_index, last_commit_version,
+                   history_id, has_history_mismatch)
 };
 
 }  // namespace snapshard::group_protocol

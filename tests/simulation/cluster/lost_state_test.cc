@@ -128,8 +128,56 @@ TEST_F(LostStateTest, ManagersWithThreeDamagedCopiesOfTheirLastFrameStop) {
   ExpectStopAfterEachStart(NodeRole::kManager);
 }
 
+// The parameter lists the damaged offsets of the end file, whose slots have 4,096 bytes.
+class DamagedEndFileTest : public LostStateTest,
+                           public testing::WithParamInterface<std::vector<uint64_t>> {};
+
+INSTANTIATE_TEST_SUITE_P(Slots, DamagedEndFileTest,
+                         testing::ValuesIn(std::vector<std::vector<uint64_t>>{
+                             {0}, {4096}, {0, 4096}}));
+
+TEST_P(DamagedEndFileTest, ManagersStopIfTheirLastFrameIsDamagedToo) {
+  CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
+  for (SimulatedNode& node : simulation_.GetNodes()) node.Kill();
+  for (SimulatedNode* node : GetMembers(NodeRole::kManager)) {
+    DamageLastFrame(*node);
+    for (const uint64_t offset : GetParam()) node->GetDisk().DamageFile("/data/log/end", offset);
+  }
+  ExpectStopAfterEachStart(NodeRole::kManager);
+}
+
+TEST_F(LostStateTest, ManagersWithThreeTornWritesOfTheirEndFileServe) {
+  CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
+  simulation_.RunFor(10ms);
+  KillNodes(NodeRole::kManager);
+  for (SimulatedNode* node : GetMembers(NodeRole::kManager)) {
+    const std::string contents = node->GetDisk().ReadFile("/data/log/000000000001.segment");
+    const auto frames = std::string_view(contents).substr(replication::kSegmentHeaderSize);
+    const auto last_frame =
+        replication::DecodeFrame(frames.substr(frames.rfind(frames.substr(0, sizeof(uint64_t)))),
+                                 *replication::FindFrameSalt(frames));
+    node->GetDisk().DamageFile("/data/log/end", last_frame->number % 2 * 4096);
+  }
+  StartNodes(NodeRole::kManager);
+  simulation_.RunFor(5s);
+  EXPECT_TRUE(cluster_.Run(0, BeginTransfer().Commit()).IsOk());
+}
+
+// The outcome of another transaction with the same ID would otherwise decide the prepare.
+TEST_F(LostStateTest, ManagersWithOldDisksStopIfAGroupHasPreparedALaterId) {
+  RecordedTransaction& transaction = cluster_.Begin(0);
+  CHECK_OK(
+      cluster_.Run(0, transaction.Execute({{OperationType::kAdd, {0, 0}, 5}}, /*is_final=*/true)));
+  for (SimulatedNode& node : simulation_.GetNodes()) node.Kill();
+  RestartWithOldDisks(NodeRole::kManager);
+  StartNodes(NodeRole::kData);
+  ExpectStopAfterEachStart(NodeRole::kManager);
+}
+
 // Group 1 has no evidence of the loss, and is the first to report.
 TEST_F(LostStateTest, ManagersWithOldDisksServeNothingBeforeTheyStop) {
+  for (uint16_t index = 0; index < kMemberCount; ++index)
+    cluster_.GetNode({NodeRole::kData, 1, index}).Kill();
   RecordedTransaction& transaction = cluster_.Begin(0);
   CHECK_OK(cluster_.Run(0, transaction.Execute({{OperationType::kAdd, {0, 0}, 5}})));
   CHECK_OK(cluster_.Run(0, transaction.Commit()));

@@ -1,0 +1,35 @@
+# What can be detected when all managers lose commits
+
+## The problem
+
+Three suspected bugs needed the same loss on all three managers, and all three reproduced. The brief promises a commit against one failure per group, and O15 against two lost
+directories. The lost commit itself is therefore not promised: no copy of it exists. G1, G3 and P4 do promise that the cluster then stops rather than answers wrongly. So each case
+was fixed as far as a running node can have evidence.
+
+| Bug | Evidence that was unused, or misused |
+|---|---|
+| [Old managers serve while the written group is down](bugs/restart_old_managers_serve_while_written_group_is_down.md) | The other groups had exchanged heartbeats with the newest managers |
+| [The last frame and `log/end` are damaged](bugs/restart_damaged_frame_and_end_file_lose_commit.md) | A power loss cannot tear both |
+| [A decision under old managers stops the newest](bugs/restart_decision_under_old_managers_stops_newest.md) | The version of a reply proves no commit |
+
+An earlier entry had called the first case undetectable. That was wrong: it compared what the groups stored, not what they could store.
+
+## What no design can detect
+
+In each case, every running node has the same bytes as in a run without any loss, so a program does the same in both.
+
+| Run with a loss | Identical run without one | Promise that a stop or a wait would break |
+|---|---|---|
+| The managers return to a copy. Each running group has been down since before its first heartbeat after a lost commit, or is an old copy too | All machines lose power at the time of the copy, and the other groups stay down | G6 and P5: a group's failure delays only the transactions that need it |
+| The copy lacks only IDs and sequence values that no logged row has used, or DDL of the last heartbeat interval | All machines lose power at the time of the copy | G2: the cluster resumes after a power loss |
+| The last frame is damaged and `log/end` is deleted, on all three | A released version, which writes no `log/end`, loses power during a write | The directories of releases open |
+
+In the first case, the managers stop when a group with evidence returns. If they have accepted a write meanwhile, both histories have used the same IDs for different rows. Neither set of
+managers can then give right answers, so the newest ones stop too, and a backup is the remedy.
+
+## Rejected
+
+- **Waiting for every group after a restart of all nodes.** A group needs all three members to resume, so one dead machine after a power loss would stop all 64 groups instead of three, and one lost
+  group would make the rows of the others unreachable.
+- **Recognizing a copy by its inode or birth time.** A snapshot of a block device keeps both.
+- **Logging each commit on every group before its acknowledgement.** Each commit would wait for the slowest group, which breaks G6.
