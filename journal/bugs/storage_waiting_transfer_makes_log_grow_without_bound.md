@@ -13,7 +13,7 @@ From the code, a restart would also hold that whole log in memory (src/replicati
 - Repeats: 3 of 3 runs; control 0 of 2.
 
 Fix: a prepare that stays undecided from one flush to the next is copied into the store's progress record, and the replay index passes it.
-That covers prepares of one part, which is about 256 KiB, up to 1 MiB in total. A larger one still retains the log until its decision.
+That covers prepares of one part, which is about 256 KiB, up to 1 MiB in total. A larger one was [a further bug](remainders_large_prepared_transaction_retains_log.md).
 `GroupStateTest` covers later parts, withdrawals and commits across restarts. The random simulation rarely reaches this path; with every
 prepare copied at its first flush, it passed 3,000 seeds.
 

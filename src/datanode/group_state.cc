@@ -1,6 +1,7 @@
 #include "datanode/group_state.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <ranges>
 
@@ -12,8 +13,8 @@ namespace {
 
 constexpr std::string_view kStoreDirectoryName = "store";
 constexpr std::string_view kProgressKey = "progress";
-// Of all stored prepares, which each job writes again.
-constexpr size_t kMaxStoredPrepareSize = size_t{1} << 20;
+// The loop's thread copies that many bytes of prepares for one flush, plus one log entry.
+constexpr size_t kMaxFlushedPrepareSize = size_t{32} << 20;
 
 bool ContainsVersion(const std::vector<PinnedSnapshot>& snapshots, SnapshotVersion version) {
   return std::ranges::binary_search(snapshots, version, {}, &PinnedSnapshot::version);
@@ -25,22 +26,29 @@ bool ReleasesPinnedSnapshot(const Retention& current, const Retention& next) {
   });
 }
 
-// Requires: the prepare has one part.
-std::string EncodePrepare(const LoggedTransaction& transaction) {
-  const WriteSet& write_set = transaction.write_set;
+std::string EncodePrepare(const LoggedTransaction& transaction,
+                          const LoggedTransaction::Part& part) {
+  const TransactionId id = transaction.write_set.transaction_id;
   return Encode(PrepareRecord{
-      .transaction_id = write_set.transaction_id,
-      .age_offset = write_set.transaction_id - transaction.age,
-      .writes = write_set.segments.empty() ? std::string_view() : write_set.segments.front(),
-      .locks = transaction.locks,
+      .transaction_id = id,
+      .age_offset = id - transaction.age,
+      .writes = part.writes,
+      .locks = std::string_view(transaction.locks).substr(part.locks_offset, part.locks_size),
       .predecessor_ids = transaction.predecessor_ids});
 }
 
 }  // namespace
 
+std::span<const LoggedTransaction::Part> LoggedTransaction::GetPartsAfter(LogIndex index) const {
+  const std::span all_parts(parts.data(), parts.size());
+  return {std::ranges::upper_bound(all_parts, index, {}, &Part::index), all_parts.end()};
+}
+
 struct GroupState::WriteBackJob {
   std::vector<const WriteSet*> write_sets;  // Consecutive elements of committed_.
   std::vector<Spill> spills;
+  std::vector<std::pair<std::string, std::string>> prepares;  // Keys and records.
+  std::vector<std::string> obsolete_prepare_keys;
   std::vector<StorageId> dropped_storage_ids;
   KeyRange history_sweep_range;
   std::optional<std::pair<TransactionId, KeyRange>> spill_sweep;
@@ -67,9 +75,17 @@ Result<std::unique_ptr<GroupState>> GroupState::Open(NodeEnvironment& environmen
   return state;
 }
 
-Result<GroupState::Progress> GroupState::LoadProgress() const {
+Result<GroupState::Progress> GroupState::LoadProgress(bool includes_prepares) const {
   ASSIGN_OR_RETURN(const auto bytes, store_->Get(Keyspace::kMetadata, kProgressKey));
-  return bytes ? Decode<Progress>(*bytes) : Progress();
+  if (!bytes) return Progress();
+  ASSIGN_OR_RETURN(Progress progress, Decode<Progress>(*bytes));
+  for (StoredPrepare& prepare : progress.prepares) {
+    if (!includes_prepares || prepare.key.empty()) continue;
+    ASSIGN_OR_RETURN(auto record, store_->Get(Keyspace::kMetadata, prepare.key));
+    if (!record) return MakeError(sql_state::kDataCorrupted, "the store lacks key {}", prepare.key);
+    prepare.record = *std::move(record);
+  }
+  return progress;
 }
 
 void GroupState::ResetTo(Progress progress) {
@@ -78,10 +94,10 @@ void GroupState::ResetTo(Progress progress) {
   bulk_loads_.ImportLoads(progress_.bulk_loads);
   prepared_.clear();
   committed_.clear();
-  for (const StoredPrepare& prepare : progress_.prepares) {
+  for (StoredPrepare& prepare : progress_.prepares) {
     applied_index_ = prepare.index;
     VisitRecords<PrepareRecord>(prepare.record, [&](const auto& record) { ApplyRecord(record); });
-    prepared_.at(prepare.transaction_id)->first_needed_index = LoggedTransaction::kNoIndex;
+    if (!prepare.key.empty()) std::string().swap(prepare.record);
   }
   applied_index_ = durable_index_ = progress_.replay_index;
   unsubmitted_size_ = unwritable_size_ = 0;
@@ -111,13 +127,13 @@ void GroupState::ApplyRecord(const PrepareRecord& record) {
     transaction->predecessor_ids = record.predecessor_ids;
     transaction->age = record.transaction_id - record.age_offset;
   }
-  transaction->first_needed_index = std::min(transaction->first_needed_index, applied_index_);
-  ++transaction->part_count;
   transaction->size += record.writes.size() + record.locks.size();
-  transaction->locks.append(record.locks);
   std::string_view segment;
   if (!record.writes.empty())
     segment = transaction->write_set.segments.emplace_front(record.writes);
+  transaction->parts.push_back(
+      {applied_index_, segment, transaction->locks.size(), record.locks.size()});
+  transaction->locks.append(record.locks);
   if (listener_ != nullptr) listener_->HandlePreparePart(*transaction, segment);
 }
 
@@ -138,7 +154,6 @@ void GroupState::ApplyRecord(const DecisionRecord& record) {
       record.is_committed ? TransactionOutcome::kCommitted : TransactionOutcome::kAborted;
   write_set.commit_version = record.version;
   transaction->decision_index = applied_index_;
-  transaction->first_needed_index = std::min(transaction->first_needed_index, applied_index_);
   const bool is_stored = applied_index_ <= progress_.written_index;
   if (record.is_committed && !is_stored && !write_set.segments.empty()) {
     progress_.committed_write_index =
@@ -214,8 +229,8 @@ LogIndex GroupState::GetWriteIndex(TransactionId transaction_id) const {
   const auto entry = prepared_.find(transaction_id);
   if (entry == prepared_.end()) return 0;
   const LoggedTransaction& transaction = *entry->second;
-  return transaction.part_count == 1 ? transaction.write_set.prepare_index
-                                     : progress_.last_write_index;
+  return transaction.parts.size() == 1 ? transaction.write_set.prepare_index
+                                       : progress_.last_write_index;
 }
 
 // The horizon and the version of a decision do not count, because managers on old disks advance
@@ -293,14 +308,15 @@ bool GroupState::HasWork() const {
 void GroupState::StartWriteBack() {
   if (!HasWork()) return;
   auto job = std::make_shared<WriteBackJob>();
+  job->flushes = std::exchange(is_flush_requested_, false);
   TakeWritableCommits(*job);
-  AdvanceReplayIndex(is_flush_requested_);
+  RemoveObsoletePrepares(*job);
+  AdvanceReplayIndex(*job);
   progress_.spill_index = std::max(progress_.spill_index, applied_index_);
   progress_.bulk_loads = bulk_loads_.ExportLoads();
   job->progress = progress_;
   job->spills = std::exchange(spills_, {});
   job->dropped_storage_ids = std::exchange(dropped_storage_ids_, {});
-  job->flushes = std::exchange(is_flush_requested_, false);
   for (const Spill& spill : job->spills) job->size += spill.rows->size();
   for (const auto& [id, load] : job->progress.bulk_loads)
     job->size += load.key_range.begin.size() + load.key_range.end.size();
@@ -332,62 +348,73 @@ void GroupState::TakeWritableCommits(WriteBackJob& job) {
   unwritable_size_ = unsubmitted_size_;
 }
 
-void GroupState::AdvanceReplayIndex(bool is_flush) {
-  std::vector<LoggedTransaction*> selected;
-  if (is_flush) {
-    selected = SelectPreparesToStore();
-    last_flush_index_ = applied_index_;
+LogIndex GroupState::ComputeReplayIndex(LogIndex stored_index) const {
+  LogIndex needed_index = applied_index_ + 1;
+  for (const auto& transaction : committed_ | std::views::drop(submitted_commit_count_)) {
+    const auto parts = transaction->GetPartsAfter(progress_.replay_index);
+    needed_index =
+        std::min(needed_index, parts.empty() ? transaction->decision_index : parts[0].index);
   }
-  for (LoggedTransaction* transaction : selected)
-    transaction->first_needed_index = LoggedTransaction::kNoIndex;
+  for (const auto& [transaction_id, transaction] : prepared_) {
+    const auto parts = transaction->GetPartsAfter(stored_index);
+    if (!parts.empty()) needed_index = std::min(needed_index, parts[0].index);
+  }
+  return needed_index - 1;
+}
 
-  LogIndex replay_index = applied_index_;
+LogIndex GroupState::SelectStoredIndex() const {
+  std::map<LogIndex, size_t> part_sizes;
+  for (const auto& [id, transaction] : prepared_) {
+    for (const auto& part : transaction->GetPartsAfter(progress_.replay_index)) {
+      if (part.index <= last_flush_index_)
+        part_sizes[part.index] += part.writes.size() + part.locks_size;
+    }
+  }
+  size_t total_size = 0;
+  for (const auto& [index, size] : part_sizes) {
+    total_size += size;
+    if (total_size >= kMaxFlushedPrepareSize) return index;
+  }
+  return std::max(last_flush_index_, progress_.replay_index);
+}
+
+void GroupState::RemoveObsoletePrepares(WriteBackJob& job) {
+  if (progress_.prepares.empty()) return;
   HashSet<TransactionId> stored_ids;
   const auto add_transaction = [&](const LoggedTransaction& transaction) {
-    replay_index = std::min(replay_index, transaction.first_needed_index - 1);
     if (transaction.write_set.prepare_index <= progress_.replay_index)
       stored_ids.insert(transaction.write_set.transaction_id);
   };
   for (const auto& transaction : committed_ | std::views::drop(submitted_commit_count_))
     add_transaction(*transaction);
-  for (const auto& [transaction_id, transaction] : prepared_) {
-    add_transaction(*transaction);
-  }
-  CHECK_GE(replay_index, progress_.replay_index);
-  progress_.replay_index = replay_index;
+  for (const auto& [id, transaction] : prepared_) add_transaction(*transaction);
   std::erase_if(progress_.prepares, [&](const StoredPrepare& prepare) {
-    return !stored_ids.contains(prepare.transaction_id);
+    if (stored_ids.contains(prepare.transaction_id)) return false;
+    if (!prepare.key.empty()) job.obsolete_prepare_keys.push_back(prepare.key);
+    return true;
   });
-
-  for (LoggedTransaction* transaction : selected) {
-    const WriteSet& write_set = transaction->write_set;
-    if (write_set.prepare_index > replay_index) {
-      transaction->first_needed_index = write_set.prepare_index;
-    } else {
-      progress_.prepares.push_back(
-          {write_set.transaction_id, write_set.prepare_index, EncodePrepare(*transaction)});
-    }
-  }
 }
 
-std::vector<LoggedTransaction*> GroupState::SelectPreparesToStore() const {
-  std::vector<LoggedTransaction*> selected;
-  for (const auto& [id, transaction] : prepared_) {
-    const LogIndex index = transaction->write_set.prepare_index;
-    if (transaction->part_count == 1 && index > progress_.replay_index &&
-        index <= last_flush_index_)
-      selected.push_back(transaction.get());
+void GroupState::AdvanceReplayIndex(WriteBackJob& job) {
+  const LogIndex previous_index = progress_.replay_index;
+  progress_.replay_index = ComputeReplayIndex(job.flushes ? SelectStoredIndex() : previous_index);
+  CHECK_GE(progress_.replay_index, previous_index);
+  if (!job.flushes) return;
+  last_flush_index_ = applied_index_;
+  // ResetTo() must number the prepares in the same order.
+  std::map<uint64_t, const LoggedTransaction*> ordered_transactions;
+  for (const auto& [id, transaction] : prepared_)
+    ordered_transactions[transaction->write_set.prepare_number] = transaction.get();
+  for (const auto& [number, transaction] : ordered_transactions) {
+    const TransactionId id = transaction->write_set.transaction_id;
+    for (const auto& part : transaction->GetPartsAfter(previous_index)) {
+      if (part.index > progress_.replay_index) break;
+      const std::string key =
+          fmt::format("prepare-{}-{}-{}", id, part.index, &part - transaction->parts.data());
+      progress_.prepares.push_back({.transaction_id = id, .index = part.index, .key = key});
+      job.prepares.emplace_back(key, EncodePrepare(*transaction, part));
+    }
   }
-  std::ranges::sort(selected, {}, [](const LoggedTransaction* transaction) {
-    return transaction->write_set.prepare_number;
-  });
-  size_t size = 0;
-  for (const StoredPrepare& prepare : progress_.prepares) size += prepare.record.size();
-  std::erase_if(selected, [&](const LoggedTransaction* transaction) {
-    size += transaction->size;
-    return size > kMaxStoredPrepareSize;
-  });
-  return selected;
 }
 
 Status GroupState::RunWriteBack(WriteBackJob& job) const {
@@ -400,6 +427,8 @@ Status GroupState::RunWriteBack(WriteBackJob& job) const {
   for (const StorageId storage_id : job.dropped_storage_ids) {
     RowStore::AddStorageRemoval(storage_id, *batch);
   }
+  for (const std::string& key : job.obsolete_prepare_keys) batch->Delete(Keyspace::kMetadata, key);
+  for (const auto& [key, record] : job.prepares) batch->Put(Keyspace::kMetadata, key, record);
   batch->Put(Keyspace::kMetadata, kProgressKey, Encode(job.progress));
   RETURN_IF_ERROR(store_->Write(*batch));
   if (job.spill_sweep || !IsEmpty(job.history_sweep_range)) RETURN_IF_ERROR(RunSweeps(job));
@@ -437,7 +466,7 @@ void GroupState::CreateCheckpoint(const Path& directory, Function<void(Result<Lo
   const auto create_checkpoint = [this, directory]() -> Result<LogIndex> {
     // No batch is written in between, because only this worker writes.
     RETURN_IF_ERROR(store_->CreateUnverifiedCheckpoint(directory));
-    ASSIGN_OR_RETURN(const Progress progress, LoadProgress());
+    ASSIGN_OR_RETURN(const Progress progress, LoadProgress(/*includes_prepares=*/false));
     return progress.replay_index;
   };
   // The verification reads the whole store, and spills and commits must not wait for that.

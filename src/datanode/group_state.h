@@ -1,9 +1,11 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include <atomic>
 #include <deque>
-#include <limits>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,17 +22,23 @@ namespace snapshard::datanode {
 
 // A transaction from its first PrepareRecord until it is aborted or written back.
 struct LoggedTransaction {
+  // One PrepareRecord.
+  struct Part {
+    LogIndex index = 0;
+    std::string_view writes;  // A segment of `write_set`, or empty.
+    size_t locks_offset = 0;
+    size_t locks_size = 0;
+  };
+
+  std::span<const Part> GetPartsAfter(LogIndex index) const;
+
   WriteSet write_set;
   TransactionId age = kInvalidTransactionId;
   std::vector<TransactionId> predecessor_ids;
   std::string locks;                        // Encoded LoggedLocks.
   size_t size = sizeof(LoggedTransaction);  // Approximate bytes of memory.
   LogIndex decision_index = 0;              // 0 until its decision is applied.
-  // The first of its records that only the log has, or kNoIndex.
-  LogIndex first_needed_index = kNoIndex;
-  uint32_t part_count = 0;
-
-  static constexpr LogIndex kNoIndex = std::numeric_limits<LogIndex>::max();
+  boost::container::small_vector<Part, 1> parts;
 };
 
 // Lets a primary index what the log adds and removes.
@@ -115,9 +123,11 @@ class GroupState {
   struct StoredPrepare {
     TransactionId transaction_id = kInvalidTransactionId;
     LogIndex index = 0;
-    std::string record;
+    std::string record;  // With a `key`, it is empty except between LoadProgress() and ResetTo().
+    std::string key;     // Of the record in Keyspace::kMetadata.
 
     SNAPSHARD_FIELDS(transaction_id, index, record)
+    SNAPSHARD_ADDED_FIELDS(key)
   };
 
   // Stored atomically with the rows.
@@ -135,7 +145,7 @@ class GroupState {
     LogIndex last_write_index = 0;
     LogIndex committed_write_index = 0;
     SnapshotVersion last_commit_version = 0;
-    std::vector<StoredPrepare> prepares;  // In log order. No index exceeds replay_index.
+    std::vector<StoredPrepare> prepares;  // No index exceeds replay_index.
     TransactionId max_committed_id = kInvalidTransactionId;
 
     SNAPSHARD_FIELDS(replay_index, written_index, retention, dropped_through_version, spill_index,
@@ -148,7 +158,7 @@ class GroupState {
 
   GroupState(NodeEnvironment& environment, std::unique_ptr<KeyValueStore> store);
 
-  Result<Progress> LoadProgress() const;
+  Result<Progress> LoadProgress(bool includes_prepares = true) const;
   void ResetTo(Progress progress);
 
   void ApplyRecord(const PrepareRecord& record);
@@ -164,9 +174,13 @@ class GroupState {
   bool HasWork() const;
   void StartWriteBack();
   void TakeWritableCommits(WriteBackJob& job);
-  void AdvanceReplayIndex(bool is_flush);
-  // Returns, in log order, the small transactions that were prepared before the last flush.
-  std::vector<LoggedTransaction*> SelectPreparesToStore() const;
+  // The highest replay index, if the parts of prepared transactions up to `stored_index` are
+  // stored.
+  LogIndex ComputeReplayIndex(LogIndex stored_index) const;
+  // The index up to which one flush stores the parts of prepared transactions.
+  LogIndex SelectStoredIndex() const;
+  void RemoveObsoletePrepares(WriteBackJob& job);
+  void AdvanceReplayIndex(WriteBackJob& job);
   Status RunWriteBack(WriteBackJob& job) const;
   Status RunSweeps(WriteBackJob& job) const;
   void FinishWriteBack(WriteBackJob& job);

@@ -1,6 +1,5 @@
 """While a cross-shard UPDATE of over 256 KiB waits for a row lock on one group, the log of another group grows with every write.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: L23, G6

@@ -108,6 +108,41 @@ TEST_F(GroupStateTest, PrepareThatOutlivesAFlushMovesToTheStore) {
     EXPECT_EQ(GetStoredWriter(key), writer_id) << key;
 }
 
+TEST_F(GroupStateTest, PartsOfAPrepareMoveToTheStoreWithDifferentFlushes) {
+  Append(EncodePrepare(1, "a") + EncodePrepare(1, "b"));
+  Append(EncodePrepare(2, "other") + EncodeCommit(2, 1));  // Holds the durable index back.
+  const std::string locks = Encode(LoggedLock{"locked"});
+  Append(EncodePrepare(1, "c") +
+         Encode(LogRecord(PrepareRecord{.transaction_id = 1, .locks = locks})));
+  GetState().RequestFlush();
+  FlushAndReplay();
+  EXPECT_EQ(GetState().GetDurableIndex(), 1);
+  Append(EncodeCleanup({.horizon = 1}));
+  GetState().RequestFlush();
+  FlushAndReplay();
+  EXPECT_EQ(GetState().GetDurableIndex(), 4);
+  const LoggedTransaction& transaction = *GetState().GetPreparedTransactions().at(1);
+  EXPECT_EQ(transaction.locks, locks);
+  EXPECT_EQ(std::ranges::distance(transaction.write_set.segments), 3);
+
+  Append(EncodeCommit(1, 2) + EncodeCleanup({.horizon = 2}));
+  FlushAndReplay();
+  EXPECT_TRUE(GetState().GetPreparedTransactions().empty());
+  for (const char* key : {"a", "b", "c"}) EXPECT_EQ(GetStoredWriter(key), 1) << key;
+}
+
+TEST_F(GroupStateTest, OneFlushStoresAtMost32MiBOfPrepares) {
+  const std::string locks(size_t{16} << 20, 'x');
+  for (const TransactionId id : {1, 2, 1})
+    Append(Encode(LogRecord(PrepareRecord{.transaction_id = id, .locks = locks})));
+  for (const LogIndex expected_index : {2, 3}) {
+    GetState().RequestFlush();
+    FlushAndReplay();
+    EXPECT_EQ(GetState().GetDurableIndex(), expected_index);
+    EXPECT_EQ(GetState().GetPreparedTransactions().at(1)->locks.size(), 2 * locks.size());
+  }
+}
+
 TEST_F(GroupStateTest, ReplayIncludesTheUnstoredCommitOfAStoredPrepare) {
   Append(EncodePrepare(1, "a"));
   GetState().RequestFlush();
