@@ -11,6 +11,11 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   Each new snapshot has new rows; one of them changes before the scan reaches it, so the attempt is outdated again.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: the reservation of an outdated attempt also covers the rows that its snapshot does not see, in each storage in which it has locked 256 rows
+on the group, or any row from its third failure on (`NewRowReservations`). Younger transactions that lock such a row wait until the statement's
+transaction ends, even if its condition excludes the row; insertions do not wait. A row that was already locked can cause a third pass.
+
+A table lock would also stop insertions, and wait for idle transactions that hold none of the rows. `NOWAIT` and `SKIP LOCKED` ignore this
+reservation, because they would otherwise skip rows that nobody locks. Workers that claim new rows in that way can therefore still outdate each pass.
 
 Test: `tests/regressions/commit_whole_table_update_starves_beside_inserts.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `commit`. Line numbers are those of the
   plan scans in a separate read request, so each attempt ends soon after its first changed row and reserves only a part.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: every request of a locking statement continues after an outdated read, so the first pass reserves all rows.
 
 Test: `tests/regressions/commit_whole_table_update_with_join_starves.py`.

@@ -13,6 +13,9 @@ Found by the model-run tests of the area `isolation`. Line numbers are those of 
   TransactionTable::WaitForPendingRelease() that the holder has ended.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: after `ROLLBACK`, `ROLLBACK TO` or an error, the session sends `ConfirmRelease` to each group on which the transaction has locked rows, and
+completes the statement once all have answered. After a lost link the message is repeated, with the abort. That costs such a rollback one round trip.
+If a group does not answer, a rollback completes after 5 s and a failed statement after 0.5 s, as for table locks. Awaiting the manager's
+record instead would not cover `ROLLBACK TO`, nor a request under an older snapshot.
 
 Test: `tests/regressions/isolation_skip_locked_skips_row_after_rollback.py`.

@@ -215,6 +215,7 @@ Status CoordinatorLink::Handle(const protocol::Decide& message) {
   } else if (auto holder = context_.transactions.AbortAndReserve(message.transaction_id)) {
     holder->owner.link_id = link_id_;
     const TransactionId age = holder->owner.age;
+    context_.transactions.GetNewRowReservations().ReserveNewRows(*holder, reservations_.count(age));
     reservations_.emplace(age, Reservation{.holder = std::move(holder)});
   }
   return {};
@@ -233,9 +234,10 @@ Status CoordinatorLink::Handle(const protocol::ReserveRow& message) {
   reservation.holder->owner.is_revocable = message.is_revocable;
   LockRequest& request = reservation.holder->lock_request;
   request.mode = LockMode::kNoKeyUpdate;
+  request.may_wait = message.may_wait;
   request.handle_result = [this, &request, request_id = message.request_id] {
     protocol::Response response{.request_id = request_id};
-    if (request.result != LockResult::kGranted) {
+    if (request.result != LockResult::kGranted && request.may_wait) {
       response.status = MakeError(sql_state::kDeadlockDetected, "deadlock detected");
     }
     SendReply(std::move(response));
@@ -254,6 +256,12 @@ Status CoordinatorLink::Handle(const protocol::ReserveRow& message) {
 
 Status CoordinatorLink::Handle(const protocol::ReleaseRows& message) {
   ReleaseReservations(message.age);
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::ConfirmRelease& message) {
+  context_.transactions.Decide({.transaction_id = message.aborted_id});
+  SendReply(protocol::Response{.request_id = message.request_id});
   return {};
 }
 

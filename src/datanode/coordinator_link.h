@@ -59,6 +59,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   Status Handle(const data_protocol::Decide& message);
   Status Handle(const data_protocol::ReserveRow& message);
   Status Handle(const data_protocol::ReleaseRows& message);
+  Status Handle(const data_protocol::ConfirmRelease& message);
   Status Handle(const data_protocol::Probe& message);
   Status Handle(const data_protocol::GetActivity& message);
   Status Handle(const data_protocol::AcknowledgeResponse& message);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <boost/intrusive/list.hpp>
 
 #include <cstdint>
@@ -62,6 +64,9 @@ struct LocalTransaction {
   std::unique_ptr<SpillQueue> spills;                   // Null unless it has spilled rows.
   absl::InlinedVector<CommandStart, 4> command_starts;  // In increasing order of command.
   SpilledCommandLocks spilled_command_locks;
+  // Set by NewRowReservations::RecordRowLock().
+  boost::container::small_flat_map<StorageId, size_t, 2> row_lock_counts;
+  Snapshot first_lock_snapshot;
 
   std::optional<CommandStart> rollback_target;  // While a large rollback is in progress.
 

@@ -204,6 +204,18 @@ void LockTable::ReleaseAfter(LockOwner& owner, size_t acquisition_count) {
   }
 }
 
+void LockTable::UndoAcquisition(std::string_view key, LockOwner& owner, size_t acquisition_count) {
+  auto& acquisitions = owner.acquisitions;
+  std::vector<LockOwner::Acquisition> later_acquisitions;
+  while (acquisitions.GetSize() > acquisition_count && acquisitions.GetLast().lock->key != key) {
+    later_acquisitions.push_back(acquisitions.GetLast());
+    acquisitions.RemoveLast();
+  }
+  if (acquisitions.GetSize() > acquisition_count) ReleaseAfter(owner, acquisitions.GetSize() - 1);
+  for (; !later_acquisitions.empty(); later_acquisitions.pop_back())
+    acquisitions.Append(later_acquisitions.back());
+}
+
 void LockTable::TransferLastLock(LockOwner& source, LockOwner& target) {
   const LockOwner::Acquisition acquisition = source.acquisitions.GetLast();
   CHECK(!acquisition.previous_mode);

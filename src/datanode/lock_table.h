@@ -125,6 +125,10 @@ class LockTable {
   // oldest first.
   void ReleaseAfter(LockOwner& owner, size_t acquisition_count);
 
+  // Undoes the last acquisition of `key` by `owner`, unless it is among its first
+  // `acquisition_count`. The other acquisitions keep their order.
+  void UndoAcquisition(std::string_view key, LockOwner& owner, size_t acquisition_count);
+
   // Makes `owner` the last member of the chain of each row that it holds exclusively. A request
   // with `may_chain` does not wait for a chain, unless that is closed or full or an older request
   // waits for it. Requires: `owner` acquires no further lock.

@@ -150,16 +150,16 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
     level = estimator.RecordRequest(key);
   }
   // Unless it is empty, the next iteration waits for this lock instead of the row's.
-  std::string command_key;
+  std::string awaited_key;
   while (true) {
-    const bool locks_row = command_key.empty();
+    const bool locks_row = awaited_key.empty();
     if (level > transaction.max_level) co_await request_.PauseForContention(level);
     lock_request.may_wait =
         is_eligible ? MayWaitAtLevel(transaction, level) : policy == LockWaitPolicy::kWait;
     lock_request.may_chain = locks_row && level > 0 && transaction.may_chain && is_exclusive;
     lock_request.mode = locks_row ? mode : LockMode::kKeyShare;
     acquisition_count_ = transaction.owner.acquisitions.GetSize();
-    if (context_.transactions.AcquireLock(locks_row ? key : command_key, lock_request) ==
+    if (context_.transactions.AcquireLock(locks_row ? key : awaited_key, lock_request) ==
         LockResult::kWaiting) {
       CO_RETURN_IF_ERROR(co_await WaitForLock(key));
     }
@@ -174,7 +174,7 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
     if (lock_request.result != LockResult::kGranted) co_return request_.ReportConflict(key);
     if (!locks_row) {
       ReleaseNewLock();
-      command_key.clear();
+      awaited_key.clear();
       continue;
     }
     transaction.held_level = std::max(transaction.held_level, level);
@@ -183,6 +183,14 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
                            CopyValue(write->row.value, buffer), write->command_id};
     }
     CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
+    if (newest.value && !newest.undecided_command_id && RespectsNewRowReservations(mode, policy)) {
+      awaited_key = context_.transactions.GetNewRowReservations().FindBlockingKey(
+          key, newest.key_writer_id, transaction.owner.age);
+      if (!awaited_key.empty()) {
+        ReleaseNewLock();
+        continue;
+      }
+    }
     if (!newest.undecided_command_id || newest.writer_id == transaction.GetId()) co_return newest;
     // The outcome can have been applied since a worker read the row.
     const TransactionOutcome outcome =
@@ -190,7 +198,7 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
     ReleaseNewLock();
     if (outcome != TransactionOutcome::kInProgress) continue;
     if (LocalTransaction* writer = context_.transactions.Find(newest.writer_id)) {
-      command_key = writer->spilled_command_locks.LockCommand(
+      awaited_key = writer->spilled_command_locks.LockCommand(
           context_.transactions.GetLocks(), writer->owner, *newest.undecided_command_id);
     } else {
       co_await context_.transactions.WaitForDecision(newest.writer_id);
@@ -207,8 +215,15 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
     co_await request_.DrainSpills();
   }
   std::string& buffer = SwitchResultBuffer();
+  if (policy == LockWaitPolicy::kSkip && skipped_locks_.contains({std::string(key), mode}))
+    co_return LockedRow{.is_skipped = true};
   CO_ASSIGN_OR_RETURN(const auto newest, co_await LockNewest(key, mode, policy, buffer));
-  if (!newest) co_return LockedRow{.is_skipped = true};
+  if (!newest) {
+    skipped_locks_.emplace(key, mode);
+    co_return LockedRow{.is_skipped = true};
+  }
+  if (request_.GetMessage().locks_first && newest->value && mode != LockMode::kKeyShare)
+    NewRowReservations::RecordRowLock(transaction, key, request_.GetSnapshot());
   if (newest->undecided_command_id) {
     co_return LockedRow{.value = newest->value,
                         .is_written_by_current_command =
@@ -258,6 +273,32 @@ Task<Result<bool>> RequestAccess::ProbeLock(std::string_view key, LockMode mode)
   }
   ReleaseNewLock();
   co_return true;
+}
+
+void RequestAccess::UndoUpdateLock(std::string_view key) {
+  if (!request_.GetMessage().acquires_locks) return;
+  LocalTransaction& transaction = *request_.GetTransaction();
+  LockTable& locks = context_.transactions.GetLocks();
+  const LockHolder* holder = locks.FindHolder(key, transaction.owner);
+  if (holder == nullptr || holder->mode != LockMode::kUpdate) return;
+  const LocalTransaction::CommandStart& start = transaction.command_starts.back();
+  const WriteBuffer::Write* write = transaction.writes.Find(key);
+  if (write == nullptr || write->command_id < start.command_id)
+    locks.UndoAcquisition(key, transaction.owner, start.acquisition_count);
+}
+
+bool RequestAccess::IsPolicyReplaced() const {
+  const data_protocol::Execute& message = request_.GetMessage();
+  return message.is_snapshot_provisional && !message.locks_first;
+}
+
+bool RequestAccess::RespectsNewRowReservations(LockMode mode, LockWaitPolicy policy) const {
+  if (context_.transactions.GetNewRowReservations().IsEmpty()) return false;
+  // The next attempt may not need the row, so NOWAIT and SKIP LOCKED must find it free.
+  if (policy != LockWaitPolicy::kWait && !IsPolicyReplaced()) return false;
+  const auto& acquisitions = request_.GetTransaction()->owner.acquisitions;
+  return mode != LockMode::kKeyShare && acquisitions.GetSize() > acquisition_count_ &&
+         acquisitions.GetLast().previous_mode <= LockMode::kKeyShare;
 }
 
 bool RequestAccess::IsEligibleForChains() const {
@@ -403,9 +444,7 @@ Status RequestAccess::ReserveCapacity(size_t size) {
 }
 
 Task<bool> RequestAccess::WaitForPendingRelease() {
-  const data_protocol::Execute& message = request_.GetMessage();
-  // ProvisionalAccess has replaced the wait policy, and the request is repeated with its own.
-  if (message.is_snapshot_provisional && !message.locks_first) co_return false;
+  if (IsPolicyReplaced()) co_return false;
   co_return co_await context_.transactions.WaitForPendingRelease(
       request_.GetTransaction()->lock_request, context_.mirror.GetLatest());
 }

@@ -26,6 +26,7 @@ class RequestAccess final : public ShardAccess {
   Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode, LockWaitPolicy policy) override;
   Task<Result<LockedRow>> ProbeRow(std::string_view key) override;
   Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) override;
+  void UndoUpdateLock(std::string_view key) override;
   Task<Result<bool>> Insert(std::string_view key, std::string_view value) override;
   Status Write(std::string_view key, std::optional<std::string_view> value) override {
     return BufferWrite({key, value});
@@ -92,6 +93,11 @@ class RequestAccess final : public ShardAccess {
   Status ReserveCapacity(size_t size);
   // Whether the request leaves the order of its contended locks to the coordinator, and may chain.
   bool IsEligibleForChains() const;
+  // Whether ProvisionalAccess has replaced each wait policy by kFail. After a failure the request
+  // is repeated with its own.
+  bool IsPolicyReplaced() const;
+  // Whether the lock that LockNewest() has just acquired must yield to the NewRowReservations.
+  bool RespectsNewRowReservations(LockMode mode, LockWaitPolicy policy) const;
   // As in TransactionTable, for the transaction's lock request.
   Task<bool> WaitForPendingRelease();
   Task<Status> WaitForLock(std::string_view row_key);
@@ -103,6 +109,7 @@ class RequestAccess final : public ShardAccess {
   PrimaryContext& context_;
   std::array<std::string, 2> result_buffers_;
   std::string marker_key_;
+  std::set<std::pair<std::string, LockMode>> skipped_locks_;
   std::set<TransactionId> undecided_writer_ids_;
   size_t buffer_index_ = 0;
   size_t acquisition_count_ = 0;  // Of the transaction, before the last LockNewest().

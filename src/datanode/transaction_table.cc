@@ -454,6 +454,7 @@ std::unique_ptr<LocalTransaction> TransactionTable::RemoveTransaction(
 }
 
 void TransactionTable::ReleaseLocks(std::unique_ptr<LocalTransaction> transaction) {
+  if (transaction->owner.is_reservation) new_row_reservations_.RemoveHolder(*transaction);
   // A chain has only members that are in transactions_.
   if (transaction->owner.IsChained()) return locks_.ReleaseAfter(transaction->owner, 0);
   // Many large transactions can end in one turn, which releases a slice of only the first.

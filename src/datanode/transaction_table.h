@@ -14,6 +14,7 @@
 #include "datanode/local_transaction.h"
 #include "datanode/lock_table.h"
 #include "datanode/log_writer.h"
+#include "datanode/new_row_reservations.h"
 #include "datanode/unrestored_lock_ranges.h"
 #include "storage/version_overlay.h"
 #include "txn/group_activity.h"
@@ -39,6 +40,7 @@ class TransactionTable final : private GroupStateListener {
 
   const DataNodeOptions& GetOptions() const { return options_; }
   LockTable& GetLocks() { return locks_; }
+  NewRowReservations& GetNewRowReservations() { return new_row_reservations_; }
   CommitChains& GetChains() { return chains_; }
   ContentionEstimator& GetContentionEstimator() { return contention_estimator_; }
   const VersionOverlay& GetOverlay() const { return overlay_; }
@@ -152,6 +154,7 @@ class TransactionTable final : private GroupStateListener {
   Function<void()> handle_late_decision_;
 
   LockTable locks_;
+  NewRowReservations new_row_reservations_{locks_};
   VersionOverlay overlay_;
   LocalTransactions transactions_;
   ContentionEstimator contention_estimator_{loop_};

@@ -185,13 +185,23 @@ struct ReserveRow {
   std::string_view key;
   // The retry is only guessed, so a request with NOWAIT or SKIP LOCKED revokes the reservation.
   bool is_revocable = false;
-  SNAPSHARD_FIELDS(request_id, age, key, is_revocable)
+  bool may_wait = true;  // Otherwise a row that has a holder is answered with OK, and not reserved.
+  SNAPSHARD_FIELDS(request_id, age, key, is_revocable, may_wait)
 };
 
 // Drops the reservations of `age`, also those that wait. So does the end of the link.
 struct ReleaseRows {
   TransactionId age = kInvalidTransactionId;
   SNAPSHARD_FIELDS(age)
+};
+
+// Answered by an OK Response, which shows that the link's earlier messages have taken effect.
+struct ConfirmRelease {
+  RequestId request_id = 0;
+  // Unless it is invalid, this transaction is aborted first: an earlier link may have lost its
+  // Decide.
+  TransactionId aborted_id = kInvalidTransactionId;
+  SNAPSHARD_FIELDS(request_id, aborted_id)
 };
 
 // Answered by a Response whose chunk holds an encoded GroupActivity.
@@ -209,7 +219,7 @@ struct AcknowledgeResponse {
 using Request =
     std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute, Fetch,
                  Cancel, RollBackToCommand, Prepare, Decide, ReserveRow, ReleaseRows, Probe,
-                 GetActivity, WithdrawPrepare, AcknowledgeResponse, Proceed>;
+                 GetActivity, WithdrawPrepare, AcknowledgeResponse, Proceed, ConfirmRelease>;
 
 // How the result of a request, so far, depends on its snapshot.
 struct SnapshotUse {

@@ -44,7 +44,8 @@ class RowCursor {
 };
 
 struct LockedRow {
-  bool is_skipped = false;  // LockWaitPolicy::kSkip met a conflicting holder.
+  // LockWaitPolicy::kSkip met a conflicting holder, in this call or earlier in the request.
+  bool is_skipped = false;
   // The row including all of the transaction's own writes, or nothing if the key has no row.
   std::optional<std::string_view> value;
   bool is_written_by_current_command = false;
@@ -70,6 +71,9 @@ class ShardAccess {
   virtual Task<Result<LockedRow>> ProbeRow(std::string_view key) = 0;
   // Whether Lock() under kSkip would lock `key`. It keeps no lock.
   virtual Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) = 0;
+  // Undoes the current command's Lock() of `key` in kUpdate mode, if there is one and the command
+  // has not written the row.
+  virtual void UndoUpdateLock(std::string_view key) = 0;
   // Locks `key` in kUpdate mode and writes `value`, unless the key has a row in the newest
   // committed state, visible or not, or among the transaction's writes: then it returns false,
   // and may not have locked `key`.

@@ -49,6 +49,9 @@ struct FragmentRequest {
   bool is_final = false;
   // Runs under the snapshot of the last TakeLatestSnapshot().
   bool uses_latest_snapshot = false;
+  // These describe its statement, which may take the locks in other requests.
+  bool is_statement_locking = false;
+  bool is_statement_non_waiting = false;  // It has NOWAIT or SKIP LOCKED.
 };
 
 // The result of a request. Destroying it early cancels a read. A request that acquires locks must
@@ -63,8 +66,7 @@ class ResultStream {
 struct ContendedRow {
   GroupId group = 0;
   std::string key;
-
-  bool operator==(const ContendedRow&) const = default;
+  bool may_wait = true;  // Otherwise a retry reserves the row only if it is free.
 };
 
 // What a transaction that has failed with 40001 passes on to the client's retry.
@@ -78,6 +80,14 @@ struct ConflictHistory {
 struct WaitTimes {
   std::chrono::nanoseconds lock{};      // In the queues of row locks.
   std::chrono::nanoseconds decision{};  // For the manager's record of the commit.
+};
+
+// The release of row locks by a rollback. It can outlive its transaction.
+class RowLockRelease {
+ public:
+  virtual ~RowLockRelease() = default;
+  // Returns once every group has acknowledged the release, or after `timeout`.
+  virtual Task<> WaitForGroups(std::chrono::milliseconds timeout) = 0;
 };
 
 // A transaction that has its ID and snapshot. It outlives its streams. Destroying it before
@@ -179,6 +189,9 @@ class Transaction {
   virtual Task<Status> Commit() = 0;
   // Aborts the transaction and releases its locks. Idempotent.
   virtual void Abort() = 0;
+  // Asks the groups to acknowledge all aborts and calls of RollBackToCommand() so far. Returns null
+  // if none of them involves a group.
+  virtual std::unique_ptr<RowLockRelease> TrackRowLockRelease() { return nullptr; }
 
   // Whether `error` is a conflict, a deadlock or a failover after which Retry() can succeed.
   virtual bool CanRetry(const Status& error) const = 0;

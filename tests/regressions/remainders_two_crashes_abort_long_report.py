@@ -1,6 +1,5 @@
 """Two crashes of a group's primary within 30 s abort a long read-only report, although the first member has recovered in between.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare fault
 Promise: G7, B4 (docs/query-execution.md states this limit, L15)
@@ -15,29 +14,42 @@ import time
 
 import storage_support
 import support
-from commit_support import start_query_string
+from commit_support import open_transaction, start_query_string
 
-REPORT_QUERY = "SELECT count(*) FROM accounts, rates WHERE length(md5((accounts.id + rates.id)::text)) = 32"
+REPORT_DURATION_S = 12
+REPORT_QUERY = "SELECT count(*) FROM accounts, rates WHERE length(md5((accounts.id + rates.id)::text)) = 32 AND rates.id <= {}"
+
+
+def crash_primaries(cluster, crash_count):
+    for _ in range(crash_count):
+        name = cluster.get_nodes(group=0, state="primary")[0]["name"]
+        storage_support.kill_node(cluster, name)
+        storage_support.run_with_retries(cluster.urls[0], "SELECT id FROM accounts WHERE id = 1")
+        cluster.run_command("start", name)
+        cluster.run_command("wait", "--all")
+        time.sleep(0.5)
 
 
 def reproduce(is_control):
+    violations = []
+    crash_count = 1 if is_control else 2
     with support.start_cluster(group_count=1, coordinator_count=1) as cluster:
         connection = support.connect(cluster.urls[0])
         connection.execute("CREATE TABLE accounts (id int PRIMARY KEY); CREATE TABLE rates (id int PRIMARY KEY) DISTRIBUTE BY REPLICATION")
-        connection.execute("INSERT INTO accounts SELECT generate_series(1, 100000); INSERT INTO rates SELECT generate_series(1, 10000)")
+        connection.execute("CREATE TABLE totals (total bigint)")
+        connection.execute("INSERT INTO accounts SELECT generate_series(1, 10000); INSERT INTO rates SELECT generate_series(1, 50000)")
         cluster.run_command("wait", "--all")
-        connection.execute("BEGIN READ ONLY; SELECT count(*) FROM accounts")
-        report = start_query_string(connection, REPORT_QUERY, delay_s=2)
-        for _ in range(1 if is_control else 2):
-            name = cluster.get_nodes(group=0, state="primary")[0]["name"]
-            storage_support.kill_node(cluster, name)
-            storage_support.run_with_retries(cluster.urls[0], "SELECT id FROM accounts WHERE id = 1")
-            cluster.run_command("start", name)
-            cluster.run_command("wait", "--all")
-            time.sleep(2)
-        connection.cancel()
-        response = report.result(20)
-        return [] if response.sqlstate == "57014" else [f"the report ended before its cancellation with {response.sqlstate}: {response.message}"]
+        start_time = time.monotonic()
+        reader = open_transaction(cluster.urls[0], "SET TRANSACTION READ ONLY; " + REPORT_QUERY.format(200))
+        rate_count = min(50000, int(200 * REPORT_DURATION_S / (time.monotonic() - start_time)))
+        query = REPORT_QUERY.format(rate_count)
+        for client, text in [(reader, query), (connection, f"INSERT INTO totals VALUES (0); {query}")]:
+            report = start_query_string(client, text)
+            crash_primaries(cluster, crash_count)
+            response = report.result(120)
+            if response.row_sets != [[[str(10000 * rate_count)]]]:
+                violations.append(f"{text} ended with {response}")
+    return violations
 
 
 support.run_reproduction(reproduce)

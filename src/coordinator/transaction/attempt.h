@@ -72,6 +72,7 @@ struct Attempt {
   // The error that aborted the attempt as a whole.
   Status fatal_status;
   std::optional<ContendedRow> contended_row;
+  std::optional<Duration> loss_backoff;  // Of PrimaryLosses. It precedes the next attempt.
   // A rollback to a savepoint resets none of the following, because the client may have seen
   // results.
 

@@ -9,6 +9,7 @@
 #include "coordinator/transaction/contended_requests.h"
 #include "coordinator/transaction/control_call.h"
 #include "coordinator/transaction/fragment_stream.h"
+#include "coordinator/transaction/release_confirmation.h"
 
 namespace snapshard::coordinator {
 namespace {
@@ -20,6 +21,8 @@ constexpr Duration kEarlyPrepareTimeout = 500ms;
 // A retry without reserved rows waits for a random time of up to this much per earlier retry.
 constexpr Duration kRetryBackoffStep = 2ms;
 constexpr Duration kMaxRetryBackoff = 100ms;
+// A session repeats attempts for 20 s, so a longer Attempt::loss_backoff only delays its error.
+constexpr Duration kMaxLossBackoff = 10s;
 // A client's retry may not touch the contended rows again. So it waits no longer than this for
 // one, and keeps an unused reservation no longer.
 constexpr std::chrono::milliseconds kClientRetryTimeout = 1s;
@@ -379,6 +382,16 @@ void DistributedTransaction::Abort() {
   AbortAttempt(/*reserves_rows=*/false);
 }
 
+std::unique_ptr<RowLockRelease> DistributedTransaction::TrackRowLockRelease() {
+  std::map<GroupId, TransactionId> aborted_ids = aborted_ids_;
+  if (state_ == State::kActive) {
+    for (const Participant& participant : attempt_.participants)
+      aborted_ids.emplace(participant.client->GetRoute().group, kInvalidTransactionId);
+  }
+  if (aborted_ids.empty()) return nullptr;
+  return std::make_unique<ReleaseConfirmation>(cluster_, aborted_ids);
+}
+
 void DistributedTransaction::AbortAttempt(bool reserves_rows) {
   if (state_ != State::kActive) return;
   early_prepare_timer_.reset();
@@ -400,22 +413,24 @@ void DistributedTransaction::SendDecision(data_protocol::Decide decision) {
   decision.version = cluster_.snapshots.GetLatest().GetVersion();
   for (const Participant& participant : attempt_.participants) {
     participant.client->SendDecision(decision);
+    if (!decision.is_committed) aborted_ids_[participant.client->GetRoute().group] = GetId();
     if (decision.reserves_rows) reservations_.AddGroup(attempt_.age, *participant.client);
   }
 }
 
 bool DistributedTransaction::CanRetry(const Status& error) const {
-  return IsConflict(error) && !is_id_exposed_ && state_ != State::kDeciding &&
-         !context_.primary_losses.GetRepeatedCommandId();
+  return IsConflict(error) && !is_id_exposed_ && state_ != State::kDeciding;
 }
 
 Task<Status> DistributedTransaction::Retry() {
   CHECK(!is_id_exposed_ && state_ != State::kDeciding);
   // The victim of a deadlock must release its locks.
-  const bool reserves_rows =
-      attempt_.HasOutdatedRead() && !attempt_.contended_row && !locks_.WasAbortedByTableLock();
+  const bool reserves_rows = attempt_.HasOutdatedRead() && !attempt_.contended_row &&
+                             !locks_.WasAbortedByTableLock() && !attempt_.loss_backoff;
   if (!reserves_rows) reservations_.Release();
   AbortAttempt(reserves_rows);
+  if (attempt_.loss_backoff)
+    co_await Sleep(cluster_.loop, std::min(*attempt_.loss_backoff, kMaxLossBackoff));
   if (locks_.WasAbortedByTableLock())
     CO_RETURN_IF_ERROR(co_await locks_.WaitForBlockingTableLocks());
   if (attempt_.contended_row) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "coordinator/transaction/attempt.h"
@@ -83,6 +84,7 @@ class DistributedTransaction final : public Transaction {
 
   Task<Status> Commit() override;
   void Abort() override;
+  std::unique_ptr<RowLockRelease> TrackRowLockRelease() override;
 
   bool CanRetry(const Status& error) const override;
   Task<Status> Retry() override;
@@ -123,6 +125,7 @@ class DistributedTransaction final : public Transaction {
   ProbeForwarder probe_forwarder_;
   std::unique_ptr<Timer> early_prepare_timer_;  // From the first early prepare until the commit.
   RowReservations reservations_{cluster_, context_};
+  std::map<GroupId, TransactionId> aborted_ids_;  // The last aborted attempt on each group.
   State state_ = State::kActive;
   bool is_id_exposed_ = false;
   uint32_t retry_count_ = 0;

@@ -90,6 +90,7 @@ void FragmentStream::SendRequest() {
       .arguments = request_.arguments};
   if (request_.acquires_locks) RegisterLockingRequest(execute);
   route_ = GetClient().GetRoute();
+  send_time_ = GetClient().GetLoop().GetTime();
   GetClient().SendPrerequisites(shared_snapshot_->snapshot, *request_.code);
   GetClient().Send(execute);
 }
@@ -156,18 +157,19 @@ Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response
                            : has_unlocked_read && !RecordStableRead()) {
     attempt_.RecordUnlockedRead(shared_snapshot_->snapshot.GetVersion());
   }
+  const bool may_wait = !request_.is_statement_non_waiting;
   if (!locks_first_ && required_version > attempt_.required_version) {
     attempt_.required_version = required_version;
-    attempt_.required_row = {request_.group, response.conflict_key};
+    attempt_.required_row = {request_.group, response.conflict_key, may_wait};
   }
   if (IsConflict(response.status) && !response.conflict_key.empty()) {
     conflict_counter.Increment();
-    attempt_.contended_row = {request_.group, response.conflict_key};
+    attempt_.contended_row = {request_.group, response.conflict_key, may_wait};
     return {};
   }
   // A statement that runs to its end locks all the rows that its next attempt needs.
-  const bool continues =
-      locks_first_ && context_.is_whole && request_.acquires_locks && !is_snapshot_provisional_;
+  const bool continues = locks_first_ && context_.is_whole && !is_snapshot_provisional_ &&
+                         (request_.acquires_locks || request_.is_statement_locking);
   if (continues || !attempt_.HasOutdatedRead()) return {};
   if (!locks_first_) {
     conflict_counter.Increment();
@@ -226,7 +228,7 @@ void FragmentStream::AddChunk(data_protocol::Response& response) {
     chunk.bytes = std::exchange(partial_chunk_, {});
   }
   if (is_resent_ && (chunk.row_count > 0 || chunk.is_last)) {
-    context_.primary_losses.RecordProgress(request_.group);
+    context_.primary_losses.RecordProgress(request_.command_id, request_.group);
   }
   received_row_count_ += chunk.row_count;
   chunks_.push_back(std::move(chunk));
@@ -255,19 +257,30 @@ void FragmentStream::HandleFailure(const Status& status) {
   const Participant* waiter = attempt_.FindParticipant(GetClient());
   const bool was_waiting =
       waiter != nullptr && (waiter->contention_level > 0 || waiter->has_finished_fragments);
+  EventLoop& loop = GetClient().GetLoop();
   if (is_link_lost && was_running && !was_waiting && !GetClient().HasSteppedDown(route_.term)) {
-    context_.primary_losses.RecordLoss(request_.command_id, route_, GetClient().GetTime());
+    context_.primary_losses.RecordLoss(request_.command_id, route_, loop.GetTime() - send_time_);
   }
   const bool holds_state = attempt_.FindParticipant(GetClient()) != nullptr;
-  if (!is_link_lost || holds_state ||
-      context_.primary_losses.GetRepeatedCommandId() == request_.command_id) {
+  const std::optional<Duration> backoff =
+      context_.primary_losses.GetBackoff(request_.command_id, request_.group);
+  if (!is_link_lost && backoff) {
+    return Fail(MakeError(sql_state::kSerializationFailure,
+                          "{}, after several of its primaries were lost during this statement",
+                          status.GetError().message),
+                /*is_fatal=*/holds_state);
+  }
+  if (!is_link_lost || holds_state) {
+    attempt_.loss_backoff = std::max(attempt_.loss_backoff, backoff);
     return Fail(status, /*is_fatal=*/holds_state);
   }
   partial_chunk_ = std::string();
   memory_charge_.SetSize(std::ssize(request_.arguments));
   for (const ResultChunk& chunk : chunks_) memory_charge_.AddSize(std::ssize(chunk.bytes));
   is_resent_ = true;
-  Start();
+  if (!backoff) return Start();
+  resend_timer_ = loop.CreateTimer([this] { Start(); });
+  resend_timer_->Start(*backoff);
 }
 
 void FragmentStream::Fail(const Status& status, bool is_fatal) {

@@ -55,6 +55,8 @@ class FragmentStream final : public ResultStream, private GroupCall {
   std::string partial_chunk_;      // The parts that have arrived of the next chunk.
   MemoryCharge memory_charge_;     // For the arguments, `chunks_` and `partial_chunk_`.
   session_protocol::Route route_;  // Of the primary that got the request.
+  TimePoint send_time_;
+  std::unique_ptr<Timer> resend_timer_;
   Status status_;
   bool is_unsent_ = false;   // It counts in Attempt::unsent_request_count.
   bool is_locking_ = false;  // It counts among the outstanding requests of its participant.

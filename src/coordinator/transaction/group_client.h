@@ -73,7 +73,7 @@ class GroupClient final : private LinkHandler {
   uint64_t GetLinkEpoch() const { return link_epoch_; }
   // Whether the primary of `term` has reported its demotion, and so has neither crashed nor hung.
   bool HasSteppedDown(Term term) const { return demoted_term_ == term; }
-  TimePoint GetTime() const { return environment_.loop.GetTime(); }
+  EventLoop& GetLoop() const { return environment_.loop; }
   CopyTracker& GetCopyTracker() { return copy_tracker_; }
   // Requires: `vote` has arrived on the current link.
   session_protocol::WritePosition GetWritePosition(const data_protocol::Response& vote) const {

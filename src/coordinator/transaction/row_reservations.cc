@@ -12,7 +12,9 @@ constexpr Duration kManagerCheckInterval = std::chrono::milliseconds(500);
 }  // namespace
 
 void RowReservations::AddRow(ContendedRow row) {
-  std::erase(rows_, row);
+  std::erase_if(rows_, [&](const ContendedRow& other) {
+    return other.group == row.group && other.key == row.key;
+  });
   if (rows_.size() == kMaxRowCount) rows_.pop_back();
   rows_.insert(rows_.begin(), std::move(row));
 }
@@ -39,8 +41,10 @@ Task<Status> RowReservations::Acquire(TransactionId age, bool is_revocable) {
     GroupClient& client = *cluster_.groups.at(rows_[index].group);
     // Added first, so that a reservation that crosses a cancellation is released too.
     AddGroup(age, client);
-    const Status status = co_await ReserveRow(
-        client, {.age = age, .key = rows_[index].key, .is_revocable = is_revocable});
+    const Status status = co_await ReserveRow(client, {.age = age,
+                                                       .key = rows_[index].key,
+                                                       .is_revocable = is_revocable,
+                                                       .may_wait = rows_[index].may_wait});
     if (status.IsOk()) {
       ++index;
       continue;

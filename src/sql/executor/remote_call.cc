@@ -1,5 +1,6 @@
 #include "sql/executor/remote_call.h"
 
+#include "sql/executor/request_pattern.h"
 #include "sql/expression/evaluator.h"
 #include "sql/types/row_encoding.h"
 
@@ -100,7 +101,9 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
                          : coordinator.command_id,
        .acquires_locks = call.acquires_locks,
        .is_final = coordinator.is_last_statement && call.is_last && is_last_request,
-       .uses_latest_snapshot = coordinator.uses_latest_snapshot});
+       .uses_latest_snapshot = coordinator.uses_latest_snapshot,
+       .is_statement_locking = coordinator.plan->acquires_locks,
+       .is_statement_non_waiting = call.acquires_locks && HasNonWaitingLock(*coordinator.plan)});
 }
 
 Result<ResultChunk> GroupStream::AcceptChunk(Result<ResultChunk> chunk, ExecutionState& state) {

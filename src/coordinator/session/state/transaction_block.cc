@@ -9,6 +9,7 @@ namespace snapshard {
 void TransactionBlock::StartImplicit(int64_t timestamp) {
   const VariableValues& values = variables_.GetValues();
   state_ = State::kImplicit;
+  if (pending_error_.IsOk()) row_lock_release_.reset();
   modes_ = initial_modes_ = {values.default_isolation_level, values.is_read_only_by_default};
   start_timestamp_ = timestamp;
 }
@@ -42,7 +43,7 @@ Status TransactionBlock::SetModes(const sql::ast::TransactionModes& modes) {
 void TransactionBlock::RecordConflict() {
   conflict_ =
       std::make_unique<Conflict>(Conflict{first_request_, transaction_->GetConflictHistory()});
-  if (has_non_waiting_lock_) conflict_->history.rows.clear();
+  for (ContendedRow& row : conflict_->history.rows) row.may_wait &= !starts_with_non_waiting_lock_;
 }
 
 void TransactionBlock::ForgetUnrelatedConflict() {
@@ -244,7 +245,10 @@ Status TransactionBlock::UndoToLastSavepoint() {
   modes_ = savepoint.modes;
   catalog_ = savepoint.catalog;
   if (pending_checks_ != nullptr) pending_checks_->RestoreState(savepoint.pending_checks);
-  return savepoint.command_id ? transaction_->RollBackToCommand(*savepoint.command_id) : Status();
+  if (!savepoint.command_id) return {};
+  RETURN_IF_ERROR(transaction_->RollBackToCommand(*savepoint.command_id));
+  row_lock_release_ = transaction_->TrackRowLockRelease();
+  return {};
 }
 
 Task<Status> TransactionBlock::RunPendingChecks(bool is_commit) {
@@ -292,6 +296,14 @@ void TransactionBlock::HandleError() {
   state_ = State::kFailed;
 }
 
+Task<> TransactionBlock::WaitForLockReleases(uint32_t client_id,
+                                             std::chrono::milliseconds timeout) {
+  const TimePoint deadline = host_.GetLoop().GetTime() + timeout;
+  co_await host_.GetTransactionService().WaitForLockReleases(client_id, timeout);
+  timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - host_.GetLoop().GetTime());
+  if (row_lock_release_ != nullptr) co_await row_lock_release_->WaitForGroups(timeout);
+}
+
 void TransactionBlock::ResetState(bool is_committed) {
   portals_.RollBackTo(0);
   variables_.EndTransaction(is_committed);
@@ -301,12 +313,16 @@ void TransactionBlock::ResetState(bool is_committed) {
   catalog_.reset();
   state_ = State::kIdle;
   snapshot_use_ = SnapshotUse::kNone;
-  is_whole_ = has_run_query_or_ddl_ = has_non_waiting_lock_ = false;
+  is_whole_ = has_run_query_or_ddl_ = starts_with_non_waiting_lock_ = false;
   is_commit_requested_ = false;
 }
 
 void TransactionBlock::End(bool is_committed) {
   ResetState(is_committed);
+  if (!is_committed && transaction_ != nullptr) {
+    transaction_->Abort();
+    row_lock_release_ = transaction_->TrackRowLockRelease();
+  }
   DestroyTransaction();
 }
 

@@ -88,8 +88,11 @@ class TransactionBlock {
   void RecordRequest(const RequestIdentity& identity) {
     if (!HasSnapshot() || first_request_.Matches(identity)) first_request_ = identity;
   }
-  // A statement has NOWAIT or SKIP LOCKED, so the client's retry must not wait for its rows.
-  void RecordNonWaitingLock() { has_non_waiting_lock_ = true; }
+  // The current statement has NOWAIT or SKIP LOCKED. If it had arrived before the snapshot was
+  // taken, the client's retry would delay it by waiting for a reservation.
+  void RecordNonWaitingLock() {
+    starts_with_non_waiting_lock_ |= connection_.GetInputPosition() <= snapshot_input_position_;
+  }
   // `is_whole` tells TakeSnapshot() whether the whole transaction has arrived and can be retried.
   void SetWholeTransactionTest(Function<bool()> is_whole) { test_is_whole_ = std::move(is_whole); }
   // Whether there is no snapshot, or an unused one that may lack commits which were acknowledged
@@ -157,6 +160,9 @@ class TransactionBlock {
   void RollBack() { End(/*is_committed=*/false); }
   // Ends an implicit transaction. Fails a block, and undoes it to its last savepoint or wholly.
   void HandleError();
+  // Follows a rollback of any kind. Returns once other sessions find its locks free, or after
+  // `timeout`. `client_id` is as in TransactionService::WaitForLockReleases().
+  Task<> WaitForLockReleases(uint32_t client_id, std::chrono::milliseconds timeout);
   // Before HandleError() for a 40001. If the next transaction has the same first request, it is
   // taken for the client's retry. Requires: FindTransaction() != nullptr.
   void RecordConflict();
@@ -220,7 +226,8 @@ class TransactionBlock {
   Quota savepoint_quota_{kSavepointLimits};
   std::vector<Savepoint> savepoints_;
   std::unique_ptr<sql::PendingChecks> pending_checks_;
-  std::unique_ptr<Conflict> conflict_;  // Of the previous transaction.
+  std::unique_ptr<Conflict> conflict_;                // Of the previous transaction.
+  std::unique_ptr<RowLockRelease> row_lock_release_;  // Of the last rollback.
   Function<bool()> test_is_whole_;
   Status pending_error_;
   RequestIdentity first_request_;
@@ -233,7 +240,7 @@ class TransactionBlock {
   Modes initial_modes_;  // What AND CHAIN inherits from a failed block.
   bool is_whole_ = false;
   bool has_run_query_or_ddl_ = false;
-  bool has_non_waiting_lock_ = false;
+  bool starts_with_non_waiting_lock_ = false;
   bool is_commit_requested_ = false;
   bool is_committing_ = false;
 };

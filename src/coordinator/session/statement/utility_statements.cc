@@ -371,8 +371,7 @@ class UtilityRunner {
  private:
   // After the completion of a rollback, another session must find its locks free.
   Task<> WaitForLockReleases() {
-    return session_.host.GetTransactionService().WaitForLockReleases(session_.GetLockClientId(),
-                                                                     kLockReleaseTimeout);
+    return session_.block.WaitForLockReleases(session_.GetLockClientId(), kLockReleaseTimeout);
   }
 
   Task<Status> EnsureSnapshot() {
