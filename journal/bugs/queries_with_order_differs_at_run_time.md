@@ -11,6 +11,9 @@ Found by the model-run tests of the area `queries`. Line numbers are those of th
 in src/sql/executor/write_operators.cc omits only the rows that the command has deleted.
 - Repeats: 1 of 1 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a modifying query whose read the statement can skip, and whose table another part writes or locks, runs at its first read or
+else after the statement. So do the queries that follow it. The others keep their static order, which costs nothing. Reads inside
+a statement with ON UPDATE CASCADE stay static, since a query must not divide the events of a key update. A locking clause that
+follows an update omits the updated rows. `tests/sql/cases/with_query_order.sql` compares many combinations with PostgreSQL.
 
 Test: `tests/regressions/queries_with_order_differs_at_run_time.py`.

@@ -1,6 +1,5 @@
 """WITH queries that change the same row can give another result than in PostgreSQL.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1

@@ -1,9 +1,10 @@
-"""Generates tables with overlapping and cyclic foreign keys, their rows, and statements that fire the keys' actions."""
+"""Generates tables with overlapping and cyclic foreign keys, and statements that fire them."""
 
 import random
 
 IDS = range(1, 6)
 ACTIONS = ["cascade"] * 5 + ["set null", "set null", "set default", "restrict", "no action"]
+ASSIGNMENTS = ["id = id + 10", "code = code + 10", "tenant = 2", "a = 3"]
 COLUMNS = ["a", "b", "c"]
 
 
@@ -19,25 +20,32 @@ class ForeignKeyGenerator:
         self.random.shuffle(self.keys)
 
     def generate_row(self, row_id):
-        references = [self.random.choice(["null", row_id, self.random.choice(IDS)]) for _ in COLUMNS]
+        choose = self.random.choice
+        references = [choose(["null", row_id, choose(IDS)]) for _ in COLUMNS]
         return f"({row_id}, {row_id}, 1, {', '.join(map(str, references))})"
 
     def generate_key(self, table):
         choose = self.random.choice
         column = choose(COLUMNS)
-        columns, referenced = choose([(column, "id"), (column, "id"), (column, "code"), (f"tenant, {column}", "tenant, id")])
-        return (f"alter table {table} add foreign key ({columns}) references {choose(['t0', *self.tables])} ({referenced}) "
-                f"on delete {choose(ACTIONS)} on update {choose(ACTIONS)} {choose([''] * 7 + ['initially deferred'])}")
+        columns, referenced = choose(
+            [(column, "id"), (column, "id"), (column, "code"), (f"tenant, {column}", "tenant, id")]
+        )
+        return (f"alter table {table} add foreign key ({columns}) "
+                f"references {choose(['t0', *self.tables])} ({referenced}) "
+                f"on delete {choose(ACTIONS)} on update {choose(ACTIONS)} "
+                + choose([""] * 7 + ["initially deferred"]))
 
     def generate_setup(self, order_seed=None):
         """Without order_seed, the rows are inserted in key order."""
         statements = [f"drop table if exists {', '.join(self.tables)} cascade"]
         order = random.Random(order_seed)
         for table, rows in self.rows.items():
+            if order_seed is not None:
+                rows = order.sample(rows, len(rows))
             statements += [
                 f"create table {table} (id int primary key, code int unique, tenant int default 1, "
                 "a int default 1, b int default 5, c int default 9, unique (tenant, id))",
-                f"insert into {table} values {', '.join(rows if order_seed is None else order.sample(rows, len(rows)))}",
+                f"insert into {table} values {', '.join(rows)}",
             ]
         return "; ".join(statements + self.keys)
 
@@ -45,8 +53,8 @@ class ForeignKeyGenerator:
         """Returns a modification, followed by a query of all rows."""
         choose = self.random.choice
         table = choose(["t0", *self.tables])
-        assignments = self.random.sample(["id = id + 10", "code = code + 10", "tenant = 2", "a = 3"], choose([1, 1, 2]))
-        modification = choose([f"delete from {table}", f"update {table} set {', '.join(assignments)}"])
+        assignments = ", ".join(self.random.sample(ASSIGNMENTS, choose([1, 1, 2])))
+        modification = choose([f"delete from {table}", f"update {table} set {assignments}"])
         row_ids = ", ".join(map(str, self.random.sample(IDS, self.random.randint(1, len(IDS)))))
         query = " union all ".join(f"select '{name}', * from {name}" for name in self.tables)
         return f"{modification} where id + 0 in ({row_ids}); set constraints all immediate; {query}"

@@ -107,7 +107,7 @@ def execute_and_roll_back(connection, statement):
 ])
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_random_foreign_keys(seed, group_count, layout, get_cluster_url, reference_url):
-    """PostgreSQL must have the same outcome, for rows that it stores in key order or else in another order."""
+    """PostgreSQL must have the same outcome for at least one insertion order of the rows."""
     with compare_sessions(get_cluster_url(group_count), reference_url, layout) as comparison:
         reference = comparison.reference_connection
         for schema_seed in range(seed * SCHEMAS_PER_SEED, (seed + 1) * SCHEMAS_PER_SEED):
@@ -125,5 +125,7 @@ def test_random_foreign_keys(seed, group_count, layout, get_cluster_url, referen
                     if execute_and_roll_back(reference, statement) == actual:
                         break
                 else:
-                    comparison.mismatches.append(f"{generator.generate_setup()}\n{statement}\n{actual=}\n{expected=}")
+                    comparison.mismatches.append(
+                        f"{generator.generate_setup()}\n{statement}\n{actual=}\n{expected=}"
+                    )
                 reference.exec_(generator.generate_setup().encode())

@@ -54,6 +54,24 @@ class BufferOperator final : public Operator {
   size_t next_row_ = 0;
 };
 
+// Reads the result of a WITH query that modifies a table at its first read.
+class ModificationScanOperator final : public NodeOperator<physical::BufferScan> {
+ public:
+  ModificationScanOperator(const physical::BufferScan& operation, OperatorSetup& setup)
+      : NodeOperator(operation, setup),
+        rows_(state_.GetBuffer(operation.buffer), GetColumnCount()) {}
+
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    CO_RETURN_IF_ERROR(co_await state_.coordinator->run_modification(operation_.buffer));
+    CO_RETURN_IF_ERROR(co_await rows_.Produce(batch, row_count_hint));
+    is_finished_ = rows_.IsFinished();
+    co_return {};
+  }
+
+ private:
+  BufferOperator rows_;
+};
+
 // Yields the rows of a Cache that have the hash of its probes, then those that compare as NULL.
 class HashLookupOperator final : public NodeOperator<physical::Cache> {
  public:
@@ -228,8 +246,9 @@ OperatorPtr MakeOperator(const physical::Cache& operation, OperatorSetup& setup)
 
 OperatorPtr MakeOperator(const physical::BufferScan& operation, OperatorSetup& setup) {
   SharedBuffer& buffer = setup.state.GetBuffer(operation.buffer);
-  const auto& producer = setup.state.coordinator->plan->buffers[operation.buffer].producer;
-  if (producer && !buffer.is_started) StartBuffer(buffer, *producer, setup.state);
+  const BufferPlan& plan = setup.state.coordinator->plan->buffers[operation.buffer];
+  if (plan.is_modification) return std::make_unique<ModificationScanOperator>(operation, setup);
+  if (plan.producer && !buffer.is_started) StartBuffer(buffer, *plan.producer, setup.state);
   return CreateBufferOperator(buffer, setup.GetColumnCount());
 }
 

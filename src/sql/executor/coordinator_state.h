@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <list>
 #include <memory>
 #include <optional>
@@ -47,6 +48,8 @@ struct CoordinatorState {
   size_t pending_write_size_bytes = 0;
   std::optional<uint64_t> failed_row_index;
   std::unique_ptr<HashMap<const PhysicalNode*, NodeStatistics>> statistics;
+  // Fills a buffer with BufferPlan::is_modification, unless that has happened.
+  std::function<Task<Status>(uint32_t buffer)> run_modification;
 };
 
 // Reads the outcomes of the oldest pending writes, until at most `max_pending_count` remain.

@@ -55,6 +55,10 @@ struct DeferredStep {
 struct BufferPlan {
   std::string name;
   std::optional<PhysicalNode> producer;  // Fills the buffer as far as it is read.
+  // The producer instead runs to its end: at the first read, after the producers of the buffers
+  // `prerequisites`, or else at the InitialStep of the buffer.
+  bool is_modification = false;
+  std::vector<uint32_t> prerequisites;
 };
 
 struct ExecutablePlan {

@@ -52,6 +52,9 @@ class StatementExecution final : public Execution {
         plan_->table_accesses.HasRead() || plan_->reads_system_tables;
     state_.memory_budget_bytes = arguments.memory_budget_bytes;
     state_.coordinator = &coordinator_;
+    coordinator_.run_modification = [this](uint32_t buffer) {
+      return RunModification(buffer, /*is_read=*/true);
+    };
     if (arguments.collects_statistics) {
       coordinator_.statistics = std::make_unique<HashMap<const PhysicalNode*, NodeStatistics>>();
     }
@@ -134,6 +137,10 @@ class StatementExecution final : public Execution {
   Task<Status> RunInitialSteps(bool follows_root) {
     for (const InitialStep& step : plan_->initial_steps) {
       if (step.follows_root != follows_root) continue;
+      if (!step.parameter && plan_->buffers[step.buffer].is_modification) {
+        CO_RETURN_IF_ERROR(co_await RunModification(step.buffer, /*is_read=*/false));
+        continue;
+      }
       RowBuffer rows;
       const Status status = co_await CollectRows(step.node, rows);
       if (!status.IsOk()) {
@@ -150,6 +157,21 @@ class StatementExecution final : public Execution {
       }
     }
     co_return {};
+  }
+
+  Task<Status> RunModification(uint32_t index, bool is_read) {
+    SharedBuffer& buffer = state_.GetBuffer(index);
+    if (buffer.is_started) co_return buffer.producer_status;
+    const BufferPlan& plan = plan_->buffers[index];
+    if (is_read) {
+      for (const uint32_t prerequisite : plan.prerequisites)
+        CO_RETURN_IF_ERROR(co_await RunModification(prerequisite, /*is_read=*/false));
+    }
+    buffer.is_started = true;
+    ScheduleOrderedSteps();  // For the rows that the reader has changed so far.
+    buffer.producer_status = co_await CollectRows(*plan.producer, buffer.rows);
+    ScheduleOrderedSteps();
+    co_return buffer.producer_status;
   }
 
   Task<Status> SwitchToFallback() {

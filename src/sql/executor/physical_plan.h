@@ -294,8 +294,9 @@ struct LockKey {
   LockAction action = LockAction::kLock;
   // Also yields a row that the current command has deleted, without its `columns`.
   bool yields_deleted_rows = false;
+  bool drops_updated_rows = false;  // Those that the current command has updated.
   SNAPSHARD_FIELDS(key, mode, policy, columns, table_name, yields_missing_rows, is_conflict_target,
-                   reads_modifying_query, action, yields_deleted_rows)
+                   reads_modifying_query, action, yields_deleted_rows, drops_updated_rows)
 };
 
 // Locks the key that a new row has in a unique index. Adds the row key and the distribution value

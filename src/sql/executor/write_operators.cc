@@ -192,6 +192,7 @@ class LockKeyOperator final : public PerRowOperator<physical::LockKey> {
       co_return operation_.yields_missing_rows ||
           (operation_.yields_deleted_rows && locked->is_written_by_current_command);
     }
+    if (operation_.drops_updated_rows && locked->is_written_by_current_command) co_return false;
     CO_RETURN_IF_ERROR(
         operation_.columns.Decode(*locked->value, row.subspan(GetInputColumnCount())));
     co_return !operation_.yields_missing_rows;

@@ -217,6 +217,8 @@ struct LockRows {
     LockWaitPolicy policy = LockWaitPolicy::kWait;
     // Set by the planner if the statement reads it before a WITH query that modifies the table.
     bool precedes_modification = false;
+    // Set by the planner if the statement updates the table before it reads this target.
+    bool follows_update = false;
   };
   std::vector<Target> targets;
   // Not evaluated here. The modifying WITH queries that it reads precede the locks.
@@ -334,6 +336,9 @@ struct CommonTable {
   std::vector<ColumnId> columns;
   bool is_recursive = false;
   bool is_materialized = false;  // AS MATERIALIZED.
+  // Set by the planner for a modification that runs at its first read, or else after the root: the
+  // indexes of the other such modifications that must precede it.
+  std::optional<std::vector<uint32_t>> on_demand_prerequisites;
 };
 
 struct PlanColumn {

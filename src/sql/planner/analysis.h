@@ -90,6 +90,13 @@ void VisitNodes(Node& node, Visitor&& visit) {
   visit(node);
 }
 
+// Calls `visit` on the root of each tree of `statement`.
+inline void VisitTrees(BoundStatement& statement, absl::FunctionRef<void(PlanNode&)> visit) {
+  for (CommonTable& table : statement.common_tables) visit(table.plan);
+  for (Subquery& subquery : statement.subqueries) visit(subquery.plan);
+  visit(statement.root);
+}
+
 template <typename Operation>
 PlanNode MakeNode(Operation operation, auto... children) {
   PlanNode node{.operation = std::move(operation)};

@@ -50,7 +50,10 @@ class JoinBuilder {
     const bool is_indexed =
         kind_ != JoinKind::kFull && !HasSideEffects(right_node_) && HasCheapLookups();
     Subplan left = BuildLeft(is_indexed || is_lateral);
-    if (kind_ == JoinKind::kFull) return BuildHashJoin(std::move(left));
+    if (kind_ == JoinKind::kFull) {
+      RefuseGuardedSubqueries();
+      return BuildHashJoin(std::move(left));
+    }
 
     const bool needs_apply =
         is_lateral || std::ranges::any_of(conjuncts_, [&](const ExpressionPtr& entry) {
@@ -77,6 +80,20 @@ class JoinBuilder {
 
  private:
   bool YieldsRightColumns() const { return kind_ != JoinKind::kSemi && kind_ != JoinKind::kAnti; }
+
+  // A Join cannot run a subquery for some pairs of rows.
+  void RefuseGuardedSubqueries() {
+    const auto check_part = [&](const ExpressionPtr& part) -> ExpressionPtr {
+      if (!builder_.GuardsLazySubquery(*part)) return nullptr;
+      if (!analysis_.GetReferences(part).empty()) {
+        builder_.Fail(MakeError(sql_state::kFeatureNotSupported,
+                                "a conditional subquery with a side effect is not supported in a "
+                                "FULL JOIN condition other than an equality of the two sides"));
+      }
+      return part;
+    };
+    for (const ExpressionPtr& conjunct : other_conjuncts_) RewriteExpression(conjunct, check_part);
+  }
 
   // Whether indexes find the right rows of one left row much faster than all right rows.
   bool HasCheapLookups() const {

@@ -498,7 +498,8 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
                                           .policy = policy,
                                           .table_name = table.name,
                                           .action = action,
-                                          .yields_deleted_rows = target.precedes_modification});
+                                          .yields_deleted_rows = target.precedes_modification,
+                                          .drops_updated_rows = target.follows_update});
       });
     };
     const bool skips_replicated_rows =

@@ -11,13 +11,6 @@ namespace {
 
 constexpr size_t kMaxPlanDepth = 1000;
 
-// Calls `visit` on the root of each tree of `statement`.
-void VisitTrees(BoundStatement& statement, absl::FunctionRef<void(PlanNode&)> visit) {
-  for (CommonTable& table : statement.common_tables) visit(table.plan);
-  for (Subquery& subquery : statement.subqueries) visit(subquery.plan);
-  visit(statement.root);
-}
-
 void VisitAllNodes(BoundStatement& statement, absl::FunctionRef<void(PlanNode&)> visit) {
   VisitTrees(statement, [&](PlanNode& root) { VisitNodes(root, visit); });
 }

@@ -72,8 +72,13 @@ Result<ExecutablePlan> PlanBuilder::BuildStatement() {
   }
   is_counting_rows_ = false;
   const size_t preceding_step_count = plan.initial_steps.size();
-  for (const uint32_t index : statement.following_modifications)
-    PlanSharedTable(index, /*is_initial=*/true);
+  for (const uint32_t index : statement.following_modifications) {
+    const uint32_t buffer = PlanSharedTable(index, /*is_initial=*/true);
+    if (!plan.buffers[buffer].is_modification) continue;
+    physical::BufferScan scan;
+    scan.buffer = buffer;
+    plan.initial_steps.push_back({.node = {.operation = scan}, .buffer = buffer});
+  }
   const auto following_steps = std::span(plan.initial_steps).subspan(preceding_step_count);
   for (InitialStep& step : following_steps) step.follows_root = true;
   if (foreign_key_planner_) foreign_key_planner_->BuildSteps();
@@ -294,7 +299,13 @@ uint32_t PlanBuilder::PlanSharedTable(uint32_t index, bool is_initial) {
     if (is_modification && table.columns.empty()) return Subplan{.node = BuildEffects(table.plan)};
     return BuildCommonTable(index);
   });
-  if (is_modification || is_initial) {
+  if (table.on_demand_prerequisites) {
+    BufferPlan result{
+        .name = table.name, .producer = std::move(plan.node), .is_modification = true};
+    for (const uint32_t prerequisite : *table.on_demand_prerequisites)
+      result.prerequisites.push_back(PlanSharedTable(prerequisite));
+    GetPlan().buffers[buffer] = std::move(result);
+  } else if (is_modification || is_initial) {
     GetPlan().initial_steps.push_back({.node = std::move(plan.node), .buffer = buffer});
   } else {
     GetPlan().buffers[buffer].producer = std::move(plan.node);

@@ -54,6 +54,12 @@ class PlanBuilder final : public PlanAssembler {
   Subplan BuildCached(const PlanNode& node, Request request, const Conjuncts& conjuncts,
                       bool yields_null_comparisons = false);
 
+  // If the Filter `node` has conditional expressions of outer columns that guard lazy subqueries,
+  // computes them before it, because the key of a look-up has no guard.
+  std::optional<Subplan> BuildWithConditionalKeys(const PlanNode& node, const Request& request);
+  // Whether `expression` is conditional, and has a lazy subquery in an operand that it can skip.
+  bool GuardsLazySubquery(const Expression& expression);
+
   Subplan BuildCommonTableScan(const CommonTableScan& scan);
   // Returns an index for CommonTableScan under which `buffer` is read.
   uint32_t RegisterBuffer(uint32_t buffer);

@@ -258,6 +258,8 @@ Subplan BuildNode(const FunctionScan& operation, const BuildArguments& arguments
 Subplan BuildNode(const Filter& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
   const PlanNode& child = node.children[0];
+  if (std::optional<Subplan> plan = builder.BuildWithConditionalKeys(node, request))
+    return *std::move(plan);
   const Conjuncts conjuncts = SplitConjuncts(operation.condition);
   const auto* scan = std::get_if<TableScan>(&child.operation);
   Request child_request{.columns = builder.AddReferences(node, request.columns),

@@ -60,6 +60,47 @@ std::optional<uint32_t> PlanBuilder::PlanInitialConditional(const ExpressionPtr&
   return parameter;
 }
 
+bool PlanBuilder::GuardsLazySubquery(const Expression& expression) {
+  // A kLet supplies the operand of a simple CASE.
+  if (!has_lazy_subquery_ ||
+      (!IsConditional(expression) && expression.kind != ExpressionKind::kLet))
+    return false;
+  bool is_found = false;
+  for (const ExpressionPtr& branch : std::span(expression.arguments).subspan(1)) {
+    VisitExpression(*branch, [&](const Expression& part) {
+      const Subquery* subquery =
+          part.kind == ExpressionKind::kColumn ? GetAnalysis().FindSubquery(part.index) : nullptr;
+      is_found |= subquery != nullptr && subquery->is_lazy;
+    });
+  }
+  return is_found;
+}
+
+std::optional<Subplan> PlanBuilder::BuildWithConditionalKeys(const PlanNode& node,
+                                                             const Request& request) {
+  if (!has_lazy_subquery_) return std::nullopt;
+  const ColumnSet own_columns = GetDefinedColumns(node);
+  std::vector<ComputedColumn> keys;
+  const auto extract_key = [&](const ExpressionPtr& part) -> ExpressionPtr {
+    if (part->kind == ExpressionKind::kAnd || part->kind == ExpressionKind::kOr ||
+        !GuardsLazySubquery(*part))
+      return nullptr;
+    const ColumnSet references = GetAnalysis().GetReferences(part);
+    if (references.empty() || Intersects(references, own_columns) ||
+        part->Has(Expression::kVolatile | Expression::kAsync | Expression::kUsesLetValue))
+      return part;
+    keys.push_back({AddColumn("key", part->type), part});
+    return MakeColumn(keys.back().column, part->type);
+  };
+  const Filter filter{RewriteExpression(std::get<Filter>(node.operation).condition, extract_key)};
+  if (keys.empty()) return std::nullopt;
+  Subplan plan = MakeSingleRow();
+  AddProjection(plan, keys, nullptr);
+  AddApply(plan, physical::ApplyKind::kInner, nullptr,
+           [&] { return Build(MakeNode(filter, node.children[0]), request); });
+  return plan;
+}
+
 void PlanBuilder::AddSubquery(Subplan& plan, const Subquery& subquery, const ExpressionPtr& guard) {
   if (plan.HasColumn(subquery.result)) return;
   // An uncorrelated subquery runs before the statement, unless that could be needless.

@@ -70,7 +70,9 @@ class SubqueryIsolator {
     PlanNode& plan = statement_.common_tables[index].plan;
     Effects effects = MarkTree(plan);
     effects.is_volatile &= !analysis_.GetCommonTableOuterColumns(index).empty();
-    effects.is_stateful &= !ModifiesTable(plan);  // That runs whether or not it is read.
+    // The time of any other modification does not depend on its reads.
+    if (ModifiesTable(plan))
+      effects.is_stateful = statement_.common_tables[index].on_demand_prerequisites.has_value();
     return table_effects_[index] = effects;
   }
 

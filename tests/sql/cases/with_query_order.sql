@@ -50,3 +50,28 @@ truncate jobs; insert into jobs values (1, 10), (2, 11); with locked as (select 
 -- let middle: table locked ; select id from (select id from jobs where id = 2 for update) s
 truncate jobs; insert into jobs values (1, 10), (2, 11); with earlier as (${removal}), locked as (select id from jobs for update),
   later as (delete from jobs where id = 2 returning id) table earlier union all ${middle} union all table later;
+
+-- Reads that the statement can skip at run time. A query that is never read follows the statement.
+-- let test: amount < 0 ; amount > 0
+-- let guarded: select coalesce(case when taken then (select id from a) end, 5) + (select id from b) from flag
+-- let guarded: select case when taken then (select id from a) else (select id from b) end from flag
+-- let guarded: select (select id from b) from flag where taken or exists (select from a)
+-- let guarded: select (select id from a) from flag where taken union all select id from b
+-- let guarded: select 7 from flag where case when taken then exists (select from a) end union all select id from b
+-- let guarded: select case when taken then (select count(*) from a left join b using (id)) end from flag
+-- let guarded: select (select id from jobs where id = case when taken then (select id from a) else 2 end) from flag union all table b
+truncate jobs, archive; insert into jobs values (1, 10), (2, 11); with flag as (select ${test} taken from jobs where id = 2),
+  a as (${removal}), b as (${other}), r as (${guarded}), ${root}; table jobs union all select id, null from archive;
+truncate jobs, archive; insert into jobs values (1, 10), (2, 11); with flag as (select ${test} taken from jobs where id = 2),
+  b as (${removal}), a as (${other}), r as (${guarded}), ${root}; table jobs union all select id, null from archive;
+-- let writer: update jobs set amount = case when amount < 0 then (select id from a) else 5 end where id = 1
+-- let writer: update jobs set amount = case when amount > 0 then (select id from a) else 5 end where id = 1
+-- let writer: update jobs set amount = 5 where id = 1 returning (select id from a)
+-- let writer: insert into jobs select 1, coalesce(amount, (select id from a)) from jobs where id = 2 on conflict do nothing
+truncate jobs; insert into jobs values (1, 10), (2, 11); with a as (${removal}) ${writer}; table jobs;
+
+-- A locking clause omits the rows that an earlier query has updated.
+truncate jobs; insert into jobs values (1, 10), (2, 11); with removed as (update jobs set amount = 0 where id = 1 returning id) ${locker};
+truncate jobs; insert into jobs values (1, 10), (2, 11); with earlier as (update jobs set amount = 0 where id = 1 returning id),
+  locked as (select id from jobs for update), later as (update jobs set amount = 0 where id = 2 returning id)
+table earlier union all ${middle} union all table later;
