@@ -10,6 +10,7 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
 - Cause: src/sql/planner/key_conditions.cc:101-103 converts numerics to integer keys only if the array is written out.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: an internal function rounds the elements at run time, and the original condition stays as a filter.
+`tests/sql/cases/access_paths.sql` checks the rows for fractions, NaN and large values.
 
 Test: `tests/regressions/sql_any_parameter_reads_all_shards.py`.

@@ -14,8 +14,10 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
   subscripts); types/comparison.cc:89; planner/plan_builder.cc:97 (cached in a recursion); functions/datetime_formatting.cc (a guess).
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: partial. Eight cases give PostgreSQL's result, and the slice with two dimensions fails with 0A000; `tests/sql/cases` has them.
-The script keeps the three open ones. Two are needless errors for a repeated subquery, and one accepts a comparison that PostgreSQL refuses.
-A prepared timestamptz literal is converted in the zone of its Parse, which keys the cached plan (`tests/sql/cases/initial_steps.sql`).
+Fix: the slice with two dimensions fails with 0A000, and the other cases give PostgreSQL's result; `tests/sql/cases` has them. The
+parser marks the equal subqueries of a SELECT, and `MatchesKey()` treats them as one in GROUP BY, DISTINCT and ORDER BY. A set
+operation that compares row constructors fails with 42804 if two fields would need a conversion. PostgreSQL fails only once a
+comparison reaches those fields, and also for records that are not written as row constructors. A prepared timestamptz literal is
+converted in the zone of its Parse, which keys the cached plan (`tests/sql/cases/initial_steps.sql`).
 
 Test: `tests/regressions/sql_small_differences_from_postgresql.py`.

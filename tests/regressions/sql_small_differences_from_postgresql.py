@@ -1,6 +1,5 @@
 """Three uncommon statements give another result or SQLSTATE than PostgreSQL. Each case is independent of the others.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1, Q9, Q11, D11

@@ -51,6 +51,31 @@ Status CoerceFromLeft(ExpressionResolver& resolver, std::span<ExpressionPtr> cel
   return resolver.CoerceToCommonType(cells, construct).GetStatus();
 }
 
+// The fields of records are compared without conversion, so 1 would differ from 1.0.
+Status CheckFieldTypes(ExpressionResolver& resolver, std::span<const ExpressionPtr> cells) {
+  const Expression* first_row = nullptr;
+  for (const ExpressionPtr& row : cells) {
+    if (row->kind != ExpressionKind::kRow) continue;
+    if (first_row == nullptr) first_row = row.get();
+    for (size_t index = 0; index < std::min(first_row->arguments.size(), row->arguments.size());
+         ++index) {
+      const Type left = first_row->arguments[index]->type.WithoutModifier();
+      const Type right = row->arguments[index]->type.WithoutModifier();
+      if (left == right || left.Is(TypeId::kUnknown) || right.Is(TypeId::kUnknown)) continue;
+      const auto equality =
+          resolver.ResolveOperator("=", MakeColumn(0, left), MakeColumn(1, right));
+      const auto is_unconverted = [](const ExpressionPtr& operand) {
+        return SkipRelabeling(operand)->kind == ExpressionKind::kColumn;
+      };
+      if (equality.IsOk() && std::ranges::all_of((*equality)->arguments, is_unconverted)) continue;
+      return MakeError(sql_state::kDatatypeMismatch,
+                       "cannot compare dissimilar column types {} and {} at record column {}",
+                       left.ToString(), right.ToString(), index + 1);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status StatementBinder::BindWith(Scope& scope, const ast::Query& query) {
@@ -252,6 +277,7 @@ Status StatementBinder::CombineOperands(Scope& scope, const ast::SetOperation& o
     RETURN_IF_ERROR(AddPosition(CoerceFromLeft(resolver_, cells, name), position));
     if (operation.kind != ast::SetOperation::Kind::kUnion || !operation.is_all) {
       RETURN_IF_ERROR(PrepareKey(cells[0], false, position).GetStatus());
+      RETURN_IF_ERROR(AddPosition(CheckFieldTypes(resolver_, cells), position));
     }
     for (size_t index = 0; index < cells.size(); ++index) {
       operands[index].columns[column].expression = std::move(cells[index]);

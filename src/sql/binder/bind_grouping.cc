@@ -215,7 +215,7 @@ Status StatementBinder::ApplyGrouping(const Scope& scope, Grouping& grouping,
     // With them, it is a key only in the output that GROUP BY denotes.
     const bool is_constant = !node->Has(Expression::kUsesColumns | Expression::kUsesSettings);
     for (const ComputedColumn& key : grouping.written_keys) {
-      if (is_constant ? key.expression == node : AreEqual(key.expression, node))
+      if (is_constant ? key.expression == node : MatchesKey(scope, key.expression, node))
         return MakeColumn(key.column, node->type);
     }
     if (node->kind != ExpressionKind::kColumn) return nullptr;

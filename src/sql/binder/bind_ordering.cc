@@ -129,6 +129,11 @@ ExpressionResult StatementBinder::BindKey(Scope& scope, const ast::Expression& k
   if (!output.IsOk()) return AddPosition(output.GetStatus(), key.position);
   if (*output == nullptr) {
     ASSIGN_OR_RETURN(ExpressionPtr expression, BindExpression(scope, key));
+    const auto repeated = std::ranges::find_if(outputs, [&](const NamedExpression& candidate) {
+      return !scope.repeated_subqueries.empty() && expression->Has(Expression::kUsesColumns) &&
+             MatchesKey(scope, expression, candidate.expression);
+    });
+    if (repeated != outputs.end()) expression = repeated->expression;
     return PrepareKey(std::move(expression), is_for_ordering, key.position);
   }
   ExpressionPtr& expression = (*output)->expression;
@@ -156,6 +161,10 @@ Status StatementBinder::BindDistinct(Scope& scope, const ast::Select& select,
     const ScopedValue clause(scope.clause, {"DISTINCT ON", Clause::kEverything});
     for (const ast::ExpressionPointer& key : select.distinct_on) {
       ASSIGN_OR_RETURN(keys.emplace_back(), BindKey(scope, *key, outputs));
+      const auto sorted = std::ranges::find_if(clauses.order, [&](const SortKey& sort_key) {
+        return MatchesKey(scope, keys.back(), sort_key.expression);
+      });
+      if (sorted != clauses.order.end()) keys.back() = sorted->expression;
     }
     return AddPosition(AlignOrderWithDistinctOn(keys, clauses.order),
                        select.distinct_on.front()->position);

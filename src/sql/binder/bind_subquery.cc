@@ -52,6 +52,10 @@ ExpressionResult StatementBinder::AddSubquery(
   info.first_reference = first_reference;
   info.end_reference = references_.size();
   statement_.subqueries.push_back({result->index, kind, std::move(bound->plan), std::move(value)});
+  if (query.equivalence_id != 0) {
+    const auto [first, is_new] = scope.first_subqueries.emplace(query.equivalence_id, result);
+    if (!is_new) scope.repeated_subqueries.emplace(result->index, first->second);
+  }
   return result;
 }
 

@@ -38,6 +38,18 @@ Error MakeMissingRangeError(const Scope& innermost, const std::string& name) {
 
 }  // namespace
 
+bool MatchesKey(const Scope& scope, const ExpressionPtr& key, const ExpressionPtr& expression) {
+  if (scope.repeated_subqueries.empty() || key->node_count != expression->node_count)
+    return AreEqual(key, expression);
+  const auto replace_repetition = [&](const ExpressionPtr& part) -> ExpressionPtr {
+    if (part->kind != ExpressionKind::kColumn) return nullptr;
+    const auto entry = scope.repeated_subqueries.find(part->index);
+    return entry == scope.repeated_subqueries.end() ? part : entry->second;
+  };
+  return AreEqual(RewriteExpression(key, replace_repetition),
+                  RewriteExpression(expression, replace_repetition));
+}
+
 bool CanShareCall(const Scope& scope, std::span<const ExpressionPtr> inputs) {
   // A key that repeats an output denotes that output.
   const bool is_key = scope.clause.name == "ORDER BY" || scope.clause.name == "DISTINCT ON";

@@ -3,6 +3,7 @@
 // The state of the binder within one query level. Internal to the binder.
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -138,7 +139,15 @@ struct Scope {
   std::vector<PendingGroupingMask> grouping_masks;
   std::vector<PendingWindowCall> window_calls;
   std::vector<PendingSetCall> set_calls;
+
+  // The result of the first subquery with each ast::Query::equivalence_id.
+  std::map<size_t, ExpressionPtr> first_subqueries;
+  // The same results, by the column of each later subquery with that ID.
+  std::map<ColumnId, ExpressionPtr> repeated_subqueries;
 };
+
+// As AreEqual(), but a subquery also equals its repetitions.
+bool MatchesKey(const Scope& scope, const ExpressionPtr& key, const ExpressionPtr& expression);
 
 // Whether an aggregate or window call on `inputs` may reuse the result of an equal earlier call.
 bool CanShareCall(const Scope& scope, std::span<const ExpressionPtr> inputs);

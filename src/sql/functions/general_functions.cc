@@ -5,12 +5,14 @@
 #include <openssl/rand.h>
 
 #include <chrono>
+#include <cmath>
 
 #include "common/codec.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
 #include "sql/types/comparison.h"
 #include "sql/types/datetime.h"
+#include "sql/types/numeric.h"
 
 namespace snapshard::sql {
 namespace {
@@ -47,6 +49,19 @@ Result<int64_t> FindThresholdBucket(const Value& value, const Array& thresholds)
          thresholds.elements.begin();
 }
 
+Value RoundToIntegerKeys(const Array& array) {
+  Row keys;
+  for (const Value& element : array.elements) {
+    AddWork(element.GetMemorySize());
+    std::optional<int64_t> key;
+    if (element.GetKind() == ValueKind::kNumeric) key = element.AsNumeric().ToInteger();
+    if (element.GetKind() == ValueKind::kFloat && std::abs(element.AsFloat()) < 0x1p63)
+      key = std::llround(element.AsFloat());
+    if (key) keys.push_back(Value::FromInteger(*key));
+  }
+  return Value::FromArray(std::move(keys));
+}
+
 void AddComparisonOperators(FunctionSet& set) {
   // These compare bytewise, as the ordinary operators do.
   for (const TypeId type : {kText, kBpchar}) {
@@ -61,6 +76,8 @@ void AddComparisonOperators(FunctionSet& set) {
           [](int64_t date, const SessionSettings& settings) {
             return ConvertComparedDate(date, settings.time_zone);
           });
+  set.Add<RoundToIntegerKeys>(kIntegerKeysFunctionName, {Type::ArrayOf(kAnyElement)},
+                              Type::ArrayOf(kInt8));
   using Family = std::vector<TypeId>;
   for (const Family& family :
        {Family{kInt2, kInt4, kInt8}, Family{kFloat4, kFloat8}, Family{kText, kName}}) {

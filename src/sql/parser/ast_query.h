@@ -161,6 +161,8 @@ struct Query {
   ExpressionPointer offset;
   bool is_with_ties = false;
   std::vector<LockingClause> locking;
+  // If not 0, it is shared by the equal subquery expressions of a SELECT with GROUP BY or DISTINCT.
+  size_t equivalence_id = 0;
 
   // Returns null unless the body is an INSERT, an UPDATE or a DELETE.
   const Modification* GetModification() const {

@@ -287,6 +287,7 @@ void TreeConverter::ConvertSubquery(const SubLink& node, ast::Expression& output
   subquery.operator_name =
       node.operName == nullptr ? "=" : ConvertOperatorName(node.operName, node.location);
   subquery.query = ConvertQuery(node.subselect);
+  subquery.query->equivalence_id = AssignEquivalenceId(node);
 }
 
 void TreeConverter::ConvertIndirection(const A_Indirection& node, ast::Expression& output) {

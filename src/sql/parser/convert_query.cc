@@ -1,9 +1,12 @@
 #include <algorithm>
 
+#include "common/scoped_value.h"
 #include "sql/parser/tree_converter.h"
 
 namespace snapshard::sql {
 namespace {
+
+constexpr size_t kMaxComparisonCount = 10'000;  // Each takes time in the size of its trees.
 
 // libpg_query reorders LimitOption, so the value in PostgreSQL's header means a plain LIMIT.
 constexpr int kLimitWithTies = 2;
@@ -49,6 +52,9 @@ void TreeConverter::ConvertSelectStatement(const SelectStmt& node, ast::Query& o
     Fail(sql_state::kSyntaxError, "SELECT ... INTO is not allowed here",
          node.intoClause->rel->location);
   }
+  std::map<size_t, const SubLink*> subqueries;
+  const bool has_keys = node.groupClause != nullptr || node.distinctClause != nullptr;
+  const ScopedValue distinct_subqueries(distinct_subqueries_, has_keys ? &subqueries : nullptr);
   ConvertWith(node.withClause, output);
   if (node.op != SETOP_NONE) {
     ConvertSetOperation(node, output.body.emplace<ast::SetOperation>());
@@ -73,9 +79,18 @@ void TreeConverter::ConvertSelectStatement(const SelectStmt& node, ast::Query& o
   }
 }
 
+size_t TreeConverter::AssignEquivalenceId(const SubLink& node) {
+  if (distinct_subqueries_ == nullptr || HasFailed()) return 0;
+  for (const auto& [id, other] : *distinct_subqueries_) {
+    if (++subquery_comparison_count_ > kMaxComparisonCount) return 0;
+    if (::equal(&node, other)) return id;
+  }
+  distinct_subqueries_->emplace(query_count_, &node);
+  return query_count_;
+}
+
 void TreeConverter::ReplaceRepeatedOutput(const SelectStmt& select, const Node* node,
                                           ast::ExpressionPointer& key) {
-  constexpr size_t kMaxComparisonCount = 10'000;  // Each takes time in the size of the key.
   const auto [begin, end] = outputs_with_subqueries_.equal_range(select.targetList);
   for (auto entry = begin; entry != end && !HasFailed(); ++entry) {
     if (++key_comparison_count_ > kMaxComparisonCount) return;

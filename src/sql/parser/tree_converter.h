@@ -91,6 +91,7 @@ class TreeConverter {
   void ConvertOperator(const A_Expr& node, ast::Expression& output);
   void ConvertFunctionCall(const FuncCall& node, ast::Expression& output);
   void ConvertCase(const CaseExpr& node, ast::Expression& output);
+  size_t AssignEquivalenceId(const SubLink& node);
   void ConvertSubquery(const SubLink& node, ast::Expression& output);
   void ConvertIndirection(const A_Indirection& node, ast::Expression& output);
   std::string ConvertOperatorName(const List* names, int location);
@@ -186,6 +187,9 @@ class TreeConverter {
   std::multimap<const List*, size_t> outputs_with_subqueries_;  // Indexes, by select list.
   size_t query_count_ = 0;
   size_t key_comparison_count_ = 0;
+  // The different subqueries of the innermost SELECT by their ast::Query::equivalence_id, or null.
+  std::map<size_t, const SubLink*>* distinct_subqueries_ = nullptr;
+  size_t subquery_comparison_count_ = 0;
   Status status_;
 };
 

@@ -2,6 +2,8 @@
 
 #include "sql/expression/evaluator.h"
 #include "sql/expression/resolver.h"
+#include "sql/functions/general_functions.h"
+#include "sql/functions/registry.h"
 
 namespace snapshard::sql {
 namespace {
@@ -37,15 +39,10 @@ ExpressionPtr RoundToBigint(const ExpressionPtr& value) {
       *ExpressionResolver().Coerce(clamped, TypeId::kInt8, CoercionContext::kExplicit));
 }
 
-// Returns the elements of an array that is written out, or nothing.
-std::vector<ExpressionPtr> GetElements(const Expression& array) {
-  if (array.kind == kArray) return array.arguments;
-  std::vector<ExpressionPtr> elements;
-  if (array.kind != kConstant || array.value.IsNull()) return elements;
-  for (const Value& element : array.value.AsArray().elements) {
-    elements.push_back(MakeConstant(element, array.type.GetElementType()));
-  }
-  return elements;
+ExpressionPtr RoundToBigintArray(const ExpressionPtr& array) {
+  return FoldConstants(MakeCall(
+      {FindOverloads(kIntegerKeysFunctionName)[0], {array->type}, Type::ArrayOf(TypeId::kInt8)},
+      {array}));
 }
 
 class ConditionFinder {
@@ -98,14 +95,7 @@ class ConditionFinder {
     condition.comparison = MakeInclusive(condition.comparison);
     condition.is_exact = false;
     ExpressionPtr& value = condition.values[0];
-    if (condition.is_array) {
-      std::vector<ExpressionPtr> elements = GetElements(*value);
-      if (elements.empty()) return;
-      for (ExpressionPtr& element : elements) element = RoundToBigint(element);
-      value = MakeArray(std::move(elements));
-    } else {
-      value = RoundToBigint(value);
-    }
+    value = condition.is_array ? RoundToBigintArray(value) : RoundToBigint(value);
     conditions.push_back(std::move(condition));
   }
 

@@ -85,3 +85,15 @@ create table words (w varchar primary key);
 insert into words values ('a'), ('a%'), ('aé'), ('aéz'), ('aê'), ('b'), ('é'), ('éa'), ('a~'), ('');
 -- let pattern: a% ; aé% ; é% ; a\%% ; a_ ; % ; a~% ; a
 select * from words where w like '${pattern}';
+
+-- An array parameter of another number type supplies integer keys.
+create table rounded_keys (id int primary key, code bigint unique);
+insert into rounded_keys select g, g from generate_series(-3, 9) g;
+-- let rounded_test: id = any($1::numeric[]) ; id = any($1::float8[]) ; code = any($1::numeric[]) ; id = any($1::float4[])
+-- parameters: ["{1,1.2,2.5,7.0,7,-3,NaN,Infinity,1e30,NULL}"]
+select * from rounded_keys where ${rounded_test};
+-- parameters: ["{}"]
+select * from rounded_keys where ${rounded_test};
+-- parameters: [null]
+select * from rounded_keys where ${rounded_test};
+select * from rounded_keys where id = any('{}'::numeric[]) or id = any(null::numeric[]);

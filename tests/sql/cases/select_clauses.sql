@@ -154,3 +154,13 @@ SELECT id FROM t UNION SELECT 1 FOR UPDATE;
 SELECT n % 3, percentile_disc(ARRAY[0, 0.01, NULL, 0.5, 1]) WITHIN GROUP (ORDER BY nullif(n % 7, 2) DESC), percentile_cont(ARRAY[0, 0.33, 1]) WITHIN GROUP (ORDER BY nullif(n, 5)) FILTER (WHERE n < 90), mode() WITHIN GROUP (ORDER BY nullif(n % 5, 0)) FROM generate_series(1, 100) AS n GROUP BY ROLLUP (n % 3) ORDER BY 1;
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY nullif(n, n)), percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY n), mode() WITHIN GROUP (ORDER BY nullif(n, n)) FROM generate_series(1, 3) AS n;
 SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY 7), mode() WITHIN GROUP (ORDER BY 7), percentile_cont(0.5) WITHIN GROUP (ORDER BY 7) FROM generate_series(1, 4) AS n;
+
+-- A key with a subquery matches its repetitions.
+-- let repeated: (select -g / 2) ; (g in (select 1 union select 3))::int ; exists (select where g > 1)::int ; (select g % 2) * (select 3)
+select ${repeated} + 1, count(*), sum(${repeated}) from generate_series(1, 5) g where ${repeated} < 9 group by ${repeated} having ${repeated} < 2 order by 1;
+select distinct *, ${repeated} from generate_series(1, 5) g order by ${repeated}, g;
+select distinct on (${repeated}) *, ${repeated} from generate_series(1, 5) g order by ${repeated}, g;
+select distinct on (${repeated}) g from generate_series(1, 5) g order by ${repeated}, g;
+select ${repeated} from generate_series(1, 5) g group by (select g / 7);
+select (g, g) from generate_series(1, 2) g intersect select (g, g::numeric) from generate_series(1, 2) g;
+select (g, g) from generate_series(1, 2) g union all select (g, g::numeric) from generate_series(1, 2) g;
