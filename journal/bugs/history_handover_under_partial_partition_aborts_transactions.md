@@ -11,6 +11,7 @@ Found by the model-run tests of the area `history`. Line numbers are those of th
 coordinators do, src/datanode/primary.cc:100 hands over at once, without waiting for the open transactions.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a coordinator reports a primary as unreachable only if it has no open link to it. A forwarded link keeps its extra hop until the
+partition ends, or an operator runs `switchover`. In the script's second case only the standbys can forward; in the first, a manager sometimes does.
 
 Test: `tests/regressions/history_handover_under_partial_partition_aborts_transactions.py`.

@@ -1,6 +1,5 @@
 """When packets between the coordinators' host and a data primary are dropped, open transactions abort, although other hosts reach both.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: ordinary fault
 Promise: G8 (docs/guarantees.md: "Its open transactions continue, unless a filter resets their connections")
@@ -16,10 +15,25 @@ import time
 import psycopg
 
 import history_support
+import links_support
 import support
 
 
-def reproduce(is_control):
+def check_standbys_as_only_forwarders(is_control):
+    hosts = links_support.HOSTS
+    with links_support.start_multi_host_cluster(group_count=1, coordinator_hosts=[hosts[3]], manager_hosts=hosts[3:6]) as cluster:
+        connection = support.connect(cluster.urls[0])
+        connection.execute("CREATE TABLE accounts (id int PRIMARY KEY)")
+        connection.execute("BEGIN; INSERT INTO accounts VALUES (1)")
+        primary_host = cluster.get_host(cluster.get_nodes(group=0, state="primary")[0]["name"])
+        for host in [] if is_control else hosts[3:6]:
+            links_support.add_filter_rule(primary_host, f"ip saddr {host} drop")
+        time.sleep(6)
+        failure = links_support.execute_with_timeout(connection, "COMMIT", timeout_s=20)
+        return [f"COMMIT through a standby failed with {failure}"] if failure else []
+
+
+def check_shared_hosts(is_control):
     coordinator_host = history_support.HOSTS[0]
     with history_support.start_multi_host_cluster(group_count=1, coordinator_hosts=[coordinator_host]) as cluster:
         primary_name = cluster.get_nodes(group=0, state="primary")[0]["name"]
@@ -38,6 +52,10 @@ def reproduce(is_control):
             current_names = [node["name"] for node in cluster.get_nodes(group=0, state="primary")]
             return [f"COMMIT failed with {error.sqlstate}: {error}; the primary was {primary_name} and is {current_names}"]
         return []
+
+
+def reproduce(is_control):
+    return check_shared_hosts(is_control) + check_standbys_as_only_forwarders(is_control)
 
 
 support.run_reproduction(reproduce)

@@ -58,11 +58,6 @@ void GroupClient::SetRoute(const session_protocol::Route& route) {
 }
 
 bool GroupClient::IsUnreachable() const {
-  // A standby that forwards to the primary would serve better as the primary.
-  const std::optional<NodeId> forwarder =
-      environment_.network.FindForwarder({NodeRole::kData, route_.group, route_.member_index});
-  if (forwarder && forwarder->role == NodeRole::kData && forwarder->group == route_.group)
-    return true;
   return !is_open_ && route_.term != 0 && environment_.loop.GetTime() >= unreachable_time_;
 }
 
