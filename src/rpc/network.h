@@ -30,6 +30,7 @@ enum class Service : uint8_t {
 };
 
 inline constexpr size_t kMaxLinkMessageSize = size_t{256} << 20;
+inline constexpr size_t kMinLargeMessageSize = size_t{16} << 10;
 
 // Callbacks run on the loop's thread, never inside a call to the Link or the Network. They may
 // destroy the link.
@@ -87,6 +88,8 @@ class Network {
   // Returns the node on a third host through which a link with `peer` runs, if there is one. That
   // is the case only while the two nodes do not reach each other.
   virtual std::optional<NodeId> FindForwarder(NodeId /*peer*/) const { return std::nullopt; }
+  // The total size of the sent and received messages that had kMinLargeMessageSize or more.
+  virtual uint64_t GetLargeMessageSize() const { return 0; }
 };
 
 }  // namespace snapshard

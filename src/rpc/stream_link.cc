@@ -12,6 +12,8 @@ constexpr uint32_t kHeartbeatSize = 0xffffffff;
 constexpr uint32_t kTimeZoneMarkerSize = 0xfffffffe;
 // All that an unauthenticated peer can make a link buffer.
 constexpr size_t kMaxHandshakeFrameSize = 512;
+// The TCP payload of a 1,500-byte packet.
+constexpr size_t kFullSegmentSize = 1460;
 // Senders control their own flow. This only protects the process from one that fails to.
 constexpr size_t kMaxQueuedSize = 4 * kMaxLinkMessageSize;
 
@@ -63,6 +65,7 @@ void StreamLink::SendHello(NodeId peer, Service service, bool is_encrypted) {
 
 void StreamLink::SendBytes(std::string_view message) {
   CHECK_LE(message.size(), kMaxLinkMessageSize);
+  RecordMessageSize(message.size());
   if (state_ == State::kOpen) [[likely]] {
     WriteTimeZoneUpdate();
     WriteFrame(message);
@@ -89,6 +92,23 @@ void StreamLink::WriteFrame(std::string_view frame) {
   stream_->Write(FrameHeader(frame.size()).GetBytes());
   stream_->Write(frame);
   has_sent_in_interval_ = true;
+}
+
+// A path that loses only full-sized packets would otherwise pass each handshake and probe.
+void StreamLink::WriteFullSegment() {
+  const ByteStream* const socket = FindSocket();
+  if (socket == nullptr || socket->IsPeerLoopback() || hello_.service == Service::kAdministration)
+    return;
+  for (size_t size = 0; size < kFullSegmentSize; size += kHeaderSize)
+    stream_->Write(FrameHeader(kHeartbeatSize).GetBytes());
+}
+
+void StreamLink::RecordMessageSize(size_t size) {
+  // A trunk's messages consist of those of other links.
+  if (size >= kMinLargeMessageSize && hello_.service != Service::kChannel &&
+      hello_.service != Service::kRelay) {
+    network_.large_message_size_ += size;
+  }
 }
 
 void StreamLink::HandleInterval() {
@@ -186,6 +206,7 @@ bool StreamLink::FillPartialFrame(std::string_view& bytes, size_t size) {
 
 void StreamLink::HandleFrame(std::string_view frame) {
   if (std::exchange(is_time_zone_update_expected_, false)) return HandleTimeZoneUpdate(frame);
+  RecordMessageSize(frame.size());
   if (state_ == State::kOpen) [[likely]]
     return handler_->HandleMessage(frame);
   if (state_ == State::kAwaitingProof) return HandleProof(frame);
@@ -236,6 +257,7 @@ void StreamLink::HandleIdentity(IdentityQuery& query, const Status& query_status
 void StreamLink::Accept() {
   state_ = State::kOpen;
   silent_interval_count_ = 0;
+  WriteFullSegment();
   network_.Accept(*this, hello_.service);
 }
 
@@ -277,6 +299,7 @@ Status StreamLink::HandleChallenge(std::string_view frame) {
   }
   if (hello_.service == Service::kIdentity) return {};
   RETURN_IF_ERROR(StartTlsIfRequested(TlsRole::kClient, secrets));
+  WriteFullSegment();
   WriteFrame(secrets.connector_proof);
   WriteTimeZoneUpdate();
   stream_->Write(std::exchange(early_output_, {}));

@@ -82,6 +82,8 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   Status StartTlsIfRequested(TlsRole role, const LinkSecrets& secrets);
   void WriteTimeZoneUpdate();
   void WriteFrame(std::string_view frame);
+  void WriteFullSegment();
+  void RecordMessageSize(size_t size);
 
   StreamNetwork& network_;
   Lifetime lifetime_;

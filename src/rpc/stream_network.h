@@ -38,6 +38,7 @@ class StreamNetwork final : public Network {
 
   std::unique_ptr<Link> Connect(NodeId peer, Service service, LinkHandler& handler) override;
   void Listen(Service service, Function<void(std::unique_ptr<Link>)> accept) override;
+  uint64_t GetLargeMessageSize() const override { return large_message_size_; }
 
   // Like Connect(), with a stream that the caller has opened.
   std::unique_ptr<Link> ConnectOver(PeerStream peer_stream, NodeId peer, Service service,
@@ -69,6 +70,7 @@ class StreamNetwork final : public Network {
   std::unique_ptr<Timer> interval_timer_;
   bool is_interval_timer_started_ = false;
   TimePoint next_refusal_log_time_;
+  uint64_t large_message_size_ = 0;
   std::map<StreamLink*, std::unique_ptr<StreamLink>> unauthenticated_links_;
 };
 
