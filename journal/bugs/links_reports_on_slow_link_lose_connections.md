@@ -14,10 +14,15 @@ stalled (src/routing/channel.cc:74-77). Each then moves and resends its whole wi
 a second later. A slow channel never reaches the bulk threshold (:22). The queue grows with groups * event loops; here there are 24 channels.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: a channel's window is 8 KiB plus what was acknowledged in the last 0.1 to 0.2 s, so the queues hold a fraction of a second. A burst on an idle
-channel between hosts needs one round trip for each doubling: five for 256 KiB. Links with round trips over 0.15 s get much less throughput, and a
-network with under 30 KB/s per busy channel can still stall.
+Fix: the first one made a window 8 KiB plus what was acknowledged in the last 0.1 to 0.2 s. But one acknowledgement covers a whole window however late it
+is, so the windows still grew by 8 KiB per round trip. The queue overflowed, TCP backed off for seconds, and a run had 300 to 500 route changes. Some
+of them chose a standby as the forwarder, which made the primary hand over.
 
-Still open: with this fix, in one of six runs on a loaded machine, both reports failed with 40001, "lost the connection to the primary of group 10". That cause is unknown.
+Now only bytes that were both sent and acknowledged in that time count, and a channel whose acknowledgement is overdue has a base of 1 KiB for 10 s.
+A run has about 10 route changes or fewer, also at 3 Mbit/s. Either rule alone still failed at that rate, and so did counting other channels' progress.
+
+Cost: in those 10 s, a burst on an idle channel needs three more round trips.
+
+The script repeats the reports at 4 Mbit/s. `RoutingTest.WindowShrinksWhileAcknowledgementsAreLate` forces the cause.
 
 Test: `tests/regressions/links_reports_on_slow_link_lose_connections.py`.

@@ -12,10 +12,17 @@ sessions expire, clients get 08007 and 57P03, and primaries hand over 20 times. 
 loop (src/routing/channel.cc:148-181). Each probe opens a TLS trunk, whose handshake and heartbeats displace the packets of the working trunks.
 - Repeats: 3 of 3 runs (2 of 3 with 500 packets/s); control 0 of 2.
 
-Fix: all channels of a loop share three forwarders for 2 s, and the other probes of a search may open 12 connections per loop, then two a second. If
-many channels stall together and few hosts can forward, finding one can take longer. `RoutingTest.StalledChannelsOpenFewConnections` counts the
-connections without depending on timing.
+Fix: the first one shared three forwarders among a loop's channels, and limited the other probes to 12 connections, then two a second. That was too little.
+Packet counts showed a congestion collapse that sustained itself: 130 connections, 60 new ones per second, and 1,500 packets/s. Each trunk that timed
+out made both ends of all its channels probe directly, outside the limit. Probes continued after their channel had recovered. And each lost packet started
+another search.
 
-Still open: with this fix, one run on a loaded machine had no commit for 21 s, and 22 session expiries. That cause is unknown.
+Now a late answer marks the path to its host as congested for 3 s, in which searches open almost no connections. Recovery cancels the probes and
+their unanswered connections. A reset is checked through the relays before the direct route, and a search has two unanswered connections per host, besides the
+shared forwarders. After an outage of 0.7 s, the host has 15 connections and commits at the full rate at once. After one of 3 s, that takes about 5 s.
+
+Cost: if a path fails within 3 s of being congested, its links can time out before a forwarder is found.
+
+The script has a second outage, of 3 s, because the first does not start the collapse in every run.
 
 Test: `tests/regressions/links_route_search_stops_rate_limited_host.py`.

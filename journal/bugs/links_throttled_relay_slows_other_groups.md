@@ -12,6 +12,8 @@ Found by the model-run tests of the area `links`. Line numbers are those of the 
 The primary's replication takes the same route, so it hands over because of its slow round trips.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: after 0.3 s without an acknowledgement, a channel probes the other relays, and moves if they answer within the same tick. It returns to a relay only
+if that also answers a second probe, within 0.3 s. A return therefore takes up to 0.1 s longer. A relay whose pauses are shorter than 0.3 s is still used.
+`RoutingTest.LinkAvoidsAThrottledRelay` covers four periods.
 
 Test: `tests/regressions/links_throttled_relay_slows_other_groups.py`.

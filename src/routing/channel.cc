@@ -17,6 +17,8 @@ constexpr Duration kSearchInterval = 500ms;
 constexpr Duration kImprovementInterval = 1s;
 // A route without an acknowledgement for this long is replaced well before an election timeout.
 constexpr int kStalledTickLimit = 500ms / Channel::kTickInterval;
+// After this long, the other relays are probed, which needs no connection of this event loop.
+constexpr int kSlowTickLimit = 300ms / Channel::kTickInterval;
 
 // A channel that carries this much in one tick moves to a connection of its own for a while, so
 // that a scan or a COPY does not queue ahead of other channels' votes.
@@ -63,12 +65,12 @@ void Channel::AcceptCircuit(const Select& select, std::unique_ptr<Circuit> circu
 void Channel::Tick() {
   window_.RequestAcknowledgement();
   SendSegments();
-  acknowledged_size_at_previous_tick_ =
-      std::exchange(acknowledged_size_at_tick_, window_.GetAcknowledgedSize());
+  window_sizer_.Tick(window_);
+  for (Probe& probe : probes_) ++probe.tick_count;
   if (!search_timer_) return;
 
-  const uint64_t acknowledged_size =
-      acknowledged_size_at_tick_ - acknowledged_size_at_previous_tick_;
+  const uint64_t acknowledged_size = window_.GetAcknowledgedSize() - acknowledged_size_at_tick_;
+  acknowledged_size_at_tick_ += acknowledged_size;
   const uint64_t received_size = window_.GetReceivedSize() - received_size_at_tick_;
   received_size_at_tick_ += received_size;
   const bool was_bulk = remaining_bulk_tick_count_ > 0;
@@ -76,7 +78,15 @@ void Channel::Tick() {
                                    ? kBulkTickCount
                                    : std::max(remaining_bulk_tick_count_ - 1, 0);
   const bool is_stalled = acknowledged_size == 0 && window_.GetUnacknowledgedSize() > 0;
+  const bool was_progressing = IsProgressing();
   stalled_tick_count_ = is_stalled ? stalled_tick_count_ + 1 : 0;
+  if (!was_progressing && IsProgressing()) {
+    network_.RecordLateAnswer(peer_);
+    CancelWorseProbes();
+  }
+  if (auto route = std::exchange(unconfirmed_route_, std::nullopt))
+    StartProbe(*std::move(route), /*is_confirmation=*/true);
+  if (stalled_tick_count_ == kSlowTickLimit) ProbeRelayedRoutes();
   if (stalled_tick_count_ == kStalledTickLimit || was_bulk != (remaining_bulk_tick_count_ > 0)) {
     Search();
   }
@@ -103,6 +113,9 @@ void Channel::HandlePayload(Circuit& circuit, std::string_view payload) {
 }
 
 void Channel::HandleSegment(const Segment& segment) {
+  // The link's handshake answers the first bytes of each direction at once.
+  if (window_.GetAcknowledgedSize() == 0)
+    window_sizer_.SetBaseRoundTrip(network_.environment_.loop.GetTime() - circuit_start_time_);
   const std::optional<std::string_view> bytes = window_.Receive(segment);
   if (!bytes) return ReportClose("segment outside the window");
   send_call_.Schedule();
@@ -112,29 +125,53 @@ void Channel::HandleSegment(const Segment& segment) {
 void Channel::HandleOpened(const Circuit& circuit) {
   if (!search_timer_) return refusal_timer_.reset();  // The connector will select a route.
   std::optional<Probe> probe = TakeProbe(circuit);
-  if (!probe || (IsProgressing() && !IsPreferredToCurrentRoute(probe->route.kind))) return;
+  if (!probe) return;
+  if (probe->tick_count >= kStalledTickLimit) network_.RecordLateAnswer(peer_);
+  if (!IsProgressing()) return SelectRoute(*std::move(probe));
+  if (!IsPreferredToCurrentRoute(probe->route.kind)) {
+    const bool is_faster = stalled_tick_count_ >= kSlowTickLimit && probe->tick_count == 0 &&
+                           window_.GetAcknowledgedSize() == acknowledged_size_at_tick_;
+    if (is_faster) SelectRoute(*std::move(probe));
+  } else if (probe->route.kind == RouteKind::kDirect) {
+    SelectRoute(*std::move(probe));
+  } else if (!probe->is_confirmation) {
+    // A throttled relay answers at once if a probe happens to arrive while it runs.
+    if (!unconfirmed_route_ || probe->route.kind < unconfirmed_route_->kind)
+      unconfirmed_route_ = std::move(probe->route);
+  } else if (probe->tick_count < kSlowTickLimit + route_probe_tick_count_) {
+    SelectRoute(*std::move(probe));
+  }
+}
+
+void Channel::SelectRoute(Probe probe) {
   if (generation_ > 0) route_change_counter.Increment();
   previous_circuit_ = std::move(circuit_);
-  UseCircuit(std::move(probe->route), std::move(probe->circuit));
+  route_probe_tick_count_ = probe.tick_count;
+  UseCircuit(std::move(probe.route), std::move(probe.circuit));
   Send(Select{id_, ++generation_, network_.environment_.node_id, route_, allows_forwarding_});
-  probes_.remove_if([&](Probe& other) { return !IsPreferredToCurrentRoute(other.route.kind); });
+  CancelWorseProbes();
   search_timer_->Start(kImprovementInterval);
 }
 
 // A reset does not say whether a relay or the peer has failed. Refused probes do, so the
-// acceptor sends them too.
+// acceptor sends them too. The direct route is last, because each event loop at either end would
+// open its own connection for each peer.
 void Channel::HandleReset(Circuit& circuit) {
   if (&circuit == previous_circuit_.get()) return previous_circuit_.reset();
-  if (&circuit != circuit_.get()) return HandleProbeFailure(TakeProbe(circuit)->route.kind);
+  if (&circuit != circuit_.get()) return HandleProbeFailure(*TakeProbe(circuit));
   circuit_.reset();
-  if (!search_timer_) return StartProbe({RouteKind::kDirect});
-  search_timer_->Start(kProbeTimeout);
-  ProbeRouteAfter(route_.kind);
+  if (search_timer_) search_timer_->Start(kProbeTimeout);
+  StartProbe(route_.kind == RouteKind::kDirect ? route_ : network_.GetRoutes(peer_).front());
+  ProbeRelayedRoutes();
 }
 
-void Channel::HandleProbeFailure(RouteKind kind) {
+void Channel::HandleProbeFailure(const Probe& probe) {
   if (circuit_) return;
-  if (kind < RouteKind::kDirect) return ProbeRouteAfter(kind);
+  const RouteKind kind = probe.route.kind;
+  if (kind < RouteKind::kDirect) {
+    // A late reset can be the timeout of a trunk. A refusal is repeated at once.
+    return probe.tick_count >= kSlowTickLimit ? StartProbe(probe.route) : ProbeRouteAfter(kind);
+  }
   if (kind == RouteKind::kDirect) {
     // The peer has most likely crashed, which the link's owner must learn at once. But a router or
     // a firewall can also refuse, so the forwarders get a short time to reach it.
@@ -160,6 +197,7 @@ void Channel::ReportClose(std::string_view reason) {
 }
 
 void Channel::Search() {
+  if (!IsProgressing()) ProbeSharedForwarders();
   for (Route& route : network_.GetRoutes(peer_)) {
     if (!IsProgressing() || IsPreferredToCurrentRoute(route.kind))
       StartLimitedProbe(std::move(route));
@@ -172,11 +210,11 @@ void Channel::Search() {
   }
 }
 
-void Channel::StartProbe(Route route) {
+void Channel::StartProbe(Route route, bool is_confirmation) {
   if ((circuit_ && route == route_) || std::ranges::count(probes_, route, &Probe::route) > 0)
     return;
   std::unique_ptr<Circuit> circuit = network_.trunks_.OpenCircuit({route.relays, peer_}, *this);
-  probes_.push_back({std::move(route), std::move(circuit)});
+  probes_.push_back({std::move(route), std::move(circuit), 0, is_confirmation});
 }
 
 void Channel::StartLimitedProbe(Route route) {
@@ -193,18 +231,29 @@ void Channel::ProbeRouteAfter(RouteKind kind) {
                            [&](const Route& route) { return route.kind > kind; }));
 }
 
-void Channel::ProbeForwardedRoutes() {
+void Channel::ProbeRelayedRoutes() {
+  for (Route& route : network_.GetRoutes(peer_)) {
+    if (route.kind < RouteKind::kDirect) StartProbe(std::move(route));
+  }
+}
+
+void Channel::ProbeSharedForwarders() {
   if (!allows_forwarding_) return;
   const RoutingEnvironment& environment = network_.environment_;
-  const auto topology = environment.get_topology();
-  for (Route& route :
-       topology->GetForwardedRoutes(environment.node_id, peer_, network_.GetSharedForwarderSeed(),
-                                    /*includes_members=*/false)) {
-    StartProbe(std::move(route));
+  for (Route& route : environment.get_topology()->GetForwardedRoutes(
+           environment.node_id, peer_, network_.GetSharedForwarderSeed(),
+           /*includes_members=*/false)) {
+    if (network_.AdmitProbeUnderCongestion({route.relays, peer_})) StartProbe(std::move(route));
   }
-  for (Route& route :
-       topology->GetForwardedRoutes(environment.node_id, peer_, environment.loop.GenerateRandom(),
-                                    /*includes_members=*/true)) {
+}
+
+void Channel::ProbeForwardedRoutes() {
+  if (!allows_forwarding_) return;
+  ProbeSharedForwarders();
+  const RoutingEnvironment& environment = network_.environment_;
+  for (Route& route : environment.get_topology()->GetForwardedRoutes(
+           environment.node_id, peer_, environment.loop.GenerateRandom(),
+           /*includes_members=*/true)) {
     StartLimitedProbe(std::move(route));
   }
 }
@@ -216,6 +265,10 @@ std::optional<Channel::Probe> Channel::TakeProbe(const Circuit& circuit) {
   Probe probe = std::move(*position);
   probes_.erase(position);
   return probe;
+}
+
+void Channel::CancelWorseProbes() {
+  probes_.remove_if([&](Probe& probe) { return !IsPreferredToCurrentRoute(probe.route.kind); });
 }
 
 bool Channel::IsProgressing() const { return circuit_ && stalled_tick_count_ < kStalledTickLimit; }
@@ -231,6 +284,7 @@ bool Channel::IsPreferredToCurrentRoute(RouteKind kind) const {
 void Channel::UseCircuit(Route route, std::unique_ptr<Circuit> circuit) {
   route_ = std::move(route);
   circuit_ = std::move(circuit);
+  circuit_start_time_ = network_.environment_.loop.GetTime();
   stalled_tick_count_ = 0;
   refusal_timer_.reset();
   window_.Rewind();
@@ -239,11 +293,8 @@ void Channel::UseCircuit(Route route, std::unique_ptr<Circuit> circuit) {
 
 void Channel::SendSegments() {
   if (!circuit_) return;
-  // What the route has delivered in the last one to two ticks bounds the time that the window waits
-  // in the queues of a slow network.
   const size_t size =
-      std::min<uint64_t>(SlidingWindow::kMinWindowSize + window_.GetAcknowledgedSize() -
-                             acknowledged_size_at_previous_tick_,
+      std::min<uint64_t>(window_sizer_.GetSize(window_),
                          route_.kind == RouteKind::kDirect ? kDirectWindowSize : kSharedWindowSize);
   while (const std::optional<Segment> segment = window_.TakeSegment(size)) Send(*segment);
 }

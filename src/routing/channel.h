@@ -8,6 +8,7 @@
 #include "net/byte_stream.h"
 #include "routing/sliding_window.h"
 #include "routing/trunk.h"
+#include "routing/window_sizer.h"
 
 namespace snapshard::routing {
 
@@ -18,7 +19,7 @@ class RoutingNetwork;
 // has the heartbeats, and closes it when no route has worked for their timeout.
 class Channel final : public LinkStream, private CircuitHandler {
  public:
-  static constexpr Duration kTickInterval = std::chrono::milliseconds(100);
+  static constexpr Duration kTickInterval = WindowSizer::kTickInterval;
 
   Channel(RoutingNetwork& network, uint64_t id, NodeId peer);
   ~Channel() override;
@@ -41,23 +42,29 @@ class Channel final : public LinkStream, private CircuitHandler {
   struct Probe {
     Route route;
     std::unique_ptr<Circuit> circuit;
+    int tick_count = 0;  // Since it was sent.
+    bool is_confirmation = false;
   };
 
   void HandlePayload(Circuit& circuit, std::string_view payload) override;
   void HandleReset(Circuit& circuit) override;
   // These four may destroy the channel.
   void HandleSegment(const Segment& segment);
-  void HandleProbeFailure(RouteKind kind);
+  void HandleProbeFailure(const Probe& probe);
   void ReportForwardingFailure();
   void ReportClose(std::string_view reason);
 
   void HandleOpened(const Circuit& circuit);
+  void SelectRoute(Probe probe);
   void Search();
-  void StartProbe(Route route);
+  void StartProbe(Route route, bool is_confirmation = false);
   void StartLimitedProbe(Route route);
   void ProbeRouteAfter(RouteKind kind);
+  void ProbeRelayedRoutes();
+  void ProbeSharedForwarders();
   void ProbeForwardedRoutes();
   std::optional<Probe> TakeProbe(const Circuit& circuit);
+  void CancelWorseProbes();
   bool IsProgressing() const;
   bool IsPreferredToCurrentRoute(RouteKind kind) const;
   void UseCircuit(Route route, std::unique_ptr<Circuit> circuit);
@@ -69,6 +76,8 @@ class Channel final : public LinkStream, private CircuitHandler {
   const NodeId peer_;
   ByteStreamHandler* handler_ = nullptr;
   SlidingWindow window_;
+  WindowSizer window_sizer_;
+  TimePoint circuit_start_time_;
   DeferredCall send_call_;
 
   uint64_t generation_ = 0;
@@ -77,12 +86,13 @@ class Channel final : public LinkStream, private CircuitHandler {
   // The acceptor resets it on a Select. A reset from this end could arrive before that Select.
   std::unique_ptr<Circuit> previous_circuit_;
   std::list<Probe> probes_;
+  std::optional<Route> unconfirmed_route_;  // A better route that the next tick probes again.
+  int route_probe_tick_count_ = 0;          // Of the probe that found route_.
 
   std::unique_ptr<Timer> search_timer_;   // Null at the acceptor.
   std::unique_ptr<Timer> refusal_timer_;  // Set from a refused direct probe until an answer.
   bool allows_forwarding_ = false;
   uint64_t acknowledged_size_at_tick_ = 0;
-  uint64_t acknowledged_size_at_previous_tick_ = 0;
   uint64_t received_size_at_tick_ = 0;
   int stalled_tick_count_ = 0;
   int remaining_bulk_tick_count_ = 0;

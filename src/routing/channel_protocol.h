@@ -19,8 +19,9 @@ struct Segment {
   uint64_t offset = 0;         // Of `bytes` in the sender's stream.
   uint64_t received_size = 0;  // Acknowledges a prefix of the other direction.
   std::string_view bytes;
+  bool is_window_full = false;  // The sender waits for the acknowledgement.
 
-  SNAPSHARD_FIELDS(offset, received_size, bytes)
+  SNAPSHARD_FIELDS(offset, received_size, bytes, is_window_full)
 };
 
 struct Opened {};

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kForwardingAttemptInterval = std::chrono::milliseconds(500);
 constexpr Duration kProbeConnectionInterval = std::chrono::milliseconds(500);
 constexpr int kProbeBurstCount = 12;
+constexpr int kMaxPendingTrunksPerHost = 2;
+constexpr Duration kCongestionDuration = std::chrono::seconds(3);
+constexpr Duration kCongestedProbeInterval = std::chrono::seconds(5);
 constexpr Duration kSharedForwarderInterval = std::chrono::seconds(2);
 
 Gauge forwarded_peer_gauge("node_forwarded_peers",
@@ -64,6 +67,7 @@ void RoutingNetwork::Tick() {
     if (const auto forwarder = channel->GetForwarder())
       forwarders_[channel->GetPeer()] = *forwarder;
   }
+  if (std::exchange(has_late_answer_, false)) trunks_.CloseAbandonedTrunks();
   forwarded_peer_gauge.Add(static_cast<double>(forwarders_.size()) - previous_count);
   is_ticking_ = !channels_.empty();
   if (is_ticking_) tick_timer_->Start(Channel::kTickInterval);
@@ -82,8 +86,30 @@ void RoutingNetwork::RecordForwardingFailure(NodeId peer) {
   next_forwarding_times_[peer] = environment_.loop.GetTime() + kForwardingAttemptInterval;
 }
 
+void RoutingNetwork::RecordLateAnswer(NodeId peer) {
+  const TimePoint now = environment_.loop.GetTime();
+  TimePoint& end_time =
+      congestion_end_times_[environment_.get_topology()->GetFirstNodeOfHost(peer)];
+  if (now >= end_time) next_congested_probe_time_ = now + kCongestedProbeInterval;
+  end_time = now + kCongestionDuration;
+  has_late_answer_ = true;
+}
+
+bool RoutingNetwork::AdmitProbeUnderCongestion(const Destination& destination) {
+  const TimePoint now = environment_.loop.GetTime();
+  const NodeId host = environment_.get_topology()->GetFirstNodeOfHost(destination.node);
+  if (trunks_.HasTrunk(destination) || now >= congestion_end_times_[host]) return true;
+  if (now < next_congested_probe_time_) return false;
+  next_congested_probe_time_ = now + kCongestedProbeInterval;
+  return true;
+}
+
 bool RoutingNetwork::AdmitProbe(const Destination& destination, bool is_urgent) {
   if (trunks_.HasTrunk(destination)) return true;
+  if (trunks_.CountPendingTrunks(destination) >= kMaxPendingTrunksPerHost ||
+      !AdmitProbeUnderCongestion(destination)) {
+    return false;
+  }
   const TimePoint now = environment_.loop.GetTime();
   const TimePoint refill_time = std::max(probe_refill_time_, now) + kProbeConnectionInterval;
   if (refill_time - now > kProbeConnectionInterval * kProbeBurstCount / (is_urgent ? 1 : 2))

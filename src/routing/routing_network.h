@@ -21,6 +21,9 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   std::unique_ptr<Link> Connect(NodeId peer, Service service, LinkHandler& handler) override;
   void Listen(Service service, Function<void(std::unique_ptr<Link>)> accept) override;
   std::optional<NodeId> FindForwarder(NodeId peer) const override;
+  uint64_t GetLargeMessageSize() const override {
+    return channel_links_.GetLargeMessageSize() + environment_.direct_network.GetLargeMessageSize();
+  }
 
  private:
   friend class Channel;
@@ -31,6 +34,11 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   // True for a short interval after RecordForwardingFailure().
   bool HasForwardingFailed(NodeId peer) const;
   void RecordForwardingFailure(NodeId peer);
+  // A route to the host of `peer` has answered after a timeout. So that path is congested and has
+  // not failed, and further connections would displace its packets.
+  void RecordLateAnswer(NodeId peer);
+  // Returns false if the probe needs a connection that the congestion of the path forbids.
+  bool AdmitProbeUnderCongestion(const Destination& destination);
   // Limits the rate of the connections that probes open. Half of a burst is reserved for urgent
   // ones.
   bool AdmitProbe(const Destination& destination, bool is_urgent);
@@ -50,7 +58,10 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   bool is_ticking_ = false;
   std::map<NodeId, NodeId> forwarders_;  // By peer, as of the last tick.
   std::map<NodeId, TimePoint> next_forwarding_times_;
-  TimePoint probe_refill_time_;  // When a whole burst is available again.
+  TimePoint probe_refill_time_;                       // When a whole burst is available again.
+  std::map<NodeId, TimePoint> congestion_end_times_;  // By the first node of a host.
+  TimePoint next_congested_probe_time_;
+  bool has_late_answer_ = false;  // Since the last tick.
   uint64_t shared_forwarder_seed_ = 0;
   TimePoint next_seed_time_;
   std::string encoding_buffer_;

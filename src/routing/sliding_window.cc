@@ -17,7 +17,8 @@ std::optional<Segment> SlidingWindow::TakeSegment(size_t window_size) {
       sent_size_ - output_offset_, std::min(limit - sent_size_, kMaxSegmentSize));
   if (!std::exchange(must_acknowledge_, false) && bytes.empty()) return std::nullopt;
   reported_size_ = received_size_;
-  return Segment{std::exchange(sent_size_, sent_size_ + bytes.size()), received_size_, bytes};
+  const uint64_t offset = std::exchange(sent_size_, sent_size_ + bytes.size());
+  return Segment{offset, received_size_, bytes, !bytes.empty() && sent_size_ == limit};
 }
 
 std::optional<std::string_view> SlidingWindow::Receive(const Segment& segment) {
@@ -34,7 +35,7 @@ std::optional<std::string_view> SlidingWindow::Receive(const Segment& segment) {
   const std::string_view bytes =
       segment.bytes.substr(std::min(received_size_ - segment.offset, segment.bytes.size()));
   received_size_ += bytes.size();
-  must_acknowledge_ |= received_size_ - reported_size_ >= kMinWindowSize;
+  must_acknowledge_ |= segment.is_window_full || received_size_ - reported_size_ >= kMinWindowSize;
   return bytes;
 }
 

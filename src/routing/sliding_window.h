@@ -19,7 +19,7 @@ class SlidingWindow {
 
   void Append(std::string_view bytes) { output_.append(bytes); }
   // Returns the next segment to send, which is valid until the next call of any method. At most
-  // `window_size` bytes are unacknowledged. Requires: window_size >= kMinWindowSize.
+  // `window_size` bytes are unacknowledged.
   std::optional<Segment> TakeSegment(size_t window_size);
   // Returns the bytes that were not received before, or nothing if `segment` is invalid.
   std::optional<std::string_view> Receive(const Segment& segment);
@@ -29,6 +29,8 @@ class SlidingWindow {
   // Makes TakeSegment() acknowledge all input, even if there is no output.
   void RequestAcknowledgement() { must_acknowledge_ |= received_size_ > reported_size_; }
 
+  bool HasUnsentBytes() const { return sent_size_ < output_offset_ + output_.size(); }
+  uint64_t GetSentSize() const { return sent_size_; }
   uint64_t GetAcknowledgedSize() const { return acknowledged_size_; }
   uint64_t GetReceivedSize() const { return received_size_; }
   size_t GetUnacknowledgedSize() const {

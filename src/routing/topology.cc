@@ -25,6 +25,11 @@ bool Topology::AreOnDifferentHosts(NodeId left, NodeId right) const {
          host_indexes_.at(left) != host_indexes_.at(right);
 }
 
+NodeId Topology::GetFirstNodeOfHost(NodeId node) const {
+  const auto entry = host_indexes_.find(node);
+  return entry == host_indexes_.end() ? node : nodes_by_host_[entry->second].front();
+}
+
 std::vector<Route> Topology::GetRoutes(NodeId source, NodeId destination) const {
   if (!AreOnDifferentHosts(source, destination)) return {{RouteKind::kDirect}};
   std::vector<Route> routes;

@@ -34,6 +34,9 @@ class Topology {
   // False also if one of the nodes is unknown.
   bool AreOnDifferentHosts(NodeId left, NodeId right) const;
 
+  // Identifies the host of `node`. An unknown node is returned itself.
+  NodeId GetFirstNodeOfHost(NodeId node) const;
+
   // Returns distinct routes in the order of preference; the last one is direct.
   std::vector<Route> GetRoutes(NodeId source, NodeId destination) const;
   // Returns the routes through a few nodes that `random` selects. With `includes_members`, those

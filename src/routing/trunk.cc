@@ -93,6 +93,7 @@ void Trunk::ResetCircuit(uint64_t id) {
 }
 
 void Trunk::HandleMessage(std::string_view message) {
+  has_received_message_ = true;
   const Overloaded handle_frame{
       [this](Payload& payload) {
         const auto entry = circuits_.find(payload.circuit_id);

@@ -80,6 +80,7 @@ class Trunk final : private LinkHandler {
 
   std::unique_ptr<Circuit> OpenCircuit(Destination destination);
   bool HasCircuits() const { return !circuits_.empty(); }
+  bool HasReceivedMessage() const { return has_received_message_; }
   void ResetCircuits();
 
  private:
@@ -102,6 +103,7 @@ class Trunk final : private LinkHandler {
   DeferredCall write_call_;
   std::unique_ptr<Timer> write_timer_;
   bool is_write_pending_ = false;
+  bool has_received_message_ = false;
   WritePacer pacer_;
   std::optional<TimePoint> ping_time_;  // Set while a ping is unanswered.
   TimePoint next_ping_time_;

@@ -50,6 +50,21 @@ std::unique_ptr<Circuit> TrunkPool::OpenCircuit(Destination destination, Circuit
   return circuit;
 }
 
+int TrunkPool::CountPendingTrunks(const Destination& destination) const {
+  const auto topology = environment_.get_topology();
+  const NodeId host = topology->GetFirstNodeOfHost(GetKey(destination).first);
+  return std::ranges::count_if(entries_, [&](const Entry& entry) {
+    return entry.IsPending() && topology->GetFirstNodeOfHost(entry.key.first) == host;
+  });
+}
+
+void TrunkPool::CloseAbandonedTrunks() {
+  for (auto position = entries_.begin(); position != entries_.end();) {
+    Entry& entry = *position++;
+    if (entry.IsPending() && !entry.trunk.HasCircuits()) HandleClose(entry.trunk);
+  }
+}
+
 void TrunkPool::AcceptTrunk(Service service, std::unique_ptr<Link> link) {
   const Key key(link->GetPeer(), service);
   Entry& entry = entries_.emplace_back(*this, key, /*is_outgoing=*/false);

@@ -32,12 +32,17 @@ class TrunkPool final : private TrunkHandler {
   bool HasTrunk(const Destination& destination) const {
     return next_hops_.contains(GetKey(destination));
   }
+  // Counts the unanswered trunks to the host of the first hop of `destination`.
+  int CountPendingTrunks(const Destination& destination) const;
+  // Closes the unanswered trunks that have no circuits. Must not be called from a trunk's callback.
+  void CloseAbandonedTrunks();
 
  private:
   using Key = std::pair<NodeId, Service>;
 
   struct Entry {
     Entry(TrunkPool& pool, Key key, bool is_outgoing);
+    bool IsPending() const { return is_outgoing && !trunk.HasReceivedMessage(); }
 
     Key key;
     bool is_outgoing;

@@ -214,6 +214,49 @@ TEST(RoutingTest, StalledChannelsOpenFewConnections) {
   EXPECT_LE(sockets.connection_count, 25);
 }
 
+TEST(RoutingTest, WindowShrinksWhileAcknowledgementsAreLate) {
+  TestNetwork network;
+  ASSERT_TRUE(network.Connect());
+  ASSERT_TRUE(network.Exchange(100ms));
+  network.GetNode(9).GetHost().extra_delay = 250ms;
+  network.GetConnector().Send(10'000'000);
+  network.simulation.RunFor(5s);
+  const size_t queued_size = network.GetConnector().link->GetQueuedSize();
+  network.simulation.RunFor(1s);
+  EXPECT_THAT(queued_size - network.GetConnector().link->GetQueuedSize(),
+              testing::AllOf(testing::Gt(0), testing::Lt(8000)));
+  network.GetNode(9).GetHost().extra_delay = {};
+  EXPECT_TRUE(network.Exchange(1s));
+}
+
+TEST(RoutingTest, WindowGrowsOverALongRoundTrip) {
+  for (const Duration round_trip : {10ms, 45ms, 90ms, 140ms}) {
+    TestNetwork network;
+    network.GetNode(9).GetHost().extra_delay = round_trip;
+    ASSERT_TRUE(network.Connect());
+    EXPECT_TRUE(network.Exchange(25 * round_trip, 3'000'000)) << round_trip / 1ms << " ms";
+  }
+}
+
+TEST(RoutingTest, LinkAvoidsAThrottledRelay) {
+  for (const Duration pause_duration : {420ms, 450ms, 490ms, 700ms}) {
+    SCOPED_TRACE(pause_duration / 1ms);
+    TestNetwork network;
+    ASSERT_TRUE(network.Connect());
+    for (int cycle = 0; cycle < 40; ++cycle) {
+      const Duration resume_time = network.simulation.GetTime() + pause_duration;
+      network.GetNode(1).Pause();
+      EXPECT_TRUE(network.Exchange(50ms) || cycle < 2) << "cycle " << cycle;
+      network.simulation.RunFor(resume_time - network.simulation.GetTime());
+      network.GetNode(1).Resume();
+      network.Exchange(3ms);
+      network.simulation.RunFor(3ms);
+    }
+    network.simulation.RunFor(3s);
+    EXPECT_TRUE(network.UsesRelayOf(1));
+  }
+}
+
 TEST(RoutingTest, DoesNotForwardReplication) {
   TestNetwork network;
   network.PartitionHosts(0, 1);
