@@ -11,6 +11,7 @@ Found by the model-run tests of the area `storage`. Line numbers are those of th
 (src/replication/raft_standby.cc:13-15, raft_primary.cc:75,167), so both sides time out after 1.4 s while bytes are arriving.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: members poll their links every 0.2 s, and progress within a large message counts as contact, on the primary and on a standby. The election
+timeout is unchanged. The group's later commits still wait behind the entry.
 
 Test: `tests/regressions/storage_wide_row_causes_elections_on_slow_network.py`.

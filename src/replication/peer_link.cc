@@ -24,6 +24,7 @@ void PeerLink::Accept(std::unique_ptr<Link> link) {
   connect_timer_->Cancel();
   link_ = std::move(link);
   link_->SetHandler(*this);
+  transfer_monitor_ = {};
   handler_.HandleLinkOpened(peer_id_.index);
 }
 
@@ -40,6 +41,7 @@ void PeerLink::HandleMessage(std::string_view bytes) {
 
 void PeerLink::HandleClose(const Status& /*reason*/) {
   link_.reset();
+  transfer_monitor_ = {};
   connect_timer_->Start(HasLowerIndex() ? kLowerIndexDelay : kHigherIndexDelay);
   handler_.HandleLinkClosed(peer_id_.index);
 }

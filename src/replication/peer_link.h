@@ -5,6 +5,7 @@
 
 #include "replication/messages.h"
 #include "rpc/node_environment.h"
+#include "rpc/transfer_monitor.h"
 
 namespace snapshard::replication {
 
@@ -28,6 +29,8 @@ class PeerLink final : private LinkHandler {
   void Accept(std::unique_ptr<Link> link);
   // Drops `message` if there is no link.
   void Send(std::string_view message);
+  // As TransferMonitor::PollProgress().
+  bool PollProgress() { return link_ != nullptr && transfer_monitor_.PollProgress(*link_); }
 
  private:
   void HandleMessage(std::string_view bytes) override;
@@ -39,6 +42,7 @@ class PeerLink final : private LinkHandler {
   NodeId peer_id_;
   PeerLinkHandler& handler_;
   std::unique_ptr<Link> link_;
+  TransferMonitor transfer_monitor_;
   std::unique_ptr<Timer> connect_timer_;
 };
 

@@ -23,6 +23,8 @@ constexpr size_t kUnhealthyWindowCount = 2;
 // Beyond these, a primary's latency comes from its load, which a successor would inherit.
 constexpr int kBusyCpuPercent = 70;
 constexpr size_t kBusyWrittenSize = size_t{8} << 20;
+// Beyond this, results, loads or checkpoints can fill the queue of its host's network link.
+constexpr uint64_t kBusyLargeMessageSize = uint64_t{512} << 10;
 
 // A member that has been the primary for this long ends a series of handovers.
 constexpr Duration kStableTermDuration = 5min;
@@ -63,6 +65,10 @@ void PrimaryPlacement::RecordPrimary(Duration now, MemberIndex primary_index) {
   if (previous_index != 0) return;
   const bool has_failed = return_time_ && now - *return_time_ < kStableTermDuration;
   failed_return_count_ = has_failed ? failed_return_count_ + 1 : 0;
+}
+
+void PrimaryPlacement::SetLargeMessageSize(uint64_t size) {
+  window_.large_message_size += size - std::exchange(large_message_size_, size);
 }
 
 void PrimaryPlacement::StartTerm(Duration now, HandoverState state, Duration cpu_time,
@@ -186,8 +192,9 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
       slow_flushes_, std::ranges::all_of(window_.standbys, [&](const StandbySamples& samples) {
         return window_.own_flushes.IsMuchSlowerThan(samples.flushes);
       }));
-  const bool has_slow_links =
-      is_degraded(slow_network_, UpdateSlowLinks()) && slow_links_[0].any() && slow_links_[1].any();
+  const bool is_network_busy = window_.large_message_size >= kBusyLargeMessageSize;
+  const bool has_slow_links = is_degraded(slow_network_, UpdateSlowLinks() && !is_network_busy) &&
+                              slow_links_[0].any() && slow_links_[1].any();
   if (!has_slow_disk && !has_slow_links) {
     if (now - term_start_time_ >= kStableTermDuration) state_.degraded_predecessor_count = 0;
     return std::nullopt;

@@ -38,6 +38,8 @@ class PrimaryPlacement {
 
   // Called on every member with the primary that it knows, as often as the caller likes.
   void RecordPrimary(Duration now, MemberIndex primary_index);
+  // Likewise, with Network::GetLargeMessageSize().
+  void SetLargeMessageSize(uint64_t size);
 
   // The rest is for a primary. A `standby` is 0 or 1, in the order of the members' indexes.
   void StartTerm(Duration now, HandoverState state, Duration cpu_time, uint64_t random_number);
@@ -80,6 +82,7 @@ class PrimaryPlacement {
     Duration start_time{};
     Duration start_cpu_time{};
     size_t written_size = 0;
+    uint64_t large_message_size = 0;
     Samples own_flushes;
     Samples standby_round_trips;  // Between the standbys.
     std::array<StandbySamples, 2> standbys;
@@ -98,6 +101,7 @@ class PrimaryPlacement {
   std::optional<MemberIndex> primary_index_;
   std::optional<Duration> return_time_;  // When member 0 last took over from another member.
   int failed_return_count_ = 0;          // Consecutive returns after which it soon lost the role.
+  uint64_t large_message_size_ = 0;
 
   HandoverState state_;
   Duration term_start_time_{};

@@ -89,6 +89,12 @@ void Raft::HandleLinkClosed(MemberIndex member_index) {
   peer.lag.Reset(commit_index_);
 }
 
+void Raft::HandleTransferProgress(MemberIndex member_index) {
+  if (!IsPrimary() && primary_index_ != member_index) return;
+  contact_time_ = now_;
+  if (!IsPrimary()) ScheduleElection(kElectionTimeout);
+}
+
 void Raft::HandleLogFlushed() {
   is_flushing_ = false;
   const Duration lag = GetFlushLag();

@@ -99,6 +99,8 @@ class Raft {
   void SetTime(Duration now) { now_ = now; }
   // As in ReplicatedStateMachine::IsStalled().
   void SetStalled(bool is_stalled) { is_stalled_ = is_stalled; }
+  // As in Network::GetLargeMessageSize().
+  void SetLargeMessageSize(uint64_t size) { placement_.SetLargeMessageSize(size); }
   Duration GetDeadline() const;
   // Handles timeouts, starts the next flush, and sends entries.
   void ProduceBatch();
@@ -106,6 +108,8 @@ class Raft {
   void HandleMessage(MemberIndex sender, const Message& message);
   void HandleLinkOpened(MemberIndex member_index);
   void HandleLinkClosed(MemberIndex member_index);
+  // Part of a large message has passed the link. Heartbeats or their replies wait behind it.
+  void HandleTransferProgress(MemberIndex member_index);
   void HandleLogFlushed();
   // `term` is the term in which the read was requested.
   void HandleEntriesRead(MemberIndex receiver, Term term, LogIndex first_index,

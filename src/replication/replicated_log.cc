@@ -22,6 +22,7 @@ using std::chrono::seconds;
 constexpr Duration kMaxTimerDelay = milliseconds(400);
 constexpr Duration kMaxClockStep = milliseconds(500);
 constexpr Duration kMaintenanceInterval = milliseconds(200);
+constexpr Duration kTransferPollInterval = milliseconds(200);
 // A lagging standby that withholds its acknowledgement receives only heartbeats, so it cannot rely
 // on messages to notice the end of its backlog.
 constexpr Duration kBacklogPollInterval = milliseconds(1);
@@ -99,6 +100,7 @@ class GroupMember final : public ReplicatedLog,
   void ApplyEntries();
   bool HasApplicableEntries() const;
   void ProduceBatch();
+  void PollTransfers();
   void StartTimer();
   void TruncateLog();
   void SampleGauges() const;
@@ -121,6 +123,7 @@ class GroupMember final : public ReplicatedLog,
   Duration now_{};
   std::optional<Duration> timer_deadline_;
   Duration maintenance_deadline_{};
+  Duration transfer_poll_deadline_{};
   Duration flush_request_deadline_{};
   size_t size_since_flush_request_ = 0;
   Duration catch_up_deadline_{};
@@ -345,6 +348,7 @@ void GroupMember::ProduceBatch() {
   if (is_stopped_) return;
   AdvanceClock();
   raft_.AdoptTerm(min_term_);
+  PollTransfers();
   raft_.ProduceBatch();
   if (!raft_.IsPrimary()) Demote();
   if (promoted_term_ && raft_.GetSynchronousIndex() > synchronous_index_) {
@@ -357,6 +361,15 @@ void GroupMember::ProduceBatch() {
     if (applied_index_ > 0) store_.RemoveFoundingMarker();
   }
   StartTimer();
+}
+
+void GroupMember::PollTransfers() {
+  if (now_ < transfer_poll_deadline_) return;
+  transfer_poll_deadline_ = now_ + kTransferPollInterval;
+  raft_.SetLargeMessageSize(environment_.network.GetLargeMessageSize());
+  for (MemberIndex index = 0; index < kMemberCount; ++index) {
+    if (links_[index] && links_[index]->PollProgress()) raft_.HandleTransferProgress(index);
+  }
 }
 
 // Deadlines mostly move later. A timer that fires early is cheaper than restarting it per message.

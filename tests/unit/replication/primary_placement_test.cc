@@ -196,6 +196,19 @@ TEST(PrimaryPlacementTest, JitterThatTheStandbysShareIsNotDegradation) {
   }
 }
 
+TEST(PrimaryPlacementTest, RoundTripsDoNotCountDuringLargeTransfers) {
+  PrimaryPlacement placement(0, kPlacementOptions);
+  placement.StartTerm({}, {}, {}, 0);
+  for (int second = 1; second <= 14; ++second) {
+    for (const size_t standby : {0, 1}) {
+      placement.RecordProbeReply(standby, 30ms,
+                                 {.standby_round_trip_sum_us = 500, .standby_round_trip_count = 1});
+    }
+    placement.SetLargeMessageSize(uint64_t{1'000'000} * std::min(second, 10));
+    EXPECT_EQ(placement.EndWindow(second * 1s, {}).has_value(), second == 14) << second;
+  }
+}
+
 TEST(PrimaryPlacementTest, BusyPrimaryIsNotDegraded) {
   const struct {
     Duration cpu_time;
