@@ -11,6 +11,7 @@ Found by the model-run tests of the area `review`. Line numbers are those of the
     closed socket with a reset, and discards its send buffer.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a draining session also waits until the client's host has acknowledged its output (`SIOCOUTQ`). A client that does not read
+delays the stop until `drain_timeout_ms`, as it already did for a larger result.
 
 Test: `tests/regressions/review_drain_resets_pipelining_client.py`.

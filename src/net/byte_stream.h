@@ -38,6 +38,9 @@ class LinkStream {
   virtual void Write(std::string_view bytes) = 0;
   // The number of written bytes that the stream still holds.
   virtual size_t GetQueuedSize() const = 0;
+  // Whether the peer's host has yet to acknowledge written bytes. If the stream is closed
+  // meanwhile, further input causes a reset, which discards them.
+  virtual bool HasUndeliveredOutput() const { return GetQueuedSize() > 0; }
   virtual std::string GetPeerAddress() const = 0;
 };
 

@@ -121,6 +121,10 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
     return output_.size() - sent_size_ + unencrypted_output_.size() + waiting_size_;
   }
 
+  bool HasUndeliveredOutput() const override {
+    return GetQueuedSize() > 0 || HasUnacknowledgedOutput();
+  }
+
   void SetInputPaused(bool is_paused) override {
     is_input_paused_ = is_paused;
     WatchInput();
@@ -349,10 +353,14 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
     }
   }
 
+  bool HasUnacknowledgedOutput() const {
+    int size = 0;
+    if (state_ == State::kOpen) ioctl(GetSocket(), SIOCOUTQ, &size);
+    return size > 0;
+  }
+
   void CheckDelivery() {
-    int undelivered_size = 0;
-    if (state_ == State::kOpen) ioctl(GetSocket(), SIOCOUTQ, &undelivered_size);
-    is_delivery_check_pending_ = undelivered_size > 0;
+    is_delivery_check_pending_ = HasUnacknowledgedOutput();
     if (!is_delivery_check_pending_) return;
     IsPeerUnresponsive(GetSocket()) ? Close(ETIMEDOUT)
                                     : delivery_timer_->Start(kDeliveryCheckInterval);

@@ -1,6 +1,5 @@
 """A client that sends its next query during a drain loses the result of a committed statement.
 
-Open: see the known issues in README.md.
 Severity: minor (also in 45c4b11)
 Trigger: SIGTERM to a coordinator, and a pipelining client that has not read a large result yet
 Promise: docs/operations.md: a draining coordinator ends each session with 57P01.

@@ -71,11 +71,11 @@ void Session::EndIfIdle() {
   }
 }
 
-// Closing the connection would discard the queued end of a result whose statement has committed.
+// Closing the connection would discard the end of a result whose statement has committed.
 Task<> Session::EndAfterOutput() {
   constexpr Duration kPollInterval = std::chrono::milliseconds(10);
   ClientConnection& connection = state_.connection;
-  while (connection.IsOpen() && connection.GetStream().GetQueuedSize() > 0)
+  while (connection.IsOpen() && connection.GetStream().HasUndeliveredOutput())
     co_await Sleep(state_.host.GetLoop(), kPollInterval);
   state_.Terminate(MakeShutdownError());
 }
