@@ -11,6 +11,9 @@ Found by the model-run tests of the area `clients`. Line numbers are those of th
     (src/datanode/open_cursors.h) and never grows, so each new scan above 128 KiB fails instead.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: `OpenCursors` keeps the waiting requests in the order of their last fetch, and evicts the oldest with 53200 once they hold
+three quarters of the available memory. Evicting the largest would hit an active export first, because its buffers have grown.
+Transactions below 128 KiB stay exempt.
 
-Test: `tests/regressions/clients_stalled_readers_fill_query_memory.py`.
+Test: `tests/regressions/clients_stalled_readers_fill_query_memory.py`. Its first form no longer showed the bug, because a scan that
+returns 10 rows now holds little memory. It fetches 5,000 rows instead, and fails without the fix beside 320 readers.

@@ -10,9 +10,6 @@
 namespace snapshard {
 namespace {
 
-// A smaller consumer never fails, so short transactions work whatever the others hold.
-constexpr int64_t kExemptSize = 2 * query_memory_internal::kStepSize;
-
 std::atomic<int64_t> total_size;
 std::atomic<int64_t> limit = INT64_MAX;
 
@@ -23,7 +20,7 @@ Gauge memory_gauge("node_query_memory_bytes", "Memory that statements and open c
 void SetQueryMemoryLimit(int64_t limit_bytes) { limit = limit_bytes; }
 
 bool ExceedsQueryMemoryShare(int64_t size_bytes) {
-  return size_bytes > kExemptSize && total_size + size_bytes > limit;
+  return size_bytes > kExemptQueryMemorySize && total_size + size_bytes > limit;
 }
 
 Error MakeQueryMemoryError() {

@@ -29,6 +29,9 @@ void PublishCharges();
 
 }  // namespace query_memory_internal
 
+// A smaller consumer never fails, so short transactions work whatever the others hold.
+inline constexpr int64_t kExemptQueryMemorySize = 2 * query_memory_internal::kStepSize;
+
 // A negative `size_bytes` releases memory, on any thread. Never fails or suspends by itself.
 inline void ChargeQueryMemory(int64_t size_bytes) {
   using namespace query_memory_internal;

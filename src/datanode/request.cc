@@ -203,11 +203,12 @@ Task<Status> Request::SendLeadingParts(std::string& bytes) {
 }
 
 Task<Status> Request::SendAndAwaitFetch(Response response) {
-  const OpenCursors::Entry cursor(context_.open_cursors, message_.transaction_id,
-                                  Computation::GetCurrent()->memory_size);
+  OpenCursors::Entry cursor(context_.open_cursors, message_.transaction_id,
+                            Computation::GetCurrent()->memory_size, signal_);
   CO_RETURN_IF_ERROR(cursor.CheckLimits());
   SendResponse(std::move(response));
-  while (!std::exchange(is_fetch_pending_, false)) co_await signal_.Wait();
+  while (!std::exchange(is_fetch_pending_, false) && !cursor.IsEvicted()) co_await signal_.Wait();
+  if (cursor.IsEvicted()) co_return MakeQueryMemoryError();
   co_return {};
 }
 
