@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/computation.h"
+
 namespace snapshard::sql {
 namespace {
 
@@ -42,6 +44,24 @@ std::string_view JsonbView::GetChild(uint32_t index) const {
   const size_t child_count = size_t{GetSize()} * (IsObject() ? 2 : 1);
   const uint32_t begin = index == 0 ? 0 : LoadWord(index);
   return bytes_.substr(1 + (1 + child_count) * kWordSize + begin, LoadWord(index + 1) - begin);
+}
+
+bool JsonbView::IsWellFormed() const {
+  if (bytes_.empty() || GetKind() > JsonKind::kObject) return false;
+  if (GetKind() == JsonKind::kNumber) return Numeric::Parse(GetText()).IsOk();
+  if (!IsContainer()) return true;
+  if (bytes_.size() < 1 + kWordSize) return false;
+  const size_t child_count = size_t{GetSize()} * (IsObject() ? 2 : 1);
+  const size_t header_size = 1 + (1 + child_count) * kWordSize;
+  if (bytes_.size() < header_size) return false;
+  for (uint32_t index = 0, begin = 0; index < child_count; ++index) {
+    AddWork(kWordSize);
+    const uint32_t end = LoadWord(index + 1);
+    if (end < std::exchange(begin, end) || end > bytes_.size() - header_size) return false;
+    const bool is_key = IsObject() && index % 2 == 0;
+    if (!is_key && !JsonbView(GetChild(index)).IsWellFormed()) return false;
+  }
+  return true;
 }
 
 std::optional<JsonbView> JsonbView::FindMember(std::string_view key) const {

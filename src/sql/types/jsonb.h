@@ -32,6 +32,9 @@ class JsonbView {
  public:
   explicit JsonbView(std::string_view bytes) : bytes_(bytes) {}
 
+  // The only method that accepts arbitrary bytes.
+  bool IsWellFormed() const;
+
   std::string_view GetBytes() const { return bytes_; }
   JsonKind GetKind() const { return static_cast<JsonKind>(bytes_[0]); }
   bool IsArray() const { return GetKind() == JsonKind::kArray; }

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "common/preemptible_copy.h"
+#include "sql/types/jsonb.h"
 #include "sql/types/numeric.h"
 
 namespace snapshard::sql {
@@ -71,6 +72,11 @@ void EncodeArray(const Array& array, Encoder& encoder) {
         return Value::FromNumeric(*std::move(number));
       }
       break;
+    case Tag::kJsonb: {
+      Value value = Value::FromString(decoder.Read<std::string_view>(), ValueKind::kJsonb);
+      if (JsonbView(value.AsString()).IsWellFormed()) return value;
+      break;
+    }
     case Tag::kInterval: {
       const auto [months, days, microseconds] =
           decoder.Read<std::tuple<int32_t, int32_t, int64_t>>();
@@ -122,8 +128,6 @@ void EncodeArray(const Array& array, Encoder& encoder) {
       return Value::FromString(decoder.Read<std::string_view>());
     case Tag::kPaddedString:
       return Value::FromString(decoder.Read<std::string_view>(), ValueKind::kPaddedString);
-    case Tag::kJsonb:
-      return Value::FromString(decoder.Read<std::string_view>(), ValueKind::kJsonb);
     default:
       return DecodeUncommonValue(tag, decoder);
   }

@@ -199,5 +199,22 @@ TEST(EncodingTest, RowDecoderSkipsRepeatsAndSuppliesColumns) {
       RowDecoder(columns).Decode(bytes.substr(0, 50), output).HasCode(sql_state::kDataCorrupted));
 }
 
+TEST(EncodingTest, MalformedJsonbIsRefused) {
+  const Value document = Parse(kJsonb, R"({"a": [1.5, null, {}], "b": [true]})");
+  const auto decode_jsonb = [](std::string_view json_bytes) {
+    std::string bytes;
+    Row row = {Value::FromString(json_bytes, ValueKind::kJsonb)};
+    AppendRow(row, bytes);
+    std::string_view input = bytes;
+    return ReadRow(input, row);
+  };
+  std::string bytes(document.AsString());
+  EXPECT_TRUE(decode_jsonb(bytes).IsOk());
+  for (size_t size = 0; size < bytes.size(); ++size)
+    EXPECT_TRUE(decode_jsonb(bytes.substr(0, size)).HasCode(sql_state::kDataCorrupted)) << size;
+  bytes[bytes.find("1.5")] = 'x';
+  EXPECT_TRUE(decode_jsonb(bytes).HasCode(sql_state::kDataCorrupted));
+}
+
 }  // namespace
 }  // namespace snapshard::sql
