@@ -3,6 +3,7 @@
 #include "sql/expression/evaluator.h"
 #include "sql/expression/resolver.h"
 #include "sql/planner/analysis.h"
+#include "sql/planner/late_evaluation.h"
 #include "sql/planner/modification_order.h"
 #include "sql/planner/volatility.h"
 
@@ -333,6 +334,7 @@ Status NormalizeStatement(BoundStatement& statement) {
   RETURN_IF_ERROR(CheckPlanDepth(statement));
   if (!HasDependentCalls(statement)) ExtractSessionValues(statement);
   OrderModifications(statement);
+  DelayEvaluation(statement);
   RenamingRemover().Run(statement);
   IsolateVolatileSubqueries(statement);
   VisitAllNodes(statement, [&](PlanNode& node) { ProjectVolatileFilters(node, statement); });

@@ -1,0 +1,163 @@
+#include "sql/planner/late_evaluation.h"
+
+#include "sql/planner/analysis.h"
+#include "sql/planner/predicate_pushdown.h"
+
+namespace snapshard::sql {
+namespace {
+
+// An expression is copied only if it is this small, and only into one that can still grow by that.
+constexpr uint32_t kMaxCopiedNodeCount = 100;
+constexpr uint32_t kMaxTargetNodeCount = 10'000;
+
+using ComputedColumns = std::vector<ComputedColumn>;
+
+bool CanGrow(const Expression& expression) {
+  return expression.node_count <= kMaxTargetNodeCount &&
+         expression.depth + kMaxCopiedNodeCount < Expression::kMaxDepth;
+}
+
+void InlineColumns(const ComputedColumns& columns, ExpressionPtr& expression) {
+  if (!expression || !CanGrow(*expression)) return;
+  expression = ReplaceColumns(expression, [&](const Expression& reference) {
+    const auto source = std::ranges::find(columns, reference.index, &ComputedColumn::column);
+    return source == columns.end() ? nullptr : source->expression;
+  });
+}
+
+class EvaluationDelayer {
+ public:
+  explicit EvaluationDelayer(BoundStatement& statement) : analysis_(statement) {}
+
+  // If `can_defer`, removes computed columns from the tree and returns them. They do not reference
+  // each other, and the caller must define them.
+  ComputedColumns PullUpColumns(PlanNode& node, bool can_defer) {
+    ComputedColumns deferred;
+    for (size_t index = node.children.size(); index-- > 0;) PullUpFromChild(node, index, deferred);
+    if (!can_defer) {
+      AddProjection(node, std::exchange(deferred, {}));
+    } else if (auto* project = std::get_if<Project>(&node.operation)) {
+      std::erase_if(project->columns, [&](const ComputedColumn& column) {
+        if (!CanFail(*column.expression) || !CanCopy(*column.expression)) return false;
+        deferred.push_back(column);
+        return true;
+      });
+    }
+    return deferred;
+  }
+
+  // A key is computed before any condition is tested, so it becomes NULL if a condition on the
+  // outer row fails.
+  void GuardOuterKeys(PlanNode& node) {
+    if (!std::holds_alternative<Filter>(node.operation) &&
+        !std::holds_alternative<Join>(node.operation))
+      return;
+    VisitExpressions(node, [&](ExpressionPtr& condition) {
+      if (condition->kind == ExpressionKind::kAnd && CanGrow(*condition) && CanFail(*condition))
+        condition = GuardOuterOperands(condition, GetDefinedColumns(node));
+    });
+  }
+
+ private:
+  static bool CanFail(const Expression& expression) {
+    return expression.Has(Expression::kUsesColumns) &&
+           (expression.function.definition != nullptr ||
+            (expression.kind == ExpressionKind::kCast &&
+             expression.type.modifier != Type::kNoModifier) ||
+            std::ranges::any_of(expression.arguments,
+                                [](const ExpressionPtr& argument) { return CanFail(*argument); }));
+  }
+
+  bool CanCopy(const Expression& expression) const {
+    if (expression.node_count > kMaxCopiedNodeCount || !CanRunOnDataNode(expression)) return false;
+    bool has_subquery = false;
+    VisitExpression(expression, [&](const Expression& part) {
+      has_subquery |=
+          part.kind == ExpressionKind::kColumn && analysis_.FindSubquery(part.index) != nullptr;
+    });
+    return !has_subquery;
+  }
+
+  static void AddProjection(PlanNode& node, ComputedColumns columns) {
+    if (!columns.empty()) node = MakeNode(Project{std::move(columns)}, std::move(node));
+  }
+
+  // Adds the columns that can move above `node` to `deferred`, which has those of later children.
+  void PullUpFromChild(PlanNode& node, size_t child_index, ComputedColumns& deferred) {
+    PlanNode& child = node.children[child_index];
+    auto* aggregate = std::get_if<Aggregate>(&node.operation);
+    const auto* join = std::get_if<Join>(&node.operation);
+    const bool passes_columns = join != nullptr || std::holds_alternative<Filter>(node.operation) ||
+                                std::holds_alternative<Project>(node.operation);
+    ComputedColumns columns = PullUpColumns(child, passes_columns || aggregate != nullptr);
+    if (columns.empty()) return;
+    const auto inline_columns = [&](ExpressionPtr& entry) { InlineColumns(columns, entry); };
+    if (aggregate != nullptr) {
+      VisitFields<ExpressionPtr>(aggregate->calls, inline_columns);
+      return AddProjection(child, std::move(columns));
+    }
+    ComputedColumns kept_columns;
+    const auto keep_columns = [&](const auto& is_kept) {
+      std::ranges::copy_if(columns, std::back_inserter(kept_columns), is_kept);
+      std::erase_if(columns, is_kept);
+    };
+    if (join != nullptr &&
+        (join->kind == JoinKind::kFull || (join->kind != JoinKind::kInner && child_index == 1))) {
+      // Above the join, the column must be NULL in the rows without a match.
+      const ColumnSet nullable_columns = GetDefinedColumns(child);
+      keep_columns([&](const ComputedColumn& column) {
+        return !RejectsNulls(*MakeIsNotNull(column.expression), nullable_columns);
+      });
+    }
+    VisitExpressions(node, inline_columns);
+    ColumnSet needed_columns;
+    if (child_index + 1 < node.children.size())
+      needed_columns = analysis_.GetOuterColumns(node.children[1]);
+    const auto add_references = [&](const ExpressionPtr& entry) {
+      analysis_.AddReferences(entry, needed_columns);
+    };
+    VisitExpressions(node, add_references);
+    for (const ComputedColumn& column : deferred) add_references(column.expression);
+    keep_columns(
+        [&](const ComputedColumn& column) { return needed_columns.contains(column.column); });
+    AddProjection(child, std::move(kept_columns));
+    std::ranges::move(columns, std::back_inserter(deferred));
+  }
+
+  ExpressionPtr GuardOuterOperands(const ExpressionPtr& condition, const ColumnSet& own_columns) {
+    const auto reads_only_outer_row = [&](const ExpressionPtr& expression) {
+      const ColumnSet references = analysis_.GetReferences(expression);
+      return !references.empty() && !Intersects(references, own_columns);
+    };
+    Conjuncts guards;
+    Conjuncts conjuncts;
+    for (const ExpressionPtr& conjunct : SplitConjuncts(condition))
+      (CanCopy(*conjunct) && reads_only_outer_row(conjunct) ? guards : conjuncts)
+          .push_back(conjunct);
+    if (guards.empty()) return condition;
+    const ExpressionPtr guard = MakeAnd(guards);
+    if (!CanCopy(*guard)) return condition;
+    for (const ExpressionPtr& conjunct : conjuncts) {
+      guards.push_back(RewriteExpression(conjunct, [&](const ExpressionPtr& part) -> ExpressionPtr {
+        if (!CanFail(*part)) return part;
+        if (part->Has(Expression::kUsesLetValue) || !reads_only_outer_row(part)) return nullptr;
+        return MakeConditional(guard, part, MakeConstant({}, part->type));
+      }));
+    }
+    return MakeAnd(std::move(guards));
+  }
+
+  StatementAnalysis analysis_;
+};
+
+}  // namespace
+
+void DelayEvaluation(BoundStatement& statement) {
+  EvaluationDelayer delayer(statement);
+  VisitTrees(statement, [&](PlanNode& root) {
+    delayer.PullUpColumns(root, /*can_defer=*/false);
+    VisitNodes(root, [&](PlanNode& node) { delayer.GuardOuterKeys(node); });
+  });
+}
+
+}  // namespace snapshard::sql
