@@ -386,14 +386,19 @@ Subplan BuildNode(const SetOperation& operation, const BuildArguments& arguments
     }
     return used;
   };
+  // Under a LIMIT, all rows of the first operand precede those of the second, as in PostgreSQL.
+  const std::optional<RowLimit> limit = operation.keeps_duplicates ? request.limit : std::nullopt;
   std::vector<Subplan> inputs;
   for (const size_t index : {0, 1}) {
     const std::vector<ColumnId> columns =
         select_used(index == 0 ? operation.left_columns : operation.right_columns);
-    inputs.push_back(
-        builder.Build(node.children[index], {.columns = {columns.begin(), columns.end()}}));
+    inputs.push_back(builder.Build(node.children[index],
+                                   {.columns = {columns.begin(), columns.end()}, .limit = limit}));
     builder.ArrangeColumns(inputs.back(), columns);
-    if (inputs.back().is_order_required) builder.Gather(inputs.back());
+    const bool is_limited = limit && inputs.back().site == Site::kDataNodes;
+    if (is_limited)
+      builder.AddNode(inputs.back(), physical::Limit{.limit = *limit, .is_partial = true});
+    if (is_limited || inputs.back().is_order_required) builder.Gather(inputs.back());
   }
   Subplan plan = BuildAppend(builder, std::move(inputs), select_used(operation.columns));
   if (!operation.keeps_duplicates) AddDistinct(builder, plan, operation.columns, {});

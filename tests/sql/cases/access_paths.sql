@@ -97,3 +97,8 @@ select * from rounded_keys where ${rounded_test};
 -- parameters: [null]
 select * from rounded_keys where ${rounded_test};
 select * from rounded_keys where id = any('{}'::numeric[]) or id = any(null::numeric[]);
+
+-- Under a LIMIT, UNION ALL returns the rows of its first operand first.
+-- let preferred: 1 ; 2 ; 3 ; 4 ; 5 ; 6 ; 99
+select id from rounded_keys where id + 0 = ${preferred} union all select id from rounded_keys where id + 0 = 7 union all select 0 from rounded_keys limit 1;
+select n + 1 from (select id n from rounded_keys where id + 0 = ${preferred} union all select 0 from rounded_keys) u where n >= 0 limit 2;
