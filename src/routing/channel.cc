@@ -198,14 +198,16 @@ void Channel::ReportClose(std::string_view reason) {
 
 void Channel::Search() {
   if (!IsProgressing()) ProbeSharedForwarders();
+  bool has_candidate = false;  // Even if its probe is not admitted yet.
   for (Route& route : network_.GetRoutes(peer_)) {
-    if (!IsProgressing() || IsPreferredToCurrentRoute(route.kind))
-      StartLimitedProbe(std::move(route));
+    if (IsProgressing() && !IsPreferredToCurrentRoute(route.kind)) continue;
+    has_candidate = true;
+    StartLimitedProbe(std::move(route));
   }
   if (!IsProgressing()) {
     ProbeForwardedRoutes();
     search_timer_->Start(kSearchInterval);
-  } else if (!probes_.empty()) {
+  } else if (has_candidate) {
     search_timer_->Start(kImprovementInterval);
   }
 }
