@@ -52,6 +52,8 @@ class ByteStream : public LinkStream {
   // While input is paused, HandleInput() is not called, and TCP slows the peer down.
   virtual void SetInputPaused(bool is_paused) = 0;
   virtual bool IsPeerLoopback() const = 0;
+  // The payload of a full-sized packet of an established TCP connection, and otherwise 0.
+  virtual size_t GetMaxSegmentSize() const { return 0; }
   // Encrypts all later output and decrypts all later input; earlier output is sent as it is. Writes
   // are queued until the handshake ends, and its failure is reported to HandleClose(). A caller
   // must refuse input that it has received but not consumed, since that was not encrypted.

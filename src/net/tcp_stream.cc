@@ -133,6 +133,13 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   std::string GetPeerAddress() const override { return peer_address_; }
   bool IsPeerLoopback() const override { return is_peer_loopback_; }
 
+  size_t GetMaxSegmentSize() const override {
+    int segment_size = 0;
+    socklen_t option_size = sizeof(segment_size);
+    getsockopt(GetSocket(), IPPROTO_TCP, TCP_MAXSEG, &segment_size, &option_size);
+    return segment_size;
+  }
+
   void StartTls(const TlsContext& context) override {
     CHECK(!tls_);
     tls_ = std::make_shared<TlsSession>(context, output_);

@@ -12,8 +12,6 @@ constexpr uint32_t kHeartbeatSize = 0xffffffff;
 constexpr uint32_t kTimeZoneMarkerSize = 0xfffffffe;
 // All that an unauthenticated peer can make a link buffer.
 constexpr size_t kMaxHandshakeFrameSize = 512;
-// The TCP payload of a 1,500-byte packet.
-constexpr size_t kFullSegmentSize = 1460;
 // Senders control their own flow. This only protects the process from one that fails to.
 constexpr size_t kMaxQueuedSize = 4 * kMaxLinkMessageSize;
 
@@ -99,7 +97,8 @@ void StreamLink::WriteFullSegment() {
   const ByteStream* const socket = FindSocket();
   if (socket == nullptr || socket->IsPeerLoopback() || hello_.service == Service::kAdministration)
     return;
-  for (size_t size = 0; size < kFullSegmentSize; size += kHeaderSize)
+  const size_t segment_size = socket->GetMaxSegmentSize();
+  for (size_t size = 0; size < segment_size; size += kHeaderSize)
     stream_->Write(FrameHeader(kHeartbeatSize).GetBytes());
 }
 

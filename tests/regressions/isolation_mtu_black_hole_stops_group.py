@@ -19,8 +19,8 @@ import support
 from commit_support import run_query_string
 
 FAULT_DURATION_S = 20
-QUERIES = ["INSERT INTO entries SELECT md5(random()::text) FROM generate_series(1, 20)",
-           "SELECT body FROM documents; INSERT INTO entries VALUES ('')"]  # Its result is large, and its log entry is small.
+INSERT_QUERY = "INSERT INTO entries SELECT md5(random()::text) FROM generate_series(1, 20)"
+LARGE_RESULT_QUERY = "SELECT body FROM documents; INSERT INTO entries VALUES ('')"  # Its log entry is small.
 
 
 def run_inserts(url, query, commit_times):
@@ -31,17 +31,17 @@ def run_inserts(url, query, commit_times):
         time.sleep(0.02)
 
 
-def check_outage(query, is_control):
+def check_outage(query, mtu, is_control):
     hosts = links_support.HOSTS
-    with links_support.start_multi_host_cluster(group_count=1, coordinator_hosts=hosts[3:6], manager_hosts=hosts[3:6]) as cluster:
+    with links_support.start_multi_host_cluster(group_count=1, coordinator_hosts=hosts[3:6], manager_hosts=hosts[3:6], mtu=mtu) as cluster:
         support.connect(cluster.urls[0]).execute(
-            "CREATE TABLE entries (reference text); CREATE TABLE documents (body text); INSERT INTO documents VALUES (repeat('x', 3000))")
+            "CREATE TABLE entries (reference text); CREATE TABLE documents (body text); INSERT INTO documents VALUES (repeat('x', 10000))")
         commit_times = []
         for url in cluster.urls * 4:
             threading.Thread(target=run_inserts, args=(url, query, commit_times), daemon=True).start()
         time.sleep(3)
         faulty_host = cluster.get_host(cluster.get_nodes(role="data", state="primary")[0]["name"])
-        action = "drop" if is_control else "meta length > 1400 drop"
+        action = "drop" if is_control else f"meta length > {mtu - 100} drop"
         for host in hosts[:6]:
             links_support.add_filter_rule(host, action if host == faulty_host else f"ip saddr {faulty_host} {action}")
         time.sleep(FAULT_DURATION_S)
@@ -51,7 +51,8 @@ def check_outage(query, is_control):
 
 
 def reproduce(is_control):
-    return [violation for query in QUERIES for violation in check_outage(query, is_control)]
+    cases = [(INSERT_QUERY, 1500), (LARGE_RESULT_QUERY, 1500), (LARGE_RESULT_QUERY, 9000)]
+    return [violation for query, mtu in cases for violation in check_outage(query, mtu, is_control)]
 
 
 support.run_reproduction(reproduce)

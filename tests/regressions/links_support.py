@@ -153,7 +153,7 @@ def delete_namespace(namespace_name):
 
 
 @contextlib.contextmanager
-def start_multi_host_cluster(group_count, coordinator_hosts, data_hosts=HOSTS[:3], manager_hosts=HOSTS[:3], event_loop_count=2):
+def start_multi_host_cluster(group_count, coordinator_hosts, data_hosts=HOSTS[:3], manager_hosts=HOSTS[:3], event_loop_count=2, mtu=1500):
     """Joins the hosts with a bridge in the clients' namespace, and moves the calling thread to that namespace."""
     support.require_root()
     all_hosts = sorted({*data_hosts, *manager_hosts, *coordinator_hosts})
@@ -170,7 +170,7 @@ def start_multi_host_cluster(group_count, coordinator_hosts, data_hosts=HOSTS[:3
                                                     f"address add {CLIENT_HOST}/24 dev bridge0\nlink set bridge0 up\n")
         for host in all_hosts:
             port_name = get_bridge_port_name(host)
-            run_program("ip", "-batch", "-", input_text=f"link add {port_name} type veth peer name eth0 netns {get_namespace_name(host)}\n"
+            run_program("ip", "-batch", "-", input_text=f"link add {port_name} mtu {mtu} type veth peer name eth0 mtu {mtu} netns {get_namespace_name(host)}\n"
                                                         f"link set {port_name} master bridge0 up\n")
             run_on_host(host, "ip", "-batch", "-", input_text=f"link set lo up\naddress add {host}/24 dev eth0\nlink set eth0 up\n")
         cluster = MultiHostCluster(Path(parent_directory) / "cluster", support.arguments.binary)
