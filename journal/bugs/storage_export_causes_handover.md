@@ -11,9 +11,10 @@ Found by the model-run tests of the area `storage`. Line numbers are those of th
 backups and checkpoints queue on its link, and line 189 takes that delay for a slow network.
 - Repeats: 2 of 2 runs; control 0 of 1.
 
-Fix: round trips do not count in a second in which the primary sends or receives 512 KiB in messages of 16 KiB or more. That covers results, loads, backups
+Fix: round trips do not count in a second in which the primary sends or receives 4 MiB in messages of 16 KiB or more. That covers results, loads, backups
 and checkpoints, and excludes the small messages of short transactions. The cost is that a primary with a slow network keeps its role until such a transfer ends.
-A transfer by only another node of the same host still looks like a slow network.
+A slower transfer that fills the link, or one by another node of the host, still looks like a slow network. A limit of 512 KiB was wrong:
+the reports of the fault tests read 1 to 2 MiB/s, so `degrade_by_delay` and `degrade_by_loss` failed.
 `PrimaryPlacementTest.RoundTripsDoNotCountDuringLargeTransfers` checks that the handover follows afterwards.
 
 Test: `tests/regressions/storage_export_causes_handover.py`.

@@ -24,7 +24,7 @@ constexpr size_t kUnhealthyWindowCount = 2;
 constexpr int kBusyCpuPercent = 70;
 constexpr size_t kBusyWrittenSize = size_t{8} << 20;
 // Beyond this, results, loads or checkpoints can fill the queue of its host's network link.
-constexpr uint64_t kBusyLargeMessageSize = uint64_t{512} << 10;
+constexpr uint64_t kBusyLargeMessageSize = uint64_t{4} << 20;
 
 // A member that has been the primary for this long ends a series of handovers.
 constexpr Duration kStableTermDuration = 5min;

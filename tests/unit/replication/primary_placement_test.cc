@@ -204,7 +204,7 @@ TEST(PrimaryPlacementTest, RoundTripsDoNotCountDuringLargeTransfers) {
       placement.RecordProbeReply(standby, 30ms,
                                  {.standby_round_trip_sum_us = 500, .standby_round_trip_count = 1});
     }
-    placement.SetLargeMessageSize(uint64_t{1'000'000} * std::min(second, 10));
+    placement.SetLargeMessageSize(uint64_t{5'000'000} * std::min(second, 10));
     EXPECT_EQ(placement.EndWindow(second * 1s, {}).has_value(), second == 14) << second;
   }
 }
