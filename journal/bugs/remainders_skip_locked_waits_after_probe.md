@@ -11,6 +11,8 @@ Found by the model-run tests of the area `remainders`. Line numbers are those of
   which waits on all replicas but the first.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: no replica waits any more. If one of them skips a row in the last step, a further request releases it on the others (`LockAction::kUnlock`),
+so only that race costs a round trip. A request that has skipped a key keeps skipping it: otherwise a join could return one copy of a row and unlock
+it for another. The weaker modes also waited on the other replicas; they now skip a held one, because each conflicting holder needs the first replica too.
 
 Test: `tests/regressions/remainders_skip_locked_waits_after_probe.py`.

@@ -1,6 +1,5 @@
 """FOR UPDATE without SKIP LOCKED locks all rows, although a portal's row limit, or a LIMIT outside its WITH query, returns only one.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: G24, Q1 (docs/clients.md states the behavior of portals)
@@ -16,24 +15,45 @@ import asyncpg
 
 import support
 
+JOBS = "SELECT id FROM jobs ORDER BY id"
+# A query, the row limit of its portal or None, and the number of rows that PostgreSQL 15 locks.
+CONTROL_CASES = [(f"{JOBS} LIMIT 1 FOR UPDATE", 1, 1), (f"{JOBS} FOR UPDATE", None, 10), (f"{JOBS} FOR UPDATE", 20, 10)]
+CASES = CONTROL_CASES + [
+    (f"{JOBS} FOR UPDATE", 1, 1),
+    (f"{JOBS} FOR SHARE NOWAIT", 3, 3),
+    (f"{JOBS} LIMIT 5 OFFSET 1 FOR UPDATE", 1, 2),
+    ("SELECT id FROM jobs WHERE id IN (1, 2, 3) FOR UPDATE", 1, 1),
+    ("SELECT id FROM jobs WHERE state = 0 AND state + 1 = 1 AND state + 2 = 2 AND state + 3 = 3 FOR UPDATE", 1, 1),
+    (f"WITH locked AS ({JOBS} FOR UPDATE) SELECT id FROM locked LIMIT 1", None, 1),
+    (f"WITH locked AS ({JOBS} FOR UPDATE), copied AS MATERIALIZED (TABLE locked) SELECT id FROM copied LIMIT 2", None, 2),
+    (f"WITH locked AS ({JOBS} FOR UPDATE) SELECT count(*) FROM locked LIMIT 1", None, 10),
+    (f"SELECT id FROM ({JOBS} LIMIT 5 FOR UPDATE) locked LIMIT 1", None, 1),
+    (f"SELECT other.state FROM ({JOBS} LIMIT 5 FOR UPDATE) locked JOIN jobs other USING (id) LIMIT 1", None, 1),
+    ("SELECT EXISTS (SELECT FROM jobs FOR UPDATE)", None, 1),
+]
 
-async def check_locked_rows(cluster, is_control):
+
+async def check_locked_rows(urls, cases):
     violations = []
-    holder, observer = [await asyncpg.connect(url) for url in cluster.urls]
-    for table_name, template in [("portal_jobs", "{}"), ("with_jobs", "WITH locked AS ({}) SELECT id FROM locked LIMIT 1")]:
-        await holder.execute(f"CREATE TABLE {table_name} (id int PRIMARY KEY); INSERT INTO {table_name} SELECT generate_series(1, 10)")
-        query = template.format(f"SELECT id FROM {table_name} ORDER BY id {'LIMIT 1 ' if is_control else ''}FOR UPDATE")
+    holder, observer = [await asyncpg.connect(url) for url in urls]
+    await holder.execute("CREATE TABLE jobs (id int PRIMARY KEY, state int); INSERT INTO jobs SELECT generate_series(1, 10), 0")
+    for query, row_limit, expected_count in cases:
         async with holder.transaction():
-            job_id = await holder.fetchval(query)  # Sends Execute with a row limit of 1.
-            unlocked_count = len(await observer.fetch(f"SELECT id FROM {table_name} FOR UPDATE SKIP LOCKED"))
-        if (job_id, unlocked_count) != (1, 9):
-            violations.append(f"{query} returned job {job_id} and left {unlocked_count} rows unlocked; expected job 1 and 9 rows")
+            await ((await holder.cursor(query)).fetch(row_limit) if row_limit else holder.fetch(query))
+            locked_count = 10 - len(await observer.fetch("SELECT id FROM jobs FOR UPDATE SKIP LOCKED"))
+        if locked_count != expected_count:
+            violations.append(f"{query} with the row limit {row_limit} locked {locked_count} rows; expected {expected_count}")
+    async with holder.transaction():
+        async for job in holder.cursor(f"{JOBS} FOR UPDATE", prefetch=3):
+            await holder.execute("UPDATE jobs SET id = id + 10 WHERE id = $1", job["id"])
+    if (job_ids := [job["id"] for job in await holder.fetch(JOBS)]) != list(range(11, 21)):
+        violations.append(f"the updates between the fetches of a portal left the IDs {job_ids}")
     return violations
 
 
 def reproduce(is_control):
     with support.start_cluster() as cluster:
-        return asyncio.run(check_locked_rows(cluster, is_control))
+        return asyncio.run(check_locked_rows(cluster.urls, CONTROL_CASES if is_control else CASES))
 
 
 support.run_reproduction(reproduce)

@@ -14,7 +14,7 @@ namespace snapshard::coordinator {
 class RowReservations {
  public:
   // Older conflicts are forgotten.
-  static constexpr size_t kMaxRowCount = 8;
+  static constexpr size_t kMaxRowCount = 1024;
 
   // `cluster` and `context` outlive this object.
   RowReservations(const ClusterAccess& cluster, WaitContext& context)

@@ -73,6 +73,9 @@ struct ExecutablePlan {
   bool acquires_locks = false;
   // A portal with a row limit locks only the rows that it returns.
   bool can_lock_on_demand = false;
+  bool may_lock_unread_rows = false;  // A request both finds and locks several rows.
+  // If it is set, it runs instead under a row limit.
+  std::shared_ptr<const ExecutablePlan> on_demand_variant;
   bool reads_system_tables = false;
   bool returns_rows = true;
   // Each row passes all operators on the coordinator before the next one starts.

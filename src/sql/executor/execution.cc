@@ -61,8 +61,10 @@ class StatementExecution final : public Execution {
   }
 
   Task<Status> ReadRows(RowBatch& batch, uint64_t needed_row_count) override {
-    withholds_rows_ =
-        plan_->acquires_locks && (!plan_->can_lock_on_demand || needed_row_count > INT32_MAX);
+    const bool has_row_limit = needed_row_count <= INT32_MAX;
+    if (has_row_limit && !is_started_ && plan_->on_demand_variant)
+      ReplacePlan(plan_->on_demand_variant);
+    withholds_rows_ = plan_->acquires_locks && !(plan_->can_lock_on_demand && has_row_limit);
     if (plan_->can_lock_on_demand) {
       coordinator_.is_last_statement &= withholds_rows_;
       if (root_) coordinator_.lock_command_id = coordinator_.transaction.StartCommand();
@@ -174,13 +176,17 @@ class StatementExecution final : public Execution {
     co_return buffer.producer_status;
   }
 
-  Task<Status> SwitchToFallback() {
+  void ReplacePlan(std::shared_ptr<const ExecutablePlan> plan) {
     state_.ClearBuffers();
-    plan_ = plan_->fallback;
+    plan_ = std::move(plan);
     coordinator_.plan = plan_.get();
     state_.parameters.resize(plan_->statement_parameter_count);
     state_.parameters.resize(plan_->parameter_names.size());
     state_.context.parameters = state_.parameters;
+  }
+
+  Task<Status> SwitchToFallback() {
+    ReplacePlan(plan_->fallback);
     return RunInitialSteps(/*follows_root=*/false);
   }
 

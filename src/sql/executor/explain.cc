@@ -211,9 +211,10 @@ class NodeDescriber : NodeFormatter {
   std::string operator()(const LockKey& lock) const {
     constexpr std::string_view kModes[] = {"KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"};
     constexpr std::string_view kPolicies[] = {"", " NOWAIT", " SKIP LOCKED"};
-    return fmt::format("{} on {}: FOR {}{}",
-                       lock.action == LockAction::kLock ? "Lock" : "Lock Probe", lock.table_name,
-                       kModes[static_cast<int>(lock.mode)],
+    constexpr std::string_view kActions[] = {"Lock", "Try Lock", "Unlock", "Lock Probe",
+                                             "Lock Probe"};
+    return fmt::format("{} on {}: FOR {}{}", kActions[static_cast<int>(lock.action)],
+                       lock.table_name, kModes[static_cast<int>(lock.mode)],
                        kPolicies[static_cast<int>(lock.policy)]);
   }
 

@@ -274,7 +274,9 @@ struct ComputeKey {
 
 enum class LockAction : uint8_t {
   kLock,
+  kTryLock,  // Yields only the rows that it skips, and adds no column.
   // These keep no lock.
+  kUnlock,     // Calls ShardAccess::UndoUpdateLock(), and yields no row.
   kProbeRow,   // Reads the row with ShardAccess::ProbeRow().
   kProbeLock,  // Yields only the rows whose lock is unavailable, and adds no column.
 };

@@ -82,6 +82,8 @@ bool LocksAllReads(const ExecutablePlan& plan) {
 
 bool HasNonWaitingLock(const ExecutablePlan& plan) { return !TestAllRoots(plan, WaitsForAllLocks); }
 
+bool HasOnDemandVariant(const ExecutablePlan& plan) { return plan.on_demand_variant != nullptr; }
+
 RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
   if (!plan.initial_steps.empty() || !plan.deferred_steps.empty() || HasNonWaitingLock(plan))
     return RequestPattern::kOther;

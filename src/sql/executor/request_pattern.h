@@ -26,4 +26,7 @@ bool LocksAllReads(const ExecutablePlan& plan);
 // Whether the plan locks rows with NOWAIT or SKIP LOCKED. Its result depends on when it runs.
 bool HasNonWaitingLock(const ExecutablePlan& plan);
 
+// Whether another plan runs under a row limit, whose pattern is kOther.
+bool HasOnDemandVariant(const ExecutablePlan& plan);
+
 }  // namespace snapshard::sql

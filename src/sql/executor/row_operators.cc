@@ -224,7 +224,8 @@ class LimitOperator final : public NodeOperator<physical::Limit> {
     }
     const uint64_t end = limit_->GetEnd();
     const uint64_t start = operation_.is_partial ? 0 : limit_->offset;
-    if (next_index_ < start) row_count_hint = kBatchRowCount;
+    if (next_index_ < start)
+      row_count_hint = std::min<uint64_t>(kBatchRowCount, row_count_hint + start - next_index_);
     // Past the end only ties are read, and each of them may be the last.
     row_count_hint = std::min<uint64_t>(row_count_hint, next_index_ < end ? end - next_index_ : 1);
     CO_RETURN_IF_ERROR(co_await input_->Produce(batch, row_count_hint));

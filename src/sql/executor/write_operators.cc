@@ -163,6 +163,10 @@ class LockKeyOperator final : public PerRowOperator<physical::LockKey> {
       CO_ASSIGN_OR_RETURN(const bool is_available, co_await shard.ProbeLock(key, operation_.mode));
       co_return !is_available;
     }
+    if (operation_.action == physical::LockAction::kUnlock) {
+      shard.UndoUpdateLock(key);
+      co_return false;
+    }
     Task<Result<LockedRow>> access = operation_.action == physical::LockAction::kProbeRow
                                          ? shard.ProbeRow(key)
                                          : shard.Lock(key, operation_.mode, operation_.policy);
@@ -174,6 +178,7 @@ class LockKeyOperator final : public PerRowOperator<physical::LockKey> {
                           operation_.table_name);
     }
     if (!locked.IsOk()) co_return locked.GetStatus();
+    if (operation_.action == physical::LockAction::kTryLock) co_return locked->is_skipped;
     if (locked->is_skipped) co_return false;
     if (operation_.is_conflict_target && locked->is_written_by_current_command) {
       if (operation_.reads_modifying_query) {

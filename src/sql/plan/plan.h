@@ -223,6 +223,7 @@ struct LockRows {
   std::vector<Target> targets;
   // Not evaluated here. The modifying WITH queries that it reads precede the locks.
   std::vector<ExpressionPtr> select_list;
+  bool is_partly_read = false;  // Set by the planner if its consumer may stop before the last row.
 
   bool SkipsLockedRows() const {
     return std::ranges::count(targets, LockWaitPolicy::kSkip, &Target::policy) > 0;

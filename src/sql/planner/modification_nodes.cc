@@ -402,6 +402,41 @@ RowImage AddUpsert(const Insert& insert, const BuildArguments& arguments, Subpla
   return *change.new_row;
 }
 
+void AddLock(PlanBuilder& builder, Subplan& plan, const Route& route, const physical::LockKey& lock,
+             ApplyKind kind = ApplyKind::kSemi, const ExpressionPtr& guard = nullptr) {
+  RunOnGroups(builder, plan, route, guard, kind, [&](Subplan& row) { builder.AddNode(row, lock); });
+}
+
+// Plans SKIP LOCKED on a replicated table. The first replica decides between competing lockers.
+void AddSkippingReplicaLocks(PlanBuilder& builder, Subplan& plan, physical::LockKey lock) {
+  const Route first_replica{.kind = RouteKind::kFirstReplica};
+  const Route all_replicas{.kind = RouteKind::kAllGroups};
+  if (lock.mode != LockMode::kUpdate) {
+    // A conflicting holder of another replica still needs the first, so that one alone has a
+    // result.
+    AddLock(builder, plan, first_replica, lock);
+    AddLock(builder, plan, {.kind = RouteKind::kEveryReplica}, lock);
+    return;
+  }
+  // A foreign key check locks any single replica, in a mode that conflicts with kUpdate. The probe
+  // keeps the row from being locked on the other ones, unless the check arrives after it.
+  builder.Gather(plan);
+  lock.action = LockAction::kProbeLock;
+  AddLock(builder, plan, all_replicas, lock, ApplyKind::kAnti);
+  lock.action = LockAction::kLock;
+  AddLock(builder, plan, first_replica, lock);
+  lock.action = LockAction::kTryLock;
+  const ColumnId is_skipped = builder.AddColumn("is_skipped", TypeId::kBool);
+  const auto add_attempt = [&](Subplan& row) {
+    builder.AddNode(row, lock);
+    builder.AddProjection(row, {{is_skipped, MakeBoolConstant(true)}}, nullptr);
+  };
+  RunOnGroups(builder, plan, all_replicas, nullptr, ApplyKind::kLeft, add_attempt, {is_skipped});
+  lock.action = LockAction::kUnlock;
+  AddLock(builder, plan, all_replicas, lock, ApplyKind::kSemi,
+          MakeIsNotNull(builder.GetAnalysis().MakeReference(is_skipped)));
+}
+
 }  // namespace
 
 Subplan BuildNode(const Insert& operation, const BuildArguments& arguments) {
@@ -475,44 +510,32 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
     if (target.policy == LockWaitPolicy::kSkip) child_request.limit.reset();
   }
   Subplan plan = builder.Build(node.children[0], child_request);
-  // Under a LIMIT, only the coordinator knows which rows are needed. The consumer of a queue can
-  // also stop through a row limit, or a LIMIT outside the WITH query.
+  // If the consumer can stop early, only the coordinator knows which rows are needed.
   if ((request.preference.has_limit && !plan.IsOnOneNode()) ||
-      (operation.SkipsLockedRows() && plan.row_count > 1)) {
+      ((operation.SkipsLockedRows() || operation.is_partly_read) && plan.row_count > 1)) {
     builder.KeepColumns(plan, child_request.columns);
     if (child_request.limit)
       builder.AddNode(plan, physical::Limit{.limit = *child_request.limit, .is_partial = true});
     builder.Gather(plan);
   }
+  builder.GetPlan().may_lock_unread_rows |= plan.site == Site::kDataNodes && plan.row_count > 1;
   for (size_t index = 0; index < rows.size(); ++index) {
     const LockRows::Target& target = operation.targets[index];
     const TableDefinition& table = *target.table.table;
     builder.RecordTableAccess(table, TableAccess::kLock);
-    const auto add_lock = [&](const Route& route, LockWaitPolicy policy,
-                              LockAction action = LockAction::kLock) {
-      const ApplyKind kind = action == LockAction::kLock ? ApplyKind::kSemi : ApplyKind::kAnti;
-      RunOnGroups(builder, plan, route, nullptr, kind, [&](Subplan& input) {
-        builder.AddNode(input,
-                        physical::LockKey{.key = *rows[index].key,
-                                          .mode = target.mode,
-                                          .policy = policy,
-                                          .table_name = table.name,
-                                          .action = action,
-                                          .yields_deleted_rows = target.precedes_modification,
-                                          .drops_updated_rows = target.follows_update});
-      });
-    };
-    const bool skips_replicated_rows =
-        table.IsReplicated() && target.policy == LockWaitPolicy::kSkip;
-    // A foreign key check locks a single replica, in a mode that conflicts only with kUpdate.
-    if (skips_replicated_rows && target.mode == LockMode::kUpdate) {
-      builder.Gather(plan);
-      add_lock({.kind = RouteKind::kAllGroups}, target.policy, LockAction::kProbeLock);
+    const physical::LockKey lock{.key = *rows[index].key,
+                                 .mode = target.mode,
+                                 .policy = target.policy,
+                                 .table_name = table.name,
+                                 .yields_deleted_rows = target.precedes_modification,
+                                 .drops_updated_rows = target.follows_update};
+    if (table.IsReplicated() && target.policy == LockWaitPolicy::kSkip) {
+      AddSkippingReplicaLocks(builder, plan, lock);
+      continue;
     }
     // One replica decides between competing lockers, and the others exclude foreign key checks.
-    if (table.IsReplicated()) add_lock({.kind = RouteKind::kFirstReplica}, target.policy);
-    add_lock(GetRowRoute(builder, table, rows[index]),
-             skips_replicated_rows ? LockWaitPolicy::kWait : target.policy);
+    if (table.IsReplicated()) AddLock(builder, plan, {.kind = RouteKind::kFirstReplica}, lock);
+    AddLock(builder, plan, GetRowRoute(builder, table, rows[index]), lock);
   }
   return plan;
 }

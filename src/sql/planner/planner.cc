@@ -1,5 +1,7 @@
 #include "sql/planner/planner.h"
 
+#include <set>
+
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/list_broadcast.h"
@@ -24,7 +26,7 @@ Status CheckSubqueryCount(StatementAnalysis& analysis) {
                    kMaxAppliedSubqueryCount);
 }
 
-// Whether the only locks are those of a SKIP LOCKED clause of the outermost query.
+// Whether the only locks are those of the locking clause of the outermost query.
 bool CanLockOnDemand(const BoundStatement& statement) {
   const PlanNode* node = &statement.root;
   while (std::holds_alternative<Project>(node->operation) ||
@@ -32,9 +34,34 @@ bool CanLockOnDemand(const BoundStatement& statement) {
     node = &node->children[0];
   }
   const auto* locks = std::get_if<LockRows>(&node->operation);
-  return locks != nullptr && locks->SkipsLockedRows() && !HasSideEffects(node->children[0]) &&
+  return locks != nullptr && !HasSideEffects(node->children[0]) &&
          std::ranges::none_of(statement.subqueries, HasSideEffects, &Subquery::plan) &&
          std::ranges::none_of(statement.common_tables, HasSideEffects, &CommonTable::plan);
+}
+
+// Sets LockRows::is_partly_read within `node`, and adds the WITH queries that it may read in part
+// to `table_indexes`. `is_partly_read` describes the consumer of `node`.
+void MarkPartlyReadLocks(PlanNode& node, bool is_partly_read, std::set<uint32_t>& table_indexes) {
+  if (auto* locks = std::get_if<LockRows>(&node.operation)) locks->is_partly_read = is_partly_read;
+  const auto* scan = std::get_if<CommonTableScan>(&node.operation);
+  if (scan != nullptr && is_partly_read) table_indexes.insert(scan->index);
+  for (PlanNode& child : node.children) {
+    // The LIMIT of the locking query itself can run beside its locks.
+    const bool has_outer_limit = std::holds_alternative<Limit>(node.operation) &&
+                                 !std::holds_alternative<LockRows>(child.operation);
+    MarkPartlyReadLocks(child, is_partly_read || has_outer_limit, table_indexes);
+  }
+}
+
+void MarkPartlyReadLocks(BoundStatement& statement, bool has_row_limit) {
+  std::set<uint32_t> table_indexes;
+  MarkPartlyReadLocks(statement.root, has_row_limit, table_indexes);
+  for (Subquery& subquery : statement.subqueries)
+    MarkPartlyReadLocks(subquery.plan, subquery.kind == SubqueryKind::kExists, table_indexes);
+  for (uint32_t index = statement.common_tables.size(); index-- > 0;) {
+    MarkPartlyReadLocks(statement.common_tables[index].plan, table_indexes.contains(index),
+                        table_indexes);
+  }
 }
 
 Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catalog) {
@@ -63,12 +90,20 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
 Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
                                                             const Catalog& catalog) {
   RETURN_IF_ERROR(NormalizeStatement(statement));
+  MarkPartlyReadLocks(statement, /*has_row_limit=*/false);
+  std::optional<BoundStatement> limited_statement;
+  if (CanLockOnDemand(statement)) limited_statement = statement;
   std::optional<BoundStatement> variant = BroadcastNotInLists(statement);
   ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlan(statement, catalog));
   if (variant) {
     auto fallback = std::make_shared<const ExecutablePlan>(std::move(plan));
     ASSIGN_OR_RETURN(plan, BuildPlan(*variant, catalog));
     plan.fallback = std::move(fallback);
+  }
+  if (limited_statement && plan.may_lock_unread_rows) {
+    MarkPartlyReadLocks(*limited_statement, /*has_row_limit=*/true);
+    ASSIGN_OR_RETURN(ExecutablePlan limited_plan, BuildPlan(*limited_statement, catalog));
+    plan.on_demand_variant = std::make_shared<const ExecutablePlan>(std::move(limited_plan));
   }
   return std::make_shared<const ExecutablePlan>(std::move(plan));
 }

@@ -70,6 +70,12 @@ void WriteResultDescription(const ResultDescription* result,
   pgwire::WriteRowDescription(output, result->fields, formats);
 }
 
+// An execution that starts before its portal runs ignores the row limit, and locks all rows.
+bool CanIgnoreRowLimit(const PreparedStatement& prepared, int64_t row_limit) {
+  return row_limit == 0 || prepared.plan == nullptr ||
+         !sql::HasOnDemandVariant(*prepared.plan->plan);
+}
+
 }  // namespace
 
 Task<Status> Session::HandleParse(ClientMessage& message) {
@@ -219,9 +225,12 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
                              (prepared.plan != nullptr && prepared.plan->acquires_locks);
     const bool is_last =
         runs_to_end && CanMarkLastStatement() && Lookahead(state_, messages_).IsCommitNext();
-    CO_RETURN_IF_ERROR(co_await StartPortal(
-        state_, *portal, {is_last, executed_statement_count_ > 0, IsSyncNext(state_.connection)}));
-    if (!is_last && !IsSyncNext(state_.connection) && SendRequestsAtOnce(state_, *portal))
+    const bool can_start_early = CanIgnoreRowLimit(prepared, message.row_limit);
+    CO_RETURN_IF_ERROR(co_await StartPortal(state_, *portal,
+                                            {is_last, executed_statement_count_ > 0,
+                                             can_start_early && IsSyncNext(state_.connection)}));
+    if (can_start_early && !is_last && !IsSyncNext(state_.connection) &&
+        SendRequestsAtOnce(state_, *portal))
       StartExecutesEarly();
   } else if (portal->result == nullptr) {
     co_return MakeError(sql_state::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)",
@@ -286,7 +295,9 @@ Portal* Session::CreateNextPortal(size_t& index,
   const auto* prepared = bind->bind.statement_name.empty() && unnamed_statement != nullptr
                              ? &unnamed_statement
                              : state_.prepared_statements.Find(bind->bind.statement_name);
-  if (prepared == nullptr || (*prepared)->plan == nullptr || !TryCreatePortal(*bind, *prepared))
+  if (prepared == nullptr || (*prepared)->plan == nullptr ||
+      !CanIgnoreRowLimit(**prepared, execute->execute.row_limit) ||
+      !TryCreatePortal(*bind, *prepared))
     return nullptr;
   return bind->portal.get();
 }
