@@ -18,7 +18,7 @@ from record_support import start_proxied_cluster
 
 LOCK_QUERY = "SELECT id FROM jobs WHERE id = 1 FOR UPDATE"
 # The statement that precedes the lock, and the one that releases it.
-CASES = [("SELECT", "ROLLBACK"), ("SAVEPOINT s", "ROLLBACK TO s")]
+CASES = [("SELECT", "ROLLBACK"), ("SAVEPOINT s", "ROLLBACK TO s"), ("SELECT", "SELECT 1 / 0"), ("SAVEPOINT s", "SELECT 1 / 0")]
 
 
 def reproduce(is_control):

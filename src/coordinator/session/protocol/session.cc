@@ -313,8 +313,7 @@ Task<bool> Session::RecoverFromError(Status error) {
   is_rewound_ = false;  // A retry can fail before its first statement.
   state_.SendError(error.GetError());
   state_.block.HandleError();
-  co_await state_.host.GetTransactionService().WaitForLockReleases(state_.GetLockClientId(),
-                                                                   kErrorLockReleaseTimeout);
+  co_await state_.block.WaitForLockReleases(state_.GetLockClientId(), kErrorLockReleaseTimeout);
   state_.EndStatement();
   state_.connection.Flush();
   co_return false;
