@@ -17,6 +17,13 @@ constexpr size_t kMaxWithdrawnWriteSize = size_t{64} << 10;
 constexpr size_t kMaxWithdrawnLockCount = 256;
 // A longer key's lock and marker go to separate parts, because both may not fit in one log entry.
 constexpr size_t kMaxRepeatedKeySize = size_t{1} << 20;
+// A new primary restores a transaction of up to this many chunks before it serves.
+constexpr size_t kMinDeferredChunkCount = 4;
+// It also restores the locks of larger ones, up to this multiple of prepare_part_size in total.
+constexpr size_t kMaxEagerLockPartCount = 16;
+
+// For VersionOverlay::DeferWrites(). One lookup can index a chunk of every inherited transaction.
+size_t GetChunkSize(const DataNodeOptions& options) { return options.removal_slice_size / 16; }
 
 // Returns `count` lowered by at most `step`, but not below `target`.
 size_t ApproachCount(size_t count, size_t target, size_t step) {
@@ -105,9 +112,15 @@ void TransactionTable::InheritTransaction(TransactionId transaction_id, Transact
 
 void TransactionTable::InheritParts(const LoggedTransaction& logged) {
   const WriteSet& write_set = logged.write_set;
-  const bool may_defer = logged.locks.size() > options_.prepare_part_size;
+  const size_t min_deferred_size = kMinDeferredChunkCount * GetChunkSize(options_);
+  bool may_defer = logged.locks.size() > options_.prepare_part_size;
+  if (!may_defer && logged.locks.size() > min_deferred_size) {
+    medium_lock_set_size_ += logged.locks.size();
+    may_defer = medium_lock_set_size_ > kMaxEagerLockPartCount * options_.prepare_part_size;
+  }
   for (const std::string& segment : write_set.segments) {
-    inherited_parts_.push_back({&write_set, write_set.transaction_id, segment, may_defer});
+    inherited_parts_.push_back({&write_set, write_set.transaction_id, segment, may_defer,
+                                /*defers_writes=*/logged.size > min_deferred_size});
   }
   if (write_set.outcome == TransactionOutcome::kInProgress && !logged.locks.empty())
     inherited_parts_.push_back({nullptr, write_set.transaction_id, logged.locks, may_defer});
@@ -121,6 +134,8 @@ void TransactionTable::RestoreSlice() {
   for (size_t size = 0; size < max_size && !inherited_parts_.empty();) {
     InheritedPart& part = inherited_parts_.front();
     const size_t initial_size = part.records.size();
+    if (part.defers_writes)
+      part.records = overlay_.DeferWrites(*part.write_set, part.records, GetChunkSize(options_));
     if (!part.may_defer || !DeferRecords(part, max_size)) RestoreRecords(part, max_size);
     size += initial_size - part.records.size();
     if (part.records.empty()) inherited_parts_.pop_front();
@@ -134,7 +149,7 @@ bool TransactionTable::DeferRecords(InheritedPart& part, size_t max_size) {
     ConsumeLocks(part.records, max_size,
                  [&](const LoggedLock& lock) { unrestored_locks_.AddKey(lock.key); });
   } else {
-    if (!HasOnlyLockMarkers(records)) return false;
+    if (records.empty() || !HasOnlyLockMarkers(records)) return false;
     VisitRecords<RowWrite>(std::exchange(part.records, {}), [&](const RowWrite& marker) {
       unrestored_locks_.AddKey(GetMarkedRowKey(marker.key));
     });
@@ -563,6 +578,10 @@ void TransactionTable::RunCleanupSlice() {
     RestoreRecords(deferred_parts_.front(), options_.removal_slice_size);
     if (deferred_parts_.front().records.empty()) deferred_parts_.pop_front();
     if (deferred_parts_.empty()) unrestored_locks_.Clear();
+    return cleanup_timer_->Start(0s);
+  }
+  if (overlay_.HasDeferredChunks()) {
+    overlay_.IndexDeferredChunks(options_.removal_slice_size);
     return cleanup_timer_->Start(0s);
   }
   for (size_t size = 0; size < options_.removal_slice_size && !removed_transactions_.empty();) {

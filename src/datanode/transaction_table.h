@@ -116,7 +116,8 @@ class TransactionTable final : private GroupStateListener {
     const WriteSet* write_set;  // Null for a part with locks.
     TransactionId transaction_id;
     std::string_view records;
-    bool may_defer;  // Its transaction has more than prepare_part_size bytes of locks.
+    bool may_defer;  // Applies to its locks and lock markers.
+    bool defers_writes = false;
   };
 
   void HandlePreparePart(LoggedTransaction& logged, std::string_view segment) override;
@@ -173,6 +174,7 @@ class TransactionTable final : private GroupStateListener {
   std::deque<InheritedPart> inherited_parts_;
   std::deque<InheritedPart> deferred_parts_;  // Restored while requests run.
   UnrestoredLockRanges unrestored_locks_{loop_};
+  size_t medium_lock_set_size_ = 0;  // The bytes that count toward kMaxEagerLockPartCount.
   std::deque<TransactionId> rolling_back_ids_;
   std::deque<std::unique_ptr<LocalTransaction>> releasing_transactions_;
   std::deque<std::unique_ptr<LoggedTransaction>> removed_transactions_;

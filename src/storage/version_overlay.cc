@@ -37,7 +37,11 @@ bool VersionOverlay::EntryOrder::operator()(const Key& left, const Entry& right)
 }
 
 void VersionOverlay::AddSegment(const WriteSet& write_set, std::string_view segment) {
-  Decoder decoder(segment);
+  IndexRecords(write_set, segment);
+}
+
+void VersionOverlay::IndexRecords(const WriteSet& write_set, std::string_view records) const {
+  Decoder decoder(records);
   std::optional<Entries::iterator> previous;
   while (!decoder.IsAtEnd()) {
     Key key(decoder.Read<RowWrite>().key);
@@ -49,6 +53,75 @@ void VersionOverlay::AddSegment(const WriteSet& write_set, std::string_view segm
     previous =
         previous ? entries_.insert(std::next(*previous), entry) : entries_.insert(entry).first;
     CHECK_GT(entries_.size(), entry_count);
+  }
+}
+
+std::string_view VersionOverlay::DeferWrites(const WriteSet& write_set, std::string_view segment,
+                                             size_t chunk_size) {
+  while (true) {
+    Chunk chunk;
+    std::string_view last_key;
+    for (Decoder decoder(segment); !decoder.IsAtEnd() && chunk.records.size() <= chunk_size;) {
+      const std::string_view key = decoder.Read<RowWrite>().key;
+      CHECK(!decoder.HasFailed());
+      if (IsLockMarker(key)) break;
+      if (chunk.records.empty()) chunk.first_key = key;
+      last_key = key;
+      chunk.records = segment.substr(0, segment.size() - decoder.GetRemainingBytes().size());
+      ++deferred_version_count_;
+    }
+    if (chunk.records.empty()) return segment;
+    if (!HasDeferredChunks() || deferred_write_sets_.back().write_set != &write_set)
+      deferred_write_sets_.push_back({&write_set});
+    CHECK(deferred_write_sets_.back().chunks.emplace(last_key, chunk).second);
+    segment.remove_prefix(chunk.records.size());
+  }
+}
+
+void VersionOverlay::IndexDeferredChunks(size_t max_size) {
+  for (size_t size = 0; size < max_size && HasDeferredChunks();) {
+    DeferredWriteSet& deferred = deferred_write_sets_.back();
+    if (deferred.chunks.empty()) {
+      deferred_write_sets_.pop_back();
+    } else {
+      size += deferred.chunks.begin()->second.records.size();
+      IndexChunk(deferred, deferred.chunks.begin());
+    }
+  }
+}
+
+void VersionOverlay::IndexChunk(DeferredWriteSet& deferred, Chunks::iterator chunk) const {
+  const size_t entry_count = entries_.size();
+  IndexRecords(*deferred.write_set, chunk->second.records);
+  deferred_version_count_ -= entries_.size() - entry_count;
+  deferred.chunks.erase(chunk);
+}
+
+VersionOverlay::Entries::const_iterator VersionOverlay::SeekKey(const Key& key) const {
+  for (DeferredWriteSet& deferred : deferred_write_sets_) {
+    const auto chunk = deferred.chunks.lower_bound(key.GetBytes());
+    if (chunk != deferred.chunks.end() && chunk->second.first_key <= key.GetBytes())
+      IndexChunk(deferred, chunk);
+  }
+  return entries_.lower_bound(key);
+}
+
+VersionOverlay::Chunks::iterator VersionOverlay::DeferredWriteSet::FindChunk(
+    const KeyRange& range) {
+  auto chunk = chunks.lower_bound(range.is_reverse ? range.end : range.begin);
+  if (chunk != chunks.end() && chunk->second.first_key < range.end) return chunk;
+  if (!range.is_reverse || chunk == chunks.begin()) return chunks.end();
+  --chunk;
+  return chunk->first >= range.begin ? chunk : chunks.end();
+}
+
+void VersionOverlay::IndexRangePrefix(KeyRange& range) const {
+  for (DeferredWriteSet& deferred : deferred_write_sets_) {
+    const auto chunk = deferred.FindChunk(range);
+    if (chunk == deferred.chunks.end()) continue;
+    const std::string_view final_key = range.is_reverse ? chunk->second.first_key : chunk->first;
+    IndexChunk(deferred, chunk);
+    if (Contains(range, final_key)) TruncateAfter(range, final_key);
   }
 }
 
@@ -79,14 +152,14 @@ VersionOverlay::Lookup VersionOverlay::FindVersion(Entries::const_iterator entry
 VersionOverlay::Lookup VersionOverlay::FindVisible(std::string_view key,
                                                    const Snapshot& snapshot) const {
   const Key search_key(key);
-  return FindVersion(entries_.lower_bound(search_key), search_key, snapshot,
+  return FindVersion(SeekKey(search_key), search_key, snapshot,
                      /*requires_visibility=*/true);
 }
 
 VersionOverlay::Lookup VersionOverlay::FindNewest(std::string_view key,
                                                   const Snapshot& snapshot) const {
   const Key search_key(key);
-  return FindVersion(entries_.lower_bound(search_key), search_key, snapshot,
+  return FindVersion(SeekKey(search_key), search_key, snapshot,
                      /*requires_visibility=*/false);
 }
 
@@ -94,7 +167,7 @@ SnapshotVersion VersionOverlay::FindLockMarker(std::string_view key,
                                                const Snapshot& snapshot) const {
   SnapshotVersion version = 0;
   const Key search_key(key);
-  for (auto entry = entries_.lower_bound(search_key);
+  for (auto entry = SeekKey(search_key);
        entry != entries_.end() && CompareWithPrefix(entry->key, search_key) == 0; ++entry) {
     const WriteSet& write_set = *entry->write_set;
     if (write_set.outcome != TransactionOutcome::kCommitted) continue;
@@ -109,7 +182,7 @@ SnapshotVersion VersionOverlay::FindLockMarker(std::string_view key,
 std::vector<RowVersion> VersionOverlay::ListUndecided(std::string_view key) const {
   std::vector<RowVersion> versions;
   const Key search_key(key);
-  for (auto entry = entries_.lower_bound(search_key);
+  for (auto entry = SeekKey(search_key);
        entry != entries_.end() && CompareWithPrefix(entry->key, search_key) == 0; ++entry) {
     if (entry->write_set->outcome == TransactionOutcome::kInProgress)
       versions.push_back(entry->GetVersion());
@@ -120,6 +193,7 @@ std::vector<RowVersion> VersionOverlay::ListUndecided(std::string_view key) cons
 TransactionId VersionOverlay::ScanVisible(KeyRange& range, const Snapshot& snapshot,
                                           SliceLimit limit, RowRun& run) const {
   run.Clear();
+  IndexRangePrefix(range);
   auto boundary = entries_.lower_bound(Key(range.is_reverse ? range.end : range.begin));
   while (boundary != (range.is_reverse ? entries_.begin() : entries_.end())) {
     const Key key = (range.is_reverse ? std::prev(boundary) : boundary)->key;
@@ -143,6 +217,7 @@ TransactionId VersionOverlay::ScanVisible(KeyRange& range, const Snapshot& snaps
 }
 
 bool VersionOverlay::HasVersionIn(const KeyRange& range) const {
+  if (HasDeferredChunks()) return true;
   const auto entry = entries_.lower_bound(Key(range.begin));
   return entry != entries_.end() && entry->key.GetBytes() < range.end;
 }

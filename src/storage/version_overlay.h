@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
@@ -33,6 +34,16 @@ class VersionOverlay {
   void AddSegment(const WriteSet& write_set, std::string_view segment);
   void RemoveSegment(const WriteSet& write_set, std::string_view segment);
 
+  // As AddSegment() for the writes that precede the lock markers of `segment`, but only records the
+  // key range of each chunk of about `chunk_size` bytes. A lookup indexes the chunks that it needs.
+  // Returns the lock markers. Requires: the writes of the segments of `write_set` are sorted and
+  // have disjoint key ranges, and RemoveSegment() is not called while HasDeferredChunks().
+  std::string_view DeferWrites(const WriteSet& write_set, std::string_view segment,
+                               size_t chunk_size);
+  bool HasDeferredChunks() const { return !deferred_write_sets_.empty(); }
+  // Indexes about `max_size` bytes.
+  void IndexDeferredChunks(size_t max_size);
+
   Lookup FindVisible(std::string_view key, const Snapshot& snapshot) const;
   // Finds the newest committed version, whether or not it is visible.
   Lookup FindNewest(std::string_view key, const Snapshot& snapshot) const;
@@ -42,13 +53,15 @@ class VersionOverlay {
   // Returns the versions of `key` whose writers have no outcome yet.
   std::vector<RowVersion> ListUndecided(std::string_view key) const;
 
-  // Replaces `run` by the visible versions of `range`, and truncates `range` if `limit` is reached.
-  // Returns an ID as in Lookup::undecided_id, or kInvalidTransactionId if `run` is complete.
+  // Replaces `run` by the visible versions of `range`, and truncates `range` if `limit` or a
+  // deferred chunk is reached. Returns an ID as in Lookup::undecided_id, or kInvalidTransactionId
+  // if `run` is complete.
   TransactionId ScanVisible(KeyRange& range, const Snapshot& snapshot, SliceLimit limit,
                             RowRun& run) const;
 
+  // Also true while HasDeferredChunks().
   bool HasVersionIn(const KeyRange& range) const;
-  size_t GetVersionCount() const { return entries_.size(); }
+  size_t GetVersionCount() const { return entries_.size() + deferred_version_count_; }
 
  private:
   struct Key {
@@ -78,11 +91,35 @@ class VersionOverlay {
 
   using Entries = absl::btree_set<Entry, EntryOrder>;
 
+  struct Chunk {
+    std::string_view first_key;
+    std::string_view records;
+  };
+  using Chunks = absl::btree_map<std::string_view, Chunk>;  // By last key.
+
+  struct DeferredWriteSet {
+    // Returns the first chunk in scan order that overlaps `range`, or chunks.end().
+    Chunks::iterator FindChunk(const KeyRange& range);
+
+    const WriteSet* write_set;
+    Chunks chunks;
+  };
+
+  void IndexRecords(const WriteSet& write_set, std::string_view records) const;
+  void IndexChunk(DeferredWriteSet& deferred, Chunks::iterator chunk) const;
+  // Returns the first entry that is not below `key`, after indexing all versions of `key`.
+  Entries::const_iterator SeekKey(const Key& key) const;
+  // Indexes one chunk per write set, and truncates `range` before the remaining ones.
+  void IndexRangePrefix(KeyRange& range) const;
+
   static int CompareWithPrefix(const Key& left, const Key& right);
   Lookup FindVersion(Entries::const_iterator entry, const Key& key, const Snapshot& snapshot,
                      bool requires_visibility) const;
 
-  Entries entries_;
+  // A lookup moves versions from chunks to entries_, which changes no result.
+  mutable Entries entries_;
+  mutable std::vector<DeferredWriteSet> deferred_write_sets_;
+  mutable size_t deferred_version_count_ = 0;
 };
 
 }  // namespace snapshard

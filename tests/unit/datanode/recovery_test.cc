@@ -375,5 +375,86 @@ TEST(PromotionTest, NewPrimaryServesOtherKeysWhileItRestoresLocks) {
   }
 }
 
+TEST(PromotionTest, NewPrimaryServesRowsThatItHasNotIndexed) {
+  // A chunk has a few rows.
+  TestGroup group({}, {.spill_threshold = 1'000'000, .removal_slice_size = 1024});
+  group.RunAlone("load k 60000 old");
+  TestTransaction old_reader = group.GetManager().Begin();
+  std::string updates = "delete k30001";
+  for (int index = 0; index < 60'000; index += 1000)
+    updates += fmt::format("; update k{:05} new", index);
+  group.RunAlone(updates);
+  TestTransaction holder = group.GetManager().Begin();
+  ASSERT_EQ(group.Run(holder, "load m 60000 prepared", {.prepares = true}), "60000");
+  group.GetSimulation().RunFor(1s);
+  group.GetMember(1).GetLoop().SetExtraSliceTime(10ms);  // The indexing takes 20 s.
+  group.Promote(group.GetMember(1));
+
+  EXPECT_EQ(group.RunAlone("read k59000; read k59001; read k30001; insert k40500 other"),
+            "new old none exists");
+  EXPECT_EQ(group.Run(old_reader, "read k58000; read k30001"), "old old");
+  EXPECT_EQ(group.RunAlone("scan k49999 k50002"), "k49999=old,k50000=new,k50001=old");
+  EXPECT_EQ(group.RunAlone("count k29950 k30050"), "99");
+  std::string descending_rows;
+  for (int index = 20'030; index > 20'000; --index)
+    descending_rows += fmt::format("k{}=old,", index);
+  EXPECT_EQ(group.RunAlone("rscan k20000 k20031"), descending_rows + "k20000=new");
+  EXPECT_EQ(group.RunAlone("rscan k59998 l"), "k59999=old,k59998=old");
+  EXPECT_EQ(group.RunAlone("update k10000 newest; lock m59999 update skip"), "new skipped");
+  group.GetManager().Finish(holder.id, true);
+  EXPECT_EQ(group.RunAlone("read k10000; read m59000"), "newest prepared");
+
+  group.GetMember(1).GetLoop().SetExtraSliceTime(0ms);
+  group.GetManager().AdvanceHorizon();
+  group.GetSimulation().RunFor(3s);
+  EXPECT_EQ(group.RunAlone("read k10000; count k n"), "newest 119999");
+}
+
+TEST(PromotionTest, NewPrimaryServesBeforeItRestoresTheLocksOfManyMediumTransactions) {
+  TestGroup group({}, {.prepare_part_size = 1000, .removal_slice_size = 1});
+  std::string locks = "lock k share";
+  for (int index = 0; index < 50; ++index) locks += fmt::format("; lock k{:05} share", index);
+  for (int count = 0; count < 50; ++count) {
+    TestTransaction holder = group.GetManager().Begin();
+    group.Run(holder, locks, {.prepares = true});
+  }
+  group.GetSimulation().RunFor(1s);
+  group.GetMember(1).GetLoop().SetExtraSliceTime(10ms);
+  group.Promote(group.GetMember(1));
+  EXPECT_EQ(group.RunAlone("insert a 1"), "ok");
+  TestTransaction prober = group.GetManager().Begin();
+  const auto request_id = group.Send(prober, "lock k00049 update skip");
+  EXPECT_EQ(group.Await(request_id, 100ms), "waiting");
+  EXPECT_EQ(group.Await(request_id, 1min), "skipped");
+}
+
+TEST(PromotionTest, DeadlockProbeReachesAnInheritedPrepare) {
+  TestGroup group;
+  TestTransaction waiter = group.GetManager().Begin();
+  TestTransaction holder = group.GetManager().Begin();
+  ASSERT_EQ(group.Run(holder, "insert a 1", {.prepares = true}), "ok");
+  group.GetSimulation().RunFor(1s);
+  group.Promote(group.GetMember(1));
+  EXPECT_EQ(group.Run(waiter, "insert a 2"), "waiting");
+  EXPECT_GT(group.GetProbeCount(), 0);
+}
+
+TEST(LockReleaseTest, FewLocksDoNotWaitForTheReleaseOfMany) {
+  TestGroup group({}, {.spill_threshold = 1'000'000});
+  TestTransaction large = group.GetManager().Begin();
+  TestTransaction small = group.GetManager().Begin();
+  ASSERT_EQ(group.Run(large, "load k 99999 x"), "99999");
+  ASSERT_EQ(group.Run(small, "load m 1000 x"), "1000");
+  group.GetPrimary().GetLoop().SetExtraSliceTime(10ms);
+  group.Abort(large);
+  group.Abort(small);
+  // The first lock of a transaction is released last.
+  TestTransaction writer = group.GetManager().Begin();
+  EXPECT_EQ(group.Await(group.Send(writer, "insert m00000 y"), 300ms), "ok");
+  const auto request_id = group.Send(writer, "insert k00000 y");
+  EXPECT_EQ(group.Await(request_id, 500ms), "waiting");
+  EXPECT_EQ(group.Await(request_id, 1min), "ok");
+}
+
 }  // namespace
 }  // namespace snapshard::datanode

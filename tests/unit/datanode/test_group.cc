@@ -256,7 +256,10 @@ void TestGroup::HandleMessage(std::string_view bytes) {
                         },
                         [](protocol::CopyNotice) {}, [](const protocol::RowContended&) {},
                         [](const protocol::FragmentFinished&) {}, [](protocol::Demoted) {},
-                        [&](const protocol::Probe& probe) { SendMessage(probe); },
+                        [&](const protocol::Probe& probe) {
+                          ++probe_count_;
+                          SendMessage(probe);
+                        },
                         [&](const protocol::Opened&) { is_opened_ = true; }},
              *Decode<protocol::Reply>(bytes));
 }

@@ -72,6 +72,8 @@ class TestGroup : private LinkHandler {
   void Promote(simulation::SimulatedNode& member);
   void Disconnect() { link_.reset(); }
   bool IsConnected() const { return link_ != nullptr; }
+  // Counts the deadlock probes that the coordinator has received.
+  size_t GetProbeCount() const { return probe_count_; }
   void SendMessage(const data_protocol::Request& message);
 
   // Sends a script (see script_fragment.h) as a new command. `fields` supplies the other options.
@@ -110,6 +112,7 @@ class TestGroup : private LinkHandler {
   simulation::Simulation simulation_;
   std::unique_ptr<Link> link_;
   bool is_opened_ = false;
+  size_t probe_count_ = 0;
   RequestId last_request_id_ = 0;
   std::map<RequestId, PendingRequest> requests_;
 };
