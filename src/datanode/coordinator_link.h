@@ -19,7 +19,6 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   // `handle_close` may destroy this object.
   CoordinatorLink(PrimaryContext& context, uint64_t link_id, std::unique_ptr<Link> link,
                   Function<void()> handle_close);
-  // A demotion then joins the workers on the loop's thread, so their jobs must end soon.
   ~CoordinatorLink() {
     for (const auto& [request_id, request] : requests_) request->AbandonComputation();
   }

@@ -66,7 +66,8 @@ class Member final : public DataNode, private ReplicatedStateMachine {
 
   void Apply(LogIndex index, std::string_view payload) override { state_->Apply(index, payload); }
   void HandlePromotion(Term term) override {
-    primary_.emplace(environment_, term, *state_, *log_, fragment_decoder_, options_);
+    primary_.emplace(environment_, term, *state_, *log_, read_workers_, fragment_decoder_,
+                     options_);
   }
   void HandleDemotion() override {
     if (primary_ && primary_->HasSlowReads())
@@ -80,6 +81,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   }
   bool IsStalled() const override {
     return state_->GetWriteBackStallTime() >= kStandbyStallTime ||
+           read_workers_.GetSlowReadTime() >= kStandbyStallTime ||
            environment_.loop.GetTime() < backoff_end_time_;
   }
   LogIndex GetDurableIndex() const override { return state_->GetDurableIndex(); }
@@ -90,13 +92,16 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   }
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done) override {
     CHECK(!primary_);
-    replica_reader_.CancelReads();
-    state_->InstallCheckpoint(directory, std::move(done));
+    read_workers_.CallAfterSubmittedJobs([this, directory, done = std::move(done)]() mutable {
+      replica_reader_.CancelReads();
+      state_->InstallCheckpoint(directory, std::move(done));
+    });
   }
 
   NodeEnvironment& environment_;
   std::unique_ptr<GroupState> state_;
   ReplicaReader replica_reader_{environment_, *state_};
+  ReadWorkers read_workers_{environment_.loop};
   FragmentDecoder fragment_decoder_;
   const DataNodeOptions options_;
   std::unique_ptr<ReplicatedLog> log_;

@@ -11,8 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kReadThreadCount = 4;
-constexpr int kScanThreadCount = 2;
 // The standbys are asked whether they reach the manager after this time without a reply.
 constexpr Duration kProbeDelay = 750ms;
 constexpr Duration kHandoverInterval = 2s;
@@ -33,7 +31,8 @@ TransactionId FindMinUndecidedId(const GroupState& state) {
 }  // namespace
 
 Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, ReplicatedLog& log,
-                 FragmentDecoder& fragment_decoder, const DataNodeOptions& options)
+                 ReadWorkers& workers, FragmentDecoder& fragment_decoder,
+                 const DataNodeOptions& options)
     : environment_(environment),
       state_(state),
       log_(log),
@@ -44,15 +43,10 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
                          [this](uint64_t link_id, const data_protocol::Probe& probe) {
                            SendDeadlockProbe(link_id, probe);
                          }),
-      read_worker_(std::make_unique<MonitoredWorker>(environment.loop,
-                                                     WorkerOptions{"read", kReadThreadCount})),
-      scan_worker_(std::make_unique<MonitoredWorker>(
-          environment.loop, WorkerOptions{"scan", kScanThreadCount, /*is_low_priority=*/true})),
-      context_{environment,   term,
-               log,           state,
-               transactions_, deadlock_detector_,
-               mirror_,       fragment_decoder,
-               *read_worker_, *scan_worker_},
+      workers_(workers),
+      context_(new PrimaryContext{environment, term, log, state, transactions_, deadlock_detector_,
+                                  mirror_, fragment_decoder, workers.read_worker,
+                                  workers.scan_worker}),
       heartbeat_sender_(
           environment, [this] { return BuildHeartbeat(); },
           [this](group_protocol::HeartbeatReply reply) { HandleHeartbeatReply(std::move(reply)); }),
@@ -65,14 +59,14 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
 Primary::~Primary() {
   for (const auto& [link_id, link] : links_) link->AnnounceDemotion();
   links_.clear();
-  scan_worker_.reset();
-  read_worker_.reset();
+  // A request on a worker reaches the row store through the context.
+  workers_.CallAfterSubmittedJobs([context = std::move(context_)] {});
 }
 
 void Primary::AcceptLink(std::unique_ptr<Link> link) {
   if (!is_registered_ || transactions_.IsRestoring()) return;
   const uint64_t link_id = ++last_link_id_;
-  links_[link_id] = std::make_unique<CoordinatorLink>(context_, link_id, std::move(link),
+  links_[link_id] = std::make_unique<CoordinatorLink>(*context_, link_id, std::move(link),
                                                       [this, link_id] { links_.erase(link_id); });
 }
 
@@ -81,7 +75,7 @@ void Primary::HandleSynchronousIndex(LogIndex index) {
 }
 
 group_protocol::Heartbeat Primary::BuildHeartbeat() const {
-  return {.term = context_.term,
+  return {.term = context_->term,
           .unresolved_ids = transactions_.ListUnresolvedIds(),
           .dropped_through_version = state_.GetDroppedThroughVersion(),
           .decided_before_id = std::min(manager_xmin_, FindMinUndecidedId(state_)),
@@ -107,7 +101,7 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   if (reply.last_commit_version > state_.GetKnownVersion())
     log_writer_.Append(CommitVersionRecord{reply.last_commit_version});
   mirror_.DropBefore(reply.retention.horizon);
-  if (reply.is_unreachable && reply.registered_term == context_.term) {
+  if (reply.is_unreachable && reply.registered_term == context_->term) {
     StartHandover(std::nullopt, "most coordinators cannot reach it");
   }
   ProposeCleanup(std::move(reply));
@@ -116,9 +110,9 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
 bool Primary::CheckRegistration(const group_protocol::HeartbeatReply& reply) {
   // Either this member is deposed, or the group has forgotten terms with the disks of two members.
   // After a history mismatch, the new term discards all snapshots and unprepared transactions.
-  if (reply.registered_term > context_.term || reply.is_other_member_registered ||
+  if (reply.registered_term > context_->term || reply.is_other_member_registered ||
       reply.has_history_mismatch) {
-    log_.AdvanceTerm(std::max(reply.registered_term, context_.term + 1));
+    log_.AdvanceTerm(std::max(reply.registered_term, context_->term + 1));
     return false;
   }
   if (reply.committed_write_index <= state_.GetLastWriteIndex()) return true;
@@ -155,22 +149,20 @@ void Primary::RunPeriodicWork() {
   mirror_.DropBefore(latest_version - std::min(latest_version, kMaxMirroredVersionCount));
   if (environment_.loop.GetTime() - last_reply_time_ >= kProbeDelay) ProbeStandbys();
   if (IsBlockedByStore()) StartHandover(std::nullopt, "requests wait for its stalled store");
-  // The demotion blocks this member until its reads end, so the others must form a majority.
-  if (HasSlowReads() && log_.AreAllStandbysAvailable())
+  // While a standby is down, reads that still progress do not justify an election.
+  if (HasSlowReads() &&
+      (log_.AreAllStandbysAvailable() || workers_.scan_worker.GetStallTime() >= kStoreStallTimeout))
     StartHandover(std::nullopt, "requests wait for slow reads of its store");
 }
 
-bool Primary::HasSlowReads() const {
-  return std::max(read_worker_->GetSlowReadTime(), scan_worker_->GetSlowReadTime()) >=
-         kStoreStallTimeout;
-}
+bool Primary::HasSlowReads() const { return workers_.GetSlowReadTime() >= kStoreStallTimeout; }
 
 // A stalled write-back that delays no request may only be a long flush or checkpoint.
 bool Primary::IsBlockedByStore() const {
   const bool is_write_back_awaited =
       !state_.GetPendingSpills().empty() ||
       state_.GetBacklogSize() > transactions_.GetOptions().max_backlog_size;
-  return read_worker_->GetStallTime() >= kStoreStallTimeout ||
+  return workers_.read_worker.GetStallTime() >= kStoreStallTimeout ||
          (is_write_back_awaited && state_.GetWriteBackStallTime() >= kStoreStallTimeout);
 }
 
@@ -197,7 +189,7 @@ void Primary::ProbeStandbys() {
 void Primary::StartHandover(std::optional<uint16_t> member_index, std::string_view reason) {
   if (environment_.loop.GetTime() < next_handover_time_) return;
   next_handover_time_ = environment_.loop.GetTime() + kHandoverInterval;
-  LogWarning("{} hands over term {}: {}", environment_.node_id.GetName(), context_.term, reason);
+  LogWarning("{} hands over term {}: {}", environment_.node_id.GetName(), context_->term, reason);
   log_.TransferPrimary(member_index);
 }
 

@@ -8,6 +8,7 @@
 #include "datanode/coordinator_link.h"
 #include "datanode/heartbeat_sender.h"
 #include "datanode/manager_probe.h"
+#include "datanode/read_workers.h"
 
 namespace snapshard::datanode {
 
@@ -16,8 +17,8 @@ namespace snapshard::datanode {
 class Primary {
  public:
   Primary(NodeEnvironment& environment, Term term, GroupState& state, ReplicatedLog& log,
-          FragmentDecoder& fragment_decoder, const DataNodeOptions& options);
-  // Waits for the slices and reads that workers are running.
+          ReadWorkers& workers, FragmentDecoder& fragment_decoder, const DataNodeOptions& options);
+  // Abandons the requests that are on `workers`, and does not wait for them.
   ~Primary();
 
   void AcceptLink(std::unique_ptr<Link> link);
@@ -45,9 +46,8 @@ class Primary {
   TransactionTable transactions_;
   DeadlockDetector deadlock_detector_;
   SnapshotMirror mirror_;
-  std::unique_ptr<MonitoredWorker> read_worker_;
-  std::unique_ptr<MonitoredWorker> scan_worker_;
-  PrimaryContext context_;
+  ReadWorkers& workers_;
+  std::unique_ptr<PrimaryContext> context_;
   std::map<uint64_t, std::unique_ptr<CoordinatorLink>> links_;
   uint64_t last_link_id_ = 0;
 

@@ -11,7 +11,7 @@
 namespace snapshard::datanode {
 
 // The parts of a primary that its links and requests share. Off the loop's thread, a request may
-// use only the row store.
+// use only the row store. A demotion destroys the other parts while the request may still be there.
 struct PrimaryContext {
   NodeEnvironment& environment;
   Term term;

@@ -274,15 +274,13 @@ void Request::OfferSnapshot(const Snapshot& snapshot) {
 void Request::Cancel() {
   static const Status kCancelled = MakeError(sql_state::kQueryCanceled, "request was cancelled");
   LeaveTransaction(kCancelled);
-  computations_.Abandon();
-  is_done_ = true;
+  AbandonComputation();
 }
 
 void Request::HandleTransactionEnd(const Status& reason) {
   transaction_ = nullptr;
   is_locking_ = false;
-  computations_.Abandon();
-  is_done_ = true;
+  AbandonComputation();
   owner_.SendReply(Response{.request_id = request_id_, .status = reason, .is_fatal = true});
   owner_.DropRequest(request_id_);
 }

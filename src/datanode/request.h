@@ -45,8 +45,12 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   // Has no effect unless the request waits for `snapshot`.
   void OfferSnapshot(const Snapshot& snapshot);
   void Cancel();
-  // Makes a worker that runs the request return at its next checkpoint. Changes no shared state.
-  void AbandonComputation() { computations_.Abandon(); }
+  // Makes a worker that runs the request return at its next checkpoint, and the request is never
+  // resumed. Changes no shared state.
+  void AbandonComputation() {
+    computations_.Abandon();
+    is_done_ = true;
+  }
 
   // The rest is for the request's ShardAccess.
 

@@ -87,6 +87,7 @@ void LoopComputation::Resume(std::coroutine_handle<> handle) {
 }
 
 void LoopComputation::ResumeOnWorker(std::coroutine_handle<> handle) {
+  if (context_.is_abandoned_) return;
   std::coroutine_handle<> next_handle = std::noop_coroutine();
   {
     const ScopedValue state(GetThreadState(), {this, 0});

@@ -30,6 +30,11 @@ void MonitoredWorker::Submit(Function<void()> job, Function<void()> completion) 
                   });
 }
 
+void MonitoredWorker::CallAfterSubmittedJobs(Function<void()> callback) {
+  if (jobs_.empty()) return callback();
+  jobs_.back().callbacks.push_back(std::move(callback));
+}
+
 Duration MonitoredWorker::GetSlowReadTime() const {
   Duration max_time{};
   for (const JobState& job : jobs_) {
@@ -40,9 +45,12 @@ Duration MonitoredWorker::GetSlowReadTime() const {
 
 void MonitoredWorker::FinishJob(uint64_t job_number) {
   jobs_[job_number - first_job_number_].is_finished = true;
-  for (; !jobs_.empty() && jobs_.front().is_finished; jobs_.pop_front()) {
+  while (!jobs_.empty() && jobs_.front().is_finished) {
+    std::vector<Function<void()>> callbacks = std::move(jobs_.front().callbacks);
+    jobs_.pop_front();
     ++first_job_number_;
     stall_time_ = {};
+    for (Function<void()>& callback : callbacks) callback();
   }
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "runtime/event_loop.h"
 #include "storage/io_progress.h"
@@ -24,6 +25,9 @@ class MonitoredWorker final : public Worker {
       Function<uint64_t()> get_awaited_io_count = [] { return uint64_t{0}; });
 
   void Submit(Function<void()> job, Function<void()> completion) override;
+  // Calls `callback` once the jobs that have been submitted so far have finished: at once if there
+  // are none. It must not destroy this object.
+  void CallAfterSubmittedJobs(Function<void()> callback);
   // Zero if the worker is idle. It counts timer intervals, so a pause of the process adds only one.
   Duration GetStallTime() const { return stall_time_; }
   // The longest time that one unfinished job has spent in slow file reads. An interval counts only
@@ -37,6 +41,7 @@ class MonitoredWorker final : public Worker {
     std::optional<uint64_t> sampled_read_index;  // Of the read in progress at the last interval.
     Duration slow_read_time{};
     bool is_finished = false;
+    std::vector<Function<void()>> callbacks;  // Of CallAfterSubmittedJobs().
   };
 
   void FinishJob(uint64_t job_number);

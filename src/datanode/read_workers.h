@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "storage/monitored_worker.h"
+
+namespace snapshard::datanode {
+
+// The threads on which requests read the store. They outlive each Primary, so that a demotion does
+// not wait for a hung read.
+struct ReadWorkers {
+  static constexpr int kReadThreadCount = 4;
+  static constexpr int kScanThreadCount = 2;
+
+  explicit ReadWorkers(EventLoop& loop)
+      : read_worker(loop, {"read", kReadThreadCount}),
+        scan_worker(loop, {"scan", kScanThreadCount, /*is_low_priority=*/true}) {}
+
+  // These are as in MonitoredWorker, for both workers.
+  Duration GetSlowReadTime() const {
+    return std::max(read_worker.GetSlowReadTime(), scan_worker.GetSlowReadTime());
+  }
+  void CallAfterSubmittedJobs(Function<void()> callback) {
+    read_worker.CallAfterSubmittedJobs([this, callback = std::move(callback)]() mutable {
+      scan_worker.CallAfterSubmittedJobs(std::move(callback));
+    });
+  }
+
+  MonitoredWorker read_worker;
+  MonitoredWorker scan_worker;
+};
+
+}  // namespace snapshard::datanode
