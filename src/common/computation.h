@@ -16,8 +16,9 @@
 
 namespace snapshard {
 
-// Each kind has its own threads, so that one cannot delay the other.
-enum class OffLoopWork : uint8_t { kFunctionCall, kFileAccess };
+// Each kind has its own threads, so that one cannot delay another. A kLongFunctionCall can take
+// seconds without a checkpoint, also after its cancellation.
+enum class OffLoopWork : uint8_t { kFunctionCall, kFileAccess, kLongFunctionCall };
 
 // Thrown by a checkpoint to unwind the synchronous calls of a computation that was cancelled or has
 // failed. The innermost Task absorbs it, or else the computation itself.

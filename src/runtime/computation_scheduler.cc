@@ -17,6 +17,7 @@ constexpr Duration kBudget = 500us;
 constexpr Duration kMinCallDuration = 2us;
 constexpr size_t kMaxIdleFiberCount = 64;
 constexpr int kWorkerThreadCount = 4;
+constexpr std::array kWorkerNames = {"function", "spill", "long-function"};  // By OffLoopWork.
 
 }  // namespace
 
@@ -88,8 +89,7 @@ void ComputationScheduler::ReleaseFiber(std::unique_ptr<Fiber> fiber) {
 Worker& ComputationScheduler::GetWorker(OffLoopWork kind) {
   std::unique_ptr<Worker>& worker = workers_[static_cast<size_t>(kind)];
   if (worker == nullptr) {
-    worker = loop_.CreateWorker(
-        {kind == OffLoopWork::kFunctionCall ? "function" : "spill", kWorkerThreadCount});
+    worker = loop_.CreateWorker({kWorkerNames[static_cast<size_t>(kind)], kWorkerThreadCount});
   }
   return *worker;
 }

@@ -45,7 +45,7 @@ class ComputationScheduler {
   bool is_in_slice_ = false;
   Duration used_budget_{};  // Of the current slice, or else of the part of the turn before them.
   std::vector<std::unique_ptr<Fiber>> idle_fibers_;
-  std::array<std::unique_ptr<Worker>, 2> workers_;  // By OffLoopWork. Created on demand.
+  std::array<std::unique_ptr<Worker>, 3> workers_;  // By OffLoopWork. Created on demand.
 };
 
 }  // namespace snapshard

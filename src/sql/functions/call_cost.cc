@@ -73,7 +73,7 @@ size_t ApplyGrowth(Growth growth, RowView arguments, size_t argument_size) {
     case Growth::kRegularExpression:
       if (arguments[1].GetKind() != ValueKind::kString)
         return argument_size;  // substring(text, int)
-      if (argument_size > call_cost_internal::kMaxOnLoopCost) return 16 * argument_size;
+      if (GetHeapSize(arguments[1]) > call_cost_internal::kMaxOnLoopCost) return 16 * argument_size;
       return 16 * argument_size +
              GetHeapSize(arguments[0]) * EstimateMatchStepsPerByte(arguments[1].AsString());
     case Growth::kMatch: {

@@ -16,6 +16,7 @@ namespace call_cost_internal {
 
 // The slowest functions take about 20 ns per byte.
 inline constexpr size_t kMaxOnLoopCost = size_t{64} << 10;
+inline constexpr size_t kMinLongCallCost = size_t{1} << 27;
 inline constexpr size_t kBaseCost = 32;
 // Arithmetic is far cheaper, but a logarithm takes microseconds.
 inline constexpr size_t kNumericCost = 256;
@@ -23,20 +24,21 @@ inline constexpr size_t kNumericCost = 256;
 size_t EstimateSizeCost(const FunctionDefinition& definition, RowView arguments);
 
 template <typename T>
-[[gnu::noinline]] T CallOffLoop(T (*function)(const FunctionCall&), const FunctionCall& call,
-                                std::shared_ptr<const Row> arguments) {
+[[gnu::noinline]] T CallOffLoop(size_t cost, T (*function)(const FunctionCall&),
+                                const FunctionCall& call, std::shared_ptr<const Row> arguments) {
   // Few functions charge their temporary memory, so it is estimated.
   MemoryCharge memory_charge;
   if (!arguments) {
     memory_charge.SetSize(2 * std::min(GetMemorySize(call.arguments), Value::kMaxStringSize));
     arguments = std::make_shared<Row>(call.arguments.begin(), call.arguments.end());
   }
-  return RunOffLoop(OffLoopWork::kFunctionCall,
-                    [function, arguments = std::move(arguments),
-                     types = std::vector(call.argument_types.begin(), call.argument_types.end()),
-                     result_type = call.result_type, settings = call.GetSettings()] {
-                      return function({*arguments, types, result_type, {.settings = settings}});
-                    });
+  return RunOffLoop(
+      cost < kMinLongCallCost ? OffLoopWork::kFunctionCall : OffLoopWork::kLongFunctionCall,
+      [function, arguments = std::move(arguments),
+       types = std::vector(call.argument_types.begin(), call.argument_types.end()),
+       result_type = call.result_type, settings = call.GetSettings()] {
+        return function({*arguments, types, result_type, {.settings = settings}});
+      });
 }
 
 }  // namespace call_cost_internal
@@ -63,7 +65,7 @@ T CallWithCost(size_t cost, T (*function)(const FunctionCall&), const FunctionCa
                const std::shared_ptr<const Row>& shared_arguments = nullptr) {
   AddWork(cost);
   if (cost > call_cost_internal::kMaxOnLoopCost) [[unlikely]]
-    return call_cost_internal::CallOffLoop(function, call, shared_arguments);
+    return call_cost_internal::CallOffLoop(cost, function, call, shared_arguments);
   return function(call);
 }
 
