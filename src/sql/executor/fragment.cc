@@ -1,5 +1,6 @@
 #include "sql/executor/fragment.h"
 
+#include "common/planning_work.h"
 #include "sql/executor/executable_plan.h"
 #include "sql/executor/fragment_validation.h"
 #include "sql/executor/operator.h"
@@ -18,6 +19,8 @@ constexpr size_t kSliceCountPerChunk = 2;
 constexpr size_t kSliceCountPerPipelinedChunk = 16;
 constexpr size_t kSliceCountPerScanChunk = 64;
 constexpr size_t kMaxOnLoopDecodeSize = size_t{1} << 20;  // Takes about 20 ms.
+// A decoded fragment above this size counts as query memory, and lives only while it is executed.
+constexpr int64_t kMaxRetainedPlanSize = int64_t{32} << 20;
 
 Error MakeArgumentsError() {
   return MakeError(sql_state::kDataCorrupted, "malformed arguments of a plan fragment");
@@ -184,20 +187,56 @@ class EncodedFragment final : public Fragment {
   Result<std::unique_ptr<FragmentExecution>> Start(std::string_view arguments,
                                                    uint64_t skipped_row_count,
                                                    ShardAccess& access) const override {
-    if (fragment_ != nullptr) return fragment_->Start(arguments, skipped_row_count, access);
     const std::string arguments_copy(arguments);  // `arguments` would not outlive a preemption.
-    const auto decode = [bytes = bytes_] { return DecodePlanFragment(*bytes); };
-    ASSIGN_OR_RETURN(auto fragment, RunOffLoop(OffLoopWork::kFunctionCall, decode));
-    // Otherwise a concurrent execution has decoded it too, and refers to that plan.
-    if (fragment_ == nullptr) fragment_ = std::move(fragment);
-    bytes_.reset();
-    return fragment_->Start(arguments_copy, skipped_row_count, access);
+    auto execution = std::make_unique<OwningExecution>();
+    ASSIGN_OR_RETURN(execution->decoded, GetDecodedFragment());
+    ASSIGN_OR_RETURN(execution->execution, execution->decoded->fragment->Start(
+                                               arguments_copy, skipped_row_count, access));
+    return execution;
   }
 
  private:
+  struct DecodedFragment {
+    std::shared_ptr<const Fragment> fragment;
+    MemoryCharge charge;
+    bool is_retained = false;
+  };
+  using DecodedPointer = std::shared_ptr<const DecodedFragment>;
+
+  struct OwningExecution final : FragmentExecution {
+    Task<Result<ResultChunk>> ProduceChunk() override { return execution->ProduceChunk(); }
+
+    DecodedPointer decoded;
+    std::unique_ptr<FragmentExecution> execution;
+  };
+
+  static Result<DecodedPointer> DecodeWithCharge(std::string_view bytes) {
+    PlanningScope scope(/*precharged_size=*/0);
+    auto decoded = std::make_shared<DecodedFragment>();
+    ASSIGN_OR_RETURN(decoded->fragment, DecodePlanFragment(bytes));
+    decoded->is_retained = scope.GetAllocatedSize() <= kMaxRetainedPlanSize;
+    if (!decoded->is_retained) decoded->charge.SetSize(scope.ReleaseCharge());
+    return decoded;
+  }
+
+  Result<DecodedPointer> GetDecodedFragment() const {
+    if (DecodedPointer decoded = decoded_.lock()) return decoded;
+    const auto decode = [bytes = bytes_] { return DecodeWithCharge(*bytes); };
+    ASSIGN_OR_RETURN(DecodedPointer decoded, RunOffLoop(OffLoopWork::kFunctionCall, decode));
+    // A concurrent execution may have decoded it too.
+    if (DecodedPointer other = decoded_.lock()) return other;
+    decoded_ = decoded;
+    if (decoded->is_retained) {
+      retained_ = decoded;
+      bytes_.reset();
+    }
+    return decoded;
+  }
+
+  mutable std::weak_ptr<const DecodedFragment> decoded_;
   // Exactly one is set.
   mutable std::shared_ptr<const std::string> bytes_;
-  mutable std::shared_ptr<const Fragment> fragment_;
+  mutable DecodedPointer retained_;
 };
 
 }  // namespace
