@@ -167,5 +167,34 @@ TEST(LockTableTest, CostOfAGrantDoesNotGrowWithTheWaiters) {
   }
 }
 
+// A late request of an ended transaction has the ID of locks that are still being released.
+TEST(LockTableTest, OwnersWithTheSameIdShareALock) {
+  std::array<LockOwner, 2> owners;
+  LockTable table;
+  for (LockOwner& owner : owners) {
+    owner.transaction_id = owner.age = 1;
+    LockRequest request;
+    request.owner = &owner;
+    request.mode = LockMode::kShare;
+    ASSERT_EQ(table.Acquire("key", request), LockResult::kGranted);
+  }
+  table.ReleaseAfter(owners[1], 0);
+  EXPECT_NE(LockTable::FindHolder(*owners[0].acquisitions[0].lock, owners[0]), nullptr);
+  table.ReleaseAfter(owners[0], 0);
+  EXPECT_EQ(table.CountLocks(), 0);
+}
+
+TEST(LockTableTest, AnAcquisitionDoesNotMoveAllEarlierOnes) {
+  LockOwner owner;
+  LockTable table;
+  const void* first_address = nullptr;
+  for (int index = 0; index < 100'000; ++index) {
+    table.Restore(std::to_string(index), owner, LockMode::kShare);
+    if (index == 20'000) first_address = &owner.acquisitions[0];
+  }
+  EXPECT_EQ(&owner.acquisitions[0], first_address);
+  table.ReleaseAfter(owner, 0);
+}
+
 }  // namespace
 }  // namespace snapshard::datanode

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "sql/expression/evaluator.h"
 #include "unit/executor/test_database.h"
 
 namespace snapshard::sql {
@@ -70,6 +71,13 @@ TEST(FragmentTest, CorruptedFragmentsAreRefusedOrRun) {
   }
   EXPECT_GT(refused_count, 1000);
   EXPECT_GT(run_count, 1000);
+}
+
+TEST(FragmentTest, AnyWithAScalarOperandFails) {
+  const ExpressionPtr operand = MakeConstant(Value::FromInteger(1), TypeId::kInt4);
+  const ExpressionPtr expression = MakeExpression(
+      {.kind = ExpressionKind::kAny, .type = TypeId::kBool, .arguments = {operand, operand}});
+  EXPECT_FALSE(Evaluate(*expression, {}, {}).IsOk());
 }
 
 }  // namespace
