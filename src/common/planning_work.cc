@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/hash_map.h"
 
 // NOLINTNEXTLINE(readability-identifier-naming): jemalloc's, which only the server is linked with.
 extern "C" [[gnu::weak]] int mallctl(const char* name, void* value, size_t* value_size,
@@ -12,6 +13,8 @@ namespace snapshard {
 namespace {
 
 constinit thread_local PlanningScope* current_scope = nullptr;
+// Those with a BindingScope, including the suspended ones.
+thread_local HashSet<const Computation*> binding_computations;
 
 const uint64_t* FindAllocatorCounter(const char* name) {
   static constexpr uint64_t kZero = 0;
@@ -56,14 +59,31 @@ int64_t PlanningScope::ReleaseCharge() {
   return GetUnchargedSize();
 }
 
+BindingScope::BindingScope() {
+  const Computation* computation = Computation::GetCurrent();
+  if (computation != nullptr && !IsPlanning() && binding_computations.insert(computation).second)
+    registered_computation_ = computation;
+}
+
+BindingScope::~BindingScope() {
+  if (registered_computation_ != nullptr) binding_computations.erase(registered_computation_);
+}
+
+void BindingScope::ChargeEstimatedSize(int64_t size_bytes) {
+  if (!IsPlanning()) charge_.AddSize(size_bytes);
+}
+
 bool IsPlanning() {
   // A nested bounded evaluation must have the same cost as outside of planning.
   return current_scope != nullptr && current_scope->computation_ == Computation::GetCurrent();
 }
 
 void AddPlanningWork(size_t cost) {
-  if (!IsPlanning()) return;
-  current_scope->charge_.SetSize(current_scope->GetUnchargedSize());
+  if (IsPlanning()) {
+    current_scope->charge_.SetSize(current_scope->GetUnchargedSize());
+  } else if (!binding_computations.contains(Computation::GetCurrent())) {
+    return;
+  }
   AddWork(cost);
 }
 

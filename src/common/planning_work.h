@@ -42,9 +42,25 @@ class PlanningScope {
   MemoryCharge charge_;
 };
 
+// Makes the current computation preemptible at each AddPlanningWork() during its lifetime. Has no
+// effect within a PlanningScope, or outside a computation.
+class BindingScope {
+ public:
+  BindingScope();
+  BindingScope(const BindingScope&) = delete;
+  ~BindingScope();
+
+  // Charges `size_bytes` until the destruction, unless a PlanningScope measures the allocations.
+  void ChargeEstimatedSize(int64_t size_bytes);
+
+ private:
+  const Computation* registered_computation_ = nullptr;  // Null in a nested scope.
+  MemoryCharge charge_;
+};
+
 // Whether the current computation is that of a PlanningScope.
 bool IsPlanning();
-// AddWork() within a PlanningScope. Elsewhere it has no effect, so it never suspends its caller.
+// AddWork() within a PlanningScope, which never suspends, or a BindingScope. No effect elsewhere.
 void AddPlanningWork(size_t cost);
 
 namespace query_memory_internal {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/computation.h"
 #include "sql/expression/expression.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/user_type_functions.h"
@@ -12,6 +13,8 @@ namespace snapshard::sql {
 namespace {
 
 using enum ExpressionKind;
+
+constexpr size_t kNodeCost = 256;  // For AddWork().
 
 std::string FormatConstant(const Value& value, Type type, const SessionSettings& settings) {
   if (value.IsNull()) return fmt::format("NULL::{}", type.ToSql());
@@ -116,6 +119,7 @@ class Formatter {
       : format_column_(format_column), settings_(settings) {}
 
   std::string Format(const Expression& node) const {
+    AddWork(kNodeCost);
     if (node.kind == kLet) return FormatLet(node);
     std::vector<std::string> arguments;
     arguments.reserve(node.arguments.size());

@@ -119,6 +119,19 @@ Result<std::vector<ast::StatementPointer>> ParseStandardText(
   return ConvertStatements(parse.result.tree, text, clauses);
 }
 
+Result<std::vector<ast::StatementPointer>> ParseWithoutCheckpoints(std::string text) {
+  // The memory context of libpg_query belongs to the thread, so no other parse may interleave.
+  const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
+  RETURN_IF_ERROR(ValidateUtf8(text));
+  RETURN_IF_ERROR(CheckLexerCost(text));
+  auto statements = ParseStandardText(text, {});
+  // DISTRIBUTE BY is never grammatical, so other statements do not pay for the search.
+  if (!statements.GetStatus().HasCode(sql_state::kSyntaxError)) return statements;
+  ASSIGN_OR_RETURN(const auto clauses, ExtractDistributionClauses(text));
+  if (clauses.empty()) return statements;
+  return ParseStandardText(text, clauses);
+}
+
 }  // namespace
 
 Result<std::vector<ast::StatementPointer>> ParseStatements(std::string_view text) {
@@ -128,16 +141,10 @@ Result<std::vector<ast::StatementPointer>> ParseStatements(std::string_view text
                      kMaxSqlTextSize);
   }
   AddPlanningWork(kParseCostPerByte * text.size());  // For the text of a view.
-  // The memory context of libpg_query belongs to the thread, so no other parse may interleave.
-  const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
-  RETURN_IF_ERROR(ValidateUtf8(text));
-  std::string terminated_text(text);
-  auto statements = ParseStandardText(terminated_text, {});
-  // DISTRIBUTE BY is never grammatical, so other statements do not pay for the search.
-  if (!statements.GetStatus().HasCode(sql_state::kSyntaxError)) return statements;
-  ASSIGN_OR_RETURN(const auto clauses, ExtractDistributionClauses(terminated_text));
-  if (clauses.empty()) return statements;
-  return ParseStandardText(terminated_text, clauses);
+  if (text.size() <= kMaxOnLoopTextSize) return ParseWithoutCheckpoints(std::string(text));
+  return RunOffLoop(OffLoopWork::kFunctionCall, [copy = std::string(text)]() mutable {
+    return ParseWithoutCheckpoints(std::move(copy));
+  });
 }
 
 std::vector<Keyword> ListKeywords() {

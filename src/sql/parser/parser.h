@@ -25,6 +25,9 @@ inline constexpr int kMaxNestingDepth = 500;
 // syntax error; any other problem yields an ast::Rejected statement. Positions in errors and in
 // the AST count bytes of `text`.
 //
+// Thousands of consecutive signs or comment delimiters give 54001. A large text may suspend a
+// computation, as AddWork() does.
+//
 // Call it on long-lived threads only: libpg_query leaks a thread-local key per thread.
 Result<std::vector<ast::StatementPointer>> ParseStatements(std::string_view text);
 

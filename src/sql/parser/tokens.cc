@@ -10,10 +10,14 @@
 #include <set>
 #include <span>
 
+#include "common/computation.h"
 #include "sql/parser/parser.h"
+#include "sql/parser/sql_scanner.h"
 
 namespace snapshard::sql {
 namespace {
+
+constexpr size_t kScanCostPerByte = 64;  // For AddWork().
 
 struct Token {
   uint32_t offset = 0;
@@ -28,8 +32,7 @@ struct Token {
   }
 };
 
-// Omits comments. Returns no tokens if `text` has a lexical error.
-std::vector<Token> ScanTokens(std::string_view text) {
+std::vector<Token> RunLexer(std::string_view text) {
   const PgQueryScanResult scan = pg_query_scan(std::string(text).c_str());
   std::vector<Token> tokens;
   if (scan.error == nullptr) {
@@ -54,6 +57,44 @@ std::vector<Token> ScanTokens(std::string_view text) {
   }
   pg_query_free_scan_result(scan);
   return tokens;
+}
+
+// Omits comments. Returns no tokens if `text` has a lexical error.
+std::vector<Token> ScanTokens(std::string_view text) {
+  AddWork(kScanCostPerByte * text.size());
+  if (text.size() <= kMaxOnLoopTextSize) return RunLexer(text);
+  std::vector<Token> tokens =
+      RunOffLoop(OffLoopWork::kFunctionCall, [copy = std::string(text)] { return RunLexer(copy); });
+  for (Token& token : tokens) token.text = text.substr(token.offset, token.text.size());
+  return tokens;
+}
+
+size_t CountRescannedBytes(std::string_view text) {
+  constexpr std::string_view kOperatorCharacters = "~!@#^&|`?+-*/%<>=";
+  size_t byte_count = 0;
+  size_t restart_count = 0;  // In the current sequence of operator characters.
+  size_t offset = 0;
+  const auto advance_to = [&](size_t end_offset, bool counts_signs, bool counts_comments) {
+    for (; offset < end_offset; ++offset) {
+      const char byte = text[offset];
+      if ((counts_signs && (byte == '+' || byte == '-')) ||
+          (counts_comments && text.substr(offset).starts_with("/*"))) {
+        ++restart_count;
+      } else if (restart_count > 0 && kOperatorCharacters.find(byte) == std::string_view::npos) {
+        restart_count = 0;
+      }
+      byte_count += restart_count;
+    }
+  };
+  SqlScanner scanner(text);
+  while (true) {
+    const std::optional<SqlToken> token = scanner.ReadToken();
+    advance_to(token ? token->offset : text.size(), /*counts_signs=*/true,
+               /*counts_comments=*/true);
+    if (!token) return byte_count;
+    advance_to(offset + token->size, /*counts_signs=*/false,
+               /*counts_comments=*/text[offset] == '/');
+  }
 }
 
 // Lets the grammar fold the case and decode the quoting.
@@ -221,6 +262,17 @@ class QueryRewriter {
 };
 
 }  // namespace
+
+Status CheckLexerCost(std::string_view text) {
+  constexpr size_t kMaxRescannedSize = kMaxSqlTextSize;
+  if (text.size() * text.size() <= kMaxRescannedSize ||
+      CountRescannedBytes(text) <= kMaxRescannedSize)
+    return {};
+  Error error = MakeError(sql_state::kStatementTooComplex,
+                          "statement has too many consecutive signs or comment delimiters");
+  error.hint = "Separate them with spaces.";
+  return error;
+}
 
 Result<std::vector<DistributionClause>> ExtractDistributionClauses(std::string& text) {
   std::vector<DistributionClause> clauses;

@@ -14,6 +14,13 @@
 
 namespace snapshard::sql {
 
+// libpg_query has no checkpoints, so a computation scans and parses a longer text off the loop.
+inline constexpr size_t kMaxOnLoopTextSize = size_t{32} << 10;
+
+// PostgreSQL's lexer reads the rest of a sequence of operator characters again after each sign and
+// comment start in it, which takes quadratic time. Returns 54001 if that is excessive for `text`.
+Status CheckLexerCost(std::string_view text);
+
 struct DistributionClause {
   ast::Position position = 0;
   ast::Distribution distribution;

@@ -23,6 +23,13 @@ std::shared_ptr<const ResultDescription> DescribeTextColumns(
   return ResultDescription::Create(columns);
 }
 
+Task<Status> FormatPlan(sql::Execution& execution, sql::RowBatch& rows) {
+  rows.Reset(1);
+  for (const std::string& line : execution.Explain())
+    rows.AddRow()[0] = sql::Value::FromString(line);
+  co_return Status();
+}
+
 // Returns whether ANALYZE is on.
 Result<bool> ParseExplainOptions(const std::vector<ast::Option>& options) {
   bool is_analyzed = false;
@@ -276,9 +283,7 @@ class UtilityRunner {
     while (is_analyzed && !execution->IsFinished()) {
       CO_RETURN_IF_ERROR(co_await execution->ReadBatch(rows));
     }
-    rows.Reset(1);
-    for (const std::string& line : execution->Explain())
-      rows.AddRow()[0] = sql::Value::FromString(line);
+    CO_RETURN_IF_ERROR(co_await RunComputation(FormatPlan(*execution, rows)));
     portal_.rows = std::make_shared<PortalRows>(std::move(rows));
     co_return Status();
   }
@@ -454,22 +459,30 @@ class UtilityRunner {
     CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
     // The arguments are bound under the catalog that follows the wait.
     if (runs_query) CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session_, *prepared));
+    CO_RETURN_IF_ERROR(
+        co_await RunComputation(EvaluateArguments(statement, prepared->parameter_types)));
+    co_return prepared;
+  }
+
+  Task<Status> EvaluateArguments(const ast::Execute& statement, std::span<const sql::Type> types) {
     CO_ASSIGN_OR_RETURN(const std::vector<sql::ExpressionPtr> arguments,
-                        sql::BindExecuteArguments(statement, prepared->parameter_types,
+                        sql::BindExecuteArguments(statement, types,
                                                   {.catalog = session_.GetCatalog(),
                                                    .access = session_.GetAccessContext(),
                                                    .allows_parameters = false}));
     const sql::EvaluationContext context = session_.GetEvaluationContext();
     portal_.parameters.clear();
     portal_.enum_inputs.clear();
-    ComputationContext computations(session_.host.GetLoop());
     for (const sql::ExpressionPtr& argument : arguments) {
-      CO_ASSIGN_OR_RETURN(sql::Value value,
-                          co_await session_.interrupter.RunInterruptibly(
-                              computations.Run(sql::EvaluateAsync(*argument, {}, context))));
+      CO_ASSIGN_OR_RETURN(sql::Value value, co_await sql::EvaluateAsync(*argument, {}, context));
       portal_.parameters.push_back(std::move(value));
     }
-    co_return prepared;
+    co_return Status();
+  }
+
+  Task<Status> RunComputation(Task<Status> task) {
+    ComputationContext computations(session_.host.GetLoop());
+    co_return co_await session_.interrupter.RunInterruptibly(computations.Run(std::move(task)));
   }
 
   SessionState& session_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/computation.h"
 #include "common/query_memory.h"
 #include "sql/functions/missing_names.h"
 #include "sql/types/value_io.h"
@@ -121,13 +122,15 @@ Result<std::string_view> SessionVariables::GetText(std::string_view name) const 
 
 Status SessionVariables::Set(std::string_view name, std::optional<std::string_view> text,
                              bool is_local) {
+  const int64_t memory_size = GetMemorySize(*state_.current);
+  AddWork(memory_size);  // All variables are copied.
   if (!text) {
     const Result<std::string_view> initial_text = initial_->GetText(name);
     text = initial_text.IsOk() ? *initial_text : "";
   }
   // Each savepoint can keep a copy, so the session is taken to hold several.
   constexpr int64_t kAssumedCopyCount = 16;
-  if (ExceedsQueryMemoryShare(kAssumedCopyCount * GetMemorySize(*state_.current))) {
+  if (ExceedsQueryMemoryShare(kAssumedCopyCount * memory_size)) {
     return MakeQueryMemoryError();
   }
   const bool has_local_changes = state_.current != state_.after_commit;

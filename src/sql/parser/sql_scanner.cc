@@ -1,4 +1,4 @@
-#include "coordinator/session/cache/sql_scanner.h"
+#include "sql/parser/sql_scanner.h"
 
 #include <algorithm>
 #include <utility>
