@@ -90,7 +90,7 @@ Result<ExpressionPtr> MakeNumberLiteral(std::string_view text) {
 
 Result<Type> SelectCommonType(std::span<const Type> types, std::string_view construct) {
   Type common;
-  for (const Type full_type : types) {
+  for (const Type& full_type : types) {
     const Type type = full_type.WithoutModifier();
     if (type.Is(kUnknown) || type == common) continue;
     if (!common.Is(kUnknown) && type.GetCategory() != common.GetCategory()) {

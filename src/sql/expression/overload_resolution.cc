@@ -183,7 +183,7 @@ Result<BoundFunction> BindTypes(const FunctionDefinition& function, Types actual
 
 std::vector<std::string> GetTypeNames(Types types) {
   std::vector<std::string> names;
-  for (const Type type : types) names.push_back(type.WithoutModifier().ToString());
+  for (const Type& type : types) names.push_back(type.WithoutModifier().ToString());
   return names;
 }
 

@@ -25,8 +25,6 @@ struct EnumType {
   std::string sql_name;
   std::vector<EnumLabel> labels;  // In order of rank.
 
-  // The result points to a copy that is shared by all equal versions and never freed, which keeps
-  // Type trivially copyable. Thread-safe.
   Type ToType() const;
   // Fails with 22P02.
   Result<Value> ParseLabel(std::string_view text) const;

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "common/codec.h"
 #include "common/status.h"
@@ -95,14 +96,46 @@ std::span<const TypeDefinition> GetTypeDefinitions();
 
 struct EnumType;
 
+// Counts the references to a version of an enum, which all equal versions share. Unlike a
+// std::shared_ptr, it lets a Type be a constant expression, and be passed in registers.
+// Thread-safe.
+class [[clang::trivial_abi]] EnumTypePtr {
+ public:
+  constexpr EnumTypePtr() = default;
+  explicit EnumTypePtr(const EnumType& type);
+  constexpr EnumTypePtr(const EnumTypePtr& other) noexcept : type_(other.type_) {
+    if (type_ != nullptr) [[unlikely]]
+      AddReference(type_);
+  }
+  constexpr EnumTypePtr& operator=(EnumTypePtr other) noexcept {
+    std::swap(type_, other.type_);
+    return *this;
+  }
+  constexpr ~EnumTypePtr() {
+    if (type_ != nullptr) [[unlikely]]
+      RemoveReference(type_);
+  }
+
+  const EnumType& operator*() const { return *type_; }
+  const EnumType* operator->() const { return type_; }
+  bool operator==(const EnumTypePtr&) const = default;
+  bool operator==(std::nullptr_t) const { return type_ == nullptr; }
+
+ private:
+  static void AddReference(const EnumType* type) noexcept;
+  static void RemoveReference(const EnumType* type) noexcept;
+
+  const EnumType* type_ = nullptr;
+};
+
 // A scalar type, or a one-dimensional array of one.
 struct Type {
   static constexpr int32_t kNoModifier = -1;
 
   TypeId id = TypeId::kUnknown;
   bool is_array = false;
-  int32_t modifier = kNoModifier;       // PostgreSQL's typmod, as in RowDescription.
-  const EnumType* enum_type = nullptr;  // For TypeId::kEnum; see EnumType::ToType().
+  int32_t modifier = kNoModifier;  // PostgreSQL's typmod, as in RowDescription.
+  EnumTypePtr enum_type;           // Null unless `id` is TypeId::kEnum.
 
   constexpr Type() = default;
   constexpr Type(TypeId id, int32_t modifier = kNoModifier) : id(id), modifier(modifier) {}

@@ -42,7 +42,7 @@ TEST_F(StoredIdsTest, FunctionsKeepTheirIds) {
     const FunctionDefinition* function = FindFunctionById(id);
     ASSERT_NE(function, nullptr) << expected;
     std::string description = fmt::format("{} {}", function->name, function->result_type.GetOid());
-    for (const Type type : function->argument_types)
+    for (const Type& type : function->argument_types)
       description += fmt::format(" {}", type.GetOid());
     EXPECT_EQ(description, expected);
   }
