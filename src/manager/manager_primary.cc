@@ -20,6 +20,17 @@ constexpr Duration kConfirmationTimeout = std::chrono::seconds(2);
 constexpr size_t kStepSizeThreshold = size_t{1} << 20;
 static_assert(kStepSizeThreshold + session_protocol::kMaxRequestSize <= kMaxLogEntrySize);
 
+// A reply that fits into one message is sent as such.
+void SendInParts(Link& link, const session_protocol::Reply& reply) {
+  constexpr size_t kPartSize = size_t{4} << 20;
+  const std::string bytes = Encode(reply);
+  if (bytes.size() <= kMaxLinkMessageSize) return link.SendBytes(bytes);
+  for (size_t offset = 0; offset < bytes.size(); offset += kPartSize) {
+    link.Send(session_protocol::Reply(session_protocol::ReplyPart{
+        bytes.substr(offset, kPartSize), offset + kPartSize >= bytes.size()}));
+  }
+}
+
 bool HasSeenLaterState(GroupId group, const Heartbeat& heartbeat, const ManagerState& state) {
   const WriteIndexes& indexes = state.GetWriteIndexes(group);
   return heartbeat.known_version > state.GetVersion() ||
@@ -198,7 +209,7 @@ Status ManagerPrimary::Handle(Connection& connection, session_protocol::ReadSnap
   session_protocol::SnapshotRead reply{.epoch = log_.GetEpoch(),
                                        .update = BuildStateUpdate(store_, connection.sent_version)};
   AddHistoryId(connection, reply.update);
-  connection.link->Send(session_protocol::Reply(std::move(reply)));
+  SendInParts(*connection.link, std::move(reply));
   return {};
 }
 
@@ -332,7 +343,7 @@ void ManagerPrimary::SendReply(Connection& connection, const SubmitBatch& reques
     applied->locks = std::make_unique<session_protocol::LockView>(locks.BuildView(revision.first));
     applied->locks->version = store_.GetState().GetVersion();
   }
-  connection.link->Send(*reply);
+  SendInParts(*connection.link, *reply);
 }
 
 void ManagerPrimary::SendReply(Connection& connection, session_protocol::CheckHistory /*request*/) {

@@ -236,7 +236,16 @@ struct StateChanged {};
 // The answer to CheckHistory. The link's other requests have had no effect.
 struct HistoryMismatch {};
 
+// A piece of an encoded Reply that exceeds kMaxLinkMessageSize, as a catalog of an earlier release
+// can.
+struct ReplyPart {
+  std::string bytes;
+  bool is_last = false;
+
+  SNAPSHARD_FIELDS(bytes, is_last)
+};
+
 using Reply = std::variant<SessionOpened, SessionExpired, BatchApplied, StateChanged, SnapshotRead,
-                           HistoryMismatch>;
+                           HistoryMismatch, ReplyPart>;
 
 }  // namespace snapshard::session_protocol

@@ -342,6 +342,7 @@ void ManagerProxy::Tick() {
 }
 
 void ManagerProxy::HandleOpen() {
+  partial_reply_.clear();
   reader_.Reset();
   link_.Send(session_protocol::Request(
       session_protocol::CheckHistory{{history_id_, snapshots_.GetLatest().GetVersion()}}));
@@ -376,6 +377,10 @@ void ManagerProxy::HandleMessage(std::string_view message) {
                  },
                  [&](session_protocol::StateChanged) { RequestBatch(); },
                  [&](session_protocol::HistoryMismatch) { HandleHistoryMismatch(); },
+                 [&](const session_protocol::ReplyPart& part) {
+                   partial_reply_ += part.bytes;
+                   if (part.is_last) HandleMessage(std::exchange(partial_reply_, {}));
+                 },
              },
              *reply);
   if (session_id_ == 0 || !outstanding_batches_.empty()) link_.ExpectReply();

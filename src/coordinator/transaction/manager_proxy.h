@@ -118,6 +118,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
 
   std::deque<std::shared_ptr<PendingBatch>> unsent_batches_;
   std::deque<std::shared_ptr<PendingBatch>> outstanding_batches_;
+  std::string partial_reply_;
   bool is_batch_requested_ = true;
   bool is_report_due_ = true;
   std::vector<session_protocol::Route> unreachable_routes_;
