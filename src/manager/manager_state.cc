@@ -84,7 +84,8 @@ void ManagerState::Apply(const Batch& batch, Step& step) {
   for (const auto& operation : batch.counter_operations) {
     result.previous_counter_values.push_back(catalog_.ApplyCounterOperation(operation));
   }
-  for (const auto& operation : batch.sequence_operations) {
+  for (SequenceOperation operation : batch.sequence_operations) {
+    if (operation.IsSetval()) operation.context = {step.version, ComputeXmin(), xmax_};
     result.previous_sequence_positions.push_back(catalog_.ApplySequenceOperation(operation));
   }
   for (const auto& operation : batch.lock_operations) {

@@ -40,8 +40,9 @@ std::optional<SequenceRange> SequenceParameters::GetNextValues(SequencePosition 
                                                                uint64_t max_count) const {
   if (max_count == 0) return std::nullopt;
   const Direction direction(*this);
-  auto [value, is_called] = ClampPosition(position);
-  if (is_called) {
+  position = ClampPosition(position);
+  int64_t value = position.last_value;
+  if (position.is_called) {
     const bool is_at_end = direction.GetDistance(value, direction.last) < direction.step;
     if (is_at_end && !is_cyclic) return std::nullopt;
     value = is_at_end ? direction.first : value + increment;
@@ -63,10 +64,46 @@ SequencePosition SequenceParameters::ConvertCounter(uint64_t counter) const {
   return {direction.AddDistance(direction.first, offset), true};
 }
 
-SequencePosition SequenceOperation::ApplyTo(SequencePosition position) const {
-  if (new_position && expected_position.value_or(position) == position) return *new_position;
-  const std::optional<SequenceRange> values = parameters.GetNextValues(position, draw_count);
-  return values ? SequencePosition{values->last, true} : position;
+bool SequenceParameters::IsBehind(SequencePosition position, SequencePosition other) const {
+  if (position.last_value == other.last_value) return !position.is_called && other.is_called;
+  return (position.last_value < other.last_value) == (increment > 0);
+}
+
+SequencePosition SequenceParameters::GetPeakPosition(SequencePosition position) const {
+  const SequencePosition peak{position.rewind->peak_value, position.rewind->is_peak_called};
+  return IsBehind(position, peak) ? peak : position;
+}
+
+bool SequenceOperation::IsBlockedAt(const SequencePosition& position) const {
+  return (draw_count > 0 || IsSetval()) && position.reservation_retry_count > 0 &&
+         position.reservation_id != ended_reservation_id;
+}
+
+bool SequenceOperation::ReservesAt(const SequencePosition& position) const {
+  return IsSetval() && position.reservation_retry_count == 0 && new_position &&
+         parameters.IsBehind(*new_position, position);
+}
+
+SequencePosition SequenceOperation::ApplyTo(const SequencePosition& position) const {
+  if (IsBlockedAt(position)) return position;
+  SequencePosition result = position;
+  if (draw_count > 0 || IsSetval()) result.reservation_retry_count = 0;
+  if (ReservesAt(position)) {
+    ++result.reservation_id;
+    result.reservation_retry_count = reservation_retry_count;
+  } else if (new_position && expected_position.value_or(position) == position) {
+    result.last_value = new_position->last_value;
+    result.is_called = new_position->is_called;
+  } else if (const auto values = parameters.GetNextValues(position, draw_count)) {
+    result.last_value = values->last;
+    result.is_called = true;
+  }
+  if (IsSetval() && parameters.IsBehind(result, position)) {
+    const bool keeps_peak = position.rewind && position.rewind->xmax > context.xmin;
+    const SequencePosition peak = keeps_peak ? parameters.GetPeakPosition(position) : position;
+    result.rewind = {context.version, context.xmax, peak.last_value, peak.is_called};
+  }
+  return result;
 }
 
 }  // namespace snapshard

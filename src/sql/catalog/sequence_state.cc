@@ -6,6 +6,9 @@ namespace snapshard::sql {
 namespace {
 
 constexpr uint64_t kMaxBlockSize = 16384;
+// For a setval()'s first reservation, and for any. Each one that is lost doubles the count.
+constexpr uint32_t kMinReservationRetryCount = 4;
+constexpr uint32_t kMaxReservationRetryCount = 1024;
 
 Error MakeExhaustionError(const SequenceDefinition& sequence) {
   if (sequence.has_uncommitted_cycle) {
@@ -29,6 +32,27 @@ Task<Result<SequencePosition>> ReadSequencePosition(TransactionService& service,
   co_return operation.parameters.ClampPosition(position);
 }
 
+SequenceState::Update SequenceState::RunOperation(SequenceOperation operation) {
+  uint64_t blocking_id = 0;
+  uint32_t retry_count = 0;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const SequencePosition position,
+                        co_await service_.UpdateSequence(operation));
+    if (operation.IsBlockedAt(position)) {
+      if (std::exchange(blocking_id, position.reservation_id) != position.reservation_id)
+        retry_count = 0;
+      if (++retry_count >= position.reservation_retry_count)
+        operation.ended_reservation_id = blocking_id;
+    } else if (operation.ReservesAt(position)) {
+      operation.ended_reservation_id = position.reservation_id + 1;
+      operation.reservation_retry_count =
+          std::min(2 * operation.reservation_retry_count, kMaxReservationRetryCount);
+    } else {
+      co_return position;
+    }
+  }
+}
+
 Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequence) {
   has_drawn_value_ = true;
   SequenceOperation operation = sequence.MakeOperation();
@@ -42,7 +66,7 @@ Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequ
     operation.draw_count = std::max<uint64_t>(sequence.cache_size,
                                               std::min(block.statement_value_count, kMaxBlockSize));
     CO_ASSIGN_OR_RETURN(const SequencePosition position,
-                        co_await run_interruptibly_(service_.UpdateSequence(operation)));
+                        co_await run_interruptibly_(RunOperation(operation)));
     const auto values = operation.parameters.GetNextValues(position, operation.draw_count);
     if (!values) co_return MakeExhaustionError(sequence);
     block = {operation, values->first, values->last, block.statement_value_count,
@@ -66,7 +90,8 @@ Task<Status> SequenceState::SetValue(const SequenceDefinition& sequence, int64_t
   blocks_.erase(sequence.counter_id);
   SequenceOperation operation = sequence.MakeOperation();
   operation.new_position = {value, is_called};
-  CO_RETURN_IF_ERROR((co_await service_.UpdateSequence(operation)).GetStatus());
+  operation.reservation_retry_count = kMinReservationRetryCount;
+  CO_RETURN_IF_ERROR((co_await run_interruptibly_(RunOperation(operation))).GetStatus());
   if (is_called) GetMutableCurrentValues().values[sequence.id] = value;
   co_return Status();
 }

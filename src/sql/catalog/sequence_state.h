@@ -23,8 +23,7 @@ class SequenceState {
  public:
   using Update = Task<Result<SequencePosition>>;
 
-  // `run_interruptibly` fails when the statement is canceled. SetValue() does not use it: like a
-  // commit, an assignment that has been sent could take effect after the error.
+  // `run_interruptibly` fails when the statement is canceled.
   SequenceState(TransactionService& service, Function<Update(Update)> run_interruptibly)
       : service_(service), run_interruptibly_(std::move(run_interruptibly)) {}
 
@@ -64,6 +63,8 @@ class SequenceState {
   };
 
   CurrentValues& GetMutableCurrentValues();
+  // Repeats `operation` until it has drawn or assigned, and returns the position before that.
+  Update RunOperation(SequenceOperation operation);
 
   TransactionService& service_;
   Function<Update(Update)> run_interruptibly_;
