@@ -63,11 +63,10 @@ Status CheckCallSyntax(const ast::FunctionCall& node, const FunctionDefinition& 
                    clause, name);
 }
 
-// Without WITHIN GROUP, these names are window functions.
+// Without arguments, these names are window functions.
 bool IsHypotheticalSetCall(const ast::FunctionCall& node) {
   static constexpr std::string_view kNames[] = {"rank", "dense_rank", "percent_rank", "cume_dist"};
-  return node.is_within_group && !node.arguments.empty() &&
-         std::ranges::count(kNames, node.name.name) > 0;
+  return !node.arguments.empty() && std::ranges::count(kNames, node.name.name) > 0;
 }
 
 // The planner's own functions, such as "(unwrap result)", trust their arguments. The text of a
@@ -143,6 +142,10 @@ Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
   const bool is_built_in =
       schema.empty() || schema == "pg_catalog" || schema == "information_schema";
   if (is_built_in && IsHypotheticalSetCall(node)) {
+    if (!node.is_within_group) {
+      return MakeError(sql_state::kWrongObjectType,
+                       "WITHIN GROUP is required for ordered-set aggregate {}", node.name.name);
+    }
     return MakeError(sql_state::kFeatureNotSupported,
                      "hypothetical-set aggregate {} is not supported", node.name.name);
   }

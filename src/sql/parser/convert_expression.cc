@@ -1,3 +1,5 @@
+#include <absl/strings/numbers.h>
+
 #include "sql/parser/parser.h"
 #include "sql/parser/tree_converter.h"
 
@@ -349,11 +351,21 @@ ast::TypeName TreeConverter::ConvertTypeName(const TypeName& node) {
   ast::TypeName type{.name = ConvertQualifiedName(node.names, node.location),
                      .is_array = node.arrayBounds != nullptr};
   for (const Node* modifier : GetElements(node.typmods)) {
-    if (modifier->type != T_A_Const || CastNode<A_Const>(modifier).val.node.type != T_Integer) {
-      Fail(sql_state::kSyntaxError, "type modifiers must be integer constants", node.location);
+    if (modifier->type == T_A_Const && !CastNode<A_Const>(modifier).isnull) {
+      modifier = &CastNode<A_Const>(modifier).val.node;
+    } else if (modifier->type == T_ColumnRef &&
+               list_length(CastNode<ColumnRef>(modifier).fields) == 1) {
+      modifier = GetElements(CastNode<ColumnRef>(modifier).fields)[0];
+    }
+    if (modifier->type != T_Integer && modifier->type != T_Float && modifier->type != T_String) {
+      Fail(sql_state::kSyntaxError, "type modifiers must be constants or identifiers",
+           node.location);
       break;
     }
-    type.modifiers.push_back(CastNode<A_Const>(modifier).val.ival.ival);
+    if (!absl::SimpleAtoi(ConvertScalar(modifier), &type.modifiers.emplace_back())) {
+      Fail(sql_state::kInvalidTextRepresentation, "type modifiers must be integers", node.location);
+      break;
+    }
   }
   return type;
 }

@@ -56,6 +56,10 @@ SELECT width_bucket(${positives}, 1, 10, 3), width_bucket(2.5::float8, 10, 0, 4)
 SELECT width_bucket(1, 2, 2, 3);
 SELECT random() BETWEEN 0 AND 1, gen_random_uuid()::text ~ '^[0-9a-f]{8}-[0-9a-f]{4}-4';
 SELECT 1::numeric(0);
+-- let scale_modifier: '1' ; 'x' ; x ; 1.5 ; NULL ; true ; 1 + 1 ; a.b
+SELECT 1.55::numeric(6, ${scale_modifier});
+SELECT rank(1);
+SELECT rank(1) OVER ();
 SELECT 1::numeric(1001);
 SELECT 1::int4(3);
 
