@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "sql/catalog/user_types.h"
 #include "sql/expression/evaluator.h"
 #include "sql/planner/key_conditions.h"
 
@@ -45,7 +46,7 @@ class PathBuilder {
     if (index != nullptr) {
       if (index->predicate) {
         const ExpressionPtr predicate =
-            FoldConstants(BindToColumns(index->predicate, source_.columns));
+            FoldConstants(BindToColumns(RemoveDomainIdentities(index->predicate), source_.columns));
         if (!ImpliesPredicate(conjuncts_, predicate)) return std::nullopt;
         row_count *= kPartialIndexSelectivity;
       }
@@ -108,7 +109,8 @@ class PathBuilder {
     scan.storage_id = index.storage_id;
     scan.fetches_rows = !index.is_clustered && !index.is_global;
     for (const IndexKey& key : index.keys) {
-      keys_.push_back(FoldConstants(BindToColumns(key.expression, source_.columns)));
+      keys_.push_back(
+          FoldConstants(BindToColumns(RemoveDomainIdentities(key.expression), source_.columns)));
       scan.key_orders.push_back(key.order);
     }
     for (const ExpressionPtr& key : keys_) {
