@@ -13,7 +13,7 @@ Found by the model-run tests of the area `remainders`. Line numbers are those of
 
 Fix: `CheckLatestPrivileges()` plans the statement again in the snapshot's catalog with the latest roles, owners and grants, if any differ.
 For roles other than the administrator, the first read of each table after a transaction's first request costs one round trip to the manager, and does
-not start early. Sequence functions still use the snapshot. `tests/cluster/test_security.py` covers two coordinators, views and locking reads.
+not start early. `tests/cluster/test_security.py` covers two coordinators, views and locking reads.
 
 
 Test: `tests/regressions/remainders_open_transaction_reads_after_revoke.py`.

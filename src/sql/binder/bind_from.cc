@@ -249,6 +249,7 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
                      kMaxViewExpansionCount);
   }
   const ViewDefinition* view = relation.view;
+  if (view != nullptr) view_ids_.push_back(view->id);
   if (view_charge_ != nullptr) {
     constexpr size_t kTreeSizePerTextByte = 32;
     const size_t tree_size = kTreeSizePerTextByte * GetQueryText(relation).size();

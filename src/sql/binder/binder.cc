@@ -54,8 +54,10 @@ Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind comman
     return MakeError(sql_state::kIndeterminateDatatype,
                      "could not determine data type of parameter ${}", index + 1);
   }
-  BindResult result{
-      .command = command, .returns_rows = returns_rows, .uses_time_zone = resolver_.UsesTimeZone()};
+  BindResult result{.command = command,
+                    .returns_rows = returns_rows,
+                    .uses_time_zone = resolver_.UsesTimeZone(),
+                    .view_ids = view_ids_};
   for (NamedExpression& column : query.columns) {
     const ColumnId id = column.expression->index;
     statement_.output_columns.push_back(id);

@@ -34,7 +34,8 @@ struct BindResult {
   bool returns_rows = false;  // A SELECT, even of no columns, or a statement with RETURNING.
   // One per statement.output_columns. For COPY FROM, the columns that the RowSource supplies.
   std::vector<ResultColumn> columns;
-  bool uses_time_zone = false;  // It depends on BindContext::time_zone.
+  bool uses_time_zone = false;     // It depends on BindContext::time_zone.
+  std::vector<ObjectId> view_ids;  // Of the views that it reads, other than system views.
 };
 
 struct BindContext {

@@ -347,6 +347,7 @@ class StatementBinder {
   bool allows_parameters_;
   MemoryCharge* view_charge_;
   bool keeps_domain_casts_ = false;
+  std::vector<ObjectId> view_ids_;
   BoundStatement statement_;
   ExpressionResolver resolver_;
   std::vector<ColumnInfo> columns_;

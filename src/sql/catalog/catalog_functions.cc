@@ -140,6 +140,34 @@ Result<Value> ConvertTextToObjectOrNull(const FunctionCall& call) {
   return value;
 }
 
+// The role needs one of `privileges`, unless that is 0, both in the snapshot and in the newest
+// catalog. Each reply of the manager brings that catalog, so the callers check again after one.
+Status CheckSequencePrivilege(CatalogHost& host, const SequenceDefinition& sequence,
+                              PrivilegeMask privileges) {
+  const AccessContext& access = host.GetAccessContext();
+  if (privileges == 0 || access.is_administrator) return {};
+  RETURN_IF_ERROR(CheckPrivilege(host.GetCatalog(), access, sequence, privileges, "sequence"));
+  ASSIGN_OR_RETURN(const auto catalog, host.FindNewerCatalog());
+  const auto* newest = catalog ? catalog->Find<SequenceDefinition>(sequence.id) : nullptr;
+  if (newest == nullptr) return {};
+  return CheckPrivilege(*catalog, access, *newest, privileges, "sequence");
+}
+
+// A REVOKE also outdates the operation that has given `result`, but a retry would not help.
+template <typename T>
+Result<T> RecheckPrivilege(CatalogHost& host, const SequenceDefinition& sequence,
+                           PrivilegeMask privileges, Result<T> result) {
+  RETURN_IF_ERROR(CheckSequencePrivilege(host, sequence, privileges));
+  return result;
+}
+
+Task<Result<SequencePosition>> ReadPermittedPosition(CatalogHost& host,
+                                                     const SequenceDefinition& sequence,
+                                                     PrivilegeMask privileges) {
+  co_return RecheckPrivilege(host, sequence, privileges,
+                             co_await host.GetSequenceState().ReadPosition(sequence));
+}
+
 // `writer_name` is the name of a function that changes the sequence, or empty.
 Result<const SequenceDefinition*> OpenSequence(const FunctionCall& call, PrivilegeMask privileges,
                                                std::string_view writer_name) {
@@ -152,10 +180,7 @@ Result<const SequenceDefinition*> OpenSequence(const FunctionCall& call, Privile
   if (relation.sequence == nullptr) {
     return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a sequence", relation.GetName());
   }
-  if (privileges != 0) {
-    RETURN_IF_ERROR(CheckPrivilege(host.GetCatalog(), host.GetAccessContext(), *relation.sequence,
-                                   privileges, "sequence"));
-  }
+  RETURN_IF_ERROR(CheckSequencePrivilege(host, *relation.sequence, privileges));
   if (!writer_name.empty() && host.IsReadOnly()) {
     return MakeError(sql_state::kReadOnlySqlTransaction,
                      "cannot execute {}() in a read-only transaction", writer_name);
@@ -168,14 +193,19 @@ Task<Result<Value>> GetNextValue(const FunctionCall& call) {
   auto& host = call.GetHost<CatalogHost>();
   CO_ASSIGN_OR_RETURN(const auto* sequence, OpenSequence(call, kPrivileges, "nextval"));
   CO_ASSIGN_OR_RETURN(const int64_t value,
-                      co_await host.GetSequenceState().GetNextValue(*sequence));
+                      RecheckPrivilege(host, *sequence, kPrivileges,
+                                       co_await host.GetSequenceState().GetNextValue(*sequence)));
   co_return Value::FromInteger(value);
 }
 
 Task<Result<Value>> SetSequenceValue(const FunctionCall& call) {
   CO_ASSIGN_OR_RETURN(const auto* sequence, OpenSequence(call, kUpdatePrivilege, "setval"));
-  CO_RETURN_IF_ERROR(co_await call.GetHost<CatalogHost>().PreventRetry());
-  CO_RETURN_IF_ERROR(co_await call.GetHost<CatalogHost>().GetSequenceState().SetValue(
+  auto& host = call.GetHost<CatalogHost>();
+  if (!host.GetAccessContext().is_administrator)
+    CO_RETURN_IF_ERROR(
+        (co_await ReadPermittedPosition(host, *sequence, kUpdatePrivilege)).GetStatus());
+  CO_RETURN_IF_ERROR(co_await host.PreventRetry());
+  CO_RETURN_IF_ERROR(co_await host.GetSequenceState().SetValue(
       *sequence, call[1].AsInteger(), call.arguments.size() == 2 || call[2].AsBool()));
   co_return call[1];
 }
@@ -183,9 +213,9 @@ Task<Result<Value>> SetSequenceValue(const FunctionCall& call) {
 Task<Result<Value>> ReadLastValue(const FunctionCall& call) {
   CO_ASSIGN_OR_RETURN(const auto* sequence,
                       OpenSequence(call, kUsagePrivilege | kSelectPrivilege, ""));
-  CO_ASSIGN_OR_RETURN(
-      const SequencePosition position,
-      co_await call.GetHost<CatalogHost>().GetSequenceState().ReadPosition(*sequence));
+  CO_ASSIGN_OR_RETURN(const SequencePosition position,
+                      co_await ReadPermittedPosition(call.GetHost<CatalogHost>(), *sequence,
+                                                     kUsagePrivilege | kSelectPrivilege));
   co_return position.is_called ? Value::FromInteger(position.last_value) : Value();
 }
 
@@ -193,7 +223,7 @@ Task<Result<Value>> ReadSequencePosition(const FunctionCall& call) {
   CO_ASSIGN_OR_RETURN(const auto* sequence, OpenSequence(call, kSelectPrivilege, ""));
   CO_ASSIGN_OR_RETURN(
       const SequencePosition position,
-      co_await call.GetHost<CatalogHost>().GetSequenceState().ReadPosition(*sequence));
+      co_await ReadPermittedPosition(call.GetHost<CatalogHost>(), *sequence, kSelectPrivilege));
   co_return Value::FromInteger(position.last_value);
 }
 
@@ -211,8 +241,7 @@ Result<Value> GetLastValue(const FunctionCall& call) {
   const ObjectId id = host.GetSequenceState().GetLastSequenceId();
   const auto* sequence = host.GetCatalog().Find<SequenceDefinition>(id);
   if (sequence != nullptr) {
-    RETURN_IF_ERROR(CheckPrivilege(host.GetCatalog(), host.GetAccessContext(), *sequence,
-                                   kUsagePrivilege | kSelectPrivilege, "sequence"));
+    RETURN_IF_ERROR(CheckSequencePrivilege(host, *sequence, kUsagePrivilege | kSelectPrivilege));
   }
   const auto value =
       sequence == nullptr ? std::nullopt : host.GetSequenceState().GetCurrentValue(id);
@@ -224,6 +253,10 @@ Result<Value> GetLastValue(const FunctionCall& call) {
 Result<Value> GetSerialSequence(const FunctionCall& call) {
   auto& host = call.GetHost<CatalogHost>();
   ASSIGN_OR_RETURN(const Relation relation, ResolveRelationText(host, call[0].AsString()));
+  if (relation.view != nullptr &&
+      std::ranges::count(relation.view->columns, call[1].AsString(), &NamedColumn::name) > 0) {
+    return Value();
+  }
   const auto position =
       relation.IsTable() ? relation.table->FindColumn(call[1].AsString()) : std::nullopt;
   if (!position) {

@@ -10,6 +10,8 @@ class CatalogHost {
  public:
   // The catalog of the running statement.
   virtual const Catalog& GetCatalog() = 0;
+  // The newest committed catalog that the coordinator has received, or null if that is no newer.
+  virtual Result<std::shared_ptr<const Catalog>> FindNewerCatalog() { return nullptr; }
   virtual const AccessContext& GetAccessContext() = 0;
   virtual SequenceState& GetSequenceState() = 0;
   virtual bool IsReadOnly() = 0;

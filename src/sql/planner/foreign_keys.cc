@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "common/scoped_value.h"
+#include "sql/catalog/access.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/expression/resolver.h"
 #include "sql/planner/deferrable_keys.h"
@@ -482,9 +483,21 @@ std::vector<Assignment> ForeignKeyPlanner::MakeAssignments(const Step& step,
 }
 
 PhysicalNode ForeignKeyPlanner::BuildAction(const Step& step) {
+  const bool is_deletion = !step.is_update && step.GetAction() == ReferentialAction::kCascade;
+  // As in PostgreSQL, an action runs as the child's owner.
+  const AccessContext owner{.role = step.child->owner,
+                            .is_administrator = catalog_.FindRole(step.child->owner) == nullptr};
+  if (const Status status = CheckPrivilege(
+          catalog_, owner, *step.child, is_deletion ? kDeletePrivilege : kUpdatePrivilege, "table");
+      !status.IsOk()) {
+    Subplan keys = builder_.Build(MakeQueueScan(step),
+                                  {.columns = {step.columns.begin(), step.columns.end()}});
+    builder_.AddNode(keys, physical::RaiseError{.error = status.GetError()});
+    return std::move(keys.node);
+  }
   const TableReference child = MakeTableReference(step.child);
   PlanNode rows = MakeKeyJoin(step, JoinKind::kInner, MakeQueueScan(step), child, step.key.columns);
-  if (!step.is_update && step.GetAction() == ReferentialAction::kCascade) {
+  if (is_deletion) {
     return builder_.BuildEffects(MakeNode(Delete{child}, std::move(rows)));
   }
   return builder_.BuildEffects(

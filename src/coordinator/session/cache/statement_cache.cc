@@ -164,7 +164,8 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
       .parameter_types = bound.statement.parameter_types,
       .result = bound.returns_rows || copy ? ResultDescription::Create(bound.columns) : nullptr,
       .command = bound.command,
-      .benefits_from_literals = BenefitsFromLiterals(bound.statement)});
+      .benefits_from_literals = BenefitsFromLiterals(bound.statement),
+      .view_ids = std::move(bound.view_ids)});
   ASSIGN_OR_RETURN(planned->plan, sql::PlanStatement(std::move(bound.statement), *inputs.catalog));
   planned->acquires_locks = sql::AcquiresLocks(*planned->plan);
   planned->locks_all_reads = sql::LocksAllReads(*planned->plan);

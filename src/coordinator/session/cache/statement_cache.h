@@ -82,6 +82,7 @@ struct PlannedStatement {
   sql::RequestPattern request_pattern = sql::RequestPattern::kOther;
   // It reads a table with a partial or an expression index, which only literals can match.
   bool benefits_from_literals = false;
+  std::vector<ObjectId> view_ids;
   std::unique_ptr<const PlanMemory> memory;  // Null below PlanMemory::kMinSize.
 };
 

@@ -93,7 +93,8 @@ sql::TimeZone GetLiteralTimeZone(const SessionState& session, const PreparedStat
 
 // Fails if a privilege that `prepared` needs has been revoked since the transaction's snapshot.
 Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatement& prepared) {
-  const TableAccessSet& accesses = sql::GetTableAccesses(*prepared.plan->plan);
+  TableAccessSet accesses = sql::GetTableAccesses(*prepared.plan->plan);
+  for (const ObjectId id : prepared.plan->view_ids) accesses.Add({id, TableAccess::kRead});
   // The validation of the commit suffices for a write that reads nothing.
   if (prepared.plan->result == nullptr && !accesses.HasRead()) co_return Status();
   if (session.block.NeedsLatestPrivileges(accesses)) {
@@ -106,9 +107,8 @@ Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatemen
         session.block.GetTransaction().TakeLatestSnapshot()));
   }
   session.block.RecordPrivilegeCheck(accesses);
-  const CatalogImage& image = *session.host.GetTransactionService().GetCachedCatalog();
-  if (image.version == session.GetCatalog().GetVersion()) co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto latest, session.host.GetCatalogCache().GetCatalog(image));
+  CO_ASSIGN_OR_RETURN(const auto latest, session.FindNewerCatalog());
+  if (latest == nullptr) co_return Status();
   const CatalogChange change = session.GetCatalog().ComputePrivilegeChange(*latest);
   if (change.definitions.empty()) co_return Status();
   sql::Catalog updated = session.GetCatalog();
@@ -116,7 +116,13 @@ Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatemen
   const auto catalog = std::make_shared<const sql::Catalog>(std::move(updated));
   const PlanningInputs inputs{catalog, session.GetAccessContext(), prepared.parameter_types,
                               GetLiteralTimeZone(session, prepared)};
-  co_return (co_await GetPlan(session, prepared.statement, inputs)).GetStatus();
+  const Status status = (co_await GetPlan(session, prepared.statement, inputs)).GetStatus();
+  if (!status.HasCode(sql_state::kInsufficientPrivilege)) co_return status;
+  // After a swap of two tables, a retry reads the one that the role may read.
+  const PlanningInputs latest_inputs{latest, inputs.access, inputs.declared_types,
+                                     inputs.time_zone};
+  if (!(co_await GetPlan(session, prepared.statement, latest_inputs)).IsOk()) co_return status;
+  co_return MakeConcurrentSchemaChangeError();
 }
 
 }  // namespace

@@ -52,6 +52,12 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
   client_deadline_.Set(kStartupTimeout);
 }
 
+Result<std::shared_ptr<const sql::Catalog>> SessionState::FindNewerCatalog() {
+  const CatalogImage& image = *host.GetTransactionService().GetCachedCatalog();
+  if (image.version == GetCatalog().GetVersion()) return nullptr;
+  return host.GetCatalogCache().GetCatalog(image);
+}
+
 const sql::AccessContext& SessionState::GetAccessContext() {
   if (access_source_ != variables.GetState().current) [[unlikely]] {
     access_source_ = variables.GetState().current;

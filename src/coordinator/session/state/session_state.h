@@ -38,6 +38,7 @@ class SessionState final : public sql::FunctionHost,
                ViewReader read_view, Function<void()> on_close);
 
   const sql::Catalog& GetCatalog() override { return *block.GetCatalog(); }
+  Result<std::shared_ptr<const sql::Catalog>> FindNewerCatalog() override;
   const sql::AccessContext& GetAccessContext() override;
   sql::SequenceState& GetSequenceState() override { return sequences_; }
   bool IsReadOnly() override { return block.GetModes().is_read_only; }
