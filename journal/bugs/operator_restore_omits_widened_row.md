@@ -10,6 +10,7 @@ Found by the model-run tests of the area `operator`. Line numbers are those of t
 - Cause: ADD COLUMN with a constant default reads no row, so it does not apply kMaxRowSize
 (src/datanode/request_access.h), which the COPY of a restore does.
 
-Fix: none yet.
+Fix: a restore uses `COPY` with `BACKUP`, which accepts rows of 60 MiB: 32 MiB and the 16 MiB of a definition fit, and so does the row into one log entry.
+A backup names a row beyond that. A scan in each `ADD COLUMN` was rejected: even a NULL column adds a byte, and existing rows would remain.
 
 Test: `tests/regressions/operator_restore_omits_widened_row.py`.

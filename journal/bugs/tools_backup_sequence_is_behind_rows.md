@@ -11,9 +11,8 @@ Found by the model-run tests of the area `tools`. Line numbers are those of the 
 moves a counter back without a change of the catalog.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: the backup searches the snapshot for values beyond each position, in the integer columns whose default is `nextval()`, and
-saves the last one. Doing so always would move a sequence that is deliberately behind a reserved ID, so the position stays if a
-second snapshot gives the same result. A `setval()` that hits both reads in the same way, other uses of a sequence, and `pg_dump`
-(as in PostgreSQL) are not covered. Cost: one query per sequence, which scans a column that has no index.
+Fix: the manager records the version of the last `setval()` that moved a sequence back, and the furthest position before it. A backup whose snapshot
+is older saves that position. A first fix searched the integer columns whose default is `nextval()`, and missed every other use of a sequence.
+`pg_dump` keeps the race, as in PostgreSQL.
 
 Test: `tests/regressions/tools_backup_sequence_is_behind_rows.py`.

@@ -41,7 +41,7 @@ std::string FormatManifest(const Manifest& manifest) {
         {"file", chunk.file_name}, {"table", chunk.copy_target}, {"row_count", chunk.row_count}});
   }
   return serialize(
-      json::object{{"format_version", kBackupFormatVersion},
+      json::object{{"format_version", manifest.format_version},
                    {"snapshot", manifest.snapshot},
                    {"start_time", manifest.start_time},
                    {"statements_before_data", json::value_from(manifest.statements_before_data)},
@@ -53,11 +53,14 @@ Result<Manifest> ParseManifest(const Path& path, std::string_view text) try {
   using json::value_to;
   using Statements = std::vector<std::string>;
   const json::value document = json::parse(text);
-  if (const json::value& version = document.at("format_version"); version != kBackupFormatVersion) {
-    return MakeError(sql_state::kFeatureNotSupported, "\"{}\" has format_version {}; expected {}",
-                     path.string(), serialize(version), kBackupFormatVersion);
+  const int version = value_to<int>(document.at("format_version"));
+  if (version < 1 || version > kBackupFormatVersion) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "\"{}\" has format_version {}; expected 1 to {}", path.string(), version,
+                     kBackupFormatVersion);
   }
   Manifest manifest = {
+      .format_version = version,
       .snapshot = value_to<std::string>(document.at("snapshot")),
       .start_time = value_to<std::string>(document.at("start_time")),
       .statements_before_data = value_to<Statements>(document.at("statements_before_data")),

@@ -14,7 +14,8 @@
 
 namespace snapshard::backup {
 
-inline constexpr int kBackupFormatVersion = 1;
+// Version 2 adds the values of generated columns. A backup without any has version 1.
+inline constexpr int kBackupFormatVersion = 2;
 
 // Whole rows of one table in COPY's text format, which a restore loads in one transaction.
 struct Chunk {
@@ -24,6 +25,7 @@ struct Chunk {
 };
 
 struct Manifest {
+  int format_version = 1;
   std::string snapshot;  // As pg_current_snapshot() shows it.
   std::string start_time;
   std::vector<std::string> statements_before_data;

@@ -2,10 +2,6 @@
 
 #include <absl/strings/numbers.h>
 
-#include <algorithm>
-#include <map>
-#include <ranges>
-
 #include "backup/archive.h"
 #include "backup/client.h"
 #include "backup/jobs.h"
@@ -18,6 +14,7 @@ namespace {
 constexpr size_t kChunkSize = size_t{8} << 20;
 constexpr Duration kTimeout = std::chrono::minutes(10);
 constexpr int kFullJobAttemptCount = 10;  // Each later attempt has half as many jobs.
+constexpr uint64_t kMaxReportedRowCount = 100;
 constexpr int kMaxSnapshotAttemptCount = 1000;
 constexpr const char* kBeginStatement = "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
@@ -27,7 +24,7 @@ struct Step {
   std::string sql;
   std::string shard_count;
   std::string error;
-  std::string setval_query;
+  std::string backup_target;
 };
 
 // One table's rows on one group.
@@ -35,6 +32,7 @@ struct Part {
   std::string copy_target;
   size_t table_index = 0;
   uint32_t shard = 0;
+  bool has_backup_option = false;  // A server of an earlier release lacks COPY's option BACKUP.
 };
 
 // Gives all clients the snapshot of the first.
@@ -79,55 +77,33 @@ Result<std::vector<Step>> OpenSnapshot(std::vector<Client>& clients, Manifest& m
   }
 }
 
-// Returns the results of the `setval_query` of the sequences that are behind rows, by step index.
-Result<std::map<size_t, std::string>> FindLaggingSequences(Client& client,
-                                                           const std::vector<Step>& steps) {
-  std::map<size_t, std::string> statements;
-  for (size_t index = 0; index < steps.size(); ++index) {
-    if (steps[index].setval_query.empty()) continue;
-    ASSIGN_OR_RETURN(const auto rows, client.ReadRows(steps[index].setval_query, 1));
-    if (!rows.empty()) statements[index] = rows[0][0];
-  }
-  return statements;
-}
-
-// A setval() after the snapshot can have moved a sequence behind the snapshot's rows. A sequence
-// that is behind the same value under a new snapshot is so in the source, and keeps its position.
-Status AdvanceLaggingSequences(std::vector<Client> clients, std::vector<Step>& steps) {
-  clients.resize(1);
-  Client& client = clients.front();
-  ASSIGN_OR_RETURN(const auto statements, FindLaggingSequences(client, steps));
-  if (statements.empty()) return {};
-  Manifest unused_manifest;
-  ASSIGN_OR_RETURN(const auto current_steps, OpenSnapshot(clients, unused_manifest));
-  ASSIGN_OR_RETURN(const auto current_statements, FindLaggingSequences(client, current_steps));
-  for (const auto& [index, statement] : statements) {
-    if (std::ranges::count(std::views::values(current_statements), statement) == 0)
-      steps[index].sql = statement;
-  }
-  return {};
-}
-
 std::vector<Part> ListParts(const std::vector<Step>& steps) {
   std::vector<Part> parts;
   size_t table_count = 0;
   for (const Step& step : steps) {
     uint32_t shard_count = 0;
     if (!absl::SimpleAtoi(step.shard_count, &shard_count)) continue;
+    const bool has_option = !step.backup_target.empty();
     for (uint32_t shard = 0; shard < shard_count; ++shard)
-      parts.push_back({step.sql, table_count, shard});
+      parts.push_back({has_option ? step.backup_target : step.sql, table_count, shard, has_option});
     ++table_count;
   }
   return parts;
 }
 
-Status ReportStepErrors(const std::vector<Step>& steps) {
+Status ReportErrors(const std::vector<Step>& steps, uint64_t rejected_row_count) {
   size_t error_count = 0;
   for (const Step& step : steps) {
     if (step.error.empty()) continue;
     fmt::print(stderr, "backup: a restore would fail at {}: {}\n", DescribeStatement(step.sql),
                step.error);
     ++error_count;
+  }
+  if (rejected_row_count > 0) {
+    return MakeError(sql_state::kInvalidObjectDefinition,
+                     "the backup is complete, but a restore will omit or change {} rows and {} "
+                     "statements; see above",
+                     rejected_row_count, error_count);
   }
   if (error_count == 0) return {};
   return MakeError(sql_state::kInvalidObjectDefinition,
@@ -136,27 +112,36 @@ Status ReportStepErrors(const std::vector<Step>& steps) {
 }
 
 Status CopyPart(Client& client, const Part& part, ArchiveWriter& writer,
-                std::atomic<uint64_t>& total_row_count) {
+                std::atomic<uint64_t>& total_row_count, std::atomic<uint64_t>& rejected_row_count) {
   std::string rows;
   uint64_t row_count = 0;
   size_t chunk_index = 0;
   Status write_status;
+  // The names interleave the shards, so that a restore in their order keeps every group busy.
+  const auto get_file_name = [&] {
+    return fmt::format("{:04}-{:06}-{:04}.tsv.zst", part.table_index, chunk_index, part.shard);
+  };
   const auto write_chunk = [&] {
-    // The names interleave the shards, so that a restore in their order keeps every group busy.
-    const std::string name =
-        fmt::format("{:04}-{:06}-{:04}.tsv.zst", part.table_index, chunk_index++, part.shard);
     if (write_status.IsOk())
-      write_status = writer.WriteChunk({name, part.copy_target, row_count}, rows);
+      write_status = writer.WriteChunk({get_file_name(), part.copy_target, row_count}, rows);
+    ++chunk_index;
     total_row_count += std::exchange(row_count, 0);
     rows.clear();
   };
   const auto add_row = [&](std::string_view row) {
+    if (rows.size() >= kChunkSize) write_chunk();
     rows.append(row);
     ++row_count;
-    if (rows.size() >= kChunkSize) write_chunk();
   };
-  const std::string sql = fmt::format("COPY {} TO STDOUT (SHARD {})", part.copy_target, part.shard);
-  RETURN_IF_ERROR(client.Query(sql, {.handle_copy_data = add_row}).GetStatus());
+  const auto report_last_row = [&](const Error& error) {
+    if (++rejected_row_count > kMaxReportedRowCount) return;
+    fmt::print(stderr, "backup: a restore would fail at a row of {}, in line {} of {}: {}\n",
+               part.copy_target, row_count, get_file_name(), error.message);
+  };
+  const std::string sql = fmt::format("COPY {} TO STDOUT (SHARD {}{})", part.copy_target,
+                                      part.shard, part.has_backup_option ? ", BACKUP" : "");
+  RETURN_IF_ERROR(client.Query(sql, {.handle_copy_data = add_row, .handle_notice = report_last_row})
+                      .GetStatus());
   if (row_count > 0) write_chunk();
   return write_status;
 }
@@ -171,18 +156,21 @@ Status BackUp(const Options& options) {
   ArchiveWriter writer(cluster::MakeAbsolute(options.directory));
   RETURN_IF_ERROR(writer.CreateDirectory());
   std::atomic<uint64_t> row_count = 0;
-  RETURN_IF_ERROR(RunJobs(
-      "backup", clients.size(), parts.size(), row_count, [&](size_t job_index, size_t part_index) {
-        return CopyPart(clients[job_index], parts[part_index], writer, row_count);
-      }));
-  RETURN_IF_ERROR(AdvanceLaggingSequences(std::move(clients), steps));
+  std::atomic<uint64_t> rejected_row_count = 0;
+  RETURN_IF_ERROR(RunJobs("backup", clients.size(), parts.size(), row_count,
+                          [&](size_t job_index, size_t part_index) {
+                            return CopyPart(clients[job_index], parts[part_index], writer,
+                                            row_count, rejected_row_count);
+                          }));
+  clients.clear();
   for (const Step& step : steps) {
     if (step.phase == "before") manifest.statements_before_data.push_back(step.sql);
     if (step.phase == "after") manifest.statements_after_data.push_back(step.sql);
+    if (step.backup_target.size() > step.sql.size()) manifest.format_version = kBackupFormatVersion;
   }
   RETURN_IF_ERROR(writer.Finish(manifest));
   fmt::print("Backed up {} rows as of {}\n", row_count.load(), manifest.start_time);
-  return ReportStepErrors(steps);
+  return ReportErrors(steps, rejected_row_count);
 }
 
 }  // namespace snapshard::backup

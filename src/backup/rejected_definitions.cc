@@ -8,9 +8,9 @@ namespace snapshard::backup {
 namespace {
 
 // Lists what can reject a row for the COPY target {0}: a statement that drops it, and one that
-// creates it again. A generated column has a description instead, and comes last. Dropping a
-// primary key rewrites the table, so it is listed only if it has the name {1}. So is the check of a
-// domain that the table uses only in a cast.
+// creates it again. A generated column without saved values has a description instead, and comes
+// last. Dropping a primary key rewrites the table, so it is listed only if it has the name {1}. So
+// is the check of a domain that the table uses only in a cast.
 constexpr std::string_view kDefinitionQuery = R"(
     WITH t AS (
       SELECT c.oid AS id, format('%I.%I', nspname, relname) AS name
@@ -34,11 +34,38 @@ constexpr std::string_view kDefinitionQuery = R"(
     WHERE NOT indisprimary AND indexrelid NOT IN (SELECT conindid FROM constraints)
     UNION ALL SELECT format('ALTER TABLE %s DROP COLUMN %I CASCADE', name, attname), '',
            format('generated column %s.%I and all that depends on it', name, attname)
-    FROM t JOIN pg_catalog.pg_attribute ON attrelid = id WHERE attgenerated = 's'
+    FROM t JOIN pg_catalog.pg_attribute ON attrelid = id
+    WHERE attnum > 0 AND NOT attisdropped AND strpos(
+      translate({0}, '()', ' ,'), translate(format(' %I,', attname), '()', ' ,')) = 0
     ORDER BY 3, 1)";
 
 std::string QuoteLiteral(const std::string& text) {
   return "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'";
+}
+
+// Returns a dumped CREATE TABLE with ordinary columns in place of the generated ones.
+std::string RemoveGenerationClauses(std::string_view statement) {
+  constexpr std::string_view kPrefix = " GENERATED ALWAYS AS (";
+  constexpr std::string_view kSuffix = ") STORED";
+  std::string result;
+  char quote = 0;
+  for (bool is_in_clause = false; !statement.empty();) {
+    const std::string_view delimiter = is_in_clause ? kSuffix : kPrefix;
+    if (quote == 0 && statement.starts_with(delimiter)) {
+      statement.remove_prefix(delimiter.size());
+      is_in_clause = !is_in_clause;
+      continue;
+    }
+    const char byte = statement.front();
+    statement.remove_prefix(1);
+    if (!is_in_clause) result.push_back(byte);
+    if (byte == quote) {
+      quote = 0;
+    } else if (quote == 0 && (byte == '\'' || byte == '"')) {
+      quote = byte;
+    }
+  }
+  return result;
 }
 
 }  // namespace
@@ -67,6 +94,13 @@ Status RejectedDefinitions::RunStatements(const std::vector<std::string>& statem
     const Status status = run_statement(statement);
     if (!IsRejection(status)) {
       RETURN_IF_ERROR(status);
+      continue;
+    }
+    if (statement.starts_with("CREATE TABLE ")) {
+      const Status plain = run_statement(RemoveGenerationClauses(statement));
+      if (!IsRejection(plain)) RETURN_IF_ERROR(plain);
+      RecordOmission((plain.IsOk() ? "the generation expressions of " : "") + statement,
+                     status.GetError());
       continue;
     }
     const bool adds_constraint =

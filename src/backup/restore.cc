@@ -31,7 +31,7 @@ Status CopyRows(Client& client, const Chunk& chunk, std::string_view rows) {
     rows.remove_prefix(data.size());
     return Status();
   };
-  const std::string sql = fmt::format("COPY {} FROM STDIN", chunk.copy_target);
+  const std::string sql = fmt::format("COPY {} FROM STDIN (BACKUP)", chunk.copy_target);
   return client.Query(sql, {.produce_copy_data = produce_data}).GetStatus();
 }
 
@@ -70,9 +70,10 @@ Status ProcessChunks(std::string_view activity, size_t job_count, const std::vec
                  });
 }
 
+// Also fails on a server of an earlier release, which lacks that column and COPY's option BACKUP.
 Status CheckClusterIsEmpty(Client& client) {
   ASSIGN_OR_RETURN(const uint64_t step_count,
-                   client.Query("SELECT step FROM pg_catalog.snapshard_backup_steps"));
+                   client.Query("SELECT backup_target FROM pg_catalog.snapshard_backup_steps"));
   if (step_count == 0) return {};
   return MakeError(sql_state::kObjectNotInPrerequisiteState,
                    "the cluster is not empty: it has schemas, relations, roles or grants");

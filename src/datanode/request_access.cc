@@ -26,10 +26,10 @@ bool MayWaitAtLevel(const LocalTransaction& transaction, ContentionEstimator::Le
   return level > 0 && (!holds_hotter_row || transaction.owner.age != transaction.GetId());
 }
 
-Status CheckRowSize(std::string_view key, std::string_view value) {
-  if (key.size() + value.size() <= kMaxRowSize) return {};
+Status CheckRowSize(std::string_view key, std::string_view value, size_t max_size) {
+  if (key.size() + value.size() <= max_size) return {};
   return MakeError(sql_state::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
-                   key.size() + value.size(), kMaxRowSize);
+                   key.size() + value.size(), max_size);
 }
 
 }  // namespace
@@ -208,7 +208,7 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
 
 Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
                                             LockWaitPolicy policy) {
-  CO_RETURN_IF_ERROR(CheckRowSize(key, ""));  // A lock without a row is logged too.
+  CO_RETURN_IF_ERROR(CheckRowSize(key, "", max_row_size_));  // A lock without a row is logged too.
   CO_RETURN_IF_ERROR(ReserveCapacity(key.size()));
   LocalTransaction& transaction = *request_.GetTransaction();
   if (transaction.spills != nullptr && transaction.spills->Contains(key)) {
@@ -349,7 +349,7 @@ Task<Status> RequestAccess::CheckLockMarkers(std::string_view key, LockMode mode
 }
 
 Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view value) {
-  CO_RETURN_IF_ERROR(CheckRowSize(key, value));
+  CO_RETURN_IF_ERROR(CheckRowSize(key, value, max_row_size_));
   CO_RETURN_IF_ERROR(ReserveCapacity(key.size() + value.size()));
   LocalTransaction& transaction = *request_.GetTransaction();
   if (transaction.spills != nullptr) {
@@ -398,7 +398,7 @@ bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) con
 Status RequestAccess::BufferWrite(RowWrite write) {
   const std::string_view key = write.key;
   const OptionalValue value = write.value;
-  RETURN_IF_ERROR(CheckRowSize(key, value.value_or("")));
+  RETURN_IF_ERROR(CheckRowSize(key, value.value_or(""), max_row_size_));
   RETURN_IF_ERROR(ReserveCapacity(key.size() + value.value_or("").size()));
   LocalTransaction& transaction = *request_.GetTransaction();
   const LockHolder* holder = context_.transactions.GetLocks().FindHolder(key, transaction.owner);

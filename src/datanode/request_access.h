@@ -6,6 +6,7 @@
 #include <type_traits>
 
 #include "datanode/request.h"
+#include "txn/row_size_limits.h"
 #include "txn/shard_access.h"
 
 namespace snapshard::datanode {
@@ -34,6 +35,7 @@ class RequestAccess final : public ShardAccess {
   Status DeleteUnlockedEntry(std::string_view key) override {
     return BufferWrite({.key = key, .key_writer_offset = RowWrite::kUnlockedEntryOffset});
   }
+  void RaiseRowSizeLimit() override { max_row_size_ = kMaxRestoredRowSize; }
 
   // The finished but undecided writers of index entries that Write() has deleted. An index build
   // locks no row, and commits are stored in the order of their decisions, so the request must await
@@ -111,6 +113,7 @@ class RequestAccess final : public ShardAccess {
   std::string marker_key_;
   std::set<std::pair<std::string, LockMode>> skipped_locks_;
   std::set<TransactionId> undecided_writer_ids_;
+  size_t max_row_size_ = kMaxRowSize;
   size_t buffer_index_ = 0;
   size_t acquisition_count_ = 0;  // Of the transaction, before the last LockNewest().
 };

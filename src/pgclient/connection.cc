@@ -113,11 +113,15 @@ Task<Result<uint64_t>> Connection::ReadResponse(ResponseHandler* handler) {
       case 'G':
         co_await SendCopyInput(handler);
         break;
+      case 'N':
+        if (handler != nullptr && handler->handle_notice)
+          handler->handle_notice(ParseErrorResponse(message->body));
+        break;
       case 'Z':
         is_in_transaction_ = message->body != "I";
         if (!first_error.IsOk()) co_return first_error;
         co_return row_count;
-      default:  // Acknowledgements, descriptions, notices and parameter changes.
+      default:  // Acknowledgements, descriptions and parameter changes.
         break;
     }
   }

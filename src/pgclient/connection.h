@@ -28,6 +28,7 @@ struct ResponseHandler {
   // Appends the next input of COPY FROM STDIN to an empty string; appends nothing at the end.
   // An error aborts the COPY.
   Function<Status(std::string&)> produce_copy_data;
+  Function<void(const Error&)> handle_notice;
 };
 
 // One session on a PostgreSQL server, opened by a Connector and used by one coroutine at a time.

@@ -85,6 +85,8 @@ class ShardAccess {
   // As Write() of a deletion, for an index entry whose writers all lock its row and detect their
   // conflicts there. So no trace of the deletion is kept for old snapshots that miss the entry.
   virtual Status DeleteUnlockedEntry(std::string_view key) { return Write(key, std::nullopt); }
+  // Lets the request's later writes have up to kMaxRestoredRowSize bytes each.
+  virtual void RaiseRowSizeLimit() {}
 
  protected:
   ~ShardAccess() = default;

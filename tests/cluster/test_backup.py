@@ -103,7 +103,7 @@ def test_a_damaged_backup_changes_nothing(backup_directory, start_cluster, tmp_p
         (lambda: truncate(copy / "manifest.json"), "does not match its checksum"),
         (lambda: truncate(last_chunk), "does not match its checksum"),
         (last_chunk.unlink, "No such file"),
-        (lambda: change_manifest(copy, format_version=2), "format_version 2; expected 1"),
+        (lambda: change_manifest(copy, format_version=3), "format_version 3; expected 1 to 2"),
         (lambda: change_manifest(copy, chunks=7), "is invalid"),
     ]:
         shutil.copytree(backup_directory, copy, dirs_exist_ok=True)
@@ -118,6 +118,8 @@ def test_rejected_definitions_cost_no_other_rows(start_cluster, tmp_path):
     tables = {
         "divided": "a int, b int GENERATED ALWAYS AS (1 / (a - 777)) STORED CHECK (b < 9)",
         "keyed": "a int UNIQUE, b int GENERATED ALWAYS AS (a % 777) STORED PRIMARY KEY",
+        "saved": "a int, b text GENERATED ALWAYS AS (') STORED' || (a + 999)::text) STORED UNIQUE",
+        "unsaved": "a int, b int NOT NULL GENERATED ALWAYS AS (a + 999) STORED",
         "missing": "a int, b varchar(888)",
         "intact": "a int CHECK (a > 0)",
     }
@@ -126,17 +128,25 @@ def test_rejected_definitions_cost_no_other_rows(start_cluster, tmp_path):
             f"CREATE TABLE {name} ({columns}); INSERT INTO {name} SELECT generate_series(1, 50)")
     run_tool("backup", source, tmp_path)
     statements = json.loads((tmp_path / "manifest.json").read_text())["statements_before_data"]
-    change_manifest(tmp_path, statements_before_data=[
-        statement.replace("777", "7").replace("888", "0") for statement in statements])
-    result = run_tool("restore", target, tmp_path, check=False)
+    # A backup of an earlier release has no values of generated columns.
+    for name in ("divided", "keyed", "unsaved"):
+        source.connect().execute(
+            f"DROP TABLE {name}; CREATE TABLE {name} AS SELECT generate_series(1, 50) a")
+    directory = tmp_path / "changed"
+    run_tool("backup", source, directory)
+    change_manifest(directory, statements_before_data=[
+        statement.replace("777", "7").replace("888", "0").replace("999", "unknown()")
+        for statement in statements])
+    result = run_tool("restore", target, directory, check=False)
     assert result.returncode == 1
     for text in ("generated column public.divided.b", "keyed_pkey", "50 rows of public.missing",
-                 "the 50 rows and 3 statements above were omitted"):
+                 "the 50 rows and 6 statements above were omitted"):
         assert text in result.stderr
-    for name in ("divided", "keyed", "intact"):
+    for name in ("divided", "keyed", "saved", "unsaved", "intact"):
         assert target.connect().execute(f"SELECT sum(a) FROM {name}").fetchone() == (1275,)
     assert set(target.connect().execute("SELECT conname FROM pg_constraint")) == {
-        ("keyed_a_key",), ("intact_a_check",)}
+        ("keyed_a_key",), ("saved_b_key",), ("intact_a_check",)}
+    assert target.connect().execute("SELECT min(b) FROM saved").fetchone() == (") STORED1000",)
 
 
 def test_existing_data_is_never_overwritten(cluster, backup_directory):
@@ -160,6 +170,8 @@ def test_concurrent_restores_load_each_row_once(start_cluster, tmp_path):
 def test_only_a_superuser_can_back_up(cluster, backup_directory, tmp_path):
     url = f"postgresql://Finance%20Team:finance@{cluster.get_node('coordinator-0')['address']}/db"
     assert "superuser" in run_snapshard("backup", "--url", url, tmp_path, check=False).stderr
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="COPY BACKUP"):
+        copy_rows(psycopg.connect(url), "customers", "(BACKUP)")
 
 
 def test_a_sequence_stays_behind_a_reserved_id(start_cluster, tmp_path):

@@ -127,15 +127,20 @@ def test_an_upgrade_keeps_definitions(name, tmp_path_factory, tmp_path, start_cl
         else:
             failed_indexes = {"by_position", "by_unique_position"}
             wait_until(lambda: list_invalid_indexes(connection) <= failed_indexes)
+            result = run_snapshard("backup", "--url", cluster.get_urls()[0],
+                                   directory / "early_backup", check=False)
+            assert result.returncode == 1 and "_position" in result.stderr
             assert connection.execute("DELETE FROM routes WHERE first_index IS NULL").rowcount == 1
         wait_until(lambda: not list_invalid_indexes(connection))
         check_definitions(connection, name)
         cluster.run("verify")
-        connection.execute("DROP TABLE IF EXISTS twins, cards")
         target = start_cluster(groups=1, coordinators=1)
         run_snapshard("backup", "--url", cluster.get_urls()[0], directory / "new_backup")
         run_snapshard("restore", "--url", target.get_urls()[0], directory / "new_backup")
         check_definitions(target.connect(), name)
+        for table in () if name == "45c4b11" else ("twins", "owners", "cards"):
+            query = f"TABLE {table}"
+            assert set(target.connect().execute(query)) == set(connection.execute(query))
 
 
 @pytest.mark.parametrize("name", ARCHIVE_NAMES[:2])

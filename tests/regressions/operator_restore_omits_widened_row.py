@@ -1,6 +1,5 @@
 """A backup exits with 0, but its restore omits a row that ADD COLUMN has taken beyond 32 MiB.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: plain use
 Promise: O17, O19
@@ -20,16 +19,21 @@ def reproduce(is_control):
         operator_support.run_statements(source.urls[0], [
             "CREATE TABLE t (id int PRIMARY KEY, document text)",
             "INSERT INTO t VALUES (1, repeat('x', 33554000)), (2, 'short')",
-            "ALTER TABLE t ADD note text" + ("" if is_control else " DEFAULT repeat('y', 1000)")])
+            "ALTER TABLE t ADD note text" + ("" if is_control else f" DEFAULT '{'y' * 8000000}'")])
         directory = source.directory.parent / "backup"
         operator_support.run_backup_tool("backup", source, directory).check_returncode()
         result = operator_support.run_backup_tool("restore", target, directory)
-        rows = operator_support.fetch_outcome(target.urls[0], "SELECT id FROM t ORDER BY id")
-        if rows == [(1,), (2,)]:
-            return []
-        assert rows == [(2,)] and result.returncode == 1
-        assert "omitted 1 rows of public.t (id, document, note), from line 1" in result.stderr
-        return [operator_support.get_last_line(result.stderr)]
+        if result.returncode != 0:
+            return [operator_support.get_last_line(result.stderr)]
+        expected_rows, rows = (
+            operator_support.fetch_outcome(
+                cluster.urls[0], "SELECT id, md5(document), md5(note) FROM t ORDER BY id")
+            for cluster in (source, target))
+        assert rows == expected_rows and len(rows) == 2
+        assert operator_support.fetch_outcome(
+            target.urls[0], "INSERT INTO t VALUES (3, repeat('x', 33555000))").startswith("54000")
+        assert operator_support.fetch_outcome(target.urls[0], "DELETE FROM t") == []
+        return []
 
 
 support.run_reproduction(reproduce)

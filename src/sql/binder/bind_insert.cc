@@ -315,11 +315,14 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
 }
 
 Result<std::vector<ColumnPosition>> StatementBinder::ResolveCopyColumns(
-    const TableDefinition& table, const ast::NameList& names) {
+    const TableDefinition& table, const ast::Copy& copy) const {
+  if (copy.is_backup && !IsSuperuser(catalog_, *access_))
+    return MakeError(sql_state::kInsufficientPrivilege, "must be a superuser to use COPY BACKUP");
+  const ast::NameList& names = copy.columns;
   std::vector<ColumnPosition> positions;
   for (const std::string& name : names) {
     ASSIGN_OR_RETURN(const ColumnPosition position, ResolveTargetColumn(table, {name}));
-    if (table.columns[position].is_generated) {
+    if (table.columns[position].is_generated && !copy.is_backup) {
       return MakeError(sql_state::kInvalidColumnReference, "column \"{}\" is a generated column",
                        name);
     }
@@ -336,8 +339,14 @@ Result<BindResult> StatementBinder::BindCopyFrom(const ast::Copy& copy) {
   Scope scope(nullptr);
   Insert insert;
   ASSIGN_OR_RETURN(insert.target, BindTarget(scope, {.table = copy.table}, kInsertPrivilege));
+  ASSIGN_OR_RETURN(const auto positions, ResolveCopyColumns(*insert.target.table, copy));
+  if (copy.is_backup) {
+    auto target = std::make_shared<TableDefinition>(*insert.target.table);
+    target->is_restore_target = true;
+    for (const ColumnPosition position : positions) target->columns[position].is_generated = false;
+    insert.target.table = std::move(target);
+  }
   const TableDefinition& table = *insert.target.table;
-  ASSIGN_OR_RETURN(const auto positions, ResolveCopyColumns(table, copy.columns));
   insert.values.resize(table.columns.size());
   SourceScan source;
   std::vector<ResultColumn> input_columns;

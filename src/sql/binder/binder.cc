@@ -86,7 +86,7 @@ Result<BindResult> StatementBinder::BindCopy(const ast::Copy& copy) {
                                         relation.GetName()),
                  .hint = "Try the COPY (SELECT ...) TO variant."};
   }
-  ASSIGN_OR_RETURN(const auto positions, ResolveCopyColumns(*relation.table, copy.columns));
+  ASSIGN_OR_RETURN(const auto positions, ResolveCopyColumns(*relation.table, copy));
   Scope scope(nullptr);
   BoundQuery scan;
   RETURN_IF_ERROR(ScanRelation(scope, relation, copy.table.name, scan));

@@ -337,9 +337,8 @@ class StatementBinder {
                                     const TableReference& target);
   Result<std::vector<ObjectId>> InferArbiters(Scope& scope, const ast::OnConflict& node,
                                               const TableReference& existing);
-  // `names` is empty for all columns that COPY transfers.
-  static Result<std::vector<ColumnPosition>> ResolveCopyColumns(const TableDefinition& table,
-                                                                const ast::NameList& names);
+  Result<std::vector<ColumnPosition>> ResolveCopyColumns(const TableDefinition& table,
+                                                         const ast::Copy& copy) const;
   Result<BindResult> BindCopyFrom(const ast::Copy& copy);
 
   const Catalog& catalog_;

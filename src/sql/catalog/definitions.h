@@ -225,6 +225,8 @@ struct TableDefinition : OwnedObject {
   std::vector<ForeignKeyDefinition> incoming_foreign_keys;
   // For each column whose domain has constraints: an expression that fails on a violation.
   std::vector<ExpressionPtr> domain_checks;
+  // Not encoded: this copy is the target of a COPY with BACKUP, which accepts larger rows.
+  bool is_restore_target = false;
 
   bool IsReplicated() const { return !distribution_column.has_value(); }
   // Skips dropped columns.

@@ -6,7 +6,6 @@
 #include "runtime/concurrent_tasks.h"
 #include "sql/binder/view_format.h"
 #include "sql/catalog/format.h"
-#include "sql/catalog/sequence_state.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/dump/table_dump.h"
 #include "sql/dump/type_dump.h"
@@ -22,21 +21,6 @@ std::string FormatPrivileges(PrivilegeMask privileges) {
     if ((privileges >> bit & 1) != 0) names.push_back(kPrivilegeNames[bit]);
   }
   return fmt::to_string(fmt::join(names, ", "));
-}
-
-bool StoresSequenceValue(const ColumnDefinition& column, ObjectId sequence_id) {
-  using enum TypeId;
-  const ExpressionPtr value = column.GetWrittenDefault();
-  return (column.type.Is(kInt2) || column.type.Is(kInt4) || column.type.Is(kInt8)) &&
-         ListNamedRelations(value) == std::vector{sequence_id} &&
-         value->kind == ExpressionKind::kCall && value->function.definition->name == "nextval";
-}
-
-// The tree is balanced, so that no number of `queries` exceeds the limit on nesting.
-std::string FormatUnion(std::span<const std::string> queries) {
-  if (queries.size() == 1) return queries.front();
-  return fmt::format("({}) UNION ALL ({})", FormatUnion(queries.first(queries.size() / 2)),
-                     FormatUnion(queries.subspan(queries.size() / 2)));
 }
 
 class SchemaDumper {
@@ -113,8 +97,6 @@ class SchemaDumper {
     }
     after_.push_back(fmt::format("SELECT setval({}, '{}', {})", QuoteLiteral(name),
                                  position.last_value, position.is_called));
-    setval_queries_[after_.back()] =
-        FormatSetvalQuery(sequence, position.last_value, position.is_called);
     // The owner of an owned sequence follows its table's.
     AddAttributes("SEQUENCE", name, sequence, /*sets_owner=*/table == nullptr);
   }
@@ -129,12 +111,9 @@ class SchemaDumper {
       std::vector<DumpedStatement> statements;
       for (std::string& text : texts) {
         DumpedStatement& statement = statements.emplace_back(DumpedStatement{std::move(text)});
-        if (const auto query = setval_queries_.find(statement.sql);
-            query != setval_queries_.end()) {
-          statement.setval_query = query->second;
-        } else if (const Status status = simulator.ApplyStatement(statement.sql); !status.IsOk()) {
+        if (statement.sql.starts_with("SELECT setval(")) continue;
+        if (const Status status = simulator.ApplyStatement(statement.sql); !status.IsOk())
           statement.error = status.GetError().message;
-        }
       }
       return statements;
     };
@@ -144,26 +123,6 @@ class SchemaDumper {
  private:
   std::string FormatName(const OwnedObject& object) const {
     return FormatQualifiedName(catalog_, object);
-  }
-
-  std::string FormatSetvalQuery(const SequenceDefinition& sequence, int64_t value,
-                                bool is_called) const {
-    const bool is_ascending = sequence.increment > 0;
-    std::vector<std::string> scans;
-    for (const auto* table : catalog_.ListDependents<TableDefinition>(sequence.id)) {
-      for (const ColumnDefinition& column : table->columns) {
-        if (!StoresSequenceValue(column, sequence.id)) continue;
-        scans.push_back(
-            fmt::format("SELECT {0} FROM {1} WHERE {0} {2}{3} {4} AND {0} BETWEEN {5} AND {6}",
-                        QuoteIdentifier(column.name), FormatName(*table), is_ascending ? ">" : "<",
-                        is_called ? "" : "=", value, sequence.minimum, sequence.maximum));
-      }
-    }
-    if (scans.empty() || sequence.is_cyclic) return "";
-    return fmt::format(
-        "SELECT format('SELECT setval(%L, %L, true)', {}::text, {}(v)) FROM ({}) s (v) HAVING "
-        "count(*) > 0",
-        QuoteLiteral(FormatName(sequence)), is_ascending ? "max" : "min", FormatUnion(scans));
   }
 
   // In a new cluster, every role may use the schema "public".
@@ -216,16 +175,19 @@ class SchemaDumper {
   std::vector<std::string> before_;
   std::vector<std::string> after_;
   std::set<ObjectId> dumped_view_ids_;
-  std::map<std::string, std::string> setval_queries_;  // By statement.
 };
 
 // Without a sequence ID in the operation, only the removal of the counter affects the read.
 Task<Status> ReadCounter(const Catalog& catalog, TransactionService& service,
-                         const SequenceDefinition& sequence, SequencePosition& position) {
+                         const SequenceDefinition& sequence, SnapshotVersion snapshot_version,
+                         SequencePosition& position) {
   const ObjectId counter_id = sequence.counter_id;
-  CO_ASSIGN_OR_RETURN(position, co_await ReadSequencePosition(
-                                    service, {.counter_id = counter_id,
-                                              .parameters = sequence.MakeOperation().parameters}));
+  const SequenceParameters parameters = sequence.MakeOperation().parameters;
+  CO_ASSIGN_OR_RETURN(position, co_await service.UpdateSequence(
+                                    {.counter_id = counter_id, .parameters = parameters}));
+  if (position.rewind && position.rewind->version > snapshot_version)
+    position = parameters.GetPeakPosition(position);
+  position = parameters.ClampPosition(position);
   if (!catalog.IsCommitted(counter_id) ||
       service.GetCachedCatalog()->GetDefinitionVersion(counter_id) != 0)
     co_return Status();
@@ -236,11 +198,13 @@ Task<Status> ReadCounter(const Catalog& catalog, TransactionService& service,
 }  // namespace
 
 Task<Result<SequenceCounters>> ReadSequenceCounters(const Catalog& catalog,
+                                                    SnapshotVersion snapshot_version,
                                                     TransactionService& service, EventLoop& loop) {
   const auto sequences = catalog.List<SequenceDefinition>();
   SequenceCounters counters;
   CO_RETURN_IF_ERROR(co_await RunConcurrently(loop, sequences.size(), [&](size_t index) {
-    return ReadCounter(catalog, service, *sequences[index], counters[sequences[index]->id]);
+    return ReadCounter(catalog, service, *sequences[index], snapshot_version,
+                       counters[sequences[index]->id]);
   }));
   co_return counters;
 }
@@ -257,16 +221,25 @@ SchemaDump DumpSchema(const Catalog& catalog, const SequenceCounters& counters,
   return std::move(dumper).Finish(administrator);
 }
 
+std::string DescribeUnverifiedIndex(const TableDefinition& table) {
+  const auto index = std::ranges::find_if(table.indexes, &IndexDefinition::NeedsRebuild);
+  if (index == table.indexes.end()) return "";
+  return fmt::format(R"(index "{}" may reject rows: it has not been rebuilt since the upgrade)",
+                     index->name);
+}
+
 std::string FormatQualifiedName(const Catalog& catalog, const OwnedObject& object) {
   return fmt::format("{}.{}",
                      QuoteIdentifier(catalog.Find<SchemaDefinition>(object.schema_id)->name),
                      QuoteIdentifier(object.name));
 }
 
-std::string FormatCopyTarget(const Catalog& catalog, const TableDefinition& table) {
+std::string FormatCopyTarget(const Catalog& catalog, const TableDefinition& table,
+                             bool includes_generated) {
   std::vector<std::string> names;
   for (const ColumnDefinition& column : table.columns) {
-    if (!column.is_dropped && !column.is_generated) names.push_back(QuoteIdentifier(column.name));
+    if (!column.is_dropped && (includes_generated || !column.is_generated))
+      names.push_back(QuoteIdentifier(column.name));
   }
   return FormatQualifiedName(catalog, table) + FormatColumnList(names);
 }

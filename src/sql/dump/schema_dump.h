@@ -16,9 +16,6 @@ namespace snapshard::sql {
 struct DumpedStatement {
   std::string sql;
   std::string error;  // Why a restore would fail at it, or empty.
-  // For the setval() of a sequence that is a column's default: a query that returns another
-  // setval() if the column has a value which the sequence has yet to reach, and otherwise no row.
-  std::string setval_query;
 };
 
 struct SchemaDump {
@@ -30,9 +27,11 @@ struct SchemaDump {
 
 using SequenceCounters = std::map<ObjectId, SequencePosition>;  // By sequence ID.
 
-// Sequences are not transactional: these are the current values. Fails with 40001 if DDL has
-// removed a counter of `catalog` by now.
+// Sequences are not transactional: these are the current positions, or further ones from which a
+// setval() has moved back since `snapshot_version`. Fails with 40001 if DDL has removed a counter
+// of `catalog` by now.
 Task<Result<SequenceCounters>> ReadSequenceCounters(const Catalog& catalog,
+                                                    SnapshotVersion snapshot_version,
                                                     TransactionService& service, EventLoop& loop);
 
 // Leaves out indexes and constraints whose build has not finished. `administrator` is the name of
@@ -40,9 +39,14 @@ Task<Result<SequenceCounters>> ReadSequenceCounters(const Catalog& catalog,
 SchemaDump DumpSchema(const Catalog& catalog, const SequenceCounters& counters,
                       const std::string& administrator);
 
+// Returns why the rows of `table` are not known to fit its indexes, or an empty string.
+std::string DescribeUnverifiedIndex(const TableDefinition& table);
+
 // The quoted name with its schema.
 std::string FormatQualifiedName(const Catalog& catalog, const OwnedObject& object);
-// The table and the list of its stored columns, as COPY takes them.
-std::string FormatCopyTarget(const Catalog& catalog, const TableDefinition& table);
+// The table and the list of its columns, as COPY takes them. Generated columns need its option
+// BACKUP.
+std::string FormatCopyTarget(const Catalog& catalog, const TableDefinition& table,
+                             bool includes_generated);
 
 }  // namespace snapshard::sql

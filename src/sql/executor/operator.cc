@@ -66,10 +66,18 @@ class ReaderOperator final : public Operator {
   uint64_t remaining_row_count_;
 };
 
+bool WritesRestoreTarget(const PhysicalNode& node) {
+  if (const auto* row = std::get_if<physical::WriteRow>(&node.operation))
+    return row->table.GetDefinition().is_restore_target;
+  const auto* entry = std::get_if<physical::WriteEntry>(&node.operation);
+  return entry != nullptr && entry->table.GetDefinition().is_restore_target;
+}
+
 }  // namespace
 
 OperatorPtr CreateOperator(const PhysicalNode& node, ExecutionState& state, OperatorPtr input,
                            OperatorPtr right_input) {
+  if (state.shard != nullptr && WritesRestoreTarget(node)) state.shard->RaiseRowSizeLimit();
   OperatorSetup setup{node, state, std::move(input), std::move(right_input)};
   OperatorPtr result = std::visit(
       [&](const auto& operation) { return MakeOperator(operation, setup); }, node.operation);

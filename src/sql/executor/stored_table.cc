@@ -67,6 +67,7 @@ StoredTable::StoredTable(TableDefinition definition) {
 
 void StoredTable::DecodeFrom(Decoder& decoder) {
   auto definition = decoder.Read<TableDefinition>();
+  decoder.Read(definition.is_restore_target);
   if (!IsWellFormed(definition)) decoder.Fail();
   if (!decoder.HasFailed()) *this = StoredTable(std::move(definition));
 }

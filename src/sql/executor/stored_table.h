@@ -89,7 +89,10 @@ class StoredTable {
                            const EvaluationContext& context) const;
   const IndexDefinition* GetClusteredIndex() const { return state_->clustered_index; }
 
-  void EncodeTo(Encoder& encoder) const { encoder.Write(state_->definition); }
+  void EncodeTo(Encoder& encoder) const {
+    encoder.Write(state_->definition);
+    encoder.Write(state_->definition.is_restore_target);
+  }
   void DecodeFrom(Decoder& decoder);
 
  private:

@@ -122,6 +122,7 @@ struct Copy {
   QueryPointer query;  // Instead of `table`, in COPY (query) TO.
   ExpressionPointer where;
   std::vector<Option> options;
+  bool is_backup = false;  // `options` has BACKUP.
 };
 
 struct Explain {

@@ -207,6 +207,11 @@ ast::Copy TreeConverter::ConvertCopy(const CopyStmt& node) {
                  .options = ConvertOptions(node.options)};
   if (node.relation != nullptr) copy.table = ConvertRelationName(*node.relation);
   if (node.query != nullptr) copy.query = ConvertQuery(node.query);
+  for (const ast::Option& option : copy.options) {
+    if (option.name != "backup") continue;
+    RefuseIf(option.value || copy.query != nullptr, "COPY BACKUP with a value or a query");
+    copy.is_backup = true;
+  }
   return copy;
 }
 

@@ -86,8 +86,10 @@ Status ApplyColumnOption(const Option& option, bool is_from, CopyFormat& format)
 
 Status ApplyOption(const Option& option, bool is_from, CopyFormat& format) {
   const std::string& name = option.name;
-  // FREEZE only affects PostgreSQL's vacuum, and RunCopy() handles ENCODING.
-  if (name == "format" || name == "encoding" || name == "freeze" || name == "shard") return {};
+  // FREEZE only affects PostgreSQL's vacuum, and RunCopy() handles ENCODING, SHARD and BACKUP.
+  if (name == "format" || name == "encoding" || name == "freeze" || name == "shard" ||
+      name == "backup")
+    return {};
   if (name == "header") return ApplyHeaderOption(option, is_from, format);
   if (name == "delimiter" || name == "null") {
     if (format.kind == Kind::kBinary) {

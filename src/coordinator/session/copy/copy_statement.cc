@@ -5,6 +5,7 @@
 
 #include "coordinator/session/copy/copy_options.h"
 #include "coordinator/session/copy/encoding_converter.h"
+#include "coordinator/session/copy/restorable_row.h"
 #include "coordinator/session/query/query_execution.h"
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/query/wide_rows.h"
@@ -214,12 +215,13 @@ Task<Result<uint64_t>> RunCopyFrom(SessionState& session, PreparedStatement& pre
   co_return execution->GetAffectedRowCount();
 }
 
-// Encodes rows as CopyData messages.
+// Encodes rows as CopyData messages. A warning follows each row that `checker` rejects.
 class CopyOutput {
  public:
   CopyOutput(const CopyFormat& format, std::span<const sql::Type> types,
-             sql::SessionSettings settings)
+             sql::SessionSettings settings, std::shared_ptr<const RestorableRowChecker> checker)
       : writer_(format),
+        checker_(std::move(checker)),
         value_format_(GetValueFormat(format)),
         types_(types),
         settings_(settings),
@@ -236,11 +238,17 @@ class CopyOutput {
       AppendFormattedValue(types_[index], row[index], value_format_, settings_, texts_[index]);
       fields_[index] = texts_[index];
     }
+    const size_t start_size = output.size();
     writer_.WriteRow(fields_, output);
+    if (checker_ == nullptr) return;
+    const Status status = checker_->CheckRow(row, fields_, output.size() - start_size);
+    if (!status.IsOk())
+      pgwire::WriteDiagnostic(output, pgwire::Severity::kWarning, status.GetError());
   }
 
  private:
   pgwire::CopyWriter writer_;
+  std::shared_ptr<const RestorableRowChecker> checker_;  // May be null.
   pgwire::Format value_format_;
   std::span<const sql::Type> types_;
   sql::SessionSettings settings_;
@@ -256,10 +264,16 @@ Task<Status> PaceExport(SessionState& session, Duration work_duration) {
 }
 
 Task<Result<uint64_t>> RunCopyTo(SessionState& session, PreparedStatement& prepared,
-                                 const CopyFormat& format, std::optional<GroupId> only_group) {
+                                 const CopyFormat& format, std::optional<GroupId> only_group,
+                                 bool is_backup) {
+  std::shared_ptr<const RestorableRowChecker> checker;
+  if (const auto& fields = prepared.plan->result->fields; is_backup && !fields.empty()) {
+    checker = std::make_shared<RestorableRowChecker>(
+        session.GetCatalog().GetTable(fields[0].table_oid), format, session.GetSettings());
+  }
   CO_ASSIGN_OR_RETURN(const auto execution,
                       co_await StartExecution(session, prepared, {.only_group = only_group}));
-  CopyOutput encoder(format, prepared.plan->result->types, session.GetSettings());
+  CopyOutput encoder(format, prepared.plan->result->types, session.GetSettings(), checker);
   std::string& output = session.connection.GetOutput();
   pgwire::WriteCopyResponse(output, pgwire::backend::kCopyOutResponse, GetValueFormat(format),
                             format.columns.size());
@@ -271,9 +285,9 @@ Task<Result<uint64_t>> RunCopyTo(SessionState& session, PreparedStatement& prepa
     CO_RETURN_IF_ERROR(co_await execution->ReadBatch(batch));
     for (size_t index = 0; index < batch.GetRowCount();) {
       if (IsWideRow(batch.GetRow(index))) [[unlikely]] {
-        auto write = [format, result = prepared.plan->result, settings = session.GetSettings()](
-                         sql::RowView row, std::string& row_output) {
-          CopyOutput(format, result->types, settings).WriteRow(row, row_output);
+        auto write = [format, checker, result = prepared.plan->result,
+                      settings = session.GetSettings()](sql::RowView row, std::string& row_output) {
+          CopyOutput(format, result->types, settings, checker).WriteRow(row, row_output);
           return Status();
         };
         CO_RETURN_IF_ERROR(co_await WriteWideRow(session, batch.GetRow(index++), std::move(write)));
@@ -315,7 +329,7 @@ Task<Result<uint64_t>> RunCopy(SessionState& session, std::shared_ptr<ParsedStat
   CO_ASSIGN_OR_RETURN(const auto converter, CreateConverter(copy, format));
   if (copy.is_from)
     co_return co_await RunCopyFrom(session, prepared, format, copy.table.name, converter.get());
-  co_return co_await RunCopyTo(session, prepared, format, only_group);
+  co_return co_await RunCopyTo(session, prepared, format, only_group, copy.is_backup);
 }
 
 }  // namespace snapshard

@@ -152,7 +152,8 @@ Task<Result<Rows>> ReadBackupSteps(SessionState& session) {
   }
   CO_ASSIGN_OR_RETURN(const sql::SequenceCounters counters,
                       co_await session.interrupter.RunInterruptibly(ReadSequenceCounters(
-                          catalog, session.host.GetTransactionService(), session.host.GetLoop())));
+                          catalog, session.block.GetTransaction().GetSnapshot().GetVersion(),
+                          session.host.GetTransactionService(), session.host.GetLoop())));
   // It can be preempted, so it must not be in a task that an interrupt destroys.
   const sql::SchemaDump dump =
       DumpSchema(catalog, counters, std::string(session.GetAdministratorName()));
@@ -161,17 +162,20 @@ Task<Result<Rows>> ReadBackupSteps(SessionState& session) {
     return text.empty() ? Value() : Value::FromString(text);
   };
   const auto add_row = [&](std::string_view phase, const sql::DumpedStatement& statement,
-                           Value shard_count) {
+                           Value shard_count, const std::string& backup_target = "") {
     rows.push_back({Value::FromInteger(static_cast<int64_t>(rows.size() + 1)),
                     Value::FromString(phase), Value::FromString(statement.sql),
-                    std::move(shard_count), make_text(statement.error),
-                    make_text(statement.setval_query)});
+                    std::move(shard_count), make_text(statement.error), make_text(backup_target)});
   };
   for (const auto& statement : dump.statements_before_data) add_row("before", statement, {});
   for (const sql::TableDefinition* table : catalog.List<sql::TableDefinition>()) {
     const GroupId count =
         table->IsReplicated() ? 1 : session.block.GetTransaction().GetGroupCount();
-    add_row("data", {FormatCopyTarget(catalog, *table)}, Value::FromInteger(count));
+    add_row("data",
+            {FormatCopyTarget(catalog, *table, /*includes_generated=*/false),
+             DescribeUnverifiedIndex(*table)},
+            Value::FromInteger(count),
+            FormatCopyTarget(catalog, *table, /*includes_generated=*/true));
   }
   for (const auto& statement : dump.statements_after_data) add_row("after", statement, {});
   co_return rows;
@@ -219,7 +223,7 @@ std::vector<SystemView> DefineOperatorViews() {
         {"sql", TypeId::kText},
         {"shard_count", TypeId::kInt4},
         {"error", TypeId::kText},
-        {"setval_query", TypeId::kText}},
+        {"backup_target", TypeId::kText}},
        ReadBackupSteps},
   };
 }
