@@ -100,6 +100,9 @@ Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
     });
     // ApplyGrouping() recognizes the output of a constant key by its address.
     if (output != outputs.end()) key = output->expression;
+    const auto repeated = std::ranges::find_if(
+        items, [&](const GroupingItem& item) { return MatchesKey(scope, item.key, key); });
+    if (output == outputs.end() && repeated != items.end()) key = repeated->key;
     items.push_back({key, key, static_cast<size_t>(output - outputs.begin())});
   }
   SeparateEqualKeys(items, outputs, !select.grouping_sets.empty());

@@ -36,8 +36,7 @@ struct DeferredStep {
   uint32_t queue_buffer = 0;  // Enqueue nodes append to it.
   uint32_t input_buffer = 0;  // The queue's rows move here, where `node` reads them.
   bool is_ordered = false;
-  // The `queue_buffer` of each step whose earlier events must fire before an event of this step. If
-  // that includes its own, each run has one event.
+  // The `queue_buffer` of each step whose earlier events must fire before an event of this step.
   std::set<uint32_t> conflicting_queues;
   // Set if there are any. Yields the events of `input_buffer` that can have an effect, by order
   // key.

@@ -69,9 +69,8 @@ Result<std::optional<StepEvents>> TakeNextRun(RowEvents& events, size_t memory_b
     if (conflicts.empty() && candidate.next_row_index == 0)
       return std::optional(std::exchange(candidate, {}));
 
-    const bool is_single_event = HasConflict(candidate, candidate) && !candidate.is_indivisible;
     std::optional<StepEvents> run;
-    while (!run || !is_single_event) {
+    while (true) {
       ASSIGN_OR_RETURN(const bool can_fire, CanFireNextEvent(candidate, conflicts));
       if (!can_fire) break;
       ASSIGN_OR_RETURN(const RowView row, candidate.rows.GetRow(candidate.next_row_index++));

@@ -72,12 +72,15 @@ void ForeignKeyPlanner::FindConflicts() {
       if (other.result.is_ordered && CanAffectStep(action, other)) add_conflict(action, other);
     }
   }
-  // The order of two actions is the order of the events that they queue.
+  // The order of two actions is the order of the events that they queue. The events that one
+  // action queues follow their own order keys.
   while (!pending_pairs.empty()) {
     const auto [left, right] = pending_pairs.back();
     pending_pairs.pop_back();
     for (Step* left_source : left->sources) {
-      for (Step* right_source : right->sources) add_conflict(*left_source, *right_source);
+      for (Step* right_source : right->sources) {
+        if (left_source != right_source) add_conflict(*left_source, *right_source);
+      }
     }
   }
   // The check of SET DEFAULT waits for its action, which need not wait for the check.

@@ -25,6 +25,14 @@ void InlineColumns(const ComputedColumns& columns, ExpressionPtr& expression) {
   });
 }
 
+// Whether each call of `expression` that reads a column is skipped if all of `columns` are NULL.
+bool IsStrictThroughout(const ExpressionPtr& expression, const ColumnSet& columns) {
+  return RejectsNulls(*MakeIsNotNull(expression), columns) &&
+         std::ranges::all_of(expression->arguments, [&](const ExpressionPtr& argument) {
+           return !argument->Has(Expression::kUsesColumns) || IsStrictThroughout(argument, columns);
+         });
+}
+
 class EvaluationDelayer {
  public:
   explicit EvaluationDelayer(BoundStatement& statement) : analysis_(statement) {}
@@ -106,7 +114,7 @@ class EvaluationDelayer {
       // Above the join, the column must be NULL in the rows without a match.
       const ColumnSet nullable_columns = GetDefinedColumns(child);
       keep_columns([&](const ComputedColumn& column) {
-        return !RejectsNulls(*MakeIsNotNull(column.expression), nullable_columns);
+        return !IsStrictThroughout(column.expression, nullable_columns);
       });
     }
     VisitExpressions(node, inline_columns);

@@ -52,7 +52,7 @@ bool CascadesUpdate(const PlanNode& node) {
 enum class Demand : uint8_t {
   kCertain,
   kPerRow,   // Only if a node has an input row.
-  kUnknown,  // In a branch of an expression, or after a modification has written a row.
+  kUnknown,  // In a branch of an expression.
 };
 
 // Traverses a statement in the order in which PostgreSQL, with nested loops in the written join
@@ -90,15 +90,24 @@ class ReadOrderVisitor {
 
   void CountTableUses(const PlanNode& node) {
     unvisited_lock_count_ += std::holds_alternative<LockRows>(node.operation);
-    has_cascading_update_ |= CascadesUpdate(node);
+    // Another modification must not divide the events of a cascading update.
+    keeps_static_order_ |= CascadesUpdate(node);
+    // RETURNING, and a select list above locks, follow a whole batch of writes or locks.
+    std::vector<std::pair<const Subquery*, Demand>> late_subqueries;
+    const auto collect = [&](const ExpressionPtr& expression) {
+      CollectSubqueries(*expression, Demand::kCertain, late_subqueries);
+    };
+    if (const auto* locks = std::get_if<LockRows>(&node.operation))
+      std::ranges::for_each(locks->select_list, collect);
+    if (std::ranges::any_of(node.children, ModifiesTable)) VisitExpressions(node, collect);
+    keeps_static_order_ |= !late_subqueries.empty();
     for (const ObjectId id : ListLockedTables(node)) ++locking_node_counts_[id];
   }
 
   // Whether the position of the modification `plan` in the order can matter, and is known only at
   // run time.
   bool NeedsRunTimeOrder(const PlanNode& plan) const {
-    // Another modification must not divide the events of a cascading update.
-    if (demand_ == Demand::kCertain || has_cascading_update_) return false;
+    if (demand_ == Demand::kCertain || keeps_static_order_) return false;
     bool shares_table = false;
     VisitNodes(plan, [&](const PlanNode& node) {
       for (const ObjectId id : ListLockedTables(node))
@@ -121,7 +130,6 @@ class ReadOrderVisitor {
   }
 
   static Demand GetExpressionDemand(const PlanNode& node) {
-    if (std::ranges::any_of(node.children, ModifiesTable)) return Demand::kUnknown;
     const bool has_input_row = std::ranges::all_of(node.children, [](const PlanNode& child) {
       return std::holds_alternative<Values>(child.operation);
     });
@@ -261,7 +269,7 @@ class ReadOrderVisitor {
   std::vector<PendingLock> pending_locks_;
   std::map<ObjectId, size_t> locking_node_counts_;
   size_t unvisited_lock_count_ = 0;
-  bool has_cascading_update_ = false;
+  bool keeps_static_order_ = false;
   Demand demand_ = Demand::kCertain;
   // After one modification that runs on demand, the later ones cannot precede the statement either.
   bool runs_on_demand_ = false;

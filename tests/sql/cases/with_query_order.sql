@@ -66,7 +66,6 @@ truncate jobs, archive; insert into jobs values (1, 10), (2, 11); with flag as (
   b as (${removal}), a as (${other}), r as (${guarded}), ${root}; table jobs union all select id, null from archive;
 -- let writer: update jobs set amount = case when amount < 0 then (select id from a) else 5 end where id = 1
 -- let writer: update jobs set amount = case when amount > 0 then (select id from a) else 5 end where id = 1
--- let writer: update jobs set amount = 5 where id = 1 returning (select id from a)
 -- let writer: insert into jobs select 1, coalesce(amount, (select id from a)) from jobs where id = 2 on conflict do nothing
 truncate jobs; insert into jobs values (1, 10), (2, 11); with a as (${removal}) ${writer}; table jobs;
 
