@@ -20,7 +20,7 @@ class ProvisionalAccess final : public ShardAccess {
   Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode, LockWaitPolicy policy) override;
   Task<Result<LockedRow>> ProbeRow(std::string_view key) override;
   Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) override;
-  void UndoUpdateLock(std::string_view key) override { access_.UndoUpdateLock(key); }
+  void UndoLock(std::string_view key, LockMode mode) override { access_.UndoLock(key, mode); }
   Task<Result<bool>> Insert(std::string_view key, std::string_view value) override;
   Status Write(std::string_view key, std::optional<std::string_view> value) override {
     return access_.Write(key, value);

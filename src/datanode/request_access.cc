@@ -275,12 +275,12 @@ Task<Result<bool>> RequestAccess::ProbeLock(std::string_view key, LockMode mode)
   co_return true;
 }
 
-void RequestAccess::UndoUpdateLock(std::string_view key) {
+void RequestAccess::UndoLock(std::string_view key, LockMode mode) {
   if (!request_.GetMessage().acquires_locks) return;
   LocalTransaction& transaction = *request_.GetTransaction();
   LockTable& locks = context_.transactions.GetLocks();
   const LockHolder* holder = locks.FindHolder(key, transaction.owner);
-  if (holder == nullptr || holder->mode != LockMode::kUpdate) return;
+  if (holder == nullptr || holder->mode != mode) return;
   const LocalTransaction::CommandStart& start = transaction.command_starts.back();
   const WriteBuffer::Write* write = transaction.writes.Find(key);
   if (write == nullptr || write->command_id < start.command_id)

@@ -71,9 +71,9 @@ class ShardAccess {
   virtual Task<Result<LockedRow>> ProbeRow(std::string_view key) = 0;
   // Whether Lock() under kSkip would lock `key`. It keeps no lock.
   virtual Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) = 0;
-  // Undoes the current command's Lock() of `key` in kUpdate mode, if there is one and the command
-  // has not written the row.
-  virtual void UndoUpdateLock(std::string_view key) = 0;
+  // Undoes the current command's Lock() of `key` in `mode`, if that is its strongest lock and the
+  // command has not written the row.
+  virtual void UndoLock(std::string_view key, LockMode mode) = 0;
   // Locks `key` in kUpdate mode and writes `value`, unless the key has a row in the newest
   // committed state, visible or not, or among the transaction's writes: then it returns false,
   // and may not have locked `key`.

@@ -276,7 +276,7 @@ enum class LockAction : uint8_t {
   kLock,
   kTryLock,  // Yields only the rows that it skips, and adds no column.
   // These keep no lock.
-  kUnlock,     // Calls ShardAccess::UndoUpdateLock(), and yields no row.
+  kUnlock,     // Calls ShardAccess::UndoLock(), and yields no row.
   kProbeRow,   // Reads the row with ShardAccess::ProbeRow().
   kProbeLock,  // Yields only the rows whose lock is unavailable, and adds no column.
 };

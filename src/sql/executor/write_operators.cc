@@ -164,7 +164,7 @@ class LockKeyOperator final : public PerRowOperator<physical::LockKey> {
       co_return !is_available;
     }
     if (operation_.action == physical::LockAction::kUnlock) {
-      shard.UndoUpdateLock(key);
+      shard.UndoLock(key, operation_.mode);
       co_return false;
     }
     Task<Result<LockedRow>> access = operation_.action == physical::LockAction::kProbeRow
@@ -264,14 +264,11 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     bool has_new_row = operation_.kind != WriteKind::kDelete;
 
     if (has_old_row) {
-      LockMode mode = has_new_row ? LockMode::kNoKeyUpdate : LockMode::kUpdate;
-      if (has_new_row && AssignsUniqueColumn()) {
-        // A later upgrade would wait for the referencing transactions while it blocks their
-        // updates.
-        CO_ASSIGN_OR_RETURN(mode, co_await PredictLockMode(row, old_key));
-      }
-      CO_ASSIGN_OR_RETURN(const LockedRow locked,
-                          co_await shard.Lock(old_key, mode, LockWaitPolicy::kWait));
+      const LockMode mode = has_new_row ? LockMode::kNoKeyUpdate : LockMode::kUpdate;
+      Task<Result<LockedRow>> lock = has_new_row && AssignsUniqueColumn()
+                                         ? LockInFinalMode(row, old_key)
+                                         : shard.Lock(old_key, mode, LockWaitPolicy::kWait);
+      CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await lock);
       if (!locked.value || locked.is_written_by_current_command) co_return false;
       if (has_new_row || has_entries) CO_RETURN_IF_ERROR(table.DecodeRow(*locked.value, row_));
       if (has_entries) old_row_ = row_;
@@ -326,13 +323,27 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
         });
   }
 
-  Task<Result<LockMode>> PredictLockMode(RowView input, std::string_view old_key) {
-    CO_ASSIGN_OR_RETURN(const auto value, co_await state_.shard->Read(old_key));
-    if (!value) co_return LockMode::kNoKeyUpdate;
-    CO_RETURN_IF_ERROR(operation_.table.DecodeRow(*value, row_));
+  // An upgrade would wait for the referencing transactions while it blocks their updates.
+  Task<Result<LockedRow>> LockInFinalMode(RowView input, std::string_view key) {
+    ShardAccess& shard = *state_.shard;
+    CO_ASSIGN_OR_RETURN(const auto value, co_await shard.Read(key));
+    CO_ASSIGN_OR_RETURN(const LockMode mode, ComputeLockMode(input, value));
+    CO_ASSIGN_OR_RETURN(const LockedRow locked,
+                        co_await shard.Lock(key, mode, LockWaitPolicy::kWait));
+    if (mode == LockMode::kUpdate || locked.is_written_by_current_command) co_return locked;
+    CO_ASSIGN_OR_RETURN(const LockMode final_mode, ComputeLockMode(input, locked.value));
+    if (final_mode == mode) co_return locked;
+    // The row has changed since the read, so the transaction has not held its lock before.
+    shard.UndoLock(key, mode);
+    co_return co_await shard.Lock(key, final_mode, LockWaitPolicy::kWait);
+  }
+
+  Result<LockMode> ComputeLockMode(RowView input, std::optional<std::string_view> value) {
+    if (!value) return LockMode::kNoKeyUpdate;
+    RETURN_IF_ERROR(operation_.table.DecodeRow(*value, row_));
     old_row_ = row_;
     AssignColumns(operation_.values, input, row_);
-    co_return ChangesReferenceableKey() ? LockMode::kUpdate : LockMode::kNoKeyUpdate;
+    return ChangesReferenceableKey() ? LockMode::kUpdate : LockMode::kNoKeyUpdate;
   }
 
   // Requires: `row_` is the old row.
