@@ -56,6 +56,10 @@ bool ChangesReferences(ReferentialAction action) {
   return action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict;
 }
 
+bool HasAction(const ForeignKeyDefinition& key) {
+  return ChangesReferences(key.on_delete) || ChangesReferences(key.on_update);
+}
+
 bool RemovesAllReferences(ReferentialAction action) {
   return action == ReferentialAction::kCascade || action == ReferentialAction::kSetNull;
 }
@@ -68,14 +72,14 @@ Error MakeUnfinishedBuildError(const std::string& name) {
 }
 
 void ForeignKeyPlanner::AddEnqueueNodes(Subplan& plan, const RowChange& change) {
-  for (const ForeignKeyDefinition& key : change.table->foreign_keys) {
-    if (change.new_row && AffectsColumns(change, key.columns)) AddOutgoingKey(plan, change, key);
-  }
   for (const ForeignKeyDefinition& key : change.table->incoming_foreign_keys) {
     const bool is_assigned =
         std::ranges::find_first_of(key.referenced_columns, change.assigned_positions) !=
         key.referenced_columns.end();
     if (change.old_row && (!change.new_row || is_assigned)) AddIncomingKey(plan, change, key);
+  }
+  for (const ForeignKeyDefinition& key : change.table->foreign_keys) {
+    if (change.new_row && AffectsColumns(change, key.columns)) AddOutgoingKey(plan, change, key);
   }
   for (const IndexDefinition& index : change.table->indexes) {
     if (!index.is_deferrable || !change.new_row) continue;
@@ -103,11 +107,22 @@ ForeignKeyPlanner::StepKind ForeignKeyPlanner::GetNewKeyStepKind(const ForeignKe
   return IsUniqueKey(key) ? StepKind::kUniqueKeyLock : StepKind::kReferenceCheck;
 }
 
+bool ForeignKeyPlanner::CanRunActions(const TableDefinition& child) const {
+  const auto& common_tables = builder_.GetAnalysis().GetStatement().common_tables;
+  return std::ranges::count(steps_, StepKind::kAction, &Step::kind) > 0 ||
+         (std::ranges::any_of(child.foreign_keys, HasAction) &&
+          std::ranges::any_of(common_tables, ModifiesTable, &CommonTable::plan));
+}
+
 void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
                                        const ForeignKeyDefinition& key) {
   Step step{.key = key, .child = change.table, .parent = GetTable(key.referenced_table_id, change)};
   std::vector<ColumnId> values = SelectColumns(*change.new_row, key.columns);
-  const ExpressionPtr is_changed = MakeChangeCondition(builder_, change, key.columns);
+  const bool is_cascaded = current_action_ != nullptr && current_action_->key.id == key.id &&
+                           current_action_->GetAction() == ReferentialAction::kCascade;
+  // A cascade can round the new key to the old one, which then has no referenced row.
+  const ExpressionPtr is_changed =
+      is_cascaded ? MakeBoolConstant(true) : MakeChangeCondition(builder_, change, key.columns);
   const std::vector<ExpressionPtr> not_null_tests = MakeNullTests(values, false);
   if (key.is_match_full && values.size() > 1) {
     step.kind = StepKind::kNullCheck;
@@ -121,14 +136,13 @@ void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
   const Conjuncts conditions = {is_changed, MakeAnd(not_null_tests)};
   Enqueue(plan, step, values, conditions);
 
-  const bool is_cascaded = current_action_ != nullptr && current_action_->key.id == key.id &&
-                           current_action_->GetAction() == ReferentialAction::kCascade;
-  if (IsUniqueKey(key) || !change.old_row || is_cascaded ||
-      std::ranges::count(steps_, StepKind::kAction, &Step::kind) == 0)
-    return;
+  if (IsUniqueKey(key) || is_cascaded || !CanRunActions(*step.child)) return;
   std::ranges::copy(SelectColumns(*change.new_row, ListReferencingPositions(*change.table)),
                     std::back_inserter(values));
-  values.push_back(change.GetOrderKey());
+  // An insertion fires no action, so the order of its rows does not matter.
+  values.push_back(change.old_row ? change.GetOrderKey()
+                                  : builder_.ComputeColumns(
+                                        plan, std::array{MakeConstant({}, TypeId::kBytea)})[0]);
   step.kind = StepKind::kIntermediateCheck;
   Enqueue(plan, std::move(step), values, conditions);
 }

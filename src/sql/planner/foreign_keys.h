@@ -67,6 +67,9 @@ class ForeignKeyPlanner {
   };
 
   static StepKind GetNewKeyStepKind(const ForeignKeyDefinition& key);
+  // Whether the plan has an action, or a modification that is planned later can add one for
+  // `child`.
+  bool CanRunActions(const TableDefinition& child) const;
   void AddOutgoingKey(Subplan& plan, const RowChange& change, const ForeignKeyDefinition& key);
   void AddIncomingKey(Subplan& plan, const RowChange& change, const ForeignKeyDefinition& key);
   void Enqueue(Subplan& plan, Step step, const std::vector<ColumnId>& values, Conjuncts conditions);

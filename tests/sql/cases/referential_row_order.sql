@@ -93,3 +93,13 @@ insert into firms values (1, 2), (2, 20) on conflict (id) do update set code = e
 insert into firms values (7, 2), (2, 20) on conflict (id) do update set code = excluded.code;
 insert into firms values (2, 20), (1, 2), (7, 1) on conflict (id) do update set code = excluded.code;
 table firms;
+
+-- A new reference is checked before the actions of later modifications.
+create table owners (id int primary key);
+-- let action: cascade ; set null ; set default
+-- let removal: delete from owners where id = 1 returning 1 ; update owners set id = 3 where id = 1 returning 1
+-- let addition: insert into pets values (2, 1), (3, 1) returning 1 ; update pets set owner = 1 returning 1
+-- let root: select 1 ; table a ; table b
+drop table if exists pets; truncate owners; insert into owners values (1), (2); create table pets (id int primary key,
+  owner int references owners on delete ${action} on update ${action}); insert into pets values (1, 2); with a as (${removal}),
+  b as (${addition}) ${root}; table pets;
