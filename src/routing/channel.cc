@@ -128,17 +128,16 @@ void Channel::HandleOpened(const Circuit& circuit) {
   if (!probe) return;
   if (probe->tick_count >= kStalledTickLimit) network_.RecordLateAnswer(peer_);
   if (!IsProgressing()) return SelectRoute(*std::move(probe));
+  const bool is_relayed = !probe->route.relays.empty();
   if (!IsPreferredToCurrentRoute(probe->route.kind)) {
     const bool is_faster = stalled_tick_count_ >= kSlowTickLimit && probe->tick_count == 0 &&
                            window_.GetAcknowledgedSize() == acknowledged_size_at_tick_;
     if (is_faster) SelectRoute(*std::move(probe));
-  } else if (probe->route.kind == RouteKind::kDirect) {
-    SelectRoute(*std::move(probe));
-  } else if (!probe->is_confirmation) {
+  } else if (is_relayed && !probe->is_confirmation) {
     // A throttled relay answers at once if a probe happens to arrive while it runs.
     if (!unconfirmed_route_ || probe->route.kind < unconfirmed_route_->kind)
       unconfirmed_route_ = std::move(probe->route);
-  } else if (probe->tick_count < kSlowTickLimit + route_probe_tick_count_) {
+  } else if (!is_relayed || probe->tick_count < kSlowTickLimit + route_probe_tick_count_) {
     SelectRoute(*std::move(probe));
   }
 }
@@ -161,16 +160,19 @@ void Channel::HandleReset(Circuit& circuit) {
   if (&circuit != circuit_.get()) return HandleProbeFailure(*TakeProbe(circuit));
   circuit_.reset();
   if (search_timer_) search_timer_->Start(kProbeTimeout);
-  StartProbe(route_.kind == RouteKind::kDirect ? route_ : network_.GetRoutes(peer_).front());
+  StartProbe(network_.GetRoutes(peer_).front());
   ProbeRelayedRoutes();
+  if (route_.kind == RouteKind::kDirect) StartLimitedProbe(route_);
 }
 
 void Channel::HandleProbeFailure(const Probe& probe) {
   if (circuit_) return;
   const RouteKind kind = probe.route.kind;
   if (kind < RouteKind::kDirect) {
-    // A late reset can be the timeout of a trunk. A refusal is repeated at once.
-    return probe.tick_count >= kSlowTickLimit ? StartProbe(probe.route) : ProbeRouteAfter(kind);
+    // A trunk can also time out or be replaced. Only a refusal is immediate twice in a row.
+    const bool is_immediate = probe.tick_count < kSlowTickLimit;
+    if (is_immediate && probe.is_confirmation) return ProbeRouteAfter(kind);
+    return StartProbe(probe.route, /*is_confirmation=*/is_immediate);
   }
   if (kind == RouteKind::kDirect) {
     // The peer has most likely crashed, which the link's owner must learn at once. But a router or

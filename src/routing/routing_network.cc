@@ -10,7 +10,8 @@ constexpr Duration kForwardingAttemptInterval = std::chrono::milliseconds(500);
 constexpr Duration kProbeConnectionInterval = std::chrono::milliseconds(500);
 constexpr int kProbeBurstCount = 12;
 constexpr int kMaxPendingTrunksPerHost = 2;
-constexpr Duration kCongestionDuration = std::chrono::seconds(3);
+constexpr Duration kMinCongestionDuration = std::chrono::seconds(3);
+constexpr Duration kMaxCongestionDuration = std::chrono::seconds(8);
 constexpr Duration kCongestedProbeInterval = std::chrono::seconds(5);
 constexpr Duration kSharedForwarderInterval = std::chrono::seconds(2);
 
@@ -88,17 +89,19 @@ void RoutingNetwork::RecordForwardingFailure(NodeId peer) {
 
 void RoutingNetwork::RecordLateAnswer(NodeId peer) {
   const TimePoint now = environment_.loop.GetTime();
-  TimePoint& end_time =
-      congestion_end_times_[environment_.get_topology()->GetFirstNodeOfHost(peer)];
-  if (now >= end_time) next_congested_probe_time_ = now + kCongestedProbeInterval;
-  end_time = now + kCongestionDuration;
+  Congestion& congestion = congestions_[environment_.get_topology()->GetFirstNodeOfHost(peer)];
+  if (now >= congestion.end_time) next_congested_probe_time_ = now + kCongestedProbeInterval;
+  if (now >= congestion.end_time + kMinCongestionDuration) congestion.start_time = now;
+  // Heavy congestion also makes late answers rare.
+  congestion.end_time = now + std::clamp(2 * (now - congestion.start_time), kMinCongestionDuration,
+                                         kMaxCongestionDuration);
   has_late_answer_ = true;
 }
 
 bool RoutingNetwork::AdmitProbeUnderCongestion(const Destination& destination) {
   const TimePoint now = environment_.loop.GetTime();
   const NodeId host = environment_.get_topology()->GetFirstNodeOfHost(destination.node);
-  if (trunks_.HasTrunk(destination) || now >= congestion_end_times_[host]) return true;
+  if (trunks_.HasTrunk(destination) || now >= congestions_[host].end_time) return true;
   if (now < next_congested_probe_time_) return false;
   next_congested_probe_time_ = now + kCongestedProbeInterval;
   return true;

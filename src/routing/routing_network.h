@@ -28,6 +28,11 @@ class RoutingNetwork final : public Network, private CircuitHandler {
  private:
   friend class Channel;
 
+  struct Congestion {
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+
   void Register(uint64_t channel_id, Channel& channel);
   void Tick();
   std::vector<Route> GetRoutes(NodeId peer) const;
@@ -58,8 +63,8 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   bool is_ticking_ = false;
   std::map<NodeId, NodeId> forwarders_;  // By peer, as of the last tick.
   std::map<NodeId, TimePoint> next_forwarding_times_;
-  TimePoint probe_refill_time_;                       // When a whole burst is available again.
-  std::map<NodeId, TimePoint> congestion_end_times_;  // By the first node of a host.
+  TimePoint probe_refill_time_;               // When a whole burst is available again.
+  std::map<NodeId, Congestion> congestions_;  // By the first node of a host.
   TimePoint next_congested_probe_time_;
   bool has_late_answer_ = false;  // Since the last tick.
   uint64_t shared_forwarder_seed_ = 0;

@@ -79,6 +79,7 @@ class Trunk final : private LinkHandler {
   void Accept(std::unique_ptr<Link> link);
 
   std::unique_ptr<Circuit> OpenCircuit(Destination destination);
+  bool IsRemote() const { return is_remote_; }
   bool HasCircuits() const { return !circuits_.empty(); }
   bool HasReceivedMessage() const { return has_received_message_; }
   void ResetCircuits();

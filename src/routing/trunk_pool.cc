@@ -54,14 +54,16 @@ int TrunkPool::CountPendingTrunks(const Destination& destination) const {
   const auto topology = environment_.get_topology();
   const NodeId host = topology->GetFirstNodeOfHost(GetKey(destination).first);
   return std::ranges::count_if(entries_, [&](const Entry& entry) {
-    return entry.IsPending() && topology->GetFirstNodeOfHost(entry.key.first) == host;
+    return entry.is_outgoing && !entry.trunk.HasReceivedMessage() &&
+           topology->GetFirstNodeOfHost(entry.key.first) == host;
   });
 }
 
 void TrunkPool::CloseAbandonedTrunks() {
   for (auto position = entries_.begin(); position != entries_.end();) {
     Entry& entry = *position++;
-    if (entry.IsPending() && !entry.trunk.HasCircuits()) HandleClose(entry.trunk);
+    if (entry.is_outgoing && entry.trunk.IsRemote() && !entry.trunk.HasCircuits())
+      HandleClose(entry.trunk);
   }
 }
 

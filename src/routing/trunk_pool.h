@@ -34,7 +34,8 @@ class TrunkPool final : private TrunkHandler {
   }
   // Counts the unanswered trunks to the host of the first hop of `destination`.
   int CountPendingTrunks(const Destination& destination) const;
-  // Closes the unanswered trunks that have no circuits. Must not be called from a trunk's callback.
+  // Closes the trunks to other hosts that have no circuits. Must not be called from a trunk's
+  // callback.
   void CloseAbandonedTrunks();
 
  private:
@@ -42,7 +43,6 @@ class TrunkPool final : private TrunkHandler {
 
   struct Entry {
     Entry(TrunkPool& pool, Key key, bool is_outgoing);
-    bool IsPending() const { return is_outgoing && !trunk.HasReceivedMessage(); }
 
     Key key;
     bool is_outgoing;
