@@ -17,11 +17,14 @@ Packet counts showed a congestion collapse that sustained itself: 130 connection
 out made both ends of all its channels probe directly, outside the limit. Probes continued after their channel had recovered. And each lost packet started
 another search.
 
-Now a late answer marks the path to its host as congested for 3 s, in which searches open almost no connections. Recovery cancels the probes and
-their unanswered connections. A reset is checked through the relays before the direct route, and a search has two unanswered connections per host, besides the
-shared forwarders. After an outage of 0.7 s, the host has 15 connections and commits at the full rate at once. After one of 3 s, that takes about 5 s.
+Now a late answer marks the path to its host as congested for 3 to 8 s, in which searches open almost no connections. Recovery cancels the probes and
+closes idle connections. A reset is checked through the relays before the direct route, and a search has two unanswered connections per host, besides the
+shared forwarders. After an outage of 0.7 s, the host has 15 connections and commits at the full rate at once. After one of 3 s, commits resume within 1 s.
 
-Cost: if a path fails within 3 s of being congested, its links can time out before a forwarder is found.
+Cost: if a path fails while it counts as congested, only one forwarder is tried, so its links can time out. Allowing none, and no direct route for
+replication, caused an election under `pause:data_host_relays`; `RoutingTest.LinkSurvivesBothRelaysJustAfterALateAnswer` covers that.
+
+Limit: with 340 packets/s and an outage of 6 s, one run needed 11 s to resume.
 
 The script has a second outage, of 3 s, because the first does not start the collapse in every run.
 

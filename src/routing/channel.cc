@@ -126,8 +126,10 @@ void Channel::HandleOpened(const Circuit& circuit) {
   if (!search_timer_) return refusal_timer_.reset();  // The connector will select a route.
   std::optional<Probe> probe = TakeProbe(circuit);
   if (!probe) return;
-  if (probe->tick_count >= kStalledTickLimit) network_.RecordLateAnswer(peer_);
-  if (!IsProgressing()) return SelectRoute(*std::move(probe));
+  if (!IsProgressing()) {
+    if (probe->tick_count >= kStalledTickLimit) network_.RecordLateAnswer(peer_);
+    return SelectRoute(*std::move(probe));
+  }
   const bool is_relayed = !probe->route.relays.empty();
   if (!IsPreferredToCurrentRoute(probe->route.kind)) {
     const bool is_faster = stalled_tick_count_ >= kSlowTickLimit && probe->tick_count == 0 &&
@@ -222,7 +224,8 @@ void Channel::StartProbe(Route route, bool is_confirmation) {
 }
 
 void Channel::StartLimitedProbe(Route route) {
-  if (route.kind < RouteKind::kDirect ||
+  // A member has only two channels without forwarding, and the direct route is their last.
+  if (route.kind < RouteKind::kDirect || !allows_forwarding_ ||
       network_.AdmitProbe({route.relays, peer_}, /*is_urgent=*/!IsProgressing())) {
     StartProbe(std::move(route));
   }

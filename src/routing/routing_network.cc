@@ -90,7 +90,6 @@ void RoutingNetwork::RecordForwardingFailure(NodeId peer) {
 void RoutingNetwork::RecordLateAnswer(NodeId peer) {
   const TimePoint now = environment_.loop.GetTime();
   Congestion& congestion = congestions_[environment_.get_topology()->GetFirstNodeOfHost(peer)];
-  if (now >= congestion.end_time) next_congested_probe_time_ = now + kCongestedProbeInterval;
   if (now >= congestion.end_time + kMinCongestionDuration) congestion.start_time = now;
   // Heavy congestion also makes late answers rare.
   congestion.end_time = now + std::clamp(2 * (now - congestion.start_time), kMinCongestionDuration,

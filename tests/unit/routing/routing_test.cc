@@ -136,6 +136,22 @@ TEST(RoutingTest, LinkSurvivesItsRelaysAndReturnsToThem) {
   }
 }
 
+TEST(RoutingTest, LinkSurvivesBothRelaysJustAfterALateAnswer) {
+  for (const Service service : {Service::kData, Service::kReplication}) {
+    for (const size_t late_index : {1, 10}) {
+      TestNetwork network;
+      ASSERT_TRUE(network.Connect(service));
+      network.GetNode(late_index).Pause();
+      network.GetConnector().Send();
+      network.simulation.RunFor(late_index == 1 ? 2100ms : 900ms);
+      network.GetNode(late_index).Resume();
+      network.simulation.RunFor(500ms);
+      for (const size_t index : {1, 4}) network.GetNode(index).Pause();
+      EXPECT_TRUE(network.Exchange(700ms)) << "late node " << late_index;
+    }
+  }
+}
+
 TEST(RoutingTest, CrashOfAnEndClosesTheLinkAtOnce) {
   for (const std::vector<size_t>& nodes : {std::vector<size_t>{9}, {10}, {0, 3, 9}, {1, 4, 10}}) {
     SCOPED_TRACE(testing::PrintToString(nodes));
