@@ -250,12 +250,8 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
   }
   const ViewDefinition* view = relation.view;
   if (view != nullptr) view_ids_.push_back(view->id);
-  if (view_charge_ != nullptr) {
-    constexpr size_t kTreeSizePerTextByte = 32;
-    const size_t tree_size = kTreeSizePerTextByte * GetQueryText(relation).size();
-    view_charge_->AddSize(static_cast<int64_t>(tree_size));
-    AddWork(tree_size);
-  }
+  constexpr int64_t kTreeSizePerTextByte = 32;
+  binding_scope_.ChargeEstimatedSize(kTreeSizePerTextByte * std::ssize(GetQueryText(relation)));
   ASSIGN_OR_RETURN(const auto statements, ParseStatements(GetQueryText(relation)));
   const auto* query = statements.size() == 1 ? statements[0]->GetIf<ast::Query>() : nullptr;
   if (query == nullptr) {

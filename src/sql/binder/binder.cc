@@ -33,7 +33,6 @@ StatementBinder::StatementBinder(const BindContext& context)
     : catalog_(context.catalog),
       access_(&context.access),
       allows_parameters_(context.allows_parameters),
-      view_charge_(context.view_charge),
       resolver_(&statement_.parameter_types, context.settings, context.time_zone) {
   statement_.parameter_types.assign(context.parameter_types.begin(), context.parameter_types.end());
 }

@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "common/query_memory.h"
 #include "sql/catalog/access.h"
 #include "sql/parser/ast.h"
 #include "sql/plan/plan.h"
@@ -48,8 +47,6 @@ struct BindContext {
   // Fixes the value of literals that depend on the session; see ExpressionResolver.
   const SessionSettings* settings = nullptr;
   std::optional<TimeZone> time_zone;  // Without `settings`, fixes only timestamptz literals.
-  // If it is set, each expansion of a view adds its estimated size, and calls AddWork().
-  MemoryCharge* view_charge = nullptr;
 };
 
 // The results refer to neither the AST nor the context. They are valid while the catalog and

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/hash_map.h"
+#include "common/planning_work.h"
 #include "sql/binder/definition_binder.h"
 #include "sql/binder/scope.h"
 #include "sql/expression/resolver.h"
@@ -344,7 +345,7 @@ class StatementBinder {
   const Catalog& catalog_;
   const AccessContext* access_;  // Within a view, that of its owner.
   bool allows_parameters_;
-  MemoryCharge* view_charge_;
+  BindingScope binding_scope_;
   bool keeps_domain_casts_ = false;
   std::vector<ObjectId> view_ids_;
   BoundStatement statement_;

@@ -60,12 +60,11 @@ Status DdlEditor::Apply(const ast::DoBlock& block) {
   return {};
 }
 
-BindContext DdlEditor::GetBindContext(MemoryCharge* view_charge) const {
+BindContext DdlEditor::GetBindContext() const {
   return {.catalog = *catalog_,
           .access = options_.access,
           .allows_parameters = false,
-          .settings = &options_.evaluation.settings,
-          .view_charge = view_charge};
+          .settings = &options_.evaluation.settings};
 }
 
 void DdlEditor::ApplyChange(const CatalogChange& change) {

@@ -59,7 +59,7 @@ class DdlEditor {
   // ddl_editor.cc
   Status Apply(const ast::DoBlock& block);
   ObjectId AllocateId() { return next_id_++; }
-  BindContext GetBindContext(MemoryCharge* view_charge = nullptr) const;
+  BindContext GetBindContext() const;
   void Store(ObjectId id, const CatalogObject& object);
   // Also updates the copies of its foreign keys in the tables that they reference.
   void StoreTable(TableDefinition table);

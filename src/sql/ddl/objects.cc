@@ -79,8 +79,7 @@ Status DdlEditor::Apply(const ast::SetSchemaOwner& statement) {
 }
 
 Status DdlEditor::Apply(const ast::CreateView& statement) {
-  MemoryCharge view_charge;
-  ASSIGN_OR_RETURN(BoundView bound, BindView(statement, GetBindContext(&view_charge)));
+  ASSIGN_OR_RETURN(BoundView bound, BindView(statement, GetBindContext()));
   if (statement.column_names.size() > bound.columns.size()) {
     return MakeError(sql_state::kSyntaxError,
                      "CREATE VIEW specifies more column names than columns");

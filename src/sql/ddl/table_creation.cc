@@ -220,8 +220,7 @@ Status DdlEditor::Apply(const ast::CreateTable& statement) {
 }
 
 Status DdlEditor::Apply(const ast::CreateTableAs& statement) {
-  MemoryCharge view_charge;
-  Result<BindResult> bound = BindQuery(*statement.query, GetBindContext(&view_charge));
+  Result<BindResult> bound = BindQuery(*statement.query, GetBindContext());
   if (bound.GetStatus().HasCode(sql_state::kUndefinedParameter)) {
     return MakeError(sql_state::kFeatureNotSupported,
                      "a parameter in CREATE TABLE AS or SELECT INTO is not supported");

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "common/hash_map.h"
-#include "coordinator/session/cache/sql_scanner.h"
+#include "sql/parser/sql_scanner.h"
 #include "sql/types/type.h"
 
 namespace snapshard {

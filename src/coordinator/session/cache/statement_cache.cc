@@ -4,8 +4,8 @@
 #include <atomic>
 
 #include "common/planning_work.h"
-#include "coordinator/session/cache/sql_scanner.h"
 #include "sql/parser/parser.h"
+#include "sql/parser/sql_scanner.h"
 #include "sql/planner/planner.h"
 
 namespace snapshard {
