@@ -11,6 +11,6 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 to others (src/sql/ddl/online_build.cc:163,179).
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a session also lists the requests that its client has at the manager in other transactions, which covers the builder and each step.
 
 Test: `tests/regressions/ddl_pg_locks_omits_online_build.py`.

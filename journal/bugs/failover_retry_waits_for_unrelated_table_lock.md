@@ -11,8 +11,8 @@ Found by the model-run tests of the area `failover`. Line numbers are those of t
 that is not granted yet, so WaitForBlockingTableLocks() waits for all of kMaxTotalBackoff.
 - Repeats: 3 of 3 runs; control 0 of 1; 45c4b11 0 of 2.
 
-Fix: a retry waits for the locks of other tables only after its second abort. The bug was in no release.
-
-Still open: after a second abort the wait remains. One pair of a tester's run took 8.7 s.
+Fix: the retry waits until the transactions that were waiting for its rows have finished, which the data nodes name in the check that aborts it. The wait for any ungranted lock had only
+approximated that, for [two migrations of different tables](isolation_two_migrations_abort_each_other_for_20_s.md). An earlier fix applied it from the second abort on, and left pairs that took 8.7 s.
+The bug was in no release. `GlobalLockTest.ARetryWaitsForItsRowWaitersButNotForAnUnrelatedTable` covers it too.
 
 Test: `tests/regressions/failover_retry_waits_for_unrelated_table_lock.py`.

@@ -14,6 +14,7 @@ Found by the model-run tests of the area `isolation`. Line numbers are those of 
   counts as a holder in kAnnounced too.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: every writer waits under one condition: its loop knows a draining or granted lock that excludes it. A writer with other locks still queues at the manager, but only so that
+deadlocks are found, and withdraws that request when the condition ends. `GlobalLockTest.OverlappingIdleWritersBlockATableForAtMost8Seconds` also covers session-level locks and table locks.
 
 Test: `tests/regressions/isolation_idle_transaction_blocks_advisory_lock_writers.py`.

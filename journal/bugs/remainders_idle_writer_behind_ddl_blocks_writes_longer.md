@@ -11,6 +11,11 @@ Found by the model-run tests of the area `remainders`. Line numbers are those of
   a draining request blocks new writers while it waits for one that began after its announcement.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a loop refuses a draining request once a writer that it awaits has waited for its client for 8 s. The manager then announces the request again, under a new serial: with the old one,
+acknowledgements in flight could grant the lock beside the writers that were admitted meanwhile.
+
+A limit on the doubling was rejected. Two batch jobs with overlapping statements of 20 s would then starve the DDL, which finishes on PostgreSQL and on 45c4b11
+(`GlobalLockTest.OverlappingLongStatementsDoNotStarveATableLock`). For writers that overlap without end and each idle for over 8 s, a design must starve the DDL, block the table or abort them.
+PostgreSQL blocks the table. docs/locks.md has always promised the first, and that is now the cost.
 
 Test: `tests/regressions/remainders_idle_writer_behind_ddl_blocks_writes_longer.py`.

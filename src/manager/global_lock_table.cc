@@ -80,8 +80,10 @@ void GlobalLockTable::Apply(SessionId session_id, const session_protocol::LockOp
             const auto entry = entries_.find(acknowledgement.serial);
             if (entry == entries_.end() || entry->second.status.state != acknowledgement.state)
               return;
-            if (acknowledgement.is_refusal)
+            if (acknowledgement.is_refusal && entry->second.lock.request.is_nowait)
               return Refuse(acknowledgement.serial, LockState::kRefused, context);
+            if (acknowledgement.is_refusal)
+              return RestartAnnouncement(acknowledgement.serial, context);
             Acknowledge(acknowledgement.serial, session_id, context);
           }},
       operation.action);
@@ -286,6 +288,15 @@ void GlobalLockTable::Refuse(LockSerial serial, LockState state, const Context& 
   entry.status.state = state;
   UpdateIndexes(serial, entry, true);
   AdvanceQueues(entry, context);
+}
+
+// The new serial invalidates the acknowledgements that are in flight.
+void GlobalLockTable::RestartAnnouncement(LockSerial serial, const Context& context) {
+  Entry entry = std::move(entries_.extract(serial).mapped());
+  UpdateIndexes(serial, entry, false);
+  entry.status.state = LockState::kQueued;
+  entries_[next_serial_] = std::move(entry);
+  Advance(next_serial_++, context);
 }
 
 void GlobalLockTable::UpdateIndexes(LockSerial serial, const Entry& entry, bool is_added) {

@@ -94,6 +94,7 @@ class GlobalLockTable {
   void Acknowledge(LockSerial serial, SessionId session_id, const Context& context);
   void Release(LockSerial serial, const Context& context, bool is_unused = false);
   void Refuse(LockSerial serial, LockState state, const Context& context);
+  void RestartAnnouncement(LockSerial serial, const Context& context);
   void AdvanceQueues(const Entry& removed_entry, const Context& context);
   // Adds a superset of the queued requests for `key` in `mode` that need not wait.
   void CollectCandidates(const GlobalLockKey& key, GlobalLockMode mode,

@@ -55,7 +55,9 @@ struct ReleaseLock {
 struct AcknowledgeLock {
   LockSerial serial = 0;
   LockState state = LockState::kAnnounced;
-  bool is_refusal = false;  // The request is NOWAIT, and a conflicting transaction is running.
+  // A conflicting transaction is running, which fails a NOWAIT request. Any other request is
+  // refused only for an idle transaction, and starts again as kAnnounced.
+  bool is_refusal = false;
 
   SNAPSHARD_FIELDS(serial, state, is_refusal)
 };

@@ -170,8 +170,11 @@ class Transaction {
       GlobalLockRequest request, Function<void()> on_loss) = 0;
   // The client `client_id` holds session-level locks, so its waits for tables can be deadlocked.
   virtual void RecordSessionLocks(uint32_t /*client_id*/) {}
-  // Those that it holds, except session locks, and those that it waits for.
-  virtual std::vector<GlobalLockDescription> ListGlobalLocks() const = 0;
+  // An idle transaction waits for its client.
+  virtual void SetIdle(bool /*is_idle*/) {}
+  // Those that it and the other transactions of `client_id` hold, except session locks, or wait
+  // for.
+  virtual std::vector<GlobalLockDescription> ListGlobalLocks(uint32_t client_id) const = 0;
 
   // 0 disables the timeout.
   virtual void SetLockTimeout(std::chrono::milliseconds timeout) = 0;

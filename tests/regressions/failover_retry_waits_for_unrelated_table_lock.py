@@ -1,10 +1,9 @@
 """The retry of a transaction that locks one table waits 5 s if DDL on an unrelated table waits for an idle writer.
 
-Open: see the known issues in README.md.
 Severity: delay (regression)
 Trigger: plain use
 Promise: G16, G29
-Expected: as on 45c4b11, two transactions that update one row and then lock its table both finish within about 2 s.
+Expected: as on 45c4b11, two transactions that update one row and then lock its table both finish within about 3 s.
 Got: the aborted one takes over 6 s, although the other has committed after 1.2 s and nothing locks its table.
 Cause: ImplicitLocks::HasCompetingLock() (src/coordinator/transaction/implicit_locks.cc, aea2cc9) counts every table lock of the cluster
 that is not granted yet, so WaitForBlockingTableLocks() waits for all of kMaxTotalBackoff.
@@ -17,7 +16,8 @@ from concurrent.futures import ThreadPoolExecutor
 import storage_support
 import support
 
-TRANSACTION = "BEGIN; UPDATE accounts SET balance = 1 WHERE id = 1; SELECT pg_sleep(0.1); LOCK TABLE accounts IN EXCLUSIVE MODE; COMMIT"
+# The sleep exceeds the longest backoff, so the first retry always precedes the other transaction's request.
+TRANSACTION = "BEGIN; UPDATE accounts SET balance = 1 WHERE id = 1; SELECT pg_sleep(0.6); LOCK TABLE accounts IN EXCLUSIVE MODE; COMMIT"
 
 
 def measure_transaction(url):

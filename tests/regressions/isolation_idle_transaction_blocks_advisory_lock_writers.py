@@ -1,6 +1,5 @@
 """Behind waiting DDL, an idle transaction still blocks a writer that holds an advisory lock.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: G26, D2 (docs/locks.md: a forgotten open transaction blocks the DDL, but not the table)

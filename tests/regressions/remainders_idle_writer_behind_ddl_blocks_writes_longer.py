@@ -1,6 +1,5 @@
 """Behind waiting DDL, each further overlapping idle writer blocks all writers of the table for twice as long: 2 s, 4 s, 8 s, 16 s.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: D2 (docs/locks.md states the doubling, and that a forgotten open transaction blocks the DDL, but not the table)

@@ -108,7 +108,14 @@ void DistributedTransaction::PrepareEarly(const GroupClient& client, uint64_t fr
 // A withdrawal is lost with its link, and then only an abort removes the prepare.
 void DistributedTransaction::HandleEarlyPrepareTimeout() {
   early_prepares_.WithdrawAll();
-  if (!CheckAlive().IsOk()) return Abort();
+  if (!CheckAlive().IsOk()) {
+    if (!locks_.HasExplicitLocks()) return Abort();
+    // An abort at the manager would release locks on which the client relies until its next error.
+    for (const Participant& participant : attempt_.participants) {
+      participant.client->SendDecision(
+          {.transaction_id = GetId(), .version = cluster_.snapshots.GetLatest().GetVersion()});
+    }
+  }
   early_prepare_timer_->Start(kEarlyPrepareTimeout);
 }
 

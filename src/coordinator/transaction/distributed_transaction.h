@@ -65,8 +65,9 @@ class DistributedTransaction final : public Transaction {
   Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest request,
                                                                 Function<void()> on_loss) override;
   void RecordSessionLocks(uint32_t client_id) override { locks_.RecordSessionLocks(client_id); }
-  std::vector<GlobalLockDescription> ListGlobalLocks() const override {
-    return locks_.ListGlobalLocks();
+  void SetIdle(bool is_idle) override { locks_.SetIdle(is_idle); }
+  std::vector<GlobalLockDescription> ListGlobalLocks(uint32_t client_id) const override {
+    return locks_.ListGlobalLocks(client_id);
   }
   void SetCatalogChange(CatalogChange change) override;
 

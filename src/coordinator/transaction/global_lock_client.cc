@@ -5,24 +5,33 @@
 #include "coordinator/transaction/attempt.h"
 
 namespace snapshard::coordinator {
+namespace {
+
+// A table lock blocks no new writers while it awaits one that has been idle for this long.
+constexpr Duration kMaxIdleTime = std::chrono::seconds(8);
+constexpr Duration kIdleCheckInterval = std::chrono::milliseconds(100);
+
+}  // namespace
 
 using session_protocol::LockOperation;
 using session_protocol::LockOperationId;
 using session_protocol::LockState;
 
 GlobalLockClient::Request::Request(GlobalLockClient& client, session_protocol::AcquireLock lock)
-    : client_(client), client_id_(lock.request.client_id), id_(client.Send(std::move(lock))) {
+    : client_(client), lock_(std::move(lock)), id_(client.Send(lock_)) {
+  client_.request_ids_by_client_.emplace(lock_.request.client_id, id_);
   client_.requests_[id_] = this;
 }
 
 GlobalLockClient::Request::~Request() {
   SendRelease();
   client_.requests_.erase(id_);
+  client_.request_ids_by_client_.erase({lock_.request.client_id, id_});
 }
 
 void GlobalLockClient::Request::SendRelease() {
   if (!client_.requests_.contains(id_) || std::exchange(is_release_sent_, true)) return;
-  client_.pending_release_ids_[client_id_] =
+  client_.pending_release_ids_[lock_.request.client_id] =
       client_.Send(session_protocol::ReleaseLock{.lock_id = id_, .is_unused = !is_used});
 }
 
@@ -47,6 +56,7 @@ GlobalLockClient::GlobalLockClient(EventLoop& loop, TransactionService& service,
       implicit_locks_([this](session_protocol::AcknowledgeLock action) { Send(action); }),
       view_changed_(loop),
       waiter_added_(loop),
+      idle_timer_(loop.CreateTimer([this] { DetectIdleHolders(); })),
       detection_task_(DetectBlockedRowsPeriodically()) {
   detection_task_.Start();
 }
@@ -63,8 +73,30 @@ void GlobalLockClient::HandleView(session_protocol::LockView view) {
                 [&](const auto& entry) { return entry.second <= last_applied_id_; });
   statuses_ = std::move(view.statuses);
   implicit_locks_.SetTableLocks(std::move(view.table_locks), view.version);
+  DetectIdleHolders();
   view_changed_.NotifyAll();
   for (const Waiter& waiter : waiters_) waiter.progress->NotifyAll();
+}
+
+void GlobalLockClient::DetectIdleHolders() {
+  if (implicit_locks_.RefuseLocksOfIdleHolders(loop_.GetTime() - kMaxIdleTime))
+    idle_timer_->Start(kIdleCheckInterval);
+}
+
+std::vector<GlobalLockDescription> GlobalLockClient::ListOtherLocks(
+    uint32_t client_id, TransactionId transaction_id) const {
+  std::vector<GlobalLockDescription> locks;
+  for (auto entry = request_ids_by_client_.lower_bound({client_id, 0});
+       entry != request_ids_by_client_.end() && entry->first == client_id; ++entry) {
+    const Request& request = *requests_.at(entry->second);
+    const session_protocol::AcquireLock& lock = request.GetLock();
+    if (lock.transaction_id == transaction_id || lock.transaction_id == kInvalidTransactionId)
+      continue;
+    const bool is_granted = request.GetStatus().state == LockState::kGranted;
+    for (const GlobalLockKey& key : lock.request.keys)
+      locks.push_back({key, lock.request.mode, is_granted});
+  }
+  return locks;
 }
 
 void GlobalLockClient::AddWaiter(Waiter& waiter) {
@@ -86,6 +118,7 @@ Task<> GlobalLockClient::WaitForLockReleases(uint32_t client_id, Duration timeou
 
 void GlobalLockClient::HandleSessionExpiry() {
   implicit_locks_.HandleSessionExpiry();
+  request_ids_by_client_.clear();
   while (!requests_.empty()) {
     Request& request = *requests_.extract(requests_.begin()).mapped();
     if (request.on_loss) request.on_loss();
@@ -108,16 +141,20 @@ Task<> GlobalLockClient::DetectBlockedRowsPeriodically() {
       }
     }
     std::set<TransactionId> blocking_ids;
+    std::map<TransactionId, std::vector<TransactionId>> waiter_ids;  // By holder.
     for (const GroupId group : groups) {
       const Result<GroupActivity> activity = co_await service_.GetGroupActivity(group);
       if (!activity.IsOk()) continue;  // Its locks are lost with its primary.
       blocking_ids.insert(activity->blocker_ids.begin(), activity->blocker_ids.end());
+      for (const auto& wait : activity->lock_waits)
+        waiter_ids[wait.holder_id].push_back(wait.waiter_id);
     }
     for (Waiter& waiter : waiters_) {
       if (!is_due(waiter)) continue;
       waiter.check_interval = std::min(2 * waiter.check_interval, kMaxCheckInterval);
       waiter.check_time = loop_.GetTime() + waiter.check_interval;
       waiter.is_blocking_row = blocking_ids.contains(waiter.attempt->start.id);
+      waiter.row_waiter_ids = waiter_ids[waiter.attempt->start.id];
       if (waiter.is_blocking_row) waiter.progress->NotifyAll();
     }
   }

@@ -4,6 +4,8 @@
 
 #include <map>
 #include <memory>
+#include <set>
+#include <vector>
 
 #include "coordinator/transaction/implicit_locks.h"
 #include "runtime/event_loop.h"
@@ -30,6 +32,7 @@ class GlobalLockClient {
     Task<> Release() override;
     // kQueued until the manager has answered, and kRefused after the expiry of the session.
     session_protocol::LockStatus GetStatus() const;
+    const session_protocol::AcquireLock& GetLock() const { return lock_; }
 
     // Called on that expiry, before any transaction can begin under the next session, and also
     // during Release().
@@ -40,7 +43,7 @@ class GlobalLockClient {
     void SendRelease();
 
     GlobalLockClient& client_;
-    uint32_t client_id_;
+    const session_protocol::AcquireLock lock_;
     session_protocol::LockOperationId id_;
     bool is_release_sent_ = false;
   };
@@ -62,6 +65,7 @@ class GlobalLockClient {
     // Another transaction waits for one of its rows. Neither the manager nor a data node can tell
     // whether that is a deadlock.
     bool is_blocking_row = false;
+    std::vector<TransactionId> row_waiter_ids;  // Those whose first blocker it is.
   };
 
   // `send` adds an operation to the next batch.
@@ -70,6 +74,9 @@ class GlobalLockClient {
 
   ImplicitLocks& GetImplicitLocks() { return implicit_locks_; }
   size_t GetRequestCount() const { return requests_.size(); }
+  // The locks that `client_id` holds or awaits in transactions other than `transaction_id`.
+  std::vector<GlobalLockDescription> ListOtherLocks(uint32_t client_id,
+                                                    TransactionId transaction_id) const;
   void AddWaiter(Waiter& waiter);
   // As in TransactionService.
   Task<> WaitForLockReleases(uint32_t client_id, Duration timeout);
@@ -83,6 +90,7 @@ class GlobalLockClient {
 
   session_protocol::LockOperationId Send(decltype(session_protocol::LockOperation::action) action);
   Task<> DetectBlockedRowsPeriodically();
+  void DetectIdleHolders();
 
   EventLoop& loop_;
   TransactionService& service_;
@@ -92,11 +100,13 @@ class GlobalLockClient {
   session_protocol::LockOperationId last_applied_id_ = 0;
   std::map<session_protocol::LockOperationId, session_protocol::LockStatus> statuses_;
   std::map<session_protocol::LockOperationId, Request*> requests_;
+  std::set<std::pair<uint32_t, session_protocol::LockOperationId>> request_ids_by_client_;
   // The last release of each client, until the manager has applied it.
   std::map<uint32_t, session_protocol::LockOperationId> pending_release_ids_;
   Condition view_changed_;
   Waiters waiters_;
   Condition waiter_added_;
+  std::unique_ptr<Timer> idle_timer_;
   Task<> detection_task_;
 };
 

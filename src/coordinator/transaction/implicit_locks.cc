@@ -59,11 +59,6 @@ bool ImplicitLocks::IsAwaited(const Holder& holder) const {
       locks_, [&](const auto& entry) { return entry.second.awaited_holders.contains(&holder); });
 }
 
-bool ImplicitLocks::HasUngrantedLock() const {
-  return std::ranges::any_of(
-      locks_, [](const auto& entry) { return entry.second.state != LockState::kGranted; });
-}
-
 bool ImplicitLocks::HasConflictingLock(const GlobalLockRequest& request) const {
   return std::ranges::any_of(locks_, [&](const auto& entry) {
     const GlobalLockRequest& other = entry.second.request;
@@ -84,6 +79,22 @@ void ImplicitLocks::Release(Holder& holder) {
       acknowledge_({.serial = serial, .state = lock.state});
     }
   }
+}
+
+bool ImplicitLocks::RefuseLocksOfIdleHolders(TimePoint idle_start_limit) {
+  const auto is_idle = [&](const Holder* holder) {
+    return holder->idle_start_time && *holder->idle_start_time <= idle_start_limit;
+  };
+  bool is_draining = false;
+  for (const auto& [serial, lock] : locks_) {
+    if (lock.state != LockState::kDraining || lock.awaited_holders.empty()) continue;
+    if (std::ranges::any_of(lock.awaited_holders, is_idle)) {
+      acknowledge_({.serial = serial, .state = lock.state, .is_refusal = true});
+    } else {
+      is_draining = true;
+    }
+  }
+  return is_draining;
 }
 
 void ImplicitLocks::HandleSessionExpiry() {

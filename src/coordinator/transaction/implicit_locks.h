@@ -3,9 +3,11 @@
 #include <boost/intrusive/list.hpp>
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "common/functional.h"
+#include "runtime/event_loop.h"
 #include "txn/lock_protocol.h"
 
 namespace snapshard::coordinator {
@@ -20,6 +22,7 @@ class ImplicitLocks {
     TransactionId transaction_id = kInvalidTransactionId;
     TableAccessSet accesses;
     bool has_lost_locks = false;  // The manager session has expired while it held any lock.
+    std::optional<TimePoint> idle_start_time;  // Set while it waits for its client.
   };
 
   explicit ImplicitLocks(Function<void(session_protocol::AcknowledgeLock)> acknowledge)
@@ -33,7 +36,6 @@ class ImplicitLocks {
   bool IsBlocked(const Holder& holder, const TableAccessSet& accesses) const;
   // Whether a table lock waits for `holder`.
   bool IsAwaited(const Holder& holder) const;
-  bool HasUngrantedLock() const;
   // Whether a known table lock, in any state, conflicts with `request`.
   bool HasConflictingLock(const GlobalLockRequest& request) const;
   // An upper bound on the version of the last release of a lock with `protects_all_reads` that
@@ -51,6 +53,9 @@ class ImplicitLocks {
   }
   // Clears `holder`. Requires: its commit, if there is one, has been passed to the proxy.
   void Release(Holder& holder);
+  // Refuses each draining lock that awaits a holder which has been idle since `idle_start_limit`.
+  // Returns whether another draining lock awaits a holder.
+  bool RefuseLocksOfIdleHolders(TimePoint idle_start_limit);
   // The manager has aborted all holders, so no later table lock waits for them.
   void HandleSessionExpiry();
 

@@ -1,7 +1,5 @@
 #include "coordinator/transaction/transaction_locks.h"
 
-#include <list>
-
 #include "common/metrics.h"
 #include "common/scoped_value.h"
 
@@ -14,6 +12,7 @@ using session_protocol::LockState;
 constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
 // A table that other clients lock in turn is never free.
 constexpr Duration kMaxTotalBackoff = std::chrono::seconds(5);
+constexpr Duration kBackoffPollInterval = std::chrono::milliseconds(50);
 // Far below the timeout of a manager session.
 constexpr Duration kConfirmationInterval = std::chrono::milliseconds(100);
 // It doubles with each expiry, so that overlapping slow writers cannot starve a table lock.
@@ -112,17 +111,9 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
   if (is_blocked()) reserved_locks_.clear();
   if (is_blocked() && (HasExplicitLocks() || session_lock_client_id_)) {
     // Others may wait for this transaction at the manager, which must therefore know of this wait.
-    const HeldLock* last_lock = HasExplicitLocks() ? &explicit_->locks.back() : nullptr;
-    const uint32_t client_id =
-        last_lock ? last_lock->parameters.client_id : *session_lock_client_id_;
-    const CommandId command_id = last_lock ? last_lock->command_id : 0;
-    for (GlobalLockRequest& request : ListImplicitLocks(accesses, client_id)) {
-      const Status status = co_await AcquireTransactionLock(std::move(request), command_id);
-      if (status.HasCode(sql_state::kDeadlockDetected)) {
-        co_return attempt_.fatal_status = MakePossibleDeadlockError();
-      }
-      CO_RETURN_IF_ERROR(status);
-    }
+    CO_RETURN_IF_ERROR(co_await WaitForTablesInQueue(
+        accesses, HasExplicitLocks() ? explicit_->locks.back().parameters.client_id
+                                     : *session_lock_client_id_));
   }
   Status status = co_await WaitUntil(
       ListImplicitLocks(accesses, 0),
@@ -133,23 +124,65 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
   co_return status.IsOk() ? CheckAccessesAreCurrent(accesses) : status;
 }
 
+std::list<GlobalLockClient::Request> TransactionLocks::ReportImplicitLocks(uint32_t client_id) {
+  std::list<Request> requests;
+  for (GlobalLockRequest& lock : ListImplicitLocks(holder_.accesses, client_id)) {
+    requests.emplace_back(cluster_.locks, AcquireLock{.request = std::move(lock),
+                                                      .transaction_id = attempt_.start.id,
+                                                      .is_implicit = true});
+  }
+  return requests;
+}
+
+Task<Status> TransactionLocks::WaitForTablesInQueue(const TableAccessSet& accesses,
+                                                    uint32_t client_id) {
+  CO_RETURN_IF_ERROR(attempt_.fatal_status);
+  const std::vector<GlobalLockRequest> awaited_locks = ListImplicitLocks(accesses, client_id);
+  std::list<Request> requests = ReportImplicitLocks(client_id);
+  for (const GlobalLockRequest& lock : awaited_locks) {
+    AcquireLock missing{
+        .request = lock, .transaction_id = attempt_.start.id, .obeys_queue_order = true};
+    std::erase_if(missing.request.keys,
+                  [&](const GlobalLockKey& key) { return IsHeld(key, lock); });
+    requests.emplace_back(cluster_.locks, std::move(missing));
+  }
+  const auto is_deadlocked = [&] {
+    return std::ranges::any_of(requests, [](const Request& request) {
+      return request.GetStatus().state == LockState::kDeadlocked;
+    });
+  };
+  Status status = co_await WaitUntil(
+      awaited_locks,
+      [&] { return !implicit_locks_.IsBlocked(holder_, accesses) || is_deadlocked(); },
+      WaitKind::kExplicitLock);
+  if (status.IsOk() && is_deadlocked())
+    status = attempt_.fatal_status = MakePossibleDeadlockError();
+  if (!attempt_.fatal_status.IsOk()) blocked_accesses_ = std::make_unique<TableAccessSet>(accesses);
+  co_return status;
+}
+
 Task<Status> TransactionLocks::WaitForBlockingTableLocks() {
   const std::unique_ptr<TableAccessSet> accesses = std::move(blocked_accesses_);
-  // Transactions that write one row and then lock a table would abort each other in turn, so
-  // this one does not queue for the row again while the others request their tables.
+  // A retry keeps its age, and would take its rows back from the transactions for which it was
+  // aborted, or abort those that request the same table. So it waits until both have finished.
   const TimePoint deadline = cluster_.loop.GetTime() + kMaxTotalBackoff;
-  if (aborted_request_ != nullptr) ++backoff_count_;
+  const auto row_waiter_ids = std::exchange(row_waiter_ids_, {});
+  const auto has_finished = [&](TransactionId id) {
+    return cluster_.snapshots.GetLatest().IsVisible(id);
+  };
   for (const auto request = std::move(aborted_request_); request != nullptr;) {
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % kMaxBackoff.count()));
     const auto is_done = [&] {
-      // After a repeated abort, a lock on another table may await the same writers.
-      const bool has_competitor = implicit_locks_.HasConflictingLock(*request) ||
-                                  (backoff_count_ > 1 && implicit_locks_.HasUngrantedLock());
-      return !has_competitor || cluster_.loop.GetTime() >= deadline;
+      return cluster_.loop.GetTime() >= deadline ||
+             (!implicit_locks_.HasConflictingLock(*request) &&
+              std::ranges::all_of(row_waiter_ids, has_finished));
     };
     if (is_done() || session_lock_client_id_) break;
-    const auto timer = cluster_.loop.CreateTimer([this] { context_.progress.NotifyAll(); });
-    timer->Start(deadline - cluster_.loop.GetTime());
+    const std::unique_ptr<Timer> poll_timer = cluster_.loop.CreateTimer([&] {
+      poll_timer->Start(kBackoffPollInterval);
+      context_.progress.NotifyAll();
+    });
+    poll_timer->Start(kBackoffPollInterval);
     CO_RETURN_IF_ERROR(co_await WaitUntil({*request}, is_done, WaitKind::kAfterAbort));
   }
   // The table's holder may wait for a session-level lock, and the manager does not see this wait.
@@ -212,12 +245,8 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
   if (!parameters.keys.empty() && !reserved_locks_.contains({parameters.keys[0], parameters.mode}))
     reserved_locks_.clear();
   std::list<Request> reported_locks;
-  for (GlobalLockRequest& lock : ListImplicitLocks(holder_.accesses, parameters.client_id)) {
-    if (parameters.is_nowait || parameters.keys.empty()) break;
-    reported_locks.emplace_back(cluster_.locks, AcquireLock{.request = std::move(lock),
-                                                            .transaction_id = attempt_.start.id,
-                                                            .is_implicit = true});
-  }
+  if (!parameters.is_nowait && !parameters.keys.empty())
+    reported_locks = ReportImplicitLocks(parameters.client_id);
   AcquireLock lock{.request = parameters,
                    .transaction_id = transaction_id,
                    .snapshot_version = attempt_.GetSnapshotVersion(),
@@ -294,8 +323,8 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::SendR
   });
   const auto is_done = [&] {
     const LockState state = request->GetStatus().state;
-    if (state == LockState::kDraining && !std::exchange(is_draining, true))
-      drain_timer->Start(drain_timeout);
+    if (state == LockState::kDraining && !is_draining) drain_timer->Start(drain_timeout);
+    is_draining = state == LockState::kDraining;
     return state >= LockState::kGranted;
   };
   CO_RETURN_IF_ERROR(co_await WaitUntil({lock.request}, is_done, WaitKind::kExplicitLock));
@@ -343,8 +372,10 @@ Task<Status> TransactionLocks::WaitUntil(std::vector<GlobalLockRequest> awaited_
     if (is_timed_out) {
       co_return MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
     }
-    if (is_active && waiter.is_blocking_row)
+    if (is_active && waiter.is_blocking_row) {
+      row_waiter_ids_ = std::move(waiter.row_waiter_ids);
       co_return attempt_.fatal_status = MakePossibleDeadlockError();
+    }
     co_await context_.progress.Wait();
     if (is_active) CO_RETURN_IF_ERROR(attempt_.fatal_status);
   } while (!is_done());
@@ -352,8 +383,9 @@ Task<Status> TransactionLocks::WaitUntil(std::vector<GlobalLockRequest> awaited_
   co_return Status();
 }
 
-std::vector<GlobalLockDescription> TransactionLocks::ListGlobalLocks() const {
-  std::vector<GlobalLockDescription> locks;
+std::vector<GlobalLockDescription> TransactionLocks::ListGlobalLocks(uint32_t client_id) const {
+  std::vector<GlobalLockDescription> locks =
+      cluster_.locks.ListOtherLocks(client_id, attempt_.start.id);
   const auto add_requests = [&](const std::vector<GlobalLockRequest>& requests, bool is_granted) {
     for (const GlobalLockRequest& request : requests) {
       for (const GlobalLockKey& key : request.keys)

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -40,7 +41,11 @@ class TransactionLocks {
   Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest request,
                                                                 Function<void()> on_loss);
   void RecordSessionLocks(uint32_t client_id) { session_lock_client_id_ = client_id; }
-  std::vector<GlobalLockDescription> ListGlobalLocks() const;
+  void SetIdle(bool is_idle) {
+    holder_.idle_start_time.reset();
+    if (is_idle && holder_.is_linked()) holder_.idle_start_time = cluster_.loop.GetTime();
+  }
+  std::vector<GlobalLockDescription> ListGlobalLocks(uint32_t client_id) const;
   // Implicit locks stay.
   void RollBackToCommand(CommandId command_id);
   // Requires: the attempt has ended.
@@ -79,6 +84,10 @@ class TransactionLocks {
   Status CheckAccessesAreCurrent(const TableAccessSet& accesses) const;
   // Whether a lock that the attempt holds makes `request` needless for `key`.
   bool IsHeld(const GlobalLockKey& key, const GlobalLockRequest& request) const;
+  // Tells the manager of the attempt's implicit locks, for the lifetime of the result.
+  std::list<Request> ReportImplicitLocks(uint32_t client_id);
+  // Waits for the same locks as any writer, but with requests by which the manager finds deadlocks.
+  Task<Status> WaitForTablesInQueue(const TableAccessSet& accesses, uint32_t client_id);
   // Without keys, it only confirms that the manager session is live, and may return null.
   Task<Result<std::unique_ptr<Request>>> Acquire(GlobalLockRequest parameters,
                                                  TransactionId transaction_id);
@@ -108,7 +117,8 @@ class TransactionLocks {
   std::unique_ptr<TableAccessSet> blocked_accesses_;
   // The table lock that the attempt was requesting when it was aborted.
   std::unique_ptr<GlobalLockRequest> aborted_request_;
-  int backoff_count_ = 0;                         // The attempts that were aborted in that way.
+  // The transactions that were waiting for its rows at that time.
+  std::vector<TransactionId> row_waiter_ids_;
   std::vector<GlobalLockRequest> awaited_locks_;  // During WaitUntil().
 };
 

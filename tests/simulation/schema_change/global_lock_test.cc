@@ -122,6 +122,65 @@ TEST(GlobalLockTest, FourWritersOfOneRowAllLockItsTable) {
   });
 }
 
+// Each sleep exceeds the backoff, so the retry finds no competing request at first.
+TEST(GlobalLockTest, ARetryWaitsForItsRowWaitersButNotForAnUnrelatedTable) {
+  ForEachSeed(10, [](uint64_t seed) {
+    SqlCluster cluster(seed);
+    const auto idle_writer = cluster.LogIn();
+    const auto migration = cluster.LogIn();
+    const std::unique_ptr<SqlClient> clients[] = {cluster.LogIn(), cluster.LogIn()};
+    migration->RunQuery("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)");
+    migration->RunQuery("CREATE TABLE notes (id int)");
+    idle_writer->RunQuery("BEGIN; INSERT INTO notes VALUES (1)");
+    migration->SendQuery("ALTER TABLE notes ADD body text");
+    for (const auto& client : clients)
+      client->SendQuery("UPDATE t SET n = n + 1 WHERE id = 1; SELECT FROM pg_sleep(0.6); LOCK t");
+    cluster.simulation.RunFor(4500ms);
+    for (const auto& client : clients)
+      EXPECT_THAT(client->TakeReplies(), testing::EndsWith("LOCK TABLE;Z;")) << seed;
+  });
+}
+
+TEST(GlobalLockTest, OverlappingIdleWritersBlockATableForAtMost8Seconds) {
+  for (const char* first_query : {"SELECT 1", "SELECT pg_advisory_xact_lock(1)",
+                                  "SELECT pg_advisory_lock(1)", "LOCK other"}) {
+    SqlCluster cluster(/*seed=*/1);
+    const auto migration = cluster.LogIn();
+    const auto writer = cluster.LogIn();
+    auto previous_writer = cluster.LogIn();
+    migration->RunQuery("CREATE TABLE t (id int); CREATE TABLE other (id int)");
+    previous_writer->RunQuery("BEGIN; INSERT INTO t VALUES (1)");
+    migration->SendQuery("LOCK t; SELECT count(*) FROM t");
+    for (int round = 0; round < 6; ++round) {
+      cluster.simulation.RunFor(1s);
+      auto next_writer = cluster.LogIn();
+      next_writer->RunQuery("BEGIN; INSERT INTO t VALUES (1)");
+      std::exchange(previous_writer, std::move(next_writer))->RunQuery("COMMIT");
+      cluster.simulation.RunFor(500ms);
+      writer->SendQuery(fmt::format("{}; INSERT INTO t VALUES (1)", first_query));
+      cluster.simulation.RunFor(8s);
+      ASSERT_THAT(writer->TakeReplies(), testing::EndsWith("INSERT 0 1;Z;"))
+          << first_query << ", round " << round;
+    }
+    previous_writer->RunQuery("COMMIT");
+    EXPECT_EQ(migration->AwaitReplies(), "LOCK TABLE;13;SELECT 1;Z;");
+  }
+}
+
+TEST(GlobalLockTest, OverlappingLongStatementsDoNotStarveATableLock) {
+  SqlCluster cluster(/*seed=*/1);
+  const auto migration = cluster.LogIn();
+  migration->RunQuery("CREATE TABLE t (id int)");
+  std::vector<std::unique_ptr<SqlClient>> writers;
+  while (writers.size() < 60) {
+    writers.push_back(cluster.LogIn());
+    writers.back()->SendQuery("INSERT INTO t VALUES (1); SELECT pg_sleep(20)");
+    cluster.simulation.RunFor(3s);
+    if (writers.size() == 1) migration->SendQuery("BEGIN; LOCK t; COMMIT");
+  }
+  EXPECT_EQ(migration->TakeReplies(), "BEGIN;LOCK TABLE;COMMIT;Z;");
+}
+
 TEST(GlobalLockTest, LocksAndWaitsSurviveAManagerFailover) {
   ForEachSeed(20, [](uint64_t seed) {
     SqlCluster cluster(seed);

@@ -207,7 +207,9 @@ class MemoryTransaction final : public Transaction {
   bool CanRetry(const Status&) const override { return false; }
 
   // Only sessions call these.
-  std::vector<GlobalLockDescription> ListGlobalLocks() const override { Panic("unexpected call"); }
+  std::vector<GlobalLockDescription> ListGlobalLocks(uint32_t /*client_id*/) const override {
+    Panic("unexpected call");
+  }
   Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest,
                                                                 Function<void()>) override {
     Panic("unexpected call");
