@@ -94,6 +94,7 @@ void GroupState::ResetTo(Progress progress) {
   bulk_loads_.ImportLoads(progress_.bulk_loads);
   prepared_.clear();
   committed_.clear();
+  first_spill_indexes_.clear();
   for (StoredPrepare& prepare : progress_.prepares) {
     applied_index_ = prepare.index;
     VisitRecords<PrepareRecord>(prepare.record, [&](const auto& record) { ApplyRecord(record); });
@@ -141,6 +142,12 @@ void GroupState::ApplyRecord(const DecisionRecord& record) {
   if (record.is_committed) {
     progress_.max_committed_id = std::max(progress_.max_committed_id, record.transaction_id);
   }
+  if (const auto spill = first_spill_indexes_.find(record.transaction_id);
+      spill != first_spill_indexes_.end()) {
+    if (record.is_committed)
+      progress_.committed_write_index = std::max(progress_.committed_write_index, spill->second);
+    first_spill_indexes_.erase(spill);
+  }
   if (applied_index_ > progress_.spill_index && bulk_loads_.IsUndecided(record.transaction_id)) {
     bulk_loads_.Decide(record.transaction_id, record.is_committed);
     if (listener_ != nullptr) listener_->HandleBulkLoadDecision();
@@ -184,6 +191,7 @@ void GroupState::ApplyRecord(const CleanupRecord& record) {
 }
 
 void GroupState::ApplyRecord(const SpillRecord& record) {
+  first_spill_indexes_.try_emplace(record.transaction_id, applied_index_);
   progress_.last_write_index = std::max(progress_.last_write_index, applied_index_);
   if (applied_index_ <= progress_.spill_index) return;
   std::optional<std::string_view> first_key;
@@ -199,6 +207,7 @@ void GroupState::ApplyRecord(const SpillRecord& record) {
 }
 
 void GroupState::ApplyRecord(const SpillRollbackRecord& record) {
+  progress_.last_write_index = std::max(progress_.last_write_index, applied_index_);
   if (applied_index_ <= progress_.spill_index) return;
   bulk_loads_.RollBack(record.transaction_id, record.first_command_id, record.last_command_id);
   QueueSpill(record.transaction_id, /*command_id=*/0, /*rows=*/{});
@@ -206,6 +215,10 @@ void GroupState::ApplyRecord(const SpillRollbackRecord& record) {
 
 void GroupState::ApplyRecord(const CommitVersionRecord& record) {
   progress_.last_commit_version = std::max(progress_.last_commit_version, record.version);
+}
+
+void GroupState::ApplyRecord(const RegistrationRecord& record) {
+  progress_.logged_term = std::max(progress_.logged_term, record.term);
 }
 
 void GroupState::QueueSpill(TransactionId transaction_id, CommandId command_id,

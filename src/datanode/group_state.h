@@ -98,8 +98,10 @@ class GroupState {
   const CommittedTransactions& GetCommittedTransactions() const { return committed_; }
   const Retention& GetRetention() const { return progress_.retention; }
   SnapshotVersion GetDroppedThroughVersion() const { return progress_.dropped_through_version; }
-  // The index of the last prepare or spill.
+  // The index of the last prepare, spill or rollback of spills.
   LogIndex GetLastWriteIndex() const { return progress_.last_write_index; }
+  // Of the last RegistrationRecord, or 0 if there is none.
+  Term GetLoggedTerm() const { return progress_.logged_term; }
   // As in data_protocol::Response.
   LogIndex GetWriteIndex(TransactionId transaction_id) const;
   // As in group_protocol::Heartbeat.
@@ -147,11 +149,12 @@ class GroupState {
     SnapshotVersion last_commit_version = 0;
     std::vector<StoredPrepare> prepares;  // No index exceeds replay_index.
     TransactionId max_committed_id = kInvalidTransactionId;
+    Term logged_term = 0;
 
     SNAPSHARD_FIELDS(replay_index, written_index, retention, dropped_through_version, spill_index,
                      bulk_loads)
     SNAPSHARD_ADDED_FIELDS(last_write_index, committed_write_index, last_commit_version, prepares,
-                           max_committed_id)
+                           max_committed_id, logged_term)
   };
 
   struct WriteBackJob;
@@ -167,6 +170,7 @@ class GroupState {
   void ApplyRecord(const SpillRecord& record);
   void ApplyRecord(const SpillRollbackRecord& record);
   void ApplyRecord(const CommitVersionRecord& record);
+  void ApplyRecord(const RegistrationRecord& record);
   void QueueSpill(TransactionId transaction_id, CommandId command_id, std::string_view rows);
   void RemoveTransaction(std::unique_ptr<LoggedTransaction> transaction);
 
@@ -204,6 +208,8 @@ class GroupState {
   size_t unwritable_size_ = 0;
   LogIndex last_flush_index_ = 0;  // The applied index at the start of the last flush.
   std::deque<Spill> pending_spills_;
+  // For each undecided bulk load, the first of its spills that this process has applied.
+  HashMap<TransactionId, LogIndex> first_spill_indexes_;
 
   // Work for the next job.
   std::vector<StorageId> dropped_storage_ids_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/fields.h"
+#include "common/node_id.h"
 #include "txn/identifiers.h"
 #include "txn/retention.h"
 #include "txn/shard_access.h"
@@ -69,7 +70,13 @@ struct CommitVersionRecord {
   SNAPSHARD_FIELDS(version)
 };
 
+// The primary of `term` has found every committed write in its log. It precedes that term's writes.
+struct RegistrationRecord {
+  Term term = 0;
+  SNAPSHARD_FIELDS(term)
+};
+
 using LogRecord = std::variant<PrepareRecord, DecisionRecord, CleanupRecord, SpillRecord,
-                               SpillRollbackRecord, CommitVersionRecord>;
+                               SpillRollbackRecord, CommitVersionRecord, RegistrationRecord>;
 
 }  // namespace snapshard::datanode

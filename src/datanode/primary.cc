@@ -81,6 +81,7 @@ group_protocol::Heartbeat Primary::BuildHeartbeat() const {
           .decided_before_id = std::min(manager_xmin_, FindMinUndecidedId(state_)),
           .applied_index = state_.GetAppliedIndex(),
           .last_write_index = state_.GetLastWriteIndex(),
+          .logged_term = state_.GetLoggedTerm(),
           .known_version = state_.GetKnownVersion(),
           .committed_write_index = state_.GetCommittedWriteIndex(),
           .max_logged_id = state_.FindMaxLoggedId(),
@@ -91,8 +92,9 @@ group_protocol::Heartbeat Primary::BuildHeartbeat() const {
 void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   last_reply_time_ = environment_.loop.GetTime();
   for (auto& probe : probes_) probe.reset();
-  is_registered_ = CheckRegistration(reply);
+  const bool was_registered = std::exchange(is_registered_, CheckRegistration(reply));
   if (!is_registered_) return;
+  if (!was_registered) log_writer_.AppendLazily(RegistrationRecord{context_->term});
   history_position_ = {reply.history_id, reply.version};
   manager_xmin_ = std::max(manager_xmin_, reply.xmin);
   for (const auto& [transaction_id, is_committed] : reply.finished_transactions) {
@@ -115,12 +117,16 @@ bool Primary::CheckRegistration(const group_protocol::HeartbeatReply& reply) {
     log_.AdvanceTerm(std::max(reply.registered_term, context_->term + 1));
     return false;
   }
-  if (reply.committed_write_index <= state_.GetLastWriteIndex()) return true;
-  environment_.stop_node(
-      MakeError(sql_state::kDataCorrupted,
-                "the group has lost committed writes: its last write has log index {}, but the "
-                "manager has committed index {}; restore the newest data directories, or a backup",
-                state_.GetLastWriteIndex(), reply.committed_write_index));
+  // The log of an earlier data format has no RegistrationRecord.
+  const bool has_committed_term =
+      state_.GetLoggedTerm() == 0 || reply.committed_write_term <= state_.GetLoggedTerm();
+  if (has_committed_term && reply.committed_write_index <= state_.GetLastWriteIndex()) return true;
+  environment_.stop_node(MakeError(sql_state::kDataCorrupted,
+                                   "the group has lost committed writes: its last write has log "
+                                   "index {} and term {}, but the manager has committed index {} "
+                                   "and term {}; restore the newest data directories, or a backup",
+                                   state_.GetLastWriteIndex(), state_.GetLoggedTerm(),
+                                   reply.committed_write_index, reply.committed_write_term));
   return false;
 }
 

@@ -231,6 +231,7 @@ void Request::Finish(Result<ResultChunk> result) {
   if (status.IsOk() && message_.prepares) {
     response.vote_index = owner_.RegisterVote();
     response.write_index = context_.state.GetWriteIndex(message_.transaction_id);
+    response.logged_term = context_.state.GetLoggedTerm();
   }
   if (result.IsOk()) response.chunk = *std::move(result);
   SendResponse(std::move(response));

@@ -32,8 +32,9 @@ struct RegisterPrimary {
   Route route;
   std::optional<uint64_t> applied_index;
   uint64_t last_write_index = 0;
+  Term logged_term = 0;
   SNAPSHARD_FIELDS(route)
-  SNAPSHARD_ADDED_FIELDS(applied_index, last_write_index)
+  SNAPSHARD_ADDED_FIELDS(applied_index, last_write_index, logged_term)
 };
 
 // Every group has removed the storage that was dropped up to `version`.

@@ -76,6 +76,10 @@ void GlobalLockTable::Apply(SessionId session_id, const session_protocol::LockOp
             const auto& serials = FindOrDefault(by_id_, {session_id, release.lock_id});
             if (!serials.empty()) Release(*serials.begin(), context, release.is_unused);
           },
+          [&](const session_protocol::MarkLockUnused& mark) {
+            for (const LockSerial serial : FindOrDefault(by_id_, {session_id, mark.lock_id}))
+              entries_.at(serial).is_unused = true;
+          },
           [&](const AcknowledgeLock& acknowledgement) {
             const auto entry = entries_.find(acknowledgement.serial);
             if (entry == entries_.end() || entry->second.status.state != acknowledgement.state)
@@ -95,6 +99,11 @@ void GlobalLockTable::ReleaseTransactionLocks(TransactionId transaction_id,
   while (by_transaction_.contains(transaction_id)) {
     Release(*by_transaction_.at(transaction_id).rbegin(), context);
   }
+}
+
+void GlobalLockTable::RecordCommitRequest(TransactionId transaction_id) {
+  for (const LockSerial serial : FindOrDefault(by_transaction_, transaction_id))
+    entries_.at(serial).is_unused = false;
 }
 
 void GlobalLockTable::RemoveSession(SessionId session_id, const Context& context) {
@@ -135,7 +144,7 @@ void GlobalLockTable::Release(LockSerial serial, const Context& context, bool is
   UpdateIndexes(serial, entry, false);
   for (const GlobalLockKey& key : entry.lock.request.keys) {
     if (entry.lock.request.protects_all_reads && entry.status.state == LockState::kGranted &&
-        !is_unused) {
+        !is_unused && !entry.is_unused) {
       releases_.Add(key, entry, context.version);
     }
   }

@@ -32,6 +32,8 @@ class GlobalLockTable {
   void Apply(SessionId session_id, const session_protocol::LockOperation& operation,
              bool is_transaction_finished, const Context& context);
   void ReleaseTransactionLocks(TransactionId transaction_id, const Context& context);
+  // Undoes MarkLockUnused.
+  void RecordCommitRequest(TransactionId transaction_id);
   void RemoveSession(SessionId session_id, const Context& context);
 
   // Whether another transaction holds a lock that excludes every use of one of the commit's tables.
@@ -59,6 +61,7 @@ class GlobalLockTable {
     session_protocol::AcquireLock lock;
     session_protocol::LockStatus status;
     std::set<SessionId> unacknowledged_session_ids;
+    bool is_unused = false;
 
     Client GetClient() const { return {session_id, lock.request.client_id}; }
     bool ConflictsWithImplicitLocks() const;
@@ -68,6 +71,7 @@ class GlobalLockTable {
     }
 
     SNAPSHARD_FIELDS(session_id, id, lock, status, unacknowledged_session_ids)
+    SNAPSHARD_ADDED_FIELDS(is_unused)
   };
 
   // The recent releases of locks with `protects_all_reads`, in two generations of bounded size.

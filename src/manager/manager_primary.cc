@@ -263,7 +263,8 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
   ++connection.pending_request_count;
   const RegisterPrimary command{{peer.group, heartbeat.term, peer.index},
                                 heartbeat.applied_index,
-                                heartbeat.last_write_index};
+                                heartbeat.last_write_index,
+                                heartbeat.logged_term};
   AddCommand(command, {connection.id, std::move(heartbeat)});
   return {};
 }

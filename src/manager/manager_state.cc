@@ -123,10 +123,13 @@ void ManagerState::Apply(const RegisterPrimary& command, Step& step) {
   write_indexes_.try_emplace(command.route.group,
                              WriteIndexes{.untracked_index = *command.applied_index});
   auto& initial_indexes = write_indexes_[command.route.group].initial_indexes;
+  auto& previous_terms = write_indexes_[command.route.group].previous_terms;
   if (initial_indexes.size() == WriteIndexes::kMaxTermCount) {
+    previous_terms.erase(initial_indexes.begin()->first);
     initial_indexes.erase(initial_indexes.begin());
   }
   initial_indexes[command.route.term] = command.last_write_index;
+  if (command.logged_term != 0) previous_terms[command.route.term] = command.logged_term;
 }
 
 void ManagerState::Apply(const RecordHistoryId& command, Step& /*step*/) {
@@ -148,6 +151,7 @@ void ManagerState::Apply(const ForgetOutcomes& command, Step& step) {
 std::optional<RejectionReason> ManagerState::DecideCommit(const Commit& commit,
                                                           SessionId session_id, Step& step) {
   const TransactionId id = commit.transaction_id;
+  if (!locks_.IsEmpty()) locks_.RecordCommitRequest(id);
   std::optional<RejectionReason> reason;
   for (const TransactionId predecessor_id : commit.predecessor_ids) {
     if (IsInFlight(predecessor_id) && IsInFlight(id)) {
@@ -174,14 +178,19 @@ bool ManagerState::MayHaveLostWrites(const Commit& commit) const {
     for (auto later = indexes.upper_bound(term); later != indexes.end(); ++later) {
       if (later->second < index) return true;
     }
+    const auto& terms = GetWriteIndexes(group).previous_terms;
+    for (auto later = terms.upper_bound(term); later != terms.end(); ++later) {
+      if (later->second < term) return true;
+    }
   }
   return false;
 }
 
 void ManagerState::RecordWriteIndexes(const Commit& commit) {
   for (const auto& [group, term, index] : commit.write_positions) {
-    uint64_t& committed_index = write_indexes_[group].committed_index;
-    committed_index = std::max(committed_index, index);
+    WriteIndexes& indexes = write_indexes_[group];
+    indexes.committed_index = std::max(indexes.committed_index, index);
+    indexes.committed_term = std::max(indexes.committed_term, term);
   }
 }
 

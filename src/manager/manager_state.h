@@ -44,8 +44,12 @@ struct WriteIndexes {
   uint64_t untracked_index = 0;
   // For each recently registered term, the index of the last write before that term.
   std::map<Term, uint64_t> initial_indexes;
+  Term committed_term = 0;  // As `committed_index`.
+  // For those of the above terms that have one, the logged_term of their registration.
+  std::map<Term, Term> previous_terms;
 
   SNAPSHARD_FIELDS(committed_index, untracked_index, initial_indexes)
+  SNAPSHARD_ADDED_FIELDS(committed_term, previous_terms)
 };
 
 struct StepResult {

@@ -45,6 +45,7 @@ Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(
       .version = state.GetVersion(),
       .retention = state.ComputeRetention(),
       .dropped_through_version = heartbeat.dropped_through_version,
+      .committed_write_term = state.GetWriteIndexes(group).committed_term,
       .committed_write_index = state.GetWriteIndexes(group).committed_index,
       .last_commit_version = state.GetCatalog().GetLastCommitVersion()};
 

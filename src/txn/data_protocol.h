@@ -247,6 +247,7 @@ struct Response {
   uint64_t vote_index = 0;
   // Of a vote: the log up to this index holds all that the transaction has logged, if anything.
   uint64_t write_index = 0;
+  Term logged_term = 0;  // Of a vote: as in group_protocol::Heartbeat.
   // A large response is subject to flow control, so later replies can overtake it. A vote must
   // precede its CopyNotice.
   bool IsLarge() const { return chunk.bytes.size() >= (size_t{16} << 10) && vote_index == 0; }
@@ -254,7 +255,8 @@ struct Response {
   // The transactions whose locks this one has taken over on the group. It commits only after them.
   std::vector<TransactionId> predecessor_ids;
   SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, is_fatal,
-                   remaining_chunk_size, vote_index, write_index, lock_wait_us, predecessor_ids)
+                   remaining_chunk_size, vote_index, write_index, logged_term, lock_wait_us,
+                   predecessor_ids)
 };
 
 // The mirror lacks the snapshot of an Execute, which waits for AddSnapshot or Cancel.

@@ -26,6 +26,7 @@ struct Heartbeat {
   TransactionId decided_before_id = kInvalidTransactionId;
   uint64_t applied_index = 0;
   uint64_t last_write_index = 0;
+  Term logged_term = 0;  // The last one whose registration is in the applied log, or 0.
   // The manager has reached this version, and has committed the prepare at this log index.
   SnapshotVersion known_version = 0;
   uint64_t committed_write_index = 0;
@@ -35,8 +36,8 @@ struct Heartbeat {
   SnapshotVersion mirror_version = 0;  // Of the latest snapshot from a coordinator.
 
   SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id, applied_index,
-                   last_write_index, known_version, committed_write_index, max_logged_id,
-                   history_position, mirror_version)
+                   last_write_index, logged_term, known_version, committed_write_index,
+                   max_logged_id, history_position, mirror_version)
 };
 
 struct FinishedTransaction {
@@ -66,7 +67,8 @@ struct HeartbeatReply {
   // Most coordinators have reported for about two seconds that they cannot reach this primary.
   bool is_unreachable = false;
   bool is_other_member_registered = false;
-  // The recorded commits need the writes in the group's log up to this index.
+  // The recorded commits need the writes in the group's log up to this term and index.
+  Term committed_write_term = 0;
   uint64_t committed_write_index = 0;
   // Of the last commit, on any group, that used a table or changed the catalog.
   SnapshotVersion last_commit_version = 0;
@@ -76,8 +78,8 @@ struct HeartbeatReply {
 
   SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
                    dropped_through_version, dropped_storage_ids, is_unreachable,
-                   is_other_member_registered, committed_write_index, last_commit_version,
-                   history_id, has_history_mismatch)
+                   is_other_member_registered, committed_write_term, committed_write_index,
+                   last_commit_version, history_id, has_history_mismatch)
 };
 
 }  // namespace snapshard::group_protocol

@@ -62,9 +62,16 @@ struct AcknowledgeLock {
   SNAPSHARD_FIELDS(serial, state, is_refusal)
 };
 
+// The holder has failed because its snapshot misses an earlier holder. It counts as a holder itself
+// only if it commits after all.
+struct MarkLockUnused {
+  LockOperationId lock_id = 0;
+  SNAPSHARD_FIELDS(lock_id)
+};
+
 struct LockOperation {
   LockOperationId id = 0;
-  std::variant<AcquireLock, ReleaseLock, AcknowledgeLock> action;
+  std::variant<AcquireLock, ReleaseLock, AcknowledgeLock, MarkLockUnused> action;
   SNAPSHARD_FIELDS(id, action)
 };
 

@@ -30,6 +30,7 @@ class GlobalLockClient {
     ~Request() override;
 
     Task<> Release() override;
+    void MarkUnused() { client_.Send(session_protocol::MarkLockUnused{id_}); }
     // kQueued until the manager has answered, and kRefused after the expiry of the session.
     session_protocol::LockStatus GetStatus() const;
     const session_protocol::AcquireLock& GetLock() const { return lock_; }

@@ -77,7 +77,7 @@ class GroupClient final : private LinkHandler {
   CopyTracker& GetCopyTracker() { return copy_tracker_; }
   // Requires: `vote` has arrived on the current link.
   session_protocol::WritePosition GetWritePosition(const data_protocol::Response& vote) const {
-    return {route_.group, route_.term, vote.write_index};
+    return {route_.group, vote.logged_term, vote.write_index};
   }
 
   // Dropped unless the link is open.

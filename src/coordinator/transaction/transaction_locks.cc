@@ -69,11 +69,22 @@ Status TransactionLocks::CheckLocksAreHeld() {
   return attempt_.fatal_status;
 }
 
+SnapshotVersion TransactionLocks::GetReleaseVersion(const TableAccess& access) const {
+  using enum GlobalLockMode;
+  // Each of these conflicts with every mode that excludes an access.
+  for (const auto mode : {kShareRowExclusive, kExclusive, kAccessExclusive}) {
+    if (explicit_ != nullptr &&
+        explicit_->held_keys.contains({{GlobalLockKey::ForTable(access.table_id), mode}, true}))
+      return 0;
+  }
+  return implicit_locks_.GetReleaseVersion(access);
+}
+
 Status TransactionLocks::CheckAccessesAreCurrent(const TableAccessSet& accesses) const {
   const CatalogImage& catalog = *cluster_.snapshots.GetCatalog();
   SnapshotVersion release_version = excluding_release_version_;
   for (const TableAccess& access : accesses.GetAccesses())
-    release_version = std::max(release_version, implicit_locks_.GetReleaseVersion(access));
+    release_version = std::max(release_version, GetReleaseVersion(access));
   // Any statement may read the catalog, through its names, functions or system tables.
   if (catalog.version > attempt_.start.shared_snapshot->catalog->version &&
       std::max(release_version, explicit_ ? explicit_->any_change_version : 0) >
@@ -121,7 +132,12 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
   if (status.IsOk() && is_blocked()) status = attempt_.fatal_status = MakePossibleDeadlockError();
   if (!attempt_.fatal_status.IsOk()) blocked_accesses_ = std::make_unique<TableAccessSet>(accesses);
   if (status.IsOk()) status = CheckLocksAreHeld();
-  co_return status.IsOk() ? CheckAccessesAreCurrent(accesses) : status;
+  CO_RETURN_IF_ERROR(status);
+  status = CheckAccessesAreCurrent(accesses);
+  if (!status.IsOk() && HasExplicitLocks() &&
+      explicit_->any_change_version > attempt_.GetSnapshotVersion())
+    CO_RETURN_IF_ERROR(co_await HandleMissedHolder(/*reserves_locks=*/context_.is_whole, {}));
+  co_return status;
 }
 
 std::list<GlobalLockClient::Request> TransactionLocks::ReportImplicitLocks(uint32_t client_id) {
@@ -272,7 +288,8 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
   if (explicit_ == nullptr) explicit_ = std::make_unique<ExplicitLocks>();
   explicit_->confirmation_time = start_time;
   if (parameters.requires_current_snapshot && !status.changed_keys.empty()) {
-    CO_RETURN_IF_ERROR(co_await ReserveLocks(parameters, std::move(request)));
+    CO_RETURN_IF_ERROR(co_await HandleMissedHolder(
+        /*reserves_locks=*/true, {.parameters = parameters, .request = std::move(request)}));
     co_return MakeOutdatedSnapshotError();
   }
   RecordChanges(parameters, status.changed_keys);
@@ -331,21 +348,21 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::SendR
   co_return request;
 }
 
-Task<Status> TransactionLocks::ReserveLocks(const GlobalLockRequest& parameters,
-                                            std::unique_ptr<Request> request) {
+Task<Status> TransactionLocks::HandleMissedHolder(bool reserves_locks, HeldLock last_lock) {
   const auto reserve_lock = [&](const GlobalLockRequest& lock) {
     reserved_locks_.try_emplace({lock.keys[0], lock.mode}, cluster_.locks, AcquireLock{lock});
   };
   // An attempt that waits for rows while it holds later locks can abort the rows' holders, so that
   // is only the remedy for a repeated failure.
   const bool is_repeated = std::exchange(has_missed_holder_, true);
-  if ((attempt_.participants.empty() || is_repeated) &&
+  if (reserves_locks && (attempt_.participants.empty() || is_repeated) &&
       std::ranges::none_of(explicit_->locks, IsTableLock, &HeldLock::parameters)) {
     for (const HeldLock& lock : explicit_->locks) reserve_lock(lock.parameters);
-    reserve_lock(parameters);
+    if (last_lock.request != nullptr) reserve_lock(last_lock.parameters);
   }
-  // The release must precede the abort, which would record the attempt as a holder.
-  request.reset();
+  // These must precede the abort, which would record the attempt as a holder.
+  for (const HeldLock& lock : explicit_->locks) lock.request->MarkUnused();
+  last_lock.request.reset();
   co_return (co_await SendRequest({})).GetStatus();
 }
 

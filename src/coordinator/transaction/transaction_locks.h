@@ -33,8 +33,7 @@ class TransactionLocks {
   Task<Status> WaitForTables(const TableAccessSet& accesses);
   void RecordTableAccess(const TableAccess& access) {
     implicit_locks_.AddAccess(GetHolder(), access);
-    excluding_release_version_ =
-        std::max(excluding_release_version_, implicit_locks_.GetReleaseVersion(access));
+    excluding_release_version_ = std::max(excluding_release_version_, GetReleaseVersion(access));
   }
 
   Task<Status> AcquireTransactionLock(GlobalLockRequest request, CommandId command_id);
@@ -81,6 +80,8 @@ class TransactionLocks {
   }
   // Fails the attempt if the expiry of the manager session has released any of its locks.
   Status CheckLocksAreHeld();
+  // As in ImplicitLocks, but 0 if the grant of an own lock has reported those releases.
+  SnapshotVersion GetReleaseVersion(const TableAccess& access) const;
   Status CheckAccessesAreCurrent(const TableAccessSet& accesses) const;
   // Whether a lock that the attempt holds makes `request` needless for `key`.
   bool IsHeld(const GlobalLockKey& key, const GlobalLockRequest& request) const;
@@ -96,9 +97,10 @@ class TransactionLocks {
                      const session_protocol::KeyVersions& changed_keys);
   // Returns the request once it is granted or refused.
   Task<Result<std::unique_ptr<Request>>> SendRequest(session_protocol::AcquireLock lock);
-  // Keeps `request` and the attempt's other locks for the next attempt, whose snapshot then
-  // includes their previous holders.
-  Task<Status> ReserveLocks(const GlobalLockRequest& parameters, std::unique_ptr<Request> request);
+  // For an attempt that fails because its snapshot misses a previous holder. Its locks fail no
+  // later holder. With `reserves_locks`, the next attempt inherits them, and `last_lock`, which it
+  // has not used yet.
+  Task<Status> HandleMissedHolder(bool reserves_locks, HeldLock last_lock);
   // Fails on an interrupt and on the lock timeout. Except for kAfterAbort, also if it may be
   // deadlocked.
   Task<Status> WaitUntil(std::vector<GlobalLockRequest> awaited_locks,

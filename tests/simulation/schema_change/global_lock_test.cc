@@ -181,6 +181,28 @@ TEST(GlobalLockTest, OverlappingLongStatementsDoNotStarveATableLock) {
   EXPECT_EQ(migration->TakeReplies(), "BEGIN;LOCK TABLE;COMMIT;Z;");
 }
 
+TEST(GlobalLockTest, AFailedHolderFailsTheNextOneOnlyIfItCommits) {
+  for (const char* lock : {"SELECT pg_advisory_xact_lock(1)", "LOCK t IN EXCLUSIVE MODE"}) {
+    for (const bool commits : {false, true}) {
+      SqlCluster cluster(/*seed=*/1);
+      const auto failed_holder = cluster.LogIn();
+      const auto next_holder = cluster.LogIn();
+      failed_holder->RunQuery("CREATE TABLE t (id int); CREATE TABLE other (id int)");
+      failed_holder->RunQuery("BEGIN; SELECT FROM other");
+      next_holder->RunQuery(fmt::format("{}; INSERT INTO other VALUES (1)", lock));
+      next_holder->RunQuery("BEGIN; SELECT FROM other");
+      failed_holder->RunQuery(fmt::format("{}; SAVEPOINT s", lock));
+      ASSERT_EQ(failed_holder->RunQuery("SELECT FROM other"), "error 40001;Z;");
+      failed_holder->RunQuery(commits ? "ROLLBACK TO s; INSERT INTO other VALUES (2); COMMIT"
+                                      : "ROLLBACK");
+      next_holder->RunQuery(lock);
+      EXPECT_EQ(next_holder->RunQuery("INSERT INTO t SELECT * FROM other"),
+                commits ? "error 40001;Z;" : "INSERT 0 1;Z;")
+          << lock;
+    }
+  }
+}
+
 TEST(GlobalLockTest, LocksAndWaitsSurviveAManagerFailover) {
   ForEachSeed(20, [](uint64_t seed) {
     SqlCluster cluster(seed);

@@ -87,6 +87,13 @@ TEST_F(GroupStateTest, WriteIndexExcludesLaterPreparesOfOtherTransactions) {
   EXPECT_EQ(GetState().GetWriteIndex(1), 3);
 }
 
+TEST_F(GroupStateTest, CommitOfOnlySpilledRowsRaisesTheCommittedWriteIndex) {
+  const std::string rows = Encode(RowWrite{"a", "value"});
+  Append(Encode(LogRecord(SpillRecord{.transaction_id = 1, .rows = rows})));
+  Append(EncodeCommit(1, 1));
+  EXPECT_EQ(GetState().GetCommittedWriteIndex(), 1);
+}
+
 TEST_F(GroupStateTest, PrepareThatOutlivesAFlushMovesToTheStore) {
   Append(EncodePrepare(1, "a") + EncodePrepare(2, "b") + EncodePrepare(3, "c"));
   GetState().RequestFlush();

@@ -60,6 +60,18 @@ TEST_F(ManagerStateTest, RepeatedBatchHasNoEffect) {
   EXPECT_THAT(next.previous_counter_values, ElementsAre(10));
 }
 
+TEST_F(ManagerStateTest, CommitIsRejectedIfALaterPrimaryLacksItsTerm) {
+  const SessionId session_id = Open({});
+  Apply(RegisterPrimary{
+      .route = {0, 7}, .applied_index = 50, .last_write_index = 50, .logged_term = 5});
+  for (const Term term : {5, 6, 7}) {
+    Commit commit = Begin(session_id);
+    commit.write_positions = {{.term = term, .index = 20}};
+    EXPECT_EQ(Submit({.session_id = session_id, .commits = {commit}}).rejections.empty(), term != 6)
+        << term;
+  }
+}
+
 TEST_F(ManagerStateTest, DeferredCommitsAreValidatedWhenTheirPredecessorFinishes) {
   const SessionId session_id = Open({});
   const Commit first = Begin(session_id);

@@ -203,6 +203,12 @@ void SessionState::StartClientTimeout() {
   client_deadline_.Set(block.GetState() == TransactionBlock::State::kIdle
                            ? values.idle_session_timeout
                            : values.idle_in_transaction_timeout);
+  if (Transaction* transaction = block.FindTransaction()) transaction->SetIdle(true);
+}
+
+void SessionState::StopClientTimeout() {
+  client_deadline_.Clear();
+  if (Transaction* transaction = block.FindTransaction()) transaction->SetIdle(false);
 }
 
 void SessionState::HandleClientTimeout() {
@@ -250,7 +256,7 @@ SessionActivity SessionState::DescribeActivity(bool includes_details) {
   if (state != State::kIdle) activity.transaction_start = block.GetStartTimestamp();
   if (statement_text_ != nullptr) activity.query_start = statement_timestamp_;
   if (const Transaction* transaction = block.FindTransaction())
-    activity.locks = transaction->ListGlobalLocks();
+    activity.locks = transaction->ListGlobalLocks(GetLockClientId());
   for (const auto& [name, lock] : advisory_locks)
     activity.locks.push_back({name.first, name.second});
   return activity;

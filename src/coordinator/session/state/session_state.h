@@ -86,7 +86,7 @@ class SessionState final : public sql::FunctionHost,
   Task<Status> WaitForInput();
   // Starts the timeout that applies while the session waits for its client.
   void StartClientTimeout();
-  void StopClientTimeout() { client_deadline_.Clear(); }
+  void StopClientTimeout();
 
   // Sends a request about other sessions with the current role's privileges. Requires:
   // block.HasSnapshot().
