@@ -253,6 +253,7 @@ Status TransactionBlock::UndoToLastSavepoint() {
 
 Task<Status> TransactionBlock::RunPendingChecks(bool is_commit) {
   const sql::SessionSettings settings{variables_.GetValues().time_zone};
+  transaction_->SetLockTimeout(variables_.GetValues().lock_timeout);
   co_return co_await sql::RunPendingChecks(*pending_checks_, is_commit, *transaction_, *catalog_,
                                            settings);
 }
