@@ -66,7 +66,8 @@ constexpr SystemViewDefinition kViews[] = {
        SELECT current_database() AS table_catalog, r.nspname AS table_schema,
               r.relname AS table_name, a.attname AS column_name, a.attnum::int AS ordinal_position,
               (CASE WHEN a.attgenerated = '' THEN d.adbin::text END)::varchar AS column_default,
-              (CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END)::varchar(3) AS is_nullable,
+              (CASE WHEN a.attnotnull OR dt.typnotnull THEN 'NO' ELSE 'YES' END)::varchar(3)
+                AS is_nullable,
               (CASE WHEN t.typelem <> 0 THEN 'ARRAY' WHEN t.typtype = 'e' THEN 'USER-DEFINED'
                     ELSE format_type(t.oid, NULL) END)::varchar AS data_type,
               CASE WHEN t.typname IN ('bpchar', 'varchar') THEN nullif(m.typmod, -1) - 4 END

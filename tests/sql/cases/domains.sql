@@ -130,3 +130,8 @@ DELETE FROM index_casts;
 DROP DOMAIN indexed;
 DROP DOMAIN indexed CASCADE;
 INSERT INTO index_casts VALUES (1, -2), (1, -2);
+
+CREATE DOMAIN required_count AS int NOT NULL;
+CREATE TABLE required_counts (a required_count, b int);
+SELECT column_name::text, is_nullable::text FROM information_schema.columns
+  WHERE table_name = 'required_counts' AND table_schema = current_schema;
