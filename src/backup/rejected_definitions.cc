@@ -110,7 +110,7 @@ Status RejectedDefinitions::RunStatements(const std::vector<std::string>& statem
       RecordOmission(statement, status.GetError());
     } else if (!unvalidated.IsOk()) {
       return unvalidated;
-    } else if (status.HasCode(sql_state::kForeignKeyViolation)) {
+    } else if (statement.find(" FOREIGN KEY (") != std::string::npos) {
       RecordOmission("the validation of " + statement, status.GetError());
     } else {
       // A check can depend on the time or the session, so the source's rows may violate it too.

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import shutil
+import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -147,6 +148,34 @@ def test_rejected_definitions_cost_no_other_rows(start_cluster, tmp_path):
     assert set(target.connect().execute("SELECT conname FROM pg_constraint")) == {
         ("keyed_a_key",), ("saved_b_key",), ("intact_a_check",)}
     assert target.connect().execute("SELECT min(b) FROM saved").fetchone() == (") STORED1000",)
+
+
+def test_views_keep_column_names_from_a_renamed_type(start_cluster, tmp_path):
+    cluster = start_cluster(groups=1, coordinators=1)
+    connection = cluster.connect()
+    connection.execute("""CREATE TYPE status AS ENUM ('new');
+        CREATE VIEW v AS SELECT a.status::text, b.status::text AS list
+            FROM (SELECT (CAST('new' AS public.status)), 1 n) a,
+                 (SELECT '{new}'::status[] WHERE true ORDER BY status) b;
+        ALTER TYPE status RENAME TO phase""")
+    run_tool("backup", cluster, tmp_path)
+    connection.execute("DROP TYPE phase CASCADE")
+    run_tool("restore", cluster, tmp_path)
+    assert connection.execute("TABLE v").fetchall() == [("new", "{new}")]
+
+
+def test_binary_input_stores_no_vector_without_a_text_format(connection):
+    def copy_vector(lower_bound, element):
+        vector = struct.pack(">5i", 1, 0, psycopg.postgres.types["int2"].oid, 1, lower_bound)
+        with connection.transaction(force_rollback=True):
+            connection.execute("CREATE TABLE vectors (v int2vector)")
+            with connection.cursor().copy("COPY vectors FROM STDIN (FORMAT binary)") as copy:
+                copy.write_row([vector + element])
+
+    copy_vector(0, struct.pack(">ih", 2, 7))
+    for arguments in [(0, struct.pack(">i", -1)), (1, struct.pack(">ih", 2, 7))]:
+        with pytest.raises(psycopg.errors.InvalidBinaryRepresentation):
+            copy_vector(*arguments)
 
 
 def test_existing_data_is_never_overwritten(cluster, backup_directory):

@@ -42,13 +42,15 @@ void SeparateVolatileOutputs(NamedExpressions& outputs) {
 struct InferredName {
   std::string_view name;
   bool is_strong = false;  // It takes precedence over the name of an enclosing cast or CASE.
+  ast::Position type_position = 0;  // Of the type that has supplied `name`, or 0.
 };
 
 InferredName InferName(const ast::Expression& expression,
                        const std::map<const ast::Subquery*, std::string>& subquery_names) {
-  const auto prefer = [&](const ast::ExpressionPointer& inner, std::string_view fallback) {
+  const auto prefer = [&](const ast::ExpressionPointer& inner, std::string_view fallback,
+                          ast::Position type_position = 0) {
     const InferredName name = inner == nullptr ? InferredName() : InferName(*inner, subquery_names);
-    return name.is_strong ? name : InferredName{fallback};
+    return name.is_strong ? name : InferredName{fallback, false, type_position};
   };
   if (const auto* node = expression.GetIf<ast::ColumnReference>(); node && !node->names.empty()) {
     return {node->names.back(), true};
@@ -57,7 +59,7 @@ InferredName InferName(const ast::Expression& expression,
   if (const auto* node = expression.GetIf<ast::ValueFunction>()) return {node->name, true};
   if (const auto* node = expression.GetIf<ast::FieldSelection>()) return {node->field, true};
   if (const auto* node = expression.GetIf<ast::Cast>())
-    return prefer(node->operand, node->type.name.name);
+    return prefer(node->operand, node->type.name.name, node->type.name.position);
   if (const auto* node = expression.GetIf<ast::Case>()) return prefer(node->else_result, "case");
   if (const auto* node = expression.GetIf<ast::Collate>())
     return InferName(*node->operand, subquery_names);
@@ -192,8 +194,11 @@ Status StatementBinder::BindSelectItems(Scope& scope, const std::vector<ast::Sel
     } else {
       ASSIGN_OR_RETURN(ExpressionPtr expression, BindExpression(scope, node));
       ASSIGN_OR_RETURN(const ObjectId domain_id, FindOutputDomain(node, *expression));
-      output.push_back({item.alias.empty() ? GetColumnName(node) : item.alias,
-                        std::move(expression), node.position, domain_id});
+      const InferredName name =
+          item.alias.empty() ? InferName(node, subquery_names_) : InferredName{item.alias};
+      if (name.type_position != 0 && tracked_view_ != nullptr && current_view_ == tracked_view_)
+        range_uses_[name.type_position - 1].column_name = name.name;
+      output.push_back({std::string(name.name), std::move(expression), node.position, domain_id});
     }
     RETURN_IF_ERROR(CheckOutputCount(output.size()));
   }

@@ -89,6 +89,7 @@ struct Range {
 struct RangeUses {
   std::set<uint32_t> offsets;
   bool is_shadowed = false;  // Without its schema, one of them would not find that Range.
+  std::string column_name;  // For a type in a cast instead: the select item that is named after it.
 };
 
 struct CommonTableEntry {

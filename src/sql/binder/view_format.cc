@@ -93,6 +93,10 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
     replacement.offset = reference.text_offset;
     if (const auto type_name = FormatUserTypeOid(catalog, access, reference.relation_id)) {
       replacement.text = *type_name;
+      const std::string& column_name = uses_by_offset[reference.text_offset].column_name;
+      const auto* type = catalog.Find<UserTypeDefinition>(reference.relation_id);
+      if (!column_name.empty() && type != nullptr && column_name != type->name)
+        replacement.item_alias = QuoteIdentifier(column_name);
       continue;
     }
     const Relation relation = catalog.FindRelation(reference.relation_id);

@@ -160,6 +160,8 @@ class QueryRewriter {
       }
     }
     edits_[first] = {last, std::move(text)};
+    if (!replacement.item_alias.empty())
+      aliases_[FindEndOfSelectItem(last)] = replacement.item_alias;
   }
 
   void ReplaceQualifiers(const RelationReplacement& replacement) {
@@ -203,9 +205,18 @@ class QueryRewriter {
   std::string GetText() const {
     std::string result;
     size_t offset = 0;
-    for (const auto& [first, edit] : edits_) {
-      result.append(text_.substr(offset, tokens_[first].offset - offset)).append(edit.text);
-      offset = GetEndOffset(edit.last_token);
+    for (size_t index = 0; index < tokens_.size(); ++index) {
+      if (const auto edit = edits_.find(index); edit != edits_.end()) {
+        result.append(text_.substr(offset, tokens_[index].offset - offset))
+            .append(edit->second.text);
+        index = edit->second.last_token;
+        offset = GetEndOffset(index);
+      }
+      if (const auto alias = aliases_.find(index); alias != aliases_.end()) {
+        result.append(text_.substr(offset, GetEndOffset(index) - offset))
+            .append(" AS " + alias->second);
+        offset = GetEndOffset(index);
+      }
     }
     return result.append(text_.substr(offset));
   }
@@ -219,6 +230,26 @@ class QueryRewriter {
   // False for an index that is out of range, including one that has wrapped around.
   bool IsToken(size_t index, std::string_view word) const {
     return index < tokens_.size() && tokens_[index].Is(word);
+  }
+
+  // Returns the last token of the innermost select item that contains the token at `index`.
+  size_t FindEndOfSelectItem(size_t index) const {
+    static constexpr std::string_view kTerminators[] = {
+        ",",         ";",     "except", "fetch", "for",   "from",  "group", "having",
+        "intersect", "limit", "offset", "order", "union", "where", "window"};
+    int depth = tokens_[index].parenthesis_depth;
+    for (size_t other = index; other-- > 0;) {
+      depth = std::min(depth, tokens_[other].parenthesis_depth);
+      if (tokens_[other].parenthesis_depth == depth && IsToken(other, "select")) break;
+    }
+    for (; index + 1 < tokens_.size(); ++index) {
+      const Token& next = tokens_[index + 1];
+      const bool is_terminator =
+          std::ranges::any_of(kTerminators, [&](auto word) { return next.Is(word); });
+      if (next.parenthesis_depth < depth || (next.parenthesis_depth == depth && is_terminator))
+        break;
+    }
+    return index;
   }
 
   // Returns the first and the last token of the possibly qualified name at `offset`.
@@ -258,7 +289,8 @@ class QueryRewriter {
 
   std::string_view text_;
   std::vector<Token> tokens_;
-  std::map<size_t, Edit> edits_;  // By the index of the first token that each replaces.
+  std::map<size_t, Edit> edits_;           // By the index of the first token that each replaces.
+  std::map<size_t, std::string> aliases_;  // By the last token of a select item.
 };
 
 }  // namespace

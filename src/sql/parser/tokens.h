@@ -59,6 +59,8 @@ struct RelationReplacement {
   std::set<uint32_t> qualifier_offsets;  // Of the column and row references that name the relation.
   std::string long_qualifier;            // Replaces `schema.name` in them.
   std::string short_qualifier;           // Replaces `name` in them, unless it is empty.
+  std::string
+      item_alias;  // Unless it is empty, the select item that contains the name gets this alias.
 };
 
 // Replaces relation names in a query, and rewrites the syntax that would not accept the result:

@@ -129,6 +129,9 @@ Result<Value> ReadArray(Type type, Decoder& decoder) {
     if (decoder.HasFailed()) return MakeFormatError(type);
     ASSIGN_OR_RETURN(element, ParseBinary(element_type, bytes));
   }
+  // The text format of an int2vector or an oidvector has neither bounds nor NULL.
+  if (!type.is_array && (lower_bound != 0 || std::ranges::any_of(elements, &Value::IsNull)))
+    return MakeFormatError(type);
   return MakeArray(std::move(elements), lower_bound);
 }
 
