@@ -19,12 +19,15 @@ another search.
 
 Now a late answer marks the path to its host as congested for 3 to 8 s, in which searches open almost no connections. Recovery cancels the probes and
 closes idle connections. A reset is checked through the relays before the direct route, and a search has two unanswered connections per host, besides the
-shared forwarders. After an outage of 0.7 s, the host has 15 connections and commits at the full rate at once. After one of 3 s, commits resume within 1 s.
+shared forwarders. In most runs the host now has 15 connections after the outage, and commits at the full rate at once.
 
 Cost: if a path fails while it counts as congested, only one forwarder is tried, so its links can time out. Allowing none, and no direct route for
 replication, caused an election under `pause:data_host_relays`; `RoutingTest.LinkSurvivesBothRelaysJustAfterALateAnswer` covers that.
 
-Limit: with 340 packets/s and an outage of 6 s, one run needed 11 s to resume.
+Still open: three of six runs with this fix passed. One recovered too slowly from the second outage. Two had no commit at all, at a load average
+over 200. Starved of CPU, a cluster of 70 nodes can also fail to start, with or without this fix, and one such trace had 600 connections before any fault.
+Remaining sources of connections: the shared forwarders change every 2 s while nothing answers; the first connection to a node causes
+identity queries in the other direction; and the limits apply to each loop, not to the host.
 
 The script has a second outage, of 3 s, because the first does not start the collapse in every run.
 
