@@ -227,7 +227,8 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
   if (newest->undecided_command_id) {
     co_return LockedRow{.value = newest->value,
                         .is_written_by_current_command =
-                            newest->undecided_command_id == request_.GetMessage().command_id};
+                            newest->undecided_command_id == request_.GetMessage().command_id,
+                        .is_written_by_transaction = true};
   }
   const bool is_newer = IsNewerThanSnapshot(*newest, mode);
   if (is_newer) CO_RETURN_IF_ERROR(AcceptNewerVersion(key));

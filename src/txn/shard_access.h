@@ -49,6 +49,7 @@ struct LockedRow {
   // The row including all of the transaction's own writes, or nothing if the key has no row.
   std::optional<std::string_view> value;
   bool is_written_by_current_command = false;
+  bool is_written_by_transaction = false;
 };
 
 // One request's access to the rows of a group. Reads see the transaction's snapshot, and its own

@@ -1,12 +1,11 @@
 """An UPDATE of all keys of a self-referencing table succeeds where PostgreSQL gives 23503.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: D11, Q1
 Expected: 23503, as in PostgreSQL 15.
 Got: the statement succeeds, and its rows satisfy the key. 8 of 500 random schemas differ from PostgreSQL; one of them is a DELETE.
-Cause: not confirmed. PostgreSQL probably checks an intermediate row version, which the batched actions here never check.
+Cause: PostgreSQL checks the unchanged reference of a row that its transaction has written, before a later row's action.
 Repeats: 1 of 1 runs; control 0 of 1.
 """
 

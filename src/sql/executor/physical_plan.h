@@ -321,8 +321,9 @@ struct WriteRow {
   StoredTable table;
   std::optional<Position> key;  // Absent for an insertion into a table with a clustered index.
   std::vector<ColumnSource> values;
-  bool is_counted = false;  // It adds to the statement's affected row count.
-  SNAPSHARD_FIELDS(kind, table, key, values, is_counted)
+  bool is_counted = false;         // It adds to the statement's affected row count.
+  bool adds_rewrite_flag = false;  // Whether the transaction had already written the old row.
+  SNAPSHARD_FIELDS(kind, table, key, values, is_counted, adds_rewrite_flag)
 };
 
 // Writes one entry of a global index, or of an index that is being built.

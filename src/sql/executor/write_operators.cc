@@ -272,6 +272,8 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
       if (!locked.value || locked.is_written_by_current_command) co_return false;
       if (has_new_row || has_entries) CO_RETURN_IF_ERROR(table.DecodeRow(*locked.value, row_));
       if (has_entries) old_row_ = row_;
+      if (operation_.adds_rewrite_flag)
+        row.back() = Value::FromBool(locked.is_written_by_transaction);
     }
     if (has_new_row) {
       has_new_row = !has_old_row || !ChangesDistributionValue(row);

@@ -79,13 +79,23 @@ void ForeignKeyPlanner::AddEnqueueNodes(Subplan& plan, const RowChange& change) 
     if (change.old_row && (!change.new_row || is_assigned)) AddIncomingKey(plan, change, key);
   }
   for (const ForeignKeyDefinition& key : change.table->foreign_keys) {
-    if (change.new_row && AffectsColumns(change, key.columns)) AddOutgoingKey(plan, change, key);
+    if (change.new_row && (AffectsColumns(change, key.columns) || change.rewrite_flag))
+      AddOutgoingKey(plan, change, key);
   }
   for (const IndexDefinition& index : change.table->indexes) {
     if (!index.is_deferrable || !change.new_row) continue;
     const ForeignKeyDefinition key = *FindCheckedKey(*change.table, index.id);
     if (AffectsColumns(change, key.columns)) AddOutgoingKey(plan, change, key);
   }
+}
+
+bool ForeignKeyPlanner::IsPartOfCascade(const RowChange& change) const {
+  return current_action_ != nullptr ||
+         std::ranges::any_of(change.table->incoming_foreign_keys,
+                             [&](const ForeignKeyDefinition& key) {
+                               return ChangesReferences(key.on_update) &&
+                                      AffectsColumns(change, key.referenced_columns);
+                             });
 }
 
 std::shared_ptr<const TableDefinition> ForeignKeyPlanner::GetTable(ObjectId id,
@@ -124,7 +134,8 @@ void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
   const ExpressionPtr is_changed =
       is_cascaded ? MakeBoolConstant(true) : MakeChangeCondition(builder_, change, key.columns);
   const std::vector<ExpressionPtr> not_null_tests = MakeNullTests(values, false);
-  if (key.is_match_full && values.size() > 1) {
+  const bool is_assigned = AffectsColumns(change, key.columns);
+  if (is_assigned && key.is_match_full && values.size() > 1) {
     step.kind = StepKind::kNullCheck;
     Enqueue(plan, step, values,
             {is_changed, MakeOr(not_null_tests), MakeOr(MakeNullTests(values, true))});
@@ -133,10 +144,18 @@ void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
     values.push_back(change.new_row->columns[*step.child->distribution_column]);
   }
   step.kind = GetNewKeyStepKind(key);
-  const Conjuncts conditions = {is_changed, MakeAnd(not_null_tests)};
-  Enqueue(plan, step, values, conditions);
+  Conjuncts conditions = {is_changed, MakeAnd(not_null_tests)};
+  if (is_assigned) Enqueue(plan, step, values, conditions);
 
   if (IsUniqueKey(key) || is_cascaded || !CanRunActions(*step.child)) return;
+  const bool can_lose_parent =
+      std::ranges::any_of(step.parent->foreign_keys, HasAction) ||
+      std::ranges::any_of(steps_, [&](const Step& other) { return other.key.id == key.id; });
+  if (!is_assigned && !can_lose_parent) return;
+  // PostgreSQL also checks the unchanged references of a row that its transaction has written.
+  if (change.rewrite_flag)
+    conditions[0] =
+        MakeOr({is_changed, builder_.GetAnalysis().MakeReference(*change.rewrite_flag)});
   std::ranges::copy(SelectColumns(*change.new_row, ListReferencingPositions(*change.table)),
                     std::back_inserter(values));
   // An insertion fires no action, so the order of its rows does not matter.

@@ -24,6 +24,8 @@ class ForeignKeyPlanner {
 
   // Queues the keys that `change` affects.
   void AddEnqueueNodes(Subplan& plan, const RowChange& change);
+  // Whether the update `change` is a referential action, or can fire one.
+  bool IsPartOfCascade(const RowChange& change) const;
   // Returns a root that queues the rows of a RowSource for a check of `key` that was deferred.
   PhysicalNode BuildPendingCheckRoot(ForeignKeyDefinition key, bool is_removal);
   // Plans a step for each queue, including the queues that referential actions fill.

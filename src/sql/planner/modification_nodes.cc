@@ -483,6 +483,8 @@ Subplan BuildNode(const Update& operation, const BuildArguments& arguments) {
     change.new_row->columns[assignment.position] = new_values.back().column;
     change.assigned_positions.push_back(assignment.position);
   }
+  if (!table.foreign_keys.empty() && builder.GetForeignKeyPlanner().IsPartOfCascade(change))
+    change.rewrite_flag = builder.AddColumn("is_rewritten", TypeId::kBool);
   ColumnSet columns = request.columns;
   for (size_t position = 0; position < operation.new_columns.size(); ++position) {
     if (request.columns.contains(operation.new_columns[position]))

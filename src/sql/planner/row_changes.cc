@@ -189,10 +189,16 @@ void AddOldRowWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change
       .kind = change.new_row ? physical::WriteKind::kUpdate : physical::WriteKind::kDelete,
       .table = StoredTable(*change.table),
       .key = *change.old_row->key,
-      .is_counted = builder.IsCountingRows()};
+      .is_counted = builder.IsCountingRows(),
+      .adds_rewrite_flag = change.rewrite_flag.has_value()};
+  std::vector<ColumnId> added_columns;
+  if (change.rewrite_flag) added_columns.push_back(*change.rewrite_flag);
   if (change.new_row) write.values = MakeColumnSources(*change.new_row, change.assigned_positions);
-  RunOnGroups(builder, plan, GetRowRoute(builder, *change.table, *change.old_row), change.is_update,
-              kind, [&](Subplan& rows) { builder.AddNode(rows, std::move(write)); });
+  RunOnGroups(
+      builder, plan, GetRowRoute(builder, *change.table, *change.old_row), change.is_update,
+      change.rewrite_flag ? ApplyKind::kInner : kind,
+      [&](Subplan& rows) { builder.AddNode(rows, std::move(write), added_columns); },
+      added_columns);
 }
 
 bool AffectsColumns(const RowChange& change, std::span<const ColumnPosition> positions) {
@@ -233,7 +239,8 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
   const TableDefinition& table = *change.table;
   std::vector<ColumnPosition> positions;
   const auto add_if_affected = [&](const std::vector<ColumnPosition>& used) {
-    if (AffectsColumns(change, used)) positions.insert(positions.end(), used.begin(), used.end());
+    if (change.rewrite_flag || AffectsColumns(change, used))
+      positions.insert(positions.end(), used.begin(), used.end());
   };
   if (CanMoveRow(change)) positions = ListAllPositions(table);
   for (const IndexDefinition& index : table.indexes) {
@@ -247,6 +254,7 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
   if (positions.empty()) return std::nullopt;
   if (table.distribution_column) positions.push_back(*table.distribution_column);
   ColumnSet columns;
+  if (change.rewrite_flag) columns.insert(*change.rewrite_flag);
   for (const std::optional<RowImage>* row : {&change.old_row, &change.new_row}) {
     if (!*row) continue;
     for (const ColumnPosition position : positions) columns.insert((*row)->columns[position]);

@@ -25,6 +25,8 @@ struct RowChange {
   ExpressionPtr is_update;
   // Set if the statement specifies the order of the rows: a key that ascends in that order.
   std::optional<ColumnId> sequence_key;
+  // If it is set, an update adds it: whether the transaction had already written the old row.
+  std::optional<ColumnId> rewrite_flag;
 
   // The column that orders the events of foreign keys. Requires: `old_row`.
   ColumnId GetOrderKey() const { return sequence_key.value_or(*old_row->key); }
