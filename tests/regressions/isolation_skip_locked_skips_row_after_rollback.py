@@ -30,7 +30,8 @@ def reproduce(is_control):
             holder = open_transaction(cluster.urls[0], f"{first_statement}; {LOCK_QUERY}")
             if not is_control:
                 proxy.hold_flows(sender="coordinator-0")
-            release = start_query_string(holder, release_statement, delay_s=0.1)
+            # A failed statement waits for only 0.5 s.
+            release = start_query_string(holder, release_statement, delay_s=0.3 if "ROLLBACK" in release_statement else 0.1)
             if not release.done():
                 proxy.release_flows(sender="coordinator-0")
                 release.result(timeout=3)  # Below the timeout of a rollback.

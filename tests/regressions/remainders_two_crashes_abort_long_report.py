@@ -37,7 +37,7 @@ def reproduce(is_control):
         connection = support.connect(cluster.urls[0])
         connection.execute("CREATE TABLE accounts (id int PRIMARY KEY); CREATE TABLE rates (id int PRIMARY KEY) DISTRIBUTE BY REPLICATION")
         connection.execute("CREATE TABLE totals (total bigint)")
-        connection.execute("INSERT INTO accounts SELECT generate_series(1, 10000); INSERT INTO rates SELECT generate_series(1, 50000)")
+        connection.execute("INSERT INTO accounts SELECT generate_series(1, 10000); INSERT INTO rates SELECT generate_series(1, 100000)")
         cluster.run_command("wait", "--all")
         start_time = time.monotonic()
         reader = open_transaction(cluster.urls[0], "SET TRANSACTION READ ONLY; " + REPORT_QUERY.format(200))
@@ -49,6 +49,13 @@ def reproduce(is_control):
             response = report.result(120)
             if response.row_sets != [[[str(10000 * rate_count)]]]:
                 violations.append(f"{text} ended with {response}")
+        # This report takes minutes, so both crashes interrupt it even on a slow machine.
+        report = start_query_string(reader, REPORT_QUERY.format(100000), delay_s=2)
+        crash_primaries(cluster, crash_count)
+        time.sleep(3)
+        reader.cancel()
+        if (response := report.result(20)).sqlstate != "57014":
+            violations.append(f"the long report ended before its cancellation with {response}")
     return violations
 
 

@@ -26,15 +26,37 @@ Status CheckSubqueryCount(StatementAnalysis& analysis) {
                    kMaxAppliedSubqueryCount);
 }
 
+bool EvaluatesSubquery(const PlanNode& node, const BoundStatement& statement) {
+  ColumnSet columns;
+  VisitExpressions(node, [&](const ExpressionPtr& expression) {
+    VisitExpression(*expression, [&](const Expression& part) {
+      if (part.kind == ExpressionKind::kColumn) columns.insert(part.index);
+    });
+  });
+  return std::ranges::any_of(statement.subqueries, [&](const Subquery& subquery) {
+    return columns.contains(subquery.result);
+  });
+}
+
 // Whether the only locks are those of the locking clause of the outermost query.
 bool CanLockOnDemand(const BoundStatement& statement) {
   const PlanNode* node = &statement.root;
+  bool has_limit = false;
   while (std::holds_alternative<Project>(node->operation) ||
          std::holds_alternative<Limit>(node->operation)) {
+    has_limit |= std::holds_alternative<Limit>(node->operation);
     node = &node->children[0];
   }
   const auto* locks = std::get_if<LockRows>(&node->operation);
-  return locks != nullptr && !HasSideEffects(node->children[0]) &&
+  // Without SKIP LOCKED the scan ends at the LIMIT, so it cannot replace a row that is deleted
+  // later.
+  if (locks == nullptr || (has_limit && !locks->SkipsLockedRows())) return false;
+  // The operator of a subquery reads ahead, and a ROLLBACK TO would unlock the rows that it
+  // buffers.
+  for (const PlanNode* parent = &statement.root; parent != node; parent = &parent->children[0]) {
+    if (EvaluatesSubquery(*parent, statement)) return false;
+  }
+  return !HasSideEffects(node->children[0]) &&
          std::ranges::none_of(statement.subqueries, HasSideEffects, &Subquery::plan) &&
          std::ranges::none_of(statement.common_tables, HasSideEffects, &CommonTable::plan);
 }
