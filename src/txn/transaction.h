@@ -49,6 +49,7 @@ struct FragmentRequest {
   bool is_final = false;
   // Runs under the snapshot of the last TakeLatestSnapshot().
   bool uses_latest_snapshot = false;
+  bool accepts_any_replica = false;  // It only reads, and every group has the same result.
   // These describe its statement, which may take the locks in other requests.
   bool is_statement_locking = false;
   bool is_statement_non_waiting = false;  // It has NOWAIT or SKIP LOCKED.

@@ -72,6 +72,8 @@ struct Attempt {
   // The error that aborted the attempt as a whole.
   Status fatal_status;
   std::optional<ContendedRow> contended_row;
+  bool has_outdated_catalog = false;  // It has failed because DDL has committed since its start.
+  bool keeps_locks = false;  // It passes no lock on, so that it can reserve all for its successor.
   std::optional<Duration> loss_backoff;  // Of PrimaryLosses. It precedes the next attempt.
   // A rollback to a savepoint resets none of the following, because the client may have seen
   // results.

@@ -37,7 +37,7 @@ void SendProceed(const Attempt& attempt, const Participant& participant,
 LockRelease ChooseLockRelease(const Attempt& attempt, bool has_all_other_locks) {
   // The results of a failed transaction, too, are consistent only if it held all locks at once.
   if (!has_all_other_locks || attempt.unsent_request_count > 0) return LockRelease::kAtDecision;
-  if (!attempt.has_sent_final_request || attempt.unlocked_read_version)
+  if (!attempt.has_sent_final_request || attempt.unlocked_read_version || attempt.keeps_locks)
     return LockRelease::kAtDecision;
   return attempt.has_failed_request ? LockRelease::kWithoutPrepare : LockRelease::kAtPrepare;
 }
@@ -61,6 +61,7 @@ void ResumePausedRequests(Attempt& attempt) {
 }
 
 void PassContendedLocksOn(Attempt& attempt) {
+  if (attempt.keeps_locks) return;
   for (Participant& participant : attempt.participants) {
     if (participant.contention_level == 0 || participant.ReleasesLocksEarly()) continue;
     participant.lock_release = LockRelease::kAtPrepare;

@@ -88,9 +88,14 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
   GroupClient& client = *cluster_.groups.at(request.group);
   early_prepares_.Withdraw(client);
   const bool acquires_locks = request.acquires_locks;
+  const bool accepts_any_replica = request.accepts_any_replica;
   const uint64_t fragment_id = request.code->id;
   auto stream = std::make_unique<FragmentStream>(client, std::move(request), attempt_, context_,
                                                  cluster_.proxy.GetTableUses());
+  if (accepts_any_replica) {
+    stream->SetReplicaChooser(
+        [this]() -> GroupClient& { return *cluster_.groups[ChooseReplicaGroup()]; });
+  }
   if (acquires_locks) PrepareEarly(client, fragment_id);
   return stream;
 }
@@ -201,6 +206,7 @@ Status DistributedTransaction::EndWhole() {
 
 Status DistributedTransaction::CheckCatalogIsUnchanged(const SharedSnapshot& snapshot) {
   if (snapshot.catalog->version == GetCatalog()->version) return {};
+  attempt_.has_outdated_catalog = true;
   return attempt_.fatal_status = MakeConcurrentSchemaChangeError();
 }
 
@@ -342,7 +348,10 @@ Task<Status> DistributedTransaction::Commit() {
       attempt_.start.is_provisional = attempt_.needs_new_snapshot = false;
     }
   } else {
-    SendDecision({.is_committed = status.IsOk()});
+    attempt_.has_outdated_catalog =
+        IsConflict(status) && cluster_.snapshots.GetCatalog()->version != GetCatalog()->version;
+    SendDecision({.is_committed = status.IsOk(),
+                  .reserves_rows = attempt_.has_outdated_catalog && context_.is_whole});
   }
   CO_RETURN_IF_ERROR(status);
   for (const Participant& participant : attempt_.participants) {
@@ -432,8 +441,9 @@ bool DistributedTransaction::CanRetry(const Status& error) const {
 Task<Status> DistributedTransaction::Retry() {
   CHECK(!is_id_exposed_ && state_ != State::kDeciding);
   // The victim of a deadlock must release its locks.
-  const bool reserves_rows = attempt_.HasOutdatedRead() && !attempt_.contended_row &&
-                             !locks_.WasAbortedByTableLock() && !attempt_.loss_backoff;
+  const bool reserves_rows = (attempt_.HasOutdatedRead() || attempt_.has_outdated_catalog) &&
+                             !attempt_.contended_row && !locks_.WasAbortedByTableLock() &&
+                             !attempt_.loss_backoff;
   if (!reserves_rows) reservations_.Release();
   AbortAttempt(reserves_rows);
   if (attempt_.loss_backoff)
@@ -475,7 +485,9 @@ Task<Status> DistributedTransaction::BeginNextAttempt() {
     co_return start.GetStatus();
   }
   early_prepares_.Clear();
-  attempt_ = {.start = *std::move(start), .age = attempt_.age};
+  attempt_ = {.start = *std::move(start),
+              .age = attempt_.age,
+              .keeps_locks = attempt_.has_outdated_catalog};
   context_.is_whole = false;
   state_ = State::kActive;
   last_command_id_ = 0;

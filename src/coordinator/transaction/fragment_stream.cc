@@ -277,10 +277,16 @@ void FragmentStream::HandleFailure(const Status& status) {
   partial_chunk_ = std::string();
   memory_charge_.SetSize(std::ssize(request_.arguments));
   for (const ResultChunk& chunk : chunks_) memory_charge_.AddSize(std::ssize(chunk.bytes));
-  is_resent_ = true;
-  if (!backoff) return Start();
-  resend_timer_ = loop.CreateTimer([this] { Start(); });
+  if (!backoff) return ResendRequest();
+  resend_timer_ = loop.CreateTimer([this] { ResendRequest(); });
   resend_timer_->Start(*backoff);
+}
+
+void FragmentStream::ResendRequest() {
+  if (choose_replica_) SetClient(choose_replica_());
+  request_.group = GetClient().GetRoute().group;
+  is_resent_ = true;
+  Start();
 }
 
 void FragmentStream::Fail(const Status& status, bool is_fatal) {

@@ -23,6 +23,10 @@ class FragmentStream final : public ResultStream, private GroupCall {
   ~FragmentStream() override { EndLockingRequest(); }
 
   Task<Result<ResultChunk>> ReadChunk() override;
+  // After a lost link, the request goes to the group that `choose_replica` returns.
+  void SetReplicaChooser(Function<GroupClient&()> choose_replica) {
+    choose_replica_ = std::move(choose_replica);
+  }
 
  private:
   void SendRequest() override;
@@ -39,6 +43,7 @@ class FragmentStream final : public ResultStream, private GroupCall {
   Status RecordSnapshotUse(const data_protocol::Response& response);
   void AddChunk(data_protocol::Response& response);
   void SendDueFetch();
+  void ResendRequest();
   void EndLockingRequest();
   void Fail(const Status& status, bool is_fatal);
 
@@ -57,6 +62,7 @@ class FragmentStream final : public ResultStream, private GroupCall {
   session_protocol::Route route_;  // Of the primary that got the request.
   TimePoint send_time_;
   std::unique_ptr<Timer> resend_timer_;
+  Function<GroupClient&()> choose_replica_;
   Status status_;
   bool is_unsent_ = false;   // It counts in Attempt::unsent_request_count.
   bool is_locking_ = false;  // It counts among the outstanding requests of its participant.

@@ -21,18 +21,18 @@ constexpr size_t kMaxCachedFragmentSize = size_t{4} << 20;
 }  // namespace
 
 void GroupCall::Start() {
-  if (client_.is_open_) return client_.Dispatch(*this);
-  queue_time_ = client_.environment_.loop.GetTime();
-  client_.queued_calls_.push_back(*this);
+  if (client_->is_open_) return client_->Dispatch(*this);
+  queue_time_ = client_->environment_.loop.GetTime();
+  client_->queued_calls_.push_back(*this);
 }
 
 void GroupCall::Finish() {
-  if (request_id_ != 0) client_.sent_calls_.erase(std::exchange(request_id_, 0));
+  if (request_id_ != 0) client_->sent_calls_.erase(std::exchange(request_id_, 0));
   unlink();
 }
 
 void GroupCall::Cancel() {
-  if (request_id_ != 0) client_.Send(data_protocol::Cancel{request_id_});
+  if (request_id_ != 0) client_->Send(data_protocol::Cancel{request_id_});
   Finish();
 }
 

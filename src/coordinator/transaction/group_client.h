@@ -25,7 +25,7 @@ class GroupCall : public boost::intrusive::list_base_hook<
   GroupCall& operator=(const GroupCall&) = delete;
 
  protected:
-  explicit GroupCall(GroupClient& client) : client_(client) {}
+  explicit GroupCall(GroupClient& client) : client_(&client) {}
   ~GroupCall() { Cancel(); }
 
   // Has SendRequest() called now, or when a link to the primary opens.
@@ -34,7 +34,9 @@ class GroupCall : public boost::intrusive::list_base_hook<
   void Finish();
   void Cancel();
 
-  GroupClient& GetClient() const { return client_; }
+  GroupClient& GetClient() const { return *client_; }
+  // Requires: the call has finished.
+  void SetClient(GroupClient& client) { client_ = &client; }
   data_protocol::RequestId GetRequestId() const { return request_id_; }
 
   virtual void SendRequest() = 0;
@@ -49,7 +51,7 @@ class GroupCall : public boost::intrusive::list_base_hook<
  private:
   friend class GroupClient;
 
-  GroupClient& client_;
+  GroupClient* client_;
   data_protocol::RequestId request_id_ = 0;  // 0 unless the request was sent and is unanswered.
   TimePoint queue_time_;
 };

@@ -102,6 +102,7 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
        .acquires_locks = call.acquires_locks,
        .is_final = coordinator.is_last_statement && call.is_last && is_last_request,
        .uses_latest_snapshot = coordinator.uses_latest_snapshot,
+       .accepts_any_replica = call.route.kind == RouteKind::kAnyReplica && !call.acquires_locks,
        .is_statement_locking = coordinator.plan->acquires_locks,
        .is_statement_non_waiting = call.acquires_locks && HasNonWaitingLock(*coordinator.plan)});
 }
