@@ -38,6 +38,7 @@ struct DdlContext {
   std::function<Task<Status>()> refresh_snapshot;
   std::string_view session_user;
   std::string_view administrator_name;
+  std::span<const Type> parameter_types;  // Of evaluation.parameters, for CREATE TABLE AS.
 };
 
 struct DdlResult {

@@ -29,6 +29,7 @@ class DdlEditor {
     std::string_view session_user;
     std::string_view administrator_name;
     std::optional<SequencePosition> sequence_position;  // For ALTER SEQUENCE: the current one.
+    std::span<const Type> parameter_types;
   };
 
   DdlEditor(const Catalog& catalog, const Options& options)

@@ -220,12 +220,10 @@ Status DdlEditor::Apply(const ast::CreateTable& statement) {
 }
 
 Status DdlEditor::Apply(const ast::CreateTableAs& statement) {
-  Result<BindResult> bound = BindQuery(*statement.query, GetBindContext());
-  if (bound.GetStatus().HasCode(sql_state::kUndefinedParameter)) {
-    return MakeError(sql_state::kFeatureNotSupported,
-                     "a parameter in CREATE TABLE AS or SELECT INTO is not supported");
-  }
-  ASSIGN_OR_RETURN(BindResult query, std::move(bound));
+  BindContext context = GetBindContext();
+  context.parameter_types = options_.parameter_types;
+  context.allows_parameters = !options_.parameter_types.empty();
+  ASSIGN_OR_RETURN(BindResult query, BindQuery(*statement.query, context));
   ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.name, statement.has_if_not_exists));
   if (!header) return {};
   if (statement.column_names.size() > query.columns.size()) {

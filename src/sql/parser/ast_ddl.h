@@ -119,6 +119,7 @@ struct CreateTableAs {
   QueryPointer query;
   bool is_without_data = false;
   std::optional<Distribution> distribution;
+  bool has_parameters = false;
 };
 
 struct CreateIndex {

@@ -110,6 +110,7 @@ void TreeConverter::ConvertExpressionNode(const Node* node, ast::Expression& out
     case T_SQLValueFunction:
       return ConvertValueFunction(Locate<SQLValueFunction>(node, output), output);
     case T_ParamRef:
+      ++parameter_count_;
       output.node = ast::Parameter{static_cast<uint32_t>(Locate<ParamRef>(node, output).number)};
       return;
     case T_BoolExpr: {

@@ -86,12 +86,14 @@ ast::Ddl TreeConverter::ConvertCreateTable(const CreateStmt& node) {
 
 ast::Ddl TreeConverter::ConvertCreateTableAs(const IntoClause& into, const Node* query,
                                              bool has_if_not_exists) {
+  const size_t earlier_parameter_count = parameter_count_;
   ast::CreateTableAs table{.name = ConvertRelationName(*into.rel),
                            .has_if_not_exists = has_if_not_exists,
                            .column_names = ConvertNames(into.colNames),
                            .query = ConvertQuery(query),
                            .is_without_data = into.skipData,
                            .distribution = TakeDistribution()};
+  table.has_parameters = parameter_count_ > earlier_parameter_count;
   RefuseIf(into.onCommit != ONCOMMIT_NOOP, "ON COMMIT");
   RefuseIf(into.accessMethod != nullptr, "a table access method");
   CheckStorageOptions(into.options, into.tableSpaceName);

@@ -186,6 +186,7 @@ class TreeConverter {
   int depth_ = 0;
   std::multimap<const List*, size_t> outputs_with_subqueries_;  // Indexes, by select list.
   size_t query_count_ = 0;
+  size_t parameter_count_ = 0;
   size_t key_comparison_count_ = 0;
   // The different subqueries of the innermost SELECT by their ast::Query::equivalence_id, or null.
   std::map<size_t, const SubLink*>* distinct_subqueries_ = nullptr;

@@ -120,3 +120,17 @@ COMMENT ON CONSTRAINT staged_pkey ON staged IS 'c';
 COMMENT ON INDEX staged_v_idx IS NULL;
 COMMENT ON COLUMN staged.missing IS 'd';
 COMMENT ON VIEW staged IS 'e';
+
+-- Parameters in the query of a new table.
+create type copied_mood as enum ('calm', 'busy');
+-- parameters: [3, "text", "busy", null]
+create table with_parameters as select g, $2 as label, $3::copied_mood as mood, $4::numeric(5, 2) as amount from generate_series(1, 5) g where g < $1;
+table with_parameters;
+-- parameters: ["busy", 1]
+select * into selected_by_parameters from with_parameters where mood = $1 and g > (select min(g) from with_parameters) limit $2;
+table selected_by_parameters;
+-- parameters: [1]
+create table without_parameter_rows as select $1::int with no data;
+-- parameters: [1]
+create table with_parameters as select $1::int;
+create table without_parameter as select $1;

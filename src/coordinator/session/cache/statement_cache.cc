@@ -90,6 +90,11 @@ bool ResultDescription::HasSameNamesAndTypes(const ResultDescription& other) con
 
 const sql::ast::Query* ParsedStatement::FindQuery() const {
   const sql::ast::Statement* node = node_.get();
+  if (const auto* ddl = node->GetIf<sql::ast::Ddl>()) {
+    // Its plan only supplies the parameter types.
+    const auto* table = std::get_if<sql::ast::CreateTableAs>(&ddl->node);
+    return table != nullptr && table->has_parameters ? table->query.get() : nullptr;
+  }
   if (const auto* explain = node->GetIf<sql::ast::Explain>()) node = explain->statement.get();
   if (const auto* cursor = node->GetIf<sql::ast::DeclareCursor>()) node = cursor->statement.get();
   return node->GetIf<sql::ast::Query>();

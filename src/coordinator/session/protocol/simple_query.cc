@@ -78,7 +78,8 @@ Task<Result<Session::SimpleQuery>> Session::ParseSimpleQuery(std::string_view bo
 Task<Status> Session::PrepareSimpleStatement(const SimpleQuery& query, size_t statement_index,
                                              Portal& portal) {
   std::shared_ptr<ParsedStatement> statement = query.parsed->statements[statement_index];
-  if (!query.literals.empty() && statement->FindQuery() != nullptr) {
+  if (!query.literals.empty() && statement->FindQuery() != nullptr &&
+      statement->GetNode().GetIf<sql::ast::Ddl>() == nullptr) {
     const ExtractedLiterals& literals = query.literals[statement_index];
     auto prepared =
         co_await PrepareStatement(state_, statement, literals.types, /*allows_parameters=*/true);

@@ -299,10 +299,12 @@ class UtilityRunner {
   Task<Status> Run(const ast::Ddl& statement) {
     if (session_.IsReadOnly()) co_return MakeReadOnlyError("DDL");
     CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    if (portal_.prepared->plan != nullptr)
+      CO_RETURN_IF_ERROR(co_await FinishParameters(session_, portal_, *portal_.prepared));
     block_.RecordDdl();
     block_.GetTransaction().SetLockTimeout(session_.variables.GetValues().lock_timeout);
     const sql::AccessContext access = session_.GetAccessContext();
-    const sql::EvaluationContext evaluation = session_.GetEvaluationContext();
+    const sql::EvaluationContext evaluation = session_.GetEvaluationContext(portal_.parameters);
     const bool is_only_statement =
         position_.is_last && !position_.has_other_statements && !block_.IsInBlock();
     const std::shared_ptr<const sql::Catalog> old_catalog = block_.GetCatalog();
@@ -317,7 +319,7 @@ class UtilityRunner {
              access, session_, evaluation, is_only_statement, run_interruptibly,
              session_.GetLockClientId(), session_.variables.GetValues().lock_timeout,
              [this] { return block_.RefreshUnusedSnapshot(); }, session_.identity.user,
-             session_.GetAdministratorName()}));
+             session_.GetAdministratorName(), portal_.prepared->parameter_types}));
     if (std::holds_alternative<ast::CreateTableAs>(statement.node))
       block_.RecordQuery(/*accesses_tables=*/true);
     if (const auto& checks = block_.GetPendingChecks()) {
