@@ -14,5 +14,6 @@ Found by the model-run tests of the area `applications`. Line numbers are those 
 Fix: src/sql/planner/late_evaluation.cc moves such a column above the joins and filters, and copies it into the expressions that
 read it. A join then carries the column's inputs instead of its value. A column with a subquery, a session function or more than
 100 nodes stays where it is. `tests/sql/cases/late_evaluation.sql` has further cases.
+A column that reads jsonb, an array or a text that it does not convert stays too, because carrying those made joins 10 to 90 times slower.
 
 Test: `tests/regressions/applications_view_column_fails_for_excluded_rows.py`.

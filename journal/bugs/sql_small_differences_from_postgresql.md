@@ -15,8 +15,8 @@ Found by the model-run tests of the area `sql`. Line numbers are those of the te
 - Repeats: 2 of 2 runs; control 0 of 1.
 
 Fix: the slice with two dimensions fails with 0A000, and the other cases give PostgreSQL's result; `tests/sql/cases` has them. The
-parser marks the equal subqueries of a SELECT, and `MatchesKey()` treats them as one in GROUP BY, DISTINCT and ORDER BY. A set
-operation that compares row constructors fails with 42804 if two fields would need a conversion. PostgreSQL fails only once a
+parser marks the equal subqueries of a SELECT, and `MatchesKey()` treats them as one in GROUP BY, DISTINCT and ORDER BY. An INTERSECT
+or EXCEPT that compares row constructors fails with 42804 if two fields would need a conversion. PostgreSQL fails only once a
 comparison reaches those fields, and also for records that are not written as row constructors. A prepared timestamptz literal is
 converted in the zone of its Parse, which keys the cached plan (`tests/sql/cases/initial_steps.sql`).
 

@@ -277,8 +277,9 @@ Status StatementBinder::CombineOperands(Scope& scope, const ast::SetOperation& o
     RETURN_IF_ERROR(AddPosition(CoerceFromLeft(resolver_, cells, name), position));
     if (operation.kind != ast::SetOperation::Kind::kUnion || !operation.is_all) {
       RETURN_IF_ERROR(PrepareKey(cells[0], false, position).GetStatus());
-      RETURN_IF_ERROR(AddPosition(CheckFieldTypes(resolver_, cells), position));
     }
+    if (operation.kind != ast::SetOperation::Kind::kUnion)
+      RETURN_IF_ERROR(AddPosition(CheckFieldTypes(resolver_, cells), position));
     for (size_t index = 0; index < cells.size(); ++index) {
       operands[index].columns[column].expression = std::move(cells[index]);
     }

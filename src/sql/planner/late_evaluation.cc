@@ -33,6 +33,21 @@ bool IsStrictThroughout(const ExpressionPtr& expression, const ColumnSet& column
          });
 }
 
+// Whether `expression` reads a value that is likely to be much larger than its result.
+bool ReadsLargeValue(const Expression& expression) {
+  using enum TypeCategory;
+  if (expression.kind == ExpressionKind::kColumn) {
+    return std::ranges::count(std::array{kBoolean, kDateTime, kEnum, kNumeric, kTimespan},
+                              expression.type.GetCategory()) == 0;
+  }
+  return std::ranges::any_of(expression.arguments, [&](const ExpressionPtr& argument) {
+    const bool is_parsed_column = expression.kind == ExpressionKind::kCast &&
+                                  expression.type.GetCategory() != kString && GetColumn(argument) &&
+                                  argument->type.GetCategory() == kString;
+    return !is_parsed_column && ReadsLargeValue(*argument);
+  });
+}
+
 class EvaluationDelayer {
  public:
   explicit EvaluationDelayer(BoundStatement& statement) : analysis_(statement) {}
@@ -46,7 +61,8 @@ class EvaluationDelayer {
       AddProjection(node, std::exchange(deferred, {}));
     } else if (auto* project = std::get_if<Project>(&node.operation)) {
       std::erase_if(project->columns, [&](const ComputedColumn& column) {
-        if (!CanFail(*column.expression) || !CanCopy(*column.expression)) return false;
+        const Expression& value = *column.expression;
+        if (!CanFail(value) || !CanCopy(value) || ReadsLargeValue(value)) return false;
         deferred.push_back(column);
         return true;
       });

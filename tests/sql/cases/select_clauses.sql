@@ -164,3 +164,4 @@ select distinct on (${repeated}) g from generate_series(1, 5) g order by ${repea
 select ${repeated} from generate_series(1, 5) g group by (select g / 7);
 select (g, g) from generate_series(1, 2) g intersect select (g, g::numeric) from generate_series(1, 2) g;
 select (g, g) from generate_series(1, 2) g union all select (g, g::numeric) from generate_series(1, 2) g;
+select (1, 2.0) union select (2, 2);
