@@ -5,6 +5,7 @@ those of their day; [docs](../docs) has the current ones.
 
 [bugs](bugs) has one file per bug: who found it, how it showed, its cause, its fix and its test. Its
 promise IDs are those of the [list of promises](promises.md).
+[Differences from the brief](brief-differences.md) has the state of each weaker promise and contradiction in that list.
 
 ## Transactions
 
