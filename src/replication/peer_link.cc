@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kLowerIndexDelay = std::chrono::milliseconds(100);
 constexpr Duration kHigherIndexDelay = std::chrono::seconds(1);
+// More than a sender needs for progress. The standbys of a slow primary thus campaign before it
+// does, and it cannot win with its longer log.
+constexpr size_t kMinInputSizePerPoll = size_t{256} << 10;
 
 }  // namespace
 
@@ -30,6 +33,10 @@ void PeerLink::Accept(std::unique_ptr<Link> link) {
 
 void PeerLink::Send(std::string_view message) {
   if (link_ != nullptr) link_->SendBytes(message);
+}
+
+bool PeerLink::PollProgress() {
+  return link_ != nullptr && transfer_monitor_.PollProgress(*link_, kMinInputSizePerPoll);
 }
 
 void PeerLink::HandleMessage(std::string_view bytes) {

@@ -30,7 +30,7 @@ class PeerLink final : private LinkHandler {
   // Drops `message` if there is no link.
   void Send(std::string_view message);
   // As TransferMonitor::PollProgress().
-  bool PollProgress() { return link_ != nullptr && transfer_monitor_.PollProgress(*link_); }
+  bool PollProgress();
 
  private:
   void HandleMessage(std::string_view bytes) override;

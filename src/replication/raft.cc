@@ -91,6 +91,7 @@ void Raft::HandleLinkClosed(MemberIndex member_index) {
 
 void Raft::HandleTransferProgress(MemberIndex member_index) {
   if (!IsPrimary() && primary_index_ != member_index) return;
+  if (now_ - message_time_ > kMaxTransferDuration) return;
   contact_time_ = now_;
   if (!IsPrimary()) ScheduleElection(kElectionTimeout);
 }

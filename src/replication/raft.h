@@ -20,6 +20,8 @@ namespace snapshard::replication {
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
 // A standby campaigns, and a primary steps down, after hearing nothing for this long.
 inline constexpr Duration kElectionTimeout = std::chrono::milliseconds(1400);
+// Progress within one message counts as contact for this long. Writes wait meanwhile.
+inline constexpr Duration kMaxTransferDuration = std::chrono::seconds(4);
 // From this round trip time on, a batch does not wait for the commit of the previous one.
 inline constexpr Duration kMinPipeliningRoundTrip = std::chrono::microseconds(500);
 // A primary's flush is slow if it ends this long after a standby's. If all disks are slow, a
@@ -270,6 +272,7 @@ class Raft {
   std::optional<MemberIndex> primary_index_;
   // When a standby last heard from its primary, or a primary from any standby.
   Duration contact_time_{};
+  Duration message_time_{};  // The same, but only for complete messages.
   Duration election_deadline_ = kElectionTimeout;
 
   RaftLog log_;

@@ -65,7 +65,7 @@ void Raft::BecomePrimary() {
   is_awaiting_votes_ = false;
   catch_up_index_.reset();
   EndRecovery();
-  contact_time_ = next_probe_time_ = now_;
+  contact_time_ = message_time_ = next_probe_time_ = now_;
   for (Peer& peer : peers_) ResetProgress(peer);
   first_index_of_term_ = Propose({});
   const auto& [requested_term, handover_state] = requested_campaign_;
@@ -166,7 +166,7 @@ void Raft::SendAppend(Peer& peer, std::vector<EntryView> entries) {
 void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
   if (!IsPrimary()) return;
   CHECK_LE(reply.flushed_index, log_.GetLast().index);
-  contact_time_ = now_;
+  contact_time_ = message_time_ = now_;
   Progress& progress = peer.progress;
   progress.reply_time = now_;
   progress.is_recovering = reply.is_recovering;
@@ -192,7 +192,7 @@ void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
 
 void Raft::HandleAppendRejection(Peer& peer, const AppendRejection& rejection) {
   if (!IsPrimary()) return;
-  contact_time_ = now_;
+  contact_time_ = message_time_ = now_;
   Progress& progress = peer.progress;
   const bool needed_checkpoint = progress.next_index <= log_.GetBase().index;
   if (rejection.probe_number != progress.probe_number || needed_checkpoint) return;

@@ -12,7 +12,7 @@ void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   has_seen_primary_ = true;
   primary_index_ = peer.index;
   placement_.RecordPrimary(now_, peer.index);
-  contact_time_ = now_;
+  contact_time_ = message_time_ = now_;
   primary_clock_offset_ = std::chrono::microseconds(request.send_time_us) - now_;
   ScheduleElection(kElectionTimeout);
   // An earlier incarnation can have acknowledged entries that are not committed yet, but none

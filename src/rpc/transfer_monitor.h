@@ -11,11 +11,13 @@ namespace snapshard {
 class TransferMonitor {
  public:
   // Returns whether part of a large message has arrived or left since the previous call.
-  bool PollProgress(const Link& link) {
+  // Less input than `min_input_size` does not count.
+  bool PollProgress(const Link& link, size_t min_input_size = 1) {
     const size_t previous_input_size = std::exchange(input_size_, link.GetPartialInputSize());
     const size_t previous_queued_size = std::exchange(queued_size_, link.GetQueuedSize());
-    return (input_size_ != 0 && input_size_ != previous_input_size) ||
-           queued_size_ + kMinSentSize <= previous_queued_size;
+    const size_t new_input_size =
+        input_size_ - (input_size_ >= previous_input_size ? previous_input_size : 0);
+    return new_input_size >= min_input_size || queued_size_ + kMinSentSize <= previous_queued_size;
   }
 
  private:
