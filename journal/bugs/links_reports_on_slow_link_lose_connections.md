@@ -19,10 +19,11 @@ is, so the windows still grew by 8 KiB per round trip. The queue overflowed, TCP
 of them chose a standby as the forwarder, which made the primary hand over.
 
 Now only bytes that were both sent and acknowledged in that time count, and a channel whose acknowledgement is overdue has a base of 1 KiB for 10 s.
-A run has about 10 route changes or fewer, also at 3 Mbit/s. Either rule alone still failed at that rate, and so did counting other channels' progress.
+A run has 30 to 110 route changes. Either rule alone failed at 3 Mbit/s, and so did counting other channels' progress. A fixed period gave
+almost no route changes, but [collapsed over a longer round trip](partitions_longer_round_trip_collapses_window.md).
 
 Cost: in those 10 s, a burst on an idle channel needs three more round trips.
 
-The script repeats the reports at 4 Mbit/s. `RoutingTest.WindowShrinksWhileAcknowledgementsAreLate` forces the cause.
+The script repeats the reports at 4 Mbit/s. `RoutingTest.WindowShrinksAfterALateAcknowledgement` forces the cause.
 
 Test: `tests/regressions/links_reports_on_slow_link_lose_connections.py`.

@@ -113,11 +113,9 @@ void Channel::HandlePayload(Circuit& circuit, std::string_view payload) {
 }
 
 void Channel::HandleSegment(const Segment& segment) {
-  // The link's handshake answers the first bytes of each direction at once.
-  if (window_.GetAcknowledgedSize() == 0)
-    window_sizer_.SetBaseRoundTrip(network_.environment_.loop.GetTime() - circuit_start_time_);
   const std::optional<std::string_view> bytes = window_.Receive(segment);
   if (!bytes) return ReportClose("segment outside the window");
+  window_sizer_.RecordInput(window_, network_.environment_.loop);
   send_call_.Schedule();
   if (!bytes->empty()) handler_->HandleInput(*bytes);
 }
@@ -291,7 +289,6 @@ bool Channel::IsPreferredToCurrentRoute(RouteKind kind) const {
 void Channel::UseCircuit(Route route, std::unique_ptr<Circuit> circuit) {
   route_ = std::move(route);
   circuit_ = std::move(circuit);
-  circuit_start_time_ = network_.environment_.loop.GetTime();
   stalled_tick_count_ = 0;
   refusal_timer_.reset();
   window_.Rewind();
@@ -303,7 +300,10 @@ void Channel::SendSegments() {
   const size_t size =
       std::min<uint64_t>(window_sizer_.GetSize(window_),
                          route_.kind == RouteKind::kDirect ? kDirectWindowSize : kSharedWindowSize);
-  while (const std::optional<Segment> segment = window_.TakeSegment(size)) Send(*segment);
+  while (const std::optional<Segment> segment = window_.TakeSegment(size)) {
+    Send(*segment);
+    if (!segment->bytes.empty()) window_sizer_.RecordOutput(window_, network_.environment_.loop);
+  }
 }
 
 void Channel::Send(const Packet& packet) {

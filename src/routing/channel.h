@@ -77,7 +77,6 @@ class Channel final : public LinkStream, private CircuitHandler {
   ByteStreamHandler* handler_ = nullptr;
   SlidingWindow window_;
   WindowSizer window_sizer_;
-  TimePoint circuit_start_time_;
   DeferredCall send_call_;
 
   uint64_t generation_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <optional>
 
 #include "routing/sliding_window.h"
 #include "runtime/event_loop.h"
@@ -14,12 +15,23 @@ class WindowSizer {
  public:
   static constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
-  // A window can grow only if the history covers two round trips.
-  void SetBaseRoundTrip(Duration round_trip) {
-    history_index_ = std::min<size_t>(1 + 2 * round_trip / kTickInterval, sent_sizes_.size() - 1);
+  // These two time one segment after another, from its sending to its acknowledgement.
+  void RecordOutput(const SlidingWindow& window, const EventLoop& loop) {
+    if (sample_ || window.GetSentSize() == window.GetAcknowledgedSize()) return;
+    sample_ = {window.GetSentSize(), loop.GetTime()};
+  }
+  void RecordInput(const SlidingWindow& window, const EventLoop& loop) {
+    if (!sample_ || window.GetAcknowledgedSize() < sample_->sent_size) return;
+    min_round_trips_[0] = std::min(min_round_trips_[0], loop.GetTime() - sample_->send_time);
+    sample_.reset();
+    // A window can grow only if the history covers two round trips.
+    history_index_ = std::min<size_t>(1 + 2 * std::ranges::min(min_round_trips_) / kTickInterval,
+                                      sent_sizes_.size() - 1);
   }
 
   void Tick(const SlidingWindow& window) {
+    if (++tick_count_ % kTicksPerSecond == 0)
+      min_round_trips_ = {Duration::max(), min_round_trips_[0]};
     std::shift_right(sent_sizes_.begin(), sent_sizes_.end(), 1);
     sent_sizes_.front() = window.GetSentSize();
     const bool is_congested =
@@ -38,11 +50,21 @@ class WindowSizer {
   }
 
  private:
+  struct Sample {
+    uint64_t sent_size;
+    TimePoint send_time;
+  };
+
+  static constexpr int kTicksPerSecond = std::chrono::seconds(1) / kTickInterval;
   // The normal base sizes of many channels together can overflow a queue.
   static constexpr size_t kCongestedBaseSize = size_t{1} << 10;
-  static constexpr int kCongestedTickCount = std::chrono::seconds(10) / kTickInterval;
+  static constexpr int kCongestedTickCount = 10 * kTicksPerSecond;
 
-  std::array<uint64_t, 4> sent_sizes_{};  // At the last ticks, the latest first.
+  std::array<uint64_t, 24> sent_sizes_{};  // At the last ticks, the latest first.
+  std::optional<Sample> sample_;
+  // Of the current and the previous second.
+  std::array<Duration, 2> min_round_trips_{Duration::max(), Duration::max()};
+  uint64_t tick_count_ = 0;
   size_t history_index_ = 1;
   int remaining_congested_tick_count_ = 0;
 };

@@ -230,19 +230,29 @@ TEST(RoutingTest, StalledChannelsOpenFewConnections) {
   EXPECT_LE(sockets.connection_count, 25);
 }
 
-TEST(RoutingTest, WindowShrinksWhileAcknowledgementsAreLate) {
+TEST(RoutingTest, WindowShrinksAfterALateAcknowledgement) {
   TestNetwork network;
   ASSERT_TRUE(network.Connect());
   ASSERT_TRUE(network.Exchange(100ms));
   network.GetNode(9).GetHost().extra_delay = 250ms;
   network.GetConnector().Send(10'000'000);
-  network.simulation.RunFor(5s);
+  network.simulation.RunFor(300ms);
   const size_t queued_size = network.GetConnector().link->GetQueuedSize();
   network.simulation.RunFor(1s);
   EXPECT_THAT(queued_size - network.GetConnector().link->GetQueuedSize(),
               testing::AllOf(testing::Gt(0), testing::Lt(8000)));
   network.GetNode(9).GetHost().extra_delay = {};
   EXPECT_TRUE(network.Exchange(1s));
+}
+
+TEST(RoutingTest, WindowAdaptsToALongerRoundTrip) {
+  for (const Duration round_trip : {60ms, 100ms, 140ms, 250ms, 400ms}) {
+    TestNetwork network;
+    ASSERT_TRUE(network.Connect());
+    ASSERT_TRUE(network.Exchange(100ms));
+    network.GetNode(9).GetHost().extra_delay = round_trip;
+    EXPECT_TRUE(network.Exchange(2s + 25 * round_trip, 3'000'000)) << round_trip / 1ms << " ms";
+  }
 }
 
 TEST(RoutingTest, WindowGrowsOverALongRoundTrip) {
