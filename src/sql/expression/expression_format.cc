@@ -119,11 +119,14 @@ class Formatter {
       : format_column_(format_column), settings_(settings) {}
 
   std::string Format(const Expression& node) const {
-    AddWork(kNodeCost);
     if (node.kind == kLet) return FormatLet(node);
     std::vector<std::string> arguments;
     arguments.reserve(node.arguments.size());
-    for (const ExpressionPtr& argument : node.arguments) arguments.push_back(Format(*argument));
+    for (const ExpressionPtr& argument : node.arguments) {
+      arguments.push_back(Format(*argument));
+      AddWork(arguments.back().size());
+    }
+    AddWork(kNodeCost);
     return FormatNode(node, arguments);
   }
 

@@ -4,6 +4,7 @@
 #include <bit>
 #include <charconv>
 
+#include "common/preemptible_copy.h"
 #include "sql/types/value_io.h"
 
 namespace snapshard::sql {
@@ -107,8 +108,10 @@ uint8_t ParseInternalChar(std::string_view text) {
 
 std::string QuoteText(std::string_view text, char quote) {
   std::string quoted(1, quote);
-  for (const char byte : text) quoted.append(byte == quote ? 2 : 1, byte);
-  return quoted + quote;
+  CopyPreemptibly(text, [&](std::string_view part) {
+    for (const char byte : part) quoted.append(byte == quote ? 2 : 1, byte);
+  });
+  return std::move(quoted) + quote;
 }
 
 void AppendHex(std::string_view bytes, std::string& output) {

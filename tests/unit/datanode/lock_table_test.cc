@@ -179,7 +179,7 @@ TEST(LockTableTest, OwnersWithTheSameIdShareALock) {
     ASSERT_EQ(table.Acquire("key", request), LockResult::kGranted);
   }
   table.ReleaseAfter(owners[1], 0);
-  EXPECT_NE(LockTable::FindHolder(*owners[0].acquisitions[0].lock, owners[0]), nullptr);
+  EXPECT_EQ(owners[0].acquisitions[0].lock->holders.begin()->owner, owners.data());
   table.ReleaseAfter(owners[0], 0);
   EXPECT_EQ(table.CountLocks(), 0);
 }
