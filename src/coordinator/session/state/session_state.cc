@@ -2,7 +2,7 @@
 
 #include "common/logging.h"
 #include "common/metrics.h"
-#include "coordinator/session/cache/sql_scanner.h"
+#include "sql/parser/sql_scanner.h"
 #include "sql/types/text.h"
 
 namespace snapshard {

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "sql/parser/sql_scanner.h"
