@@ -208,7 +208,7 @@ Result<ExpressionPtr> ExpressionResolver::CoerceUnknownToText(ExpressionPtr oper
 
 Result<Type> ExpressionResolver::CoerceToCommonType(std::span<ExpressionPtr> operands,
                                                     std::string_view construct) {
-  ASSIGN_OR_RETURN(const Type common, SelectCommonType(GetTypes(operands), construct));
+  ASSIGN_OR_RETURN(Type common, SelectCommonType(GetTypes(operands), construct));
   for (ExpressionPtr& operand : operands) {
     if (!CanCoerce(operand->type, common, kImplicit)) {
       return MakeError(sql_state::kCannotCoerce, "{} could not convert type {} to {}", construct,
