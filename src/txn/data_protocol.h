@@ -186,7 +186,8 @@ struct ReserveRow {
   // The retry is only guessed, so a request with NOWAIT or SKIP LOCKED revokes the reservation.
   bool is_revocable = false;
   bool may_wait = true;  // Otherwise a row that has a holder is answered with OK, and not reserved.
-  SNAPSHARD_FIELDS(request_id, age, key, is_revocable, may_wait)
+  bool excludes_key_share = false;
+  SNAPSHARD_FIELDS(request_id, age, key, is_revocable, may_wait, excludes_key_share)
 };
 
 // Drops the reservations of `age`, also those that wait. So does the end of the link.

@@ -67,7 +67,8 @@ class ResultStream {
 struct ContendedRow {
   GroupId group = 0;
   std::string key;
-  bool may_wait = true;  // Otherwise a retry reserves the row only if it is free.
+  bool may_wait = true;             // Otherwise a retry reserves the row only if it is free.
+  bool excludes_key_share = false;  // Its reservation also blocks foreign key checks.
 };
 
 // What a transaction that has failed with 40001 passes on to the client's retry.
@@ -203,6 +204,8 @@ class Transaction {
   // If only its snapshot was too old, its rows stay locked for the next one. Requires: no stream is
   // open.
   virtual Task<Status> Retry() = 0;
+  // Precedes a 40001 that the caller raises itself, and that a reservation of `row` would prevent.
+  virtual void RecordContendedRow(const ContendedRow& /*row*/) {}
   // After a 40001 that the client gets: the argument of TransactionService::BeginClientRetry().
   virtual ConflictHistory GetConflictHistory() const = 0;
   virtual WaitTimes GetWaitTimes() const = 0;

@@ -89,6 +89,7 @@ class DistributedTransaction final : public Transaction {
 
   bool CanRetry(const Status& error) const override;
   Task<Status> Retry() override;
+  void RecordContendedRow(const ContendedRow& row) override { attempt_.contended_row = row; }
   ConflictHistory GetConflictHistory() const override;
   WaitTimes GetWaitTimes() const override { return context_.wait_times; }
   Task<Status> BeginClientRetry();

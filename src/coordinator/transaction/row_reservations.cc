@@ -41,10 +41,12 @@ Task<Status> RowReservations::Acquire(TransactionId age, bool is_revocable) {
     GroupClient& client = *cluster_.groups.at(rows_[index].group);
     // Added first, so that a reservation that crosses a cancellation is released too.
     AddGroup(age, client);
-    const Status status = co_await ReserveRow(client, {.age = age,
-                                                       .key = rows_[index].key,
-                                                       .is_revocable = is_revocable,
-                                                       .may_wait = rows_[index].may_wait});
+    const Status status =
+        co_await ReserveRow(client, {.age = age,
+                                     .key = rows_[index].key,
+                                     .is_revocable = is_revocable,
+                                     .may_wait = rows_[index].may_wait,
+                                     .excludes_key_share = rows_[index].excludes_key_share});
     if (status.IsOk()) {
       ++index;
       continue;

@@ -124,7 +124,7 @@ class NodeValidator {
   }
 
   bool operator()(const physical::RaiseError& raise) const {
-    return AddsColumns(0) && raise.values.size() == raise.types.size();
+    return AddsColumns(0) && raise.values.size() == raise.types.size() && !raise.conflict_key;
   }
 
   // Filter, Sort, Distinct and Limit. The decoder refuses the coordinator-only nodes.

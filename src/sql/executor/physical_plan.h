@@ -342,7 +342,11 @@ struct RaiseError {
   std::vector<Position> values;
   std::vector<Type> types;
   std::string detail_suffix;
-  SNAPSHARD_FIELDS(error, values, types, detail_suffix)
+  // Only on a coordinator: the encoded key that a retry reserves, and the distribution value of its
+  // group. Without that value it is the first group.
+  std::optional<Position> conflict_key;
+  std::optional<Position> conflict_shard_key;
+  SNAPSHARD_FIELDS(error, values, types, detail_suffix, conflict_key, conflict_shard_key)
 };
 
 // The base of the nodes that are never part of a fragment.

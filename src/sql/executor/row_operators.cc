@@ -7,6 +7,7 @@
 
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/operator_factories.h"
+#include "sql/executor/remote_call.h"
 #include "sql/expression/evaluator.h"
 
 namespace snapshard::sql {
@@ -289,6 +290,7 @@ class RaiseErrorOperator final : public ReadingOperator<physical::RaiseError> {
     CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count_hint));
     is_finished_ = input_.IsAtEnd();
     if (!input_.HasRow()) co_return {};
+    if (operation_.conflict_key) RecordContendedRow(input_.GetRow());
     std::vector<std::string> texts;
     texts.reserve(operation_.values.size());
     for (size_t index = 0; index < operation_.values.size(); ++index) {
@@ -299,6 +301,16 @@ class RaiseErrorOperator final : public ReadingOperator<physical::RaiseError> {
     Error error = operation_.error;
     error.row_detail += fmt::format("{}{}", fmt::join(texts, ", "), operation_.detail_suffix);
     co_return error;
+  }
+
+ private:
+  void RecordContendedRow(RowView row) {
+    Transaction& transaction = state_.coordinator->transaction;
+    const std::optional<Position> shard_key = operation_.conflict_shard_key;
+    transaction.RecordContendedRow(
+        {.group = shard_key ? GetGroupOfKey(row[*shard_key], transaction) : GroupId{0},
+         .key = std::string(row[*operation_.conflict_key].AsString()),
+         .excludes_key_share = true});
   }
 };
 

@@ -379,7 +379,8 @@ PlanNode ForeignKeyPlanner::MakeUnchangedRowSearch(const Step& step) {
   return search;
 }
 
-PhysicalNode ForeignKeyPlanner::BuildKeyLock(const Step& step) {
+std::pair<physical::ComputeKey, Route> ForeignKeyPlanner::LocateReferencedKey(
+    const Step& step, const TableReference* child) {
   const TableDefinition& parent = *step.parent;
   const IndexDefinition& index = *parent.FindIndex(step.key.referenced_index_id);
   RowImage referenced_row{.columns = std::vector<ColumnId>(parent.columns.size())};
@@ -390,18 +391,25 @@ PhysicalNode ForeignKeyPlanner::BuildKeyLock(const Step& step) {
   for (const IndexKey& part : index.keys)
     key.parts.push_back({referenced_row.columns[*part.GetColumn()], part.order});
   Route route = GetRowRoute(builder_, parent, referenced_row, &index);
+  // Writers of a replicated row lock every replica, so the one beside the new row suffices.
+  if (parent.IsReplicated() && step.child->IsReplicated()) {
+    route = {.kind = RouteKind::kFirstReplica};
+  } else if (parent.IsReplicated()) {
+    const ColumnId shard_key = child != nullptr ? child->columns[*step.child->distribution_column]
+                                                : step.columns[step.key.columns.size()];
+    route = {RouteKind::kKey, builder_.GetAnalysis().MakeReference(shard_key)};
+  }
+  return {std::move(key), std::move(route)};
+}
+
+PhysicalNode ForeignKeyPlanner::BuildKeyLock(const Step& step) {
+  const TableDefinition& parent = *step.parent;
+  const IndexDefinition& index = *parent.FindIndex(step.key.referenced_index_id);
+  auto [key, route] = LocateReferencedKey(step, /*child=*/nullptr);
   // No entry has exactly this key, so any group on which all its writers agree will do.
   const bool is_unique_key = step.kind == StepKind::kUniqueKeyLock;
   if (is_unique_key)
     route = {RouteKind::kKey, builder_.GetAnalysis().MakeReference(step.columns[0])};
-  // Writers of a replicated row lock every replica, so the one beside the new row suffices.
-  if (parent.IsReplicated()) {
-    route =
-        step.child->IsReplicated()
-            ? Route{.kind = RouteKind::kFirstReplica}
-            : Route{RouteKind::kKey,
-                    builder_.GetAnalysis().MakeReference(step.columns[step.key.columns.size()])};
-  }
 
   const bool is_intermediate = step.kind == StepKind::kIntermediateCheck;
   Subplan plan =
@@ -537,6 +545,21 @@ PhysicalNode ForeignKeyPlanner::BuildAction(const Step& step) {
       MakeNode(Update{child, MakeAssignments(step, child)}, std::move(rows)));
 }
 
+void ForeignKeyPlanner::AddMissedReferenceError(Subplan& plan, const Step& step,
+                                                const TableReference& child) {
+  physical::RaiseError raise{.error =
+                                 MakeError(sql_state::kSerializationFailure,
+                                           "could not serialize access due to concurrent update")};
+  raise.error.constraint_name = step.key.name;
+  auto [key, route] = LocateReferencedKey(step, &child);
+  builder_.Gather(plan);
+  const ColumnId key_column = builder_.AddColumn("referenced_key", TypeId::kBytea);
+  builder_.AddNode(plan, std::move(key), {key_column});
+  raise.conflict_key = key_column;
+  if (route.key) raise.conflict_shard_key = builder_.ComputeColumns(plan, {&*route.key, 1})[0];
+  builder_.AddNode(plan, std::move(raise));
+}
+
 PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
   const ReferentialAction action = step.GetAction();
   PlanNode keys = MakeQueueScan(step);
@@ -548,18 +571,17 @@ PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
   const TableReference child = MakeTableReference(step.child);
   const PlanNode references =
       MakeKeyJoin(step, JoinKind::kInner, std::move(keys), child, step.key.columns);
-  Subplan plan =
-      builder_.Build(references, {.columns = {step.columns.begin(), step.columns.end()}});
+  ColumnSet columns(step.columns.begin(), step.columns.end());
+  if (step.parent->IsReplicated() && !step.child->IsReplicated())
+    columns.insert(child.columns[*step.child->distribution_column]);
+  Subplan plan = builder_.Build(references, {.columns = std::move(columns)});
   if (step.kind == StepKind::kMissingKeyCheck) {
     builder_.AddNode(plan, MakeMissingKeyError(step));
   } else if (ChangesReferences(action) && step.key.builder_id != kInvalidTransactionId) {
     builder_.AddNode(plan, physical::RaiseError{.error = MakeUnfinishedBuildError(step.key.name)});
   } else if (RemovesAllReferences(action)) {
     // The action has changed every reference that the transaction's snapshot shows.
-    Error error = MakeError(sql_state::kSerializationFailure,
-                            "could not serialize access due to concurrent update");
-    error.constraint_name = step.key.name;
-    builder_.AddNode(plan, physical::RaiseError{.error = std::move(error)});
+    AddMissedReferenceError(plan, step, child);
   } else {
     Error error = MakeViolation(
         fmt::format(

@@ -92,6 +92,12 @@ class ForeignKeyPlanner {
   // Locks the row to which the entry `key` of a secondary index belongs, if there is one.
   void AddReferencedRowLock(Subplan& plan, const Step& step, const physical::ComputeKey& key,
                             Route route);
+  // Returns the key that a check of a referencing row locks, and its group. That row is one of
+  // `child`, or of the step's queue if `child` is null.
+  std::pair<physical::ComputeKey, Route> LocateReferencedKey(const Step& step,
+                                                             const TableReference* child);
+  // Fails with 40001 on a row of `child` that the transaction's snapshot does not show.
+  void AddMissedReferenceError(Subplan& plan, const Step& step, const TableReference& child);
   PhysicalNode BuildDuplicateCheck(const Step& step);
   PhysicalNode BuildAction(const Step& step);
   // For kRemovalCheck and kMissingKeyCheck.
