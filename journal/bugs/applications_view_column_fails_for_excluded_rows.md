@@ -15,5 +15,6 @@ Fix: src/sql/planner/late_evaluation.cc moves such a column above the joins and 
 read it. A join then carries the column's inputs instead of its value. A column with a subquery, a session function or more than
 100 nodes stays where it is. `tests/sql/cases/late_evaluation.sql` has further cases.
 A column that reads jsonb, an array or a text that it does not convert stays too, because carrying those made joins 10 to 90 times slower.
+So does one with such a result, whose copies would multiply its memory.
 
 Test: `tests/regressions/applications_view_column_fails_for_excluded_rows.py`.

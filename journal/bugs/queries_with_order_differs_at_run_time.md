@@ -15,5 +15,7 @@ Fix: a modifying query whose read the statement can skip, and whose table anothe
 else after the statement. So do the queries that follow it. The others keep their static order, which costs nothing. Reads inside
 a statement with ON UPDATE CASCADE stay static, since a query must not divide the events of a key update. A locking clause that
 follows an update omits the updated rows. `tests/sql/cases/with_query_order.sql` compares many combinations with PostgreSQL.
+Not covered: PostgreSQL runs a query only as far as it is read, and interleaves its rows with its reader's. Of 3,780 random statements whose parts change
+the same rows, 391 still differ from PostgreSQL. This fix made 131 agree and 19 differ.
 
 Test: `tests/regressions/queries_with_order_differs_at_run_time.py`.

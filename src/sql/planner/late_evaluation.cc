@@ -33,13 +33,17 @@ bool IsStrictThroughout(const ExpressionPtr& expression, const ColumnSet& column
          });
 }
 
+bool CanBeLarge(Type type) {
+  using enum TypeCategory;
+  return !type.Is(TypeId::kUuid) &&
+         std::ranges::count(std::array{kBoolean, kDateTime, kEnum, kNumeric, kTimespan},
+                            type.GetCategory()) == 0;
+}
+
 // Whether `expression` reads a value that is likely to be much larger than its result.
 bool ReadsLargeValue(const Expression& expression) {
   using enum TypeCategory;
-  if (expression.kind == ExpressionKind::kColumn) {
-    return std::ranges::count(std::array{kBoolean, kDateTime, kEnum, kNumeric, kTimespan},
-                              expression.type.GetCategory()) == 0;
-  }
+  if (expression.kind == ExpressionKind::kColumn) return CanBeLarge(expression.type);
   return std::ranges::any_of(expression.arguments, [&](const ExpressionPtr& argument) {
     const bool is_parsed_column = expression.kind == ExpressionKind::kCast &&
                                   expression.type.GetCategory() != kString && GetColumn(argument) &&
@@ -62,7 +66,8 @@ class EvaluationDelayer {
     } else if (auto* project = std::get_if<Project>(&node.operation)) {
       std::erase_if(project->columns, [&](const ComputedColumn& column) {
         const Expression& value = *column.expression;
-        if (!CanFail(value) || !CanCopy(value) || ReadsLargeValue(value)) return false;
+        if (!CanFail(value) || !CanCopy(value) || ReadsLargeValue(value) || CanBeLarge(value.type))
+          return false;
         deferred.push_back(column);
         return true;
       });

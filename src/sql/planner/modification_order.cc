@@ -148,7 +148,8 @@ class ReadOrderVisitor {
       VisitExpressions(node, [&](const ExpressionPtr& expression) { VisitSubqueries(expression); });
     });
     const TableDefinition* overwritten_table = FindOverwrittenTable(node);
-    if (overwritten_table != nullptr && !std::holds_alternative<Delete>(node.operation))
+    if (overwritten_table != nullptr && (demand_ == Demand::kCertain || runs_on_demand_) &&
+        !std::holds_alternative<Delete>(node.operation))
       tables_with_update_.insert(overwritten_table->id);
 
     if (const auto* scan = std::get_if<CommonTableScan>(&node.operation)) {
@@ -208,7 +209,9 @@ class ReadOrderVisitor {
     }
     for (const ExpressionPtr& argument : expression.arguments) {
       CollectSubqueries(*argument, demand, subqueries);
-      if (IsConditional(expression)) demand = Demand::kUnknown;
+      // Some row usually needs each operand of AND and OR.
+      if (expression.kind == ExpressionKind::kCase || expression.kind == ExpressionKind::kCoalesce)
+        demand = Demand::kUnknown;
     }
   }
 
