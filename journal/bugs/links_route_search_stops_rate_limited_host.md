@@ -21,7 +21,7 @@ Now a late answer marks the path to its host as congested for 3 to 8 s, in which
 closes idle connections. A reset is checked through the relays before the direct route, and a search has two unanswered connections per host, besides the
 shared forwarders. In most runs the host now has 15 connections after the outage, and commits at the full rate at once.
 
-Cost: if a path fails while it counts as congested, only one forwarder is tried, so its links can time out. Allowing none, and no direct route for
+Cost: if a path fails while it counts as congested, only the shared forwarders are tried, one per 0.5 s. Allowing none, and no direct route for
 replication, caused an election under `pause:data_host_relays`; `RoutingTest.LinkSurvivesBothRelaysJustAfterALateAnswer` covers that.
 
 Still open: three of six runs with this fix passed. One recovered too slowly from the second outage. Two had no commit at all, at a load average

@@ -242,13 +242,19 @@ void Channel::ProbeRelayedRoutes() {
   }
 }
 
+// A congested path can also fail. So an established channel gets one forwarder per stall period.
 void Channel::ProbeSharedForwarders() {
   if (!allows_forwarding_) return;
+  const int waited_tick_count =
+      circuit_ || probes_.empty() ? stalled_tick_count_ : probes_.front().tick_count;
+  int exempt_count = generation_ > 0 ? waited_tick_count / kStalledTickLimit : 0;
   const RoutingEnvironment& environment = network_.environment_;
   for (Route& route : environment.get_topology()->GetForwardedRoutes(
            environment.node_id, peer_, network_.GetSharedForwarderSeed(),
            /*includes_members=*/false)) {
-    if (network_.AdmitProbeUnderCongestion({route.relays, peer_})) StartProbe(std::move(route));
+    if (exempt_count-- > 0 || refusal_timer_ ||
+        network_.AdmitProbeUnderCongestion({route.relays, peer_}))
+      StartProbe(std::move(route));
   }
 }
 

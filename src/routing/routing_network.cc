@@ -12,7 +12,6 @@ constexpr int kProbeBurstCount = 12;
 constexpr int kMaxPendingTrunksPerHost = 2;
 constexpr Duration kMinCongestionDuration = std::chrono::seconds(3);
 constexpr Duration kMaxCongestionDuration = std::chrono::seconds(8);
-constexpr Duration kCongestedProbeInterval = std::chrono::seconds(5);
 constexpr Duration kSharedForwarderInterval = std::chrono::seconds(2);
 
 Gauge forwarded_peer_gauge("node_forwarded_peers",
@@ -100,10 +99,7 @@ void RoutingNetwork::RecordLateAnswer(NodeId peer) {
 bool RoutingNetwork::AdmitProbeUnderCongestion(const Destination& destination) {
   const TimePoint now = environment_.loop.GetTime();
   const NodeId host = environment_.get_topology()->GetFirstNodeOfHost(destination.node);
-  if (trunks_.HasTrunk(destination) || now >= congestions_[host].end_time) return true;
-  if (now < next_congested_probe_time_) return false;
-  next_congested_probe_time_ = now + kCongestedProbeInterval;
-  return true;
+  return trunks_.HasTrunk(destination) || now >= congestions_[host].end_time;
 }
 
 bool RoutingNetwork::AdmitProbe(const Destination& destination, bool is_urgent) {

@@ -65,8 +65,7 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   std::map<NodeId, TimePoint> next_forwarding_times_;
   TimePoint probe_refill_time_;               // When a whole burst is available again.
   std::map<NodeId, Congestion> congestions_;  // By the first node of a host.
-  TimePoint next_congested_probe_time_;
-  bool has_late_answer_ = false;  // Since the last tick.
+  bool has_late_answer_ = false;              // Since the last tick.
   uint64_t shared_forwarder_seed_ = 0;
   TimePoint next_seed_time_;
   std::string encoding_buffer_;
