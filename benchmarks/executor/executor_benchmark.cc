@@ -41,6 +41,7 @@ class RecordedShard final : public ShardAccess {
     co_return LockedRow{.value = rows_[0].value};
   }
   Task<Result<bool>> ProbeLock(std::string_view, LockMode) override { co_return true; }
+  void UndoLock(std::string_view, LockMode) override {}
   Task<Result<bool>> Insert(std::string_view, std::string_view) override { co_return true; }
   Status Write(std::string_view, std::optional<std::string_view>) override { return {}; }
   std::unique_ptr<RowCursor> OpenCursor(KeyRange range) override {
