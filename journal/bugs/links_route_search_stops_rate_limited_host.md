@@ -19,13 +19,14 @@ another search.
 
 Now a late answer marks the path to its host as congested for 3 to 8 s, in which searches open almost no connections. Recovery cancels the probes and
 closes idle connections. A reset is checked through the relays before the direct route, and a search has two unanswered connections per host, besides the
-shared forwarders. In most runs the host now has 15 connections after the outage, and commits at the full rate at once.
+shared forwarders. In a run that passes, the host has 15 connections after the outage, and commits at the full rate at once.
 
 Cost: if a path fails while it counts as congested, only the shared forwarders are tried, one per 0.5 s. Allowing none, and no direct route for
 replication, caused an election under `pause:data_host_relays`; `RoutingTest.LinkSurvivesBothRelaysJustAfterALateAnswer` covers that.
 
-Still open: three of six runs with this fix passed. One recovered too slowly from the second outage. Two had no commit at all, at a load average
-over 200. Starved of CPU, a cluster of 70 nodes can also fail to start, with or without this fix, and one such trace had 600 connections before any fault.
+Still open: 7 of 16 runs passed, with three variants of this fix on a loaded machine. Four did not recover from the second outage, four had no commit for 29 to 45 s
+after the first, and one cluster did not start. With about half a core, 70 nodes do not start within 35 s: five of five runs each with and without this fix.
+One trace on a starved machine had 600 connections before any fault.
 Remaining sources of connections: the shared forwarders change every 2 s while nothing answers; the first connection to a node causes
 identity queries in the other direction; and the limits apply to each loop, not to the host.
 
