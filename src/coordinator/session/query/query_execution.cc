@@ -6,6 +6,7 @@
 #include "coordinator/session/query/value_formats.h"
 #include "runtime/computation_scheduler.h"
 #include "sql/catalog/user_types.h"
+#include "sql/executor/executable_plan.h"
 #include "sql/types/enum_type.h"
 #include "txn/catalog_image.h"
 
@@ -19,6 +20,12 @@ constexpr int64_t kMaxOnLoopPlanningCost = int64_t{2} << 20;  // A few milliseco
 std::string_view GetCommandName(sql::CommandKind command) {
   constexpr std::array<std::string_view, 4> kNames = {"SELECT", "INSERT", "UPDATE", "DELETE"};
   return kNames[static_cast<size_t>(command)];
+}
+
+PortalRows::LockTiming GetLockTiming(const sql::ExecutablePlan& plan) {
+  using enum PortalRows::LockTiming;
+  if (!plan.acquires_locks) return kNever;
+  return plan.can_lock_on_demand ? kOnDemand : kAtStart;
 }
 
 Task<Result<std::shared_ptr<const PlannedStatement>>> PlanInBackground(
@@ -295,7 +302,8 @@ Task<Status> StartQuery(SessionState& session, Portal& portal, PreparedStatement
                         const ExecutionOptions& options) {
   CO_RETURN_IF_ERROR(co_await FinishParameters(session, portal, prepared));
   CO_ASSIGN_OR_RETURN(auto execution, co_await StartExecution(session, prepared, options));
-  portal.rows = std::make_shared<PortalRows>(std::move(execution));
+  portal.rows =
+      std::make_shared<PortalRows>(std::move(execution), GetLockTiming(*prepared.plan->plan));
   const sql::CommandKind command = prepared.plan->command;
   portal.command_tag = command == sql::CommandKind::kInsert ? "INSERT 0" : GetCommandName(command);
   portal.tag_count = command == sql::CommandKind::kSelect ? Portal::TagCount::kSentRows

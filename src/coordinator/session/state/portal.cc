@@ -15,6 +15,14 @@ void Portals::CloseIf(Predicate predicate) {
   std::erase_if(named_portals_, [&](auto& entry) { return close_if_selected(*entry.second); });
 }
 
+template <typename Visitor>
+void Portals::VisitRows(Visitor visit) {
+  if (unnamed_portal_ != nullptr && unnamed_portal_->rows != nullptr) visit(*unnamed_portal_->rows);
+  for (const auto& [name, portal] : named_portals_) {
+    if (portal->rows != nullptr) visit(*portal->rows);
+  }
+}
+
 Result<std::shared_ptr<Portal>> Portals::Get(std::string_view name, std::string_view kind) const {
   if (name.empty() && unnamed_portal_ != nullptr) [[likely]]
     return unnamed_portal_;
@@ -56,10 +64,16 @@ bool Portals::HasUnheldNamedPortals() const {
                              [](const auto& entry) { return !entry.second->is_held; });
 }
 
+uint64_t Portals::RecordSavepoint() {
+  VisitRows([&](PortalRows& rows) { rows.RecordSavepoint(next_serial_number_); });
+  return next_serial_number_++;
+}
+
 void Portals::RollBackTo(uint64_t serial_number) {
   CloseIf([&](const Portal& portal) {
     return portal.serial_number >= serial_number && !portal.is_held;
   });
+  VisitRows([&](PortalRows& rows) { rows.RollBackTo(serial_number); });
 }
 
 Task<Status> Portals::MaterializeCursors(size_t memory_budget_bytes) {

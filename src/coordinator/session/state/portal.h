@@ -67,9 +67,10 @@ class Portals {
   bool HasUnheldNamedPortals() const;
   bool HasUnheldPortals() const { return unnamed_portal_ != nullptr || HasUnheldNamedPortals(); }
 
-  // The serial number of the next portal.
-  uint64_t GetNextSerialNumber() const { return next_serial_number_; }
-  // Closes the portals from `serial_number` on that are not held.
+  // Returns the serial number of a new savepoint, from the same sequence as those of the portals.
+  uint64_t RecordSavepoint();
+  // Closes the portals from `serial_number` on that are not held, and calls
+  // PortalRows::RollBackTo() for the others.
   void RollBackTo(uint64_t serial_number);
   // Reads the rest of the transaction's WITH HOLD cursors.
   Task<Status> MaterializeCursors(size_t memory_budget_bytes);
@@ -86,6 +87,8 @@ class Portals {
 
   template <typename Predicate>
   void CloseIf(Predicate predicate);
+  template <typename Visitor>
+  void VisitRows(Visitor visit);
 
   Quota quota_{kLimits};
   std::shared_ptr<Portal> unnamed_portal_;

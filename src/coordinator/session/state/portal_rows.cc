@@ -3,17 +3,13 @@
 #include <algorithm>
 
 namespace snapshard {
-namespace {
-
-Error MakeFailedCursorError() {
-  return MakeError(sql_state::kObjectNotInPrerequisiteState,
-                   "portal cannot be run, because it has failed earlier");
-}
-
-}  // namespace
 
 Task<Status> PortalRows::Refill(uint64_t needed_row_count) {
-  if (has_failed_) co_return MakeFailedCursorError();
+  if (failure_reason_ != nullptr) {
+    co_return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                        "portal cannot be run, because {}", failure_reason_);
+  }
+  RecordRequestedRows(needed_row_count);
   next_row_index_ = 0;
   if (started_refill_ != nullptr) {
     while (!started_refill_->task.IsDone()) co_await started_refill_->is_done.Wait();
@@ -27,6 +23,7 @@ Task<Status> PortalRows::Refill(uint64_t needed_row_count) {
 }
 
 void PortalRows::StartRefill(EventLoop& loop) {
+  RecordRequestedRows(UINT64_MAX);
   started_refill_ = std::make_unique<StartedRefill>(loop);
   started_refill_->task = RunStartedRefill();
   started_refill_->task.Start();
@@ -75,12 +72,34 @@ Task<Status> PortalRows::Materialize(size_t column_count, size_t memory_budget_b
   co_return Status();
 }
 
+void PortalRows::RecordRequestedRows(uint64_t row_count) {
+  const uint64_t total_count =
+      taken_row_count_ + std::min(row_count, UINT64_MAX - taken_row_count_);
+  if (total_count <= locked_row_count_) return;
+  locked_row_count_ = total_count;
+  first_safe_serial_number_ = UINT64_MAX;
+}
+
+void PortalRows::RecordSavepoint(uint64_t serial_number) {
+  first_safe_serial_number_ = std::min(first_safe_serial_number_, serial_number);
+}
+
+void PortalRows::RollBackTo(uint64_t serial_number) {
+  if (!acquires_locks_ || serial_number >= first_safe_serial_number_) return;
+  if (HasBufferedRow() || (execution_ != nullptr && taken_row_count_ < locked_row_count_))
+    DiscardRows("a rollback to a savepoint has undone the locks or writes of its remaining rows");
+}
+
+void PortalRows::DiscardRows(const char* failure_reason) {
+  failure_reason_ = failure_reason;
+  batch_.Reset(0);
+  stored_rows_.reset();
+  execution_.reset();
+}
+
 Status PortalRows::FinishRead(Status status) {
   if (!status.IsOk()) {
-    has_failed_ = true;
-    batch_.Reset(0);
-    stored_rows_.reset();
-    execution_.reset();
+    DiscardRows("it has failed earlier");
   } else if (execution_->IsFinished()) {
     affected_row_count_ = execution_->GetAffectedRowCount();
     execution_.reset();

@@ -12,8 +12,13 @@ namespace snapshard {
 // A forward-only position in the rows of a running execution, or in stored rows.
 class PortalRows {
  public:
-  explicit PortalRows(std::unique_ptr<sql::Execution> execution)
-      : execution_(std::move(execution)) {}
+  // When an execution locks or writes the rows that it returns.
+  enum class LockTiming : uint8_t { kNever, kAtStart, kOnDemand };
+
+  PortalRows(std::unique_ptr<sql::Execution> execution, LockTiming lock_timing)
+      : execution_(std::move(execution)),
+        locked_row_count_(lock_timing == LockTiming::kAtStart ? UINT64_MAX : 0),
+        acquires_locks_(lock_timing != LockTiming::kNever) {}
   explicit PortalRows(sql::RowBatch rows) : batch_(std::move(rows)) {}
 
   bool HasBufferedRow() const { return next_row_index_ < batch_.GetRowCount(); }
@@ -23,7 +28,9 @@ class PortalRows {
     return batch_.GetRow(next_row_index_++);
   }
   // Whether Refill() may produce more rows.
-  bool CanRefill() const { return execution_ != nullptr || stored_rows_ != nullptr || has_failed_; }
+  bool CanRefill() const {
+    return execution_ != nullptr || stored_rows_ != nullptr || failure_reason_ != nullptr;
+  }
   // Requires: !HasBufferedRow() && CanRefill(). After an error, every later call fails.
   Task<Status> Refill(uint64_t needed_row_count = UINT64_MAX);
   // Starts the first Refill() now; the next call of Refill() awaits it. Requires: nothing was read.
@@ -31,6 +38,12 @@ class PortalRows {
   Task<Status> SkipRows(uint64_t row_count);
   // Reads all remaining rows, so that the cursor can outlive its transaction.
   Task<Status> Materialize(size_t column_count, size_t memory_budget_bytes);
+
+  // `serial_number` identifies a savepoint. It is higher for a later savepoint.
+  void RecordSavepoint(uint64_t serial_number);
+  // Makes every later read fail with 55000 if the rollback undoes the lock or write of an unread
+  // row.
+  void RollBackTo(uint64_t serial_number);
 
   uint64_t GetTakenRowCount() const { return taken_row_count_; }
   // Requires: the execution has finished.
@@ -45,7 +58,9 @@ class PortalRows {
     Task<Status> task;
   };
 
+  void RecordRequestedRows(uint64_t row_count);
   Task<Status> RunStartedRefill();
+  void DiscardRows(const char* failure_reason);
   Status FinishRead(Status status);
   Status LoadStoredRow();
 
@@ -57,7 +72,12 @@ class PortalRows {
   size_t next_row_index_ = 0;
   uint64_t taken_row_count_ = 0;
   uint64_t affected_row_count_ = 0;
-  bool has_failed_ = false;
+  // The execution has locked no row beyond this count, which includes the taken rows.
+  uint64_t locked_row_count_ = 0;
+  // The serial number of the first savepoint after the last increase of `locked_row_count_`.
+  uint64_t first_safe_serial_number_ = UINT64_MAX;
+  const char* failure_reason_ = nullptr;
+  bool acquires_locks_ = false;
 };
 
 }  // namespace snapshard

@@ -181,7 +181,7 @@ Status TransactionBlock::AddSavepoint(std::string name) {
        .command_id = HasSnapshot() ? std::optional(transaction_->StartCommand()) : std::nullopt,
        .catalog = catalog_,
        .variables = variables_.GetState(),
-       .portal_serial_number = portals_.GetNextSerialNumber(),
+       .portal_serial_number = portals_.RecordSavepoint(),
        .modes = modes_,
        .pending_checks =
            pending_checks_ ? pending_checks_->SaveState() : sql::PendingChecks::State(),
