@@ -4,32 +4,28 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Lost data and wrong answers
 
-- Managers on old copies of their directories serve if only the data groups that are down know the lost commits. Lost commits that wrote no rows can stay undetected.
-- Damage to both the last log frame and `log/end` on several managers is undetected.
-- `RESTRICT` can still be bypassed if two keys reference different cascaded tables, or an `UPDATE` changes two referenced keys. Some statements on cyclic foreign keys succeed where PostgreSQL gives 23503.
-- A `CASE` that reads a column still runs its subquery in an index key or a `FULL JOIN` condition.
-- A backup checks statements, not rows: a stale generated value or an out-of-range timestamp can make its restore omit a key or a row. A table whose `CREATE TABLE` fails is omitted with its rows. The race with `setval()` is only narrower.
-- Foreign key actions follow key order, not insertion order, so a `DELETE` can give 23503 where PostgreSQL succeeds. A multi-row upsert accepts a transient duplicate.
-- Just after `REVOKE`, an open transaction can still read a view without tables.
-- A domain cast in an index keeps its old constraints.
-- Sequence functions use the snapshot's privileges, and a cascade ignores privileges revoked from the child's owner.
-- If `host` is edited without raising `generation`, another node's relay can forward for the old machine.
+- Foreign key actions follow key order, not insertion order, so a `DELETE` can give 23503 where PostgreSQL succeeds. A plain `UPDATE`, and an upsert from an unordered table, accept a transient duplicate.
+- `UNION` compares rows with different field types without an error.
+- A view of 0.1.0 with a whole-row reference returns other columns after an upgrade than after a restore of its old backup.
+- A copy of a data directory from an earlier release has no logged term, so its lost commits are detected only by index.
+- If `host` is edited without raising `generation`, another node's relay can forward for the old machine. Concurrent `replace-member` commands may overwrite each other's `cluster.toml`.
 
 ## Stops, hangs and needless failures
 
-- A commit decision that a group logs under old managers can stop the newest ones permanently.
 - With one member damaged, one log lost and the third shorter, a group stops even if the missing entries were uncommitted.
-- A demoted primary blocks until its hung file read returns. With a standby down, the handover for a hung point read then costs the majority. With slow reads on all disks, member 0 regains the role despite its backoff.
-- A catalog that is already above 256 MiB aborts the manager. Tens of millions of table locks on one coordinator can exceed a message's size.
-- Two clients that alternate one unique value beside payments cause deadlocks: `PredictLockMode()` reads a value that changes during the wait.
-- Nested `LIMIT`s with a join can lock extra rows. One recorded history on an overloaded machine had a DDL transaction of 21.7 s.
-- After a table swap and a `REVOKE` on the old table, an open report gets 42501.
-- The SQL parser, `EXPLAIN`, the literals of `EXECUTE`, and system views that bind views are not preempted. Decoded fragments are not charged, and enum versions are never freed.
-- A DDL statement of 15 MB at 100 Mbit/s causes manager elections.
+- Tens of millions of table locks on one coordinator can exceed a message's size.
+- Writers that overlap without end and each idle for over 8 s starve DDL. Recorded histories on an overloaded machine had lock and DDL waits of 15 to 29 s, and delays of 1.1 to 1.4 s on groups without a fault.
+- An upsert upgrades its lock if the unique value changes after its probe. Clients that take `FOR SHARE` and then update had 171 deadlocks for 3 commits.
+- A pipeline that resumes an earlier portal is not retried as a whole. A deferred commit ignores timeouts for 1 s.
+- With only the primary's host at 25 to 35 Mbit/s, rows of 6 MB stopped writes for 6 to 8 s. A DDL statement of 15 MB at 100 Mbit/s delayed a write for 10.6 s.
+- A link that is filled by under 4 MiB/s per primary can cause a handover. An overloaded machine had seven handovers for slow round trips in 200 s.
+- Decoded fragments of up to 32 MiB and decoded definitions are not charged. Canceled regular expression matches run to their end.
+- `COPY` names no line for 22P05, and no column for a domain's violation. `PREPARE ... AS SELECT ... INTO` gives 42601.
 - SQL simulation seed 3187 of 45c4b11, a writer that starves behind DDL, was not diagnosed and has not recurred.
 
-## Slower than 45c4b11, each measured once on a loaded machine
+## Slower than 45c4b11, each measured at most once on a loaded machine
 
 - A correlated `EXISTS` with a volatile function: 16 to 30 times.
 - A join of 100,000 rows to a `DISTINCT` or `string_agg` subquery: over 8 s instead of 3.3.
 - `regexp_replace` with groups: 4 to 6 times.
+- Two cascades that reach conflicting keys alternate row by row, which is quadratic without indexes.

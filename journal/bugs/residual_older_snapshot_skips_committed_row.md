@@ -1,0 +1,16 @@
+# After another coordinator's commit has been acknowledged, a transaction with an older snapshot skips its row as locked
+
+Found by the model-run tests of the area `residual`. Line numbers are those of the tested commit.
+
+- Severity: wrong
+- Trigger: ordinary fault (a data primary pauses for about 0.2 s)
+- Promise: G24, Q1
+- Expected: 40001, as in PostgreSQL 15 and as without the pause: no transaction holds the row, and it has changed since the snapshot.
+- Got: no row from SKIP LOCKED, and 55P03 from NOWAIT.
+- Cause: RequestAccess::WaitForPendingRelease() (src/datanode/request_access.cc) waits only for a holder that has finished according to
+  the data node's mirror. A request with an older snapshot does not advance the mirror, and here it is read before the decision.
+- Repeats: 4 of 4 runs; control 0 of 2.
+
+Fix: none yet.
+
+Test: `tests/regressions/residual_older_snapshot_skips_committed_row.py`.

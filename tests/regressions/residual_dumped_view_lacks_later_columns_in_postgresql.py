@@ -1,0 +1,61 @@
+"""In PostgreSQL, a dumped view with both `*` and to_jsonb(t) lacks the columns that its table gained after CREATE VIEW.
+
+Open: see the known issues in README.md.
+Severity: wrong (docs/clients.md states this limit)
+Trigger: plain use
+Promise: C3
+Expected: the view returns the same document in PostgreSQL 15, as it does after a restore into Snapshard.
+Got: the dump loads without an error, and the document lacks the later column.
+Cause: FormatViewQuery() (src/sql/binder/view_format.cc) replaces the table by a subquery with its original columns. Only Snapshard
+  interprets the alias "whole row" in that subquery.
+Repeats: 4 of 4 runs; control 0 of 1.
+"""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import operator_support
+import support
+
+PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+QUERY = "SELECT document FROM account_documents"
+
+
+@contextlib.contextmanager
+def start_postgresql(port):
+    """Yields the URL of a server that listens only on a socket in its private directory."""
+    user = "postgres" if os.geteuid() == 0 else None  # PostgreSQL refuses to run as root.
+    with tempfile.TemporaryDirectory() as directory:
+        def run_program(program, *options):
+            subprocess.run([PROGRAM_DIRECTORY / program, "--pgdata=data", *options], user=user, cwd=directory, check=True, stdout=subprocess.DEVNULL)
+
+        if user:
+            shutil.chown(directory, user)
+        run_program("initdb", "--username=postgres", "--auth=trust", "--encoding=UTF8", "--locale=C", "--no-sync")
+        run_program("pg_ctl", "start", "--log=server.log", "-o", f"-h '' -p {port} -k {directory} -c fsync=off")
+        try:
+            yield f"postgresql://postgres@/postgres?host={directory}&port={port}"
+        finally:
+            run_program("pg_ctl", "stop", "--mode=immediate")
+
+
+def reproduce(is_control):
+    with support.start_cluster(group_count=1, coordinator_count=1) as cluster:
+        operator_support.run_statements(cluster.urls[0], [
+            "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
+            f"CREATE VIEW account_documents AS SELECT {'id, balance' if is_control else '*'}, to_jsonb(t) AS document FROM accounts t",
+            "ALTER TABLE accounts ADD COLUMN currency text",
+            "INSERT INTO accounts VALUES (1, 100, 'EUR')"])
+        expected = operator_support.fetch_outcome(cluster.urls[0], QUERY)
+        dump = operator_support.run_program("pg_dump", "--no-owner", cluster.urls[0]).stdout
+    with start_postgresql(support.arguments.port + 50) as url:
+        subprocess.run(["psql", "--no-psqlrc", url], input=dump, text=True, stdout=subprocess.DEVNULL)
+        actual = operator_support.fetch_outcome(url, QUERY)
+    return [] if actual == expected else [f"in PostgreSQL, the view returns {actual}; expected {expected}"]
+
+
+support.run_reproduction(reproduce)

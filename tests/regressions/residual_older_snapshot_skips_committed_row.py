@@ -1,0 +1,53 @@
+"""After another coordinator's commit has been acknowledged, a transaction with an older snapshot skips its row as locked.
+
+Open: see the known issues in README.md.
+Severity: wrong
+Trigger: ordinary fault (a data primary pauses for about 0.2 s)
+Promise: G24, Q1
+Expected: 40001, as in PostgreSQL 15 and as without the pause: no transaction holds the row, and it has changed since the snapshot.
+Got: no row from SKIP LOCKED, and 55P03 from NOWAIT.
+Cause: RequestAccess::WaitForPendingRelease() (src/datanode/request_access.cc) waits only for a holder that has finished according to
+  the data node's mirror. A request with an older snapshot does not advance the mirror, and here it is read before the decision.
+Repeats: 4 of 4 runs; control 0 of 2.
+"""
+
+import signal
+import time
+
+import support
+from commit_support import create_accounts, run_query_string, start_query_string
+
+
+def reproduce(is_control):
+    violations = []
+    with support.start_cluster(event_loop_count=1) as cluster:
+        writer, holder = (support.connect(cluster.urls[0]) for _ in range(2))
+        worker, reader = (support.connect(cluster.urls[1]) for _ in range(2))
+        free_id, locked_id = (ids[0] for ids in create_accounts(writer))
+        for policy in ["SKIP LOCKED", "NOWAIT"] * 3:
+            for connection in (worker, reader):
+                run_query_string(connection, "BEGIN; SELECT count(*) FROM accounts")
+            run_query_string(holder, f"BEGIN; SELECT FROM accounts WHERE id = {locked_id} FOR UPDATE")
+            # The UPDATE prepares on group 0, and waits on group 1.
+            update = start_query_string(writer, f"UPDATE accounts SET balance = balance + 1 WHERE id + 0 IN ({free_id}, {locked_id})", 0.5)
+            paused_nodes = [] if is_control else [node for node in cluster.get_nodes(state="primary") if node["name"].startswith("data-0-")]
+            for node in paused_nodes:
+                cluster.send_signal(node, signal.SIGSTOP)
+            # This query makes the link of the worker's coordinator readable before that of the writer's.
+            read = start_query_string(reader, f"SELECT FROM accounts WHERE id = {free_id}", 0.02)
+            run_query_string(holder, "ROLLBACK")
+            is_committed = update.result().sqlstate is None
+            time.sleep(0.5 if is_control else 0)
+            claim = start_query_string(worker, f"SELECT id FROM accounts WHERE id = {free_id} FOR UPDATE {policy}", 0.1)
+            for node in paused_nodes:
+                cluster.send_signal(node, signal.SIGCONT)
+            response = claim.result()
+            read.result()
+            if is_committed and response.sqlstate in (None, "55P03"):
+                violations.append(f"{policy} gave {response.sqlstate or response.row_sets}; expected 40001")
+            for connection in (worker, reader):
+                run_query_string(connection, "ROLLBACK")
+    return violations
+
+
+support.run_reproduction(reproduce)
