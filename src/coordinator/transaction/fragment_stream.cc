@@ -8,6 +8,7 @@ namespace snapshard::coordinator {
 namespace {
 
 constexpr size_t kMaxRequestSize = kMaxLinkMessageSize / 2;
+constexpr Duration kReplicaCheckInterval = std::chrono::milliseconds(50);
 
 Counter conflict_counter("coordinator_conflicts_total", "Requests that failed on a contended row.");
 
@@ -287,6 +288,23 @@ void FragmentStream::ResendRequest() {
   request_.group = GetClient().GetRoute().group;
   is_resent_ = true;
   Start();
+  ScheduleReplicaCheck();
+}
+
+// A call is linked only while it is in the queue of a group without an open link.
+void FragmentStream::ScheduleReplicaCheck() {
+  if (!choose_replica_ || !is_linked()) return;
+  if (replica_check_timer_ == nullptr)
+    replica_check_timer_ = GetClient().GetLoop().CreateTimer([this] { MoveToOpenReplica(); });
+  replica_check_timer_->Start(kReplicaCheckInterval);
+}
+
+void FragmentStream::MoveToOpenReplica() {
+  // The requests to a participant must keep their order.
+  if (!is_linked() || !attempt_.participants.empty()) return;
+  if (!choose_replica_().IsOpen()) return ScheduleReplicaCheck();
+  Finish();
+  ResendRequest();
 }
 
 void FragmentStream::Fail(const Status& status, bool is_fatal) {

@@ -23,9 +23,11 @@ class FragmentStream final : public ResultStream, private GroupCall {
   ~FragmentStream() override { EndLockingRequest(); }
 
   Task<Result<ResultChunk>> ReadChunk() override;
-  // After a lost link, the request goes to the group that `choose_replica` returns.
+  // After a lost link, or while it is queued, the request goes to the group that `choose_replica`
+  // returns.
   void SetReplicaChooser(Function<GroupClient&()> choose_replica) {
     choose_replica_ = std::move(choose_replica);
+    ScheduleReplicaCheck();
   }
 
  private:
@@ -44,6 +46,8 @@ class FragmentStream final : public ResultStream, private GroupCall {
   void AddChunk(data_protocol::Response& response);
   void SendDueFetch();
   void ResendRequest();
+  void ScheduleReplicaCheck();
+  void MoveToOpenReplica();
   void EndLockingRequest();
   void Fail(const Status& status, bool is_fatal);
 
@@ -62,6 +66,7 @@ class FragmentStream final : public ResultStream, private GroupCall {
   session_protocol::Route route_;  // Of the primary that got the request.
   TimePoint send_time_;
   std::unique_ptr<Timer> resend_timer_;
+  std::unique_ptr<Timer> replica_check_timer_;
   Function<GroupClient&()> choose_replica_;
   Status status_;
   bool is_unsent_ = false;   // It counts in Attempt::unsent_request_count.
