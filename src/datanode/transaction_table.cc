@@ -395,8 +395,10 @@ void TransactionTable::Decide(const DecisionRecord& decision) {
 }
 
 std::unique_ptr<LocalTransaction> TransactionTable::AbortAndReserve(TransactionId transaction_id) {
+  // Beside the reservation, a retry needs the same charge again, and must leave as much unused.
   if (const LocalTransaction* found = Find(transaction_id);
-      found != nullptr && found->owner.IsChained()) {
+      found != nullptr &&
+      (found->owner.IsChained() || ExceedsQueryMemoryShare(2 * found->memory_charge.GetSize()))) {
     Decide({.transaction_id = transaction_id});
   }
   auto transaction = RemoveTransaction({.transaction_id = transaction_id}, GetEndedError());

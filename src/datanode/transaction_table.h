@@ -88,8 +88,9 @@ class TransactionTable final : private GroupStateListener {
   // the same outcome from the manager. An unknown ID is ignored. It also decides the transactions
   // of a chain whose outcomes follow from this one.
   void Decide(const DecisionRecord& decision);
-  // Aborts a transaction, and returns it with its locks as a reservation, or null for an unknown
-  // ID. The caller passes it to ReleaseLocks() later.
+  // Aborts a transaction, and returns it with its locks as a reservation, which the caller passes
+  // to ReleaseLocks() later. Returns null for an unknown ID, a member of a chain, or if the retry
+  // would exceed its share of query memory beside the reservation.
   std::unique_ptr<LocalTransaction> AbortAndReserve(TransactionId transaction_id);
   // Ends a transaction that can never commit, and fails its requests with `reason`.
   void Abort(TransactionId transaction_id, const Status& reason);
