@@ -11,6 +11,7 @@ Found by the model-run tests of the area `residual`. Line numbers are those of t
   its command ID, and the transaction's first snapshot, at Execute.
 - Repeats: 4 of 4 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: the unnamed portal of a read starts at Bind too, unless its Execute has been received and follows with at most a Describe between them.
+As for a named portal, a statement that locks or writes starts at its first Execute.
 
 Test: `tests/regressions/residual_unnamed_portal_sees_later_writes.py`.

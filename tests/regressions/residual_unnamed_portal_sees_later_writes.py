@@ -1,6 +1,5 @@
 """The unnamed portal returns writes that were made between its Bind and its Execute.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1

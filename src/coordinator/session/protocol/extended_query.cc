@@ -64,6 +64,14 @@ bool IsSyncNext(const ClientConnection& connection) {
   return connection.GetInput().starts_with(pgwire::frontend::kSync);
 }
 
+bool IsUnnamedExecuteNext(MessageQueue& messages) {
+  const ClientMessage* message = messages.PeekMessage(0);
+  if (message != nullptr && message->type == pgwire::frontend::kDescribe)
+    message = messages.PeekMessage(1);
+  return message != nullptr && message->type == pgwire::frontend::kExecute &&
+         message->status.IsOk() && message->execute.portal_name.empty();
+}
+
 void WriteResultDescription(const ResultDescription* result,
                             std::span<const pgwire::Format> formats, std::string& output) {
   if (result == nullptr) return pgwire::WriteEmptyMessage(output, backend::kNoData);
@@ -163,8 +171,9 @@ Result<std::shared_ptr<Portal>> Session::HandleBind(ClientMessage& message) {
   }
   if (message.portal == nullptr) RETURN_IF_ERROR(CreatePortal(message, std::move(prepared)));
   std::shared_ptr<Portal> portal = std::move(message.portal);
-  // A named portal can stay open beside other statements, and must not see their writes.
-  const bool starts_now = !message.bind.portal_name.empty() && statement != nullptr &&
+  // A portal can stay open beside other statements, and must not see their writes.
+  const bool starts_now = (!message.bind.portal_name.empty() || !IsUnnamedExecuteNext(messages_)) &&
+                          statement != nullptr &&
                           statement->GetNode().GetIf<sql::ast::Query>() != nullptr &&
                           !portal->prepared->plan->acquires_locks;
   RETURN_IF_ERROR(state_.portals.Add(message.bind.portal_name, portal));
