@@ -11,8 +11,8 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 src/sql/ddl/domains.cc:69-75 and 88-102 renew only the checks of columns whose type is the domain.
 - Repeats: 3 of 3 runs; control 0 of 2.
 
-Fix: in a default, a check, an index or a generated column, the cast keeps its domain's ID. `ALTER DOMAIN` expands it again, and `DROP DOMAIN`
-finds it. A new constraint must hold for the rows of such an index, which could otherwise not be deleted. A cast that an earlier release stored keeps the constraints of its creation.
+Fix: in a default, a check or a generated column, the cast keeps its domain's ID. `ALTER DOMAIN` expands it again, and `DROP DOMAIN`
+finds it. A cast in an index, or one that an earlier release stored, keeps the constraints of its creation.
 `tests/sql/cases/domains.sql` has further cases.
 
 Test: `tests/regressions/ddl_stored_domain_cast_is_stale.py`.

@@ -4,7 +4,6 @@
 
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
-#include "sql/catalog/user_types.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/implication.h"
 #include "sql/functions/registry.h"
@@ -295,15 +294,13 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
     if (!(index.is_unique || index.is_deferrable) || index.state != BuildState::kValid) continue;
     Expressions index_keys;
     for (const IndexKey& key : index.keys) {
-      index_keys.push_back(
-          NormalizeCasts(SubstituteColumns(RemoveDomainIdentities(key.expression), columns)));
+      index_keys.push_back(NormalizeCasts(SubstituteColumns(key.expression, columns)));
     }
     const bool is_predicate_implied =
         index.predicate == nullptr ||
         ImpliesPredicate(
             SplitConjuncts(predicate ? NormalizeCasts(FoldConstants(predicate)) : nullptr),
-            NormalizeCasts(FoldConstants(
-                SubstituteColumns(RemoveDomainIdentities(index.predicate), columns))));
+            NormalizeCasts(FoldConstants(SubstituteColumns(index.predicate, columns))));
     if (is_predicate_implied && IsSubset(keys, index_keys) && IsSubset(index_keys, keys)) {
       arbiters.push_back(index.id);
     }

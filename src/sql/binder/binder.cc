@@ -297,7 +297,8 @@ Result<ExpressionPtr> BindStoredExpression(const ast::Expression& expression,
                                            const BindContext& context) {
   using enum StoredExpressionKind;
   StatementBinder binder(context);
-  if (kind != kConversion) binder.KeepDomainCasts();
+  // An index must equal the expressions of queries, which have only the domain's checks.
+  if (kind == kCheck || kind == kDefault || kind == kGeneration) binder.KeepDomainCasts();
   Result<ExpressionPtr> result =
       binder.BindStandalone(expression, GetClause(kind), kind == kDefault ? nullptr : &table);
   if (kind == kDefault && result.GetStatus().HasCode(sql_state::kUndefinedColumn)) {

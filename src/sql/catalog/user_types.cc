@@ -154,8 +154,7 @@ Result<ExpressionPtr> CastToDomain(const UserTypeDefinition& domain, const Expre
     if (!keeps_identity && checked->properties == 0 && Evaluate(*checked, {}, {}).IsOk())
       return value;
   }
-  if (!keeps_identity) return checked == value ? value : RemoveDomainIdentities(checked);
-  if (!domain.is_domain) return checked;
+  if (!keeps_identity || !domain.is_domain) return checked;
   return CheckDepth(MakeCall(
       {FindOverloads(kDomainCastFunctionName)[0], {value->type, kRegtype}, value->type},
       {std::move(checked),
@@ -188,12 +187,6 @@ ExpressionPtr RemoveDomainChecks(const ExpressionPtr& expression) {
     const ExpressionPtr operand = FindDomainCastOperand(*node);
     if (operand == nullptr) return nullptr;
     return ReplaceArguments(node, {RemoveDomainChecks(operand), node->arguments[1]});
-  });
-}
-
-ExpressionPtr RemoveDomainIdentities(const ExpressionPtr& expression) {
-  return RewriteExpression(expression, [](const ExpressionPtr& node) {
-    return FindDomainCastOperand(*node) ? RemoveDomainIdentities(node->arguments[0]) : nullptr;
   });
 }
 

@@ -254,7 +254,6 @@ class DdlEditor {
   Status SetDomainDefault(UserTypeDefinition& domain, const ast::Expression* value) const;
   // Updates the stored casts to the domain.
   Status UpdateDomainUses(ObjectId domain_id);
-  void ValidateIndexCasts(ObjectId domain_id);
   // Also updates the tables that have columns of it.
   void StoreDomain(const UserTypeDefinition& domain, bool validates_rows);
   // Sets the `type`, `domain_id` and `collation` of `column`.

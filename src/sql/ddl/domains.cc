@@ -3,7 +3,6 @@
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
-#include "sql/planner/analysis.h"
 
 namespace snapshard::sql {
 
@@ -39,27 +38,7 @@ Status DdlEditor::Apply(const ast::AlterDomain& statement) {
   }
   StoreDomain(domain, (action.kind == kAddConstraint && !action.constraints[0].is_not_valid) ||
                           action.kind == kSetNotNull);
-  RETURN_IF_ERROR(UpdateDomainUses(domain.id));
-  if (action.kind == kAddConstraint || action.kind == kSetNotNull) ValidateIndexCasts(domain.id);
-  return {};
-}
-
-// Even for a check that is NOT VALID: a row whose index entry fails could not be deleted.
-void DdlEditor::ValidateIndexCasts(ObjectId domain_id) {
-  for (const auto* table : catalog_->ListDependents<TableDefinition>(domain_id)) {
-    for (const IndexDefinition& index : table->indexes) {
-      if (UsesType(index.predicate, domain_id))
-        AddRowWork(PlanEvaluation(CopyCatalog(), table->id, index.predicate));
-      for (const IndexKey& key : index.keys) {
-        if (!UsesType(key.expression, domain_id)) continue;
-        const ExpressionPtr is_null = MakeIsNull(key.expression);
-        AddRowWork(PlanEvaluation(
-            CopyCatalog(), table->id,
-            index.predicate ? MakeConditional(index.predicate, is_null, MakeBoolConstant(false))
-                            : is_null));
-      }
-    }
-  }
+  return UpdateDomainUses(domain.id);
 }
 
 Status DdlEditor::UpdateDomainUses(ObjectId domain_id) {

@@ -145,18 +145,11 @@ std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, Obje
 
 RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
                              ColumnPosition position, const UserTypeDefinition& domain) {
-  const Type type = catalog->GetTable(table_id)->columns[position].type;
-  return PlanEvaluation(std::move(catalog), table_id,
-                        AddDomainChecks(domain, MakeColumn(position, type)));
-}
-
-RowWork PlanEvaluation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
-                       const ExpressionPtr& expression) {
   RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
   const TableReference scan = StartWithScan(work.statement, work.catalog->GetTable(table_id));
   const auto values = work.statement.MakeReferences(scan.columns);
-  // The filter evaluates the expression, and is then FALSE.
-  const ExpressionPtr is_null = MakeIsNull(SubstituteColumns(expression, values));
+  // The filter evaluates the checks, and is then FALSE.
+  const ExpressionPtr is_null = MakeIsNull(AddDomainChecks(domain, values[position]));
   AddParent(work.statement.root,
             Filter{MakeComparison(Comparison::kLess, is_null, MakeBoolConstant(false))});
   return work;

@@ -30,10 +30,6 @@ std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, Obje
 RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
                              ColumnPosition position, const UserTypeDefinition& domain);
 
-// Fails on the first row for which `expression`, over the table's positions, fails.
-RowWork PlanEvaluation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
-                       const ExpressionPtr& expression);
-
 // Copies the rows of `old_table` to its definition in `catalog`. `values` has one expression per
 // new column, over the old positions.
 RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,

@@ -113,24 +113,6 @@ DROP DOMAIN cast_charge CASCADE;
 INSERT INTO cast_fees (id, total) VALUES (-1, -1);
 TABLE cast_fees;
 
--- A cast in an index follows its domain.
-CREATE DOMAIN indexed AS int CONSTRAINT small CHECK (VALUE < 100);
-CREATE TABLE index_casts (a int, b int);
-CREATE UNIQUE INDEX ON index_casts ((b::indexed)) WHERE a > 0;
-INSERT INTO index_casts VALUES (1, 1), (0, -1);
-ALTER DOMAIN indexed ADD CHECK (VALUE > 0);
-INSERT INTO index_casts VALUES (1, -2);
-ALTER DOMAIN indexed DROP CONSTRAINT small;
-INSERT INTO index_casts VALUES (1, 200);
-INSERT INTO index_casts VALUES (2, 200) ON CONFLICT ((b::indexed)) WHERE a > 0 DO UPDATE SET a = 3;
-SELECT * FROM index_casts;
--- expect: 23514
-ALTER DOMAIN indexed ADD CHECK (VALUE < 100);
-DELETE FROM index_casts;
-DROP DOMAIN indexed;
-DROP DOMAIN indexed CASCADE;
-INSERT INTO index_casts VALUES (1, -2), (1, -2);
-
 CREATE DOMAIN required_count AS int NOT NULL;
 CREATE TABLE required_counts (a required_count, b int);
 SELECT column_name::text, is_nullable::text FROM information_schema.columns
