@@ -4,7 +4,9 @@
 
 #include "sql/catalog/format.h"
 #include "sql/catalog/function_versions.h"
+#include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
+#include "sql/types/enum_type.h"
 
 namespace snapshard::sql {
 namespace {
@@ -220,9 +222,20 @@ Status DdlEditor::Apply(const ast::CreateTable& statement) {
 }
 
 Status DdlEditor::Apply(const ast::CreateTableAs& statement) {
+  // A column can store a parameter's type, which may have changed since the statement was prepared.
+  std::vector<Type> parameter_types;
+  parameter_types.reserve(options_.parameter_types.size());
+  for (const Type& type : options_.parameter_types) {
+    parameter_types.push_back(GetCurrentType(*catalog_, type));
+    if (type.id == TypeId::kEnum &&
+        catalog_->Find<UserTypeDefinition>(type.enum_type->oid) == nullptr) {
+      return MakeError(sql_state::kUndefinedObject, "the type of parameter ${} no longer exists",
+                       parameter_types.size());
+    }
+  }
   BindContext context = GetBindContext();
-  context.parameter_types = options_.parameter_types;
-  context.allows_parameters = !options_.parameter_types.empty();
+  context.parameter_types = parameter_types;
+  context.allows_parameters = !parameter_types.empty();
   ASSIGN_OR_RETURN(BindResult query, BindQuery(*statement.query, context));
   ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.name, statement.has_if_not_exists));
   if (!header) return {};
