@@ -135,6 +135,18 @@ Result<DistributionClause> ParseDistributionClause(std::string_view text,
                .position = clause.position};
 }
 
+// Inserts a space if `text` would otherwise continue the word at the end of `output`.
+void AppendTokens(std::string& output, std::string_view text) {
+  const auto is_word_character = [](unsigned char byte) {
+    return absl::ascii_isalnum(byte) || byte == '_' || byte == '$' || byte >= 0x80;
+  };
+  if (!output.empty() && !text.empty() && is_word_character(output.back()) &&
+      is_word_character(text.front())) {
+    output += ' ';
+  }
+  output += text;
+}
+
 class QueryRewriter {
  public:
   explicit QueryRewriter(std::string_view text) : text_(text), tokens_(ScanTokens(text)) {}
@@ -207,18 +219,19 @@ class QueryRewriter {
     size_t offset = 0;
     for (size_t index = 0; index < tokens_.size(); ++index) {
       if (const auto edit = edits_.find(index); edit != edits_.end()) {
-        result.append(text_.substr(offset, tokens_[index].offset - offset))
-            .append(edit->second.text);
+        AppendTokens(result, text_.substr(offset, tokens_[index].offset - offset));
+        AppendTokens(result, edit->second.text);
         index = edit->second.last_token;
         offset = GetEndOffset(index);
       }
       if (const auto alias = aliases_.find(index); alias != aliases_.end()) {
-        result.append(text_.substr(offset, GetEndOffset(index) - offset))
-            .append(" AS " + alias->second);
+        AppendTokens(result, text_.substr(offset, GetEndOffset(index) - offset));
+        result.append(" AS " + alias->second);
         offset = GetEndOffset(index);
       }
     }
-    return result.append(text_.substr(offset));
+    AppendTokens(result, text_.substr(offset));
+    return result;
   }
 
  private:
@@ -232,6 +245,11 @@ class QueryRewriter {
     return index < tokens_.size() && tokens_[index].Is(word);
   }
 
+  // After a dot, a keyword is a name.
+  bool IsUnqualifiedToken(size_t index, std::string_view word) const {
+    return IsToken(index, word) && !IsToken(index - 1, ".");
+  }
+
   // Returns the last token of the innermost select item that contains the token at `index`.
   size_t FindEndOfSelectItem(size_t index) const {
     static constexpr std::string_view kTerminators[] = {
@@ -240,12 +258,12 @@ class QueryRewriter {
     int depth = tokens_[index].parenthesis_depth;
     for (size_t other = index; other-- > 0;) {
       depth = std::min(depth, tokens_[other].parenthesis_depth);
-      if (tokens_[other].parenthesis_depth == depth && IsToken(other, "select")) break;
+      if (tokens_[other].parenthesis_depth == depth && IsUnqualifiedToken(other, "select")) break;
     }
     for (; index + 1 < tokens_.size(); ++index) {
       const Token& next = tokens_[index + 1];
-      const bool is_terminator =
-          std::ranges::any_of(kTerminators, [&](auto word) { return next.Is(word); });
+      const bool is_terminator = std::ranges::any_of(
+          kTerminators, [&](auto word) { return IsUnqualifiedToken(index + 1, word); });
       if (next.parenthesis_depth < depth || (next.parenthesis_depth == depth && is_terminator))
         break;
     }
