@@ -11,5 +11,6 @@ Found by the model-run tests of the area `archives`. Line numbers are those of t
 - Repeats: 3 of 3 runs; control 0 of 1.
 
 Fix: 1f842e76 is reverted; see [the bug that this reopens](ddl_indexed_domain_cast_is_stale.md).
+`GetKeyName()` also skips the checks of a domain with constraints, whose internal name it used.
 
 Test: `tests/regressions/archives_index_on_domain_cast_has_internal_name.py`.

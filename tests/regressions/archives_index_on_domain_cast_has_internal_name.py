@@ -20,6 +20,9 @@ def reproduce(is_control):
         (f"CREATE INDEX ON users ((email::{'varchar' if is_control else 'address'}))", "CREATE INDEX"),
         ("SELECT indexname FROM pg_indexes WHERE tablename = 'users' ORDER BY 1", ["users_email_idx", "users_pkey"]),
         ("DROP INDEX users_email_idx", "DROP INDEX"),
+        ("ALTER DOMAIN address SET NOT NULL", "ALTER DOMAIN"),
+        (f"CREATE INDEX ON users ((email::{'varchar' if is_control else 'address'}))", "CREATE INDEX"),
+        ("DROP INDEX users_email_idx", "DROP INDEX"),
     ]])
 
 

@@ -7,6 +7,7 @@
 #include "sql/expression/evaluator.h"
 #include "sql/expression/implication.h"
 #include "sql/functions/registry.h"
+#include "sql/functions/user_type_functions.h"
 
 namespace snapshard::sql {
 namespace {
@@ -63,6 +64,11 @@ bool IsSubset(std::span<const ExpressionPtr> subset, std::span<const ExpressionP
 // Equal text can have other casts in an index than in a statement: an index ignores IntervalStyle,
 // and format 1 converted dates and "char" otherwise. The result is only for comparison.
 ExpressionPtr NormalizeCasts(const ExpressionPtr& expression) {
+  // A domain's check returns its operand, and an index has the checks and names of its creation.
+  if (expression->kind == ExpressionKind::kCall &&
+      expression->function.definition->name == kCheckDomainFunctionName) {
+    return NormalizeCasts(expression->arguments[0]);
+  }
   Expression node = *expression;
   for (ExpressionPtr& argument : node.arguments) argument = NormalizeCasts(argument);
   if (node.kind == ExpressionKind::kCast) {

@@ -12,6 +12,7 @@
 #include "sql/expression/bounded_evaluation.h"
 #include "sql/expression/evaluator.h"
 #include "sql/functions/registry.h"
+#include "sql/functions/user_type_functions.h"
 
 namespace snapshard::sql {
 namespace {
@@ -50,6 +51,8 @@ std::string GetKeyName(const TableDefinition& table, const Expression& key) {
   if (key.kind == ExpressionKind::kCoalesce) return "coalesce";
   const bool is_named_call =
       key.kind == ExpressionKind::kCall && std::isalpha(key.function.definition->name[0]) != 0;
+  if (is_named_call && key.function.definition->name == kCheckDomainFunctionName)
+    return GetKeyName(table, *key.arguments[0]);
   return is_named_call ? key.function.definition->name : "expr";
 }
 
