@@ -453,7 +453,7 @@ Task<Status> DistributedTransaction::Retry() {
   if (attempt_.contended_row) {
     reservations_.AddRow(*std::exchange(attempt_.contended_row, std::nullopt));
     CO_RETURN_IF_ERROR(co_await reservations_.Acquire(attempt_.age, /*is_revocable=*/false));
-  } else if (!reserves_rows && retry_count_ > 0) {
+  } else if (!reserves_rows && !locks_.HasReservedLocks() && retry_count_ > 0) {
     const Duration limit = std::min<Duration>(kRetryBackoffStep * retry_count_, kMaxRetryBackoff);
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % limit.count()));
   }

@@ -421,7 +421,8 @@ std::vector<GlobalLockDescription> TransactionLocks::ListGlobalLocks(uint32_t cl
 }
 
 void TransactionLocks::RollBackToCommand(CommandId command_id) {
-  reserved_locks_.clear();
+  // A transaction is no longer whole once it reports an error or waits for its client.
+  if (!context_.is_whole) reserved_locks_.clear();
   while (HasExplicitLocks() && explicit_->locks.back().command_id >= command_id) {
     const GlobalLockRequest& parameters = explicit_->locks.back().parameters;
     for (const GlobalLockKey& key : parameters.keys)

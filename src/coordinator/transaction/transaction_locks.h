@@ -52,6 +52,7 @@ class TransactionLocks {
   // After the attempt has ended: waits for the table locks because of which it was aborted.
   bool WasAbortedByTableLock() const { return blocked_accesses_ != nullptr; }
   Task<Status> WaitForBlockingTableLocks();
+  bool HasReservedLocks() const { return !reserved_locks_.empty(); }
 
  private:
   enum class WaitKind { kExplicitLock, kImplicitLock, kAfterAbort };
