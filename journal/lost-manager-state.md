@@ -27,6 +27,18 @@ In each case, every running node has the same bytes as in a run without any loss
 In the first case, the managers stop when a group with evidence returns. If they have accepted a write meanwhile, both histories have used the same IDs for different rows. Neither set of
 managers can then give right answers, so the newest ones stop too, and a backup is the remedy.
 
+## Undecided writes
+
+Two histories issue the same IDs, so one could [decide a prepare of the other](bugs/residual_prepare_under_old_managers_commits_half_a_transfer.md). A group therefore logs the
+positions that heartbeat replies bring, and stops if the managers lack that of its undecided writes.
+
+The position stems from the group's heartbeats, not from the coordinator that holds the ID. A write is still attributed to a state that both histories share in two cases:
+
+- The copy was taken from running managers after the group's last logged position, and the group stopped before it logged a reply after the write.
+- A data primary ran throughout the exchange, knew only shared states, and received the write before its first reply from the new history.
+
+Closing both needs the `HistoryPosition` of each transaction's ID in the data protocol and in its prepare.
+
 ## Rejected
 
 - **Waiting for every group after a restart of all nodes.** A group needs all three members to resume, so one dead machine after a power loss would stop all 64 groups instead of three, and one lost

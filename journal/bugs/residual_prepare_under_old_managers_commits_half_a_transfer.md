@@ -11,6 +11,11 @@ Found by the model-run tests of the area `residual`. Line numbers are those of t
   to another transaction, so max_logged_id is below their xmax (src/manager/manager_primary.cc:37), and they report it as committed.
 - Repeats: 4 of 4 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a data primary logs the managers' `HistoryPosition` when its ID changes, and when its version advances while a write is undecided. While a prepare or a
+bulk load is undecided, each heartbeat has the position of the last write. If the managers' history lacks it, the primary exits with XX001 before it takes any
+decision from the reply. Nothing is marked on disk, so the group serves again under the history that issued the ID. The cost is at most one small log record per heartbeat.
+
+Aborting the prepare was rejected. The group cannot tell which history is the newest, and the other one may have committed the transaction on other groups.
+[One heartbeat interval remains unchecked](../lost-manager-state.md#undecided-writes). Other tests: `UndecidedPrepareTest`, `ManagerStateTest.EvictedHistoryIdIsNoMismatch`.
 
 Test: `tests/regressions/residual_prepare_under_old_managers_commits_half_a_transfer.py`.

@@ -118,7 +118,7 @@ void GroupState::Apply(LogIndex index, std::string_view payload) {
 }
 
 void GroupState::ApplyRecord(const PrepareRecord& record) {
-  progress_.last_write_index = std::max(progress_.last_write_index, applied_index_);
+  RecordWrite();
   std::unique_ptr<LoggedTransaction>& transaction = prepared_[record.transaction_id];
   if (transaction == nullptr) {
     transaction = std::make_unique<LoggedTransaction>();
@@ -192,7 +192,7 @@ void GroupState::ApplyRecord(const CleanupRecord& record) {
 
 void GroupState::ApplyRecord(const SpillRecord& record) {
   first_spill_indexes_.try_emplace(record.transaction_id, applied_index_);
-  progress_.last_write_index = std::max(progress_.last_write_index, applied_index_);
+  RecordWrite();
   if (applied_index_ <= progress_.spill_index) return;
   std::optional<std::string_view> first_key;
   std::string_view last_key;
@@ -207,7 +207,7 @@ void GroupState::ApplyRecord(const SpillRecord& record) {
 }
 
 void GroupState::ApplyRecord(const SpillRollbackRecord& record) {
-  progress_.last_write_index = std::max(progress_.last_write_index, applied_index_);
+  RecordWrite();
   if (applied_index_ <= progress_.spill_index) return;
   bulk_loads_.RollBack(record.transaction_id, record.first_command_id, record.last_command_id);
   QueueSpill(record.transaction_id, /*command_id=*/0, /*rows=*/{});
@@ -219,6 +219,21 @@ void GroupState::ApplyRecord(const CommitVersionRecord& record) {
 
 void GroupState::ApplyRecord(const RegistrationRecord& record) {
   progress_.logged_term = std::max(progress_.logged_term, record.term);
+}
+
+void GroupState::ApplyRecord(const HistoryRecord& record) {
+  if (applied_index_ <= progress_.spill_index) return;
+  progress_.history_position = record.position;
+  HistoryPosition& write_position = progress_.write_history_position;
+  if (write_position.history_id == record.position.history_id)
+    write_position.version = std::max(write_position.version, record.position.version);
+}
+
+void GroupState::RecordWrite() {
+  progress_.last_write_index = std::max(progress_.last_write_index, applied_index_);
+  // The stored positions already reflect the entries up to spill_index.
+  if (applied_index_ > progress_.spill_index)
+    progress_.write_history_position = progress_.history_position;
 }
 
 void GroupState::QueueSpill(TransactionId transaction_id, CommandId command_id,

@@ -108,6 +108,7 @@ class GroupState {
   LogIndex GetCommittedWriteIndex() const { return progress_.committed_write_index; }
   SnapshotVersion GetKnownVersion() const;
   TransactionId FindMaxLoggedId() const;
+  HistoryPosition GetWriteHistoryPosition() const { return progress_.write_history_position; }
 
   // Whether every row version that the snapshot sees is kept. Once false, it stays false.
   bool IsRetained(SnapshotVersion version) const;
@@ -150,11 +151,14 @@ class GroupState {
     std::vector<StoredPrepare> prepares;  // No index exceeds replay_index.
     TransactionId max_committed_id = kInvalidTransactionId;
     Term logged_term = 0;
+    HistoryPosition history_position;  // Of the last HistoryRecord.
+    // The history_position at the last write. Later records with its ID advance the version.
+    HistoryPosition write_history_position;
 
     SNAPSHARD_FIELDS(replay_index, written_index, retention, dropped_through_version, spill_index,
                      bulk_loads)
     SNAPSHARD_ADDED_FIELDS(last_write_index, committed_write_index, last_commit_version, prepares,
-                           max_committed_id, logged_term)
+                           max_committed_id, logged_term, history_position, write_history_position)
   };
 
   struct WriteBackJob;
@@ -171,6 +175,8 @@ class GroupState {
   void ApplyRecord(const SpillRollbackRecord& record);
   void ApplyRecord(const CommitVersionRecord& record);
   void ApplyRecord(const RegistrationRecord& record);
+  void ApplyRecord(const HistoryRecord& record);
+  void RecordWrite();
   void QueueSpill(TransactionId transaction_id, CommandId command_id, std::string_view rows);
   void RemoveTransaction(std::unique_ptr<LoggedTransaction> transaction);
 

@@ -8,6 +8,7 @@
 
 #include "common/fields.h"
 #include "common/node_id.h"
+#include "txn/history_position.h"
 #include "txn/identifiers.h"
 #include "txn/retention.h"
 #include "txn/shard_access.h"
@@ -76,7 +77,14 @@ struct RegistrationRecord {
   SNAPSHARD_FIELDS(term)
 };
 
-using LogRecord = std::variant<PrepareRecord, DecisionRecord, CleanupRecord, SpillRecord,
-                               SpillRollbackRecord, CommitVersionRecord, RegistrationRecord>;
+// The primary has received this state of the manager in a heartbeat reply.
+struct HistoryRecord {
+  HistoryPosition position;
+  SNAPSHARD_FIELDS(position)
+};
+
+using LogRecord =
+    std::variant<PrepareRecord, DecisionRecord, CleanupRecord, SpillRecord, SpillRollbackRecord,
+                 CommitVersionRecord, RegistrationRecord, HistoryRecord>;
 
 }  // namespace snapshard::datanode

@@ -28,6 +28,11 @@ TransactionId FindMinUndecidedId(const GroupState& state) {
   return min_id;
 }
 
+HistoryPosition FindUndecidedWritePosition(const GroupState& state) {
+  if (FindMinUndecidedId(state) == std::numeric_limits<TransactionId>::max()) return {};
+  return state.GetWriteHistoryPosition();
+}
+
 }  // namespace
 
 Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, ReplicatedLog& log,
@@ -86,7 +91,8 @@ group_protocol::Heartbeat Primary::BuildHeartbeat() const {
           .committed_write_index = state_.GetCommittedWriteIndex(),
           .max_logged_id = state_.FindMaxLoggedId(),
           .history_position = history_position_,
-          .mirror_version = mirror_.GetLatest().GetVersion()};
+          .mirror_version = mirror_.GetLatest().GetVersion(),
+          .write_history_position = FindUndecidedWritePosition(state_)};
 }
 
 void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
@@ -95,7 +101,7 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   const bool was_registered = std::exchange(is_registered_, CheckRegistration(reply));
   if (!is_registered_) return;
   if (!was_registered) log_writer_.AppendLazily(RegistrationRecord{context_->term});
-  history_position_ = {reply.history_id, reply.version};
+  RecordHistoryPosition({reply.history_id, reply.version});
   manager_xmin_ = std::max(manager_xmin_, reply.xmin);
   for (const auto& [transaction_id, is_committed] : reply.finished_transactions) {
     transactions_.Decide({transaction_id, is_committed, reply.version});
@@ -110,6 +116,16 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
 }
 
 bool Primary::CheckRegistration(const group_protocol::HeartbeatReply& reply) {
+  // An abort would be as wrong as a commit: the other history may have committed the transactions.
+  if (reply.has_write_history_mismatch) {
+    environment_.stop_node(MakeError(
+        sql_state::kDataCorrupted,
+        "the group has undecided writes from another history of the managers, at version {}: "
+        "their data directories have been replaced; restore the ones that were in use during those "
+        "writes, or a backup",
+        state_.GetWriteHistoryPosition().version));
+    return false;
+  }
   // Either this member is deposed, or the group has forgotten terms with the disks of two members.
   // After a history mismatch, the new term discards all snapshots and unprepared transactions.
   if (reply.registered_term > context_->term || reply.is_other_member_registered ||
@@ -128,6 +144,16 @@ bool Primary::CheckRegistration(const group_protocol::HeartbeatReply& reply) {
                                    state_.GetLastWriteIndex(), state_.GetLoggedTerm(),
                                    reply.committed_write_index, reply.committed_write_term));
   return false;
+}
+
+void Primary::RecordHistoryPosition(HistoryPosition position) {
+  const HistoryPosition write_position = FindUndecidedWritePosition(state_);
+  const bool advances_write_position = write_position.history_id != 0 &&
+                                       write_position.history_id == position.history_id &&
+                                       write_position.version < position.version;
+  if (position.history_id != history_position_.history_id || advances_write_position)
+    log_writer_.AppendLazily(HistoryRecord{position});
+  history_position_ = position;
 }
 
 void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {

@@ -32,6 +32,7 @@ class Primary {
   void HandleHeartbeatReply(group_protocol::HeartbeatReply reply);
   // Returns whether this member may serve. Otherwise it steps down or stops.
   bool CheckRegistration(const group_protocol::HeartbeatReply& reply);
+  void RecordHistoryPosition(HistoryPosition position);
   void ProposeCleanup(group_protocol::HeartbeatReply reply);
   void RunPeriodicWork();
   bool IsBlockedByStore() const;

@@ -32,6 +32,15 @@ class HistoryIndex {
     return std::nullopt;
   }
 
+  // Returns false only if `position` is certainly not in this history. RecordStart() may have
+  // evicted the ID of a position that precedes the first start.
+  bool MayContainPosition(HistoryPosition position, SnapshotVersion current_version) const {
+    if (position.history_id == 0) return true;
+    if (const auto last_version = FindLastVersion(position.history_id, current_version))
+      return position.version <= *last_version;
+    return starts_.size() == kMaxPrimaryCount && position.version <= starts_.front().version;
+  }
+
   SNAPSHARD_FIELDS(starts_)
 
  private:

@@ -40,6 +40,10 @@ bool HasSeenLaterState(GroupId group, const Heartbeat& heartbeat, const ManagerS
               std::max(indexes.committed_index, indexes.untracked_index));
 }
 
+bool HasWriteHistoryMismatch(const Heartbeat& heartbeat, const ManagerState& state) {
+  return !state.MayContainPosition(heartbeat.write_history_position);
+}
+
 Status CheckKnownVersion(SnapshotVersion known_version, const ManagerState& state) {
   if (known_version <= state.GetVersion()) return {};
   return MakeError(sql_state::kProtocolViolation,
@@ -245,6 +249,7 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
                      "it knows a later state of the manager");
   }
   if (!CheckPosition(peer, heartbeat.history_position) ||
+      HasWriteHistoryMismatch(heartbeat, store_.GetState()) ||
       heartbeat.mirror_version > store_.GetState().GetVersion()) {
     ReportHistoryMismatch(connection, {connection.id, std::move(heartbeat)});
     return {};
@@ -358,6 +363,7 @@ void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbea
   reply->xmin = xmin_;
   reply->history_id = history_id_;
   reply->has_history_mismatch = connection.has_history_mismatch;
+  reply->has_write_history_mismatch = HasWriteHistoryMismatch(heartbeat, store_.GetState());
   const std::optional<Route> route = store_.GetState().FindRoute(peer.group);
   reply->is_other_member_registered = route && route->member_index != peer.index;
   reply->is_unreachable =

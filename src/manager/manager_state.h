@@ -96,6 +96,9 @@ class ManagerState {
   std::optional<SnapshotVersion> FindLastVersion(HistoryId history_id) const {
     return history_.FindLastVersion(history_id, version_);
   }
+  bool MayContainPosition(HistoryPosition position) const {
+    return history_.MayContainPosition(position, version_);
+  }
   // Set by RecordStateLoss, and never cleared.
   std::optional<NodeId> GetStateLossReporter() const { return state_loss_reporter_; }
 

@@ -34,10 +34,13 @@ struct Heartbeat {
   TransactionId max_logged_id = kInvalidTransactionId;
   HistoryPosition history_position;    // Of the last reply.
   SnapshotVersion mirror_version = 0;  // Of the latest snapshot from a coordinator.
+  // The manager's state under which the group logged its last write. Empty unless the applied log
+  // has an undecided prepare or bulk load.
+  HistoryPosition write_history_position;
 
   SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id, applied_index,
                    last_write_index, logged_term, known_version, committed_write_index,
-                   max_logged_id, history_position, mirror_version)
+                   max_logged_id, history_position, mirror_version, write_history_position)
 };
 
 struct FinishedTransaction {
@@ -73,13 +76,16 @@ struct HeartbeatReply {
   // Of the last commit, on any group, that used a table or changed the catalog.
   SnapshotVersion last_commit_version = 0;
   HistoryId history_id = 0;
-  // The manager's history lacks the heartbeat's history_position or mirror_version.
+  // The manager's history lacks the heartbeat's history_position, mirror_version or
+  // write_history_position.
   bool has_history_mismatch = false;
+  bool has_write_history_mismatch = false;  // It lacks the write_history_position.
 
   SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
                    dropped_through_version, dropped_storage_ids, is_unreachable,
                    is_other_member_registered, committed_write_term, committed_write_index,
-                   last_commit_version, history_id, has_history_mismatch)
+                   last_commit_version, history_id, has_history_mismatch,
+                   has_write_history_mismatch)
 };
 
 }  // namespace snapshard::group_protocol

@@ -1,6 +1,5 @@
 """A transfer that prepared on one group under old copies of the managers commits there once the newest directories are put back.
 
-Open: see the known issues in README.md.
 Severity: wrong (half a transfer is stored permanently, without an error)
 Trigger: operator action
 Promise: P2, G1, G3, and the remedy in docs/operations.md, Failures

@@ -174,6 +174,45 @@ TEST_F(LostStateTest, ManagersWithOldDisksStopIfAGroupHasPreparedALaterId) {
   ExpectStopAfterEachStart(NodeRole::kManager);
 }
 
+// The parameter tells whether the managers restart between the disk image and the prepare.
+// Otherwise both histories have the prepare's HistoryId, and only its version differs.
+class UndecidedPrepareTest : public LostStateTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(ManagerRestart, UndecidedPrepareTest, testing::Bool());
+
+TEST_P(UndecidedPrepareTest, GroupServesOnlyUnderTheHistoryThatIssuedTheId) {
+  if (GetParam()) {
+    KillNodes(NodeRole::kManager);
+    StartNodes(NodeRole::kManager);
+    simulation_.RunFor(3s);
+  }
+  CHECK_OK(cluster_.Run(
+      0, cluster_.Begin(0).Execute({{OperationType::kAdd, {0, 0}, 5}}, /*is_final=*/true)));
+  simulation_.RunFor(1s);
+  std::map<NodeId, SimulatedDisk::Image> newest_images;
+  for (SimulatedNode& node : simulation_.GetNodes()) {
+    node.Kill();
+    newest_images[node.GetId()] = node.GetDisk().CreateImage();
+  }
+
+  RestartWithOldDisks(NodeRole::kManager);
+  StartDataGroup(1);
+  StartNodes(NodeRole::kCoordinator);
+  for (int count = 0; count < 50; ++count) {
+    CHECK_OK(cluster_.Run(0, cluster_.Begin(0).Commit()));
+    simulation_.RunFor(500ms);
+  }
+  ASSERT_NO_FATAL_FAILURE(ExpectStopAfterEachStart(NodeRole::kData));
+
+  for (SimulatedNode& node : simulation_.GetNodes()) node.Kill();
+  old_images_ = newest_images;
+  RestartWithOldDisks(NodeRole::kManager);
+  StartNodes(NodeRole::kData);
+  StartNodes(NodeRole::kCoordinator);
+  simulation_.RunFor(5s);
+  EXPECT_TRUE(cluster_.Run(0, BeginTransfer().Commit()).IsOk());
+}
+
 // Group 1 has no evidence of the loss, and is the first to report.
 TEST_F(LostStateTest, ManagersWithOldDisksServeNothingBeforeTheyStop) {
   for (uint16_t index = 0; index < kMemberCount; ++index)

@@ -47,6 +47,19 @@ class ManagerStateTest : public testing::Test {
   SnapshotMirror mirror_;
 };
 
+TEST_F(ManagerStateTest, EvictedHistoryIdIsNoMismatch) {
+  Apply(RecordHistoryId{1});
+  Begin(Open({}));
+  const SnapshotVersion version = state_.GetVersion();
+  EXPECT_FALSE(state_.MayContainPosition({2, version}));
+  for (HistoryId history_id = 2; history_id <= HistoryIndex::kMaxPrimaryCount + 1; ++history_id) {
+    Apply(RecordHistoryId{history_id});
+    ASSERT_TRUE(state_.MayContainPosition({1, version}));
+    ASSERT_FALSE(state_.MayContainPosition({1, version + 1}));
+  }
+  EXPECT_FALSE(state_.FindLastVersion(1).has_value());
+}
+
 TEST_F(ManagerStateTest, RepeatedBatchHasNoEffect) {
   const Batch batch{.session_id = Open({}),
                     .sequence = 1,
