@@ -5,6 +5,9 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 ## Lost data and wrong answers
 
 - Foreign key actions follow key order, not insertion order, so a `DELETE` can give 23503 where PostgreSQL succeeds. A plain `UPDATE`, and an upsert from an unordered table, accept a transient duplicate.
+- A portal that locks or writes starts at its first Execute, so it sees the writes since its Bind.
+- Two short windows remain in which a write under old copies of the managers is [not recognized](lost-manager-state.md).
+- Beside six loops of DDL, a failed `ADD CHECK` still refused a row after its error. Its removal gives up after 10 attempts.
 - `UNION` compares rows with different field types without an error.
 - A view of 0.1.0 with a whole-row reference returns other columns after an upgrade than after a restore of its old backup.
 - A copy of a data directory from an earlier release has no logged term, so its lost commits are detected only by index.
@@ -13,6 +16,9 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 ## Stops, hangs and needless failures
 
 - With one member damaged, one log lost and the third shorter, a group stops even if the missing entries were uncommitted.
+- A read that itself crashes primaries is repeated every minute until it is canceled.
+- Clusters of 70 nodes on separate hosts did not start while starved of CPU, probably because of their route probes.
+- A portal with `LIMIT` and `FOR UPDATE`, but no `SKIP LOCKED`, locks all its rows at the first fetch.
 - Tens of millions of table locks on one coordinator can exceed a message's size.
 - Writers that overlap without end and each idle for over 8 s starve DDL. Recorded histories on an overloaded machine had lock and DDL waits of 15 to 29 s, and delays of 1.1 to 1.4 s on groups without a fault.
 - An upsert upgrades its lock if the unique value changes after its probe. Clients that take `FOR SHARE` and then update had 171 deadlocks for 3 commits.
@@ -28,4 +34,5 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - A correlated `EXISTS` with a volatile function: 16 to 30 times.
 - A join of 100,000 rows to a `DISTINCT` or `string_agg` subquery: over 8 s instead of 3.3.
 - `regexp_replace` with groups: 4 to 6 times.
+- Concurrent DDL: 30 to 40%.
 - Two cascades that reach conflicting keys alternate row by row, which is quadratic without indexes.
