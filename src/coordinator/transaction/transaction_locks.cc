@@ -135,8 +135,12 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
   CO_RETURN_IF_ERROR(status);
   status = CheckAccessesAreCurrent(accesses);
   if (!status.IsOk() && HasExplicitLocks() &&
-      explicit_->any_change_version > attempt_.GetSnapshotVersion())
-    CO_RETURN_IF_ERROR(co_await HandleMissedHolder(/*reserves_locks=*/context_.is_whole, {}));
+      explicit_->any_change_version > attempt_.GetSnapshotVersion()) {
+    // A reservation would reverse the order of earlier row locks, or end at the same ROLLBACK TO.
+    const bool reserves_locks =
+        context_.is_whole && attempt_.participants.empty() && !explicit_->has_rolled_back_lock;
+    CO_RETURN_IF_ERROR(co_await HandleMissedHolder(reserves_locks, {}));
+  }
   co_return status;
 }
 
@@ -428,6 +432,7 @@ void TransactionLocks::RollBackToCommand(CommandId command_id) {
     for (const GlobalLockKey& key : parameters.keys)
       explicit_->held_keys.erase({{key, parameters.mode}, parameters.protects_all_reads});
     explicit_->locks.pop_back();
+    explicit_->has_rolled_back_lock = true;
   }
 }
 

@@ -71,6 +71,7 @@ class TransactionLocks {
     std::set<std::pair<LockName, bool>> held_keys;  // With their `protects_all_reads`.
     // When the last granted request was sent. The manager session was live after that time.
     TimePoint confirmation_time;
+    bool has_rolled_back_lock = false;
     session_protocol::KeyVersions changed_tables;
     SnapshotVersion any_change_version = 0;
   };
