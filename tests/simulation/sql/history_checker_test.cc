@@ -327,6 +327,18 @@ TEST_P(SqlHistoryTest, ForeignKeyViolationDespiteAParent) {
   ExpectVerdict({}, "real time");
 }
 
+TEST_P(SqlHistoryTest, ForeignKeyViolationAfterARewrite) {
+  AddTransaction({InsertRow(kParents, kRow1)});
+  TransactionRecord& rewriter = Begin({ReadRows(kParents, {kRow1})});
+  AddTransaction({DeleteRow(kParents, kRow1)}, Select(Outcome::kCommitted, Outcome::kAborted));
+  for (const auto& [statement, result] :
+       Steps{{MakeRewrite(kParents)},
+             Fail(MakeInsert(kChildren, kRow2), sql_state::kForeignKeyViolation)})
+    rewriter.AddStatement(statement, result, history_.AddEvent());
+  End(RequestCommit(rewriter, Outcome::kAborted));
+  ExpectVerdict({}, "real time");
+}
+
 TEST_P(SqlHistoryTest, ForeignKeyViolationWithoutAChild) {
   AddTransaction({InsertRow(kParents, kRow1)});
   AddTransaction({InsertRow(kChildren, kRow2)}, Select(Outcome::kCommitted, Outcome::kAborted));

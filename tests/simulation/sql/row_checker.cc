@@ -60,7 +60,8 @@ class StatementChecker {
     if (statement_.type == kInsert && status.HasCode(sql_state::kForeignKeyViolation)) {
       const RowVersion* const parent =
           versions_.FindVersion(statement_.written_rows.front().reference);
-      return parent == nullptr ? Status() : CheckAbsence(*parent);
+      return parent == nullptr || MayBeDeletedBeforeRewrite(*parent) ? Status()
+                                                                     : CheckAbsence(*parent);
     }
     const bool is_complete = record_.result.IsCompleted() ||
                              status.HasCode(sql_state::kUndefinedObject) ||
@@ -99,7 +100,18 @@ class StatementChecker {
   }
 
  private:
+  // A rewrite copies the newest rows, and its transaction's foreign key checks search that copy.
+  bool MayBeDeletedBeforeRewrite(const RowVersion& parent) const {
+    return parents_rewrite_ != nullptr &&
+           std::ranges::any_of(parent.possible_deleters, [&](const TransactionRecord* deleter) {
+             return deleter != &reader_ &&
+                    deleter->commit_request_event < parents_rewrite_->response_event;
+           });
+  }
+
   void AddOwnChanges(const StatementRecord& earlier) {
+    if (earlier.result.IsCompleted() && earlier.statement.text == MakeRewrite(Table::kParents).text)
+      parents_rewrite_ = &earlier;
     if (IsDeletion(earlier.statement)) {
       for (const Token token : earlier.ListObservedTokens()) deleted_tokens_.insert(token);
     }
@@ -152,6 +164,7 @@ class StatementChecker {
   // By the earlier statements of the transaction that are still in effect.
   std::set<Token> inserted_tokens_;
   std::set<Token> deleted_tokens_;
+  const StatementRecord* parents_rewrite_ = nullptr;
   std::multiset<Token> returned_tokens_;
 };
 
