@@ -8,6 +8,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - A portal that locks or writes starts at its first Execute, so it sees the writes since its Bind.
 - Two short windows remain in which a write under old copies of the managers is [not recognized](lost-manager-state.md).
 - Beside six loops of DDL, a failed `ADD CHECK` still refused a row after its error. Its removal gives up after 10 attempts.
+- `RETURNING` that is read over several Executes reports the total count, and a portal in a failed transaction gives 34000 instead of 25P02.
 - `UNION` compares rows with different field types without an error.
 - A view of 0.1.0 with a whole-row reference returns other columns after an upgrade than after a restore of its old backup.
 - A copy of a data directory from an earlier release has no logged term, so its lost commits are detected only by index.
@@ -35,4 +36,5 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - A join of 100,000 rows to a `DISTINCT` or `string_agg` subquery: over 8 s instead of 3.3.
 - `regexp_replace` with groups: 4 to 6 times.
 - Concurrent DDL: 30 to 40%.
+- Whole transactions that take another advisory lock before a contended one: 2 to 3 times, and one client can starve.
 - Two cascades that reach conflicting keys alternate row by row, which is quadratic without indexes.
