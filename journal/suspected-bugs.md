@@ -9,6 +9,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - Two short windows remain in which a write under old copies of the managers is [not recognized](lost-manager-state.md).
 - Beside six loops of DDL, a failed `ADD CHECK` still refused a row after its error. Its removal gives up after 10 attempts.
 - `RETURNING` that is read over several Executes reports the total count, and a portal in a failed transaction gives 34000 instead of 25P02.
+- DDL that is rolled back to a savepoint does not fix the snapshot, so the first query can see later commits. The SQL simulation's checker rejects that (seed 109006 of 599d543).
 - `UNION` compares rows with different field types without an error.
 - A view of 0.1.0 with a whole-row reference returns other columns after an upgrade than after a restore of its old backup.
 - A copy of a data directory from an earlier release has no logged term, so its lost commits are detected only by index.

@@ -339,6 +339,17 @@ TEST_P(SqlHistoryTest, ForeignKeyViolationAfterARewrite) {
   ExpectVerdict({}, "real time");
 }
 
+TEST_P(SqlHistoryTest, DeletionCommitsAfterARewrite) {
+  AddTransaction({InsertRow(kParents, kRow1)});
+  TransactionRecord& deleter = RequestCommit(Begin({DeleteRow(kParents, kRow1)}));
+  AddTransaction({{MakeRewrite(kParents)},
+                  Fail(MakeInsert(kChildren, kRow2), sql_state::kForeignKeyViolation)},
+                 Outcome::kAborted);
+  AddTransaction({ReadRows(kParents, Select<std::vector<Row>>({}, {kRow1}))});
+  End(deleter);
+  ExpectVerdict({}, "real time");
+}
+
 TEST_P(SqlHistoryTest, ForeignKeyViolationWithoutAChild) {
   AddTransaction({InsertRow(kParents, kRow1)});
   AddTransaction({InsertRow(kChildren, kRow2)}, Select(Outcome::kCommitted, Outcome::kAborted));

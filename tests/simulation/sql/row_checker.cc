@@ -60,8 +60,9 @@ class StatementChecker {
     if (statement_.type == kInsert && status.HasCode(sql_state::kForeignKeyViolation)) {
       const RowVersion* const parent =
           versions_.FindVersion(statement_.written_rows.front().reference);
-      return parent == nullptr || MayBeDeletedBeforeRewrite(*parent) ? Status()
-                                                                     : CheckAbsence(*parent);
+      if (parent == nullptr) return {};
+      return parents_rewrite_ == nullptr ? CheckAbsence(*parent)
+                                         : CheckAbsenceAfterRewrite(*parent);
     }
     const bool is_complete = record_.result.IsCompleted() ||
                              status.HasCode(sql_state::kUndefinedObject) ||
@@ -101,16 +102,21 @@ class StatementChecker {
 
  private:
   // A rewrite copies the newest rows, and its transaction's foreign key checks search that copy.
-  bool MayBeDeletedBeforeRewrite(const RowVersion& parent) const {
-    return parents_rewrite_ != nullptr &&
-           std::ranges::any_of(parent.possible_deleters, [&](const TransactionRecord* deleter) {
-             return deleter != &reader_ &&
-                    deleter->commit_request_event < parents_rewrite_->response_event;
-           });
+  Status CheckAbsenceAfterRewrite(const RowVersion& parent) {
+    const EventNumber rewrite_event = parents_rewrite_->response_event;
+    const auto may_precede_rewrite = [&](const TransactionRecord* deleter) {
+      return deleter != &reader_ && deleter->commit_request_event < rewrite_event;
+    };
+    if (IsDeletedByReader(parent) || reader_.IsOwnToken(parent.row.token) ||
+        std::ranges::none_of(parent.possible_deleters, may_precede_rewrite))
+      return CheckAbsence(parent);
+    const TransactionRecord* const deleter = parent.FindDeleter();
+    return deleter == nullptr ? Status() : order_.RequireCommitBefore(*deleter, rewrite_event);
   }
 
   void AddOwnChanges(const StatementRecord& earlier) {
-    if (earlier.result.IsCompleted() && earlier.statement.text == MakeRewrite(Table::kParents).text)
+    if (parents_rewrite_ == nullptr && earlier.result.IsCompleted() &&
+        earlier.statement.text == MakeRewrite(Table::kParents).text)
       parents_rewrite_ = &earlier;
     if (IsDeletion(earlier.statement)) {
       for (const Token token : earlier.ListObservedTokens()) deleted_tokens_.insert(token);

@@ -56,6 +56,14 @@ Status TransactionOrder::RequireCommitOrder(const TransactionRecord& first,
                            : AddEdge({GetCommitIndex(first), GetCommitIndex(second), token});
 }
 
+Status TransactionOrder::RequireCommitBefore(const TransactionRecord& writer, EventNumber event) {
+  Instant& commit = instants_[GetCommitIndex(writer)];
+  commit.response_event = std::min(commit.response_event, event);
+  if (commit.earliest_time.first < event) return {};
+  return MakeViolation("real time: the reads imply {}, but that commit preceded event {}",
+                       DescribeChain(GetCommitIndex(writer)), event);
+}
+
 std::optional<bool> TransactionOrder::GetVisibility(const TransactionRecord& reader,
                                                     const TransactionRecord& writer) const {
   const Instant& snapshot = instants_[GetSnapshotIndex(reader)];

@@ -26,6 +26,7 @@ class TransactionOrder {
                            bool is_visible, Token token);
   Status RequireCommitOrder(const TransactionRecord& first, const TransactionRecord& second,
                             Token token);
+  Status RequireCommitBefore(const TransactionRecord& writer, EventNumber event);
 
   // Whether the snapshot of `reader` contains `writer`, if real time or RequireVisibility() has
   // determined that.
