@@ -1,5 +1,7 @@
 #include <netinet/in.h>
 
+#include <thread>
+
 #include "common/logging.h"
 #include "net/epoll_event_loop.h"
 #include "net/socket_address.h"
@@ -60,6 +62,18 @@ class TcpListener final : public Listener, private WatchedSocket {
   bool is_failure_logged_ = false;
 };
 
+// The kernel releases a killed process's directory lock before its sockets, so its successor can
+// find the address in use. Nodes listen only at their start, when the loop may block.
+bool BindWithRetries(int socket, SocketAddress& local) {
+  constexpr int kMaxAttemptCount = 100;
+  constexpr Duration kRetryInterval = std::chrono::milliseconds(10);
+  for (int attempt_count = 1; bind(socket, local.GetPointer(), local.size) != 0; ++attempt_count) {
+    if (errno != EADDRINUSE || attempt_count == kMaxAttemptCount) return false;
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+  return true;
+}
+
 Result<std::unique_ptr<Listener>> CreateListener(EpollEventLoop& loop, SocketAddress local,
                                                  std::string description,
                                                  Function<void(AcceptedSocket)> accept) {
@@ -67,7 +81,7 @@ Result<std::unique_ptr<Listener>> CreateListener(EpollEventLoop& loop, SocketAdd
   if (socket.Get() >= 0 && local.storage.ss_family == AF_INET6) {
     SetSocketOption(socket.Get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);  // "::" then includes IPv4.
   }
-  if (socket.Get() < 0 || bind(socket.Get(), local.GetPointer(), local.size) != 0 ||
+  if (socket.Get() < 0 || !BindWithRetries(socket.Get(), local) ||
       listen(socket.Get(), kBacklog) != 0) {
     const std::string reason = std::generic_category().message(errno);
     return MakeError(sql_state::kIoError, "could not listen on {}: {}", description, reason);
