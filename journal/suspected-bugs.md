@@ -21,6 +21,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - A read that itself crashes primaries is repeated every minute until it is canceled.
 - Clusters of 70 nodes on separate hosts did not start while starved of CPU, probably because of their route probes.
 - A portal with `LIMIT` and `FOR UPDATE`, but no `SKIP LOCKED`, locks all its rows at the first fetch.
+- The wallet on 64 groups under 55 faults had a p99 of 34 s, at load averages of 40 to 120 on 32 cores.
 - Tens of millions of table locks on one coordinator can exceed a message's size.
 - Writers that overlap without end and each idle for over 8 s starve DDL. Recorded histories on an overloaded machine had lock and DDL waits of 15 to 29 s, and delays of 1.1 to 1.4 s on groups without a fault.
 - An upsert upgrades its lock if the unique value changes after its probe. Clients that take `FOR SHARE` and then update had 171 deadlocks for 3 commits.
@@ -30,6 +31,10 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - Decoded fragments of up to 32 MiB and decoded definitions are not charged. Canceled regular expression matches run to their end.
 - `COPY` names no line for 22P05, and no column for a domain's violation. `PREPARE ... AS SELECT ... INTO` gives 42601.
 - SQL simulation seed 3187 of 45c4b11, a writer that starves behind DDL, was not diagnosed and has not recurred.
+
+## Tests
+
+- The SQL simulation's recorder omits the statements after an 08007 that replaces all results of a whole transaction, and then reports their rows as never written (seeds 114784 and 115379 of 599d543).
 
 ## Slower than 45c4b11, each measured at most once on a loaded machine
 
