@@ -62,10 +62,14 @@ class SqlHistoryTest : public testing::TestWithParam<bool> {
     return GetParam() ? std::move(invalid) : std::move(valid);
   }
 
-  TransactionRecord& Begin(const Steps& steps) {
-    TransactionRecord& transaction = history_.AddTransaction();
+  void AddSteps(TransactionRecord& transaction, const Steps& steps) {
     for (const auto& [statement, result] : steps)
       transaction.AddStatement(statement, result, history_.AddEvent());
+  }
+
+  TransactionRecord& Begin(const Steps& steps) {
+    TransactionRecord& transaction = history_.AddTransaction();
+    AddSteps(transaction, steps);
     return transaction;
   }
 
@@ -348,6 +352,31 @@ TEST_P(SqlHistoryTest, DeletionCommitsAfterARewrite) {
   AddTransaction({ReadRows(kParents, Select<std::vector<Row>>({}, {kRow1}))});
   End(deleter);
   ExpectVerdict({}, "real time");
+}
+
+// The second rewrite copies the rows of the first, so it misses a deletion between them.
+TEST_P(SqlHistoryTest, DeletionCommitsBetweenTwoRewrites) {
+  AddTransaction({InsertRow(kParents, kRow1)});
+  TransactionRecord& rewriter =
+      Begin({ReadRows(kParents, {kRow1}), {MakeRewrite(Select(kEntries, kParents))}});
+  AddTransaction({DeleteRow(kParents, kRow1)});
+  AddSteps(rewriter, {{MakeRewrite(kParents)},
+                      Fail(MakeInsert(kChildren, kRow2), sql_state::kForeignKeyViolation)});
+  End(RequestCommit(rewriter, Outcome::kAborted));
+  ExpectVerdict({}, "real time");
+}
+
+TEST_P(SqlHistoryTest, ForeignKeyViolationDespiteAnOwnParentAfterARewrite) {
+  TransactionRecord& deleter = RequestCommit(
+      Begin({{MakeDelete(kParents, {&Row::id, kRow1.id}), {.is_lost = true}}}), Outcome::kUnknown);
+  AddTransaction({InsertRow(kParents, kRow1),
+                  {MakeRewrite(kParents)},
+                  Select(DeleteRow(kParents, kRow1), Step{}),
+                  {{.type = kSavepoint}},
+                  Fail(MakeInsert(kChildren, kRow2), sql_state::kForeignKeyViolation),
+                  {{.type = kRollBackToSavepoint}}});
+  End(deleter);
+  ExpectVerdict({}, "own writes");
 }
 
 TEST_P(SqlHistoryTest, ForeignKeyViolationWithoutAChild) {

@@ -149,12 +149,16 @@ void RecordingClient::RecordResponse(std::span<const Statement> statements,
                       completed_count, response.error.ToString(), statements.size()));
   }
   const EventNumber event = history_.AddEvent();
-  const size_t executed_count = response.error.IsOk() ? statements.size() : completed_count + 1;
+  // The 08007 of a commit can replace the results of all statements of its request.
+  const bool is_commit_unknown = statements.back().type == kCommit &&
+                                 response.error.HasCode(sql_state::kTransactionResolutionUnknown);
+  const size_t executed_count =
+      response.error.IsOk() || is_commit_unknown ? statements.size() : completed_count + 1;
   for (size_t index = 0; index < executed_count; ++index) {
     StatementResult result = index <= completed_count ? response.results[index] : StatementResult();
     if (index >= completed_count) {
-      result.status = response.error;
-      result.is_lost = response.error.IsOk();
+      if (index == completed_count) result.status = response.error;
+      result.is_lost = result.status.IsOk();
     }
     if (IsLogEnabled()) {
       LogInfo("T{} {} -> {} {}", record.number, statements[index].FormatText(),
