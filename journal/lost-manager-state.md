@@ -32,12 +32,15 @@ managers can then give right answers, so the newest ones stop too, and a backup 
 Two histories issue the same IDs, so one could [decide a prepare of the other](bugs/residual_prepare_under_old_managers_commits_half_a_transfer.md). A group therefore logs the
 positions that heartbeat replies bring, and stops if the managers lack that of its undecided writes.
 
-The position stems from the group's heartbeats, not from the coordinator that holds the ID. A write is still attributed to a state that both histories share in two cases:
+Those positions can be older than the write, so each prepare and bulk load also has the position of the coordinator that holds its ID. That covers
+[a copy of running managers](bugs/visibility_copy_of_running_managers_commits_half_a_transfer.md) and
+[a data primary that runs throughout the exchange](bugs/visibility_primary_that_outlives_managers_commits_half_a_transfer.md).
 
-- The copy was taken from running managers after the group's last logged position, and the group stopped before it logged a reply after the write.
-- A data primary ran throughout the exchange, knew only shared states, and received the write before its first reply from the new history.
+A transaction that is in flight in the copy belongs to both histories. The copy [aborts it although the newest managers may have committed it](bugs/visibility_old_managers_abort_half_a_committed_transfer.md).
+The group remembers such aborts, and stops under managers that have committed one.
 
-Closing both needs the `HistoryPosition` of each transaction's ID in the data protocol and in its prepare.
+A data primary that runs throughout the exchange still accepts the coordinators of the other history until its first heartbeat reaches those managers. Their writes are recognized
+afterwards, but their reads and their aborts are not checked. This follows from the code, and has no script.
 
 ## Rejected
 

@@ -15,6 +15,8 @@ constexpr std::string_view kStoreDirectoryName = "store";
 constexpr std::string_view kProgressKey = "progress";
 // The loop's thread copies that many bytes of prepares for one flush, plus one log entry.
 constexpr size_t kMaxFlushedPrepareSize = size_t{32} << 20;
+// At this count, the older half of Progress::reported_aborts is dropped.
+constexpr size_t kMaxReportedAbortCount = 8192;
 
 bool ContainsVersion(const std::vector<PinnedSnapshot>& snapshots, SnapshotVersion version) {
   return std::ranges::binary_search(snapshots, version, {}, &PinnedSnapshot::version);
@@ -34,7 +36,8 @@ std::string EncodePrepare(const LoggedTransaction& transaction,
       .age_offset = id - transaction.age,
       .writes = part.writes,
       .locks = std::string_view(transaction.locks).substr(part.locks_offset, part.locks_size),
-      .predecessor_ids = transaction.predecessor_ids});
+      .predecessor_ids = transaction.predecessor_ids,
+      .history_position = transaction.history_position});
 }
 
 }  // namespace
@@ -113,6 +116,9 @@ void GroupState::Apply(LogIndex index, std::string_view payload) {
   VisitRecords<LogRecord>(payload, [&](const LogRecord& record) {
     std::visit([&](const auto& alternative) { ApplyRecord(alternative); }, record);
   });
+  // The managers of any other history lack that commit, and stop.
+  if (progress_.committed_write_index > progress_.reported_abort_index)
+    progress_.reported_aborts.clear();
   if (unwritable_size_ > 0 && CountWritableCommits() > 0) unwritable_size_ = 0;
   StartWriteBack();
 }
@@ -126,6 +132,7 @@ void GroupState::ApplyRecord(const PrepareRecord& record) {
     transaction->write_set.prepare_index = applied_index_;
     transaction->write_set.prepare_number = ++prepare_count_;
     transaction->predecessor_ids = record.predecessor_ids;
+    transaction->history_position = record.history_position;
     transaction->age = record.transaction_id - record.age_offset;
   }
   transaction->size += record.writes.size() + record.locks.size();
@@ -150,6 +157,7 @@ void GroupState::ApplyRecord(const DecisionRecord& record) {
   }
   if (applied_index_ > progress_.spill_index && bulk_loads_.IsUndecided(record.transaction_id)) {
     bulk_loads_.Decide(record.transaction_id, record.is_committed);
+    progress_.bulk_load_positions.erase(record.transaction_id);
     if (listener_ != nullptr) listener_->HandleBulkLoadDecision();
   }
   const auto entry = prepared_.find(record.transaction_id);
@@ -203,6 +211,7 @@ void GroupState::ApplyRecord(const SpillRecord& record) {
   CHECK(first_key.has_value());
   bulk_loads_.AddRows(record.transaction_id, record.transaction_id - record.age_offset, *first_key,
                       last_key);
+  progress_.bulk_load_positions[record.transaction_id] = record.history_position;
   QueueSpill(record.transaction_id, record.command_id, record.rows);
 }
 
@@ -227,6 +236,15 @@ void GroupState::ApplyRecord(const HistoryRecord& record) {
   HistoryPosition& write_position = progress_.write_history_position;
   if (write_position.history_id == record.position.history_id)
     write_position.version = std::max(write_position.version, record.position.version);
+}
+
+void GroupState::ApplyRecord(const ReportedAbortRecord& record) {
+  if (applied_index_ <= progress_.spill_index) return;
+  auto& aborts = progress_.reported_aborts;
+  if (aborts.size() == kMaxReportedAbortCount)
+    aborts.erase(aborts.begin(), aborts.begin() + kMaxReportedAbortCount / 2);
+  aborts.push_back(record.transaction);
+  progress_.reported_abort_index = applied_index_;
 }
 
 void GroupState::RecordWrite() {
@@ -274,6 +292,29 @@ TransactionId GroupState::FindMaxLoggedId() const {
     if (load.outcome == TransactionOutcome::kInProgress) max_id = std::max(max_id, id);
   }
   return max_id;
+}
+
+HistoryPosition GroupState::FindHistoryPosition(TransactionId transaction_id) const {
+  if (const auto entry = prepared_.find(transaction_id); entry != prepared_.end())
+    return entry->second->history_position;
+  const auto load = progress_.bulk_load_positions.find(transaction_id);
+  return load == progress_.bulk_load_positions.end() ? HistoryPosition() : load->second;
+}
+
+std::vector<HistoryPosition> GroupState::ListWriteHistoryPositions() const {
+  std::vector<HistoryPosition> positions;
+  const auto add_position = [&](HistoryPosition position) {
+    const auto found =
+        std::ranges::find(positions, position.history_id, &HistoryPosition::history_id);
+    if (found == positions.end()) return positions.push_back(position);
+    found->version = std::max(found->version, position.version);
+  };
+  for (const auto& [id, transaction] : prepared_) add_position(transaction->history_position);
+  for (const auto& [id, load] : bulk_loads_.ExportLoads()) {
+    if (load.outcome == TransactionOutcome::kInProgress) add_position(FindHistoryPosition(id));
+  }
+  if (!positions.empty()) add_position(progress_.write_history_position);
+  return positions;
 }
 
 bool GroupState::IsRetained(SnapshotVersion version) const {

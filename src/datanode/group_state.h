@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -35,6 +36,7 @@ struct LoggedTransaction {
   WriteSet write_set;
   TransactionId age = kInvalidTransactionId;
   std::vector<TransactionId> predecessor_ids;
+  HistoryPosition history_position;
   std::string locks;                        // Encoded LoggedLocks.
   size_t size = sizeof(LoggedTransaction);  // Approximate bytes of memory.
   LogIndex decision_index = 0;              // 0 until its decision is applied.
@@ -109,6 +111,13 @@ class GroupState {
   SnapshotVersion GetKnownVersion() const;
   TransactionId FindMaxLoggedId() const;
   HistoryPosition GetWriteHistoryPosition() const { return progress_.write_history_position; }
+  // Returns the logged position of an undecided prepare or bulk load, or else an empty one.
+  HistoryPosition FindHistoryPosition(TransactionId transaction_id) const;
+  // As in group_protocol::Heartbeat.
+  std::vector<HistoryPosition> ListWriteHistoryPositions() const;
+  const std::vector<QualifiedTransactionId>& GetReportedAborts() const {
+    return progress_.reported_aborts;
+  }
 
   // Whether every row version that the snapshot sees is kept. Once false, it stays false.
   bool IsRetained(SnapshotVersion version) const;
@@ -154,11 +163,15 @@ class GroupState {
     HistoryPosition history_position;  // Of the last HistoryRecord.
     // The history_position at the last write. Later records with its ID advance the version.
     HistoryPosition write_history_position;
+    std::map<TransactionId, HistoryPosition> bulk_load_positions;  // Of the undecided ones.
+    std::vector<QualifiedTransactionId> reported_aborts;
+    LogIndex reported_abort_index = 0;  // Of the last ReportedAbortRecord.
 
     SNAPSHARD_FIELDS(replay_index, written_index, retention, dropped_through_version, spill_index,
                      bulk_loads)
     SNAPSHARD_ADDED_FIELDS(last_write_index, committed_write_index, last_commit_version, prepares,
-                           max_committed_id, logged_term, history_position, write_history_position)
+                           max_committed_id, logged_term, history_position, write_history_position,
+                           bulk_load_positions, reported_aborts, reported_abort_index)
   };
 
   struct WriteBackJob;
@@ -176,6 +189,7 @@ class GroupState {
   void ApplyRecord(const CommitVersionRecord& record);
   void ApplyRecord(const RegistrationRecord& record);
   void ApplyRecord(const HistoryRecord& record);
+  void ApplyRecord(const ReportedAbortRecord& record);
   void RecordWrite();
   void QueueSpill(TransactionId transaction_id, CommandId command_id, std::string_view rows);
   void RemoveTransaction(std::unique_ptr<LoggedTransaction> transaction);

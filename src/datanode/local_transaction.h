@@ -58,7 +58,8 @@ struct LocalTransaction {
   }
 
   LockOwner owner;
-  LockRequest lock_request;  // Locking requests run one at a time, so they share this.
+  HistoryPosition history_position;  // Of its first request. Empty if it is inherited.
+  LockRequest lock_request;          // Locking requests run one at a time, so they share this.
   WriteBuffer writes;
   MemoryCharge memory_charge;                           // For its writes and locks.
   std::unique_ptr<SpillQueue> spills;                   // Null unless it has spilled rows.

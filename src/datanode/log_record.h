@@ -29,8 +29,9 @@ struct PrepareRecord {
   std::string_view writes;                     // Encoded RowWrites.
   std::string_view locks;                      // Encoded LoggedLocks.
   std::vector<TransactionId> predecessor_ids;  // Their commits must be logged before its own.
+  HistoryPosition history_position;            // As in data_protocol::Execute.
   SNAPSHARD_FIELDS(transaction_id, age_offset, writes, locks)
-  SNAPSHARD_ADDED_FIELDS(predecessor_ids)
+  SNAPSHARD_ADDED_FIELDS(predecessor_ids, history_position)
 };
 
 struct DecisionRecord {
@@ -53,8 +54,10 @@ struct SpillRecord {
   TransactionId transaction_id = kInvalidTransactionId;
   uint64_t age_offset = 0;
   CommandId command_id = 0;
-  std::string_view rows;  // Encoded RowWrites; at least one.
+  std::string_view rows;             // Encoded RowWrites; at least one.
+  HistoryPosition history_position;  // As in data_protocol::Execute.
   SNAPSHARD_FIELDS(transaction_id, age_offset, command_id, rows)
+  SNAPSHARD_ADDED_FIELDS(history_position)
 };
 
 // Discards the spilled rows of an inclusive range of commands.
@@ -83,8 +86,14 @@ struct HistoryRecord {
   SNAPSHARD_FIELDS(position)
 };
 
+// A heartbeat reply has reported this transaction as aborted. It precedes the DecisionRecord.
+struct ReportedAbortRecord {
+  QualifiedTransactionId transaction;
+  SNAPSHARD_FIELDS(transaction)
+};
+
 using LogRecord =
     std::variant<PrepareRecord, DecisionRecord, CleanupRecord, SpillRecord, SpillRollbackRecord,
-                 CommitVersionRecord, RegistrationRecord, HistoryRecord>;
+                 CommitVersionRecord, RegistrationRecord, HistoryRecord, ReportedAbortRecord>;
 
 }  // namespace snapshard::datanode

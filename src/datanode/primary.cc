@@ -92,7 +92,9 @@ group_protocol::Heartbeat Primary::BuildHeartbeat() const {
           .max_logged_id = state_.FindMaxLoggedId(),
           .history_position = history_position_,
           .mirror_version = mirror_.GetLatest().GetVersion(),
-          .write_history_position = FindUndecidedWritePosition(state_)};
+          .write_history_positions = state_.ListWriteHistoryPositions(),
+          .reported_aborts =
+              is_registered_ ? std::vector<QualifiedTransactionId>() : state_.GetReportedAborts()};
 }
 
 void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
@@ -104,6 +106,7 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   RecordHistoryPosition({reply.history_id, reply.version});
   manager_xmin_ = std::max(manager_xmin_, reply.xmin);
   for (const auto& [transaction_id, is_committed] : reply.finished_transactions) {
+    if (!is_committed) RecordReportedAbort(transaction_id);
     transactions_.Decide({transaction_id, is_committed, reply.version});
   }
   if (reply.last_commit_version > state_.GetKnownVersion())
@@ -120,10 +123,17 @@ bool Primary::CheckRegistration(const group_protocol::HeartbeatReply& reply) {
   if (reply.has_write_history_mismatch) {
     environment_.stop_node(MakeError(
         sql_state::kDataCorrupted,
-        "the group has undecided writes from another history of the managers, at version {}: "
+        "the group has undecided writes from another history of the managers: "
         "their data directories have been replaced; restore the ones that were in use during those "
-        "writes, or a backup",
-        state_.GetWriteHistoryPosition().version));
+        "writes, or a backup"));
+    return false;
+  }
+  if (reply.wrongly_aborted_id != kInvalidTransactionId) {
+    environment_.stop_node(MakeError(
+        sql_state::kDataCorrupted,
+        "the group has discarded the writes of committed transaction {} under another history of "
+        "the managers: their data directories have been replaced; restore a backup",
+        reply.wrongly_aborted_id));
     return false;
   }
   // Either this member is deposed, or the group has forgotten terms with the disks of two members.
@@ -136,7 +146,8 @@ bool Primary::CheckRegistration(const group_protocol::HeartbeatReply& reply) {
   // The log of an earlier data format has no RegistrationRecord.
   const bool has_committed_term =
       state_.GetLoggedTerm() == 0 || reply.committed_write_term <= state_.GetLoggedTerm();
-  if (has_committed_term && reply.committed_write_index <= state_.GetLastWriteIndex()) return true;
+  if (has_committed_term && reply.committed_write_index <= state_.GetLastWriteIndex())
+    return !reply.has_unchecked_abort;
   environment_.stop_node(MakeError(sql_state::kDataCorrupted,
                                    "the group has lost committed writes: its last write has log "
                                    "index {} and term {}, but the manager has committed index {} "
@@ -154,6 +165,12 @@ void Primary::RecordHistoryPosition(HistoryPosition position) {
   if (position.history_id != history_position_.history_id || advances_write_position)
     log_writer_.AppendLazily(HistoryRecord{position});
   history_position_ = position;
+}
+
+void Primary::RecordReportedAbort(TransactionId transaction_id) {
+  const HistoryPosition position = state_.FindHistoryPosition(transaction_id);
+  if (position.history_id != 0)
+    log_writer_.AppendLazily(ReportedAbortRecord{{transaction_id, position}});
 }
 
 void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {

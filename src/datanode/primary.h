@@ -33,6 +33,7 @@ class Primary {
   // Returns whether this member may serve. Otherwise it steps down or stops.
   bool CheckRegistration(const group_protocol::HeartbeatReply& reply);
   void RecordHistoryPosition(HistoryPosition position);
+  void RecordReportedAbort(TransactionId transaction_id);
   void ProposeCleanup(group_protocol::HeartbeatReply reply);
   void RunPeriodicWork();
   bool IsBlockedByStore() const;

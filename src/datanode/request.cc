@@ -60,6 +60,7 @@ Status Request::JoinTransaction(uint64_t link_id) {
     }
     transaction = &context_.transactions.Create(transaction_id,
                                                 transaction_id - message_.age_offset, link_id);
+    transaction->history_position = message_.history_position;
   }
   if (transaction == nullptr || transaction->request_count != expected_count ||
       (message_.acquires_locks && transaction->phase != TransactionPhase::kActive)) {

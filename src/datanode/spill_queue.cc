@@ -29,7 +29,8 @@ void SpillQueue::Seal() {
   log_writer_.Append(SpillRecord{.transaction_id = owner_.transaction_id,
                                  .age_offset = owner_.transaction_id - owner_.age,
                                  .command_id = *command_id_,
-                                 .rows = rows_});
+                                 .rows = rows_,
+                                 .history_position = history_position_});
   sealed_batches_.push_back({std::move(open_batch_), rows_.size()});
   sealed_size_ += rows_.size();
   rows_.clear();

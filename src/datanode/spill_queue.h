@@ -17,9 +17,14 @@ namespace snapshard::datanode {
 // The queue holds rows of one command only: a request of another command first drains it.
 class SpillQueue {
  public:
-  // `owner` is the transaction's. A batch is sealed at `batch_size` bytes.
-  SpillQueue(LockOwner& owner, LockTable& locks, LogWriter& log_writer, size_t batch_size)
-      : owner_(owner), locks_(locks), log_writer_(log_writer), batch_size_(batch_size) {}
+  // `owner` and `history_position` are the transaction's. A batch is sealed at `batch_size` bytes.
+  SpillQueue(LockOwner& owner, HistoryPosition history_position, LockTable& locks,
+             LogWriter& log_writer, size_t batch_size)
+      : owner_(owner),
+        history_position_(history_position),
+        locks_(locks),
+        log_writer_(log_writer),
+        batch_size_(batch_size) {}
 
   // Requires: the owner's last acquisition is a new lock on `key`, and the key has no version in
   // the overlay or the row store.
@@ -47,6 +52,7 @@ class SpillQueue {
   };
 
   LockOwner& owner_;
+  const HistoryPosition history_position_;
   LockTable& locks_;
   LogWriter& log_writer_;
   const size_t batch_size_;

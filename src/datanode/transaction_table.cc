@@ -287,8 +287,9 @@ bool TransactionTable::RollBackSlice(LocalTransaction& transaction) {
 
 SpillQueue& TransactionTable::GetSpillQueue(LocalTransaction& transaction) {
   if (transaction.spills == nullptr) {
-    transaction.spills = std::make_unique<SpillQueue>(transaction.owner, locks_, log_writer_,
-                                                      options_.spill_batch_size);
+    transaction.spills =
+        std::make_unique<SpillQueue>(transaction.owner, transaction.history_position, locks_,
+                                     log_writer_, options_.spill_batch_size);
   }
   return *transaction.spills;
 }
@@ -369,7 +370,8 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
                                    .age_offset = owner.transaction_id - owner.age,
                                    .writes = write_bytes_,
                                    .locks = lock_bytes_,
-                                   .predecessor_ids = transaction.predecessor_ids});
+                                   .predecessor_ids = transaction.predecessor_ids,
+                                   .history_position = transaction.history_position});
   chains_.PassLocksOn(transaction);
 }
 

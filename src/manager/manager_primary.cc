@@ -41,7 +41,9 @@ bool HasSeenLaterState(GroupId group, const Heartbeat& heartbeat, const ManagerS
 }
 
 bool HasWriteHistoryMismatch(const Heartbeat& heartbeat, const ManagerState& state) {
-  return !state.MayContainPosition(heartbeat.write_history_position);
+  return std::ranges::any_of(heartbeat.write_history_positions, [&](HistoryPosition position) {
+    return !state.MayContainPosition(position);
+  });
 }
 
 Status CheckKnownVersion(SnapshotVersion known_version, const ManagerState& state) {

@@ -61,6 +61,13 @@ Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(
     }
   }
 
+  for (const auto& [id, position] : heartbeat.reported_aborts) {
+    if (!state.MayContainPosition(position)) continue;
+    ASSIGN_OR_RETURN(const auto outcome, store.FindOutcome(id));
+    reply.has_unchecked_abort |= !outcome;
+    if (outcome == TransactionOutcome::kCommitted) reply.wrongly_aborted_id = id;
+  }
+
   const SnapshotVersion oldest_version = reply.retention.GetOldestVersion();
   const auto& dropped = state.GetCatalog().GetDroppedStorage();
   for (auto drop = dropped.upper_bound(heartbeat.dropped_through_version);

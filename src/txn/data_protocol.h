@@ -13,6 +13,7 @@
 #include "common/node_id.h"
 #include "common/status.h"
 #include "txn/delta.h"
+#include "txn/history_position.h"
 #include "txn/identifiers.h"
 #include "txn/shard_access.h"
 #include "txn/snapshot.h"
@@ -76,10 +77,14 @@ struct Execute {
   uint64_t skipped_row_count = 0;
   uint64_t fragment_id = 0;
   std::string_view arguments;
+  // In the transaction's first request with acquires_locks: a state of the manager in which
+  // transaction_id has been issued.
+  HistoryPosition history_position;
 
   SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot_version, command_id,
                    locking_request_count, acquires_locks, prepares, is_snapshot_provisional,
-                   locks_first, lock_timeout_ms, skipped_row_count, fragment_id, arguments)
+                   locks_first, lock_timeout_ms, skipped_row_count, fragment_id, arguments,
+                   history_position)
 };
 
 // Follows lock waits in search of a cycle: from a primary to the coordinator of a blocker, and from

@@ -34,13 +34,17 @@ struct Heartbeat {
   TransactionId max_logged_id = kInvalidTransactionId;
   HistoryPosition history_position;    // Of the last reply.
   SnapshotVersion mirror_version = 0;  // Of the latest snapshot from a coordinator.
-  // The manager's state under which the group logged its last write. Empty unless the applied log
-  // has an undecided prepare or bulk load.
-  HistoryPosition write_history_position;
+  // The manager's states under which the undecided prepares and bulk loads of the applied log were
+  // written: the highest version of each HistoryId.
+  std::vector<HistoryPosition> write_history_positions;
+  // Until the sender serves: the writes that the group has discarded on the reply of a manager,
+  // unless it has committed a later write.
+  std::vector<QualifiedTransactionId> reported_aborts;
 
   SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id, applied_index,
                    last_write_index, logged_term, known_version, committed_write_index,
-                   max_logged_id, history_position, mirror_version, write_history_position)
+                   max_logged_id, history_position, mirror_version, write_history_positions,
+                   reported_aborts)
 };
 
 struct FinishedTransaction {
@@ -77,15 +81,18 @@ struct HeartbeatReply {
   SnapshotVersion last_commit_version = 0;
   HistoryId history_id = 0;
   // The manager's history lacks the heartbeat's history_position, mirror_version or
-  // write_history_position.
+  // one of its write_history_positions.
   bool has_history_mismatch = false;
-  bool has_write_history_mismatch = false;  // It lacks the write_history_position.
+  bool has_write_history_mismatch = false;  // It lacks one of the write_history_positions.
+  // One of the reported_aborts that has committed in the manager's history, if any.
+  TransactionId wrongly_aborted_id = kInvalidTransactionId;
+  bool has_unchecked_abort = false;  // The manager is still reading such an outcome from its disk.
 
   SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
                    dropped_through_version, dropped_storage_ids, is_unreachable,
                    is_other_member_registered, committed_write_term, committed_write_index,
                    last_commit_version, history_id, has_history_mismatch,
-                   has_write_history_mismatch)
+                   has_write_history_mismatch, wrongly_aborted_id, has_unchecked_abort)
 };
 
 }  // namespace snapshard::group_protocol

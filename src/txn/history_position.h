@@ -19,4 +19,13 @@ struct HistoryPosition {
   SNAPSHARD_FIELDS(history_id, version)
 };
 
+// Two histories issue the same IDs. `transaction_id` denotes this transaction in those that contain
+// `position`.
+struct QualifiedTransactionId {
+  TransactionId transaction_id = kInvalidTransactionId;
+  HistoryPosition position;
+
+  SNAPSHARD_FIELDS(transaction_id, position)
+};
+
 }  // namespace snapshard

@@ -91,7 +91,7 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
   const bool accepts_any_replica = request.accepts_any_replica;
   const uint64_t fragment_id = request.code->id;
   auto stream = std::make_unique<FragmentStream>(client, std::move(request), attempt_, context_,
-                                                 cluster_.proxy.GetTableUses());
+                                                 cluster_.proxy);
   if (accepts_any_replica) {
     stream->SetReplicaChooser(
         [this]() -> GroupClient& { return *cluster_.groups[ChooseReplicaGroup()]; });

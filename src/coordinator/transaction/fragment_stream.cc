@@ -15,12 +15,12 @@ Counter conflict_counter("coordinator_conflicts_total", "Requests that failed on
 }  // namespace
 
 FragmentStream::FragmentStream(GroupClient& client, FragmentRequest request, Attempt& attempt,
-                               WaitContext& context, const TableUses& table_uses)
+                               WaitContext& context, const ManagerProxy& proxy)
     : GroupCall(client),
       request_(std::move(request)),
       attempt_(attempt),
       context_(context),
-      table_uses_(table_uses),
+      proxy_(proxy),
       shared_snapshot_(request_.uses_latest_snapshot ? attempt.latest_snapshot
                                                      : attempt.start.shared_snapshot) {
   CHECK(shared_snapshot_ != nullptr);
@@ -102,6 +102,7 @@ void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
   Participant* participant = attempt_.FindParticipant(client);
   if (participant == nullptr) {
     participant = &participants.emplace_back(Participant{&client, client.GetLinkEpoch()});
+    execute.history_position = proxy_.GetHistoryPosition();
   }
   ++participant->locking_request_count;
   execute.prepares = participant->is_prepare_requested = request_.is_final;
@@ -125,8 +126,8 @@ void FragmentStream::EndLockingRequest() {
 bool FragmentStream::RecordStableRead() {
   const std::vector<ObjectId>& table_ids = request_.code->scanned_table_ids;
   const auto is_stable = [&](ObjectId table_id) {
-    return table_uses_.IsRarelyUsed(table_id) &&
-           table_uses_.IsUnusedSince(table_id, shared_snapshot_->snapshot.GetVersion());
+    return proxy_.GetTableUses().IsRarelyUsed(table_id) &&
+           proxy_.GetTableUses().IsUnusedSince(table_id, shared_snapshot_->snapshot.GetVersion());
   };
   if (!locks_first_ || !context_.is_whole || table_ids.empty() ||
       !std::ranges::all_of(table_ids, is_stable))

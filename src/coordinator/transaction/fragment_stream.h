@@ -19,7 +19,7 @@ class FragmentStream final : public ResultStream, private GroupCall {
  public:
   // Sends the request. The referenced objects outlive the stream.
   FragmentStream(GroupClient& client, FragmentRequest request, Attempt& attempt,
-                 WaitContext& context, const TableUses& table_uses);
+                 WaitContext& context, const ManagerProxy& proxy);
   ~FragmentStream() override { EndLockingRequest(); }
 
   Task<Result<ResultChunk>> ReadChunk() override;
@@ -54,7 +54,7 @@ class FragmentStream final : public ResultStream, private GroupCall {
   FragmentRequest request_;
   Attempt& attempt_;
   WaitContext& context_;
-  const TableUses& table_uses_;
+  const ManagerProxy& proxy_;
   std::shared_ptr<const SharedSnapshot> shared_snapshot_;
   const bool is_snapshot_provisional_ = attempt_.start.is_provisional;
   const bool locks_first_ = context_.is_whole && !request_.uses_latest_snapshot;

@@ -344,8 +344,7 @@ void ManagerProxy::Tick() {
 void ManagerProxy::HandleOpen() {
   partial_reply_.clear();
   reader_.Reset();
-  link_.Send(session_protocol::Request(
-      session_protocol::CheckHistory{{history_id_, snapshots_.GetLatest().GetVersion()}}));
+  link_.Send(session_protocol::Request(session_protocol::CheckHistory{GetHistoryPosition()}));
   SendOutstandingRequests();
 }
 

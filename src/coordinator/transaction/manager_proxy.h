@@ -56,6 +56,10 @@ class ManagerProxy final : private PrimaryLinkHandler {
   // Whether the manager has answered within the last two seconds.
   bool IsConnected() const;
   const TableUses& GetTableUses() const { return table_uses_; }
+  // The latest state that the manager has sent, in which all IDs of this loop have been issued.
+  HistoryPosition GetHistoryPosition() const {
+    return {history_id_, snapshots_.GetLatest().GetVersion()};
+  }
 
   // The caller passes the ID to exactly one of Commit(), CommitReadOnly() and Abort().
   Task<Result<TransactionStart>> Begin();

@@ -14,7 +14,8 @@ using namespace std::chrono_literals;
 
 class LostStateTest : public testing::Test {
  protected:
-  LostStateTest() {
+  // By default, each log has one segment.
+  explicit LostStateTest(const ClusterOptions& options = {.replication = {}}) : cluster_(options) {
     simulation_.RunFor(1s);
     for (SimulatedNode& node : simulation_.GetNodes()) {
       old_images_[node.GetId()] = node.GetDisk().CreateImage();
@@ -101,7 +102,7 @@ class LostStateTest : public testing::Test {
     }
   }
 
-  SimulatedCluster cluster_{{.replication = {}}};  // Each log has one segment.
+  SimulatedCluster cluster_;
   Simulation& simulation_ = cluster_.simulation;
   std::map<NodeId, SimulatedDisk::Image> old_images_;
 };
@@ -210,6 +211,75 @@ TEST_P(UndecidedPrepareTest, GroupServesOnlyUnderTheHistoryThatIssuedTheId) {
   StartNodes(NodeRole::kData);
   StartNodes(NodeRole::kCoordinator);
   simulation_.RunFor(5s);
+  EXPECT_TRUE(cluster_.Run(0, BeginTransfer().Commit()).IsOk());
+}
+
+// The groups flush their stores at every entry, so a restart does not find the writes in the log.
+// The parameter tells whether group 0 has only spilled rows, or a prepare.
+class StoredWriteTest : public LostStateTest, public testing::WithParamInterface<bool> {
+ protected:
+  StoredWriteTest()
+      : LostStateTest({.replication = {.flush_request_size = 1},
+                       .data_node = {.spill_threshold = 0, .spill_batch_size = 1}}) {}
+
+  RecordedTransaction& BeginWrite() {
+    RecordedTransaction& transaction = cluster_.Begin(0);
+    const Operation operation = GetParam()
+                                    ? Operation{OperationType::kInsert, {0, kAccountCountPerGroup}}
+                                    : Operation{OperationType::kAdd, {0, 0}};
+    CHECK_OK(cluster_.Run(0, transaction.Execute({operation}, /*is_final=*/true)));
+    return transaction;
+  }
+
+  // Kills all nodes, and exchanges the managers' disks with `old_images_`.
+  void SwapManagerDisks() {
+    for (SimulatedNode& node : simulation_.GetNodes()) node.Kill();
+    for (SimulatedNode* node : GetMembers(NodeRole::kManager)) {
+      SimulatedDisk& disk = node->GetDisk();
+      disk.RestoreImage(std::exchange(old_images_[node->GetId()], disk.CreateImage()));
+    }
+    StartNodes(NodeRole::kManager);
+    StartNodes(NodeRole::kCoordinator);
+  }
+
+  // Ends with the newest managers running, and all data nodes down.
+  void AbortUnderOldManagers(bool is_committed) {
+    RecordedTransaction& transaction = BeginWrite();
+    simulation_.RunFor(2s);
+    KillNodes(NodeRole::kData);
+    for (SimulatedNode* node : GetMembers(NodeRole::kManager))
+      old_images_[node->GetId()] = node->GetDisk().CreateImage();
+    if (is_committed) CHECK_OK(cluster_.Run(0, transaction.Commit()));
+    SwapManagerDisks();
+    StartNodes(NodeRole::kData);
+    simulation_.RunFor(10s);
+    ASSERT_TRUE(std::ranges::all_of(GetMembers(NodeRole::kData), &SimulatedNode::IsRunning));
+    SwapManagerDisks();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(BulkLoad, StoredWriteTest, testing::Bool());
+
+TEST_P(StoredWriteTest, GroupStopsIfOldManagersHaveIssuedItsIdAgain) {
+  BeginWrite();
+  SwapManagerDisks();
+  StartDataGroup(1);
+  for (int count = 0; count < 50; ++count) {
+    CHECK_OK(cluster_.Run(0, cluster_.Begin(0).Commit()));
+    simulation_.RunFor(500ms);
+  }
+  ExpectStopAfterEachStart(NodeRole::kData);
+}
+
+TEST_P(StoredWriteTest, GroupStopsIfOldManagersHaveAbortedACommit) {
+  AbortUnderOldManagers(/*is_committed=*/true);
+  ExpectStopAfterEachStart(NodeRole::kData);
+}
+
+TEST_P(StoredWriteTest, GroupServesIfBothHistoriesAbort) {
+  AbortUnderOldManagers(/*is_committed=*/false);
+  StartNodes(NodeRole::kData);
+  simulation_.RunFor(10s);
   EXPECT_TRUE(cluster_.Run(0, BeginTransfer().Commit()).IsOk());
 }
 
