@@ -143,9 +143,7 @@ bool Primary::CheckRegistration(const group_protocol::HeartbeatReply& reply) {
     log_.AdvanceTerm(std::max(reply.registered_term, context_->term + 1));
     return false;
   }
-  // The log of an earlier data format has no RegistrationRecord.
-  const bool has_committed_term =
-      state_.GetLoggedTerm() == 0 || reply.committed_write_term <= state_.GetLoggedTerm();
+  const bool has_committed_term = reply.committed_write_term <= state_.GetLoggedTerm();
   if (has_committed_term && reply.committed_write_index <= state_.GetLastWriteIndex())
     return !reply.has_unchecked_abort;
   environment_.stop_node(MakeError(sql_state::kDataCorrupted,

@@ -129,7 +129,7 @@ void ManagerState::Apply(const RegisterPrimary& command, Step& step) {
     initial_indexes.erase(initial_indexes.begin());
   }
   initial_indexes[command.route.term] = command.last_write_index;
-  if (command.logged_term != 0) previous_terms[command.route.term] = command.logged_term;
+  previous_terms[command.route.term] = command.logged_term;
 }
 
 void ManagerState::Apply(const RecordHistoryId& command, Step& /*step*/) {

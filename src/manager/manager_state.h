@@ -45,7 +45,7 @@ struct WriteIndexes {
   // For each recently registered term, the index of the last write before that term.
   std::map<Term, uint64_t> initial_indexes;
   Term committed_term = 0;  // As `committed_index`.
-  // For those of the above terms that have one, the logged_term of their registration.
+  // For each of the above terms, the logged_term of its registration.
   std::map<Term, Term> previous_terms;
 
   SNAPSHARD_FIELDS(committed_index, untracked_index, initial_indexes)

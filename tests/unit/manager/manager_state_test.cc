@@ -85,6 +85,17 @@ TEST_F(ManagerStateTest, CommitIsRejectedIfALaterPrimaryLacksItsTerm) {
   }
 }
 
+TEST_F(ManagerStateTest, CommitIsRejectedIfALaterPrimaryHasNoLoggedTerm) {
+  const SessionId session_id = Open({});
+  Apply(RegisterPrimary{.route = {0, 7}, .applied_index = 50, .last_write_index = 50});
+  for (const Term term : {0, 6, 7}) {
+    Commit commit = Begin(session_id);
+    commit.write_positions = {{.term = term, .index = 20}};
+    EXPECT_EQ(Submit({.session_id = session_id, .commits = {commit}}).rejections.empty(), term != 6)
+        << term;
+  }
+}
+
 TEST_F(ManagerStateTest, DeferredCommitsAreValidatedWhenTheirPredecessorFinishes) {
   const SessionId session_id = Open({});
   const Commit first = Begin(session_id);
