@@ -84,6 +84,13 @@ bool CanIgnoreRowLimit(const PreparedStatement& prepared, int64_t row_limit) {
          !sql::HasOnDemandVariant(*prepared.plan->plan);
 }
 
+bool IsTransactionalDdl(const ParsedStatement& statement) {
+  const auto* ddl = statement.GetNode().GetIf<sql::ast::Ddl>();
+  if (ddl == nullptr) return false;
+  const auto* index = std::get_if<sql::ast::CreateIndex>(&ddl->node);
+  return index == nullptr || !index->is_concurrent;
+}
+
 }  // namespace
 
 Task<Status> Session::HandleParse(ClientMessage& message) {
@@ -232,8 +239,11 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
     // A row limit can leave a read unfinished, but not a write.
     const bool runs_to_end = message.row_limit == 0 || portal->result == nullptr ||
                              (prepared.plan != nullptr && prepared.plan->acquires_locks);
-    const bool is_last =
-        runs_to_end && CanMarkLastStatement() && Lookahead(state_, messages_).IsCommitNext();
+    // As the last statement, DDL can run online, and then no later error undoes it.
+    const bool is_last = runs_to_end && CanMarkLastStatement() &&
+                         (IsTransactionalDdl(*prepared.statement)
+                              ? Lookahead(state_, messages_).IsCommitUnconditional()
+                              : Lookahead(state_, messages_).IsCommitNext());
     const bool can_start_early = CanIgnoreRowLimit(prepared, message.row_limit);
     CO_RETURN_IF_ERROR(co_await StartPortal(state_, *portal,
                                             {is_last, executed_statement_count_ > 0,
@@ -241,7 +251,7 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
     if (can_start_early && !is_last && !IsSyncNext(state_.connection) &&
         SendRequestsAtOnce(state_, *portal))
       StartExecutesEarly();
-  } else if (portal->result == nullptr) {
+  } else if (!portal->HasReadableResult()) {
     co_return MakeError(sql_state::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)",
                         message.portal_name);
   }

@@ -45,6 +45,7 @@ Lookahead::Step Lookahead::ReadStep() {
     ClientMessage* message = messages_->PeekMessage(message_index_++);
     if (message == nullptr || !message->status.IsOk()) return Step::kUnknown;
     if (message->type == pgwire::frontend::kSync) return Step::kEndOfBatch;
+    has_fallible_message_ |= message->type != pgwire::frontend::kClose;
     const Result<std::optional<Step>> step = InterpretMessage(*message);
     if (!step.IsOk()) return Step::kUnknown;
     if (*step) return **step;

@@ -36,6 +36,8 @@ class Lookahead {
 
   // Whether the transaction commits before any other statement runs.
   bool IsCommitNext();
+  // Whether, in addition, no message that can fail precedes that commit.
+  bool IsCommitUnconditional() { return IsCommitNext() && !has_fallible_message_; }
   // Whether the transaction ends before the client gets any further result.
   bool IsRestOfTransactionReceived();
 
@@ -58,6 +60,7 @@ class Lookahead {
   std::optional<Statements> remaining_statements_;
   MessageQueue* messages_ = nullptr;
   size_t message_index_ = 0;
+  bool has_fallible_message_ = false;
   // What the messages read so far define.
   HashMap<std::string_view, Step, StringHash> statement_steps_;
   std::string_view bound_portal_name_;

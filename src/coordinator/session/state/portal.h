@@ -29,6 +29,8 @@ struct Portal {
 
   // Whether its execution began before its turn, which has not come yet.
   bool IsStartedEarly() const { return !is_started && rows != nullptr; }
+  // False if its statement returns no rows, has not started, or has failed to start.
+  bool HasReadableResult() const { return result != nullptr && rows != nullptr; }
 
   std::shared_ptr<PreparedStatement> prepared;
   std::vector<sql::Value> parameters;

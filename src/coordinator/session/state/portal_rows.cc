@@ -97,10 +97,14 @@ void PortalRows::DiscardRows(const char* failure_reason) {
   execution_.reset();
 }
 
+Status PortalRows::RecordFailure(Status error) {
+  DiscardRows("it has failed earlier");
+  return error;
+}
+
 Status PortalRows::FinishRead(Status status) {
-  if (!status.IsOk()) {
-    DiscardRows("it has failed earlier");
-  } else if (execution_->IsFinished()) {
+  if (!status.IsOk()) return RecordFailure(std::move(status));
+  if (execution_->IsFinished()) {
     affected_row_count_ = execution_->GetAffectedRowCount();
     execution_.reset();
   }

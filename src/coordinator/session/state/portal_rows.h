@@ -36,6 +36,8 @@ class PortalRows {
   // Starts the first Refill() now; the next call of Refill() awaits it. Requires: nothing was read.
   void StartRefill(EventLoop& loop);
   Task<Status> SkipRows(uint64_t row_count);
+  // Makes every later read fail with 55000, and returns `error`.
+  Status RecordFailure(Status error);
   // Reads all remaining rows, so that the cursor can outlive its transaction.
   Task<Status> Materialize(size_t column_count, size_t memory_budget_bytes);
 

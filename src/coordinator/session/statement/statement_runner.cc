@@ -88,6 +88,13 @@ std::shared_ptr<Portal> FindUnstartedCursor(const SessionState& session,
   return (*cursor)->prepared->statement->GetNode().GetIf<ast::Query>() ? *cursor : nullptr;
 }
 
+Task<Status> DrainOutputAndYield(SessionState& session) {
+  CO_RETURN_IF_ERROR(co_await session.DrainOutput());
+  // Otherwise one turn formats a chunk of every group while the other sessions wait.
+  co_return co_await session.interrupter.RunInterruptibly(
+      session.host.GetLoop().GetComputationScheduler().Yield());
+}
+
 Completion GetCompletion(const Portal& portal, uint64_t sent_row_count) {
   switch (portal.tag_count) {
     case Portal::TagCount::kSentRows:
@@ -160,21 +167,20 @@ Task<Result<std::optional<Completion>>> RunPortal(SessionState& session, Portal&
     ++row_count;
     --portal.remaining_row_limit;
     if (!sends_rows) continue;
+    Status status;
     if (IsWideRow(row)) [[unlikely]] {
       auto write = [result = portal.result, formats = portal.result_formats, settings](
                        sql::RowView wide_row, std::string& output) {
         return WriteDataRow(*result, formats, wide_row, settings, output);
       };
-      CO_RETURN_IF_ERROR(co_await WriteWideRow(session, row, std::move(write)));
+      status = co_await WriteWideRow(session, row, std::move(write));
     } else {
-      CO_RETURN_IF_ERROR(WriteDataRow(*portal.result, portal.result_formats, row, settings,
-                                      session.connection.GetOutput()));
+      status = WriteDataRow(*portal.result, portal.result_formats, row, settings,
+                            session.connection.GetOutput());
     }
-    if (!session.connection.IsOutputFull()) continue;
-    CO_RETURN_IF_ERROR(co_await session.DrainOutput());
-    // Otherwise one turn formats a chunk of every group while the other sessions wait.
-    CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
-        session.host.GetLoop().GetComputationScheduler().Yield()));
+    if (status.IsOk() && session.connection.IsOutputFull())
+      status = co_await DrainOutputAndYield(session);
+    if (!status.IsOk()) co_return rows->RecordFailure(std::move(status));
   }
   if (session.GetSequenceState().NeedsFinishStatement()) {
     co_await session.GetSequenceState().FinishStatement();

@@ -144,6 +144,10 @@ class UtilityRunner {
       CO_RETURN_IF_ERROR(co_await session_.PreventRetry());
       session_.GetSequenceState().Discard();
     }
+    if (statement.kind != Kind::kAll) co_return Status();
+    // No rollback may restore the previous role and variables.
+    if (!position_.has_other_statements) co_return co_await block_.Commit();
+    session_.variables.EndTransaction(/*is_committed=*/true);
     co_return Status();
   }
 
@@ -202,12 +206,12 @@ class UtilityRunner {
                                                   .parameters = portal_.parameters,
                                                   .enum_inputs = portal_.enum_inputs,
                                                   .bind_message_size = portal_.bind_message_size,
-                                                  .result = portal_.prepared->plan->result,
                                                   .is_started = true,
                                                   .is_with_hold = statement.is_with_hold});
     if (statement.is_binary) cursor->result_formats = {pgwire::Format::kBinary};
     CO_RETURN_IF_ERROR(co_await StartQuery(session_, *cursor, *portal_.prepared,
                                            {.parameters = cursor->parameters}));
+    cursor->result = portal_.prepared->plan->result;  // StartQuery() may have replaced the plan.
     if (portal_.prepared->plan->acquires_locks) {
       if (statement.is_with_hold) {
         co_return MakeError(sql_state::kFeatureNotSupported,
@@ -221,14 +225,12 @@ class UtilityRunner {
 
   Task<Status> Run(const ast::Fetch& statement) {
     CO_ASSIGN_OR_RETURN(const auto cursor, session_.portals.Get(statement.cursor_name, "cursor"));
-    if (cursor->rows == nullptr || cursor->result == nullptr ||
-        (!statement.is_move && cursor->result != portal_.result)) {
+    if (!cursor->HasReadableResult() || (!statement.is_move && cursor->result != portal_.result)) {
       co_return MakeError(sql_state::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)",
                           statement.cursor_name);
     }
     // A retry could not restore the position.
     if (cursor->is_held) CO_RETURN_IF_ERROR(co_await session_.PreventRetry());
-    portal_.rows = cursor->rows;
     portal_.tag_count = Portal::TagCount::kSentRows;
     portal_.command_tag = statement.is_move ? "MOVE" : "FETCH";
 
@@ -245,6 +247,7 @@ class UtilityRunner {
       }
       co_return MakeError(sql_state::kObjectNotInPrerequisiteState, "cursor can only scan forward");
     }
+    portal_.rows = cursor->rows;
     const bool is_range = statement.direction == Direction::kForward;
     portal_.remaining_row_limit = is_range ? distance : 1;
     co_return is_range ? Status() : co_await cursor->rows->SkipRows(distance - 1);
