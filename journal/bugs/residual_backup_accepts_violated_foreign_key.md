@@ -10,6 +10,8 @@ Found by the model-run tests of the area `residual`. Line numbers are those of t
 - Cause: a backup checks its statements and single rows, but no foreign key.
 - Repeats: 4 of 4 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: after its files are complete, the backup runs the query of `cluster verify` for each valid foreign key, under its own
+snapshot. A query that exceeds a limit on memory or temporary files is repeated in partitions of the keys
+(`tests/cluster/test_backup.py`). It costs one join per foreign key. A server of an earlier release supplies no queries.
 
 Test: `tests/regressions/residual_backup_accepts_violated_foreign_key.py`.

@@ -10,6 +10,8 @@ Found by the model-run tests of the area `residual`. Line numbers are those of t
 - Cause: a backup does not compute index keys. Under the later rules, two rows have the same key.
 - Repeats: 4 of 4 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: as for [foreign keys](residual_backup_accepts_violated_foreign_key.md), the backup runs a query for each secondary index that
+is unique, partial or has an expression. It computes the keys without reading the index, and groups the unique ones. An expression
+within a few levels of the limit on nesting fits in no query, and is skipped.
 
 Test: `tests/regressions/residual_restore_omits_unique_index_after_tzdata_update.py`.

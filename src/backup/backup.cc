@@ -6,6 +6,7 @@
 #include "backup/client.h"
 #include "backup/jobs.h"
 #include "backup/rejected_definitions.h"
+#include "backup/violation_search.h"
 #include "cluster/files.h"
 
 namespace snapshard::backup {
@@ -25,6 +26,7 @@ struct Step {
   std::string shard_count;
   std::string error;
   std::string backup_target;
+  std::string violation_query;
 };
 
 // One table's rows on one group.
@@ -52,12 +54,13 @@ Status ShareSnapshot(std::vector<Client>& clients, Manifest& manifest) {
 }
 
 Result<std::vector<Step>> ReadSteps(Client& client) {
-  // A server of an earlier release lacks the last two columns.
+  // A server of an earlier release lacks the last three columns.
   ASSIGN_OR_RETURN(auto rows,
-                   client.ReadRows("TABLE pg_catalog.snapshard_backup_steps ORDER BY step", 6));
+                   client.ReadRows("TABLE pg_catalog.snapshard_backup_steps ORDER BY step", 7));
   std::vector<Step> steps;
   steps.reserve(rows.size());
-  for (auto& row : rows) steps.push_back({row[1], std::move(row[2]), row[3], row[4], row[5]});
+  for (auto& row : rows)
+    steps.push_back({row[1], std::move(row[2]), row[3], row[4], row[5], row[6]});
   return steps;
 }
 
@@ -89,6 +92,25 @@ std::vector<Part> ListParts(const std::vector<Step>& steps) {
     ++table_count;
   }
   return parts;
+}
+
+// Sets the `error` of each step that the rows violate, or that could not be checked.
+Status CheckSteps(std::vector<Client>& clients, std::vector<Step>& steps,
+                  const std::atomic<uint64_t>& row_count) {
+  std::vector<Step*> checked_steps;
+  for (Step& step : steps) {
+    if (!step.violation_query.empty()) checked_steps.push_back(&step);
+  }
+  if (checked_steps.empty()) return {};
+  const auto check_step = [&](size_t job_index, size_t step_index) {
+    Step& step = *checked_steps[step_index];
+    const Result<std::string> violation = FindViolation(clients[job_index], step.violation_query);
+    step.error = violation.IsOk() ? *violation
+                                  : "the rows may violate it, and could not be checked: " +
+                                        violation.GetStatus().GetError().message;
+    return Status();
+  };
+  return RunJobs("check", clients.size(), checked_steps.size(), row_count, check_step);
 }
 
 Status ReportErrors(const std::vector<Step>& steps, uint64_t rejected_row_count) {
@@ -162,7 +184,6 @@ Status BackUp(const Options& options) {
                             return CopyPart(clients[job_index], parts[part_index], writer,
                                             row_count, rejected_row_count);
                           }));
-  clients.clear();
   for (const Step& step : steps) {
     if (step.phase == "before") manifest.statements_before_data.push_back(step.sql);
     if (step.phase == "after") manifest.statements_after_data.push_back(step.sql);
@@ -170,6 +191,7 @@ Status BackUp(const Options& options) {
   }
   RETURN_IF_ERROR(writer.Finish(manifest));
   fmt::print("Backed up {} rows as of {}\n", row_count.load(), manifest.start_time);
+  RETURN_IF_ERROR(CheckSteps(clients, steps, row_count));
   return ReportErrors(steps, rejected_row_count);
 }
 

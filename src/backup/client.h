@@ -17,6 +17,7 @@ class Client {
   // any progress.
   static Result<Client> Connect(const Options& options, size_t index, Duration timeout);
 
+  void SetTimeout(Duration timeout) { connection_->SetTimeout(timeout); }
   // Returns the number of affected rows.
   Result<uint64_t> Query(std::string_view sql, pgclient::ResponseHandler handler = {});
   // NULL becomes an empty string.

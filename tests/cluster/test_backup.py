@@ -150,6 +150,22 @@ def test_rejected_definitions_cost_no_other_rows(start_cluster, tmp_path):
     assert target.connect().execute("SELECT min(b) FROM saved").fetchone() == (") STORED1000",)
 
 
+def test_constraints_are_checked_within_the_spill_limit(start_cluster, tmp_path):
+    source = start_cluster(groups=2, coordinators=1)
+    source.connect().execute(
+        "CREATE TABLE parents (id int PRIMARY KEY, code text UNIQUE);"
+        "INSERT INTO parents SELECT id, repeat(md5(id::text), 30) "
+        "FROM generate_series(1, 100000) id")
+    source.run("down")
+    config_file = source.directory / "cluster.toml"
+    config_file.write_text(
+        config_file.read_text().replace("spill_limit_mb = 0", "spill_limit_mb = 1"))
+    source.run("up")
+    with pytest.raises(psycopg.errors.ConfigurationLimitExceeded):
+        source.connect().execute("SELECT code FROM parents GROUP BY code HAVING count(*) > 1")
+    assert "check: 1 of 1 parts" in run_tool("backup", source, tmp_path / "backup").stderr
+
+
 def test_views_keep_column_names_from_a_renamed_type(start_cluster, tmp_path):
     cluster = start_cluster(groups=1, coordinators=1)
     connection = cluster.connect()

@@ -1,6 +1,5 @@
 """A backup exits with 0 although its rows violate a foreign key, which its restore leaves NOT VALID.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: an upgrade from a release that left orphans (tools_lost_index_entries_leave_orphans.py)
 Promise: O17, O19

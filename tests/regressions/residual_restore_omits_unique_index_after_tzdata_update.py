@@ -1,6 +1,5 @@
 """After a tzdata update, a backup exits with 0 although its restore omits a unique index on an expression with that zone.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: operator action (docs/operations.md says to create such an index again after the update)
 Promise: O17, O19
@@ -23,7 +22,10 @@ ZONE_DIRECTORY = Path("/usr/share/zoneinfo")
 STATEMENTS = [
     "CREATE TABLE settlements (id int PRIMARY KEY, instant timestamptz)",
     "CREATE UNIQUE INDEX settlement_date_key ON settlements (((instant AT TIME ZONE 'Asia/Tokyo')::date))",
-    "INSERT INTO settlements VALUES (1, '2030-01-01 14:00Z'), (2, '2030-01-01 16:00Z')"]
+    "CREATE UNIQUE INDEX partial_key ON settlements ((id / 10)) WHERE instant AT TIME ZONE 'Asia/Tokyo' < '2030-01-02'",
+    "CREATE INDEX failing_key ON settlements ((1 / (extract(hour FROM instant AT TIME ZONE 'Asia/Tokyo') - 20)))",
+    "CREATE UNIQUE INDEX valid_key ON settlements ((1 / (id - 1)), instant) WHERE id > 1",
+    "INSERT INTO settlements VALUES (1, '2030-01-01 14:00Z'), (2, '2030-01-01 16:00Z'), (3, NULL), (4, NULL)"]
 
 
 def install_later_rules(later_directory):
@@ -50,7 +52,7 @@ def reproduce(is_control):
             source.run_command("up")
             backup = operator_support.run_backup_tool("backup", source, backup_directory)
         if backup.returncode != 0:
-            is_reported = not is_control and "settlement_date_key" in backup.stderr
+            is_reported = not is_control and re.findall(r"INDEX (\w+)", backup.stderr) == ["settlement_date_key", "partial_key", "failing_key"]
             return [] if is_reported else [f"the backup failed: {operator_support.get_last_line(backup.stderr)}"]
         with support.start_cluster(group_count=1, coordinator_count=1) as target:
             restore = operator_support.run_backup_tool("restore", target, backup_directory)

@@ -25,6 +25,17 @@ ExpressionPtr FindDomainCastOperand(const Expression& node) {
   return operand;
 }
 
+// Returns null if `cast` is a client's call of the internal function with another type.
+const UserTypeDefinition* FindCastDomain(const Catalog& catalog, const Expression& cast) {
+  const auto* type = catalog.Find<UserTypeDefinition>(cast.arguments[1]->value.AsInteger());
+  const Type operand_type = FindDomainCastOperand(cast)->type.WithoutModifier();
+  return type != nullptr && type->type.WithoutModifier() == operand_type ? type : nullptr;
+}
+
+bool IsValidConstant(const Expression& checked) {
+  return checked.properties == 0 && Evaluate(checked, {}, {}).IsOk();
+}
+
 void CollectTypeIds(const ExpressionPtr& expression, std::set<ObjectId>& ids) {
   if (expression == nullptr) return;
   VisitExpression(*expression, [&](const Expression& node) {
@@ -151,8 +162,7 @@ Result<ExpressionPtr> CastToDomain(const UserTypeDefinition& domain, const Expre
                        "a cast of a volatile value to a domain with constraints is not supported");
     }
     RETURN_IF_ERROR(CheckDepth(checked).GetStatus());
-    if (!keeps_identity && checked->properties == 0 && Evaluate(*checked, {}, {}).IsOk())
-      return value;
+    if (!keeps_identity && IsValidConstant(*checked)) return value;
   }
   if (!keeps_identity || !domain.is_domain) return checked;
   return CheckDepth(MakeCall(
@@ -164,10 +174,8 @@ Result<ExpressionPtr> CastToDomain(const UserTypeDefinition& domain, const Expre
 Result<ExpressionPtr> UpdateDomainCasts(const Catalog& catalog, const ExpressionPtr& expression) {
   if (expression == nullptr) return nullptr;
   if (ExpressionPtr operand = FindDomainCastOperand(*expression)) {
-    const auto* type =
-        catalog.Find<UserTypeDefinition>(expression->arguments[1]->value.AsInteger());
-    if (type == nullptr || type->type.WithoutModifier() != operand->type.WithoutModifier())
-      return expression;
+    const UserTypeDefinition* type = FindCastDomain(catalog, *expression);
+    if (type == nullptr) return expression;
     UserTypeDefinition domain = *type;
     for (CheckDefinition& check : domain.checks) {
       ASSIGN_OR_RETURN(check.condition, UpdateDomainCasts(catalog, check.condition));
@@ -187,6 +195,24 @@ ExpressionPtr RemoveDomainChecks(const ExpressionPtr& expression) {
     const ExpressionPtr operand = FindDomainCastOperand(*node);
     if (operand == nullptr) return nullptr;
     return ReplaceArguments(node, {RemoveDomainChecks(operand), node->arguments[1]});
+  });
+}
+
+ExpressionPtr RemoveDomainCasts(const ExpressionPtr& expression) {
+  return RewriteExpression(expression, [](const ExpressionPtr& node) {
+    const ExpressionPtr operand = FindDomainCastOperand(*node);
+    return operand == nullptr ? nullptr : RemoveDomainCasts(operand);
+  });
+}
+
+ExpressionPtr ExpandDomainCasts(const Catalog& catalog, const ExpressionPtr& expression) {
+  return RewriteExpression(expression, [&](const ExpressionPtr& node) -> ExpressionPtr {
+    const ExpressionPtr operand = FindDomainCastOperand(*node);
+    const UserTypeDefinition* domain = operand ? FindCastDomain(catalog, *node) : nullptr;
+    if (domain == nullptr) return nullptr;
+    const ExpressionPtr value = ExpandDomainCasts(catalog, operand);
+    const ExpressionPtr checked = AddDomainChecks(*domain, value);
+    return IsValidConstant(*checked) ? value : checked;
   });
 }
 

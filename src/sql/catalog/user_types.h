@@ -44,6 +44,10 @@ Result<ExpressionPtr> CastToDomain(const UserTypeDefinition& domain, const Expre
 Result<ExpressionPtr> UpdateDomainCasts(const Catalog& catalog, const ExpressionPtr& expression);
 // Leaves only the operand and the domain in each cast to a domain, as it is printed.
 ExpressionPtr RemoveDomainChecks(const ExpressionPtr& expression);
+// Leaves only the operand.
+ExpressionPtr RemoveDomainCasts(const ExpressionPtr& expression);
+// Replaces each cast to a domain by the expression that it has in a query.
+ExpressionPtr ExpandDomainCasts(const Catalog& catalog, const ExpressionPtr& expression);
 
 // Whether `expression`, which may be null, has a value of that enum or names that type.
 bool UsesType(const ExpressionPtr& expression, ObjectId type_id);

@@ -80,8 +80,9 @@ class SchemaDumper {
     }
     std::vector<std::string> expressions;
     for (const TableDefinition* table : catalog_.List<TableDefinition>()) {
-      DumpTable(catalog_, *table,
-                {.creation = before_, .expressions = expressions, .after_data = after_});
+      violation_queries_.merge(
+          DumpTable(catalog_, *table,
+                    {.creation = before_, .expressions = expressions, .after_data = after_}));
       AddAttributes("TABLE", FormatName(*table), *table);
     }
     for (const ViewDefinition* view : catalog_.List<ViewDefinition>()) AddView(*view);
@@ -112,8 +113,11 @@ class SchemaDumper {
       for (std::string& text : texts) {
         DumpedStatement& statement = statements.emplace_back(DumpedStatement{std::move(text)});
         if (statement.sql.starts_with("SELECT setval(")) continue;
-        if (const Status status = simulator.ApplyStatement(statement.sql); !status.IsOk())
+        if (const Status status = simulator.ApplyStatement(statement.sql); !status.IsOk()) {
           statement.error = status.GetError().message;
+        } else if (auto entry = violation_queries_.extract(statement.sql)) {
+          statement.violation_query = std::move(entry.mapped());
+        }
       }
       return statements;
     };
@@ -174,6 +178,7 @@ class SchemaDumper {
   const Catalog& catalog_;
   std::vector<std::string> before_;
   std::vector<std::string> after_;
+  ViolationQueries violation_queries_;
   std::set<ObjectId> dumped_view_ids_;
 };
 

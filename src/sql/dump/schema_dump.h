@@ -16,6 +16,8 @@ namespace snapshard::sql {
 struct DumpedStatement {
   std::string sql;
   std::string error;  // Why a restore would fail at it, or empty.
+  // Finds the rows that violate it, in one KeySelection::kPartition. Empty if it needs no search.
+  std::string violation_query;
 };
 
 struct SchemaDump {

@@ -3,6 +3,7 @@
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/dump/schema_dump.h"
+#include "sql/dump/violation_queries.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
 #include "sql/system_catalog/definition_text.h"
@@ -18,7 +19,7 @@ class TableDumper {
         name_(FormatQualifiedName(catalog, table)),
         statements_(statements) {}
 
-  void Run() {
+  ViolationQueries Run() {
     for (ColumnPosition position = 0; position < table_.columns.size(); ++position) {
       if (!table_.columns[position].is_dropped) AddColumn(position);
     }
@@ -29,11 +30,13 @@ class TableDumper {
     }
     for (const CheckDefinition& check : table_.checks)
       AddConstraint(check, statements_.expressions);
-    for (const ForeignKeyDefinition& key : table_.foreign_keys)
-      AddConstraint(key, statements_.after_data);
+    for (const ForeignKeyDefinition& key : table_.foreign_keys) AddForeignKey(key);
     statements_.creation.push_back(fmt::format("CREATE TABLE {} ({}){}", name_,
                                                fmt::join(elements_, ", "), FormatDistribution()));
+    if (const IndexDefinition* key = table_.FindPrimaryKey())
+      AddViolationQuery(statements_.creation.back(), *key);
     std::ranges::move(index_statements, std::back_inserter(statements_.creation));
+    return std::move(violation_queries_);
   }
 
  private:
@@ -76,12 +79,13 @@ class TableDumper {
   void AddIndex(const IndexDefinition& index, std::vector<std::string>& index_statements) {
     if (index.constraint == IndexConstraint::kNone) {
       index_statements.push_back(formatter_.FormatIndex(index));
+      AddViolationQuery(index_statements.back(), index);
     } else if (index.constraint == IndexConstraint::kPrimaryKey) {
       elements_.push_back(FormatConstraint(index));
     } else {
       // CREATE TABLE would merge unique constraints on the same columns.
-      index_statements.push_back(
-          fmt::format("ALTER TABLE {} ADD {}", name_, FormatConstraint(index)));
+      index_statements.push_back(FormatAddConstraint(index));
+      AddViolationQuery(index_statements.back(), index);
     }
     AddComment("INDEX",
                FormatQualifiedName(catalog_, {.schema_id = table_.schema_id, .name = index.name}),
@@ -99,11 +103,31 @@ class TableDumper {
                        formatter_.FormatConstraint(constraint));
   }
 
+  std::string FormatAddConstraint(const auto& constraint) const {
+    return fmt::format("ALTER TABLE {} ADD {}", name_, FormatConstraint(constraint));
+  }
+
   void AddConstraint(const auto& constraint, std::vector<std::string>& statements_if_valid) {
     if (constraint.builder_id != kInvalidTransactionId) return;
     (constraint.state == BuildState::kValid ? statements_if_valid : statements_.after_data)
-        .push_back(fmt::format("ALTER TABLE {} ADD {}", name_, FormatConstraint(constraint)));
+        .push_back(FormatAddConstraint(constraint));
     AddConstraintComment(constraint);
+  }
+
+  void AddForeignKey(const ForeignKeyDefinition& key) {
+    AddConstraint(key, statements_.after_data);
+    if (key.state != BuildState::kValid) return;
+    violation_queries_[FormatAddConstraint(key)] =
+        FormatViolationQuery(catalog_, table_, key, KeySelection::kPartition);
+  }
+
+  void AddViolationQuery(const std::string& statement, const IndexDefinition& index) {
+    const bool can_reject_rows =
+        index.is_unique || index.is_deferrable || index.predicate ||
+        std::ranges::count(index.keys, std::optional<ColumnPosition>(), &IndexKey::GetColumn) > 0;
+    if (!can_reject_rows || index.is_clustered || index.state != BuildState::kValid) return;
+    violation_queries_[statement] =
+        FormatViolationQuery(catalog_, table_, index, KeySelection::kPartition);
   }
 
   std::string FormatDistribution() const {
@@ -120,12 +144,14 @@ class TableDumper {
   std::string name_;
   TableStatements statements_;
   std::vector<std::string> elements_;  // Of CREATE TABLE.
+  ViolationQueries violation_queries_;
 };
 
 }  // namespace
 
-void DumpTable(const Catalog& catalog, const TableDefinition& table, TableStatements statements) {
-  TableDumper(catalog, table, statements).Run();
+ViolationQueries DumpTable(const Catalog& catalog, const TableDefinition& table,
+                           TableStatements statements) {
+  return TableDumper(catalog, table, statements).Run();
 }
 
 std::string FormatSequenceOptions(const SequenceDefinition& sequence) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,9 +16,12 @@ struct TableStatements {
   std::vector<std::string>& after_data;
 };
 
+using ViolationQueries = std::map<std::string, std::string>;  // By statement.
+
 // Dumps the table with its identity sequences, indexes and constraints, but not its own comment,
 // owner or grants.
-void DumpTable(const Catalog& catalog, const TableDefinition& table, TableStatements statements);
+ViolationQueries DumpTable(const Catalog& catalog, const TableDefinition& table,
+                           TableStatements statements);
 
 // Without the type and the owning column.
 std::string FormatSequenceOptions(const SequenceDefinition& sequence);

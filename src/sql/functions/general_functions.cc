@@ -109,6 +109,12 @@ int64_t CountArguments(const FunctionCall& call) {
   return std::ranges::count(call.arguments, kIsNull, &Value::IsNull);
 }
 
+int64_t HashArguments(const FunctionCall& call) {
+  uint64_t hash = UINT32_MAX;  // With the seed of GetBucket(), a remainder would imply a group.
+  for (const Value& argument : call.arguments) hash = HashValue(argument, hash);
+  return static_cast<int64_t>(hash >> 1);
+}
+
 void AddWindowFunctions(FunctionSet& set) {
   using enum WindowFunction;
   set.AddDefinition("row_number", {}, kInt8, kRowNumber);
@@ -190,6 +196,7 @@ void AddGeneralFunctions(FunctionSet& set) {
                                kInt4);
   set.Add<CountArguments<true>>("num_nulls", {kAny}, kInt4).MarkVariadic().AcceptNulls();
   set.Add<CountArguments<false>>("num_nonnulls", {kAny}, kInt4).MarkVariadic().AcceptNulls();
+  set.Add<HashArguments>("snapshard_hash", {kAny}, kInt8).MarkVariadic().AcceptNulls();
   set.Add(kIdentityFunctionName, {kAnyElement}, kAnyElement,
           [](const Value& value) { return value; });
   set.AddDefinition(kUnwrapResultFunctionName, {kAnyElement, kBytea}, kAnyElement, UnwrapResult)

@@ -165,7 +165,8 @@ Task<Result<Rows>> ReadBackupSteps(SessionState& session) {
                            Value shard_count, const std::string& backup_target = "") {
     rows.push_back({Value::FromInteger(static_cast<int64_t>(rows.size() + 1)),
                     Value::FromString(phase), Value::FromString(statement.sql),
-                    std::move(shard_count), make_text(statement.error), make_text(backup_target)});
+                    std::move(shard_count), make_text(statement.error), make_text(backup_target),
+                    make_text(statement.violation_query)});
   };
   for (const auto& statement : dump.statements_before_data) add_row("before", statement, {});
   for (const sql::TableDefinition* table : catalog.List<sql::TableDefinition>()) {
@@ -223,7 +224,8 @@ std::vector<SystemView> DefineOperatorViews() {
         {"sql", TypeId::kText},
         {"shard_count", TypeId::kInt4},
         {"error", TypeId::kText},
-        {"backup_target", TypeId::kText}},
+        {"backup_target", TypeId::kText},
+        {"violation_query", TypeId::kText}},
        ReadBackupSteps},
   };
 }
