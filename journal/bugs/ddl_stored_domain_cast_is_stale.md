@@ -12,7 +12,7 @@ src/sql/ddl/domains.cc:69-75 and 88-102 renew only the checks of columns whose t
 - Repeats: 3 of 3 runs; control 0 of 2.
 
 Fix: in a default, a check or a generated column, the cast keeps its domain's ID. `ALTER DOMAIN` expands it again, and `DROP DOMAIN`
-finds it. A cast in an index, or one that an earlier release stored, keeps the constraints of its creation.
+finds it. A cast that an earlier release stored keeps the constraints of its creation.
 `tests/sql/cases/domains.sql` has further cases.
 
 Test: `tests/regressions/ddl_stored_domain_cast_is_stale.py`.

@@ -1,6 +1,5 @@
 """A cast to a domain in an index keeps the constraints that the domain had when the index was created.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use. ALTER DOMAIN after CREATE INDEX (--control creates the index last).
 Promise: D17, D12, Q1

@@ -299,14 +299,15 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
   for (const IndexDefinition& index : table.indexes) {
     if (!(index.is_unique || index.is_deferrable) || index.state != BuildState::kValid) continue;
     Expressions index_keys;
-    for (const IndexKey& key : index.keys) {
-      index_keys.push_back(NormalizeCasts(SubstituteColumns(key.expression, columns)));
+    for (size_t key_index = 0; key_index < index.keys.size(); ++key_index) {
+      index_keys.push_back(
+          NormalizeCasts(SubstituteColumns(index.GetQueryKey(key_index), columns)));
     }
     const bool is_predicate_implied =
         index.predicate == nullptr ||
         ImpliesPredicate(
             SplitConjuncts(predicate ? NormalizeCasts(FoldConstants(predicate)) : nullptr),
-            NormalizeCasts(FoldConstants(SubstituteColumns(index.predicate, columns))));
+            NormalizeCasts(FoldConstants(SubstituteColumns(index.GetQueryPredicate(), columns))));
     if (is_predicate_implied && IsSubset(keys, index_keys) && IsSubset(index_keys, keys)) {
       arbiters.push_back(index.id);
     }

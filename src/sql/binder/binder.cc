@@ -297,8 +297,7 @@ Result<ExpressionPtr> BindStoredExpression(const ast::Expression& expression,
                                            const BindContext& context) {
   using enum StoredExpressionKind;
   StatementBinder binder(context);
-  // An index must equal the expressions of queries, which have only the domain's checks.
-  if (kind == kCheck || kind == kDefault || kind == kGeneration) binder.KeepDomainCasts();
+  if (kind != kConversion) binder.KeepDomainCasts();
   Result<ExpressionPtr> result =
       binder.BindStandalone(expression, GetClause(kind), kind == kDefault ? nullptr : &table);
   if (kind == kDefault && result.GetStatus().HasCode(sql_state::kUndefinedColumn)) {

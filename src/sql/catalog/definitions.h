@@ -156,10 +156,25 @@ struct IndexDefinition {
   bool is_deferrable = false;
   bool is_initially_deferred = false;
 
+  // In `keys` and `predicate`, a cast to a domain has no constraints, so that the entry of a stored
+  // row can always be computed. These members are derived, and empty without such a cast.
+  std::vector<ExpressionPtr> query_keys;
+  ExpressionPtr query_predicate;
+  std::vector<ExpressionPtr> domain_checks;  // They fail if a cast violates its domain.
+
+  // A key and the predicate as a query has them: with the current constraints of each domain.
+  const ExpressionPtr& GetQueryKey(size_t key_index) const {
+    return query_keys.empty() ? keys[key_index].expression : query_keys[key_index];
+  }
+  const ExpressionPtr& GetQueryPredicate() const {
+    return query_keys.empty() ? predicate : query_predicate;
+  }
+
   SNAPSHARD_FIELDS(id, name, storage_id, keys, included_columns, predicate, is_unique,
                    is_nulls_not_distinct, is_clustered, is_global, constraint, constraint_id, state,
                    builder_id, comment)
-  SNAPSHARD_ADDED_FIELDS(constraint_comment, function_version, is_deferrable, is_initially_deferred)
+  SNAPSHARD_ADDED_FIELDS(constraint_comment, function_version, is_deferrable, is_initially_deferred,
+                         query_keys, query_predicate, domain_checks)
 };
 
 struct CheckDefinition {

@@ -78,10 +78,15 @@ bool IsObjectConstant(const Expression& node) {
 }
 
 bool UsesColumn(const ExpressionPtr& expression, ColumnPosition position) {
+  return UsesAnyColumn(expression, [&](ColumnPosition other) { return other == position; });
+}
+
+bool UsesAnyColumn(const ExpressionPtr& expression,
+                   absl::FunctionRef<bool(ColumnPosition)> is_included) {
   if (expression == nullptr) return false;
   bool is_found = false;
   VisitExpression(*expression, [&](const Expression& node) {
-    is_found |= node.kind == ExpressionKind::kColumn && node.index == position;
+    is_found |= node.kind == ExpressionKind::kColumn && is_included(node.index);
   });
   return is_found;
 }

@@ -28,6 +28,8 @@ bool IsObjectConstant(const Expression& node);
 
 // In these, `expression` may be null.
 bool UsesColumn(const ExpressionPtr& expression, ColumnPosition position);
+bool UsesAnyColumn(const ExpressionPtr& expression,
+                   absl::FunctionRef<bool(ColumnPosition)> is_included);
 // The values of its regclass constants.
 std::vector<ObjectId> ListNamedRelations(const ExpressionPtr& expression);
 

@@ -7,6 +7,7 @@
 #include "common/computation.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/function_versions.h"
+#include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/expression/bounded_evaluation.h"
@@ -173,6 +174,7 @@ Result<ExpressionPtr> DdlEditor::BindRowExpression(const TableDefinition& table,
                      "constraint");
   }
   if (kind == kConversion) return value;
+  if (kind == kIndexKey || kind == kIndexPredicate) value = RemoveDomainChecks(value);
   if (kind != kCheck && kind != kDefault) value = UseDefaultIntervalStyle(value);
   if (kind == kCheck || kind == kDefault ||
       !value->Has(Expression::kUsesSettings | Expression::kVolatile |
@@ -238,7 +240,8 @@ std::string DdlEditor::ChooseIndexName(const TableDefinition& table,
                                        const IndexDefinition& index) const {
   if (index.constraint == IndexConstraint::kPrimaryKey) return ChooseName(table, "", "pkey");
   ast::NameList names;
-  for (const IndexKey& key : index.keys) names.push_back(GetKeyName(table, *key.expression));
+  for (const IndexKey& key : index.keys)
+    names.push_back(GetKeyName(table, *RemoveDomainCasts(key.expression)));
   for (const ColumnPosition position : index.included_columns)
     names.push_back(table.columns[position].name);
   return ChooseName(table, fmt::to_string(fmt::join(names, "_")),

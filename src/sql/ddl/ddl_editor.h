@@ -258,7 +258,8 @@ class DdlEditor {
   void StoreDomain(const UserTypeDefinition& domain, bool validates_rows);
   // Sets the `type`, `domain_id` and `collation` of `column`.
   Status ResolveColumnType(const ast::ColumnDefinition& node, ColumnDefinition& column) const;
-  // Derives `domain_checks`, and the defaults that the columns take from their domains.
+  // Derives the `domain_checks` of the table and its indexes, and the defaults that the columns
+  // take from their domains.
   void ApplyDomains(TableDefinition& table) const;
 
   // roles.cc

@@ -3,8 +3,34 @@
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
+#include "sql/planner/analysis.h"
 
 namespace snapshard::sql {
+namespace {
+
+void ApplyIndexDomains(const Catalog& catalog, IndexDefinition& index) {
+  index.query_keys.clear();
+  index.query_predicate = nullptr;
+  index.domain_checks.clear();
+  const auto expand_casts = [&](ExpressionPtr& expression, const ExpressionPtr& predicate) {
+    expression = RemoveDomainChecks(expression);
+    ExpressionPtr expanded = ExpandDomainCasts(catalog, expression);
+    if (expanded != expression) {
+      index.domain_checks.push_back(
+          predicate ? MakeConditional(predicate, expanded, MakeConstant(Value(), expanded->type))
+                    : expanded);
+    }
+    return expanded;
+  };
+  if (index.predicate) index.query_predicate = expand_casts(index.predicate, nullptr);
+  for (IndexKey& key : index.keys)
+    index.query_keys.push_back(expand_casts(key.expression, index.predicate));
+  if (!index.domain_checks.empty()) return;
+  index.query_keys.clear();
+  index.query_predicate = nullptr;
+}
+
+}  // namespace
 
 Status DdlEditor::Apply(const ast::CreateDomain& statement) {
   ASSIGN_OR_RETURN(UserTypeDefinition domain, PrepareType(statement.name));
@@ -125,6 +151,7 @@ Status DdlEditor::ResolveColumnType(const ast::ColumnDefinition& node,
 }
 
 void DdlEditor::ApplyDomains(TableDefinition& table) const {
+  for (IndexDefinition& index : table.indexes) ApplyIndexDomains(*catalog_, index);
   table.domain_checks.clear();
   for (ColumnPosition position = 0; position < table.columns.size(); ++position) {
     ColumnDefinition& column = table.columns[position];

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/binder/definition_binder.h"
+#include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/planner/deferrable_keys.h"
 #include "sql/types/value_io.h"
@@ -120,6 +121,18 @@ RowWork PlanDuplicateSearch(std::shared_ptr<const Catalog> catalog, ObjectId tab
   return work;
 }
 
+RowWork PlanDomainCheck(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
+                        const ExpressionPtr& check) {
+  RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
+  const TableReference scan = StartWithScan(work.statement, work.catalog->GetTable(table_id));
+  const auto values = work.statement.MakeReferences(scan.columns);
+  // The filter evaluates the checks, and is then FALSE.
+  const ExpressionPtr is_null = MakeIsNull(SubstituteColumns(check, values));
+  AddParent(work.statement.root,
+            Filter{MakeComparison(Comparison::kLess, is_null, MakeBoolConstant(false))});
+  return work;
+}
+
 }  // namespace
 
 std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
@@ -130,6 +143,8 @@ std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, Obje
   std::vector<RowWork> steps;
   if (const IndexDefinition* index = table.FindIndex(member_id)) {
     if (index->is_deferrable) steps.push_back(PlanDuplicateSearch(work.catalog, table_id, *index));
+    for (const ExpressionPtr& check : index->domain_checks)
+      steps.push_back(PlanDomainCheck(work.catalog, table_id, check));
     AddParent(work.statement.root, BuildIndex{scan, member_id});
   } else if (const auto check = std::ranges::find(table.checks, member_id, &CheckDefinition::id);
              check != table.checks.end()) {
@@ -145,14 +160,9 @@ std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, Obje
 
 RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
                              ColumnPosition position, const UserTypeDefinition& domain) {
-  RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
-  const TableReference scan = StartWithScan(work.statement, work.catalog->GetTable(table_id));
-  const auto values = work.statement.MakeReferences(scan.columns);
-  // The filter evaluates the checks, and is then FALSE.
-  const ExpressionPtr is_null = MakeIsNull(AddDomainChecks(domain, values[position]));
-  AddParent(work.statement.root,
-            Filter{MakeComparison(Comparison::kLess, is_null, MakeBoolConstant(false))});
-  return work;
+  const Type type = catalog->GetTable(table_id)->columns[position].type;
+  return PlanDomainCheck(std::move(catalog), table_id,
+                         AddDomainChecks(domain, MakeColumn(position, type)));
 }
 
 RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
@@ -176,6 +186,13 @@ RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
            source.table->columns[values[position]->index].domain_id ==
                target->columns[position].domain_id;
   });
+  const auto is_converted = [&](ColumnPosition position) {
+    return values[position]->kind != ExpressionKind::kColumn || values[position]->index != position;
+  };
+  for (IndexDefinition& index : target->indexes) {
+    std::erase_if(index.domain_checks,
+                  [&](const ExpressionPtr& check) { return !UsesAnyColumn(check, is_converted); });
+  }
   Insert insert{.target = AddReference(statement, std::move(target))};
   for (const ExpressionPtr& value : values) {
     insert.values.push_back(SubstituteColumns(value, old_values));

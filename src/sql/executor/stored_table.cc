@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/expression/evaluator.h"
 #include "sql/types/key_encoding.h"
@@ -15,6 +16,7 @@ namespace {
 bool IsWellFormed(const TableDefinition& table) {
   const size_t column_count = table.columns.size();
   const auto is_valid_index = [&](const IndexDefinition& index) {
+    if (std::ranges::count(index.domain_checks, nullptr) > 0) return false;
     return std::ranges::all_of(index.keys, [&](const IndexKey& key) {
       return key.expression != nullptr &&
              key.GetColumn().value_or(index.is_clustered ? column_count : 0) < column_count;
@@ -76,6 +78,9 @@ bool StoredTable::UsesSettings() const {
   const auto uses_settings = [](const ExpressionPtr& check) {
     return check->Has(Expression::kUsesSettings);
   };
+  for (const IndexDefinition& index : GetDefinition().indexes) {
+    if (std::ranges::any_of(index.domain_checks, uses_settings)) return true;
+  }
   return std::ranges::any_of(GetDefinition().checks, uses_settings, &CheckDefinition::condition) ||
          std::ranges::any_of(GetDefinition().domain_checks, uses_settings);
 }
@@ -127,6 +132,12 @@ Status StoredTable::CheckRow(RowView row, const EvaluationContext& context,
     error.table_name = table.name;
     error.constraint_name = check.name;
     return error;
+  }
+  for (const IndexDefinition& index : table.indexes) {
+    for (const ExpressionPtr& check : index.domain_checks) {
+      if (UsesAnyColumn(check, is_assigned))
+        RETURN_IF_ERROR(Evaluate(*check, row, context).GetStatus());
+    }
   }
   return {};
 }

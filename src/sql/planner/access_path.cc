@@ -45,7 +45,7 @@ class PathBuilder {
     if (index != nullptr) {
       if (index->predicate) {
         const ExpressionPtr predicate =
-            FoldConstants(BindToColumns(index->predicate, source_.columns));
+            FoldConstants(BindToColumns(index->GetQueryPredicate(), source_.columns));
         if (!ImpliesPredicate(conjuncts_, predicate)) return std::nullopt;
         row_count *= kPartialIndexSelectivity;
       }
@@ -108,7 +108,8 @@ class PathBuilder {
     scan.storage_id = index.storage_id;
     scan.fetches_rows = !index.is_clustered && !index.is_global;
     for (const IndexKey& key : index.keys) {
-      keys_.push_back(FoldConstants(BindToColumns(key.expression, source_.columns)));
+      keys_.push_back(
+          FoldConstants(BindToColumns(index.GetQueryKey(keys_.size()), source_.columns)));
       scan.key_orders.push_back(key.order);
     }
     for (const ExpressionPtr& key : keys_) {

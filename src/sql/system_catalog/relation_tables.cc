@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/parser/parser.h"
 #include "sql/system_catalog/system_tables.h"
@@ -36,7 +37,8 @@ std::string_view GetKindLetter(const Relation& relation) {
 std::vector<ColumnDefinition> ListIndexColumns(const TableDefinition& table,
                                                const IndexDefinition& index) {
   std::vector<ColumnDefinition> columns;
-  for (const IndexKey& key : index.keys) {
+  for (IndexKey key : index.keys) {
+    key.expression = RemoveDomainCasts(key.expression);
     const std::optional<ColumnPosition> position = key.GetColumn();
     const FunctionDefinition* function = key.expression->function.definition;
     const bool is_named = key.expression->kind == ExpressionKind::kCall &&

@@ -117,3 +117,47 @@ CREATE DOMAIN required_count AS int NOT NULL;
 CREATE TABLE required_counts (a required_count, b int);
 SELECT column_name::text, is_nullable::text FROM information_schema.columns
   WHERE table_name = 'required_counts' AND table_schema = current_schema;
+
+-- A cast in an index follows its domain.
+CREATE DOMAIN indexed AS int CONSTRAINT small CHECK (VALUE < 100);
+CREATE TABLE index_casts (id int, a int, b int);
+CREATE UNIQUE INDEX ON index_casts ((b::indexed)) WHERE a > 0::indexed;
+INSERT INTO index_casts VALUES (1, 1, 1), (2, 0, -1), (3, 1, -3);
+ALTER DOMAIN indexed ADD CHECK (VALUE >= 0);
+INSERT INTO index_casts VALUES (4, 1, -2);
+INSERT INTO index_casts VALUES (5, 0, -2);
+UPDATE index_casts SET a = 1 WHERE id = 2;
+UPDATE index_casts SET b = -4 WHERE id = 1;
+ALTER DOMAIN indexed DROP CONSTRAINT small;
+INSERT INTO index_casts VALUES (6, 1, 200);
+INSERT INTO index_casts VALUES (7, 2, 200) ON CONFLICT ((b::indexed)) WHERE a > 0::indexed DO UPDATE SET a = 3;
+-- A stored row that violates the domain prevents a new index, but neither a rewrite nor its deletion.
+CREATE INDEX ON index_casts ((b::indexed + 1));
+CREATE INDEX ON index_casts (a) WHERE b::indexed > 5;
+ALTER TABLE index_casts ALTER b TYPE bigint USING b - 1;
+ALTER TABLE index_casts ADD PRIMARY KEY (id);
+DELETE FROM index_casts WHERE b < 0;
+ALTER TABLE index_casts ALTER b TYPE bigint;
+ALTER DOMAIN indexed RENAME TO renamed;
+ALTER DOMAIN renamed SET NOT NULL;
+INSERT INTO index_casts VALUES (8, 1, NULL);
+CREATE TABLE copied_casts (other text, LIKE index_casts INCLUDING INDEXES);
+INSERT INTO copied_casts VALUES ('x', 9, 1, -1);
+INSERT INTO copied_casts VALUES ('x', -9, 1, 1);
+CREATE UNIQUE INDEX ON copied_casts ((b + 5::renamed), ('6'::renamed * a));
+INSERT INTO copied_casts VALUES ('x', 10, 1, 1) ON CONFLICT ((b + 5::renamed), ('6'::renamed * a)) DO NOTHING;
+TABLE index_casts;
+DROP DOMAIN renamed;
+DROP DOMAIN renamed CASCADE;
+INSERT INTO index_casts VALUES (11, 1, -2), (12, 1, -2);
+-- The check of a domain need not be immutable, and can cast to another domain.
+CREATE DOMAIN modern_time AS timestamptz;
+CREATE DOMAIN past_time AS timestamptz CHECK (VALUE::modern_time <= now());
+CREATE TABLE index_times (id int, instant timestamptz);
+INSERT INTO index_times VALUES (1, '2020-01-01Z'), (2, '1900-01-01Z');
+CREATE UNIQUE INDEX ON index_times ((instant::past_time));
+ALTER DOMAIN modern_time ADD CHECK (VALUE > '2000-01-01Z');
+INSERT INTO index_times VALUES (3, '2021-01-01Z'), (4, '2020-01-01Z') ON CONFLICT ((instant::past_time)) DO NOTHING;
+INSERT INTO index_times VALUES (5, '2999-01-01Z');
+INSERT INTO index_times VALUES (6, '1901-01-01Z');
+DELETE FROM index_times;
